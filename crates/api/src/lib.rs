@@ -1,0 +1,1 @@
+//! Ringkeep's HTTP and Redis-protocol client ports.

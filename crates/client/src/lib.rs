@@ -1,0 +1,1 @@
+//! The `ringkeep` commands that talk to a running node.

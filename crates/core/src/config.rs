@@ -1,0 +1,48 @@
+//! What a driver decides about its node.
+
+use std::time::Duration;
+
+use crate::peer::{Lineage, PeerInfo};
+
+pub const REPLICAS_DEFAULT: u8 = 7;
+pub const REPLICAS_MAX: u8 = 15;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The boot must be new. The incarnation is a first guess, and is raised if the ring knows a higher one.
+    pub me: PeerInfo,
+    pub replicas: u8,
+    /// From the invitation, if it names one. What the disk says comes first.
+    pub lineage: Option<Lineage>,
+    /// A gateway serves its own clients, but takes no place on the ring and holds nothing.
+    pub gateway: bool,
+    /// Bytes a second for copying ranges, or `None` for no cap.
+    pub copy_rate: Option<u64>,
+    /// The most peers to keep for one-hop routing. With none, every lookup goes by fingers.
+    pub table_capacity: usize,
+    /// How long a request may take.
+    pub deadline: Duration,
+    /// The most client requests in flight.
+    pub requests_max: usize,
+    /// A bucket of the digest index splits above this many records. Tests lower it to reach deep trees.
+    pub bucket_records_max: u64,
+    /// Seeds every random choice.
+    pub seed: u64,
+}
+
+impl Config {
+    pub fn new(me: PeerInfo, replicas: u8, seed: u64) -> Config {
+        Config {
+            me,
+            replicas,
+            lineage: None,
+            gateway: false,
+            copy_rate: Some(1_000_000),
+            table_capacity: 0,
+            deadline: Duration::from_secs(10),
+            requests_max: 16_384,
+            bucket_records_max: 128,
+            seed,
+        }
+    }
+}

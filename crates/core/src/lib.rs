@@ -1,0 +1,33 @@
+//! Ringkeep's protocol: a Chord ring, and a Paxos register for each key on it.
+//!
+//! Nothing here does I/O or reads a clock. The real node and the simulator both drive a [`Node`].
+
+pub mod codec;
+mod config;
+mod context;
+mod event;
+mod id;
+mod links;
+mod node;
+mod overlay;
+mod packet;
+mod peer;
+mod request;
+mod status;
+mod store;
+mod time;
+
+pub use config::{Config, REPLICAS_DEFAULT, REPLICAS_MAX};
+pub use event::{Event, Notice, Stop};
+pub use id::{Id, Span};
+pub use node::{CannotLeave, Node, decode_set_aside};
+pub use overlay::{Neighbourhood, OverlayMessage};
+pub use packet::{Malformed, Message, Packet, Transmit};
+pub use peer::{Boot, Contact, Intake, Lineage, NodeKey, Peer, PeerInfo, Sender, place};
+pub use request::{
+    Answer, Change, Condition, Failure, KEY_LEN_MAX, Located, Page, Record, Request, Response, Ticket,
+    VALUE_LEN_MAX, Version, Write, Written,
+};
+pub use status::{Counters, RangePhase, RangeStatus, Status};
+pub use store::{Batch, Row, Store, StoreError, Table};
+pub use time::Time;

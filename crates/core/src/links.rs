@@ -1,0 +1,127 @@
+//! What this node has measured of its paths to others: round trips, last contact, and detours.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use crate::id::Id;
+use crate::peer::Contact;
+use crate::time::{Time, ms, secs};
+
+/// Links are forgotten in two generations of this size.
+const GENERATION_LEN: usize = 1024;
+const DETOUR_LIFE: Duration = secs(20);
+const TIMEOUT_MIN: Duration = ms(25);
+const TIMEOUT_MAX: Duration = secs(2);
+const TIMEOUT_UNMEASURED: Duration = ms(400);
+/// Below this, an extra round trip costs a user nothing.
+const NEAR: Duration = ms(8);
+
+/// A smoothed round trip and its variation, as TCP keeps them, in microseconds.
+#[derive(Clone, Copy)]
+struct Estimate {
+    mean: u32,
+    variation: u32,
+    least: u32,
+}
+
+impl Estimate {
+    fn update(estimate: &mut Option<Estimate>, sample: u32) {
+        *estimate = Some(match *estimate {
+            None => Estimate { mean: sample, variation: sample / 8, least: sample },
+            Some(old) => Estimate {
+                mean: (7 * old.mean + sample) / 8,
+                variation: (3 * old.variation + old.mean.abs_diff(sample)) / 4,
+                least: old.least.min(sample),
+            },
+        });
+    }
+
+    fn timeout(self, variations: u32) -> Duration {
+        (Duration::from_micros((self.mean + variations * self.variation).into()) + TIMEOUT_MIN)
+            .min(TIMEOUT_MAX)
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Link {
+    estimate: Option<Estimate>,
+    heard: Option<Time>,
+}
+
+#[derive(Default)]
+pub(crate) struct Links {
+    recent: FxHashMap<Id, Link>,
+    older: FxHashMap<Id, Link>,
+    /// Over all peers, for strangers.
+    overall: Option<Estimate>,
+    detours: FxHashMap<Id, (Contact, Time)>,
+}
+
+impl Links {
+    fn get(&self, id: Id) -> Link {
+        self.recent.get(&id).or_else(|| self.older.get(&id)).copied().unwrap_or_default()
+    }
+
+    fn touch(&mut self, id: Id) -> &mut Link {
+        if self.recent.len() >= GENERATION_LEN {
+            self.older = std::mem::take(&mut self.recent);
+        }
+        self.recent.entry(id).or_insert_with(|| self.older.get(&id).copied().unwrap_or_default())
+    }
+
+    pub fn note_heard(&mut self, id: Id, now: Time) {
+        self.touch(id).heard = Some(now);
+    }
+
+    /// When any message last came from a node, directly or by relay.
+    pub fn last_heard(&self, id: Id) -> Option<Time> {
+        self.get(id).heard
+    }
+
+    /// Give only round trips whose reply can belong to no other request.
+    pub fn note_round_trip(&mut self, id: Id, took: Duration) {
+        let sample = took.min(TIMEOUT_MAX).as_micros() as u32;
+        Estimate::update(&mut self.touch(id).estimate, sample);
+        Estimate::update(&mut self.overall, sample);
+    }
+
+    pub fn round_trip(&self, id: Id) -> Option<Duration> {
+        self.get(id).estimate.map(|estimate| Duration::from_micros(estimate.mean.into()))
+    }
+
+    /// Whether the node is on this one's own network, as far as can be told.
+    pub fn is_near(&self, id: Id) -> bool {
+        match self.get(id).estimate {
+            Some(own) => Duration::from_micros(own.least.into()) < NEAR,
+            None => self.overall.is_some_and(|all| Duration::from_micros(all.mean.into()) < NEAR),
+        }
+    }
+
+    /// How long to wait for a node's reply before asking again.
+    pub fn timeout(&self, id: Id) -> Duration {
+        self.get(id).estimate.map_or_else(|| self.stranger_timeout(), |own| own.timeout(4))
+    }
+
+    pub fn stranger_timeout(&self) -> Duration {
+        self.overall.map_or(TIMEOUT_UNMEASURED, |all| all.timeout(3))
+    }
+
+    /// For a while, messages to `id` also go through `via`.
+    pub fn set_detour(&mut self, id: Id, via: Contact, now: Time) {
+        if self.detours.len() >= GENERATION_LEN {
+            self.detours.retain(|_, (_, until)| *until > now);
+        }
+        if self.detours.len() < GENERATION_LEN && via.id() != id {
+            self.detours.insert(id, (via, now + DETOUR_LIFE));
+        }
+    }
+
+    pub fn clear_detour(&mut self, id: Id) {
+        self.detours.remove(&id);
+    }
+
+    pub fn detour(&self, id: Id, now: Time) -> Option<Contact> {
+        self.detours.get(&id).filter(|(_, until)| *until > now).map(|(via, _)| *via)
+    }
+}

@@ -1,0 +1,97 @@
+//! What travels between nodes.
+
+use minicbor::{Decode, Decoder, Encode};
+
+use crate::overlay::OverlayMessage;
+use crate::peer::{Contact, Lineage, Sender};
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub enum Message {
+    #[n(0)]
+    Overlay(#[n(0)] OverlayMessage),
+    /// Asks the receiver to pass an encoded message on, when the direct path is cut.
+    #[n(1)]
+    Relay {
+        #[n(0)]
+        to: Contact,
+        #[cbor(n(1), with = "minicbor::bytes")]
+        message: Vec<u8>,
+    },
+    #[n(2)]
+    Relayed {
+        #[n(0)]
+        from: Sender,
+        #[cbor(n(1), with = "minicbor::bytes")]
+        message: Vec<u8>,
+    },
+}
+
+impl From<OverlayMessage> for Message {
+    fn from(message: OverlayMessage) -> Message {
+        Message::Overlay(message)
+    }
+}
+
+/// Messages for one node. Each stands alone, so a transport may spread them over several packets,
+/// and may lose, repeat or reorder them. It should keep them in order when it can.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Packet {
+    pub lineage: Option<Lineage>,
+    pub messages: Vec<Message>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Transmit {
+    pub to: Contact,
+    pub packet: Packet,
+    /// Range copying, which may wait behind requests.
+    pub bulk: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("malformed packet: {0}")]
+pub struct Malformed(#[from] minicbor::decode::Error);
+
+impl Packet {
+    /// Encodes the messages, in order, into as few packets of at most `len_max` bytes as hold them.
+    /// A message that is longer gets a packet to itself.
+    pub fn encode(&self, len_max: usize) -> Vec<Vec<u8>> {
+        let header = crate::codec::encode(&self.lineage);
+        let mut packets = Vec::new();
+        let mut current = header.clone();
+        for message in &self.messages {
+            let start = current.len();
+            minicbor::encode(message, &mut current).expect("writing to memory cannot fail");
+            if current.len() > len_max && start > header.len() {
+                let next = [&header[..], &current[start..]].concat();
+                current.truncate(start);
+                packets.push(std::mem::replace(&mut current, next));
+            }
+        }
+        packets.push(current);
+        packets
+    }
+
+    /// Skips the messages that this version doesn't know.
+    pub fn decode(bytes: &[u8]) -> Result<Packet, Malformed> {
+        let mut decoder = Decoder::new(bytes);
+        let mut packet = Packet { lineage: decoder.decode()?, messages: Vec::new() };
+        while decoder.position() < bytes.len() {
+            let start = decoder.position();
+            match decoder.decode() {
+                Ok(message) => packet.messages.push(message),
+                Err(error) if error.is_unknown_variant() => {
+                    decoder.set_position(start);
+                    decoder.skip()?;
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(packet)
+    }
+
+    pub fn encoded_len(&self) -> usize {
+        crate::codec::encoded_len(&self.lineage)
+            + self.messages.iter().map(crate::codec::encoded_len).sum::<usize>()
+    }
+}

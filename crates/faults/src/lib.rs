@@ -1,0 +1,1 @@
+//! Ringkeep's fault suite on real processes.

@@ -1,0 +1,1 @@
+//! Load, churn and history checking for Ringkeep.

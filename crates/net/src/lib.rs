@@ -1,0 +1,1 @@
+//! Ringkeep's identities, invitations and encrypted transport.

@@ -1,0 +1,1 @@
+//! Drives Ringkeep's protocol with real sockets, disks and time.

@@ -1,0 +1,1 @@
+//! A seeded simulator for Ringkeep's protocol.
