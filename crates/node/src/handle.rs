@@ -1,0 +1,178 @@
+//! How the client ports talk to the node, from any thread.
+
+use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use ringkeep_core::{Answer, CannotLeave, Failure, Peer, Request, Span};
+use tokio::sync::mpsc::error::TrySendError;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, Sleep, sleep_until, timeout};
+
+use crate::report::Report;
+
+const QUEUED_MAX: usize = 16_384;
+/// How long a question about this node alone may take. Only a hung disk makes it slow.
+const LOCAL_DEADLINE: Duration = Duration::from_secs(1);
+
+/// What a [`Handle`] asks of the driver.
+#[derive(Debug)]
+pub enum Command {
+    Call(Request, oneshot::Sender<Answer>),
+    KnownPeers(oneshot::Sender<Vec<Peer>>),
+    Leave(oneshot::Sender<Result<(), LeaveError>>),
+    /// Checks the authority's signature on an order to recover a span.
+    CheckRecovery(Span, Vec<u8>, oneshot::Sender<Result<(), OrderError>>),
+    /// A notice that the authority signed, to apply and pass on.
+    Announce(Vec<u8>, oneshot::Sender<Result<(), OrderError>>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LeaveError {
+    #[error(transparent)]
+    TooFewHosts(#[from] CannotLeave),
+    #[error("this node cannot hand its ranges over now; `ringkeep status` says what is wrong")]
+    NotRunning,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OrderError {
+    #[error("the order is not one that this ring's authority signed: {0}")]
+    Unauthorized(String),
+    #[error(transparent)]
+    Failed(#[from] Failure),
+}
+
+#[derive(Debug)]
+struct Shared {
+    ready: AtomicBool,
+    report: Mutex<Report>,
+    started: Instant,
+    deadline: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub struct Handle {
+    commands: mpsc::Sender<Command>,
+    shared: Arc<Shared>,
+}
+
+/// The driver's end of a [`Handle`]. A test may play the driver.
+#[derive(Debug)]
+pub struct Inbox {
+    pub commands: mpsc::Receiver<Command>,
+    shared: Arc<Shared>,
+}
+
+impl Inbox {
+    pub fn set_ready(&self, ready: bool) {
+        self.shared.ready.store(ready, Ordering::Relaxed);
+    }
+
+    pub fn update_report(&self, update: impl FnOnce(&mut Report)) {
+        update(&mut self.shared.report.lock().unwrap_or_else(PoisonError::into_inner));
+    }
+}
+
+impl Handle {
+    /// No call will take longer than `deadline`.
+    pub fn new(deadline: Duration) -> (Handle, Inbox) {
+        let (sender, commands) = mpsc::channel(QUEUED_MAX);
+        let shared = Arc::new(Shared {
+            ready: AtomicBool::new(false),
+            report: Mutex::new(Report { version: env!("CARGO_PKG_VERSION"), ..Report::default() }),
+            started: Instant::now(),
+            deadline,
+        });
+        (Handle { commands: sender, shared: Arc::clone(&shared) }, Inbox { commands, shared })
+    }
+
+    /// Submits the request now, not when the future is first polled, so calls reach the node in order.
+    ///
+    /// [`Request::Recover`] belongs in [`Handle::recover`], which checks the operator's authority.
+    pub fn call(&self, request: Request) -> Call {
+        let (unanswered, wait) = match request {
+            Request::Write(_) | Request::Recover(_) => (Failure::OutcomeUnknown, self.shared.deadline),
+            Request::Inspect(None) => (Failure::Unavailable, LOCAL_DEADLINE),
+            _ => (Failure::Unavailable, self.shared.deadline),
+        };
+        let (reply, answer) = oneshot::channel();
+        let unanswered = match self.commands.try_send(Command::Call(request, reply)) {
+            Ok(()) => unanswered,
+            Err(TrySendError::Full(_)) => Failure::Overloaded,
+            Err(TrySendError::Closed(_)) => Failure::Stopping,
+        };
+        Call { answer, unanswered, expiry: Instant::now() + wait, timer: None }
+    }
+
+    /// Whether the node takes requests for any key.
+    pub fn is_ready(&self) -> bool {
+        self.shared.ready.load(Ordering::Relaxed)
+    }
+
+    /// Never waits for the protocol or the disk.
+    pub fn report(&self) -> Report {
+        let report = self.shared.report.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        Report { uptime: self.shared.started.elapsed(), ..report }
+    }
+
+    /// Every live peer that this node knows of, in ID order. Empty while its disk has failed.
+    pub async fn known_peers(&self) -> Vec<Peer> {
+        self.ask(Command::KnownPeers, LOCAL_DEADLINE).await.unwrap_or_default()
+    }
+
+    /// Returns once the handover has begun. The process exits when it is done.
+    pub async fn leave(&self) -> Result<(), LeaveError> {
+        self.ask(Command::Leave, self.shared.deadline).await.unwrap_or(Err(LeaveError::NotRunning))
+    }
+
+    /// Rebuilds a span that has lost its quorum, if the authority signed `order` for that span.
+    pub async fn recover(&self, span: Span, order: Vec<u8>) -> Result<(), OrderError> {
+        let checked = self.ask(|reply| Command::CheckRecovery(span, order, reply), LOCAL_DEADLINE);
+        checked.await.ok_or(Failure::Unavailable)??;
+        self.call(Request::Recover(span)).await?;
+        Ok(())
+    }
+
+    /// Applies a notice that the authority signed, such as a revocation, and spreads it through the ring.
+    pub async fn announce(&self, notice: Vec<u8>) -> Result<(), OrderError> {
+        let applied = self.ask(|reply| Command::Announce(notice, reply), self.shared.deadline);
+        applied.await.ok_or(Failure::OutcomeUnknown)?
+    }
+
+    async fn ask<T>(&self, command: impl FnOnce(oneshot::Sender<T>) -> Command, wait: Duration) -> Option<T> {
+        let (reply, answer) = oneshot::channel();
+        let exchange = async {
+            self.commands.send(command(reply)).await.ok()?;
+            answer.await.ok()
+        };
+        timeout(wait, exchange).await.ok().flatten()
+    }
+}
+
+/// A request on its way. Dropping this does not withdraw it.
+#[derive(Debug)]
+#[must_use]
+pub struct Call {
+    answer: oneshot::Receiver<Answer>,
+    /// What to say if the node never does.
+    unanswered: Failure,
+    expiry: Instant,
+    /// Set only once someone has to wait, which most calls in a pipeline never do.
+    timer: Option<Pin<Box<Sleep>>>,
+}
+
+impl Future for Call {
+    type Output = Answer;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Answer> {
+        if let Poll::Ready(answer) = Pin::new(&mut self.answer).poll(cx) {
+            return Poll::Ready(answer.unwrap_or(Err(self.unanswered)));
+        }
+        let expiry = self.expiry;
+        ready!(self.timer.get_or_insert_with(|| Box::pin(sleep_until(expiry))).as_mut().poll(cx));
+        Poll::Ready(Err(self.unanswered))
+    }
+}
