@@ -1,0 +1,71 @@
+//! The result of a walk of the whole ring.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Peer, RingId};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Check {
+    /// The ring is whole, and every range is on its rightful hosts alone, settled and in step.
+    pub ok: bool,
+    /// The ring nodes that answered. Each owns one range.
+    pub nodes: u64,
+    pub hosts: u64,
+    pub replicas: u8,
+    /// The ranges with nothing wrong.
+    pub healthy_ranges: u64,
+    /// Live records, each counted once.
+    pub keys: u64,
+    pub bytes: u64,
+    pub elapsed_ms: u64,
+    pub problem_count: u64,
+    /// The first 1,000 problems, the gravest first.
+    pub problems: Vec<Finding>,
+    /// Every range that waits for members that don't answer.
+    pub no_quorum: Vec<LostRange>,
+    /// Nodes that others spoke of, and that didn't answer.
+    pub unreachable: Vec<Peer>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Finding {
+    pub kind: FindingKind,
+    /// The whole problem in plain words.
+    pub detail: String,
+    /// The range concerned, if any: the IDs after `start`, up to and including `end`.
+    pub start: Option<RingId>,
+    pub end: Option<RingId>,
+    /// The nodes concerned.
+    pub nodes: Vec<Peer>,
+}
+
+/// The gravest come first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum FindingKind {
+    NoQuorum,
+    BrokenRing,
+    NodeTrouble,
+    OutOfStep,
+    MissingCopy,
+    StrayCopy,
+    Unsettled,
+}
+
+/// The IDs after `start`, up to and including `end`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LostRange {
+    pub start: RingId,
+    pub end: RingId,
+    /// The nodes that still hold a copy.
+    pub survivors: Vec<Survivor>,
+    pub waiting_for: Vec<Peer>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Survivor {
+    pub node: Peer,
+    pub keys: u64,
+    pub epoch: u64,
+}

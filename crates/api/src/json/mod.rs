@@ -1,0 +1,62 @@
+//! Every JSON shape of the HTTP port. Any request may fail with a [`Problem`].
+//!
+//! | request | body or query | reply |
+//! | --- | --- | --- |
+//! | `GET`, `PUT`, `DELETE /v1/keys/{key}` | the value's bytes | 200 with the bytes; 201 or 204; 204 |
+//! | `GET /v1/keys` | [`ListQuery`] | [`Listing`] |
+//! | `POST /v1/batch/get` | [`BatchGet`] | [`BatchReply`] |
+//! | `POST /v1/batch/put` | [`BatchPut`] | [`BatchReply`] |
+//! | `GET /v1/locate/{key}` | `?route=fingers` | [`Location`] |
+//! | `GET /v1/ids/{id}` | `?route=fingers` | [`Location`] of an ID |
+//! | `GET /v1/status` | | [`Status`] |
+//! | `GET /v1/peers` | | [`Peers`] |
+//! | `GET /v1/peers/{id}/status` | | [`Status`] of that node |
+//! | `GET /v1/check` | | [`Check`], with 200 whatever it found |
+//! | `POST /v1/leave` | | 202 with [`Status`], or 409 |
+//! | `POST /v1/recover` | [`Recover`] | 204 |
+//! | `POST /v1/announce` | [`Order`] | 204 |
+
+mod check;
+mod records;
+mod scalars;
+mod status;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+pub use check::{Check, Finding, FindingKind, LostRange, Survivor};
+pub use records::{
+    BATCH_BODY_MAX, BATCH_ITEMS_MAX, BatchGet, BatchPut, BatchReply, LIST_LIMIT_MAX, ListQuery, Listing,
+    Outcome, Put, Record,
+};
+pub use scalars::{BadId, Blob, RingId};
+pub use status::{Counters, Location, Peer, Peers, Phase, Range, Status};
+
+/// An error, as `application/problem+json` (RFC 9457).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Problem {
+    pub status: u16,
+    pub title: String,
+    /// The cause and the cure.
+    pub detail: String,
+    /// A stable name for programs, such as `no_such_key`, `overloaded` or `outcome_unknown`.
+    pub code: String,
+}
+
+/// Rebuilds the IDs from `first` to `last` from the replicas that still answer. It may lose writes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Recover {
+    pub first: RingId,
+    pub last: RingId,
+    /// The authority's signed order to recover exactly this span.
+    pub order: Blob,
+}
+
+/// An order to spread through the ring, such as a revocation.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Order {
+    /// Signed by the ring's authority.
+    pub order: Blob,
+}

@@ -1,0 +1,97 @@
+//! Many records at a time: listings and batches.
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{Blob, Problem, RingId};
+
+pub const BATCH_ITEMS_MAX: usize = 1000;
+/// Room for the largest record, even if JSON spends six characters on each of its bytes.
+pub const BATCH_BODY_MAX: usize = 8 << 20;
+pub const LIST_LIMIT_MAX: u32 = 10_000;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ListQuery {
+    /// The first ID to list: the last page's `next`, or the start of a part. Defaults to the lowest ID.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<RingId>,
+    /// The last ID to list. Defaults to the highest ID.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub last: Option<RingId>,
+    /// The most records in the page. Defaults to 1,000.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[param(minimum = 1, maximum = 10_000)]
+    pub limit: Option<u32>,
+    /// Whether to send values as well as keys.
+    #[serde(default)]
+    #[param(required = false)]
+    pub values: bool,
+}
+
+/// Records in the order of their keys' IDs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Listing {
+    /// May be short or empty although more follow.
+    pub records: Vec<Record>,
+    /// The next page's `cursor`, or null at the end.
+    pub next: Option<RingId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Record {
+    pub key: Blob,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub value: Option<Blob>,
+    /// The ETag, without its quotes.
+    pub version: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BatchGet {
+    #[schema(max_items = 1000)]
+    pub keys: Vec<Blob>,
+}
+
+/// Not atomic. Puts to one key take effect in the order given.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BatchPut {
+    #[schema(max_items = 1000)]
+    pub records: Vec<Put>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Put {
+    pub key: Blob,
+    pub value: Blob,
+    /// Write only over this version.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub if_version: Option<String>,
+    /// Write only if the key is missing.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub if_absent: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct BatchReply {
+    /// One for each item, in order.
+    pub results: Vec<Outcome>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Outcome {
+    /// What the same request alone would have got: 200, 201, 204, 404, 412, 413, 414, 503 or 504.
+    pub status: u16,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub value: Option<Blob>,
+    /// The ETag, without its quotes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub version: Option<String>,
+    /// Present if `status` is 400 or more.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub problem: Option<Problem>,
+}

@@ -1,0 +1,91 @@
+//! How IDs and raw bytes are written in JSON.
+
+use std::fmt;
+use std::str::FromStr;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
+use ringkeep_core::Id;
+use serde::{Deserialize, Serialize, Serializer};
+use utoipa::openapi::{RefOr, Schema};
+use utoipa::{PartialSchema, ToSchema};
+
+/// A point on the ring, as 32 hex digits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(try_from = "String", into = "String")]
+#[schema(value_type = String, pattern = "^[0-9a-fA-F]{32}$")]
+pub struct RingId(pub Id);
+
+#[derive(Debug, thiserror::Error)]
+#[error("an ID is exactly 32 hex digits")]
+pub struct BadId;
+
+impl FromStr for RingId {
+    type Err = BadId;
+
+    fn from_str(hex: &str) -> Result<RingId, BadId> {
+        let well_formed = hex.len() == 32 && hex.bytes().all(|digit| digit.is_ascii_hexdigit());
+        hex.parse().ok().filter(|_| well_formed).map(RingId).ok_or(BadId)
+    }
+}
+
+impl TryFrom<String> for RingId {
+    type Error = BadId;
+
+    fn try_from(hex: String) -> Result<RingId, BadId> {
+        hex.parse()
+    }
+}
+
+impl From<RingId> for String {
+    fn from(id: RingId) -> String {
+        id.to_string()
+    }
+}
+
+impl fmt::Display for RingId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Any bytes: a string if they are UTF-8, and `{"base64": "..."}` if not. Input may use either form.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Deserialize)]
+#[serde(try_from = "BlobText")]
+pub struct Blob(pub Bytes);
+
+impl ToSchema for Blob {}
+
+impl PartialSchema for Blob {
+    fn schema() -> RefOr<Schema> {
+        BlobText::schema()
+    }
+}
+
+/// Bytes, as UTF-8 text or in base64.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(untagged, deny_unknown_fields, expecting = r#"expected a string or {"base64": "..."}"#)]
+enum BlobText {
+    Utf8(String),
+    Binary { base64: String },
+}
+
+impl TryFrom<BlobText> for Blob {
+    type Error = base64::DecodeError;
+
+    fn try_from(text: BlobText) -> Result<Blob, Self::Error> {
+        match text {
+            BlobText::Utf8(text) => Ok(Blob(text.into())),
+            BlobText::Binary { base64 } => Ok(Blob(BASE64_STANDARD.decode(base64)?.into())),
+        }
+    }
+}
+
+impl Serialize for Blob {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        match str::from_utf8(&self.0) {
+            Ok(text) => serializer.serialize_str(text),
+            Err(_) => BlobText::Binary { base64: BASE64_STANDARD.encode(&self.0) }.serialize(serializer),
+        }
+    }
+}

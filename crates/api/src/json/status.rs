@@ -1,0 +1,203 @@
+//! What a node says about itself and its peers.
+
+use ringkeep_core::{self as core, Intake, RangePhase};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::RingId;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Peer {
+    pub id: RingId,
+    /// Its address for other peers.
+    pub addr: String,
+    /// Its failure domain. Anyone who runs a node chooses this text.
+    pub host: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Peers {
+    /// The live nodes that this node knows of, in ID order.
+    pub peers: Vec<Peer>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Location {
+    pub key_id: RingId,
+    pub owner: Peer,
+    /// Includes the owner.
+    pub replicas: Vec<Peer>,
+    pub hops: u32,
+    /// The owner's range is the IDs after this one, up to its own.
+    pub range_start: RingId,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    pub id: RingId,
+    pub addr: String,
+    pub host: String,
+    pub predecessor: Option<Peer>,
+    pub successors: Vec<Peer>,
+    /// Every range that this node holds a copy of.
+    pub ranges: Vec<Range>,
+    /// Whether the node takes requests for any key.
+    pub ready: bool,
+    /// What needs a person's attention, in plain words. Empty when all is well.
+    pub problems: Vec<String>,
+    /// The ring's lasting identity, drawn when it first had three hosts.
+    pub lineage: Option<String>,
+    pub replicas: u8,
+    pub leaving: bool,
+    /// False if the node is full, leaving, or has trouble with its disk.
+    pub takes_ranges: bool,
+    pub disk_stalled: bool,
+    /// Whether the disk holds records that a recovery passed over.
+    pub has_set_aside: bool,
+    pub known_peers: u32,
+    pub counters: Counters,
+}
+
+/// The IDs after `start`, up to and including `end`. Equal bounds mean the whole ring.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Range {
+    pub start: RingId,
+    pub end: RingId,
+    /// Live records.
+    pub keys: u64,
+    /// Equal on replicas that are in step.
+    pub digest: String,
+    /// Caught up and a full member, with no move under way.
+    pub settled: bool,
+    pub bytes: u64,
+    pub tombstones: u64,
+    pub phase: Phase,
+    pub epoch: u64,
+    /// Whether this node orders the range's writes.
+    pub owning: bool,
+    pub members: Vec<Peer>,
+    /// In the phase `no_quorum`, the members that don't answer.
+    pub waiting_for: Vec<Peer>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    Settled,
+    /// Its roster or its owner is changing, or another member is catching up.
+    Moving,
+    /// This node is still receiving its records.
+    Copying,
+    /// It has moved on, and this copy goes once the new members have theirs.
+    HandingOver,
+    /// The ring has never had three hosts.
+    Founding,
+    NoQuorum,
+}
+
+/// Totals since the node started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct Counters {
+    pub roster_changes: u64,
+    pub claims: u64,
+    pub copied_bytes_sent: u64,
+    pub copied_bytes_received: u64,
+    pub slow_gets: u64,
+    pub redirected_writes: u64,
+    pub finger_lookups: u64,
+}
+
+impl From<&core::Peer> for Peer {
+    fn from(peer: &core::Peer) -> Peer {
+        Peer { id: RingId(peer.id()), addr: peer.contact.addr.to_string(), host: peer.host.clone() }
+    }
+}
+
+impl Peer {
+    pub(crate) fn list<'a>(peers: impl IntoIterator<Item = &'a core::Peer>) -> Vec<Peer> {
+        peers.into_iter().map(Peer::from).collect()
+    }
+}
+
+impl From<&core::Status> for Status {
+    fn from(status: &core::Status) -> Status {
+        let Peer { id, addr, host } = Peer::from(&status.me);
+        let counters = status.counters;
+        Status {
+            id,
+            addr,
+            host,
+            predecessor: status.predecessor.as_ref().map(Peer::from),
+            successors: Peer::list(&status.successors),
+            ranges: status.ranges.iter().map(Range::from).collect(),
+            ready: status.ready,
+            problems: problems(status),
+            lineage: status.lineage.map(|lineage| lineage.to_string()),
+            replicas: status.replicas,
+            leaving: status.leaving,
+            takes_ranges: status.me.intake == Intake::Open,
+            disk_stalled: status.disk_stalled,
+            has_set_aside: status.has_set_aside,
+            known_peers: status.known_peers,
+            counters: Counters {
+                roster_changes: counters.roster_changes,
+                claims: counters.claims,
+                copied_bytes_sent: counters.copied_bytes_sent,
+                copied_bytes_received: counters.copied_bytes_received,
+                slow_gets: counters.slow_gets,
+                redirected_writes: counters.redirected_writes,
+                finger_lookups: counters.finger_lookups,
+            },
+        }
+    }
+}
+
+impl From<&core::RangeStatus> for Range {
+    fn from(range: &core::RangeStatus) -> Range {
+        Range {
+            start: RingId(range.start),
+            end: RingId(range.end),
+            keys: range.keys,
+            digest: format!("{:032x}", range.digest),
+            settled: range.settled,
+            bytes: range.bytes,
+            tombstones: range.tombstones,
+            phase: match range.phase {
+                RangePhase::Settled => Phase::Settled,
+                RangePhase::Moving => Phase::Moving,
+                RangePhase::Copying => Phase::Copying,
+                RangePhase::HandingOver => Phase::HandingOver,
+                RangePhase::Founding => Phase::Founding,
+                RangePhase::NoQuorum => Phase::NoQuorum,
+            },
+            epoch: range.epoch,
+            owning: range.owning,
+            members: Peer::list(&range.members),
+            waiting_for: Peer::list(&range.waiting_for),
+        }
+    }
+}
+
+fn problems(status: &core::Status) -> Vec<String> {
+    let in_phase = |phase| status.ranges.iter().any(|range| range.phase == phase);
+    let founding = in_phase(RangePhase::Founding);
+    [
+        (founding, "The ring takes no writes until it has three hosts. Add nodes on other hosts."),
+        (
+            !status.ready && !founding && !status.leaving,
+            "This node takes no requests yet. If that lasts, see that it can reach its peers.",
+        ),
+        (
+            in_phase(RangePhase::NoQuorum),
+            "Some ranges have no quorum. `ringkeep check` names the nodes that they wait for.",
+        ),
+        (status.disk_stalled, "The disk has stopped answering. Check it."),
+        (status.me.intake == Intake::Full, "This node is full, and declines new ranges. Give it more space."),
+        (status.has_set_aside, "A recovery set some of this node's records aside. Tell the ring's operator."),
+    ]
+    .into_iter()
+    .filter(|(applies, _)| *applies)
+    .map(|(_, words)| words.to_owned())
+    .collect()
+}
