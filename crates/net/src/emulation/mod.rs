@@ -1,0 +1,2 @@
+mod plan;
+pub use plan::{EMULATE_ENV, Emulation, Ports, RegionBy, Wan};

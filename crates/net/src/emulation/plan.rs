@@ -1,0 +1,133 @@
+//! The file that describes an emulated network. Every process that reads it draws the same network.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+/// Names the file of an [`Emulation`]. Without it, nothing is emulated.
+pub const EMULATE_ENV: &str = "RINGKEEP_EMULATE";
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Emulation {
+    pub wan: Option<Wan>,
+    pub region_by: RegionBy,
+    /// The share of nodes that send everything `slow_ms` late.
+    pub slow_percent: f64,
+    pub slow_ms: f64,
+    /// The share of pairs that can't talk, in either direction.
+    pub cut_pair_percent: f64,
+    /// One-way blocks, from the first peer ports to the second.
+    pub blocked: Vec<(Ports, Ports)>,
+    /// Whether to follow changes to the file, which then take up to 100 ms.
+    pub watch: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Wan {
+    pub regions: Vec<String>,
+    pub share: Vec<f64>,
+    pub round_trip_ms: Vec<Vec<f64>>,
+    /// A round trip takes up to this much longer: up to half of it each way.
+    pub jitter_ms: f64,
+    /// Of datagrams, each way.
+    pub loss_percent: f64,
+    /// For each node. Zero means no cap.
+    pub uplink_mbit_s: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RegionBy {
+    /// A region for each node.
+    #[default]
+    Addr,
+    /// A region for each machine.
+    Ip,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Ports {
+    One(u16),
+    Many(Vec<u16>),
+}
+
+impl Ports {
+    fn contains(&self, port: u16) -> bool {
+        match self {
+            Ports::One(one) => *one == port,
+            Ports::Many(many) => many.contains(&port),
+        }
+    }
+}
+
+impl Emulation {
+    pub fn read(path: &Path) -> io::Result<Emulation> {
+        let emulation: Emulation = serde_json::from_slice(&std::fs::read(path)?)?;
+        emulation.check().map_err(|why| io::Error::new(io::ErrorKind::InvalidData, why))?;
+        Ok(emulation)
+    }
+
+    /// Replaces the file in one step, so that a watching node never reads half of it.
+    pub fn write(&self, path: &Path) -> io::Result<()> {
+        let draft = path.with_extension("draft");
+        std::fs::write(&draft, serde_json::to_vec(self)?)?;
+        std::fs::rename(draft, path)
+    }
+
+    fn check(&self) -> Result<(), &'static str> {
+        let is_delay = |ms: &f64| (0.0..=600_000.0).contains(ms);
+        let Some(wan) = &self.wan else {
+            return is_delay(&self.slow_ms).then_some(()).ok_or("slow_ms must be 0 to 600,000");
+        };
+        let count = wan.share.len();
+        if count == 0
+            || wan.round_trip_ms.len() != count
+            || wan.round_trip_ms.iter().any(|row| row.len() != count)
+        {
+            return Err("round_trip_ms needs a row and a column for each share");
+        }
+        if !wan.round_trip_ms.iter().flatten().chain([&wan.jitter_ms, &self.slow_ms]).all(is_delay) {
+            return Err("delays must be 0 to 600,000 ms");
+        }
+        (wan.uplink_mbit_s == 0.0 || wan.uplink_mbit_s >= 0.001)
+            .then_some(())
+            .ok_or("uplink_mbit_s must be 0, or 0.001 or more")
+    }
+
+    /// The index in [`Wan::regions`] of the node with this peer address, or 0 if there is no `wan`.
+    pub fn region_of(&self, addr: SocketAddr) -> usize {
+        let Some(wan) = &self.wan else { return 0 };
+        let port = if self.region_by == RegionBy::Ip { 0 } else { addr.port() };
+        let mut left = draw(0, &[SocketAddr::new(addr.ip(), port)]) * wan.share.iter().sum::<f64>();
+        let found = wan.share.iter().position(|share| {
+            left -= share;
+            left < 0.0
+        });
+        found.unwrap_or(0)
+    }
+
+    pub fn is_slow(&self, addr: SocketAddr) -> bool {
+        draw(1, &[addr]) * 100.0 < self.slow_percent
+    }
+
+    /// Whether everything from one peer address to another is lost.
+    pub fn is_blocked(&self, from: SocketAddr, to: SocketAddr) -> bool {
+        self.blocked
+            .iter()
+            .any(|(senders, receivers)| senders.contains(from.port()) && receivers.contains(to.port()))
+            || draw(2, &[from.min(to), from.max(to)]) * 100.0 < self.cut_pair_percent
+    }
+}
+
+/// A number from 0 up to 1 that depends on the arguments alone.
+fn draw(purpose: u64, addrs: &[SocketAddr]) -> f64 {
+    let hash = addrs.iter().fold(purpose, |seed, addr| {
+        xxhash_rust::xxh3::xxh3_64_with_seed(&crate::wire::addr_bytes(*addr), seed)
+    });
+    (hash >> 11) as f64 / (1u64 << 53) as f64
+}
