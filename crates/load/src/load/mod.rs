@@ -1,0 +1,177 @@
+//! Sends requests and records what came of them: open-loop load, and scripts such as a preload.
+
+mod http;
+mod prober;
+mod resp;
+mod script;
+mod worker;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use crate::clock::{self, Micros, SECOND};
+use crate::dataset::{Dataset, mix};
+use crate::history::{History, Record};
+use crate::targets::Targets;
+use crate::workload::{Generator, Workload};
+use prober::Prober;
+pub use script::{preload, read_back, run_script};
+use worker::Worker;
+
+const HAND_IN_EVERY: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Protocol {
+    Http,
+    /// The Redis protocol, pipelined.
+    Resp,
+}
+
+#[derive(Clone, Debug)]
+pub struct LoadOptions {
+    pub dataset: Dataset,
+    pub workload: Workload,
+    /// Requests a second from this generator.
+    pub rate: f64,
+    pub protocol: Protocol,
+    pub threads: usize,
+    /// This generator's number, among those that share the data set.
+    pub generator: u16,
+    /// When the first request is due. By default, at once.
+    pub start: Option<Micros>,
+    /// By default the load runs until it is stopped.
+    pub duration: Option<Duration>,
+    pub token: Option<String>,
+    /// When to give up on a silent node. It is above the nodes' own deadline.
+    pub timeout: Duration,
+    /// Redis connections from each thread to each node, for gets and for writes. Requests share one
+    /// only when all are busy, since a slow answer holds up those behind it.
+    pub connections: usize,
+    /// The requests that a script keeps in flight, over all threads.
+    pub window: usize,
+    /// How long a preload or a read-back keeps trying without any success.
+    pub patience: Duration,
+}
+
+impl LoadOptions {
+    pub fn new(dataset: Dataset, workload: Workload, rate: f64) -> LoadOptions {
+        LoadOptions {
+            dataset,
+            workload,
+            rate,
+            protocol: Protocol::Http,
+            threads: 1,
+            generator: 0,
+            start: None,
+            duration: None,
+            token: None,
+            timeout: Duration::from_secs(15),
+            connections: 16,
+            window: 512,
+            patience: Duration::from_secs(60),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Shared {
+    stop: AtomicBool,
+    batches: Mutex<Vec<Vec<Record>>>,
+}
+
+/// Open-loop load on threads of its own: each request is sent when it is due, whatever became of the last.
+pub struct Load {
+    dataset: Dataset,
+    start: Micros,
+    shared: Arc<Shared>,
+    threads: Vec<JoinHandle<()>>,
+    _prober: Prober,
+}
+
+impl Load {
+    /// Returns once every target has been probed.
+    pub fn start(targets: &Targets, options: LoadOptions) -> Load {
+        let prober = Prober::start(targets, &options);
+        let start = options.start.unwrap_or_else(|| clock::now() + SECOND / 50);
+        let shared = Arc::new(Shared::default());
+        let spawn = |thread| {
+            let (targets, options, shared) = (targets.clone(), options.clone(), shared.clone());
+            std::thread::spawn(move || {
+                Worker::run(targets, options, async |worker| offer(worker, thread, start, &shared).await)
+            })
+        };
+        let threads = (0..options.threads).map(spawn).collect();
+        Load { dataset: options.dataset, start, shared, threads, _prober: prober }
+    }
+
+    /// When the first request was due.
+    pub fn started(&self) -> Micros {
+        self.start
+    }
+
+    /// Takes the records finished so far. They will not be in a later result.
+    pub fn drain(&self) -> History {
+        let batches = std::mem::take(&mut *self.shared.batches.lock());
+        History { dataset: self.dataset, records: batches.concat() }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.threads.iter().all(JoinHandle::is_finished)
+    }
+
+    /// Sends no more, and waits for the requests in flight.
+    pub fn stop(self) -> History {
+        self.shared.stop.store(true, Ordering::Relaxed);
+        self.finish()
+    }
+
+    /// Waits out [`LoadOptions::duration`] and the requests in flight.
+    pub fn finish(mut self) -> History {
+        for thread in std::mem::take(&mut self.threads) {
+            thread.join().expect("a load thread panicked");
+        }
+        self.drain()
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.shared.stop.store(true, Ordering::Relaxed);
+    }
+}
+
+async fn offer(worker: &std::rc::Rc<Worker>, thread: usize, start: Micros, shared: &Shared) {
+    let options = &worker.options;
+    // The start is in the seed so that two loads on one data set never repeat a write.
+    let seed = mix(&[options.dataset.seed, options.generator.into(), thread as u64, start]);
+    let mut generator = Generator::new(options.workload.clone(), options.dataset.keys, seed);
+    let end = options.duration.map_or(Micros::MAX, |duration| start + clock::micros(duration));
+    // Generators that start together must not all send in the same instant.
+    let phase = f64::from(mix(&[options.generator.into()]) as u16) / 65536.0;
+    let due = |serial: usize| start.saturating_add(((serial as f64 + phase) / options.rate * 1e6) as Micros);
+    let mut serial = thread;
+    let mut handed_in = start;
+    loop {
+        let now = clock::now();
+        let offering = due(serial) < end && !shared.stop.load(Ordering::Relaxed);
+        while offering && due(serial) <= now.min(end - 1) {
+            worker.submit(generator.next_request(), due(serial));
+            serial += options.threads;
+        }
+        let finished = !offering && worker.in_flight() == 0;
+        if finished || now > handed_in + clock::micros(HAND_IN_EVERY) {
+            shared.batches.lock().push(worker.take_records());
+            handed_in = now;
+        }
+        if finished {
+            return;
+        }
+        let pause = if offering { clock::until(due(serial)) } else { HAND_IN_EVERY };
+        tokio::time::sleep(pause.clamp(Duration::from_micros(1), HAND_IN_EVERY)).await;
+    }
+}

@@ -1,0 +1,320 @@
+//! A ring of real `ringkeep` processes on this machine, or this machine's part of a larger one.
+
+mod observe;
+mod process;
+pub mod status;
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::ops::Range;
+use std::path::PathBuf;
+use std::process::{Command, ExitStatus};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rand::seq::IndexedRandom;
+use ringkeep_net::{EMULATE_ENV, Ports};
+pub use ringkeep_net::{Emulation, Wan};
+
+use crate::targets::{Endpoint, Targets};
+pub use process::{NodeSpec, Process, Signal};
+
+const SEEDS: usize = 3;
+const JOIN_LIMIT: Duration = Duration::from_secs(120);
+const JOIN_WAVE_MAX: usize = 64;
+
+/// An assumed internet: eight regions, with jitter, loss and 10 Mbit/s uplinks.
+pub fn wan() -> Emulation {
+    let wan = serde_json::from_str(include_str!("../../data/wan.json")).expect("wan.json is valid");
+    Emulation { wan: Some(wan), ..Emulation::default() }
+}
+
+#[derive(Clone, Debug)]
+pub struct RingOptions {
+    pub binary: PathBuf,
+    /// Holds `nodeN/` and `nodeN.log` for each node. It is left in place afterwards.
+    pub dir: PathBuf,
+    pub replicas: u8,
+    /// Of the peer ports. By default a random loopback address, so that rings side by side never meet.
+    pub ip: IpAddr,
+    /// Of the client ports. By default `ip` if that is a loopback address, or else 127.0.0.1.
+    pub client_ip: Option<IpAddr>,
+    /// Each node takes the next three free ports from here up.
+    pub base_port: u16,
+    /// Set `watch` in it if it is to change, as it does for [`Ring::cut`].
+    pub emulation: Option<Emulation>,
+    pub args: Vec<String>,
+    pub env: Vec<(String, String)>,
+    /// Lists for `taskset -c`, given to the nodes in turn.
+    pub cpus: Vec<String>,
+}
+
+impl RingOptions {
+    pub fn new(binary: impl Into<PathBuf>, dir: impl Into<PathBuf>) -> RingOptions {
+        RingOptions {
+            binary: binary.into(),
+            dir: dir.into(),
+            replicas: 7,
+            ip: Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1).into(),
+            client_ip: None,
+            base_port: 15000,
+            emulation: None,
+            args: Vec::new(),
+            env: Vec::new(),
+            cpus: Vec::new(),
+        }
+    }
+}
+
+pub struct Node {
+    pub spec: NodeSpec,
+    /// `None` before it starts and after a kill.
+    pub process: Option<Process>,
+    /// Whether it was told to stop or to leave.
+    dismissed: bool,
+}
+
+/// Nodes are numbered in the order they were made, and keep their numbers. Dropping it kills them all.
+pub struct Ring {
+    pub options: RingOptions,
+    pub nodes: Vec<Node>,
+    pub invitation: PathBuf,
+    /// Nodes elsewhere. If there are none, newcomers join through this ring's own.
+    seeds: Vec<SocketAddr>,
+    targets: Targets,
+    next_port: u16,
+    errands: Vec<Process>,
+}
+
+impl Ring {
+    /// Founds a ring and grows it. Node `i` is on host `host{i % hosts}`. Returns once all are ready.
+    pub fn start(options: RingOptions, nodes: usize, hosts: usize) -> Result<Ring> {
+        let mut ring = Ring::found(options, "host0")?;
+        while ring.nodes.len() < nodes {
+            // No node is ready before there are three hosts.
+            let size = (ring.nodes.len() * 2).clamp(3, ring.nodes.len() + JOIN_WAVE_MAX).min(nodes);
+            for index in ring.nodes.len()..size {
+                ring.add(&format!("host{}", index % hosts))?;
+            }
+            ring.wait_ready(JOIN_LIMIT)?;
+        }
+        ring.wait_ready(JOIN_LIMIT)?;
+        Ok(ring)
+    }
+
+    /// Runs `init` and `invite`, and starts node 0.
+    pub fn found(options: RingOptions, host: &str) -> Result<Ring> {
+        let invitation = options.dir.join("invitation");
+        let mut ring = Ring::attach(options, invitation, Vec::new())?;
+        let founder = ring.create(host)?;
+        let (data, invitation) =
+            (ring.nodes[founder].spec.data.to_string_lossy(), ring.invitation.to_string_lossy());
+        ring.run(&["init", "--data", &data, "--replicas", &ring.options.replicas.to_string()])?;
+        ring.run(&["invite", "--data", &data, "--out", &invitation])?;
+        ring.nodes[founder].spec.invite = None;
+        ring.restart(founder)?;
+        Ok(ring)
+    }
+
+    /// No nodes yet. Those that are added join a ring that exists.
+    pub fn attach(options: RingOptions, invitation: PathBuf, seeds: Vec<SocketAddr>) -> Result<Ring> {
+        let RingOptions { binary, dir, base_port, .. } = &options;
+        ensure!(binary.is_file(), "{} does not exist; run `cargo build --release`", binary.display());
+        std::fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+        let (next_port, targets) = (*base_port, Targets::default());
+        let ring =
+            Ring { options, nodes: Vec::new(), invitation, seeds, targets, next_port, errands: Vec::new() };
+        ring.write_emulation()?;
+        Ok(ring)
+    }
+
+    /// Follows the nodes as they start and stop.
+    pub fn targets(&self) -> Targets {
+        self.targets.clone()
+    }
+
+    /// Starts a new node, and does not wait for it.
+    pub fn add(&mut self, host: &str) -> Result<usize> {
+        let node = self.create(host)?;
+        self.restart(node)?;
+        Ok(node)
+    }
+
+    /// A new node whose spec can be altered before [`Ring::restart`] starts it.
+    pub fn create(&mut self, host: &str) -> Result<usize> {
+        let index = self.nodes.len();
+        let (endpoint, peer) = self.take_ports()?;
+        let mut join = self.seeds.clone();
+        if join.is_empty() {
+            join = self.members().into_iter().map(|node| self.nodes[node].spec.peer).collect();
+        }
+        let RingOptions { binary, dir, args, env, cpus, emulation, .. } = &self.options;
+        let emulate =
+            emulation.as_ref().map(|_| (EMULATE_ENV.into(), self.emulation_path().display().to_string()));
+        let spec = NodeSpec {
+            binary: binary.clone(),
+            data: dir.join(format!("node{index}")),
+            log: dir.join(format!("node{index}.log")),
+            endpoint,
+            peer,
+            host: host.to_owned(),
+            invite: Some(self.invitation.clone()),
+            join: join.sample(&mut rand::rng(), SEEDS).copied().collect(),
+            args: args.clone(),
+            env: env.iter().cloned().chain(emulate).collect(),
+            cpus: cpus.iter().cycle().nth(index).cloned(),
+        };
+        self.nodes.push(Node { spec, process: None, dismissed: false });
+        Ok(index)
+    }
+
+    /// Starts a node from its spec, after killing it if it runs.
+    pub fn restart(&mut self, node: usize) -> Result<()> {
+        self.kill(node);
+        let node = &mut self.nodes[node];
+        (node.process, node.dismissed) = (Some(node.spec.spawn()?), false);
+        self.targets.add(node.spec.endpoint);
+        Ok(())
+    }
+
+    pub fn restart_at_new_address(&mut self, node: usize) -> Result<()> {
+        self.kill(node);
+        (self.nodes[node].spec.endpoint, self.nodes[node].spec.peer) = self.take_ports()?;
+        self.restart(node)
+    }
+
+    /// SIGKILL. Its data folder stays.
+    pub fn kill(&mut self, node: usize) {
+        self.kill_all(&[node]);
+    }
+
+    /// Signals them all before it waits for any.
+    pub fn kill_all(&mut self, nodes: &[usize]) {
+        for &node in nodes {
+            if let Node { spec, process: Some(process), .. } = &mut self.nodes[node] {
+                self.targets.mark_killed(spec.endpoint);
+                process.signal(Signal::KILL);
+            }
+        }
+        nodes.iter().for_each(|&node| self.nodes[node].process = None);
+    }
+
+    /// Load goes on entering through it until a probe of its readiness fails.
+    pub fn pause(&mut self, node: usize) {
+        self.signal(node, Signal::STOP);
+    }
+
+    pub fn resume(&mut self, node: usize) {
+        self.signal(node, Signal::CONT);
+    }
+
+    /// SIGTERM. Does not wait.
+    pub fn terminate(&mut self, node: usize) {
+        self.dismiss(node);
+        self.signal(node, Signal::TERM);
+    }
+
+    /// Runs `ringkeep leave` in the background.
+    pub fn leave(&mut self, node: usize) -> Result<()> {
+        self.dismiss(node);
+        let log = std::fs::File::options().append(true).open(&self.nodes[node].spec.log)?;
+        let mut command = Process::command();
+        command.arg(&self.options.binary).args(["leave", "--node", &self.url(node)]);
+        command.stdout(log.try_clone()?).stderr(log);
+        self.errands.retain_mut(|errand| errand.exit_status().is_none());
+        self.errands.push(Process::spawn(command)?);
+        Ok(())
+    }
+
+    pub fn wait_exit(&mut self, node: usize, limit: Duration) -> Result<ExitStatus> {
+        let Node { spec, process, .. } = &mut self.nodes[node];
+        let status = process.as_mut().context("the node was not running")?.wait(limit);
+        status.with_context(|| format!("node {node} still runs after {limit:?}:\n{}", spec.log_tail()))
+    }
+
+    /// Loses everything that the first nodes send to the second. Call it twice for a cut both ways.
+    pub fn cut(&mut self, from: &[usize], to: &[usize]) -> Result<()> {
+        let ports =
+            |nodes: &[usize]| Ports::Many(nodes.iter().map(|&n| self.nodes[n].spec.peer.port()).collect());
+        let block = (ports(from), ports(to));
+        self.emulate(|emulation| emulation.blocked.push(block))
+    }
+
+    /// Ends every cut.
+    pub fn heal(&mut self) -> Result<()> {
+        self.emulate(|emulation| emulation.blocked.clear())
+    }
+
+    pub fn emulate(&mut self, edit: impl FnOnce(&mut Emulation)) -> Result<()> {
+        let emulation = self.options.emulation.as_mut().filter(|emulation| emulation.watch);
+        edit(emulation.context("the ring was not started with an emulation that has `watch` set")?);
+        self.write_emulation()
+    }
+
+    /// The nodes that were started, and not killed or told to stop since.
+    pub fn members(&self) -> Vec<usize> {
+        self.all().filter(|&n| self.nodes[n].process.is_some() && !self.nodes[n].dismissed).collect()
+    }
+
+    pub fn on_host(&self, host: &str) -> Vec<usize> {
+        self.members().into_iter().filter(|&node| self.nodes[node].spec.host == host).collect()
+    }
+
+    pub fn url(&self, node: usize) -> String {
+        format!("http://{}", self.nodes[node].spec.endpoint.http)
+    }
+
+    /// Runs a `ringkeep` command. Returns its standard output, or an error with all that it printed.
+    pub fn run(&self, args: &[&str]) -> Result<String> {
+        let output = Command::new(&self.options.binary).args(args).output();
+        let output = output.with_context(|| format!("cannot run {}", self.options.binary.display()))?;
+        let (stdout, stderr) =
+            (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+        ensure!(
+            output.status.success(),
+            "`ringkeep {}`: {}\n{stdout}{stderr}",
+            args.join(" "),
+            output.status
+        );
+        Ok(stdout.into_owned())
+    }
+
+    fn all(&self) -> Range<usize> {
+        0..self.nodes.len()
+    }
+
+    fn signal(&mut self, node: usize, signal: Signal) {
+        if let Some(process) = &mut self.nodes[node].process {
+            process.signal(signal);
+        }
+    }
+
+    fn dismiss(&mut self, node: usize) {
+        self.nodes[node].dismissed = true;
+        self.targets.remove(self.nodes[node].spec.endpoint);
+    }
+
+    fn emulation_path(&self) -> PathBuf {
+        self.options.dir.join("emulation.json")
+    }
+
+    fn write_emulation(&self) -> Result<()> {
+        let Some(emulation) = &self.options.emulation else { return Ok(()) };
+        emulation.write(&self.emulation_path()).context("cannot write the emulation file")
+    }
+
+    fn take_ports(&mut self) -> Result<(Endpoint, SocketAddr)> {
+        let RingOptions { ip, client_ip, .. } = self.options;
+        let client_ip = client_ip.unwrap_or(if ip.is_loopback() { ip } else { Ipv4Addr::LOCALHOST.into() });
+        loop {
+            let port = self.next_port;
+            self.next_port = port.checked_add(3).with_context(|| format!("no port is free on {ip}"))?;
+            let [http, resp, peer] =
+                [(client_ip, port), (client_ip, port + 1), (ip, port + 2)].map(SocketAddr::from);
+            if [http, resp, peer].iter().all(|addr| TcpListener::bind(addr).is_ok())
+                && UdpSocket::bind(peer).is_ok()
+            {
+                return Ok((Endpoint { http, resp }, peer));
+            }
+        }
+    }
+}

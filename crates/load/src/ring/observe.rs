@@ -1,0 +1,70 @@
+//! Asking a ring about itself, and waiting for it.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use rand::seq::IndexedRandom;
+
+use super::Ring;
+use super::status::{Location, Status};
+use crate::http;
+
+const POLL_EVERY: Duration = Duration::from_millis(200);
+
+impl Ring {
+    pub fn status(&self, node: usize) -> Result<Status> {
+        http::get_json(self.nodes[node].spec.endpoint.http, "/v1/status")
+    }
+
+    /// `name` must need no escaping.
+    pub fn locate(&self, via: usize, name: &str) -> Result<Location> {
+        http::get_json(self.nodes[via].spec.endpoint.http, &format!("/v1/locate/{name}"))
+    }
+
+    /// The member with this peer address.
+    pub fn node_at(&self, peer: std::net::SocketAddr) -> Option<usize> {
+        self.members().into_iter().find(|&node| self.nodes[node].spec.peer == peer)
+    }
+
+    pub fn any_member(&self) -> Result<usize> {
+        self.members().choose(&mut rand::rng()).copied().context("no node is running")
+    }
+
+    /// Fails, with its log, if a node has exited unasked, or has failed when asked to stop.
+    pub fn ensure_no_crash(&mut self) -> Result<()> {
+        for (index, node) in self.nodes.iter_mut().enumerate() {
+            if let Some(status) = node.process.as_mut().and_then(|process| process.exit_status()) {
+                let expected = node.dismissed && status.success();
+                ensure!(expected, "node {index} ended by itself, {status}:\n{}", node.spec.log_tail());
+            }
+        }
+        Ok(())
+    }
+
+    /// Until every member's `/readyz` has answered 200.
+    pub fn wait_ready(&mut self, limit: Duration) -> Result<()> {
+        let mut waiting = self.members();
+        self.wait_until(limit, |ring| {
+            waiting.retain(|&node| !http::is_ready(ring.nodes[node].spec.endpoint.http));
+            let Some(&node) = waiting.first() else { return Ok(()) };
+            bail!("nodes {waiting:?} are not ready. Node {node} says:\n{}", ring.nodes[node].spec.log_tail())
+        })
+    }
+
+    /// Until `ringkeep check` passes.
+    pub fn wait_whole(&mut self, limit: Duration) -> Result<()> {
+        self.wait_until(limit, |ring| ring.run(&["check", "--node", &ring.url(ring.any_member()?)]).map(drop))
+    }
+
+    /// Polls until `test` passes. Gives its last error after `limit`, and fails at once if a node crashes.
+    pub fn wait_until<T>(&mut self, limit: Duration, mut test: impl FnMut(&Ring) -> Result<T>) -> Result<T> {
+        let start = Instant::now();
+        loop {
+            self.ensure_no_crash()?;
+            match test(self) {
+                Err(_) if start.elapsed() < limit => std::thread::sleep(POLL_EVERY),
+                result => return result.with_context(|| format!("still so after {limit:?}")),
+            }
+        }
+    }
+}

@@ -1,0 +1,1 @@
+//! Waits and errors for each second.
