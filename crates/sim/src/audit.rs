@@ -1,0 +1,164 @@
+//! Compares what the nodes say, and what their disks hold, with what the ring calls for.
+
+use ringkeep_core::{Id, Peer, RangePhase, RangeStatus, Status, Table, place};
+
+use crate::violation::demand;
+use crate::{Checked, Fate, Violation, World};
+
+/// Every running node's status at one instant.
+pub(crate) struct Audit {
+    /// The nodes with a place on the ring, in ID order, and their machines.
+    pub nodes: Vec<(usize, Status)>,
+    replicas: usize,
+}
+
+pub(crate) fn covers(range: &RangeStatus, id: Id) -> bool {
+    id.is_within(range.start, range.end)
+}
+
+fn ids(peers: &[Peer]) -> Vec<Id> {
+    let mut ids: Vec<Id> = peers.iter().map(|peer| peer.id()).collect();
+    ids.sort_unstable();
+    ids
+}
+
+impl Audit {
+    pub fn take(world: &mut World) -> Audit {
+        let machines = world.machines.iter_mut().enumerate().filter(|(_, machine)| !machine.gateway);
+        let mut nodes: Vec<_> = machines.filter_map(|(m, machine)| Some((m, machine.status()?))).collect();
+        nodes.sort_by_key(|(_, status)| status.me.id());
+        Audit { nodes, replicas: world.settings.replicas.into() }
+    }
+
+    pub fn ranges(&self) -> impl Iterator<Item = &RangeStatus> {
+        self.nodes.iter().flat_map(|(_, status)| &status.ranges)
+    }
+
+    /// The node this many steps clockwise from the first.
+    fn nth(&self, place: usize) -> &Status {
+        &self.nodes[place % self.nodes.len()].1
+    }
+
+    pub fn successor(&self, id: Id) -> Id {
+        self.nth(self.nodes.partition_point(|(_, status)| status.me.id() < id)).me.id()
+    }
+
+    /// The running node with a member's key.
+    pub fn find(&self, member: &Peer) -> Option<&Status> {
+        self.nodes.iter().map(|(_, status)| status).find(|status| status.me.id() == member.id())
+    }
+
+    pub fn is_fresh(&self, member: &Peer) -> bool {
+        self.find(member).is_some_and(|status| status.me.boot == member.boot)
+    }
+
+    /// The first half of promise 7. The second, lookups, takes requests.
+    pub fn check_ring(&self) -> Checked {
+        let count = self.nodes.len();
+        for place in 0..count {
+            let (status, before, after) = (self.nth(place), self.nth(place + count - 1), self.nth(place + 1));
+            let id = status.me.id();
+            demand!(count == 1 || id != after.me.id(), "two copies of a node still run", "{id:?}");
+            demand!(status.ready || status.leaving, "promise 7: a node is not ready", "{id:?}");
+            let told =
+                (status.predecessor.as_ref().map(|p| p.id()), status.successors.first().map(|p| p.id()));
+            let truth = (Some(before.me.id()), Some(after.me.id()));
+            demand!(
+                count == 1 || told == truth,
+                "promise 7: a node has the wrong neighbours",
+                "{id:?} has {told:?} for {truth:?}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Promise 8.
+    pub fn check_placement(&self) -> Checked {
+        let count = self.nodes.len();
+        let mut copies = vec![0; count];
+        if let Some((_, status)) = self.nodes.iter().find(|(_, status)| status.leaving) {
+            return Err(Violation::new("promise 8: a leave never ends", format!("{:?}", status.me.id())));
+        }
+        for first in 0..count {
+            let (start, end) = (self.nth(first + count - 1).me.id(), self.nth(first).me.id());
+            let successors = (first..first + count).map(|place| &self.nth(place).me);
+            let holders = ids(&place(successors, self.replicas, |_| true));
+            let mut held = Vec::with_capacity(holders.len());
+            for (place, (_, status)) in self.nodes.iter().enumerate() {
+                let id = status.me.id();
+                if holders.contains(&id) {
+                    let Some(range) = status.ranges.iter().find(|r| (r.start, r.end) == (start, end)) else {
+                        let detail = format!("{id:?} should hold {start:?}..{end:?}, as one of {holders:?}");
+                        return Err(Violation::new("promise 8: a range is not on a rightful holder", detail));
+                    };
+                    held.push((id, range));
+                    copies[place] += 1;
+                }
+            }
+            self.check_copies(&held, &holders)?;
+        }
+        for ((_, status), copies) in self.nodes.iter().zip(copies) {
+            let (id, held) = (status.me.id(), status.ranges.len());
+            demand!(
+                held == copies,
+                "promise 8: a node holds a range too many",
+                "{id:?} has {held} for {copies}"
+            );
+        }
+        Ok(())
+    }
+
+    fn check_copies(&self, held: &[(Id, &RangeStatus)], holders: &[Id]) -> Checked {
+        let (_, first) = held[0];
+        let (start, end) = (first.start, first.end);
+        for (id, range) in held {
+            let members = ids(&range.members);
+            demand!(
+                members == holders && range.members.iter().all(|member| self.is_fresh(member)),
+                "promise 8: a roster is not what the ring calls for",
+                "{id:?} has {members:?} for {start:?}..{end:?}, and the present runs of {holders:?} are due"
+            );
+            demand!(
+                range.settled && range.phase == RangePhase::Settled && range.epoch == first.epoch,
+                format!("promise 8: a range is not settled ({:?})", range.phase),
+                "{start:?}..{end:?} at {id:?}"
+            );
+            demand!(
+                (range.digest, range.keys, range.bytes) == (first.digest, first.keys, first.bytes),
+                "promise 8: replicas differ",
+                "{start:?}..{end:?} at {id:?} and {:?}",
+                held[0].0
+            );
+        }
+        let owners: Vec<Id> = held.iter().filter(|(_, range)| range.owning).map(|(id, _)| *id).collect();
+        demand!(
+            owners == [end],
+            "promise 8: a range has the wrong owners",
+            "{start:?}..{end:?} has {owners:?}"
+        );
+        Ok(())
+    }
+
+    /// What a ring that has been idle for a while must have cleared away.
+    pub fn check_disks(&self, world: &World) -> Checked {
+        for (m, status) in self.nodes.iter().filter(|(m, _)| world.machines[*m].fate == Fate::Present) {
+            let (disk, id) = (&world.machines[*m].disk, status.me.id());
+            let is_held = |row: &Id| status.ranges.iter().any(|range| covers(range, *row));
+            let tombstones = disk.ids(Table::Tombstones);
+            demand!(tombstones.is_empty(), "promise 3: tombstones stay", "{id:?} has {tombstones:?}");
+            let (held, stray): (Vec<Id>, Vec<Id>) = disk.ids(Table::Records).into_iter().partition(is_held);
+            demand!(stray.is_empty(), "promise 8: records stay on a former holder", "{id:?} has {stray:?}");
+            let counted: u64 = status.ranges.iter().map(|range| range.keys).sum();
+            demand!(
+                counted == held.len() as u64,
+                "a node miscounts its records",
+                "{id:?} says {counted} and has {held:?}"
+            );
+            // One for each range, and one more for the range across zero.
+            let slots = disk.ids(Table::Slots).into_iter().filter(is_held).count();
+            let ranges = status.ranges.len();
+            demand!(slots <= ranges + 1, "pieces never merge", "{id:?} has {slots} rows for {ranges} ranges");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,79 @@
+//! Many seeds on many threads.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::Range;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use crate::run::PANIC_PLACE;
+use crate::{Options, Totals, run, seconds};
+
+#[derive(Default)]
+pub struct Summary {
+    pub seeds: u64,
+    pub totals: Totals,
+    /// For each kind of failure, each seed's detail.
+    pub failures: BTreeMap<String, BTreeMap<u64, String>>,
+}
+
+/// Makes panics quiet, and groups them by their place in the source. It affects the whole process.
+pub fn catch_panics() {
+    std::panic::set_hook(Box::new(|info| {
+        PANIC_PLACE.set(info.location().map(|place| format!("at {place}")).unwrap_or_default());
+        if cfg!(panic = "abort") {
+            eprintln!("{info}\nThis build can't catch a panic. To find its seed, build with --profile sim.");
+        }
+    }));
+}
+
+/// Seeds start in order, so even a campaign that `stops_early` finds the smallest one that fails.
+pub fn campaign(seeds: Range<u64>, threads: usize, stops_early: bool, options: &Options) -> Summary {
+    let next = AtomicU64::new(seeds.start);
+    let summary = Mutex::new(Summary::default());
+    let work = || {
+        let draws = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
+        for seed in draws.take_while(|seed| seeds.contains(seed)) {
+            let outcome = run(seed, options);
+            let mut summary = summary.lock().expect("runs catch their own panics");
+            summary.seeds += 1;
+            summary.totals = summary.totals + outcome.totals;
+            if let Err(violation) = outcome.verdict {
+                summary.failures.entry(violation.kind).or_default().insert(seed, violation.detail);
+                if stops_early {
+                    next.store(seeds.end, Ordering::Relaxed);
+                }
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    summary.into_inner().expect("runs catch their own panics")
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (kind, failures) in &self.failures {
+            let smallest: Vec<_> = failures.keys().take(8).collect();
+            let detail =
+                failures.values().next().and_then(|detail| detail.lines().next()).unwrap_or_default();
+            writeln!(f, "FAILED {} x {kind}\n    seeds {smallest:?}\n    {detail:.200}", failures.len())?;
+        }
+        let failed: usize = self.failures.values().map(BTreeMap::len).sum();
+        write!(f, "{} seeds, {failed} failed; {}", self.seeds, self.totals)?;
+        write!(f, "; {:.1} s to heal on average", seconds(self.totals.healing) / self.seeds.max(1) as f64)
+    }
+}
+
+impl fmt::Display for Totals {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Totals { roster_changes, claims, requests, failed_requests, faults, packets, .. } = self;
+        write!(
+            f,
+            "{roster_changes} roster changes, {claims} claims, {requests} requests ({failed_requests} failed), \
+             {faults} faults, {} recoveries, {} reintroductions, {packets} packets, {:.1} simulated seconds",
+            self.recoveries,
+            self.introductions,
+            seconds(self.simulated)
+        )
+    }
+}

@@ -1,0 +1,182 @@
+//! Turns answers into history, and checks what can be judged from one answer alone.
+
+use ringkeep_core::{
+    Answer, Failure, Id, Page, Record, Request, Response, Row, Span, Table, Version, Write, Written,
+};
+
+use super::Clients;
+use crate::history::{Entry, Step, Test, Value};
+use crate::violation::demand;
+use crate::world::trace;
+use crate::{Checked, Machine, Violation, World};
+
+const MALFORMED: &str = "promise 1: an answer contradicts itself or its request";
+
+impl Clients {
+    pub fn take_answer(&mut self, world: &mut World, tag: u64, answer: &Answer) -> Checked {
+        self.order += 1;
+        self.open -= 1;
+        let call = &mut self.calls[tag as usize];
+        call.answered_at = Some(world.now);
+        let (request, key, mut step, entry) = (call.request.clone(), call.key, call.step.clone(), call.entry);
+        trace!(world, "{:?} ANSWER #{tag} {answer:?}", world.machines[entry].id());
+        self.scans_open -= usize::from(matches!(request, Request::Scan { .. }));
+        if let Some(key) = key {
+            self.keys[key].open -= 1;
+        }
+        match (&request, key, answer) {
+            (_, _, Err(failure)) => return self.take_failure(world, tag, *failure),
+            (Request::Get { .. }, Some(key), Ok(Response::Value(record))) => {
+                step.saw.push(Test::exactly(record.as_ref().map(|r| self.identify(key, r)).transpose()?));
+                self.record(key, tag, step);
+            }
+            (Request::Write(write), Some(key), Ok(Response::Written(written))) => {
+                self.take_written(key, tag, write, written)?;
+                if written.applied {
+                    self.check_saved(world, key, tag)?;
+                }
+            }
+            (&Request::Scan { span, limit, keys_only }, _, Ok(Response::Page(page))) => {
+                demand!(page.records.len() <= limit as usize, MALFORMED, "#{tag} exceeds its limit");
+                self.take_page(tag, span, keys_only, page)?;
+            }
+            (Request::Locate { .. }, _, Ok(Response::Located(_)))
+            | (Request::Inspect(_), _, Ok(Response::Status(_)))
+            | (Request::Recover(_), _, Ok(Response::Recovered)) => {}
+            _ => return Err(Violation::new(MALFORMED, format!("#{tag} {request:?} got {answer:?}"))),
+        }
+        Ok(())
+    }
+
+    fn take_failure(&mut self, world: &mut World, tag: u64, failure: Failure) -> Checked {
+        world.totals.failed_requests += 1;
+        let call = &mut self.calls[tag as usize];
+        let machine = &world.machines[call.entry];
+        let turned_away = failure == Failure::Stopping && !machine.is_staying();
+        demand!(
+            !self.must_succeed || turned_away,
+            format!("promise 9: a request failed with no fault under way ({failure:?})"),
+            "#{tag} via {:?}, called at {:.4}: {:?} {:?}",
+            machine.id(),
+            crate::seconds(call.at),
+            call.key.map(|key| self.keys[key].id),
+            call.request
+        );
+        call.refused = failure != Failure::OutcomeUnknown;
+        if let (Some(key), Some(_), false) = (call.key, call.step.writes, call.refused) {
+            let step = call.step.clone();
+            self.keys[key].doubtful.push(tag);
+            self.record(key, tag, step);
+        }
+        Ok(())
+    }
+
+    fn take_written(&mut self, key: usize, tag: u64, write: &Write, written: &Written) -> Checked {
+        let mut step = Step { applied: Some(written.applied), ..self.calls[tag as usize].step.clone() };
+        step.saw.extend(written.existed.map(|existed| if existed { Test::Present } else { Test::Absent }));
+        match &written.previous {
+            Some(previous) => step.saw.push(Test::Is(self.identify(key, previous)?)),
+            None if write.wants_previous => step.saw.push(Test::Absent),
+            None => {}
+        }
+        match (written.applied, step.writes.flatten(), written.version) {
+            (true, Some(value), Some(version)) => self.name(key, value, version)?,
+            (true, None, None) if written.existed.is_some() => {}
+            (true, ..) => return Err(Violation::new(MALFORMED, format!("#{tag} {write:?}: {written:?}"))),
+            (false, _, None) => step.saw.push(Test::Absent),
+            (false, _, Some(_)) if self.keys[key].forfeit => {}
+            (false, _, Some(version)) => {
+                let key = &mut self.keys[key];
+                key.reported.push((key.history.len(), version));
+            }
+        }
+        self.record(key, tag, step);
+        Ok(())
+    }
+
+    /// A page counts as a read of every key that it covers.
+    fn take_page(&mut self, tag: u64, span: Span, keys_only: bool, page: &Page) -> Checked {
+        let advances = page.next.is_none_or(|next| next != span.first && span.contains(next));
+        demand!(advances, MALFORMED, "#{tag}: a scan of {span:?} goes on at {:?}", page.next);
+        let covered = Span::new(span.first, page.next.map_or(span.last, Id::previous));
+        let mut keys: Vec<usize> =
+            (0..self.keys.len()).filter(|&k| covered.contains(self.keys[k].id)).collect();
+        keys.sort_by_key(|&key| self.keys[key].id);
+        let mut records = page.records.iter().peekable();
+        for key in keys {
+            let saw = match records.next_if(|record| record.key == self.keys[key].name) {
+                None => Test::Absent,
+                Some(record) if keys_only => {
+                    self.values.get(&record.version).map_or(Test::Present, |value| Test::Is(*value))
+                }
+                Some(record) => Test::Is(self.identify(key, record)?),
+            };
+            self.record(key, tag, Step { saw: vec![saw], ..Step::default() });
+        }
+        let stray = records.next();
+        demand!(stray.is_none(), MALFORMED, "#{tag}: {stray:?} is out of place in a page of {covered:?}");
+        Ok(())
+    }
+
+    fn record(&mut self, key: usize, tag: u64, step: Step) {
+        if !self.keys[key].forfeit {
+            let called = self.calls[tag as usize].order;
+            self.keys[key].history.push(Entry { tag, called, answered: self.order, step });
+        }
+    }
+
+    /// Finds the put that wrote a record.
+    fn identify(&mut self, key: usize, record: &Record) -> Checked<Value> {
+        let number = str::from_utf8(&record.value).ok().and_then(|text| text.get(1..text.find(';')?));
+        let was_written = |&value: &Value| {
+            let put = self.calls.get(value as usize);
+            put.is_some_and(|put| put.key == Some(key) && put.step.writes == Some(Some(value)))
+                && record.value == self.value(value)
+                && record.key == self.keys[key].name
+        };
+        let Some(value) = number.and_then(|number| number.parse().ok()).filter(was_written) else {
+            return Err(Violation::new("promise 1: a record that nobody wrote", format!("{record:?}")));
+        };
+        let refused = self.calls[value as usize].refused;
+        demand!(!refused, "promise 4: a refused write was applied", "#{value} left {record:?}");
+        self.name(key, value, record.version)?;
+        Ok(value)
+    }
+
+    fn name(&mut self, key: usize, value: Value, version: Version) -> Checked {
+        let known =
+            (*self.values.entry(version).or_insert(value), *self.versions.entry(value).or_insert(version));
+        demand!(
+            known == (value, version),
+            "promise 1: versions and values don't pair up",
+            "value {value} has version {version}, after {known:?}"
+        );
+        self.keys[key].latest = Some((value, version));
+        self.keys[key].doubtful.retain(|&tag| tag != value);
+        Ok(())
+    }
+
+    /// A put that nothing can have overwritten must by now be synced on a majority of some roster's hosts.
+    fn check_saved(&self, world: &mut World, key: usize, tag: u64) -> Checked {
+        let (call, key) = (&self.calls[tag as usize], &self.keys[key]);
+        let undisturbed = call.alone && key.last_write == tag && call.disks_replaced == world.disks_replaced;
+        let Some(value) = call.step.writes.flatten().filter(|_| undisturbed) else { return Ok(()) };
+        let mark = format!("v{value};");
+        let holds = |machine: &&Machine| {
+            let row = machine.disk.synced(Row { table: Table::Records, id: key.id });
+            row.is_some_and(|row| row.windows(mark.len()).any(|window| window == mark.as_bytes()))
+        };
+        let mut hosts: Vec<usize> = world.machines.iter().filter(holds).map(|machine| machine.host).collect();
+        hosts.sort_unstable();
+        hosts.dedup();
+        // Under faults, a roster may shrink to three.
+        let smallest = usize::from(world.settings.replicas).min(3);
+        demand!(
+            hosts.len() > smallest / 2,
+            "promise 2: an acknowledged write is on too few disks",
+            "#{tag} of {:?} is synced on hosts {hosts:?}",
+            key.id
+        );
+        Ok(())
+    }
+}

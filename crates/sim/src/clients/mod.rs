@@ -1,0 +1,195 @@
+//! Clients: the record of what they asked and were told, and the checks of it.
+
+mod answers;
+mod workload;
+
+use std::fmt::Write as _;
+
+use bytes::Bytes;
+use ringkeep_core::{Change, Condition, Id, Request, Span, Version, Write};
+use rustc_hash::FxHashMap;
+
+pub use self::workload::Workload;
+use crate::history::{Entry, Step, Test, Value, is_linearizable, shortest_failure};
+use crate::world::trace;
+use crate::{Checked, Micros, Violation, World, seconds};
+
+struct Key {
+    name: Bytes,
+    id: Id,
+    history: Vec<Entry>,
+    /// Failed conditions, by their place in the history, and the version that each reported.
+    reported: Vec<(usize, Version)>,
+    /// The newest value and version that any client has seen.
+    latest: Option<(Value, Version)>,
+    open: usize,
+    /// Writes with unknown outcomes whose values nobody has seen.
+    doubtful: Vec<u64>,
+    /// The last write that was asked for.
+    last_write: u64,
+    /// Whether a recovery was allowed to lose its writes, which ends its history.
+    forfeit: bool,
+}
+
+/// One request, kept from its call on.
+struct Call {
+    entry: usize,
+    request: Request,
+    key: Option<usize>,
+    step: Step,
+    order: i64,
+    at: Micros,
+    answered_at: Option<Micros>,
+    /// Whether it failed in a way that promises no effect.
+    refused: bool,
+    /// Whether no other request could touch its key when it began.
+    alone: bool,
+    disks_replaced: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Clients {
+    keys: Vec<Key>,
+    key_numbers: FxHashMap<Bytes, usize>,
+    /// By tag.
+    calls: Vec<Call>,
+    versions: FxHashMap<Value, Version>,
+    values: FxHashMap<Version, Value>,
+    order: i64,
+    scans_open: usize,
+    pub open: usize,
+    /// Puts are padded to up to this many bytes.
+    pub value_len_max: usize,
+    /// Whether a failed request breaks promise 9.
+    pub must_succeed: bool,
+}
+
+impl Clients {
+    pub fn key(&mut self, name: &[u8]) -> usize {
+        let name = Bytes::copy_from_slice(name);
+        *self.key_numbers.entry(name.clone()).or_insert_with(|| {
+            self.keys.push(Key {
+                id: Id::of_key(&name),
+                name,
+                history: Vec::new(),
+                reported: Vec::new(),
+                latest: None,
+                open: 0,
+                doubtful: Vec::new(),
+                last_write: 0,
+                forfeit: false,
+            });
+            self.keys.len() - 1
+        })
+    }
+
+    pub fn key_count(&self) -> usize {
+        self.keys.len()
+    }
+
+    /// Names its request, so that no two puts write the same.
+    fn value(&self, value: Value) -> Bytes {
+        let len = (value as usize).wrapping_mul(7919) % (self.value_len_max + 1);
+        format!("{:.<len$}", format!("v{value};")).into()
+    }
+
+    pub fn get(&mut self, world: &mut World, entry: usize, key: usize) -> u64 {
+        let request = Request::Get { key: self.keys[key].name.clone() };
+        self.call(world, entry, request, Some(key), Step::default())
+    }
+
+    /// A put, or else a delete.
+    pub fn write(&mut self, world: &mut World, entry: usize, key: usize, puts: bool, tests: &[Test]) -> u64 {
+        let value = puts.then_some(self.calls.len() as Value);
+        let condition = |test: &Test| match *test {
+            Test::Absent => Condition::Absent,
+            Test::Present => Condition::Present,
+            Test::Is(value) if value % 3 == 0 => Condition::ValueIs(self.value(value)),
+            Test::Is(value) => Condition::VersionIn(vec![self.versions[&value]]),
+            Test::IsNot(value) => Condition::VersionNotIn(vec![self.versions[&value]]),
+        };
+        let request = Request::Write(Write {
+            key: self.keys[key].name.clone(),
+            change: value.map_or(Change::Delete, |value| Change::Put(self.value(value))),
+            conditions: tests.iter().map(condition).collect(),
+            wants_previous: world.rng.u8(..4) == 0,
+        });
+        let step = Step { writes: Some(value), conditions: tests.to_vec(), ..Step::default() };
+        self.call(world, entry, request, Some(key), step)
+    }
+
+    /// A request that names no single key.
+    pub fn ask(&mut self, world: &mut World, entry: usize, request: Request) -> u64 {
+        self.scans_open += usize::from(matches!(request, Request::Scan { .. }));
+        self.call(world, entry, request, None, Step::default())
+    }
+
+    fn call(
+        &mut self,
+        world: &mut World,
+        entry: usize,
+        request: Request,
+        key: Option<usize>,
+        step: Step,
+    ) -> u64 {
+        let tag = self.calls.len() as u64;
+        let mut alone = false;
+        if let Some(key) = key.map(|key| &mut self.keys[key]) {
+            alone = key.open == 0 && key.doubtful.is_empty();
+            key.open += 1;
+            if step.writes.is_some() {
+                key.last_write = tag;
+            }
+        }
+        let id = key.map(|key| self.keys[key].id);
+        trace!(world, "{:?} CALL #{tag} {id:?} {request:?}", world.machines[entry].id());
+        self.order += 1;
+        self.open += 1;
+        self.calls.push(Call {
+            entry,
+            request: request.clone(),
+            key,
+            step,
+            order: self.order,
+            at: world.now,
+            answered_at: None,
+            refused: false,
+            alone,
+            disks_replaced: world.disks_replaced,
+        });
+        world.request(entry, tag, request);
+        tag
+    }
+
+    /// A recovery may lose any write in the span, so what comes after is no longer judged against them.
+    pub fn forfeit(&mut self, span: Span) {
+        self.keys.iter_mut().filter(|key| span.contains(key.id)).for_each(|key| key.forfeit = true);
+    }
+
+    /// Call it when no request is open.
+    pub fn check_histories(&mut self, world: &World) -> Checked {
+        for key in &mut self.keys {
+            for (place, version) in key.reported.drain(..) {
+                let seen = self.values.get(&version).map_or(Test::Present, |value| Test::Is(*value));
+                key.history[place].step.saw.push(seen);
+            }
+        }
+        let Some(key) = self.keys.iter().find(|key| !is_linearizable(&key.history)) else { return Ok(()) };
+        let failure = shortest_failure(&key.history);
+        let mut detail = format!("key {:?} ({:?}), whose history ends with", key.name, key.id);
+        for entry in &failure[failure.len().saturating_sub(16)..] {
+            let call = &self.calls[entry.tag as usize];
+            let (from, to) = (seconds(call.at), seconds(call.answered_at.unwrap_or(world.now)));
+            let what = match (&call.request, &entry.step) {
+                (Request::Scan { .. }, _) => "scan".into(),
+                (_, Step { writes: None, .. }) => "get".into(),
+                (_, Step { writes: Some(value), conditions, applied, .. }) => {
+                    format!("write {value:?} if {conditions:?} applied {applied:?}")
+                }
+            };
+            let (tag, via, saw) = (entry.tag, world.machines[call.entry].id(), &entry.step.saw);
+            let _ = write!(detail, "\n  #{tag} {from:.4}..{to:.4} via {via:?} {what} saw {saw:?}");
+        }
+        Err(Violation::new("promise 1: a key's history is not linearizable", detail))
+    }
+}

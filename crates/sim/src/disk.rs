@@ -1,0 +1,151 @@
+//! A disk in memory, whose batch in flight may show to reads or not, and may survive a crash or not.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
+
+use bytes::Bytes;
+use ringkeep_core::{Batch, Id, Row, Span, Store, StoreError, Table};
+
+pub type Rows = BTreeMap<Row, Bytes>;
+
+#[derive(Default)]
+struct Platter {
+    rows: Rows,
+    /// Makes every read of a record fail its checksum.
+    damaged: bool,
+}
+
+impl Platter {
+    fn write(&mut self, row: Row, value: Option<Bytes>) -> Option<Bytes> {
+        match value {
+            Some(value) => self.rows.insert(row, value),
+            None => self.rows.remove(&row),
+        }
+    }
+}
+
+/// The node's view of a [`Disk`].
+#[derive(Clone, Default)]
+struct Reader(Arc<RwLock<Platter>>);
+
+impl Reader {
+    fn read(&self) -> RwLockReadGuard<'_, Platter> {
+        self.0.read().expect("no writer panics")
+    }
+
+    fn write(&self) -> RwLockWriteGuard<'_, Platter> {
+        self.0.write().expect("no writer panics")
+    }
+
+    fn checked(&self, table: Table) -> Result<RwLockReadGuard<'_, Platter>, StoreError> {
+        let platter = self.read();
+        if platter.damaged && table == Table::Records {
+            return Err(StoreError::Damaged("a simulated bad checksum".into()));
+        }
+        Ok(platter)
+    }
+}
+
+impl Store for Reader {
+    fn get(&self, row: Row) -> Result<Option<Bytes>, StoreError> {
+        Ok(self.checked(row.table)?.rows.get(&row).cloned())
+    }
+
+    fn scan(
+        &self,
+        table: Table,
+        span: Span,
+        visit: &mut dyn FnMut(Id, Bytes) -> ControlFlow<()>,
+    ) -> Result<(), StoreError> {
+        let platter = self.checked(table)?;
+        let mut rows = platter.rows.range(Row { table, id: span.first }..=Row { table, id: span.last });
+        let _ = rows.try_for_each(|(row, value)| visit(row.id, value.clone()));
+        Ok(())
+    }
+}
+
+enum InFlight {
+    Hidden(Batch),
+    /// Already readable. These are the rows as they were.
+    Showing(BTreeMap<Row, Option<Bytes>>),
+}
+
+#[derive(Default)]
+pub struct Disk {
+    reader: Reader,
+    in_flight: Option<InFlight>,
+}
+
+impl Disk {
+    pub fn holding(rows: Rows) -> Disk {
+        Disk { reader: Reader(Arc::new(RwLock::new(Platter { rows, damaged: false }))), in_flight: None }
+    }
+
+    pub(crate) fn store(&self) -> Box<dyn Store> {
+        Box::new(self.reader.clone())
+    }
+
+    pub(crate) fn apply(&mut self, batch: &BTreeMap<Row, Option<Bytes>>) {
+        let mut platter = self.reader.write();
+        for (row, value) in batch {
+            platter.write(*row, value.clone());
+        }
+    }
+
+    pub(crate) fn is_syncing(&self) -> bool {
+        self.in_flight.is_some()
+    }
+
+    pub(crate) fn begin_sync(&mut self, batch: Batch, shows_early: bool) {
+        self.in_flight = Some(if shows_early {
+            let mut platter = self.reader.write();
+            InFlight::Showing(
+                batch.iter().map(|(row, value)| (*row, platter.write(*row, value.clone()))).collect(),
+            )
+        } else {
+            InFlight::Hidden(batch)
+        });
+    }
+
+    pub(crate) fn end_sync(&mut self, kept: bool) {
+        match self.in_flight.take() {
+            Some(InFlight::Hidden(batch)) if kept => self.apply(&batch),
+            Some(InFlight::Showing(before)) if !kept => self.apply(&before),
+            _ => {}
+        }
+    }
+
+    pub fn set_damaged(&mut self, damaged: bool) {
+        self.reader.write().damaged = damaged;
+    }
+
+    pub fn is_damaged(&self) -> bool {
+        self.reader.read().damaged
+    }
+
+    /// The row as a power cut would leave it.
+    pub fn synced(&self, row: Row) -> Option<Bytes> {
+        match &self.in_flight {
+            Some(InFlight::Showing(before)) if before.contains_key(&row) => before[&row].clone(),
+            _ => self.reader.read().rows.get(&row).cloned(),
+        }
+    }
+
+    /// What a backup taken now would hold.
+    pub fn copy(&self) -> Rows {
+        self.reader.read().rows.clone()
+    }
+
+    /// What the real node saves from a damaged store.
+    pub fn salvage(&self) -> Rows {
+        let mut rows = self.copy();
+        rows.retain(|row, _| matches!(row.table, Table::Records | Table::SetAside | Table::Meta));
+        rows
+    }
+
+    pub fn ids(&self, table: Table) -> Vec<Id> {
+        let all = Row { table, id: Id::MIN }..=Row { table, id: Id::MAX };
+        self.reader.read().rows.range(all).map(|(row, _)| row.id).collect()
+    }
+}

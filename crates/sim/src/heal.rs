@@ -1,0 +1,194 @@
+//! The end of a story: faults stop, and the ring must mend itself in time and still hold every key.
+
+use ringkeep_core::{Id, Intake, RangeStatus, Request, Response, Span};
+
+use crate::audit::{Audit, covers};
+use crate::violation::demand;
+use crate::world::trace;
+use crate::{Checked, Fate, MS, Machine, Micros, Noise, Ring, SECOND, Violation};
+
+/// From promises 7 and 8.
+const HEAL: Micros = 30 * SECOND;
+const LOOK_EVERY: Micros = 500 * MS;
+/// How long an operator waits before doing what the promises leave to one.
+const PATIENCE: Micros = 15 * SECOND;
+const CLEAR_AWAY: Micros = 120 * SECOND;
+
+impl Ring {
+    /// Ends every fault, starts every node that is down, and adds hosts if too few are left.
+    pub fn stop_faults(&mut self) {
+        trace!(self.world, "FAULTS STOP");
+        self.world.noise = Noise::default();
+        self.world.cuts.clear();
+        (self.world.tripwire, self.world.tripped) = (None, None);
+        for m in self.present() {
+            let machine = &mut self.world.machines[m];
+            (machine.stalled_until, machine.sync_extra) = (0, 0);
+            machine.disk.set_damaged(false);
+            self.world.set_clock_rate(m, 100);
+            self.world.resume(m);
+            if self.world.machines[m].status().is_some_and(|status| status.me.intake == Intake::Full) {
+                self.world.set_intake(m, Intake::Open);
+            }
+            self.restart_if_stopped(m);
+        }
+        while self.count_hosts(Machine::is_staying) < self.hosts_needed() {
+            self.join();
+        }
+    }
+
+    pub(crate) fn restart_if_stopped(&mut self, m: usize) {
+        if self.world.machines[m].process.as_ref().is_some_and(|process| process.shutting_down) {
+            self.world.crash(m);
+        }
+        self.world.start(m);
+    }
+
+    /// Demands promises 7 and 8 in their time, counted from now.
+    pub fn settle(&mut self) -> Checked {
+        let began = self.world.now;
+        self.insist(began + HEAL, Ring::check_routing)?;
+        let deadline = began + HEAL + self.copying_time();
+        self.insist(deadline, |ring| Ok(Audit::take(&mut ring.world).check_placement()))
+    }
+
+    /// As [`Ring::settle`], with an operator who does only what the promises' limits leave to one.
+    pub(crate) fn settle_with_operator(&mut self, may_be_strangers: bool) -> Checked {
+        let mut began = self.world.now;
+        if may_be_strangers && self.wait_until(began + PATIENCE, Ring::check_routing)?.is_err() {
+            let seed = self.world.select(Machine::is_staying)[0];
+            self.present().into_iter().filter(|&m| m != seed).for_each(|m| self.world.offer_seed(m, seed));
+            self.world.totals.introductions += 1;
+            began = self.world.now;
+        }
+        self.insist(began + HEAL, Ring::check_routing)?;
+        let placed = |ring: &mut Ring| Ok(Audit::take(&mut ring.world).check_placement());
+        if self.wait_until(began + PATIENCE, placed)?.is_err() && self.recover_lost_ranges()? {
+            began = self.world.now;
+        }
+        let deadline = began + HEAL + self.copying_time();
+        self.insist(deadline, placed)?;
+        self.world.totals.healing += self.world.now - began;
+        Ok(())
+    }
+
+    /// Stops the clients, reads and writes every key, and judges every history.
+    pub fn read_back(&mut self) -> Checked {
+        self.workload = None;
+        while self.clients.open > 0 {
+            self.run_for(LOOK_EVERY)?;
+        }
+        for writes in [false, true] {
+            let mut tags = Vec::new();
+            for key in 0..self.clients.key_count() {
+                let entry = self.random_entry()?;
+                tags.push(match writes {
+                    true => self.clients.write(&mut self.world, entry, key, key % 3 > 0, &[]),
+                    false => self.clients.get(&mut self.world, entry, key),
+                });
+            }
+            for (tag, answer) in tags.iter().zip(self.wait_for(&tags)?) {
+                demand!(answer.is_ok(), "promise 9: a healed ring fails a request", "#{tag}: {answer:?}");
+            }
+        }
+        self.clients.check_histories(&self.world)
+    }
+
+    /// Leaves the ring idle until tombstones, moved records and split pieces are gone.
+    pub fn clear_away(&mut self) -> Checked {
+        self.insist(self.world.now + CLEAR_AWAY, |ring| {
+            ring.run_for(4 * SECOND)?;
+            let audit = Audit::take(&mut ring.world);
+            Ok(audit.check_placement().and_then(|()| audit.check_disks(&ring.world)))
+        })
+    }
+
+    /// The outer error ends the run at once. The inner is what was still wrong at the deadline.
+    fn wait_until(
+        &mut self,
+        deadline: Micros,
+        check: impl Fn(&mut Ring) -> Checked<Checked>,
+    ) -> Checked<Checked> {
+        loop {
+            let verdict = check(self)?;
+            if verdict.is_ok() || self.world.now >= deadline {
+                return Ok(verdict);
+            }
+            self.run_until(deadline.min(self.world.now + LOOK_EVERY))?;
+        }
+    }
+
+    fn insist(&mut self, deadline: Micros, check: impl Fn(&mut Ring) -> Checked<Checked>) -> Checked {
+        self.wait_until(deadline, check)?
+    }
+
+    /// Enough to send every record to every replica once.
+    fn copying_time(&mut self) -> Micros {
+        let bytes: u64 = Audit::take(&mut self.world).ranges().map(|r| r.bytes + 64 * r.keys).sum();
+        self.world.settings.copy_rate.map_or(0, |rate| bytes * SECOND / rate)
+    }
+
+    fn check_routing(&mut self) -> Checked<Checked> {
+        let audit = Audit::take(&mut self.world);
+        if let Err(violation) = audit.check_ring() {
+            return Ok(Err(violation));
+        }
+        let (mut tags, mut lookups) = (Vec::new(), Vec::new());
+        for entry in self.world.select(|machine| machine.fate == Fate::Present && !machine.is_leaving()) {
+            let node = audit.successor(Id(self.world.rng.u128(..)));
+            for id in [Id(self.world.rng.u128(..)), node, node.next()] {
+                tags.push(self.clients.ask(&mut self.world, entry, Request::Locate { id, by_fingers: true }));
+                lookups.push((self.world.machines[entry].id(), id));
+            }
+        }
+        // A lookup here is judged by where it ends, and is tried again until the deadline.
+        let must_succeed = std::mem::take(&mut self.clients.must_succeed);
+        let answers = self.wait_for(&tags)?;
+        self.clients.must_succeed = must_succeed;
+        for ((entry, id), answer) in lookups.into_iter().zip(answers) {
+            let owner = audit.successor(id);
+            if !matches!(&answer, Ok(Response::Located(found)) if found.owner.id() == owner) {
+                let detail = format!("{id:?} from {entry:?} belongs to {owner:?}: {answer:?}");
+                return Ok(Err(Violation::new("promise 7: a lookup misses the true owner", detail)));
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    /// Recovers each range whose newest roster can never again have a quorum, and says if there was one.
+    fn recover_lost_ranges(&mut self) -> Checked<bool> {
+        let audit = Audit::take(&mut self.world);
+        let mut bounds: Vec<Id> = audit.ranges().flat_map(|range| [range.start, range.end]).collect();
+        bounds.sort_unstable();
+        bounds.dedup();
+        let mut recovered = false;
+        for (place, &end) in bounds.iter().enumerate() {
+            let newest = audit.ranges().filter(|range| covers(range, end)).max_by_key(|range| range.epoch);
+            let Some(lossy) = newest.map_or(Some(true), |range| self.lost_quorum(&audit, range)) else {
+                continue;
+            };
+            for span in Span::of_arc(bounds[(place + bounds.len() - 1) % bounds.len()], end) {
+                if lossy {
+                    self.clients.forfeit(span);
+                }
+                let entry = self.random_entry()?;
+                let answer = self.ask(entry, Request::Recover(span))?;
+                demand!(answer.is_ok(), "a recovery fails", "{span:?}: {answer:?}");
+                recovered = true;
+            }
+        }
+        self.world.totals.recoveries += u64::from(recovered);
+        Ok(recovered)
+    }
+
+    /// If destroyed members have left the roster with no quorum, whether acknowledged writes may be gone too.
+    fn lost_quorum(&self, audit: &Audit, range: &RangeStatus) -> Option<bool> {
+        let is_destroyed = |id| self.world.machines.iter().any(|m| m.id() == id && m.fate == Fate::Destroyed);
+        let seats = range.members.len();
+        let left = range.members.iter().filter(|member| !is_destroyed(member.id())).count();
+        let fresh = range.members.iter().filter(|member| audit.is_fresh(member)).count();
+        let majority = seats / 2 + 1;
+        let is_lost = fresh < majority && left < seats.min(majority + 1);
+        is_lost.then_some(left < majority || self.world.disks_replaced > 0)
+    }
+}

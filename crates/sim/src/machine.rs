@@ -1,0 +1,129 @@
+//! One node's surroundings: its key, address, disk and clock, and its process if that is running.
+
+use ringkeep_core::{Contact, Id, Intake, Node, Packet, Request, Sender, Status, Ticket, Time};
+use rustc_hash::FxHashMap;
+
+use crate::{Disk, Micros};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// Running, or down and able to start again.
+    Present,
+    Left,
+    Destroyed,
+    /// Stopped on finding another copy of its folder running.
+    Duplicate,
+}
+
+pub struct Machine {
+    pub contact: Contact,
+    pub host: usize,
+    pub gateway: bool,
+    pub disk: Disk,
+    pub fate: Fate,
+    /// No sync ends before this.
+    pub stalled_until: Micros,
+    /// Added to every sync.
+    pub sync_extra: Micros,
+    pub(crate) starts: u64,
+    pub(crate) clock: Clock,
+    pub(crate) process: Option<Process>,
+}
+
+impl Machine {
+    pub fn new(contact: Contact, host: usize) -> Machine {
+        Machine {
+            contact,
+            host,
+            gateway: false,
+            disk: Disk::default(),
+            fate: Fate::Present,
+            stalled_until: 0,
+            sync_extra: 0,
+            starts: 0,
+            clock: Clock::starting_at(0, Time(0)),
+            process: None,
+        }
+    }
+
+    pub fn id(&self) -> Id {
+        self.contact.id()
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.process.is_some()
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.node.is_ready())
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.leaving)
+    }
+
+    /// Whether it is meant to have a place on the ring from now on.
+    pub fn is_staying(&self) -> bool {
+        self.fate == Fate::Present && !self.gateway && !self.is_leaving()
+    }
+
+    pub fn status(&mut self) -> Option<Status> {
+        self.process.as_mut().map(|process| process.node.status())
+    }
+}
+
+pub(crate) enum Input {
+    Packet(Sender, Packet),
+    Request(u64, Request),
+    Seed(Contact),
+    Synced,
+    Timer,
+    Leave,
+    ShutDown,
+    Intake(Intake),
+    Moved,
+}
+
+pub(crate) struct Process {
+    pub node: Node,
+    pub boot: ringkeep_core::Boot,
+    /// The inputs that wait for a paused process.
+    pub paused: Option<Vec<Input>>,
+    pub leaving: bool,
+    pub shutting_down: bool,
+    pub flush_due: bool,
+    /// The earliest timer event in the queue.
+    pub timer_at: Micros,
+    /// How many times in a row the node has asked to be woken at once.
+    pub spins: u32,
+    /// Each open request's tag, and its deadline by the node's clock.
+    pub open: FxHashMap<Ticket, (u64, Time)>,
+}
+
+/// A monotonic clock with its own origin and rate.
+#[derive(Clone, Copy)]
+pub(crate) struct Clock {
+    since: Micros,
+    reading: Time,
+    percent: u64,
+}
+
+impl Clock {
+    pub fn starting_at(now: Micros, reading: Time) -> Clock {
+        Clock { since: now, reading, percent: 100 }
+    }
+
+    pub fn set_rate(&mut self, now: Micros, percent: u64) {
+        *self = Clock { since: now, reading: self.read(now), percent };
+    }
+
+    pub fn read(&self, now: Micros) -> Time {
+        Time(self.reading.0 + (now - self.since) * self.percent / 100)
+    }
+
+    /// When the clock will first show `time`.
+    pub fn when(&self, time: Time) -> Micros {
+        let ahead = time.0.saturating_sub(self.reading.0);
+        self.since.saturating_add(ahead.saturating_mul(100).div_ceil(self.percent))
+    }
+}

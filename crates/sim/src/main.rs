@@ -1,0 +1,102 @@
+//! The simulator's command line.
+
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::{Args, Parser};
+use ringkeep_sim::{FaultKind, Options, SECOND, campaign};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs Ringkeep's protocol under simulated faults, and checks its promises.
+#[derive(Parser)]
+#[command(version)]
+enum Command {
+    /// Replay one seed
+    Run {
+        seed: u64,
+        /// Print every fault, request and message
+        #[arg(long)]
+        trace: bool,
+        /// Start the trace at this simulated time
+        #[arg(long, value_name = "SECONDS")]
+        from: Option<f64>,
+        #[command(flatten)]
+        mix: Mix,
+    },
+    /// Run many seeds, and group their failures
+    Campaign {
+        /// The first seed, and the one after the last
+        #[arg(long, value_name = "A..B", value_parser = parse_seeds, default_value = "0..1000")]
+        seeds: Range<u64>,
+        /// [default: one for each core]
+        #[arg(long)]
+        threads: Option<NonZeroUsize>,
+        /// Stop at the first failure
+        #[arg(long)]
+        fail_fast: bool,
+        #[command(flatten)]
+        mix: Mix,
+    },
+}
+
+/// A seed replays only with the same mix.
+#[derive(Args)]
+struct Mix {
+    /// No faults at all
+    #[arg(long, conflicts_with = "faults")]
+    calm: bool,
+    /// Draw only from these kinds of fault
+    #[arg(long, value_delimiter = ',', value_name = "KINDS")]
+    faults: Vec<FaultKind>,
+    /// Leave out these kinds of fault
+    #[arg(long, value_delimiter = ',', value_name = "KINDS", hide_possible_values = true)]
+    without: Vec<FaultKind>,
+}
+
+impl Mix {
+    fn options(&self) -> Options {
+        let mut options = Options::default();
+        options.faults.retain(|kind| {
+            !self.calm
+                && (self.faults.is_empty() || self.faults.contains(kind))
+                && !self.without.contains(kind)
+        });
+        options
+    }
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>, &'static str> {
+    let seeds = text.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
+    seeds.filter(|seeds| !seeds.is_empty()).ok_or("give two rising numbers, such as 0..1000")
+}
+
+fn all_cores() -> NonZeroUsize {
+    std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN)
+}
+
+fn main() -> ExitCode {
+    let passed = match Command::parse() {
+        Command::Run { seed, trace, from, mix } => {
+            let trace_from = from.or(trace.then_some(0.0)).map(|from| (from * SECOND as f64) as u64);
+            let outcome = ringkeep_sim::run(seed, &Options { trace_from, describes: true, ..mix.options() });
+            println!("{}{:?}\n{}", outcome.nodes, outcome.plan, outcome.totals);
+            match &outcome.verdict {
+                Ok(()) => println!("seed {seed} passed"),
+                Err(violation) => println!("seed {seed} FAILED {violation}"),
+            }
+            outcome.verdict.is_ok()
+        }
+        Command::Campaign { seeds, threads, fail_fast, mix } => {
+            campaign::catch_panics();
+            let (began, threads) = (Instant::now(), threads.unwrap_or_else(all_cores).get());
+            let summary = campaign::campaign(seeds, threads, fail_fast, &mix.options());
+            println!("{summary}; took {:.1?} on {threads} threads", began.elapsed());
+            summary.failures.is_empty()
+        }
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

@@ -1,0 +1,100 @@
+//! What the network does to a packet: how long it takes, and whether it arrives.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::LazyLock;
+
+use crate::{MS, Micros, SECOND, log_uniform};
+
+#[derive(serde::Deserialize)]
+pub(crate) struct Wan {
+    share: Vec<f64>,
+    round_trip_ms: Vec<Vec<u64>>,
+    jitter_ms: u64,
+}
+
+pub(crate) static WAN: LazyLock<Wan> = LazyLock::new(|| {
+    serde_json::from_str(include_str!("../../load/data/wan.json")).expect("wan.json is well formed")
+});
+
+/// Machine `serial`'s address, in a region drawn by the regions' shares. The port names the region.
+pub(crate) fn draw_address(rng: &mut fastrand::Rng, serial: u32) -> SocketAddr {
+    let mut left = rng.f64();
+    let region = WAN.share.iter().position(|share| {
+        left -= share;
+        left < 0.0
+    });
+    (Ipv4Addr::from_bits((10 << 24) + serial), PORT_FIRST + region.unwrap_or(0) as u16).into()
+}
+
+const PORT_FIRST: u16 = 7000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Latency {
+    /// The same round trip between all, and a jitter of a twentieth of it.
+    Flat(Micros),
+    /// The regions of `wan.json`.
+    Wan,
+}
+
+impl Latency {
+    pub(crate) fn one_way(self, rng: &mut fastrand::Rng, from: SocketAddr, to: SocketAddr) -> Micros {
+        let region = |addr: SocketAddr| usize::from(addr.port() - PORT_FIRST);
+        let (round_trip, jitter) = match self {
+            Latency::Flat(round_trip) => (round_trip, round_trip / 20),
+            Latency::Wan => (WAN.round_trip_ms[region(from)][region(to)] * MS, WAN.jitter_ms * MS),
+        };
+        (round_trip + rng.u64(..=jitter)) / 2
+    }
+}
+
+/// The chance of each mishap, for each packet.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Noise {
+    pub loss: f32,
+    pub duplication: f32,
+    /// Held for up to a few round trips.
+    pub reordering: f32,
+    /// Held for up to 20 s.
+    pub long_delay: f32,
+}
+
+impl Noise {
+    /// None if the packet is lost, one, or two if it is duplicated.
+    pub(crate) fn copies(&self, rng: &mut fastrand::Rng) -> usize {
+        if rng.f32() < self.loss { 0 } else { 1 + usize::from(rng.f32() < self.duplication) }
+    }
+
+    pub(crate) fn hold(&self, rng: &mut fastrand::Rng, one_way: Micros) -> Micros {
+        match rng.f32() {
+            draw if draw < self.long_delay => log_uniform(rng, 50 * MS, 20 * SECOND),
+            draw if draw < self.long_delay + self.reordering => rng.u64(..8 * one_way + 2 * MS),
+            _ => 0,
+        }
+    }
+}
+
+/// Machines, by number, that can't reach others.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Cut {
+    /// Nothing passes between these and the rest.
+    Apart(Vec<usize>),
+    /// The rest don't hear these.
+    Mute(Vec<usize>),
+    /// These don't hear the rest.
+    Deaf(Vec<usize>),
+    Pair(usize, usize),
+    /// The second doesn't hear the first.
+    OneWay(usize, usize),
+}
+
+impl Cut {
+    pub(crate) fn blocks(&self, from: usize, to: usize) -> bool {
+        match self {
+            Cut::Apart(side) => side.contains(&from) != side.contains(&to),
+            Cut::Mute(side) => side.contains(&from) && !side.contains(&to),
+            Cut::Deaf(side) => !side.contains(&from) && side.contains(&to),
+            Cut::Pair(a, b) => (from, to) == (*a, *b) || (from, to) == (*b, *a),
+            Cut::OneWay(a, b) => (from, to) == (*a, *b),
+        }
+    }
+}

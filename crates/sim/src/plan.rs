@@ -1,0 +1,172 @@
+//! What a seed decides before its run starts.
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+
+use crate::clients::Workload;
+use crate::{Latency, MS, Micros, Noise, SECOND, Settings, log_uniform, pick};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum FaultKind {
+    /// Packets are lost
+    Loss,
+    /// Packets arrive twice
+    Duplication,
+    /// Packets are held for a few round trips
+    Reordering,
+    /// Packets are held for up to 20 s
+    LongDelay,
+    /// A node, a host or part of the ring is cut off
+    Cut,
+    /// The same, in one direction
+    OneWayCut,
+    /// A few pairs can't talk, though others reach both
+    PairCut,
+    /// A node freezes, and later wakes with its inputs waiting
+    Pause,
+    /// A node or a host crashes, and its unsynced batch is lost or kept
+    Crash,
+    /// Syncs are slow, or stall
+    SlowDisk,
+    /// A node's disk is full for a while
+    FullDisk,
+    /// Every node crashes at once
+    PowerCut,
+    /// A node shuts down in good order and starts again
+    Restart,
+    /// A node gets a new address, or two swap theirs
+    Move,
+    /// A node's clock runs at a tenth to ten times the true rate
+    Clock,
+    /// A node or a gateway joins
+    Join,
+    /// Several nodes join at once through one seed
+    Storm,
+    /// A node or a row of neighbours leaves
+    Leave,
+    /// A node or a host is gone for good, leaving a majority of every roster
+    Destroy,
+    /// Most of a roster is gone for good, and an operator recovers its range
+    Disaster,
+    /// A node restarts from an old copy of its disk
+    OldDisk,
+    /// A node restarts with its key and an empty disk, or only its records
+    Wipe,
+    /// A node's records fail their checksums
+    Damage,
+    /// A node's folder is copied, and both copies run
+    Twin,
+    /// The founder restarts from the disk that it was founded with
+    FirstDay,
+}
+
+impl FaultKind {
+    pub fn all() -> &'static [FaultKind] {
+        FaultKind::value_variants()
+    }
+
+    /// Whether promise 9 says that it fails no request.
+    fn is_graceful(self) -> bool {
+        matches!(self, FaultKind::Join | FaultKind::Storm | FaultKind::Leave)
+    }
+
+    fn is_noise(self) -> bool {
+        matches!(
+            self,
+            FaultKind::Loss | FaultKind::Duplication | FaultKind::Reordering | FaultKind::LongDelay
+        )
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub settings: Settings,
+    pub nodes: usize,
+    /// How often a new node is put on its neighbour's host.
+    pub row_percent: u8,
+    pub workload: Workload,
+    pub value_len_max: usize,
+    pub noise: Noise,
+    /// Drawn from evenly, so a kind that is listed twice comes twice as often.
+    pub faults: Vec<FaultKind>,
+    /// The mean time between faults.
+    pub fault_gap: Micros,
+    /// The longest that one lasts.
+    pub fault_len_max: Micros,
+    pub length: Micros,
+    /// Whether faults begin before the ring has formed.
+    pub rough_start: bool,
+    /// Whether the run waits for tombstones and moved records to go.
+    pub lingers: bool,
+}
+
+impl Plan {
+    pub fn draw(rng: &mut fastrand::Rng, allowed: &[FaultKind]) -> Plan {
+        let settings = draw_settings(rng);
+        let mut kinds = allowed.to_vec();
+        if rng.u8(..10) == 0 && kinds.iter().any(|kind| kind.is_graceful()) {
+            kinds.retain(|kind| kind.is_graceful());
+        } else if kinds.len() > 3 {
+            // Runs that leave many kinds out reach states that a mix of everything never does.
+            let percent = pick(rng, &[15, 30, 60]);
+            kinds.retain(|&kind| {
+                rng.u8(..100) < if kind == FaultKind::Disaster { percent / 4 } else { percent }
+            });
+        }
+        let mut chance = |kind, choices| if kinds.contains(&kind) { pick(rng, choices) } else { 0.0 };
+        let noise = Noise {
+            loss: chance(FaultKind::Loss, &[0.005, 0.02, 0.1, 0.3]),
+            duplication: chance(FaultKind::Duplication, &[0.01, 0.1, 0.3]),
+            reordering: chance(FaultKind::Reordering, &[0.02, 0.2, 0.6]),
+            long_delay: chance(FaultKind::LongDelay, &[0.002, 0.02, 0.1]),
+        };
+        kinds.retain(|kind| !kind.is_noise());
+        let least = if settings.replicas == 1 { 1 } else { 3 };
+        let most = pick(rng, &[4, 6, 8, 8, 12, 20]);
+        let mut plan = Plan {
+            settings,
+            nodes: rng.usize(least.max(most / 2)..=most),
+            row_percent: pick(rng, &[0, 0, 30, 60]),
+            workload: Workload {
+                keys: rng.usize(8..=64),
+                hot_keys: rng.usize(1..=4),
+                gap: pick(rng, &[30, 80, 200]) * MS,
+                burst_max: rng.usize(1..=4),
+                write_percent: pick(rng, &[25, 50, 75]),
+            },
+            value_len_max: if rng.u8(..16) == 0 { 40_000 } else { 0 },
+            noise,
+            faults: kinds.into_iter().flat_map(|kind| vec![kind; rng.usize(1..=3)]).collect(),
+            fault_gap: log_uniform(rng, 400 * MS, 6 * SECOND),
+            fault_len_max: pick(rng, &[1, 4, 10, 25]) * SECOND,
+            length: rng.u64(15..=40) * SECOND,
+            rough_start: rng.u8(..8) == 0,
+            lingers: rng.u8(..8) == 0,
+        };
+        plan.rough_start &= !plan.is_graceful();
+        if plan.value_len_max > 0 {
+            plan.settings.copy_rate = plan.settings.copy_rate.map(|rate| rate.max(1_000_000));
+        }
+        plan
+    }
+
+    pub fn is_graceful(&self) -> bool {
+        self.noise == Noise::default() && self.faults.iter().all(|kind| kind.is_graceful())
+    }
+}
+
+fn draw_settings(rng: &mut fastrand::Rng) -> Settings {
+    let latencies = [100, 2 * MS, 20 * MS, 80 * MS].map(Latency::Flat);
+    Settings {
+        replicas: pick(rng, &[1, 3, 3, 3, 3, 5, 5, 7, 7]),
+        table_capacity: pick(rng, &[0, 6, 100_000]),
+        copy_rate: pick(rng, &[None, Some(1_000_000), Some(4_000)]),
+        bucket_records_max: rng.u64(2..=8),
+        deadline: Duration::from_secs(10),
+        latency: if rng.u8(..3) == 0 { Latency::Wan } else { pick(rng, &latencies) },
+        sync: pick(rng, &[100, MS, 10 * MS, 30 * MS]),
+        gather: pick(rng, &[0, 0, 0, 200, 3 * MS]),
+        datagram_len: (rng.u8(..8) == 0).then(|| pick(rng, &[1, 1_200])),
+    }
+}

@@ -1,0 +1,132 @@
+//! One seed's story: a ring forms, suffers, heals, and is judged.
+
+use std::cell::Cell;
+use std::ops::Add;
+use std::panic::{self, AssertUnwindSafe};
+
+use ringkeep_core::Counters;
+
+use crate::faults::{Faults, draw_place};
+use crate::report::describe_nodes;
+use crate::{Checked, FaultKind, MS, Micros, Plan, Ring, SECOND, Violation, pick};
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// A seed draws its mix from these.
+    pub faults: Vec<FaultKind>,
+    pub trace_from: Option<Micros>,
+    /// Whether a failure comes with the state of every node.
+    pub describes: bool,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options { faults: FaultKind::all().to_vec(), trace_from: None, describes: false }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Totals {
+    pub simulated: Micros,
+    /// From the end of faults until promises 7 and 8 held.
+    pub healing: Micros,
+    pub events: u64,
+    pub packets: u64,
+    pub requests: u64,
+    pub failed_requests: u64,
+    pub faults: u64,
+    pub roster_changes: u64,
+    pub claims: u64,
+    /// Runs in which an operator had to recover a range.
+    pub recoveries: u64,
+    /// Runs in which an operator had to give nodes a new seed.
+    pub introductions: u64,
+}
+
+impl Totals {
+    pub(crate) fn count(&mut self, counters: &Counters) {
+        self.roster_changes += counters.roster_changes;
+        self.claims += counters.claims;
+    }
+}
+
+impl Add for Totals {
+    type Output = Totals;
+
+    fn add(self, other: Totals) -> Totals {
+        Totals {
+            simulated: self.simulated + other.simulated,
+            healing: self.healing + other.healing,
+            events: self.events + other.events,
+            packets: self.packets + other.packets,
+            requests: self.requests + other.requests,
+            failed_requests: self.failed_requests + other.failed_requests,
+            faults: self.faults + other.faults,
+            roster_changes: self.roster_changes + other.roster_changes,
+            claims: self.claims + other.claims,
+            recoveries: self.recoveries + other.recoveries,
+            introductions: self.introductions + other.introductions,
+        }
+    }
+}
+
+pub struct Outcome {
+    pub plan: Plan,
+    pub verdict: Checked,
+    pub totals: Totals,
+    /// Empty unless the run failed and [`Options::describes`] is set.
+    pub nodes: String,
+}
+
+thread_local! {
+    /// Where a panic hook leaves the place of a panic, which its payload doesn't carry.
+    pub(crate) static PANIC_PLACE: Cell<String> = const { Cell::new(String::new()) };
+}
+
+/// The same seed and the same kinds of fault give the same run.
+pub fn run(seed: u64, options: &Options) -> Outcome {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let plan = Plan::draw(&mut rng, &options.faults);
+    let mut ring = Ring::new(rng.u64(..), plan.settings.clone());
+    ring.world.trace_from = options.trace_from.unwrap_or(Micros::MAX);
+    let finished = panic::catch_unwind(AssertUnwindSafe(|| {
+        let verdict = tell(&mut ring, &plan);
+        let describes = verdict.is_err() && options.describes;
+        let nodes = if describes { describe_nodes(&mut ring.world) } else { String::new() };
+        (verdict, ring.world.totals(), nodes)
+    }));
+    let (verdict, totals, nodes) = finished.unwrap_or_else(|payload| {
+        let text = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref().copied());
+        let violation = Violation::new(format!("panic {}", PANIC_PLACE.take()), text.unwrap_or_default());
+        (Err(violation), Totals { simulated: ring.world.now, ..ring.world.totals }, String::new())
+    });
+    Outcome { plan, verdict, totals, nodes }
+}
+
+fn tell(ring: &mut Ring, plan: &Plan) -> Checked {
+    ring.clients.value_len_max = plan.value_len_max;
+    if plan.rough_start {
+        ring.world.noise = plan.noise;
+        ring.workload = Some(plan.workload.clone());
+    }
+    let join_gap = pick(&mut ring.world.rng, &[1, 50 * MS, 500 * MS]);
+    for _ in 0..plan.nodes {
+        let (id, host) = draw_place(ring, plan);
+        ring.join_at(id, host);
+        ring.run_for(join_gap)?;
+    }
+    if !plan.rough_start {
+        ring.settle().map_err(|v| Violation { kind: format!("while forming, {}", v.kind), ..v })?;
+        ring.workload = Some(plan.workload.clone());
+        ring.forbid_failures(plan.is_graceful());
+        ring.run_for(SECOND)?;
+    }
+    let mut faults = Faults::new(ring, plan);
+    faults.run()?;
+    let may_be_strangers = faults.may_be_strangers;
+    ring.stop_faults();
+    ring.workload = None;
+    ring.settle_with_operator(may_be_strangers)?;
+    ring.read_back()?;
+    if plan.lingers { ring.clear_away() } else { Ok(()) }
+}

@@ -1,0 +1,282 @@
+//! The event loop: each node's driver, and the delivery of packets.
+
+use std::time::Duration;
+
+use ringkeep_core::{Answer, Boot, Contact, Event, Notice, Packet, Sender, Stop, Table, Transmit};
+
+use super::{World, trace};
+use crate::machine::Input;
+use crate::violation::demand;
+use crate::{Checked, Fate, Micros, seconds};
+
+/// How late an answer may be, by the node's own clock. It covers the wait for a flush.
+const LATENESS_MAX: Duration = Duration::from_millis(50);
+const SPINS_MAX: u32 = 2_000;
+const LATE: &str = "promise 4: a request was not answered by its deadline";
+
+pub(super) struct Flight {
+    source: usize,
+    sent: Micros,
+    from: Sender,
+    to: Contact,
+    packet: Packet,
+}
+
+pub(super) enum Happening {
+    Arrival(Flight),
+    Timer(usize, Boot),
+    Flush(usize, Boot),
+    SyncEnd(usize, Boot),
+}
+
+impl World {
+    /// Runs until a request is answered, a promise breaks, the tripwire is hit, or the time comes.
+    pub fn next_answer(&mut self, until: Micros) -> Checked<Option<(u64, Answer)>> {
+        loop {
+            if let Some(violation) = self.violation.take() {
+                return Err(violation);
+            }
+            if !self.answers.is_empty() || self.tripped.is_some() {
+                return Ok(self.answers.pop_front());
+            }
+            let Some((at, happening)) = self.queue.pop_due(until) else {
+                self.now = self.now.max(until);
+                return Ok(None);
+            };
+            self.now = at;
+            self.totals.events += 1;
+            self.happen(happening);
+        }
+    }
+
+    /// Finds the requests that will never be answered.
+    pub fn check_deadlines(&self) -> Checked {
+        for machine in &self.machines {
+            let Some(process) = machine.process.as_ref().filter(|p| p.paused.is_none()) else { continue };
+            for (tag, deadline) in process.open.values() {
+                let in_time = machine.clock.read(self.now) <= *deadline + LATENESS_MAX;
+                demand!(in_time, LATE, "request #{tag} at {:?} is still open", machine.id());
+            }
+        }
+        Ok(())
+    }
+
+    fn happen(&mut self, happening: Happening) {
+        let (m, boot) = match happening {
+            Happening::Arrival(flight) => return self.arrive(flight),
+            Happening::Timer(m, boot) | Happening::Flush(m, boot) | Happening::SyncEnd(m, boot) => (m, boot),
+        };
+        let machine = &mut self.machines[m];
+        let Some(process) = machine.process.as_mut().filter(|process| process.boot == boot) else { return };
+        match happening {
+            Happening::Timer(..) if process.timer_at == self.now => {
+                process.timer_at = Micros::MAX;
+                if process.node.next_timer() <= machine.clock.read(self.now) {
+                    self.give(m, Input::Timer);
+                } else {
+                    self.set_timer(m);
+                }
+            }
+            Happening::Flush(..) => {
+                process.flush_due = false;
+                self.flush(m);
+            }
+            // Looks again soon, since a stall may be called off.
+            Happening::SyncEnd(..) if self.now < machine.stalled_until => {
+                self.queue.push(machine.stalled_until.min(self.now + 200 * crate::MS), happening);
+            }
+            Happening::SyncEnd(..) => {
+                machine.disk.end_sync(true);
+                self.give(m, Input::Synced);
+            }
+            Happening::Timer(..) | Happening::Arrival(_) => {}
+        }
+    }
+
+    pub(super) fn give(&mut self, m: usize, input: Input) {
+        let machine = &mut self.machines[m];
+        let Some(process) = &mut machine.process else { return };
+        if let Some(waiting) = &mut process.paused {
+            return waiting.push(input);
+        }
+        let (now, node) = (machine.clock.read(self.now), &mut process.node);
+        match input {
+            Input::Packet(from, packet) => node.handle_packet(now, from, packet),
+            Input::Request(tag, request) => {
+                process.open.insert(node.handle_request(now, request), (tag, now + self.settings.deadline));
+            }
+            Input::Seed(seed) => node.handle_seed(now, seed),
+            Input::Synced => node.handle_synced(now),
+            Input::Timer => node.handle_timer(now),
+            Input::Leave => {
+                let result = node.leave(now);
+                trace!(self, "{:?} LEAVING {result:?}", machine.contact.key);
+                process.leaving |= result.is_ok();
+            }
+            Input::ShutDown => {
+                process.shutting_down = true;
+                node.shut_down(now);
+            }
+            Input::Intake(intake) => node.set_intake(now, intake),
+            Input::Moved => node.set_address(now, machine.contact.addr),
+        }
+        if self.settings.gather == 0 {
+            self.flush(m);
+        } else if !std::mem::replace(&mut process.flush_due, true) {
+            let at = self.now + self.rng.u64(..=self.settings.gather);
+            self.queue.push(at, Happening::Flush(m, process.boot));
+        }
+    }
+
+    pub(super) fn flush(&mut self, m: usize) {
+        let machine = &mut self.machines[m];
+        let Some(process) = machine.process.as_mut().filter(|p| p.paused.is_none()) else { return };
+        process.node.flush(machine.clock.read(self.now));
+        let from = Sender { contact: machine.contact, boot: process.boot };
+        for transmit in process.node.poll_transmits() {
+            self.transmit(m, from, transmit);
+        }
+        while let Some(event) = self.machines[m].process.as_mut().and_then(|p| p.node.poll_event()) {
+            match event {
+                Event::Answer(ticket, answer) => self.take_answer(m, ticket, answer),
+                Event::Notice(notice) => self.take_notice(m, notice),
+                Event::Stop(stop) => self.take_stop(m, stop),
+            }
+        }
+        self.begin_sync(m);
+        self.set_timer(m);
+    }
+
+    fn begin_sync(&mut self, m: usize) {
+        let machine = &mut self.machines[m];
+        let Some(process) = &mut machine.process else { return };
+        let Some(batch) = process.node.poll_batch() else { return };
+        if machine.disk.is_syncing() {
+            return self.fail("a second batch came before the first was synced", format!("machine {m}"));
+        }
+        if let Some(left) = self.tripwire
+            && batch.keys().any(|row| row.table == Table::Slots)
+        {
+            self.tripwire = left.checked_sub(1);
+            self.tripped = self.tripwire.is_none().then_some(m);
+        }
+        machine.disk.begin_sync(batch, self.rng.bool());
+        let takes = self.settings.sync + machine.sync_extra;
+        self.queue.push(self.now + self.rng.u64(takes / 2..=takes), Happening::SyncEnd(m, process.boot));
+    }
+
+    fn set_timer(&mut self, m: usize) {
+        let machine = &mut self.machines[m];
+        let Some(process) = &mut machine.process else { return };
+        let wanted = machine.clock.when(process.node.next_timer());
+        process.spins = if wanted <= self.now { process.spins + 1 } else { 0 };
+        let at = wanted.max(self.now + 1);
+        if at < process.timer_at {
+            process.timer_at = at;
+            self.queue.push(at, Happening::Timer(m, process.boot));
+        }
+        if process.spins > SPINS_MAX {
+            let detail = format!("{:?} keeps asking to be woken at once", machine.id());
+            self.fail("a timer spins", detail);
+        }
+    }
+
+    fn take_answer(&mut self, m: usize, ticket: ringkeep_core::Ticket, answer: Answer) {
+        let machine = &mut self.machines[m];
+        let (id, now) = (machine.id(), machine.clock.read(self.now));
+        match machine.process.as_mut().and_then(|process| process.open.remove(&ticket)) {
+            None => self.fail("promise 4: a request was answered twice", format!("{id:?}: {answer:?}")),
+            Some((tag, deadline)) if now > deadline + LATENESS_MAX => {
+                self.fail(LATE, format!("request #{tag} at {id:?} was {:?} late", now - deadline));
+            }
+            Some((tag, _)) => self.answers.push_back((tag, answer)),
+        }
+    }
+
+    fn take_notice(&mut self, m: usize, notice: Notice) {
+        let id = self.machines[m].id();
+        trace!(self, "{id:?} NOTICE {notice}");
+        match notice {
+            Notice::LineageKnown(lineage) if *self.lineage.get_or_insert(lineage) == lineage => {}
+            Notice::LineageKnown(_) | Notice::OtherArchive { .. } => {
+                self.fail("promise 10: a second archive began", format!("{id:?}: {notice}"));
+            }
+            _ => {}
+        }
+    }
+
+    fn take_stop(&mut self, m: usize, stop: Stop) {
+        let id = self.machines[m].id();
+        trace!(self, "{id:?} STOP {stop}");
+        let copies = self.select(|other| other.id() == id && other.fate == Fate::Present).len();
+        let machine = &mut self.machines[m];
+        let process = machine.process.as_ref().expect("only a running node stops");
+        match stop {
+            Stop::Left if process.leaving => machine.fate = Fate::Left,
+            Stop::ShutDown if process.shutting_down => {}
+            Stop::Duplicate(_) if copies > 1 => machine.fate = Fate::Duplicate,
+            Stop::Disk(_) if machine.disk.is_damaged() => {
+                self.crash(m);
+                self.replace_disk(m, self.machines[m].disk.salvage());
+            }
+            Stop::Duplicate(_) => {
+                self.fail("the only copy of a node stopped as a duplicate", format!("{id:?}"))
+            }
+            _ => self.fail("a node stopped for no reason", format!("{id:?}: {stop}")),
+        }
+        self.crash(m);
+    }
+
+    fn transmit(&mut self, source: usize, from: Sender, Transmit { to, packet, .. }: Transmit) {
+        let sent = self.now;
+        let Some(len_max) = self.settings.datagram_len else {
+            return self.launch(Flight { source, sent, from, to, packet });
+        };
+        let mut decoded = Vec::new();
+        for part in packet.encode(len_max).iter().filter_map(|bytes| Packet::decode(bytes).ok()) {
+            decoded.extend(part.messages.iter().cloned());
+            self.launch(Flight { source, sent, from, to, packet: part });
+        }
+        if decoded != packet.messages {
+            self.fail("the codec changed a packet", format!("{packet:?} became {decoded:?}"));
+        }
+    }
+
+    fn launch(&mut self, flight: Flight) {
+        self.totals.packets += 1;
+        match self.noise.copies(&mut self.rng) {
+            0 => return self.trace_flight(&flight, "LOST "),
+            1 => {}
+            _ => self.schedule(Flight { packet: flight.packet.clone(), ..flight }),
+        }
+        self.schedule(flight);
+    }
+
+    fn schedule(&mut self, flight: Flight) {
+        let one_way = self.settings.latency.one_way(&mut self.rng, flight.from.contact.addr, flight.to.addr);
+        let at = self.now + one_way + self.noise.hold(&mut self.rng, one_way);
+        self.queue.push(at, Happening::Arrival(flight));
+    }
+
+    fn arrive(&mut self, flight: Flight) {
+        // Another node at that address could not open the packet.
+        let listens = |&m: &usize| self.machines[m].is_running() && self.machines[m].contact == flight.to;
+        let Some(m) = self.addresses.get(&flight.to.addr).copied().filter(listens) else {
+            return self.trace_flight(&flight, "NOBODY ");
+        };
+        if self.cuts.iter().any(|cut| cut.blocks(flight.source, m)) {
+            return self.trace_flight(&flight, "CUT ");
+        }
+        self.trace_flight(&flight, "");
+        self.give(m, Input::Packet(flight.from, flight.packet));
+    }
+
+    fn trace_flight(&self, flight: &Flight, fate: &str) {
+        if self.now >= self.trace_from {
+            let (from, to, sent) = (flight.from.id(), flight.to.id(), seconds(flight.sent));
+            for message in &flight.packet.messages {
+                trace!(self, "{from:?} > {to:?} (sent {sent:.4}) {fate}{message:?}");
+            }
+        }
+    }
+}

@@ -1,0 +1,312 @@
+//! Machines on a network, and what an operator or a mishap can do to them.
+
+mod drive;
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use ringkeep_core::{
+    Answer, Boot, Config, Contact, Failure, Id, Intake, Lineage, Node, NodeKey, PeerInfo, Request, Time,
+};
+use rustc_hash::FxHashMap;
+
+use self::drive::Happening;
+use crate::machine::{Clock, Input, Process};
+use crate::network::draw_address;
+use crate::queue::Queue;
+use crate::{Cut, Disk, Fate, Latency, MS, Machine, Micros, Noise, Rows, Totals, Violation};
+
+/// Prints a line if the world is being traced.
+macro_rules! trace {
+    ($world:expr, $($line:tt)+) => {
+        if $world.now >= $world.trace_from {
+            println!("{:10.6} {}", $crate::seconds($world.now), format_args!($($line)+));
+        }
+    };
+}
+pub(crate) use trace;
+
+/// What holds for a whole run.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub replicas: u8,
+    pub table_capacity: usize,
+    pub copy_rate: Option<u64>,
+    pub bucket_records_max: u64,
+    pub deadline: Duration,
+    pub latency: Latency,
+    /// A sync takes between half of this and all of it.
+    pub sync: Micros,
+    /// A node gathers inputs for up to this long before it flushes.
+    pub gather: Micros,
+    /// Encodes and decodes every packet, split at this many bytes.
+    pub datagram_len: Option<usize>,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings {
+            replicas: 3,
+            table_capacity: 0,
+            copy_rate: Some(1_000_000),
+            bucket_records_max: 4,
+            deadline: Duration::from_secs(10),
+            latency: Latency::Flat(20 * MS),
+            sync: MS,
+            gather: 0,
+            datagram_len: None,
+        }
+    }
+}
+
+pub struct World {
+    pub now: Micros,
+    pub rng: fastrand::Rng,
+    pub settings: Settings,
+    pub noise: Noise,
+    pub cuts: Vec<Cut>,
+    pub machines: Vec<Machine>,
+    /// Once it is known, every invitation carries it.
+    pub lineage: Option<Lineage>,
+    pub trace_from: Micros,
+    /// Stops the clock once this many more batches have changed a roster, promise or floor.
+    pub(crate) tripwire: Option<u32>,
+    /// The machine that wrote the last of those batches.
+    pub(crate) tripped: Option<usize>,
+    pub(crate) totals: Totals,
+    /// How many times a disk has been swapped for another.
+    pub(crate) disks_replaced: u64,
+    addresses: FxHashMap<SocketAddr, usize>,
+    addresses_drawn: u32,
+    queue: Queue<Happening>,
+    answers: VecDeque<(u64, Answer)>,
+    violation: Option<Violation>,
+}
+
+impl World {
+    pub fn new(seed: u64, settings: Settings) -> World {
+        World {
+            now: 0,
+            rng: fastrand::Rng::with_seed(seed),
+            settings,
+            noise: Noise::default(),
+            cuts: Vec::new(),
+            machines: Vec::new(),
+            lineage: None,
+            trace_from: Micros::MAX,
+            tripwire: None,
+            tripped: None,
+            totals: Totals::default(),
+            disks_replaced: 0,
+            addresses: FxHashMap::default(),
+            addresses_drawn: 0,
+            queue: Queue::new(),
+            answers: VecDeque::new(),
+            violation: None,
+        }
+    }
+
+    /// The numbers of the machines that pass a test.
+    pub fn select(&self, test: impl Fn(&Machine) -> bool) -> Vec<usize> {
+        (0..self.machines.len()).filter(|&m| test(&self.machines[m])).collect()
+    }
+
+    pub fn new_address(&mut self) -> SocketAddr {
+        self.addresses_drawn += 1;
+        draw_address(&mut self.rng, self.addresses_drawn)
+    }
+
+    /// Adds a machine with an empty disk, and doesn't start it.
+    pub fn add(&mut self, id: Id, host: usize) -> usize {
+        let mut key = [0; 32];
+        key[..16].copy_from_slice(&id.0.to_be_bytes());
+        let contact = Contact { key: NodeKey(key), addr: self.new_address() };
+        self.addresses.insert(contact.addr, self.machines.len());
+        self.machines.push(Machine::new(contact, host));
+        self.machines.len() - 1
+    }
+
+    pub(crate) fn config(&mut self, m: usize) -> Config {
+        let (machine, settings) = (&self.machines[m], &self.settings);
+        let me = PeerInfo {
+            contact: machine.contact,
+            boot: Boot(self.rng.u64(1..)),
+            // The real node guesses from a wall clock, which may be wrong.
+            incarnation: if self.rng.bool() { machine.starts } else { self.rng.u64(..4) },
+            host: format!("h{}", machine.host),
+            machine: None,
+            intake: Intake::Open,
+        };
+        Config {
+            lineage: self.lineage,
+            gateway: machine.gateway,
+            copy_rate: settings.copy_rate,
+            table_capacity: settings.table_capacity,
+            deadline: settings.deadline,
+            bucket_records_max: settings.bucket_records_max,
+            ..Config::new(me, settings.replicas, self.rng.u64(..))
+        }
+    }
+
+    /// Starts the first node of a ring, and returns its disk as it was before that.
+    pub fn found(&mut self, m: usize) -> Rows {
+        let config = self.config(m);
+        self.machines[m].disk.apply(&Node::found(&config));
+        let first_day = self.machines[m].disk.copy();
+        self.start(m);
+        first_day
+    }
+
+    /// Does nothing to a machine that is running or gone.
+    pub fn start(&mut self, m: usize) {
+        let config = self.config(m);
+        self.start_with(m, config);
+    }
+
+    pub(crate) fn start_with(&mut self, m: usize, config: Config) {
+        if self.machines[m].is_running() || self.machines[m].fate != Fate::Present {
+            return;
+        }
+        let PeerInfo { contact, boot, host, .. } = config.me.clone();
+        trace!(self, "{:?} START machine {m} on {host} at {} {boot:?}", contact.key, contact.addr);
+        let machine = &mut self.machines[m];
+        machine.starts += 1;
+        machine.clock = Clock::starting_at(self.now, Time(self.rng.u64(..2) * self.now));
+        machine.disk.set_damaged(false);
+        match Node::new(config, machine.disk.store(), machine.clock.read(self.now)) {
+            Ok(node) => {
+                machine.process = Some(Process {
+                    node,
+                    boot,
+                    paused: None,
+                    leaving: false,
+                    shutting_down: false,
+                    flush_due: false,
+                    timer_at: Micros::MAX,
+                    spins: 0,
+                    open: FxHashMap::default(),
+                });
+                self.flush(m);
+            }
+            Err(error) => self.fail("a sound disk was refused", format!("{:?}: {error}", contact.key)),
+        }
+    }
+
+    /// Ends the process at once. The batch that was being synced is kept or lost, at random.
+    pub fn crash(&mut self, m: usize) {
+        let Some(mut process) = self.machines[m].process.take() else { return };
+        let kept = self.rng.bool();
+        let machine = &self.machines[m];
+        let batch = [["", ""], [", batch lost", ", batch kept"]][usize::from(machine.disk.is_syncing())];
+        trace!(self, "{:?} DOWN{}", machine.id(), batch[usize::from(kept)]);
+        self.machines[m].disk.end_sync(kept);
+        self.totals.count(&process.node.status().counters);
+        self.answers.extend(process.open.values().map(|(tag, _)| (*tag, Err(Failure::OutcomeUnknown))));
+        for input in process.paused.into_iter().flatten() {
+            if let Input::Request(tag, _) = input {
+                self.answers.push_back((tag, Err(Failure::Stopping)));
+            }
+        }
+    }
+
+    pub fn destroy(&mut self, m: usize) {
+        trace!(self, "{:?} DESTROYED", self.machines[m].id());
+        self.crash(m);
+        self.machines[m].fate = Fate::Destroyed;
+    }
+
+    /// Crashes the machine, and puts other rows on its disk.
+    pub fn replace_disk(&mut self, m: usize, rows: Rows) {
+        self.crash(m);
+        trace!(self, "{:?} DISK REPLACED by one of {} rows", self.machines[m].id(), rows.len());
+        self.machines[m].disk = Disk::holding(rows);
+        self.disks_replaced += 1;
+    }
+
+    /// Adds a machine with a copy of another's key and disk, and doesn't start it.
+    pub fn copy_folder(&mut self, m: usize) -> usize {
+        let twin = self.add(self.machines[m].id(), self.machines[m].host);
+        self.replace_disk(twin, self.machines[m].disk.copy());
+        twin
+    }
+
+    /// A running node is told. If another machine has that address, it hears nothing until it moves too.
+    pub fn move_to(&mut self, m: usize, addr: SocketAddr) {
+        trace!(self, "{:?} MOVES to {addr}", self.machines[m].id());
+        let old = std::mem::replace(&mut self.machines[m].contact.addr, addr);
+        if self.addresses.get(&old) == Some(&m) {
+            self.addresses.remove(&old);
+        }
+        self.addresses.insert(addr, m);
+        self.give(m, Input::Moved);
+    }
+
+    pub fn pause(&mut self, m: usize) {
+        trace!(self, "{:?} PAUSED", self.machines[m].id());
+        if let Some(process) = &mut self.machines[m].process {
+            process.paused.get_or_insert_default();
+        }
+    }
+
+    pub fn resume(&mut self, m: usize) {
+        let machine = &mut self.machines[m];
+        let Some(process) = &mut machine.process else { return };
+        let Some(mut inputs) = process.paused.take() else { return };
+        let now = machine.clock.read(self.now);
+        process.open.values_mut().for_each(|(_, deadline)| *deadline = now.max(*deadline));
+        trace!(self, "{:?} RESUMED", machine.id());
+        // A woken process may see its timers before its sockets, or after.
+        inputs.insert(if self.rng.bool() { 0 } else { inputs.len() }, Input::Timer);
+        inputs.into_iter().for_each(|input| self.give(m, input));
+        self.flush(m);
+    }
+
+    pub fn set_clock_rate(&mut self, m: usize, percent: u64) {
+        trace!(self, "{:?} CLOCK runs at {percent}%", self.machines[m].id());
+        self.machines[m].clock.set_rate(self.now, percent);
+        self.flush(m);
+    }
+
+    pub fn offer_seed(&mut self, m: usize, seed: usize) {
+        trace!(self, "{:?} SEED {:?}", self.machines[m].id(), self.machines[seed].id());
+        self.give(m, Input::Seed(self.machines[seed].contact));
+    }
+
+    pub fn leave(&mut self, m: usize) {
+        self.give(m, Input::Leave);
+    }
+
+    pub fn shut_down(&mut self, m: usize) {
+        trace!(self, "{:?} SHUTTING DOWN", self.machines[m].id());
+        self.give(m, Input::ShutDown);
+    }
+
+    pub fn set_intake(&mut self, m: usize, intake: Intake) {
+        trace!(self, "{:?} INTAKE {intake:?}", self.machines[m].id());
+        self.give(m, Input::Intake(intake));
+    }
+
+    /// [`World::next_answer`] gives the answer with the same tag, even if the node dies first.
+    pub fn request(&mut self, m: usize, tag: u64, request: Request) {
+        self.totals.requests += 1;
+        match self.machines[m].process {
+            Some(_) => self.give(m, Input::Request(tag, request)),
+            None => self.answers.push_back((tag, Err(Failure::Stopping))),
+        }
+    }
+
+    /// Includes what the running nodes have counted so far.
+    pub fn totals(&mut self) -> Totals {
+        let mut totals = Totals { simulated: self.now, ..self.totals };
+        self.machines
+            .iter_mut()
+            .filter_map(Machine::status)
+            .for_each(|status| totals.count(&status.counters));
+        totals
+    }
+
+    fn fail(&mut self, kind: &str, detail: String) {
+        self.violation.get_or_insert(Violation::new(kind, detail));
+    }
+}
