@@ -1,13 +1,155 @@
 //! The `ringkeep` commands that talk to a running node over HTTP.
 
+mod check;
+mod checkpoint;
+mod export;
+mod http;
+mod import;
+mod input;
+mod leave;
+mod progress;
+mod record;
+mod recover;
+mod retry;
+mod status;
+mod words;
+
+use std::io;
 use std::process::ExitCode;
+
+use http::{Client, HttpError};
+pub use http::{ConnectOptions, announce};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
+    /// Print a key's value; exits 1 if there is none
+    #[command(after_help = "Examples:
+  ringkeep get /books/OL1M
+  ringkeep get cover/17 > cover.jpg
+  ringkeep get --json /books/OL1M      # with its version")]
+    Get(Call<record::Key>),
+    /// Store a value under a key
+    #[command(after_help = "Examples:
+  ringkeep put /books/OL1M '{\"title\": \"Kokoro\"}'
+  ringkeep put cover/17 < cover.jpg
+  ringkeep put --if-absent lock/import me")]
+    Put(Call<record::Put>),
+    /// Remove a key, whether or not it exists
+    #[command(after_help = "Example:\n  ringkeep delete /books/OL1M")]
+    Delete(Call<record::Delete>),
+    /// Say which nodes hold a key
+    #[command(after_help = "Example:\n  ringkeep locate /books/OL1M")]
+    Locate(Call<record::Locate>),
     /// Say what a node holds, and whether anything needs attention
-    Status,
+    #[command(after_help = "Examples:
+  ringkeep status
+  ringkeep status --ranges --node http://127.0.0.1:7403")]
+    Status(Call<status::Args>),
+    /// Walk the whole ring; exits 0 only if every range is on its full count of hosts, in step
+    #[command(after_help = "Examples:
+  ringkeep check
+  ringkeep check --wait 120      # give a ring that is changing two minutes to settle")]
+    Check(Call<check::Args>),
+    /// Hand a node's ranges over, and wait until it has stopped
+    #[command(after_help = "Example:\n  ringkeep leave --node http://127.0.0.1:7403")]
+    Leave(Call<leave::Args>),
+    /// Rebuild ranges that have lost their quorum for good; this may lose writes
+    #[command(after_help = "Examples:
+  ringkeep check                         # first see who the ranges wait for
+  ringkeep recover --data ./founder      # the folder that holds the authority key")]
+    Recover(Call<recover::Args>),
+    /// Load records from JSON Lines, CSV or TSV, plain or gzipped
+    #[command(after_help = "Examples:
+  ringkeep import backup.jsonl.gz
+  ringkeep import --key-field isbn books.csv
+  ringkeep import --key-field key ol_dump_editions.txt.gz
+  ringkeep import --dry-run --key-field isbn books.csv | head
+
+If it is interrupted, the same command carries on where it stopped.")]
+    Import(Call<import::Args>),
+    /// Write every record as JSON Lines, which import reads back
+    #[command(after_help = "Examples:
+  ringkeep export --out backup.jsonl.gz
+  ringkeep export --part 3/64 --out backup-3.jsonl.gz
+  ringkeep export --keys-only | wc -l
+
+If it is interrupted, the same command with --out carries on where it stopped.")]
+    Export(Call<export::Args>),
 }
 
-pub fn run(_command: Command) -> ExitCode {
-    todo!()
+/// A command's own arguments, and those that every command takes.
+#[derive(Debug, clap::Args)]
+pub struct Call<A: clap::Args> {
+    /// Print the result as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    args: A,
+    #[command(flatten)]
+    connect: ConnectOptions,
+}
+
+/// How a command ended, as its exit code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Exit {
+    Done = 0,
+    MissingKey = 1,
+    Failed = 2,
+    OutcomeUnknown = 3,
+    /// `check` found a problem, `import` met bad lines, or `recover` left a range lost.
+    Problems = 4,
+    ConditionFailed = 5,
+    Interrupted = 130,
+}
+
+pub fn run(command: Command) -> ExitCode {
+    let exit = match command {
+        Command::Get(call) => call.run(record::get),
+        Command::Put(call) => call.run(record::put),
+        Command::Delete(call) => call.run(record::delete),
+        Command::Locate(call) => call.run(record::locate),
+        Command::Status(call) => call.run(status::run),
+        Command::Check(call) => call.run(check::run),
+        Command::Leave(call) => call.run(leave::run),
+        Command::Recover(call) => call.run(recover::run),
+        Command::Import(call) => call.run(import::run),
+        Command::Export(call) => call.run(export::run),
+    };
+    ExitCode::from(exit.unwrap_or_else(|error| report(&error)) as u8)
+}
+
+impl<A: clap::Args> Call<A> {
+    fn run(self, command: impl AsyncFnOnce(Client, A, bool) -> anyhow::Result<Exit>) -> anyhow::Result<Exit> {
+        let client = Client::new(&self.connect)?;
+        block_on(command(client, self.args, self.json))
+    }
+}
+
+fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let result = runtime.block_on(work);
+    runtime.shutdown_background();
+    result
+}
+
+fn report(error: &anyhow::Error) -> Exit {
+    // Whoever closed the pipe, such as `head`, has what they wanted.
+    if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
+        words::note(&format!("error: {error:#}"));
+    }
+    match error.downcast_ref::<HttpError>() {
+        Some(error) if error.may_have_applied() => Exit::OutcomeUnknown,
+        Some(error) if error.status() == Some(412) => Exit::ConditionFailed,
+        _ => Exit::Failed,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Subcommand;
+
+    #[test]
+    fn the_flags_do_not_clash() {
+        super::Command::augment_subcommands(clap::Command::new("ringkeep")).debug_assert();
+    }
 }

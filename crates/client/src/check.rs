@@ -1,0 +1,92 @@
+//! `check`: the whole ring, as one node finds it by walking.
+
+use std::time::{Duration, Instant};
+
+use ringkeep_api::json::{Check, FindingKind, LostRange};
+
+use crate::Exit;
+use crate::http::{Client, HttpError, Request};
+use crate::progress::Progress;
+use crate::words::{self, count, print_json, print_lines};
+
+const WALK_TIME_MAX: Duration = Duration::from_secs(300);
+const FINDINGS_SHOWN: usize = 20;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Walk again until all is well, for at most this long
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    wait: u32,
+}
+
+pub async fn walk(client: &Client) -> Result<Check, HttpError> {
+    client.send(&Request { patience: WALK_TIME_MAX, ..Request::get("/v1/check") }).await?.json()
+}
+
+pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
+    let give_up = Instant::now() + Duration::from_secs(args.wait.into());
+    let mut progress = Progress::spinner();
+    progress.update(None, "walking the ring".into());
+    let check = loop {
+        let may_wait = || Instant::now() < give_up;
+        match walk(&client).await {
+            Ok(check) if !check.ok && may_wait() => {
+                progress
+                    .update(None, format!("waiting for {} to clear", count(check.problem_count, "problem")));
+            }
+            Err(error) if error.is_passing() && may_wait() => {}
+            result => break result?,
+        }
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    };
+    progress.finish();
+    if json { print_json(&check) } else { print_lines(&describe(&check)) }?;
+    Ok(if check.ok { Exit::Done } else { Exit::Problems })
+}
+
+fn describe(check: &Check) -> Vec<String> {
+    let mut lines = vec![format!(
+        "{} on {} answered, holding {}.",
+        count(check.nodes, "node"),
+        count(check.hosts, "host"),
+        words::records(check.keys, check.bytes)
+    )];
+    if check.ok {
+        let hosts = check.hosts.min(check.replicas.into());
+        lines.push(format!("The ring is whole, and every range is in step on {}.", count(hosts, "host")));
+        return lines;
+    }
+    lines.push(format!(
+        "Found {}; {} fine.",
+        count(check.problem_count, "problem"),
+        match check.healthy_ranges {
+            1 => "1 range is".into(),
+            number => count(number, "range") + " are",
+        }
+    ));
+    lines.extend(check.no_quorum.iter().flat_map(describe_lost));
+    let is_named = |kind| kind == FindingKind::NoQuorum && !check.no_quorum.is_empty();
+    let others: Vec<_> = check.problems.iter().filter(|finding| !is_named(finding.kind)).collect();
+    lines.extend(others.iter().take(FINDINGS_SHOWN).map(|finding| format!("- {}", finding.detail)));
+    if others.len() > FINDINGS_SHOWN {
+        lines.push("- and more, which --json lists".into());
+    }
+    lines.push(if check.no_quorum.is_empty() {
+        "The ring mends what joins, leaves and crashes cause. See whether this lasts: `ringkeep check --wait 120`.".into()
+    } else {
+        "Bring back the nodes that are waited for. Only if they are gone for good, run `ringkeep recover`.".into()
+    });
+    lines
+}
+
+pub fn describe_lost(range: &LostRange) -> Vec<String> {
+    let mut lines = vec![format!("- Range {} has no quorum.", words::arc(range.start, range.end))];
+    lines.extend(range.waiting_for.iter().map(|peer| format!("    waits for  {}", words::peer(peer))));
+    lines.extend(range.survivors.iter().map(|survivor| {
+        format!("    copy on    {}, with {}", words::peer(&survivor.node), count(survivor.keys, "record"))
+    }));
+    if range.survivors.is_empty() {
+        lines.push("    no node that answers has a copy".into());
+    }
+    lines
+}

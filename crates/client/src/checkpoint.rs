@@ -1,0 +1,58 @@
+//! A small file that says how far a long command got.
+
+use std::fs;
+use std::io::{ErrorKind, Write};
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct Versioned<T> {
+    version: u32,
+    state: T,
+}
+
+pub fn load<T: DeserializeOwned>(path: &Path) -> anyhow::Result<Option<T>> {
+    let parse = |bytes: Vec<u8>| {
+        let Versioned { version, state } = serde_json::from_slice::<Versioned<serde_json::Value>>(&bytes)?;
+        ensure!(
+            version == FORMAT_VERSION,
+            "it has format {version}, and this program reads {FORMAT_VERSION}"
+        );
+        Ok(serde_json::from_value(state)?)
+    };
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        read => read
+            .map_err(anyhow::Error::from)
+            .and_then(parse)
+            .map(Some)
+            .with_context(|| format!("can't resume from {} (--restart starts over)", path.display())),
+    }
+}
+
+/// Replaces the file whole, so that a crash leaves the old state or the new.
+pub fn save(path: &Path, state: &impl Serialize) -> anyhow::Result<()> {
+    let write = || {
+        let mut file = tempfile::NamedTempFile::new_in(folder_of(path))?;
+        file.write_all(&serde_json::to_vec(&Versioned { version: FORMAT_VERSION, state })?)?;
+        file.as_file().sync_data()?;
+        anyhow::Ok(file.persist(path).map(drop)?)
+    };
+    write().with_context(|| format!("can't save progress to {}", path.display()))
+}
+
+pub fn remove(path: &Path) -> anyhow::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("can't remove {}", path.display())),
+    }
+}
+
+pub fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}

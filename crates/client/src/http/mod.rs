@@ -1,0 +1,276 @@
+//! Requests to nodes, and the ways they fail.
+
+mod transport;
+
+use std::error::Error;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, ETAG, HeaderName, HeaderValue};
+use hyper::{Method, Uri};
+use ringkeep_api::json::{Blob, Order, Problem, Status};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use transport::Transport;
+
+const REPLY_LEN_MAX: usize = 256 << 20;
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Reaching a node")]
+pub struct ConnectOptions {
+    /// A node's HTTP address. Repeat it to have others to fall back on, and to spread import and export
+    #[arg(long, env = "RINGKEEP_NODE", value_name = "URL", value_delimiter = ',', value_parser = node_url,
+          default_value = "http://127.0.0.1:7400")]
+    node: Vec<Uri>,
+    /// A file whose first token is sent to the node [default: the token in RINGKEEP_TOKEN]
+    #[arg(long, env = "RINGKEEP_TOKEN_FILE", value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// Trust these PEM certificates for https, in place of the system's
+    #[arg(long, env = "RINGKEEP_CA_FILE", value_name = "FILE")]
+    ca_file: Option<PathBuf>,
+    /// How long to wait for one reply
+    #[arg(long, env = "RINGKEEP_TIMEOUT", value_name = "SECONDS", default_value_t = 30,
+          value_parser = clap::value_parser!(u32).range(1..))]
+    timeout: u32,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum HttpError {
+    #[error("can't reach a node at {node}: {cause}. {}", cure(cause))]
+    Unreachable { node: String, cause: String },
+    #[error("{node} gave no answer: {cause}{}", if *is_write { ". The request may or may not take effect" } else { "" })]
+    Silent { node: String, cause: String, is_write: bool },
+    #[error("{}{}", problem.detail, if problem.status == 401 { " (pass --token-file, or set RINGKEEP_TOKEN)" } else { "" })]
+    Refused { problem: Problem, is_write: bool },
+    #[error("{node} does not answer as a Ringkeep node ({what}); is --node its HTTP address?")]
+    Foreign { node: String, what: String },
+}
+
+fn cure(cause: &str) -> &'static str {
+    if cause.contains("certificate") {
+        "Pass the certificate that signed the node's with --ca-file"
+    } else {
+        "Is it running? Name another with --node"
+    }
+}
+
+impl HttpError {
+    pub fn status(&self) -> Option<u16> {
+        match self {
+            HttpError::Refused { problem, .. } => Some(problem.status),
+            _ => None,
+        }
+    }
+
+    pub fn has_code(&self, code: &str) -> bool {
+        matches!(self, HttpError::Refused { problem, .. } if problem.code == code)
+    }
+
+    pub fn may_have_applied(&self) -> bool {
+        match self {
+            HttpError::Silent { is_write, .. } => *is_write,
+            HttpError::Refused { problem, is_write } => *is_write && problem.status == 504,
+            _ => false,
+        }
+    }
+
+    /// Whether the same request may succeed later.
+    pub fn is_passing(&self) -> bool {
+        match self {
+            HttpError::Unreachable { .. } | HttpError::Silent { .. } => true,
+            HttpError::Refused { problem, .. } => matches!(problem.status, 408 | 429 | 503 | 504),
+            HttpError::Foreign { .. } => false,
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Request {
+    pub method: Method,
+    pub path: String,
+    pub header: Option<(HeaderName, HeaderValue)>,
+    pub body: Bytes,
+    /// Time allowed beyond `--timeout`.
+    pub patience: Duration,
+}
+
+impl Request {
+    pub fn new(method: Method, path: impl Into<String>) -> Request {
+        Request { method, path: path.into(), header: None, body: Bytes::new(), patience: Duration::ZERO }
+    }
+
+    pub fn get(path: impl Into<String>) -> Request {
+        Request::new(Method::GET, path)
+    }
+
+    pub fn post(path: &str, body: &impl Serialize) -> Request {
+        Request {
+            header: Some((CONTENT_TYPE, HeaderValue::from_static("application/json"))),
+            body: serde_json::to_vec(body).expect("the API's types always serialize").into(),
+            ..Request::new(Method::POST, path)
+        }
+    }
+}
+
+pub struct Reply {
+    node: String,
+    pub version: Option<String>,
+    pub body: Bytes,
+}
+
+impl Reply {
+    pub fn json<T: DeserializeOwned>(self) -> Result<T, HttpError> {
+        serde_json::from_slice(&self.body)
+            .map_err(|error| HttpError::Foreign { node: self.node, what: error.to_string() })
+    }
+}
+
+struct Node {
+    url: String,
+    transport: Transport,
+}
+
+#[derive(Clone)]
+pub struct Client {
+    nodes: Arc<[Node]>,
+    authorization: Option<HeaderValue>,
+    timeout: Duration,
+}
+
+impl Client {
+    pub fn new(options: &ConnectOptions) -> anyhow::Result<Client> {
+        let nodes = options.node.iter().map(|uri| {
+            let url = uri.to_string().trim_end_matches('/').to_owned();
+            Ok(Node { url, transport: Transport::new(uri, options.ca_file.as_deref())? })
+        });
+        Ok(Client {
+            nodes: nodes.collect::<anyhow::Result<_>>()?,
+            authorization: authorization(options)?,
+            timeout: Duration::from_secs(options.timeout.into()),
+        })
+    }
+
+    pub fn node_count(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub async fn status(&self) -> Result<Status, HttpError> {
+        self.send(&Request::get("/v1/status")).await?.json()
+    }
+
+    /// The lasting name of the ring, which every node that answers must belong to.
+    pub async fn ring(&self) -> anyhow::Result<String> {
+        let mut ring = None;
+        for turn in 0..self.nodes.len() {
+            let status: Status = self.send_from(turn, &Request::get("/v1/status")).await?.json()?;
+            let Some(lineage) = status.lineage else {
+                bail!("the node at {} is not in a working ring. {}", status.addr, status.problems.join(" "));
+            };
+            ensure!(
+                *ring.get_or_insert(lineage.clone()) == lineage,
+                "the nodes of --node are in different rings"
+            );
+        }
+        ring.context("--node names no node")
+    }
+
+    pub async fn send(&self, request: &Request) -> Result<Reply, HttpError> {
+        self.send_from(0, request).await
+    }
+
+    /// Tries each node from the `turn`th on, for as long as the request surely had no effect.
+    pub async fn send_from(&self, turn: usize, request: &Request) -> Result<Reply, HttpError> {
+        let mut tried = 0;
+        loop {
+            let result = self.send_to(&self.nodes[(turn + tried) % self.nodes.len()], request).await;
+            tried += 1;
+            match result {
+                Err(error) if error.is_passing() && !error.may_have_applied() && tried < self.nodes.len() => {
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn send_to(&self, to: &Node, request: &Request) -> Result<Reply, HttpError> {
+        let node = || to.url.clone();
+        let is_write = request.method != Method::GET;
+        let silent = |cause| HttpError::Silent { node: node(), cause, is_write };
+        let mut message = hyper::Request::builder()
+            .method(&request.method)
+            .uri(format!("{}{}", to.url, request.path))
+            .body(Full::new(request.body.clone()))
+            .map_err(|error| HttpError::Foreign { node: node(), what: error.to_string() })?;
+        message.headers_mut().extend(request.header.clone());
+        message.headers_mut().extend(self.authorization.clone().map(|token| (AUTHORIZATION, token)));
+
+        let exchange = async {
+            let response = to.transport.send(message).await.map_err(|error| match root_cause(&error) {
+                cause if error.is_connect() => HttpError::Unreachable { node: node(), cause },
+                cause => silent(cause),
+            })?;
+            let (head, body) = response.into_parts();
+            let body = Limited::new(body, REPLY_LEN_MAX).collect().await;
+            Ok((head, body.map_err(|error| silent(root_cause(&*error)))?.to_bytes()))
+        };
+        let wait = self.timeout + request.patience;
+        let timed = tokio::time::timeout(wait, exchange).await;
+        let (head, body) = timed.map_err(|_| silent(format!("{} s passed", wait.as_secs())))??;
+
+        if head.status.is_success() {
+            let etag = head.headers.get(ETAG).and_then(|etag| etag.to_str().ok());
+            return Ok(Reply { node: node(), version: etag.map(|etag| etag.trim_matches('"').into()), body });
+        }
+        Err(match serde_json::from_slice(&body) {
+            Ok(problem) => HttpError::Refused { problem, is_write },
+            // A reverse proxy's error says nothing of what the node did.
+            Err(_) if head.status.is_server_error() => silent(format!("HTTP {}", head.status)),
+            Err(_) => HttpError::Foreign { node: node(), what: format!("HTTP {}", head.status) },
+        })
+    }
+}
+
+/// Hands a node an order that the ring's authority signed, to spread through the ring.
+pub fn announce(options: &ConnectOptions, order: Vec<u8>) -> anyhow::Result<()> {
+    let request = Request::post("/v1/announce", &Order { order: Blob(order.into()) });
+    let client = Client::new(options)?;
+    crate::block_on(async { Ok(client.send(&request).await.map(drop)?) })
+}
+
+fn root_cause(error: &(dyn Error + 'static)) -> String {
+    error.source().map_or_else(|| error.to_string(), root_cause)
+}
+
+fn authorization(options: &ConnectOptions) -> anyhow::Result<Option<HeaderValue>> {
+    let text = match &options.token_file {
+        Some(path) => std::fs::read_to_string(path)
+            .with_context(|| format!("can't read --token-file {}", path.display()))?,
+        None => std::env::var("RINGKEEP_TOKEN").unwrap_or_default(),
+    };
+    let mut lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
+    let Some(token) = lines.find(|line| !line.is_empty() && !line.starts_with('#')) else {
+        ensure!(options.token_file.is_none(), "--token-file holds no token");
+        return Ok(None);
+    };
+    let mut header =
+        HeaderValue::try_from(format!("Bearer {token}")).context("the token has a control character")?;
+    header.set_sensitive(true);
+    Ok(Some(header))
+}
+
+fn node_url(text: &str) -> Result<Uri, &'static str> {
+    let url = if text.contains("://") { text.parse() } else { format!("http://{text}").parse::<Uri>() };
+    url.ok()
+        .filter(|url| matches!(url.scheme_str(), Some("http" | "https")) && url.query().is_none())
+        .filter(|url| {
+            // `Uri` takes a port that is out of range for no port at all.
+            let has_bad_port = |text: &str| url.port().is_none() && Some(text) != url.host();
+            url.authority().is_some_and(|at| !at.as_str().contains('@') && !has_bad_port(at.as_str()))
+        })
+        .ok_or("give a URL such as http://127.0.0.1:7400")
+}

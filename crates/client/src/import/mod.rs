@@ -1,0 +1,211 @@
+//! `import`: a [`feed`] reads records, a [`ledger`] orders them, and a [`pump`] stores them.
+
+mod feed;
+mod ledger;
+mod pump;
+mod resume;
+mod window;
+
+use std::io::{self, BufWriter, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use indicatif::HumanCount;
+use ringkeep_api::json::Blob;
+use serde_json::json;
+use tokio::sync::mpsc::Receiver;
+use tokio::time::{MissedTickBehavior, interval};
+
+use crate::http::Client;
+use crate::input::InputOptions;
+use crate::progress::Progress;
+use crate::retry::{Interrupts, Patience};
+use crate::words::{self, count, print_json, print_lines};
+use crate::{Exit, export};
+use feed::{Fed, Feed, Source, Tally};
+use ledger::{Ledger, Mark};
+use pump::Pump;
+use resume::Resume;
+
+const FLUSH_INTERVAL: Duration = Duration::from_millis(20);
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+const TROUBLE_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The file, or `-` for standard input
+    #[arg(default_value = "-")]
+    file: PathBuf,
+    /// Store nothing: report bad lines, and print the records as `export` would
+    #[arg(long)]
+    dry_run: bool,
+    /// Note progress in this file, which lets a pipe resume too [default: in ~/.local/state/ringkeep]
+    #[arg(long, value_name = "FILE")]
+    checkpoint: Option<PathBuf>,
+    /// Start over, even if an interrupted import could carry on
+    #[arg(long)]
+    restart: bool,
+    #[command(flatten)]
+    patience: Patience,
+    #[command(flatten)]
+    input: InputOptions,
+}
+
+pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
+    let source = Source::open(&args.file)?;
+    if args.dry_run {
+        return dry_run(source, &args);
+    }
+    let (size, tally) = (source.size, Arc::clone(&source.tally));
+    let ring = client.ring().await?;
+    let progress = if size.is_some() { Progress::bar() } else { Progress::spinner() };
+    let feed = Feed::new(source, &args.file, &args.input, progress.clone())?;
+    let resume = progress.suspend(|| Resume::open(&args, &ring, size.is_some()))?;
+    let (start, doubt) = resume.as_ref().map(|resume| (resume.start, resume.doubt)).unwrap_or_default();
+    let pump = Pump::new(client, Ledger::resuming(start, doubt), args.patience.limit());
+
+    let mut import =
+        Import { pump, resume, progress, tally, size, start, read: start, began: Instant::now() };
+    let result = import.drive(feed.spawn(start)).await;
+    import.progress.finish();
+    if !matches!(result, Ok(Exit::Done)) {
+        import.report_stop();
+        return result;
+    }
+    import.resume.as_ref().map(Resume::finish).transpose()?;
+    import.report(json)?;
+    Ok(verdict(&import.tally))
+}
+
+fn dry_run(source: Source, args: &Args) -> anyhow::Result<Exit> {
+    let tally = Arc::clone(&source.tally);
+    let progress = Progress::spinner();
+    progress.finish();
+    let mut feed = Feed::new(source, &args.file, &args.input, progress)?;
+    let (mut stdout, mut line) = (BufWriter::new(io::stdout().lock()), Vec::new());
+    while let Some(entry) = feed.next()? {
+        line.clear();
+        export::write_line(&mut line, Blob(entry.key), Some(Blob(entry.value)));
+        stdout.write_all(&line)?;
+    }
+    stdout.flush()?;
+    Ok(verdict(&tally))
+}
+
+fn verdict(tally: &Tally) -> Exit {
+    match tally.bad_lines.load(Relaxed) {
+        0 => Exit::Done,
+        bad => {
+            words::note(&format!("Left out {}, named above.", count(bad, "bad line")));
+            Exit::Problems
+        }
+    }
+}
+
+struct Import {
+    pump: Pump,
+    resume: Option<Resume>,
+    progress: Progress,
+    tally: Arc<Tally>,
+    size: Option<u64>,
+    start: Mark,
+    read: Mark,
+    began: Instant,
+}
+
+impl Import {
+    async fn drive(&mut self, mut feed: Receiver<anyhow::Result<Fed>>) -> anyhow::Result<Exit> {
+        let mut interrupts = Interrupts::catch()?;
+        let mut ticks = interval(FLUSH_INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let (mut saved, mut complained) = (Instant::now(), None::<Instant>);
+        let mut fed = Vec::new();
+        // Set once reading has ended. What was read before an error is still stored.
+        let mut ending = None;
+        loop {
+            if let Some(ending) = ending.take_if(|_| self.pump.ledger.unstored() == 0) {
+                return ending;
+            }
+            tokio::select! {
+                count = feed.recv_many(&mut fed, 32), if ending.is_none() && self.pump.wants_records() => {
+                    if count == 0 {
+                        ending = Some(Ok(Exit::Done));
+                    }
+                    for item in fed.drain(..) {
+                        match item {
+                            Ok(Fed { entry, after }) => {
+                                self.read = after;
+                                self.pump.ledger.admit(entry);
+                            }
+                            Err(error) => ending = Some(Err(error)),
+                        }
+                    }
+                }
+                Some(flight) = self.pump.flights.join_next() => self.pump.handle_landed(flight?)?,
+                () = interrupts.next() => return Ok(Exit::Interrupted),
+                _ = ticks.tick() => {
+                    self.pump.ledger.handle_time(Instant::now());
+                    self.pump.send(true);
+                    self.show_progress();
+                    let is_due = complained.is_none_or(|at| at.elapsed() >= TROUBLE_INTERVAL);
+                    if let Some(trouble) = self.pump.trouble.take().filter(|_| is_due) {
+                        self.progress.note(&format!("Still trying: {trouble}"));
+                        complained = Some(Instant::now());
+                    }
+                    if let Some(resume) = self.resume.as_ref().filter(|_| saved.elapsed() >= SAVE_INTERVAL) {
+                        resume.save(self.stored())?;
+                        saved = Instant::now();
+                    }
+                }
+            }
+            self.pump.send(ending.is_some());
+        }
+    }
+
+    fn stored(&self) -> Mark {
+        self.pump.ledger.oldest().unwrap_or(self.read)
+    }
+
+    fn rate(&self, records: u64) -> HumanCount {
+        HumanCount(((records - self.start.records) as f64 / self.began.elapsed().as_secs_f64()) as u64)
+    }
+
+    fn show_progress(&mut self) {
+        let records = self.read.records - self.pump.ledger.unstored();
+        let share = self.size.map(|size| self.tally.bytes.load(Relaxed) as f64 / size.max(1) as f64);
+        self.progress.update(share, format!("{}, {} a second", count(records, "record"), self.rate(records)));
+    }
+
+    fn report_stop(&self) {
+        let stored = self.stored();
+        let advice = match self.resume.as_ref().map(|resume| resume.save(stored)) {
+            Some(Ok(())) => "The same command carries on from there.".into(),
+            Some(Err(error)) => format!("{error:#}"),
+            None => "It is safe to import them again.".into(),
+        };
+        words::note(&format!(
+            "The import stopped with the first {} stored. {advice}",
+            count(stored.records, "record")
+        ));
+    }
+
+    fn report(&self, json: bool) -> io::Result<()> {
+        let (records, seconds) = (self.read.records, self.began.elapsed().as_secs_f64());
+        if !json {
+            let rate = self.rate(records);
+            return print_lines(&[format!(
+                "Imported {} in {seconds:.1} s, {rate} a second.",
+                count(records, "record")
+            )]);
+        }
+        print_json(&json!({
+            "records": records,
+            "resumed_after": self.start.records,
+            "bad_lines": self.tally.bad_lines.load(Relaxed),
+            "skipped_lines": self.tally.skipped_lines.load(Relaxed),
+            "seconds": seconds,
+        }))
+    }
+}

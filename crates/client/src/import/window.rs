@@ -1,0 +1,93 @@
+//! How many records to keep in flight: enough to fill a long path, and too few to crowd out other clients.
+
+use std::time::{Duration, Instant};
+
+const RECORDS_FIRST: usize = 512;
+const RECORDS_MIN: usize = 16;
+/// Half of what a node accepts from all its clients.
+const RECORDS_MAX_A_NODE: usize = 8192;
+/// How much longer than twice the best a batch may take before it counts as having queued.
+const QUEUE_ALLOWANCE: Duration = Duration::from_millis(100);
+
+pub struct Window {
+    records: usize,
+    records_max: usize,
+    best: Duration,
+    /// Batches sent before this say nothing about the window as it is now.
+    shrunk: Option<Instant>,
+}
+
+impl Window {
+    pub fn new(nodes: usize) -> Window {
+        Window {
+            records: RECORDS_FIRST,
+            records_max: RECORDS_MAX_A_NODE * nodes,
+            best: Duration::MAX,
+            shrunk: None,
+        }
+    }
+
+    pub fn records(&self) -> usize {
+        self.records
+    }
+
+    pub fn handle_stored(&mut self, records: usize, sent: Instant, now: Instant) {
+        let wait = now - sent;
+        self.best = self.best.min(wait);
+        if wait <= 2 * self.best + QUEUE_ALLOWANCE {
+            // Double each round trip at first, and add a quarter once the limit has been felt.
+            let growth = if self.shrunk.is_none() { records } else { records.div_ceil(4) };
+            self.records = (self.records + growth).min(self.records_max);
+        } else if self.records > RECORDS_FIRST {
+            self.shrink(self.records * 7 / 8, sent, now);
+        } else {
+            self.records += 1;
+        }
+    }
+
+    pub fn handle_overload(&mut self, sent: Instant, now: Instant) {
+        self.shrink(self.records / 2, sent, now);
+    }
+
+    fn shrink(&mut self, records: usize, sent: Instant, now: Instant) {
+        if self.shrunk.is_none_or(|shrunk| shrunk <= sent) {
+            self.records = records.max(RECORDS_MIN);
+            self.shrunk = Some(now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The window after 100 round trips to a ring that stores `rate` records a second.
+    fn settled(round_trip: Duration, rate: f64) -> usize {
+        let (mut window, mut now) = (Window::new(1), Instant::now());
+        for _ in 0..100 {
+            let (sent, records) = (now, window.records());
+            now += round_trip.max(Duration::from_secs_f64(records as f64 / rate));
+            window.handle_stored(records, sent, now);
+        }
+        window.records()
+    }
+
+    #[test]
+    fn it_fills_a_long_path() {
+        assert!(settled(Duration::from_millis(300), 20_000.0) >= 6000);
+    }
+
+    #[test]
+    fn it_keeps_the_queue_of_a_slow_ring_short() {
+        assert!(settled(Duration::from_millis(1), 5000.0) < 2500);
+    }
+
+    #[test]
+    fn refusals_of_one_flight_halve_it_once() {
+        let (mut window, sent) = (Window::new(1), Instant::now());
+        for _ in 0..8 {
+            window.handle_overload(sent, sent + Duration::from_millis(5));
+        }
+        assert_eq!(window.records(), RECORDS_FIRST / 2);
+    }
+}

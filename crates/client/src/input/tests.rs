@@ -1,0 +1,173 @@
+use std::io::Write;
+
+use super::*;
+
+fn keyed(field: &str) -> InputOptions {
+    InputOptions { key_field: Some(field.into()), ..InputOptions::default() }
+}
+
+/// Each record as `key=value`, and each line that is left out as `NUMBER bad` or `NUMBER skipped`.
+fn try_read(name: &str, bytes: impl Into<Vec<u8>>, options: &InputOptions) -> anyhow::Result<Vec<String>> {
+    let mut reader = Reader::new(Cursor::new(bytes.into()), Path::new(name), options)?;
+    let mut seen = Vec::new();
+    while let Some((line, parsed)) = reader.next()? {
+        match parsed {
+            Parsed::Record(Pair { key, value }) => {
+                seen.push(format!("{}={}", String::from_utf8_lossy(&key), String::from_utf8_lossy(&value)));
+            }
+            Parsed::Bad(_) => seen.push(format!("{line} bad")),
+            Parsed::Skipped(_) => seen.push(format!("{line} skipped")),
+            Parsed::Nothing => {}
+        }
+    }
+    Ok(seen)
+}
+
+fn read(name: &str, bytes: impl Into<Vec<u8>>) -> Vec<String> {
+    try_read(name, bytes, &InputOptions::default()).unwrap()
+}
+
+fn refusal(name: &str, text: &str, options: &InputOptions) -> String {
+    format!("{:#}", try_read(name, text, options).unwrap_err())
+}
+
+fn gzipped(text: &str) -> Vec<u8> {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    encoder.write_all(text.as_bytes()).unwrap();
+    encoder.finish().unwrap()
+}
+
+#[test]
+fn every_way_to_save_a_table_gives_the_same_records() {
+    let plain = "id,title\na/1,\"Война, и \"\"мир\"\"\"\nb,\"two\nlines\"\n";
+    let expected = [r#"a/1={"id":"a/1","title":"Война, и \"мир\""}"#, r#"b={"id":"b","title":"two\nlines"}"#];
+    let with = |delimiter: &str| {
+        plain.replace("id,", &format!("id{delimiter}")).replace(",\"", &format!("{delimiter}\""))
+    };
+    let utf16 = format!("\u{feff}{plain}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let variants: [Vec<u8>; 12] = [
+        plain.into(),
+        format!("\u{feff}{plain}").into(),
+        plain.replace('\n', "\r\n").into(),
+        plain.replace('\n', "\r").into(),
+        plain.trim_end().into(),
+        format!("\n{}\n \n,\n", plain.replace("\nb", "\n\nb")).into(),
+        with(";").into(),
+        with("\t").into(),
+        with(", ").into(),
+        plain.replace("title\n", "title,,\n").replace("\"\n", "\",,\n").into(),
+        utf16,
+        gzipped(plain),
+    ];
+    for (index, variant) in variants.into_iter().enumerate() {
+        for name in ["books.csv", "-"] {
+            assert_eq!(try_read(name, variant.clone(), &keyed("id")).unwrap(), expected, "variant {index}");
+        }
+    }
+}
+
+#[test]
+fn titles_and_repeated_headers_are_named() {
+    assert_eq!(
+        read("a.csv", "Catalog\n\nKey;Value\na;1,5\nKey;Value\nb;2"),
+        ["1 skipped", "a=1,5", "5 skipped", "b=2"]
+    );
+}
+
+#[test]
+fn a_stray_quote_costs_one_row() {
+    assert_eq!(
+        read("a.csv", "key,value\na,\"open\nb,2\nc,\"3\"\nd,1,2\ne\n,4"),
+        ["2 bad", "b=2", "c=3", "5 bad", "6 bad", "7 bad"]
+    );
+}
+
+#[test]
+fn quotes_that_do_not_wrap_a_tsv_cell_are_text() {
+    assert_eq!(
+        read("a.tsv", "key\tvalue\na\t\"Heroes\" II\nb\t\"open\nc\t3"),
+        ["a=\"Heroes\" II", "b=\"open", "c=3"]
+    );
+}
+
+#[test]
+fn a_table_that_would_lose_data_is_refused() {
+    let plain = InputOptions::default();
+    assert!(refusal("a.csv", "key,value,year\na,b,1", &plain).contains("--key-field key"));
+    assert!(refusal("a.csv", "a,1\nb,2", &plain).contains("--no-header"));
+    assert!(refusal("a.csv", "id,x,x\n1,2,3", &keyed("id")).contains("two columns"));
+    assert!(refusal("a.json", "[\n{}]", &plain).contains("JSON array"));
+}
+
+#[test]
+fn columns_are_numbered_without_a_header() {
+    let options = InputOptions { no_header: true, ..keyed("2") };
+    assert_eq!(try_read("-", "x;k;y", &options).unwrap(), [r#"k=["x","k","y"]"#]);
+    assert!(refusal("-", "1,5;k;y", &options).contains("--delimiter"));
+}
+
+#[test]
+fn json_values_keep_their_bytes() {
+    let text = r#"{"key": "a", "value": "text"}
+{"key": 12345678901234567890123, "value": {"b": 1.50, "a": []}}
+{"key": {"base64": "Yg=="}, "value": {"base64": "AA=="}}
+{"key": "c", "value": "{\"base64\":\"AA==\"}"}"#;
+    assert_eq!(
+        read("-", text),
+        ["a=text", r#"12345678901234567890123={"b": 1.50, "a": []}"#, "b=\0", r#"c={"base64":"AA=="}"#]
+    );
+}
+
+#[test]
+fn each_bad_json_line_is_numbered_and_the_rest_are_read() {
+    let long = format!(r#"{{"key":"{}","value":""}}"#, "k".repeat(KEY_LEN_MAX + 1));
+    let endless = "x".repeat(lines::LINE_LEN_MAX + 1);
+    let bad: [&[u8]; 10] = [
+        br#"{"key":"a","value":"cut"#,
+        br#"{"key":"a"}"#,
+        br#"{"key":"a","value":null}"#,
+        br#"{"key":"a","value":"1","title":"lost"}"#,
+        br#"{"key":"a","key":"b","value":"1"}"#,
+        br#"{"key":"a","value":"1"} {"key":"b","value":"2"}"#,
+        br#"{"key":"a","value":{"base64":"?"}}"#,
+        b"{\"key\":\"a\",\"value\":\"\xe9\"}",
+        long.as_bytes(),
+        endless.as_bytes(),
+    ];
+    for line in bad {
+        let file = [b"\r\n", line, b"\r\n{\"key\":\"z\",\"value\":\"\"}"].concat();
+        assert_eq!(read("a.jsonl", file), ["2 bad", "z="]);
+    }
+}
+
+#[test]
+fn a_nested_field_can_be_the_key() {
+    let line = r#"{"ids": {"isbn": "978"}, "n": 1e3}"#;
+    assert_eq!(try_read("-", line, &keyed("ids.isbn")).unwrap(), [format!("978={line}")]);
+}
+
+#[test]
+fn a_catalog_dump_is_stored_as_its_json() {
+    let json = r#"{"key": "/books/OL1M", "title": "こころ, \"心\"; \u5fc3"}"#;
+    let dump = format!(
+        "/type/edition\t/books/OL1M\t3\t2024-01-02T03:04:05\t{json}\n/type/edition\t/books/OL2M\t1\t2024\t{{\"ke"
+    );
+    for options in [keyed("key"), keyed("2"), InputOptions::default()] {
+        let records = try_read("ol_dump.txt.gz", gzipped(&dump), &options).unwrap();
+        assert_eq!(records, [format!("/books/OL1M={json}"), "2 bad".into()]);
+    }
+}
+
+#[test]
+fn a_named_encoding_is_decoded() {
+    let options = InputOptions { encoding: Some(encoding_rs::WINDOWS_1252), ..InputOptions::default() };
+    assert_eq!(try_read("a.csv", *b"key,value\na,caf\xe9", &options).unwrap(), ["a=café"]);
+}
+
+#[test]
+fn joined_gzip_files_are_read_through_and_a_cut_one_is_an_error() {
+    let mut file = [gzipped("key,value\na,1\n"), gzipped("b,2\n")].concat();
+    assert_eq!(read("a.csv.gz", file.clone()), ["a=1", "b=2"]);
+    file.truncate(file.len() - 9);
+    assert!(try_read("a.csv.gz", file, &InputOptions::default()).is_err());
+}

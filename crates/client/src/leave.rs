@@ -1,0 +1,67 @@
+//! `leave`: starts the handover, and follows it until the node has stopped.
+
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use hyper::Method;
+use ringkeep_api::json::Status;
+use serde_json::json;
+
+use crate::Exit;
+use crate::http::{Client, HttpError, Request};
+use crate::progress::Progress;
+use crate::status::holdings;
+use crate::words::{self, print_json, print_lines};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Return once the handover has begun
+    #[arg(long)]
+    no_wait: bool,
+}
+
+pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
+    ensure!(client.node_count() == 1, "name the one node that is to leave with --node");
+    let first: Status = client.send(&Request::new(Method::POST, "/v1/leave")).await?.json()?;
+    let (id, name) = (first.id, words::short(first.id));
+    words::note(&format!(
+        "Node {name} is handing over {}. It carries on if you stop this command.",
+        holdings(&first.ranges)
+    ));
+    if !args.no_wait {
+        follow(&client, first).await?;
+    }
+    if json {
+        print_json(&json!({ "id": id, "left": !args.no_wait }))?;
+    } else if !args.no_wait {
+        print_lines(&[format!("Node {name} has left the ring and stopped.")])?;
+    }
+    Ok(Exit::Done)
+}
+
+async fn follow(client: &Client, mut last: Status) -> anyhow::Result<()> {
+    let weight = |status: &Status| status.ranges.iter().map(|range| range.bytes + 1).sum::<u64>() as f64;
+    let whole = weight(&last).max(1.0);
+    let mut progress = Progress::bar();
+    loop {
+        progress.update(Some(1.0 - weight(&last) / whole), format!("still holds {}", holdings(&last.ranges)));
+        tokio::time::sleep(POLL_INTERVAL).await;
+        match client.status().await {
+            Ok(status) if status.id == last.id && status.leaving => {
+                for problem in status.problems.iter().filter(|problem| !last.problems.contains(problem)) {
+                    progress.note(problem);
+                }
+                last = status;
+            }
+            Err(error) if error.is_passing() && !matches!(error, HttpError::Unreachable { .. }) => {}
+            Ok(_) | Err(HttpError::Unreachable { .. }) if last.ranges.is_empty() => return Ok(()),
+            Ok(_) => bail!("the node restarted before it had left; run `ringkeep leave` again"),
+            Err(_) => bail!(
+                "lost touch with the node while it still held {}; keep its data, and see its log for whether it left",
+                holdings(&last.ranges)
+            ),
+        }
+    }
+}

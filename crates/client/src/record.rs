@@ -1,0 +1,156 @@
+//! `get`, `put`, `delete` and `locate`: one record at a time.
+
+use std::ffi::OsString;
+use std::io::{self, IsTerminal, Read, Write};
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use hyper::Method;
+use hyper::header::{HeaderName, HeaderValue, IF_MATCH, IF_NONE_MATCH};
+use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
+use ringkeep_api::json::{Blob, Location, Record};
+use ringkeep_core::{KEY_LEN_MAX, VALUE_LEN_MAX, Version};
+use serde_json::json;
+
+use crate::Exit;
+use crate::http::{Client, Request};
+use crate::words::{self, print_json, print_lines};
+
+#[derive(Debug, clap::Args)]
+pub struct Key {
+    /// 1 to 1,024 bytes. Put `--` before one that starts with a dash
+    key: OsString,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Put {
+    #[command(flatten)]
+    key: Key,
+    /// Up to 1 MiB [default: standard input]
+    #[arg(allow_negative_numbers = true)]
+    value: Option<OsString>,
+    /// Write only if the key is missing; exits 5 if not
+    #[arg(long, conflicts_with = "if_version")]
+    if_absent: bool,
+    /// Write only over this version, from `get --json`; exits 5 if it has changed
+    #[arg(long, value_name = "VERSION")]
+    if_version: Option<Version>,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Delete {
+    #[command(flatten)]
+    key: Key,
+    /// Remove only this version, from `get --json`; exits 5 if it has changed
+    #[arg(long, value_name = "VERSION")]
+    if_version: Option<Version>,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Locate {
+    #[command(flatten)]
+    key: Key,
+    /// Look the key up by finger tables and successor lists alone
+    #[arg(long)]
+    fingers: bool,
+}
+
+impl Key {
+    fn blob(&self) -> Blob {
+        Blob(Bytes::copy_from_slice(self.key.as_encoded_bytes()))
+    }
+
+    fn path(&self, route: &str) -> anyhow::Result<String> {
+        let key = self.key.as_encoded_bytes();
+        ensure!(
+            (1..=KEY_LEN_MAX).contains(&key.len()),
+            "keys are 1 to {KEY_LEN_MAX} bytes, not {}",
+            key.len()
+        );
+        Ok(format!("/v1/{route}/{}", percent_encode(key, NON_ALPHANUMERIC)))
+    }
+}
+
+fn if_match(version: Option<Version>) -> Option<(HeaderName, HeaderValue)> {
+    version.map(|version| (IF_MATCH, format!("\"{version}\"").try_into().expect("hex digits suit a header")))
+}
+
+pub async fn get(client: Client, key: Key, json: bool) -> anyhow::Result<Exit> {
+    let reply = match client.send(&Request::get(key.path("keys")?)).await {
+        Err(error) if error.has_code("no_such_key") => {
+            words::note(&format!("no such key: {}", key.key.display()));
+            return Ok(Exit::MissingKey);
+        }
+        result => result?,
+    };
+    let version =
+        reply.version.context("the reply has no ETag; is --node a Ringkeep node's HTTP address?")?;
+    let mut stdout = io::stdout();
+    if json {
+        print_json(&Record { key: key.blob(), value: Some(Blob(reply.body)), version })?;
+    } else if stdout.is_terminal() {
+        for line in String::from_utf8_lossy(&reply.body).lines() {
+            writeln!(stdout, "{}", line.split('\t').map(words::inert).collect::<Vec<_>>().join("\t"))?;
+        }
+    } else {
+        stdout.write_all(&reply.body)?;
+        stdout.flush()?;
+    }
+    Ok(Exit::Done)
+}
+
+pub async fn put(client: Client, args: Put, json: bool) -> anyhow::Result<Exit> {
+    let path = args.key.path("keys")?;
+    let value = args.value.map_or_else(read_value, |value| Ok(value.into_encoded_bytes()))?;
+    ensure!(
+        value.len() <= VALUE_LEN_MAX,
+        "values are at most {VALUE_LEN_MAX} bytes; split this one over several keys"
+    );
+    let absent = args.if_absent.then(|| (IF_NONE_MATCH, HeaderValue::from_static("*")));
+    let header = absent.or(if_match(args.if_version));
+    let reply =
+        client.send(&Request { header, body: value.into(), ..Request::new(Method::PUT, path) }).await?;
+    let version =
+        reply.version.context("the reply has no ETag; is --node a Ringkeep node's HTTP address?")?;
+    if json {
+        print_json(&Record { key: args.key.blob(), value: None, version })?;
+    }
+    Ok(Exit::Done)
+}
+
+fn read_value() -> io::Result<Vec<u8>> {
+    if io::stdin().is_terminal() {
+        words::note("Type the value, and end it with Ctrl-D.");
+    }
+    let mut value = Vec::new();
+    io::stdin().take(VALUE_LEN_MAX as u64 + 1).read_to_end(&mut value)?;
+    Ok(value)
+}
+
+pub async fn delete(client: Client, args: Delete, json: bool) -> anyhow::Result<Exit> {
+    let request = Request::new(Method::DELETE, args.key.path("keys")?);
+    client.send(&Request { header: if_match(args.if_version), ..request }).await?;
+    if json {
+        print_json(&json!({ "key": args.key.blob(), "deleted": true }))?;
+    }
+    Ok(Exit::Done)
+}
+
+pub async fn locate(client: Client, args: Locate, json: bool) -> anyhow::Result<Exit> {
+    let path = args.key.path("locate")? + if args.fingers { "?route=fingers" } else { "" };
+    let found: Location = client.send(&Request::get(path)).await?.json()?;
+    if json {
+        print_json(&found)?;
+        return Ok(Exit::Done);
+    }
+    let mut lines = vec![
+        format!("key ID   {}", found.key_id),
+        format!("range    {}", words::arc(found.range_start, found.owner.id)),
+        format!("hops     {}", found.hops),
+        format!("owner    {}", words::peer(&found.owner)),
+    ];
+    let others = found.replicas.iter().filter(|replica| replica.id != found.owner.id);
+    lines.extend(others.map(|replica| format!("replica  {}", words::peer(replica))));
+    print_lines(&lines)?;
+    Ok(Exit::Done)
+}

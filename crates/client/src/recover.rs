@@ -1,0 +1,168 @@
+//! `recover`: the operator's way out when ranges have lost their quorum for good.
+
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use ringkeep_api::json::{Blob, LostRange, Recover, RingId};
+use ringkeep_core::{Boot, Span, codec};
+use ringkeep_net::Authority;
+use serde_json::json;
+
+use crate::Exit;
+use crate::check::{describe_lost, walk};
+use crate::http::{Client, Request};
+use crate::words::{self, count, note, print_json, print_lines};
+
+/// How long recovered ranges are given to show a quorum.
+const SETTLE_TIME: Duration = Duration::from_secs(30);
+/// A recovery copies records before it answers.
+const RECOVERY_TIME_MAX: Duration = Duration::from_secs(600);
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// The folder that holds the ring's authority key
+    #[arg(long, value_name = "DIR", required_unless_present = "authority")]
+    data: Option<PathBuf>,
+    /// The authority key's file, in place of --data
+    #[arg(long, value_name = "FILE", conflicts_with = "data")]
+    authority: Option<PathBuf>,
+    /// Recover only this range, named as `check` names it [default: every range with no quorum]
+    #[arg(long, value_name = "START..END")]
+    range: Vec<RangeName>,
+    /// Don't ask first
+    #[arg(long)]
+    yes: bool,
+}
+
+/// The leading hex digits of a range's bounds.
+#[derive(Clone, Debug)]
+struct RangeName(String, String);
+
+impl FromStr for RangeName {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<RangeName, Self::Err> {
+        text.split_once("..")
+            .filter(|(start, end)| start.len() >= 8 && end.len() >= 8)
+            .map(|(start, end)| RangeName(start.to_lowercase(), end.to_lowercase()))
+            .ok_or("give a range as `ringkeep check` prints it, such as 1a2b3c4d..5e6f7a8b")
+    }
+}
+
+impl RangeName {
+    fn names(&self, range: &LostRange) -> bool {
+        range.start.to_string().starts_with(&self.0) && range.end.to_string().starts_with(&self.1)
+    }
+}
+
+pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
+    ensure!(client.node_count() == 1, "name one node with --node; it finds the surviving copies");
+    let key_file = args.authority.or(args.data.map(|folder| folder.join(Authority::FILE)));
+    let authority = Authority::load(&key_file.context("pass --data or --authority")?)?;
+
+    let mut lost = walk(&client).await?.no_quorum;
+    if let Some(RangeName(start, end)) =
+        args.range.iter().find(|name| !lost.iter().any(|range| name.names(range)))
+    {
+        anyhow::bail!(
+            "{start}..{end} is not among the ranges that have no quorum; `ringkeep check` lists them"
+        );
+    }
+    lost.retain(|range| args.range.is_empty() || args.range.iter().any(|name| name.names(range)));
+    if !lost.is_empty() {
+        warning(&lost).iter().for_each(|line| note(line));
+        if !args.yes {
+            confirm()?;
+            // Members may have come back while the question stood.
+            let now_lost = walk(&client).await?.no_quorum;
+            lost.retain(|range| is_among(range, &now_lost));
+        }
+    }
+
+    for range in &lost {
+        let name = words::arc(range.start, range.end);
+        note(&format!("Recovering {name}."));
+        recover(&client, &authority, range).await.with_context(|| format!("can't recover {name}"))?;
+    }
+    let still_lost = await_quorum(&client, &lost).await?;
+    if json {
+        let recovered: Vec<_> = lost.iter().filter(|range| !is_among(range, &still_lost)).collect();
+        print_json(&json!({ "recovered": recovered, "still_lost": still_lost }))?;
+    } else {
+        print_lines(&[outcome(lost.len(), still_lost.len())])?;
+    }
+    Ok(if still_lost.is_empty() { Exit::Done } else { Exit::Problems })
+}
+
+fn warning(lost: &[LostRange]) -> Vec<String> {
+    let mut lines: Vec<String> = lost.iter().flat_map(describe_lost).collect();
+    lines.extend(
+        [
+            "",
+            "Recovery keeps the newest state of each key that the copies above hold. So:",
+            "  - writes that only the missing nodes have are lost, even acknowledged ones;",
+            "  - keys whose deletion only they have come back;",
+            "  - a range with no copy starts empty.",
+            "If the missing nodes return later, they set their records of these ranges aside.",
+            "If they can be brought back now, do that instead: it loses nothing.",
+        ]
+        .map(String::from),
+    );
+    lines
+}
+
+fn confirm() -> anyhow::Result<()> {
+    ensure!(
+        io::stdin().is_terminal(),
+        "nothing was changed: there is no terminal to ask on; pass --yes to go ahead"
+    );
+    note("Type `recover` to go ahead:");
+    let mut answer = String::new();
+    io::stdin().read_line(&mut answer)?;
+    ensure!(answer.trim() == "recover", "nothing was changed");
+    Ok(())
+}
+
+async fn recover(client: &Client, authority: &Authority, range: &LostRange) -> anyhow::Result<()> {
+    let status: serde_json::Value = client.send(&Request::get("/v1/status")).await?.json()?;
+    let boot = status["boot"].as_str().and_then(|hex| u64::from_str_radix(hex, 16).ok());
+    let boot = Boot(boot.context("the node's status names no boot")?);
+    for span in Span::of_arc(range.start.0, range.end.0) {
+        let order = Blob(authority.sign_order(boot, &codec::encode(&span)).into());
+        let request = Request::post(
+            "/v1/recover",
+            &Recover { first: RingId(span.first), last: RingId(span.last), order },
+        );
+        client.send(&Request { patience: RECOVERY_TIME_MAX, ..request }).await?;
+    }
+    Ok(())
+}
+
+/// Those of `recovered` that still have no quorum after a while.
+async fn await_quorum(client: &Client, recovered: &[LostRange]) -> anyhow::Result<Vec<LostRange>> {
+    let (started, mut lost) = (Instant::now(), recovered.to_vec());
+    while !lost.is_empty() && started.elapsed() < SETTLE_TIME {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        let now_lost = walk(client).await?.no_quorum;
+        lost.retain(|range| is_among(range, &now_lost));
+    }
+    Ok(lost)
+}
+
+fn is_among(range: &LostRange, others: &[LostRange]) -> bool {
+    others.iter().any(|other| (other.start, other.end) == (range.start, range.end))
+}
+
+fn outcome(tried: usize, still_lost: usize) -> String {
+    let recovered = count((tried - still_lost) as u64, "range");
+    match (tried, still_lost) {
+        (0, _) => "No range is waiting for a quorum. Nothing was changed.".into(),
+        (_, 0) => {
+            format!("Recovered {recovered}. `ringkeep check --wait 120` shows when the copies are in step.")
+        }
+        _ => format!("Recovered {recovered}, but not {still_lost} more. See `ringkeep check`."),
+    }
+}

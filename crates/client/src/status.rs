@@ -1,0 +1,86 @@
+//! `status`: one node, in plain words.
+
+use ringkeep_api::json::{Phase, Range, Status};
+
+use crate::Exit;
+use crate::http::{Client, Request};
+use crate::words::{self, count, print_json, print_lines};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// List each range that the node holds
+    #[arg(long)]
+    ranges: bool,
+}
+
+pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
+    let reply = client.send(&Request::get("/v1/status")).await?;
+    if json {
+        print_json(&reply.json::<serde_json::Value>()?)?;
+        return Ok(Exit::Done);
+    }
+    let status: Status = reply.json()?;
+    let mut lines = describe(&status);
+    if args.ranges {
+        lines.push(String::new());
+        lines.extend(status.ranges.iter().map(describe_range));
+    }
+    print_lines(&lines)?;
+    Ok(Exit::Done)
+}
+
+pub fn holdings<'a>(ranges: impl IntoIterator<Item = &'a Range>) -> String {
+    let (mut number, mut keys, mut bytes) = (0, 0, 0);
+    for range in ranges {
+        (number, keys, bytes) = (number + 1, keys + range.keys, bytes + range.bytes);
+    }
+    format!("{} in {}", words::records(keys, bytes), count(number, "range"))
+}
+
+fn describe(status: &Status) -> Vec<String> {
+    let state = match (status.leaving, status.ready) {
+        (true, _) => "is leaving the ring",
+        (false, true) => "is in the ring and takes requests",
+        (false, false) => "takes no requests yet",
+    };
+    let mut lines = vec![
+        format!("Node {} at {}, on host {}, {state}.", words::short(status.id), status.addr, status.host),
+        format!("It holds {}.", holdings(&status.ranges)),
+        format!(
+            "It knows of {}. The ring keeps each record on {}.",
+            count(status.known_peers.into(), "node"),
+            count(status.replicas.into(), "host")
+        ),
+    ];
+    for (phase, activity) in [
+        (Phase::Copying, "Still receiving"),
+        (Phase::HandingOver, "Handing over"),
+        (Phase::Moving, "Changing members"),
+    ] {
+        let ranges: Vec<&Range> = status.ranges.iter().filter(|range| range.phase == phase).collect();
+        if !ranges.is_empty() {
+            lines.push(format!("{activity}: {}. This needs no help.", holdings(ranges)));
+        }
+    }
+    if status.problems.is_empty() {
+        lines.push("Nothing needs attention.".into());
+    } else {
+        lines.push("Needs attention:".into());
+        lines.extend(status.problems.iter().map(|problem| format!("  - {problem}")));
+    }
+    lines
+}
+
+fn describe_range(range: &Range) -> String {
+    let phase = match range.phase {
+        Phase::Settled => "settled",
+        Phase::Moving => "changing members",
+        Phase::Copying => "still receiving",
+        Phase::HandingOver => "handing over",
+        Phase::Founding => "waiting for three hosts",
+        Phase::NoQuorum => "NO QUORUM",
+    };
+    let role = if range.owning { "owner" } else { "replica" };
+    let records = words::records(range.keys, range.bytes);
+    format!("{}  {role:7}  {records:34}  {phase}", words::arc(range.start, range.end))
+}
