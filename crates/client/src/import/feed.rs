@@ -91,6 +91,9 @@ impl Feed {
             counter.fetch_add(1, Ordering::Relaxed);
             self.progress.note(&format!("line {line} {verdict}: {why}"));
         }
+        if self.mark.records == 0 {
+            self.progress.note("The input holds no records.");
+        }
         Ok(None)
     }
 

@@ -7,6 +7,7 @@ use std::io;
 
 use super::lines::{LINE_LEN_MAX, Line, Lines};
 
+pub const DELIMITERS: [char; 4] = [',', ';', '\t', '|'];
 const CELL_LINES_MAX: usize = 100_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +26,11 @@ pub struct Dialect {
 pub struct StrayQuote(usize);
 
 impl Dialect {
+    /// Splits a row that must end on its own line.
+    pub fn split_alone(self, text: &str) -> Option<Vec<String>> {
+        self.split(text, &mut Lines::new(io::empty())).ok()?.ok()
+    }
+
     /// Splits the row that starts with `first`, and takes more from `lines` while a quoted cell is open.
     pub fn split(self, first: &str, lines: &mut Lines) -> io::Result<Result<Vec<String>, StrayQuote>> {
         let mut row = first.to_owned();

@@ -1,4 +1,4 @@
-//! Records from JSON Lines, and from Open Library's dumps, whose last column is JSON.
+//! Records from JSON Lines.
 
 use std::borrow::Cow;
 use std::fmt;
@@ -33,27 +33,14 @@ pub fn key_and_value(text: &str) -> Result<Pair, String> {
     }
 }
 
+pub fn validate(text: &str) -> Result<(), String> {
+    Fields::parse(text).map(drop)
+}
+
 /// A whole JSON object, kept byte for byte under one of its fields.
 pub fn whole(text: &str, field: &str) -> Result<Pair, String> {
     let key = Fields::parse(text)?.nested(field)?.ok_or_else(|| format!("it has no field {field:?}"))?;
     Ok(Pair { key: key_text(key, field)?, value: text.trim().into() })
-}
-
-/// The JSON of a line of type, key, revision, date and JSON. The JSON repeats the other four.
-pub fn dump_record(text: &str) -> Option<&str> {
-    text.splitn(5, '\t').nth(4).filter(|json| text.starts_with("/type/") && json.starts_with('{'))
-}
-
-pub fn dump_line(text: &str, field: Option<&str>) -> Result<Pair, String> {
-    let json =
-        dump_record(text).ok_or("it is not a type, key, revision, date and JSON, with tabs between")?;
-    match field {
-        None | Some("key" | "2") => {
-            Fields::parse(json)?;
-            Ok(Pair { key: text.split('\t').nth(1).unwrap_or_default().into(), value: json.trim().into() })
-        }
-        Some(field) => whole(json, field),
-    }
 }
 
 fn string(json: &RawValue) -> Result<Option<String>, String> {

@@ -1,6 +1,7 @@
 //! Reads records from JSON Lines, CSV and TSV, plain or gzipped, in bounded memory.
 
 mod cells;
+mod dump;
 mod json;
 mod lines;
 mod table;
@@ -87,7 +88,7 @@ impl From<Result<Pair, String>> for Parsed {
 
 enum Layout {
     Json,
-    Dump,
+    Dump(cells::Dialect),
     Table(Table),
 }
 
@@ -126,7 +127,7 @@ impl Reader {
             (Err(why), ..) => Parsed::Bad(why.to_string()),
             (Ok(text), Layout::Json, None) => json::key_and_value(text).into(),
             (Ok(text), Layout::Json, Some(field)) => json::whole(text, field).into(),
-            (Ok(text), Layout::Dump, field) => json::dump_line(text, field).into(),
+            (Ok(text), Layout::Dump(dialect), field) => dump::record(*dialect, text, field).into(),
             (Ok(text), Layout::Table(table), _) => table.parse(number, text, &mut self.lines)?,
         };
         Ok(Some((number, parsed)))
@@ -150,7 +151,7 @@ fn format_of(name: &Path) -> Option<Format> {
 fn layout(lines: &mut Lines, format: Option<Format>, options: &InputOptions) -> anyhow::Result<Layout> {
     let Some(first) = lines.next_filled()? else { return Ok(Layout::Json) };
     let text = first.text.as_deref().unwrap_or_default().trim_start();
-    let is_dump = json::dump_record(text).is_some() && format != Some(Format::Jsonl);
+    let dump = dump::recognise(text);
     let is_array = text.starts_with('[');
     let format = format.unwrap_or(match text {
         _ if text.starts_with(['{', '[']) => Format::Jsonl,
@@ -158,8 +159,10 @@ fn layout(lines: &mut Lines, format: Option<Format>, options: &InputOptions) -> 
         _ => Format::Csv,
     });
     lines.put_back(vec![first]);
+    if let Some(dialect) = dump {
+        return Ok(Layout::Dump(dialect));
+    }
     Ok(match format {
-        _ if is_dump => Layout::Dump,
         Format::Jsonl => {
             ensure!(!is_array, "this is one JSON array, not JSON Lines; convert it with `jq -c '.[]'`");
             Layout::Json

@@ -1,15 +1,14 @@
 //! Records from the rows of CSV and TSV files.
 
-use std::io::{self, Cursor};
+use std::io;
 
 use anyhow::{bail, ensure};
 use serde::Serializer;
 
-use super::cells::Dialect;
+use super::cells::{DELIMITERS, Dialect};
 use super::lines::{Line, Lines};
 use super::{InputOptions, Pair, Parsed};
 
-const DELIMITERS: [char; 4] = [',', ';', '\t', '|'];
 const TITLE_LINES_MAX: usize = 20;
 
 pub struct Table {
@@ -162,8 +161,7 @@ fn readings(
     let others = DELIMITERS.into_iter().filter(move |&other| options.delimiter.is_none() && other != likely);
     std::iter::once(options.delimiter.unwrap_or(likely)).chain(others).filter_map(move |delimiter| {
         let dialect = Dialect { delimiter, quotes: !options.no_quotes, padded: false };
-        let cells = dialect.split(text, &mut Lines::new(Cursor::new(""))).ok()?.ok()?;
-        Some((dialect, cells))
+        Some((dialect, dialect.split_alone(text)?))
     })
 }
 

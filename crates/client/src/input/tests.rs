@@ -159,6 +159,12 @@ fn a_catalog_dump_is_stored_as_its_json() {
 }
 
 #[test]
+fn a_catalog_dump_survives_a_spreadsheet() {
+    let row = r#"/type/work;/works/OL1W;1;2024;"{""title"": ""a; b""}""#;
+    assert_eq!(read("works.csv", row), [r#"/works/OL1W={"title": "a; b"}"#]);
+}
+
+#[test]
 fn a_named_encoding_is_decoded() {
     let options = InputOptions { encoding: Some(encoding_rs::WINDOWS_1252), ..InputOptions::default() };
     assert_eq!(try_read("a.csv", *b"key,value\na,caf\xe9", &options).unwrap(), ["a=café"]);
