@@ -1,9 +1,34 @@
 //! Checks a history for linearizability, key by key.
+//!
+//! porcupine-rs searches a short history whole. Its search is exponential in the number of overlapping
+//! operations, so a long one is first put in order by [`witness`], and porcupine replays that order. If no
+//! order is found, porcupine is shown a [`culprits`] part of the history, which it must reject. A mistake
+//! in finding the order can therefore only leave a key undecided.
 
+mod culprits;
+mod model;
+#[cfg(test)]
+mod tests;
+mod witness;
+
+use std::fmt;
 use std::time::Duration;
 
-use crate::dataset::Key;
-use crate::history::{History, Record};
+use porcupine_rs::CheckResult;
+use rayon::prelude::*;
+
+use crate::clock::{self, Micros};
+use crate::dataset::{Dataset, Key};
+use crate::history::{History, Outcome, Record};
+use model::Op;
+
+/// Histories up to this length are searched whole, without first looking for an order.
+const SHORT: usize = 10;
+/// A search's memory grows with the length of the history.
+const SEARCH_LEN_MAX: usize = 4000;
+const SEARCH_LIMIT: Duration = Duration::from_secs(10);
+const FINDINGS_SHOWN: usize = 5;
+const EVIDENCE_MAX: usize = 40;
 
 /// A key whose records could not be shown to be linearizable.
 #[derive(Clone, Debug)]
@@ -20,7 +45,7 @@ pub struct Verdict {
     pub keys: usize,
     pub operations: usize,
     pub violations: Vec<Finding>,
-    /// The search ran out of time on these. That is no pass.
+    /// Neither an order nor a proof that there is none was found for these. That is no pass.
     pub undecided: Vec<Finding>,
 }
 
@@ -28,15 +53,97 @@ impl Verdict {
     pub fn passed(&self) -> bool {
         self.violations.is_empty() && self.undecided.is_empty()
     }
-}
 
-impl std::fmt::Display for Verdict {
-    fn fmt(&self, _: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        todo!()
+    pub fn to_json(&self) -> serde_json::Value {
+        serde_json::json!({
+            "linearizable": self.passed(),
+            "keys": self.keys,
+            "operations": self.operations,
+            "violations": self.violations.len(),
+            "undecided": self.undecided.len(),
+        })
+    }
+
+    fn merge(mut self, other: Verdict) -> Verdict {
+        self.keys += other.keys;
+        self.operations += other.operations;
+        self.violations.extend(other.violations);
+        self.undecided.extend(other.undecided);
+        self
     }
 }
 
-/// `skew` is the most that any two generators' clocks differ.
-pub fn check(_history: &History, _skew: Duration) -> Verdict {
-    todo!()
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Verdict { keys, operations, violations, undecided } = self;
+        write!(f, "{operations} operations on {keys} keys: ")?;
+        if self.passed() {
+            return write!(f, "linearizable");
+        }
+        write!(f, "{} keys not linearizable, {} undecided", violations.len(), undecided.len())?;
+        for (label, findings) in [("not linearizable", violations), ("undecided", undecided)] {
+            for Finding { name, evidence, .. } in findings.iter().take(FINDINGS_SHOWN) {
+                write!(f, "\nkey {name} is {label} (write 0 is the preload):")?;
+                for record in evidence.iter().take(EVIDENCE_MAX) {
+                    let Record { action, outcome, generator, entry, .. } = record;
+                    let (sent, done) = (clock::seconds(record.sent), clock::seconds(record.done()));
+                    write!(f, "\n  {sent:.6} to {done:.6}  {action:x?} -> {outcome:x?}")?;
+                    write!(f, "  (generator {generator}, port {entry})")?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// `skew` is the most that any two generators' clocks differ. Each operation is widened by half of it at
+/// both ends, so skew up to that never causes a false alarm, and misordering within it goes unseen.
+pub fn check(history: &History, skew: Duration) -> Verdict {
+    let margin = clock::micros(skew).div_ceil(2);
+    let mut records: Vec<&Record> = history.records.iter().collect();
+    records.par_sort_unstable_by_key(|record| (record.key, record.sent));
+    records
+        .par_chunk_by(|a, b| a.key == b.key)
+        .map(|records| check_key(&history.dataset, records, margin))
+        .reduce(Verdict::default, Verdict::merge)
+}
+
+fn check_key(dataset: &Dataset, records: &[&Record], margin: Micros) -> Verdict {
+    let key = records[0].key;
+    let finding = |evidence| vec![Finding { key, name: dataset.name(key), evidence }];
+    let mut verdict = Verdict { keys: 1, operations: records.len(), ..Verdict::default() };
+    if let Some(garbled) = records.iter().find(|record| record.outcome == Outcome::Garbled) {
+        verdict.violations = finding(vec![**garbled]);
+        return verdict;
+    }
+    let ops: Vec<Op> =
+        records.iter().enumerate().filter_map(|(at, record)| Op::new(at, record, margin)).collect();
+    let (result, evidence) = decide(dataset.initial(key), &ops);
+    let evidence = evidence.iter().map(|op| *records[op.record]).collect();
+    match result {
+        CheckResult::Ok => {}
+        CheckResult::Illegal => verdict.violations = finding(evidence),
+        CheckResult::Unknown => verdict.undecided = finding(evidence),
+    }
+    verdict
+}
+
+fn decide(initial: model::State, ops: &[Op]) -> (CheckResult, Vec<Op>) {
+    if ops.len() <= SHORT {
+        let result = model::search(initial, ops, None);
+        return if result == CheckResult::Ok { (result, Vec::new()) } else { (result, ops.to_vec()) };
+    }
+    let part = match witness::find(initial, ops) {
+        Ok(order) if model::accepts(initial, ops, &order) => return (CheckResult::Ok, Vec::new()),
+        Ok(_) => Vec::new(),
+        Err(stuck) => culprits::around(ops, stuck),
+    };
+    let search = |ops: &[Op]| {
+        let fits = ops.len() <= SEARCH_LEN_MAX;
+        if fits { model::search(initial, ops, Some(SEARCH_LIMIT)) } else { CheckResult::Unknown }
+    };
+    match search(&part) {
+        CheckResult::Illegal => (CheckResult::Illegal, part),
+        _ => (search(ops), part),
+    }
 }

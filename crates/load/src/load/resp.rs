@@ -23,7 +23,9 @@ const IDLE_MAX: Duration = Duration::from_secs(10);
 
 /// Connections by node, and by whether they carry gets.
 #[derive(Default)]
-pub struct Pool(RefCell<HashMap<(Endpoint, bool), Vec<Rc<Pipe>>>>);
+pub struct Pool(RefCell<HashMap<(Endpoint, bool), Pipes>>);
+
+type Pipes = Vec<Rc<Pipe>>;
 
 #[derive(Default)]
 struct Pipe {

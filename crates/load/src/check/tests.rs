@@ -1,0 +1,151 @@
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+use crate::history::Action::{self, Delete, Get, Put, PutIfAbsent, PutIfValue};
+use crate::history::Failure;
+use crate::history::Outcome::{Absent, Applied, ConditionFailed, Failed, Found, Garbled};
+use crate::workload::{Generator, Intent, Workload};
+
+const UNKNOWN: Outcome = Failed(Failure::Unknown);
+
+type Step = (Micros, Micros, Action, Outcome);
+
+fn history(steps: impl IntoIterator<Item = Step>) -> History {
+    let record = |(sent, done, action, outcome): Step| {
+        let took = (done - sent) as u32;
+        Record { key: 0, action, outcome, sent, late: 0, took, entry: 0, generator: 0, entry_killed: false }
+    };
+    History { dataset: Dataset::new(1, 1), records: steps.into_iter().map(record).collect() }
+}
+
+/// Checks the steps alone, and at the end of a history that is too long to search.
+#[track_caller]
+fn assert_violations(count: usize, steps: &[Step]) {
+    let padding = (0..SEARCH_LEN_MAX as Micros).map(|at| (at, at, Get, Found(0)));
+    let later =
+        steps.iter().map(|&(sent, done, action, outcome)| (sent + 9000, done + 9000, action, outcome));
+    for history in [history(steps.iter().copied()), history(padding.chain(later))] {
+        let verdict = check(&history, Duration::ZERO);
+        assert_eq!((verdict.violations.len(), verdict.undecided.len()), (count, 0), "{verdict}");
+    }
+}
+
+#[test]
+fn known_bad_histories_are_rejected() {
+    let swap = |write| PutIfValue { expected: 0, write };
+    let bad: [&[Step]; 11] = [
+        // A stale read, a lost write, and a value that goes back.
+        &[(1, 2, Put(1), Applied), (3, 4, Get, Found(0))],
+        &[(1, 2, Put(1), Applied), (3, 4, Get, Absent)],
+        &[(1, 9, Put(1), Applied), (2, 3, Get, Found(1)), (4, 5, Get, Found(0))],
+        // A delete undone, and one that takes effect twice.
+        &[(1, 2, Put(1), Applied), (3, 4, Delete, Applied), (5, 6, Get, Found(1))],
+        &[(1, 2, Delete, Applied), (3, 4, Put(1), Applied), (5, 6, Get, Absent)],
+        // A refused write that is applied, and an unknown one that is applied twice.
+        &[(1, 2, Put(1), Failed(Failure::Refused)), (3, 4, Get, Found(1))],
+        &[(1, 2, Put(1), UNKNOWN), (3, 4, Get, Found(1)), (5, 6, Put(2), Applied), (7, 8, Get, Found(1))],
+        // Two winners on one version, and a create over a value.
+        &[(1, 4, swap(1), Applied), (2, 3, swap(2), Applied)],
+        &[(1, 2, PutIfAbsent(1), Applied)],
+        // A value from the future, and damaged bytes.
+        &[(1, 2, Get, Found(1)), (3, 4, Put(1), Applied)],
+        &[(1, 2, Get, Garbled)],
+    ];
+    bad.iter().for_each(|steps| assert_violations(1, steps));
+    let needless_refusal = history([(1, 2, swap(1), ConditionFailed)]);
+    assert_eq!(check(&needless_refusal, Duration::ZERO).violations.len(), 1);
+}
+
+#[test]
+fn an_unknown_write_may_land_late_or_never() {
+    assert_violations(0, &[(1, 2, Put(1), UNKNOWN), (3, 4, Get, Found(0))]);
+    assert_violations(0, &[(1, 2, Put(1), UNKNOWN), (3, 4, Put(2), Applied), (5, 6, Get, Found(1))]);
+    assert_violations(0, &[(1, 2, Delete, UNKNOWN), (3, 4, Put(2), Applied), (5, 6, Get, Absent)]);
+    assert_violations(
+        0,
+        &[(1, 2, Put(1), UNKNOWN), (5, 6, PutIfValue { expected: 0, write: 2 }, ConditionFailed)],
+    );
+}
+
+#[test]
+fn skew_excuses_only_what_it_could_cause() {
+    let stale = history([(100_000, 101_000, Put(1), Applied), (131_000, 132_000, Get, Found(0))]);
+    assert!(check(&stale, Duration::from_millis(30)).passed());
+    assert!(!check(&stale, Duration::from_millis(29)).passed());
+}
+
+/// What clients of a true register would record, with about `overlap` operations in flight.
+fn simulate(workload: Workload, len: u64, overlap: u64, unknown_share: f64, seed: u64) -> History {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let mut generator = Generator::new(Workload { new_share: 0.0, missing_share: 0.0, ..workload }, 1, seed);
+    let mut states = vec![Some(0)];
+    history((0..len).map(|turn| {
+        let (before, after) = (rng.random_range(0..=overlap * 10), rng.random_range(0..=overlap * 10));
+        let state = states[turn as usize];
+        let seen = states[turn.saturating_sub(before / 10 + 1) as usize];
+        let (action, mut outcome, mut next) = match (generator.next_request().intent, seen) {
+            (Intent::Get, _) => (Get, state.map_or(Absent, Found), state),
+            (Intent::Put(write), _) => (Put(write), Applied, Some(write)),
+            (Intent::Delete, _) => (Delete, Applied, None),
+            (Intent::Create(write) | Intent::Swap(write), _) => {
+                let action = seen.map_or(PutIfAbsent(write), |expected| PutIfValue { expected, write });
+                if state == seen { (action, Applied, Some(write)) } else { (action, ConditionFailed, state) }
+            }
+        };
+        if rng.random_bool(unknown_share) {
+            outcome = UNKNOWN;
+            next = if rng.random() { next } else { state };
+        }
+        states.push(next);
+        let time = 1_000_000 + turn * 10;
+        (time - before, time + after, action, outcome)
+    }))
+}
+
+#[test]
+fn hot_keys_with_unknown_outcomes_are_decided() {
+    for (workload, overlaps) in [
+        (Workload::rivals(), [2, 50, 2000]),
+        (Workload::contended(), [2, 50, 2000]),
+        (Workload::conditional(), [2, 10, 100]),
+    ] {
+        for overlap in overlaps {
+            let mut history = simulate(workload.clone(), 200_000, overlap, 0.01, overlap);
+            let verdict = check(&history, Duration::ZERO);
+            assert!(verdict.passed(), "{workload:?} with {overlap} in flight: {verdict}");
+
+            let mut found = history.records.iter_mut().filter(|record| matches!(record.outcome, Found(_)));
+            let old = found.nth(20_000).unwrap().outcome;
+            found.nth(20_000).unwrap().outcome = old;
+            assert_eq!(check(&history, Duration::ZERO).violations.len(), 1);
+        }
+    }
+}
+
+#[test]
+fn the_shortcuts_agree_with_a_whole_search() {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
+    let mut rejected = 0;
+    for seed in 0..3000 {
+        let workload = Workload { delete_share: 0.25, ..Workload::conditional() };
+        let mut history = simulate(workload, 24, 1 + seed % 5, 0.1, seed);
+        let moved = &mut history.records[rng.random_range(0..24)];
+        moved.sent = moved.sent + rng.random_range(0..200) - 100;
+        let ops: Vec<Op> = history.records.iter().filter_map(|record| Op::new(0, record, 0)).collect();
+        let truth = model::search(Some(0), &ops, None);
+        assert_eq!(decide(Some(0), &ops).0, truth, "seed {seed}");
+        rejected += usize::from(truth == CheckResult::Illegal);
+    }
+    assert!((500..2500).contains(&rejected), "{rejected} rejected");
+}
+
+#[test]
+fn a_wrong_order_is_not_accepted() {
+    let history = history([(1, 2, Put(1), Applied), (3, 6, Put(2), Applied), (4, 5, Get, Found(1))]);
+    let ops: Vec<Op> = history.records.iter().filter_map(|record| Op::new(0, record, 0)).collect();
+    assert!(model::accepts(None, &ops, &[0, 2, 1]));
+    for order in [&[0, 1, 2][..], &[1, 0, 2], &[0, 2], &[0, 2, 2, 1]] {
+        assert!(!model::accepts(None, &ops, order), "{order:?}");
+    }
+}
