@@ -9,7 +9,16 @@
 use super::model::{Op, State, Test};
 use super::witness::Stuck;
 
-pub fn around(ops: &[Op], Stuck { op, state }: Stuck) -> Vec<Op> {
+/// Parts to try in turn.
+pub fn find(ops: &[Op], stuck: Stuck) -> Vec<Vec<Op>> {
+    // The value that was in the way may be the one at fault, by being read after it was overwritten.
+    let seen = ops.iter().filter(|op| outcome(op) == stuck.state).map(|op| op.ret).min().unwrap_or(i64::MIN);
+    let overwrites = |op: &Op| op.call > seen && op.test == Test::Any && op.is_certain();
+    let overwrite = (0..ops.len()).filter(|&at| overwrites(&ops[at])).min_by_key(|&at| ops[at].ret);
+    overwrite.into_iter().chain([stuck.op]).map(|op| around(ops, Stuck { op, ..stuck })).collect()
+}
+
+fn around(ops: &[Op], Stuck { op, state }: Stuck) -> Vec<Op> {
     let stuck = ops[op];
     let wants_absence = stuck.test == Test::Is(None);
     // The last proof that the key was present before that: no delete which ended earlier can explain it.

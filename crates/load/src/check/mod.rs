@@ -133,17 +133,17 @@ fn decide(initial: model::State, ops: &[Op]) -> (CheckResult, Vec<Op>) {
         let result = model::search(initial, ops, None);
         return if result == CheckResult::Ok { (result, Vec::new()) } else { (result, ops.to_vec()) };
     }
-    let part = match witness::find(initial, ops) {
+    let mut parts = match witness::find(initial, ops) {
         Ok(order) if model::accepts(initial, ops, &order) => return (CheckResult::Ok, Vec::new()),
         Ok(_) => Vec::new(),
-        Err(stuck) => culprits::around(ops, stuck),
+        Err(stuck) => culprits::find(ops, stuck),
     };
     let search = |ops: &[Op]| {
         let fits = ops.len() <= SEARCH_LEN_MAX;
         if fits { model::search(initial, ops, Some(SEARCH_LIMIT)) } else { CheckResult::Unknown }
     };
-    match search(&part) {
-        CheckResult::Illegal => (CheckResult::Illegal, part),
-        _ => (search(ops), part),
+    match parts.iter().position(|part| search(part) == CheckResult::Illegal) {
+        Some(at) => (CheckResult::Illegal, parts.swap_remove(at)),
+        None => (search(ops), parts.pop().unwrap_or_default()),
     }
 }

@@ -40,7 +40,8 @@ pub fn find(initial: State, ops: &[Op]) -> Result<Vec<usize>, Stuck> {
             checkpoints.push_back((next, sweep.checkpoint()));
         }
         let state = sweep.state();
-        sweep.explore(furthest.is_some_and(|(at, _)| next <= at));
+        let retrying = furthest.is_some_and(|(at, _)| next <= at);
+        sweep.explore(if retrying { 0.5 / (1 << (attempts % 6)) as f64 } else { 0.0 });
         if !is_return {
             sweep.called(op);
         } else if sweep.returned(op).is_none() {

@@ -45,7 +45,7 @@ pub struct Sweep<'a> {
     /// A rank to sort by, a time and a write.
     placed: Vec<(usize, i64, usize)>,
     is_placed: Vec<bool>,
-    exploring: bool,
+    exploring: f64,
     rng: Xoshiro256PlusPlus,
 }
 
@@ -64,16 +64,16 @@ impl<'a> Sweep<'a> {
             placed_count: 0,
         };
         let (is_placed, rng) = (vec![false; ops.len()], Xoshiro256PlusPlus::seed_from_u64(0));
-        Sweep { ops, chains, initial, now: i64::MIN, at, placed: Vec::new(), is_placed, exploring: false, rng }
+        Sweep { ops, chains, initial, now: i64::MIN, at, placed: Vec::new(), is_placed, exploring: 0.0, rng }
     }
 
     pub fn state(&self) -> State {
         self.at.state
     }
 
-    /// While exploring, some choices are made at random.
-    pub fn explore(&mut self, exploring: bool) {
-        self.exploring = exploring;
+    /// Sets the share of choices that are made at random.
+    pub fn explore(&mut self, share: f64) {
+        self.exploring = share;
     }
 
     pub fn draw(&mut self, below: usize) -> usize {
@@ -151,7 +151,7 @@ impl<'a> Sweep<'a> {
         let absent = self.at.state.is_none();
         let can_hide = self.ripe(head) <= self.at.overwritten_at;
         let is_create = self.ops[head].test == Test::Is(None);
-        if is_create && absent {
+        if is_create && absent && !self.must_wait(head) {
             return self.place(head, Place::Now);
         }
         // Absence is scarce, as each spell of it takes a delete, so it is not ended without need.
@@ -160,11 +160,20 @@ impl<'a> Sweep<'a> {
         let place = if hide { Place::Hidden } else { Place::Now };
         if is_create {
             let delete = self.pending_delete(place)?;
-            self.make_room(place)?;
+            self.make_room(head, place)?;
             self.place(delete, place)?;
             return self.place_with_chain(head, place);
         }
         self.overwrite(head, place)
+    }
+
+    /// Whether a write that can't be hidden has to come before this chain, which then needs a delete.
+    fn must_wait(&self, head: usize) -> bool {
+        let Checkpoint { deletes, creates, puts, overwritten_at, .. } = &self.at;
+        let ripe = self.ripe(head);
+        let is_first = |op: usize| op != head && !self.is_placed[op] && self.deadline(op) < ripe;
+        let unconditional = deletes.iter().chain(puts).filter(|&&op| self.ops[op].test == Test::Any);
+        unconditional.chain(creates).any(|&op| is_first(op) && self.ripe(op) > *overwritten_at)
     }
 
     /// A condition failed, so the key must leave the state that it has been in since before the call.
@@ -176,7 +185,7 @@ impl<'a> Sweep<'a> {
         let pending = self.at.puts.iter().chain(&self.at.creates).chain(&self.at.deletes);
         let changes_it = |&&op: &&usize| self.ops[op].test.holds(state) && self.written(op) != state;
         let cost = |&op: &usize| {
-            let deadline = self.chains.of(self.written(op)).deadline.min(self.ops[op].ret);
+            let deadline = self.deadline(op);
             let (unconditional, ripe) = (self.ops[op].test == Test::Any, self.ripe(op).max(self.now));
             (
                 unconditional && deadline == i64::MAX,
@@ -197,20 +206,20 @@ impl<'a> Sweep<'a> {
     }
 
     fn overwrite(&mut self, write: usize, place: Place) -> Option<()> {
-        self.make_room(place)?;
+        self.make_room(write, place)?;
         self.place_with_chain(write, place)?;
         if place == Place::Hidden && self.written(write).is_none() {
-            self.use_absence(place)?;
+            self.use_absence(write, place)?;
         }
         Some(())
     }
 
-    fn make_room(&mut self, place: Place) -> Option<()> {
+    fn make_room(&mut self, write: usize, place: Place) -> Option<()> {
         if place == Place::Hidden {
             return Some(());
         }
         if self.at.state.is_none() {
-            self.use_absence(place)?;
+            self.use_absence(write, place)?;
         }
         while self.current().successor.is_some() {
             self.follow()?;
@@ -219,11 +228,17 @@ impl<'a> Sweep<'a> {
     }
 
     /// A spell of absence is ending, so a put that needs one may as well have it.
-    fn use_absence(&mut self, place: Place) -> Option<()> {
-        let deadline = |op: usize| self.chains.of(self.written(op)).deadline;
+    fn use_absence(&mut self, but: usize, place: Place) -> Option<()> {
+        let deadline = |op: usize| self.deadline(op);
         let fits =
             |op: usize| !self.is_placed[op] && self.ripe(op) <= self.time(place) && deadline(op) != i64::MAX;
-        let choices = self.at.creates.iter().filter(|&&op| fits(op)).map(|&op| (deadline(op), op)).collect();
+        let choices = self
+            .at
+            .creates
+            .iter()
+            .filter(|&&op| op != but && fits(op))
+            .map(|&op| (deadline(op), op))
+            .collect();
         self.choose(choices).map_or(Some(()), |(_, create)| self.place_with_chain(create, place))
     }
 
@@ -278,7 +293,7 @@ impl<'a> Sweep<'a> {
     }
 
     fn deviates(&mut self) -> bool {
-        self.exploring && self.rng.random_bool(0.25)
+        self.rng.random_bool(self.exploring)
     }
 
     fn can_overwrite(&self) -> bool {
@@ -295,6 +310,10 @@ impl<'a> Sweep<'a> {
 
     fn ripe(&self, write: usize) -> i64 {
         self.chains.of(self.written(write)).ripe.max(self.ops[write].call)
+    }
+
+    fn deadline(&self, write: usize) -> i64 {
+        self.chains.of(self.written(write)).deadline.min(self.ops[write].ret)
     }
 
     fn time(&self, place: Place) -> i64 {
