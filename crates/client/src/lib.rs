@@ -17,8 +17,7 @@ mod words;
 use std::io;
 use std::process::ExitCode;
 
-use http::{Client, HttpError};
-pub use http::{ConnectOptions, announce};
+pub use http::{Client, ConnectOptions, HttpError, Reply, Request};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {

@@ -3,6 +3,7 @@
 mod transport;
 
 use std::error::Error;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,12 +13,13 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, ETAG, HeaderName, HeaderValue};
 use hyper::{Method, Uri};
-use ringkeep_api::json::{Blob, Order, Problem, Status};
+use ringkeep_api::json::{Problem, Status};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use transport::Transport;
 
+const TIMEOUT_SECONDS: u32 = 30;
 const REPLY_LEN_MAX: usize = 256 << 20;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -34,7 +36,7 @@ pub struct ConnectOptions {
     #[arg(long, env = "RINGKEEP_CA_FILE", value_name = "FILE")]
     ca_file: Option<PathBuf>,
     /// How long to wait for one reply
-    #[arg(long, env = "RINGKEEP_TIMEOUT", value_name = "SECONDS", default_value_t = 30,
+    #[arg(long, env = "RINGKEEP_TIMEOUT", value_name = "SECONDS", default_value_t = TIMEOUT_SECONDS,
           value_parser = clap::value_parser!(u32).range(1..))]
     timeout: u32,
 }
@@ -155,6 +157,16 @@ impl Client {
         })
     }
 
+    /// For a node that serves plain HTTP and needs no token.
+    pub fn at(address: SocketAddr) -> Client {
+        let node = Node { url: format!("http://{address}"), transport: Transport::plain() };
+        Client {
+            nodes: Arc::new([node]),
+            authorization: None,
+            timeout: Duration::from_secs(TIMEOUT_SECONDS.into()),
+        }
+    }
+
     pub fn node_count(&self) -> usize {
         self.nodes.len()
     }
@@ -233,13 +245,6 @@ impl Client {
             Err(_) => HttpError::Foreign { node: node(), what: format!("HTTP {}", head.status) },
         })
     }
-}
-
-/// Hands a node an order that the ring's authority signed, to spread through the ring.
-pub fn announce(options: &ConnectOptions, order: Vec<u8>) -> anyhow::Result<()> {
-    let request = Request::post("/v1/announce", &Order { order: Blob(order.into()) });
-    let client = Client::new(options)?;
-    crate::block_on(async { Ok(client.send(&request).await.map(drop)?) })
 }
 
 fn root_cause(error: &(dyn Error + 'static)) -> String {

@@ -13,7 +13,7 @@ use hyper::{Request, Uri};
 use hyper_rustls::{ConfigBuilderExt, HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
-use hyper_util::client::legacy::{Client, ResponseFuture};
+use hyper_util::client::legacy::{Builder, Client, ResponseFuture};
 use hyper_util::client::proxy::matcher::Matcher;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use rustls::pki_types::CertificateDer;
@@ -31,27 +31,25 @@ pub enum Transport {
 }
 
 impl Transport {
+    pub fn plain() -> Transport {
+        Transport::Plain(pool().build(tcp()))
+    }
+
     pub fn new(node: &Uri, ca_file: Option<&Path>) -> anyhow::Result<Transport> {
-        let mut tcp = HttpConnector::new();
-        tcp.enforce_http(false);
-        tcp.set_nodelay(true);
-        tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        let mut client = Client::builder(TokioExecutor::new());
-        client.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_TIMEOUT);
         // A proxy could read the token in plain HTTP, so that never goes through one.
         if node.scheme_str() != Some("https") {
-            return Ok(Transport::Plain(client.build(tcp)));
+            return Ok(Transport::plain());
         }
         let tls =
             HttpsConnectorBuilder::new().with_tls_config(tls_config(ca_file)?).https_only().enable_http1();
         Ok(match Matcher::from_env().intercept(node).filter(|_| !is_loopback(node)) {
-            None => Transport::Tls(client.build(tls.wrap_connector(tcp))),
+            None => Transport::Tls(pool().build(tls.wrap_connector(tcp()))),
             Some(proxy) => {
-                let mut tunnel = Tunnel::new(proxy.uri().clone(), tcp);
+                let mut tunnel = Tunnel::new(proxy.uri().clone(), tcp());
                 if let Some(credentials) = proxy.basic_auth() {
                     tunnel = tunnel.with_auth(credentials.clone());
                 }
-                Transport::Proxied(client.build(tls.wrap_connector(tunnel)))
+                Transport::Proxied(pool().build(tls.wrap_connector(tunnel)))
             }
         })
     }
@@ -63,6 +61,20 @@ impl Transport {
             Transport::Proxied(client) => client.request(request),
         }
     }
+}
+
+fn tcp() -> HttpConnector {
+    let mut tcp = HttpConnector::new();
+    tcp.enforce_http(false);
+    tcp.set_nodelay(true);
+    tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
+    tcp
+}
+
+fn pool() -> Builder {
+    let mut pool = Client::builder(TokioExecutor::new());
+    pool.pool_timer(TokioTimer::new()).pool_idle_timeout(IDLE_TIMEOUT);
+    pool
 }
 
 fn is_loopback(node: &Uri) -> bool {
