@@ -24,10 +24,21 @@ fn ids(peers: &[Peer]) -> Vec<Id> {
 
 impl Audit {
     pub fn take(world: &mut World) -> Audit {
+        Audit::of(Audit::statuses(world), world.settings.replicas)
+    }
+
+    pub fn statuses(world: &mut World) -> Vec<(usize, Status)> {
         let machines = world.machines.iter_mut().enumerate().filter(|(_, machine)| !machine.gateway);
-        let mut nodes: Vec<_> = machines.filter_map(|(m, machine)| Some((m, machine.status()?))).collect();
+        machines.filter_map(|(m, machine)| Some((m, machine.status()?))).collect()
+    }
+
+    pub fn of(mut nodes: Vec<(usize, Status)>, replicas: u8) -> Audit {
         nodes.sort_by_key(|(_, status)| status.me.id());
-        Audit { nodes, replicas: world.settings.replicas.into() }
+        Audit { nodes, replicas: replicas.into() }
+    }
+
+    fn place_of(&self, id: Id) -> usize {
+        self.nodes.partition_point(|(_, status)| status.me.id() < id)
     }
 
     pub fn ranges(&self) -> impl Iterator<Item = &RangeStatus> {
@@ -40,12 +51,15 @@ impl Audit {
     }
 
     pub fn successor(&self, id: Id) -> Id {
-        self.nth(self.nodes.partition_point(|(_, status)| status.me.id() < id)).me.id()
+        self.nth(self.place_of(id)).me.id()
     }
 
     /// The running node with a member's key.
     pub fn find(&self, member: &Peer) -> Option<&Status> {
-        self.nodes.iter().map(|(_, status)| status).find(|status| status.me.id() == member.id())
+        self.nodes
+            .get(self.place_of(member.id()))
+            .map(|(_, status)| status)
+            .filter(|s| s.me.id() == member.id())
     }
 
     pub fn is_fresh(&self, member: &Peer) -> bool {
@@ -84,16 +98,15 @@ impl Audit {
             let successors = (first..first + count).map(|place| &self.nth(place).me);
             let holders = ids(&place(successors, self.replicas, |_| true));
             let mut held = Vec::with_capacity(holders.len());
-            for (place, (_, status)) in self.nodes.iter().enumerate() {
-                let id = status.me.id();
-                if holders.contains(&id) {
-                    let Some(range) = status.ranges.iter().find(|r| (r.start, r.end) == (start, end)) else {
-                        let detail = format!("{id:?} should hold {start:?}..{end:?}, as one of {holders:?}");
-                        return Err(Violation::new("promise 8: a range is not on a rightful holder", detail));
-                    };
-                    held.push((id, range));
-                    copies[place] += 1;
-                }
+            for &id in &holders {
+                let place = self.place_of(id);
+                let Some(range) = self.nth(place).ranges.iter().find(|r| (r.start, r.end) == (start, end))
+                else {
+                    let detail = format!("{id:?} should hold {start:?}..{end:?}, as one of {holders:?}");
+                    return Err(Violation::new("promise 8: a range is not on a rightful holder", detail));
+                };
+                held.push((id, range));
+                copies[place] += 1;
             }
             self.check_copies(&held, &holders)?;
         }

@@ -18,6 +18,9 @@ mod queue;
 mod report;
 mod ring;
 mod run;
+pub mod scale;
+mod script;
+mod uplink;
 mod violation;
 mod world;
 

@@ -3,6 +3,7 @@
 use ringkeep_core::{Contact, Id, Intake, Node, Packet, Request, Sender, Status, Ticket, Time};
 use rustc_hash::FxHashMap;
 
+use crate::uplink::Uplink;
 use crate::{Disk, Micros};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +26,7 @@ pub struct Machine {
     pub stalled_until: Micros,
     /// Added to every sync.
     pub sync_extra: Micros,
+    pub(crate) uplink: Option<Uplink>,
     pub(crate) starts: u64,
     pub(crate) clock: Clock,
     pub(crate) process: Option<Process>,
@@ -40,6 +42,7 @@ impl Machine {
             fate: Fate::Present,
             stalled_until: 0,
             sync_extra: 0,
+            uplink: None,
             starts: 0,
             clock: Clock::starting_at(0, Time(0)),
             process: None,

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Args, Parser};
-use ringkeep_sim::{FaultKind, Options, SECOND, campaign};
+use ringkeep_sim::{FaultKind, Options, SECOND, campaign, scale};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -41,6 +41,8 @@ enum Command {
         #[command(flatten)]
         mix: Mix,
     },
+    /// Measure a large ring under load and churn, and print JSON
+    Scale(scale::Options),
 }
 
 /// A seed replays only with the same mix.
@@ -97,6 +99,16 @@ fn main() -> ExitCode {
             println!("{summary}; took {:.1?} on {threads} threads", began.elapsed());
             summary.failures.is_empty()
         }
+        Command::Scale(options) => match scale::measure(&options) {
+            Ok(report) => {
+                println!("{}", serde_json::to_string_pretty(&report).expect("a report is plain data"));
+                report.faults.is_empty()
+            }
+            Err(violation) => {
+                eprintln!("FAILED {violation}");
+                false
+            }
+        },
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -10,6 +10,8 @@ pub(crate) struct Wan {
     share: Vec<f64>,
     round_trip_ms: Vec<Vec<u64>>,
     jitter_ms: u64,
+    pub loss_percent: f32,
+    pub uplink_mbit_s: u64,
 }
 
 pub(crate) static WAN: LazyLock<Wan> = LazyLock::new(|| {
@@ -26,6 +28,13 @@ pub(crate) fn draw_address(rng: &mut fastrand::Rng, serial: u32) -> SocketAddr {
     (Ipv4Addr::from_bits((10 << 24) + serial), PORT_FIRST + region.unwrap_or(0) as u16).into()
 }
 
+pub(crate) fn serial_of(addr: SocketAddr) -> u32 {
+    match addr {
+        SocketAddr::V4(addr) => addr.ip().to_bits() % (1 << 24),
+        SocketAddr::V6(_) => unreachable!("every simulated address is IPv4"),
+    }
+}
+
 const PORT_FIRST: u16 = 7000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +46,13 @@ pub enum Latency {
 }
 
 impl Latency {
+    pub(crate) fn one_way_min(self) -> Micros {
+        match self {
+            Latency::Flat(round_trip) => round_trip / 2,
+            Latency::Wan => WAN.round_trip_ms.iter().flatten().min().map_or(0, |least| least * MS / 2),
+        }
+    }
+
     pub(crate) fn one_way(self, rng: &mut fastrand::Rng, from: SocketAddr, to: SocketAddr) -> Micros {
         let region = |addr: SocketAddr| usize::from(addr.port() - PORT_FIRST);
         let (round_trip, jitter) = match self {
@@ -56,9 +72,16 @@ pub struct Noise {
     pub reordering: f32,
     /// Held for up to 20 s.
     pub long_delay: f32,
+    /// The share of all pairs of addresses that can never talk.
+    pub deaf_pairs: f32,
 }
 
 impl Noise {
+    pub(crate) fn deafens(&self, a: SocketAddr, b: SocketAddr) -> bool {
+        let (a, b) = (u64::from(serial_of(a)), u64::from(serial_of(b)));
+        self.deaf_pairs > 0.0 && fastrand::Rng::with_seed(a.min(b) << 32 | a.max(b)).f32() < self.deaf_pairs
+    }
+
     /// None if the packet is lost, one, or two if it is duplicated.
     pub(crate) fn copies(&self, rng: &mut fastrand::Rng) -> usize {
         if rng.f32() < self.loss { 0 } else { 1 + usize::from(rng.f32() < self.duplication) }

@@ -120,6 +120,7 @@ impl Plan {
             duplication: chance(FaultKind::Duplication, &[0.01, 0.1, 0.3]),
             reordering: chance(FaultKind::Reordering, &[0.02, 0.2, 0.6]),
             long_delay: chance(FaultKind::LongDelay, &[0.002, 0.02, 0.1]),
+            deaf_pairs: 0.0,
         };
         kinds.retain(|kind| !kind.is_noise());
         let least = if settings.replicas == 1 { 1 } else { 3 };

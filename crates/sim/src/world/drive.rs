@@ -1,26 +1,18 @@
-//! The event loop: each node's driver, and the delivery of packets.
+//! The event loop, and each node's driver.
 
 use std::time::Duration;
 
-use ringkeep_core::{Answer, Boot, Contact, Event, Notice, Packet, Sender, Stop, Table, Transmit};
+use ringkeep_core::{Answer, Boot, Event, Notice, Sender, Stop, Table};
 
-use super::{World, trace};
+use super::{Flight, World, trace};
 use crate::machine::Input;
 use crate::violation::demand;
-use crate::{Checked, Fate, Micros, seconds};
+use crate::{Checked, Fate, Micros};
 
 /// How late an answer may be, by the node's own clock. It covers the wait for a flush.
 const LATENESS_MAX: Duration = Duration::from_millis(50);
 const SPINS_MAX: u32 = 2_000;
 const LATE: &str = "promise 4: a request was not answered by its deadline";
-
-pub(super) struct Flight {
-    source: usize,
-    sent: Micros,
-    from: Sender,
-    to: Contact,
-    packet: Packet,
-}
 
 pub(super) enum Happening {
     Arrival(Flight),
@@ -225,58 +217,5 @@ impl World {
             _ => self.fail("a node stopped for no reason", format!("{id:?}: {stop}")),
         }
         self.crash(m);
-    }
-
-    fn transmit(&mut self, source: usize, from: Sender, Transmit { to, packet, .. }: Transmit) {
-        let sent = self.now;
-        let Some(len_max) = self.settings.datagram_len else {
-            return self.launch(Flight { source, sent, from, to, packet });
-        };
-        let mut decoded = Vec::new();
-        for part in packet.encode(len_max).iter().filter_map(|bytes| Packet::decode(bytes).ok()) {
-            decoded.extend(part.messages.iter().cloned());
-            self.launch(Flight { source, sent, from, to, packet: part });
-        }
-        if decoded != packet.messages {
-            self.fail("the codec changed a packet", format!("{packet:?} became {decoded:?}"));
-        }
-    }
-
-    fn launch(&mut self, flight: Flight) {
-        self.totals.packets += 1;
-        match self.noise.copies(&mut self.rng) {
-            0 => return self.trace_flight(&flight, "LOST "),
-            1 => {}
-            _ => self.schedule(Flight { packet: flight.packet.clone(), ..flight }),
-        }
-        self.schedule(flight);
-    }
-
-    fn schedule(&mut self, flight: Flight) {
-        let one_way = self.settings.latency.one_way(&mut self.rng, flight.from.contact.addr, flight.to.addr);
-        let at = self.now + one_way + self.noise.hold(&mut self.rng, one_way);
-        self.queue.push(at, Happening::Arrival(flight));
-    }
-
-    fn arrive(&mut self, flight: Flight) {
-        // Another node at that address could not open the packet.
-        let listens = |&m: &usize| self.machines[m].is_running() && self.machines[m].contact == flight.to;
-        let Some(m) = self.addresses.get(&flight.to.addr).copied().filter(listens) else {
-            return self.trace_flight(&flight, "NOBODY ");
-        };
-        if self.cuts.iter().any(|cut| cut.blocks(flight.source, m)) {
-            return self.trace_flight(&flight, "CUT ");
-        }
-        self.trace_flight(&flight, "");
-        self.give(m, Input::Packet(flight.from, flight.packet));
-    }
-
-    fn trace_flight(&self, flight: &Flight, fate: &str) {
-        if self.now >= self.trace_from {
-            let (from, to, sent) = (flight.from.id(), flight.to.id(), seconds(flight.sent));
-            for message in &flight.packet.messages {
-                trace!(self, "{from:?} > {to:?} (sent {sent:.4}) {fate}{message:?}");
-            }
-        }
     }
 }

@@ -1,6 +1,7 @@
 //! Machines on a network, and what an operator or a mishap can do to them.
 
 mod drive;
+mod wire;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -12,6 +13,7 @@ use ringkeep_core::{
 use rustc_hash::FxHashMap;
 
 use self::drive::Happening;
+pub(crate) use self::wire::Flight;
 use crate::machine::{Clock, Input, Process};
 use crate::network::draw_address;
 use crate::queue::Queue;
@@ -77,6 +79,11 @@ pub struct World {
     pub(crate) totals: Totals,
     /// How many times a disk has been swapped for another.
     pub(crate) disks_replaced: u64,
+    /// A large ring is several worlds. This is number `shard` of `shards`.
+    pub(crate) shard: u32,
+    pub(crate) shards: u32,
+    /// Packets for the other worlds, and when they arrive.
+    pub(crate) outbound: Vec<(Micros, Flight)>,
     addresses: FxHashMap<SocketAddr, usize>,
     addresses_drawn: u32,
     queue: Queue<Happening>,
@@ -99,6 +106,9 @@ impl World {
             tripped: None,
             totals: Totals::default(),
             disks_replaced: 0,
+            shard: 0,
+            shards: 1,
+            outbound: Vec::new(),
             addresses: FxHashMap::default(),
             addresses_drawn: 0,
             queue: Queue::new(),
@@ -114,7 +124,7 @@ impl World {
 
     pub fn new_address(&mut self) -> SocketAddr {
         self.addresses_drawn += 1;
-        draw_address(&mut self.rng, self.addresses_drawn)
+        draw_address(&mut self.rng, self.addresses_drawn * self.shards + self.shard)
     }
 
     /// Adds a machine with an empty disk, and doesn't start it.
@@ -269,8 +279,12 @@ impl World {
     }
 
     pub fn offer_seed(&mut self, m: usize, seed: usize) {
-        trace!(self, "{:?} SEED {:?}", self.machines[m].id(), self.machines[seed].id());
-        self.give(m, Input::Seed(self.machines[seed].contact));
+        self.offer_contact(m, self.machines[seed].contact);
+    }
+
+    pub(crate) fn offer_contact(&mut self, m: usize, seed: Contact) {
+        trace!(self, "{:?} SEED {:?}", self.machines[m].id(), seed.id());
+        self.give(m, Input::Seed(seed));
     }
 
     pub fn leave(&mut self, m: usize) {

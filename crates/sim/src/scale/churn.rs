@@ -1,0 +1,173 @@
+//! Nodes that come and go in a large ring.
+
+use ringkeep_core::{Contact, Id};
+use ringkeep_load::{Action, Key};
+use serde::Serialize;
+
+use super::fleet::{Fleet, Place};
+use super::shard::{PROBE, poisson_gap};
+use super::{Churn, Options};
+use crate::queue::Queue;
+use crate::{Checked, MS, Micros, SECOND};
+
+const SEED_RETRY: Micros = 5 * SECOND;
+const PROBED_RANGES_MAX: usize = 50;
+const PROBING: Micros = 8 * SECOND;
+const PROBE_EVERY: Micros = 50 * MS;
+
+enum Turn {
+    Vanish,
+    Return(Place),
+    Join(Contact),
+    /// Gives a node another seed if it isn't ready.
+    Nudge(Place),
+    Kill(u32),
+    Probe,
+}
+
+#[derive(Clone, Copy, Default, Serialize)]
+pub struct Counts {
+    pub vanished: u32,
+    pub returned: u32,
+    pub joined: u32,
+}
+
+pub(super) struct Kill {
+    pub at: Micros,
+    /// For each of some dead owners, a key of its range that is only read, and one that is written.
+    pub probes: Vec<(Key, Key)>,
+}
+
+pub(super) struct Churner {
+    churn: Churn,
+    /// Departures a second.
+    rate: f64,
+    turns: Queue<Turn>,
+    /// Those that have started during the run.
+    young: Vec<Place>,
+    pub counts: Counts,
+    pub kill: Option<Kill>,
+}
+
+impl Churner {
+    pub fn new(options: &Options, fleet: &mut Fleet, measured_from: Micros) -> Churner {
+        let share_an_hour = if options.churn == Churn::Rough { 0.5 } else { 0.05 };
+        let (rate, length) = (share_an_hour * f64::from(options.nodes) / 3600.0, options.seconds * SECOND);
+        let mut turns = Queue::new();
+        if options.churn != Churn::None {
+            turns.push(fleet.now() + poisson_gap(&mut fleet.rng, rate), Turn::Vanish);
+        }
+        if options.kill > 0 {
+            turns.push(measured_from + length / 3, Turn::Kill(options.kill));
+        }
+        let seed = random_contact(fleet);
+        for _ in 0..options.storm {
+            turns.push(measured_from + fleet.rng.u64(..length), Turn::Join(seed));
+        }
+        Churner {
+            churn: options.churn,
+            rate,
+            turns,
+            young: Vec::new(),
+            counts: Counts::default(),
+            kill: None,
+        }
+    }
+
+    pub fn run_until(&mut self, fleet: &mut Fleet, until: Micros) -> Checked {
+        while let Some((at, turn)) = self.turns.pop_due(until) {
+            fleet.run_for(at - fleet.now())?;
+            self.take(fleet, turn);
+        }
+        fleet.run_for(until - fleet.now())
+    }
+
+    fn take(&mut self, fleet: &mut Fleet, turn: Turn) {
+        match turn {
+            Turn::Vanish => self.vanish(fleet),
+            Turn::Return(place) => {
+                let world = fleet.world(place);
+                if world.rng.u8(..4) == 0 {
+                    let addr = world.new_address();
+                    world.move_to(place.machine, addr);
+                }
+                self.counts.returned += 1;
+                self.start(fleet, place);
+            }
+            Turn::Join(seed) => {
+                let place = fleet.add();
+                self.counts.joined += 1;
+                self.start(fleet, place);
+                fleet.world(place).offer_contact(place.machine, seed);
+            }
+            Turn::Nudge(place) if fleet.machine(place).is_running() && !fleet.machine(place).is_ready() => {
+                let seed = random_contact(fleet);
+                fleet.world(place).offer_contact(place.machine, seed);
+                self.turns.push(fleet.now() + SEED_RETRY, turn);
+            }
+            Turn::Nudge(_) => {}
+            Turn::Kill(count) => self.kill(fleet, count),
+            Turn::Probe => self.probe(fleet),
+        }
+    }
+
+    fn start(&mut self, fleet: &mut Fleet, place: Place) {
+        fleet.world(place).start(place.machine);
+        self.young.push(place);
+        self.turns.push(fleet.now() + SEED_RETRY, Turn::Nudge(place));
+    }
+
+    fn vanish(&mut self, fleet: &mut Fleet) {
+        let (now, rough) = (fleet.now(), self.churn == Churn::Rough);
+        self.turns.push(now + poisson_gap(&mut fleet.rng, self.rate), Turn::Vanish);
+        // Where lives have a heavy tail, the young die most.
+        let young = fleet.rng.choice(&self.young).filter(|_| rough && fleet.rng.u8(..3) == 0).copied();
+        let place = young.filter(|&p| fleet.machine(p).is_running()).unwrap_or_else(|| fleet.random_node());
+        self.counts.vanished += 1;
+        if rough && fleet.rng.u8(..4) > 0 {
+            fleet.world(place).crash(place.machine);
+            // Pareto: half are back within 20 s, and one in ten stays away for over 100 s.
+            let away = (10 * SECOND) as f64 / (1.0 - fleet.rng.f64());
+            self.turns.push(now.saturating_add(away as Micros), Turn::Return(place));
+        } else {
+            fleet.world(place).destroy(place.machine);
+            self.turns.push(now, Turn::Join(random_contact(fleet)));
+        }
+    }
+
+    fn kill(&mut self, fleet: &mut Fleet, count: u32) {
+        let audit = fleet.audit();
+        let mut dead = std::collections::BTreeMap::<Id, Vec<Key>>::new();
+        for _ in 0..count {
+            let place = fleet.random_node();
+            dead.insert(fleet.machine(place).id(), Vec::new());
+            fleet.world(place).destroy(place.machine);
+        }
+        self.counts.vanished += count;
+        // The coldest keys, which the workload leaves alone.
+        for key in (0..fleet.dataset.keys).rev().take(20 * audit.nodes.len()) {
+            let owner = audit.successor(Id::of_key(fleet.dataset.name(key).as_bytes()));
+            dead.entry(owner).and_modify(|keys| keys.push(key));
+        }
+        let probes =
+            dead.values().filter_map(|keys| keys.first_chunk().map(|&[read, written]| (read, written)));
+        self.kill = Some(Kill { at: fleet.now(), probes: probes.take(PROBED_RANGES_MAX).collect() });
+        self.probe(fleet);
+    }
+
+    fn probe(&mut self, fleet: &mut Fleet) {
+        let Some(kill) = self.kill.as_ref().filter(|kill| fleet.now() < kill.at + PROBING) else { return };
+        for &(read, written) in &kill.probes {
+            for (key, action) in [(read, Action::Get), (written, Action::Put(fleet.rng.u64(1..)))] {
+                let shard = fleet.random_node().shard;
+                fleet.shards[shard].send(key, action, PROBE);
+            }
+        }
+        self.turns.push(fleet.now() + PROBE_EVERY, Turn::Probe);
+    }
+}
+
+fn random_contact(fleet: &mut Fleet) -> Contact {
+    let place = fleet.random_node();
+    fleet.machine(place).contact
+}

@@ -1,0 +1,180 @@
+//! A large ring, as shards that run side by side.
+//!
+//! No packet arrives sooner than the least one-way delay after it was sent. So each shard can run that far
+//! alone, and take the others' packets afterwards.
+
+use rayon::prelude::*;
+use ringkeep_core::Id;
+use ringkeep_load::{Dataset, Generator, History, Workload};
+
+use super::shard::Shard;
+use super::{Mix, Options};
+use crate::audit::Audit;
+use crate::network::WAN;
+use crate::uplink::Uplink;
+use crate::world::Flight;
+use crate::{Checked, Latency, MS, Machine, Micros, Noise, SECOND, Settings, Totals, World};
+
+const NODES_PER_SHARD: u32 = 100;
+const SHARDS_MAX: u32 = 96;
+/// With less delay than this, shards would spend their time waiting for each other.
+const STRIDE_MIN: Micros = 5 * MS;
+const REQUESTS_PER_NODE_S: f64 = 3.4;
+const RECORDS_PER_NODE: u32 = 50;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Place {
+    pub shard: usize,
+    pub machine: usize,
+}
+
+pub(super) struct Fleet {
+    pub shards: Vec<Shard>,
+    pub rng: fastrand::Rng,
+    /// Every machine there has been.
+    pub places: Vec<Place>,
+    pub dataset: Dataset,
+    stride: Micros,
+    uplink_mbit_s: u64,
+    slow_share: f32,
+}
+
+impl Fleet {
+    pub fn new(options: &Options) -> Fleet {
+        let mut rng = fastrand::Rng::with_seed(options.seed);
+        let records = options.records.unwrap_or(RECORDS_PER_NODE * options.nodes);
+        let dataset = Dataset::new(options.seed, records.into());
+        let settings = Settings {
+            replicas: options.replicas,
+            table_capacity: options.table,
+            bucket_records_max: 128,
+            latency: options.flat.map_or(Latency::Wan, Latency::Flat),
+            sync: 2 * MS,
+            ..Settings::default()
+        };
+        let stride = settings.latency.one_way_min();
+        let count =
+            if stride < STRIDE_MIN { 1 } else { (options.nodes / NODES_PER_SHARD).clamp(1, SHARDS_MAX) };
+        let troubled = if options.churn == super::Churn::Rough { 0.01 } else { 0.0 };
+        let loss = if options.flat.is_some() { 0.0 } else { WAN.loss_percent / 100.0 };
+        let shards = (0..count).map(|number| {
+            let mut world = World::new(rng.u64(..), settings.clone());
+            (world.shard, world.shards) = (number, count);
+            world.noise = Noise { loss, deaf_pairs: troubled, ..Noise::default() };
+            Shard::new(world, dataset)
+        });
+        Fleet {
+            shards: shards.collect(),
+            rng,
+            places: Vec::new(),
+            dataset,
+            stride: stride.max(STRIDE_MIN),
+            uplink_mbit_s: options.uplink.unwrap_or(WAN.uplink_mbit_s),
+            slow_share: troubled,
+        }
+    }
+
+    pub fn now(&self) -> Micros {
+        self.shards[0].world.now
+    }
+
+    pub fn world(&mut self, place: Place) -> &mut World {
+        &mut self.shards[place.shard].world
+    }
+
+    pub fn machine(&self, place: Place) -> &Machine {
+        &self.shards[place.shard].world.machines[place.machine]
+    }
+
+    /// Adds a machine on a host of its own, and doesn't start it.
+    pub fn add(&mut self) -> Place {
+        let shard = self.places.len() % self.shards.len();
+        let world = &mut self.shards[shard].world;
+        let machine = world.add(Id(self.rng.u128(..)), self.places.len());
+        let uplink = world.machines[machine].uplink.insert(Uplink::new(self.uplink_mbit_s));
+        if self.rng.f32() < self.slow_share {
+            uplink.delay = 500 * MS;
+        }
+        self.places.push(Place { shard, machine });
+        Place { shard, machine }
+    }
+
+    /// One that is running.
+    pub fn random_node(&mut self) -> Place {
+        loop {
+            let place = self.places[self.rng.usize(..self.places.len())];
+            if self.machine(place).is_running() {
+                return place;
+            }
+        }
+    }
+
+    pub fn set_load(&mut self, options: &Options) {
+        let workload = match options.workload {
+            Mix::Idle => None,
+            Mix::Catalog => Some(Workload::catalog()),
+            Mix::Contended => Some(Workload::contended()),
+            Mix::Flash => Some(Workload::flash()),
+        };
+        let rate = options.rate.map_or(REQUESTS_PER_NODE_S * f64::from(options.nodes), f64::from);
+        let rate = rate / self.shards.len() as f64;
+        for shard in &mut self.shards {
+            let generator = |workload| Generator::new(workload, self.dataset.keys, self.rng.u64(..));
+            shard.set_load(workload.clone().map(generator).map(|generator| (generator, rate)));
+        }
+    }
+
+    pub fn run_for(&mut self, time: Micros) -> Checked {
+        let until = self.now() + time;
+        while self.now() < until {
+            self.pass_packets();
+            let end = until.min(self.now() + self.stride);
+            let verdicts: Vec<Checked> =
+                self.shards.par_iter_mut().map(|shard| shard.run_until(end)).collect();
+            verdicts.into_iter().collect::<Checked>()?;
+        }
+        Ok(())
+    }
+
+    fn pass_packets(&mut self) {
+        let count = self.shards.len();
+        let sort = |shard: &mut Shard| {
+            let mut bags: Vec<Vec<(Micros, Flight)>> = std::iter::repeat_with(Vec::new).take(count).collect();
+            for (at, flight) in shard.world.outbound.drain(..) {
+                bags[flight.shard(count as u32) as usize].push((at, flight));
+            }
+            bags
+        };
+        let mut inbound: Vec<Vec<_>> = std::iter::repeat_with(Vec::new).take(count).collect();
+        for bags in self.shards.par_iter_mut().map(sort).collect::<Vec<_>>() {
+            inbound.iter_mut().zip(bags).for_each(|(inbound, bag)| inbound.push(bag));
+        }
+        self.shards.par_iter_mut().zip(inbound).for_each(|(shard, bags)| {
+            bags.into_iter().flatten().for_each(|(at, flight)| shard.world.expect(at, flight));
+        });
+    }
+
+    /// Waits until every request has been answered.
+    pub fn drain(&mut self) -> Checked {
+        while !self.shards.iter().all(Shard::is_idle) {
+            self.run_for(SECOND / 4)?;
+            self.shards.iter().try_for_each(|shard| shard.world.check_deadlines())?;
+        }
+        Ok(())
+    }
+
+    pub fn audit(&mut self) -> Audit {
+        let statuses = self.shards.par_iter_mut().flat_map_iter(|shard| Audit::statuses(&mut shard.world));
+        Audit::of(statuses.collect(), self.shards[0].world.settings.replicas)
+    }
+
+    pub fn totals(&mut self) -> Totals {
+        self.shards.par_iter_mut().map(|shard| shard.world.totals()).reduce(Totals::default, |a, b| a + b)
+    }
+
+    pub fn finish(mut self) -> Checked<History> {
+        self.drain()?;
+        let records = self.shards.into_par_iter().flat_map_iter(|shard| shard.records).collect();
+        Ok(History { dataset: self.dataset, records })
+    }
+}

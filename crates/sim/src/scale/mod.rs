@@ -1,0 +1,158 @@
+//! Thousands of nodes on a modelled internet, measured as their clients and their volunteers would see them.
+
+mod churn;
+mod fleet;
+mod report;
+mod shard;
+mod start;
+
+use clap::{Args, ValueEnum, value_parser};
+use ringkeep_core::{Id, Request, Response};
+use serde::Serialize;
+
+use self::churn::Churner;
+use self::fleet::Fleet;
+pub use self::report::Report;
+use self::report::{Hops, Recovery, Window};
+use crate::violation::demand;
+use crate::{Checked, MS, Micros, SECOND, seconds};
+
+/// The time that a router remembers an address.
+const WINDOW: Micros = 30 * SECOND;
+/// How long the end of a run waits for the ring to be right.
+const MENDING_MAX: Micros = 120 * SECOND;
+const LOOKUPS: usize = 2_000;
+
+#[derive(Args, Clone, Debug, Serialize)]
+pub struct Options {
+    #[arg(long, default_value_t = 1_000, value_parser = value_parser!(u32).range(8..=1_000_000))]
+    pub nodes: u32,
+    /// How long to measure
+    #[arg(long, default_value_t = 30, value_parser = value_parser!(u64).range(1..=86_400))]
+    pub seconds: u64,
+    /// How long the load runs before that
+    #[arg(long, default_value_t = 10, value_parser = value_parser!(u64).range(..=86_400))]
+    pub warm_up: u64,
+    #[arg(long, value_enum, default_value_t = Mix::Catalog)]
+    pub workload: Mix,
+    /// Requests a second, in all [default: 3.4 for each node]
+    #[arg(long)]
+    pub rate: Option<u32>,
+    /// Records at the start [default: 50 for each node]
+    #[arg(long)]
+    pub records: Option<u32>,
+    #[arg(long, value_enum, default_value_t = Churn::Steady)]
+    pub churn: Churn,
+    /// One round trip between all nodes and no loss, in place of wan.json
+    #[arg(long, value_name = "MICROSECONDS", value_parser = value_parser!(u64).range(2..=10_000_000))]
+    pub flat: Option<Micros>,
+    /// Each node's uplink [default: that of wan.json]
+    #[arg(long, value_name = "MBIT/S", value_parser = value_parser!(u64).range(1..))]
+    pub uplink: Option<u64>,
+    /// The most peers in a node's table. With 0, every lookup goes by fingers
+    #[arg(long, default_value_t = 32_768)]
+    pub table: usize,
+    #[arg(long, default_value_t = 7, value_parser = value_parser!(u8).range(1..=7))]
+    pub replicas: u8,
+    /// Kill this many nodes at once, a third of the way through, and probe their ranges
+    #[arg(long, default_value_t = 0)]
+    pub kill: u32,
+    /// Join this many nodes through one seed, spread over the measured time
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=1_000_000))]
+    pub storm: u32,
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Mix {
+    /// No requests
+    Idle,
+    /// 60 gets to 8 writes, with Zipf 0.99 gets
+    Catalog,
+    /// The keys that are read most are also written most
+    Contended,
+    /// Nearly a fifth of the gets go to one key
+    Flash,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Churn {
+    None,
+    /// 5% of nodes an hour vanish for good, and as many join
+    Steady,
+    /// Ten times that, and most come back. 1% of nodes are slow by 500 ms, and 1% of pairs can't talk
+    Rough,
+}
+
+/// The result depends on the options alone, and not on the number of threads.
+pub fn measure(options: &Options) -> Checked<Report> {
+    demand!(options.kill < options.nodes / 2, "--kill is too large", "it must be under half of --nodes");
+    let mut fleet = start::converged(options);
+    fleet.run_for(3 * SECOND)?;
+    let (began, length) = (fleet.now() + options.warm_up * SECOND, options.seconds * SECOND);
+    let mut churner = Churner::new(options, &mut fleet, began);
+    fleet.set_load(options);
+    churner.run_until(&mut fleet, began)?;
+    let before = fleet.totals();
+    let mut windows = Vec::new();
+    while fleet.now() < began + length {
+        let window = Window::open(&mut fleet);
+        let until = (fleet.now() + WINDOW).min(began + length);
+        churner.run_until(&mut fleet, until)?;
+        windows.push(window.close(&mut fleet));
+    }
+    let roster_changes = fleet.totals().roster_changes - before.roster_changes;
+    fleet.set_load(&Options { workload: Mix::Idle, ..options.clone() });
+    let recovery = mend(&mut fleet)?;
+    let hops = count_hops(&mut fleet)?;
+    let history = fleet.finish()?;
+    let mut report = Report::new(options, &history, began, &windows, churner.kill.as_ref());
+    report.conclude(&history, roster_changes, churner.counts, recovery, hops);
+    Ok(report)
+}
+
+fn mend(fleet: &mut Fleet) -> Checked<Recovery> {
+    let (ended, mut recovery) = (fleet.now(), Recovery::default());
+    loop {
+        let (audit, waited) = (fleet.audit(), fleet.now() - ended);
+        let verdict = audit.check_ring().and_then(|()| {
+            recovery.ring_right_after_s.get_or_insert(seconds(waited));
+            audit.check_placement()
+        });
+        if verdict.is_ok() || waited >= MENDING_MAX {
+            recovery.replicas_right_after_s = verdict.is_ok().then_some(seconds(waited));
+            recovery.fault = verdict.err().map(|violation| violation.to_string());
+            return Ok(recovery);
+        }
+        fleet.run_for(SECOND)?;
+    }
+}
+
+fn count_hops(fleet: &mut Fleet) -> Checked<Hops> {
+    let audit = fleet.audit();
+    for _ in 0..LOOKUPS {
+        let (entry, id) = (fleet.random_node(), Id(fleet.rng.u128(..)));
+        fleet.shards[entry.shard].ask(entry.machine, Request::Locate { id, by_fingers: true });
+        fleet.run_for(MS)?;
+    }
+    fleet.drain()?;
+    let mut hops = Hops { log2_nodes: (audit.nodes.len() as f64).log2(), ..Hops::default() };
+    for (request, answer) in fleet.shards.iter_mut().flat_map(|shard| shard.answered.drain(..)) {
+        match (request, answer) {
+            (Request::Locate { id, .. }, Ok(Response::Located(at)))
+                if at.owner.id() == audit.successor(id) =>
+            {
+                hops.right += 1;
+                hops.mean += f64::from(at.hops);
+                hops.max = hops.max.max(at.hops);
+            }
+            (_, Ok(_)) => hops.wrong += 1,
+            (_, Err(_)) => hops.failed += 1,
+        }
+    }
+    hops.mean /= f64::from(hops.right.max(1));
+    Ok(hops)
+}

@@ -1,0 +1,226 @@
+//! The figures of a large run.
+
+use std::time::Duration;
+
+use ringkeep_load::{History, Record};
+use serde::Serialize;
+
+use super::Options;
+use super::churn::{Counts, Kill};
+use super::fleet::Fleet;
+use super::shard::PROBE;
+use crate::{MS, Micros, SECOND, seconds};
+
+/// Keys of a lower rank than this are cold.
+const HOT_KEYS: u64 = 1_000;
+const TIMELINE_ROWS_MAX: u64 = 30;
+
+#[derive(Default, Serialize)]
+pub struct Report {
+    options: Option<Options>,
+    pub gets: Waits,
+    pub cold_gets: Waits,
+    pub writes: Waits,
+    pub failed_or_over_1_s_percent: f64,
+    /// Requests whose entry node was killed. They are in no other figure.
+    pub entry_killed: usize,
+    pub after_kill: Option<AfterKill>,
+    /// Each node's, over windows of up to 30 s.
+    pub bytes_sent_per_s: Spread,
+    pub datagrams_sent_per_s: Spread,
+    pub addresses_met_in_window: Spread,
+    pub finger_hops: Hops,
+    pub churn: Counts,
+    pub roster_changes: u64,
+    /// Counted from the end of the load and the churn.
+    pub recovery: Recovery,
+    /// Rows of: the second, gets' p50 and p99, writes' p50 and p99, and failed requests.
+    pub timeline: Vec<String>,
+    pub operations_checked: usize,
+    /// Promises that were broken.
+    pub faults: Vec<String>,
+}
+
+/// A failed request is infinitely slow, which JSON shows as null.
+#[derive(Default, Serialize)]
+pub struct Waits {
+    pub count: usize,
+    pub failed: usize,
+    pub over_1_s: usize,
+    pub ms: Spread,
+}
+
+#[derive(Default, Serialize)]
+pub struct Spread {
+    pub p50: f64,
+    pub p99: f64,
+    pub max: f64,
+}
+
+#[derive(Default, Serialize)]
+pub struct Hops {
+    pub mean: f64,
+    pub max: u32,
+    pub log2_nodes: f64,
+    pub right: u32,
+    pub wrong: u32,
+    pub failed: u32,
+}
+
+#[derive(Default, Serialize)]
+pub struct Recovery {
+    pub ring_right_after_s: Option<f64>,
+    pub replicas_right_after_s: Option<f64>,
+    #[serde(skip)]
+    pub(super) fault: Option<String>,
+}
+
+#[derive(Serialize)]
+pub struct AfterKill {
+    pub gets_before: Waits,
+    pub writes_before: Waits,
+    pub gets_in_first_3_s: Waits,
+    pub writes_from_3_s_on: Waits,
+    /// Of keys in dead owners' ranges that nobody is writing.
+    pub probe_gets: Waits,
+    /// For each probed range, from the kill to its first acknowledged write.
+    pub writes_resume_ms: Spread,
+}
+
+impl Spread {
+    fn of(values: impl Iterator<Item = f64>) -> Spread {
+        let mut values: Vec<f64> = values.collect();
+        values.sort_unstable_by(f64::total_cmp);
+        let at = |percent: usize| {
+            let value = values.get((values.len() * percent).div_ceil(100).saturating_sub(1));
+            value.map_or(0.0, |value| (value * 10.0).round() / 10.0)
+        };
+        Spread { p50: at(50), p99: at(99), max: at(100) }
+    }
+}
+
+fn millis(time: Micros) -> f64 {
+    time as f64 / MS as f64
+}
+
+impl Waits {
+    fn of(records: &[&Record], test: impl Fn(&Record) -> bool) -> Waits {
+        let wait = |record: &&Record| record.failure().map_or(millis(record.wait()), |_| f64::INFINITY);
+        let waits: Vec<f64> = records.iter().filter(|record| test(record)).map(wait).collect();
+        let failed = waits.iter().filter(|wait| wait.is_infinite()).count();
+        let over_1_s = waits.iter().filter(|&&wait| wait > 1_000.0).count() - failed;
+        Waits { count: waits.len(), failed, over_1_s, ms: Spread::of(waits.into_iter()) }
+    }
+}
+
+/// What each node sent and met in a stretch of time.
+pub(super) struct Window {
+    began: Micros,
+    /// Bytes a second, datagrams a second, and addresses.
+    nodes: Vec<[f64; 3]>,
+}
+
+impl Window {
+    pub fn open(fleet: &mut Fleet) -> Window {
+        let machines = fleet.shards.iter_mut().flat_map(|shard| &mut shard.world.machines);
+        for uplink in machines.filter_map(|machine| machine.uplink.as_mut()) {
+            (uplink.bytes, uplink.datagrams) = (0, 0);
+            uplink.met.clear();
+        }
+        Window { began: fleet.now(), nodes: Vec::new() }
+    }
+
+    pub fn close(mut self, fleet: &mut Fleet) -> Window {
+        let length = seconds(fleet.now() - self.began);
+        let machines = fleet.shards.iter().flat_map(|shard| &shard.world.machines);
+        let uplinks =
+            machines.filter(|machine| machine.is_running()).filter_map(|machine| machine.uplink.as_ref());
+        self.nodes.extend(
+            uplinks.map(|u| [u.bytes as f64 / length, u.datagrams as f64 / length, u.met.len() as f64]),
+        );
+        self
+    }
+}
+
+impl Report {
+    pub(super) fn new(
+        options: &Options,
+        history: &History,
+        began: Micros,
+        windows: &[Window],
+        kill: Option<&Kill>,
+    ) -> Report {
+        let measured = history.records.iter().filter(|record| record.sent >= began);
+        let (killed, measured): (Vec<_>, Vec<&Record>) = measured.partition(|record| record.entry_killed);
+        let (probes, load): (Vec<_>, Vec<&Record>) =
+            measured.into_iter().partition(|record| record.generator == PROBE);
+        let (gets, writes): (Vec<_>, Vec<&Record>) = load.iter().partition(|record| record.is_get());
+        let all = Waits::of(&load, |_| true);
+        let per_node =
+            |figure: usize| Spread::of(windows.iter().flat_map(|w| &w.nodes).map(|node| node[figure]));
+        let step = options.seconds.div_ceil(TIMELINE_ROWS_MAX);
+        let row = |second: u64| {
+            let within =
+                |record: &Record| (second..second + step).contains(&((record.sent - began) / SECOND));
+            let (gets, writes) = (Waits::of(&gets, within), Waits::of(&writes, within));
+            let failed = gets.failed + writes.failed;
+            format!("{second} {} {} {} {} {failed}", gets.ms.p50, gets.ms.p99, writes.ms.p50, writes.ms.p99)
+        };
+        Report {
+            options: Some(options.clone()),
+            gets: Waits::of(&gets, |_| true),
+            cold_gets: Waits::of(&gets, |record| record.key >= HOT_KEYS),
+            writes: Waits::of(&writes, |_| true),
+            failed_or_over_1_s_percent: 100.0 * (all.failed + all.over_1_s) as f64 / all.count.max(1) as f64,
+            entry_killed: killed.len(),
+            after_kill: kill.map(|kill| AfterKill::new(kill, &gets, &writes, &probes)),
+            bytes_sent_per_s: per_node(0),
+            datagrams_sent_per_s: per_node(1),
+            addresses_met_in_window: per_node(2),
+            timeline: (0..options.seconds)
+                .step_by(step as usize)
+                .filter(|_| all.count > 0)
+                .map(row)
+                .collect(),
+            ..Report::default()
+        }
+    }
+
+    pub(super) fn conclude(
+        &mut self,
+        history: &History,
+        roster_changes: u64,
+        churn: Counts,
+        mut recovery: Recovery,
+        hops: Hops,
+    ) {
+        let verdict = ringkeep_load::check(history, Duration::ZERO);
+        self.faults.extend((!verdict.passed()).then(|| format!("promise 1: {verdict}")));
+        self.faults.extend(recovery.fault.take());
+        if hops.wrong > 0 || hops.right == 0 || hops.mean > hops.log2_nodes {
+            self.faults.push("promise 7: lookups by fingers are wrong or too long".into());
+        }
+        self.operations_checked = verdict.operations;
+        (self.roster_changes, self.churn, self.recovery, self.finger_hops) =
+            (roster_changes, churn, recovery, hops);
+    }
+}
+
+impl AfterKill {
+    fn new(kill: &Kill, gets: &[&Record], writes: &[&Record], probes: &[&Record]) -> AfterKill {
+        let resumes = |&(_, key): &(u64, u64)| {
+            let done =
+                probes.iter().filter(|put| put.key == key && put.failure().is_none()).map(|put| put.done());
+            done.min().map_or(f64::INFINITY, |done| millis(done - kill.at))
+        };
+        let later = kill.at + 3 * SECOND;
+        AfterKill {
+            gets_before: Waits::of(gets, |get| get.sent + SECOND < kill.at),
+            writes_before: Waits::of(writes, |write| write.sent + SECOND < kill.at),
+            gets_in_first_3_s: Waits::of(gets, |get| (kill.at..later).contains(&get.sent)),
+            writes_from_3_s_on: Waits::of(writes, |write| write.sent >= later),
+            probe_gets: Waits::of(probes, Record::is_get),
+            writes_resume_ms: Spread::of(kill.probes.iter().map(resumes)),
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Some of a large ring's nodes, and the clients that enter through them.
+
+use ringkeep_core::{Answer, Change, Failure, Request, Response, Write};
+use ringkeep_load::{Action, Dataset, Generator, Intent, Key, Outcome, Record};
+use slab::Slab;
+
+use crate::{Checked, Micros, SECOND, World};
+
+/// Marks the records of probes, which stay out of the workload's figures.
+pub(super) const PROBE: u16 = 1;
+
+enum Open {
+    Recorded { machine: usize, record: Record },
+    Other(Request),
+}
+
+pub(super) struct Shard {
+    pub world: World,
+    pub dataset: Dataset,
+    pub records: Vec<Record>,
+    /// The ends of [`Shard::ask`].
+    pub answered: Vec<(Request, Answer)>,
+    /// The generator, and its requests a second.
+    load: Option<(Generator, f64)>,
+    next_request: Micros,
+    open: Slab<Open>,
+}
+
+/// The wait for the next of events that come at random, at a rate a second.
+pub(super) fn poisson_gap(rng: &mut fastrand::Rng, rate: f64) -> Micros {
+    (-(1.0 - rng.f64()).ln() / rate * SECOND as f64).round() as Micros
+}
+
+impl Shard {
+    pub fn new(world: World, dataset: Dataset) -> Shard {
+        let (records, answered, open) = (Vec::new(), Vec::new(), Slab::new());
+        Shard { world, dataset, records, answered, load: None, next_request: Micros::MAX, open }
+    }
+
+    pub fn set_load(&mut self, load: Option<(Generator, f64)>) {
+        self.load = load.filter(|(_, rate)| *rate > 0.0);
+        self.plan_request();
+    }
+
+    fn plan_request(&mut self) {
+        let gap = self.load.as_ref().map_or(Micros::MAX, |(_, rate)| poisson_gap(&mut self.world.rng, *rate));
+        self.next_request = self.world.now.saturating_add(gap);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    pub fn run_until(&mut self, until: Micros) -> Checked {
+        loop {
+            while let Some((tag, answer)) = self.world.next_answer(until.min(self.next_request))? {
+                self.take_answer(tag, answer);
+            }
+            let Some((generator, _)) = self.load.as_mut().filter(|_| self.next_request <= until) else {
+                return Ok(());
+            };
+            let request = generator.next_request();
+            let action = match request.intent {
+                Intent::Get => Action::Get,
+                Intent::Delete => Action::Delete,
+                Intent::Put(write) | Intent::Create(write) | Intent::Swap(write) => Action::Put(write),
+            };
+            self.send(request.key, action, 0);
+            self.plan_request();
+        }
+    }
+
+    /// Sends a get, a put or a delete through any node here that is ready.
+    pub fn send(&mut self, key: Key, action: Action, generator: u16) {
+        let World { rng, machines, now, .. } = &mut self.world;
+        let mut draws = std::iter::repeat_with(|| rng.usize(..machines.len())).take(100);
+        let machine = draws.find(|&m| machines[m].is_ready()).unwrap_or(0);
+        let record = Record {
+            key,
+            action,
+            outcome: Outcome::Absent,
+            sent: *now,
+            late: 0,
+            took: 0,
+            entry: 0,
+            generator,
+            entry_killed: false,
+        };
+        let name = self.dataset.name(key);
+        let write = |key, change| {
+            Request::Write(Write { key, change, conditions: Vec::new(), wants_previous: false })
+        };
+        let request = match action {
+            Action::Get => Request::Get { key: name.into() },
+            Action::Put(id) => write(name.into(), Change::Put(self.dataset.value(key, id).into())),
+            _ => write(name.into(), Change::Delete),
+        };
+        let tag = self.open.insert(Open::Recorded { machine, record });
+        self.world.request(machine, tag as u64, request);
+    }
+
+    pub fn ask(&mut self, machine: usize, request: Request) {
+        let tag = self.open.insert(Open::Other(request.clone()));
+        self.world.request(machine, tag as u64, request);
+    }
+
+    fn take_answer(&mut self, tag: u64, answer: Answer) {
+        let (machine, mut record) = match self.open.remove(tag as usize) {
+            Open::Recorded { machine, record } => (machine, record),
+            Open::Other(request) => return self.answered.push((request, answer)),
+        };
+        record.took = (self.world.now - record.sent) as u32;
+        record.entry_killed = answer.is_err() && !self.world.machines[machine].is_running();
+        record.outcome = match answer {
+            Ok(Response::Value(None)) => Outcome::Absent,
+            Ok(Response::Value(Some(found))) => {
+                self.dataset.identify(record.key, &found.value).map_or(Outcome::Garbled, Outcome::Found)
+            }
+            Ok(Response::Written(written)) if written.applied => Outcome::Applied,
+            Ok(_) => Outcome::Garbled,
+            Err(Failure::OutcomeUnknown) => Outcome::Failed(ringkeep_load::Failure::Unknown),
+            Err(_) => Outcome::Failed(ringkeep_load::Failure::Refused),
+        };
+        self.records.push(record);
+    }
+}

@@ -1,0 +1,73 @@
+//! The words that a scripted scenario is told in.
+
+use ringkeep_core::{Id, RangeStatus, Response, Version};
+
+use crate::audit::{Audit, covers};
+use crate::{Checked, MS, Machine, Ring, Settings, Violation, Workload};
+
+impl Ring {
+    /// A settled ring of evenly spaced nodes. Machine `n` is the `n`th clockwise, and is on `hosts[n]`.
+    pub fn formed(seed: u64, settings: Settings, hosts: impl IntoIterator<Item = usize>) -> Checked<Ring> {
+        let mut ring = Ring::new(seed, settings);
+        let hosts: Vec<usize> = hosts.into_iter().collect();
+        let spacing = u128::MAX / hosts.len() as u128;
+        for (n, host) in hosts.into_iter().enumerate() {
+            ring.join_at(Id(spacing / 2 + spacing * n as u128), host);
+        }
+        ring.settle()?;
+        Ok(ring)
+    }
+
+    /// Starts about 50 random requests a second, on the keys `k0`, `k1` and so on.
+    pub fn start_clients(&mut self, keys: usize) {
+        self.workload =
+            Some(Workload { keys, hot_keys: keys.min(2), gap: 40 * MS, burst_max: 3, write_percent: 50 });
+    }
+
+    /// Writes the keys `k0`, `k1` and so on, all at once.
+    pub fn fill(&mut self, keys: usize) -> Checked {
+        let entry = self.random_entry()?;
+        let tags: Vec<u64> = (0..keys).map(|n| self.begin_write(entry, &format!("k{n}"), true)).collect();
+        let failure = self.wait_for(&tags)?.into_iter().find_map(Result::err);
+        failure
+            .map_or(Ok(()), |failure| Err(Violation::new("a ring could not be filled", failure.to_string())))
+    }
+
+    /// The endless series of `k0`, `k1` and so on, less the keys that another machine succeeds.
+    pub fn keys_of(&mut self, m: usize) -> impl Iterator<Item = String> + use<> {
+        let (audit, id) = (Audit::take(&mut self.world), self.world.machines[m].id());
+        (0..).map(|n| format!("k{n}")).filter(move |key| audit.successor(Id::of_key(key.as_bytes())) == id)
+    }
+
+    /// What a machine says of the range that a key is in.
+    pub fn range_at(&mut self, m: usize, key: &str) -> Option<RangeStatus> {
+        let ranges = self.world.machines[m].status()?.ranges;
+        ranges.into_iter().find(|range| covers(range, Id::of_key(key.as_bytes())))
+    }
+
+    /// The version that a get finds. A get that fails ends the scenario.
+    pub fn version(&mut self, entry: usize, key: &str) -> Checked<Option<Version>> {
+        match self.get(entry, key)? {
+            Ok(Response::Value(record)) => Ok(record.map(|record| record.version)),
+            other => Err(Violation::new("a scripted get failed", format!("{key}: {other:?}"))),
+        }
+    }
+
+    /// Tells the checks that a recovery may lose any write.
+    pub fn allow_loss(&mut self) {
+        self.clients.forfeit(ringkeep_core::Span::ALL);
+    }
+
+    pub fn running(&self) -> Vec<usize> {
+        self.world.select(Machine::is_running)
+    }
+
+    /// Stops faults and clients, and checks every promise.
+    pub fn finish(&mut self) -> Checked {
+        self.stop_faults();
+        self.workload = None;
+        self.settle()?;
+        self.read_back()?;
+        self.clear_away()
+    }
+}

@@ -1,0 +1,121 @@
+//! A packet's way from one node to another.
+
+use ringkeep_core::{Contact, Packet, Sender, Transmit};
+
+use super::drive::Happening;
+use super::{World, trace};
+use crate::machine::Input;
+use crate::network::serial_of;
+use crate::uplink::PAYLOAD_MAX;
+use crate::{Micros, seconds};
+
+pub(crate) struct Flight {
+    source: usize,
+    sent: Micros,
+    from: Sender,
+    to: Contact,
+    packet: Packet,
+}
+
+impl Flight {
+    pub fn shard(&self, shards: u32) -> u32 {
+        serial_of(self.to.addr) % shards
+    }
+}
+
+impl World {
+    pub(super) fn transmit(&mut self, source: usize, from: Sender, Transmit { to, packet, bulk }: Transmit) {
+        let sent = self.now;
+        let flight = |packet| Flight { source, sent, from, to, packet };
+        if self.machines[source].uplink.is_some() {
+            return self.send_metered(flight(packet), bulk);
+        }
+        let Some(len_max) = self.settings.datagram_len else { return self.launch(flight(packet)) };
+        let mut decoded = Vec::new();
+        for part in packet.encode(len_max).iter().filter_map(|bytes| Packet::decode(bytes).ok()) {
+            decoded.extend(part.messages.iter().cloned());
+            self.launch(flight(part));
+        }
+        if decoded != packet.messages {
+            self.fail("the codec changed a packet", format!("{packet:?} became {decoded:?}"));
+        }
+    }
+
+    /// What doesn't fit a datagram goes over a stream, where a loss costs a round trip instead.
+    fn send_metered(&mut self, mut flight: Flight, bulk: bool) {
+        let len = flight.packet.encoded_len();
+        let messages = &mut flight.packet.messages;
+        if len > PAYLOAD_MAX && messages.len() > 1 && !bulk {
+            let packet =
+                Packet { lineage: flight.packet.lineage, messages: messages.split_off(messages.len() / 2) };
+            let second = Flight { packet, ..flight };
+            self.send_metered(flight, bulk);
+            return self.send_metered(second, bulk);
+        }
+        let uplink = self.machines[flight.source].uplink.as_mut();
+        let Some(left) = uplink.and_then(|uplink| uplink.send(self.now, flight.to.addr, len, bulk)) else {
+            return self.trace_flight(&flight, "OVERFLOW ");
+        };
+        flight.sent = left;
+        if len <= PAYLOAD_MAX {
+            return self.launch(flight);
+        }
+        if (0..len.div_ceil(PAYLOAD_MAX)).any(|_| self.rng.f32() < self.noise.loss) {
+            flight.sent +=
+                2 * self.settings.latency.one_way(&mut self.rng, flight.from.contact.addr, flight.to.addr);
+        }
+        self.schedule(flight);
+    }
+
+    fn launch(&mut self, flight: Flight) {
+        match self.noise.copies(&mut self.rng) {
+            0 => return self.trace_flight(&flight, "LOST "),
+            1 => {}
+            _ => self.schedule(Flight { packet: flight.packet.clone(), ..flight }),
+        }
+        self.schedule(flight);
+    }
+
+    fn schedule(&mut self, flight: Flight) {
+        self.totals.packets += 1;
+        let one_way = self.settings.latency.one_way(&mut self.rng, flight.from.contact.addr, flight.to.addr);
+        let at = flight.sent + one_way + self.noise.hold(&mut self.rng, one_way);
+        if flight.shard(self.shards) == self.shard {
+            self.expect(at, flight);
+        } else {
+            self.outbound.push((at, flight));
+        }
+    }
+
+    pub(crate) fn expect(&mut self, at: Micros, flight: Flight) {
+        self.queue.push(at, Happening::Arrival(flight));
+    }
+
+    pub(super) fn arrive(&mut self, flight: Flight) {
+        // Another node at that address could not open the packet.
+        let listens = |&m: &usize| self.machines[m].is_running() && self.machines[m].contact == flight.to;
+        let Some(m) = self.addresses.get(&flight.to.addr).copied().filter(listens) else {
+            return self.trace_flight(&flight, "NOBODY ");
+        };
+        let from = flight.from.contact.addr;
+        if self.noise.deafens(from, flight.to.addr)
+            || self.cuts.iter().any(|cut| cut.blocks(flight.source, m))
+        {
+            return self.trace_flight(&flight, "CUT ");
+        }
+        if let Some(uplink) = &mut self.machines[m].uplink {
+            uplink.meet(from);
+        }
+        self.trace_flight(&flight, "");
+        self.give(m, Input::Packet(flight.from, flight.packet));
+    }
+
+    fn trace_flight(&self, flight: &Flight, fate: &str) {
+        if self.now >= self.trace_from {
+            let (from, to, sent) = (flight.from.id(), flight.to.id(), seconds(flight.sent));
+            for message in &flight.packet.messages {
+                trace!(self, "{from:?} > {to:?} (sent {sent:.4}) {fate}{message:?}");
+            }
+        }
+    }
+}
