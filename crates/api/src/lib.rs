@@ -1,8 +1,17 @@
 //! Ringkeep's client ports: HTTP and the Redis protocol, on top of a node's [`ringkeep_node::Handle`].
 
+mod access;
 mod args;
+mod check;
+mod http;
 pub mod json;
+mod listener;
+mod memory;
+mod metrics;
+pub mod resp;
+mod sequencer;
 mod server;
+mod service;
 
 pub use args::Args;
 pub use server::{Server, StartError};

@@ -30,7 +30,7 @@ pub use records::{
     Outcome, Put, Record,
 };
 pub use scalars::{BadId, Blob, RingId};
-pub use status::{Counters, Location, Peer, Peers, Phase, Range, Status};
+pub use status::{Counters, Location, Peer, Peers, Phase, Process, Range, Status};
 
 /// An error, as `application/problem+json` (RFC 9457).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -1,6 +1,7 @@
 //! What a node says about itself and its peers.
 
 use ringkeep_core::{self as core, Intake, RangePhase};
+use ringkeep_node::Report;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -56,6 +57,36 @@ pub struct Status {
     pub has_set_aside: bool,
     pub known_peers: u32,
     pub counters: Counters,
+    /// Known only of the node that was asked.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub process: Option<Process>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Process {
+    pub version: String,
+    pub uptime_seconds: u64,
+    /// A gateway serves its own clients, but takes no place on the ring.
+    pub gateway: bool,
+    /// The size of the data folder.
+    pub disk_bytes: u64,
+    pub disk_free_bytes: u64,
+    pub disk_cap_bytes: Option<u64>,
+    pub upload_cap_bytes_per_second: Option<u64>,
+}
+
+impl From<&Report> for Process {
+    fn from(report: &Report) -> Process {
+        Process {
+            version: report.version.to_owned(),
+            uptime_seconds: report.uptime.as_secs(),
+            gateway: report.gateway,
+            disk_bytes: report.disk_bytes,
+            disk_free_bytes: report.disk_free_bytes,
+            disk_cap_bytes: report.disk_cap,
+            upload_cap_bytes_per_second: report.upload_cap,
+        }
+    }
 }
 
 /// The IDs after `start`, up to and including `end`. Equal bounds mean the whole ring.
@@ -140,6 +171,7 @@ impl From<&core::Status> for Status {
             disk_stalled: status.disk_stalled,
             has_set_aside: status.has_set_aside,
             known_peers: status.known_peers,
+            process: None,
             counters: Counters {
                 roster_changes: counters.roster_changes,
                 claims: counters.claims,

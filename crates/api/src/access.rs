@@ -1,0 +1,35 @@
+//! Which tokens may do what.
+
+use std::collections::HashMap;
+
+use sha2::{Digest, Sha256};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Right {
+    None,
+    Read,
+    Write,
+}
+
+/// Holds only digests, so the time that a lookup takes says nothing about a token's bytes.
+#[derive(Default)]
+pub(crate) struct Tokens(HashMap<[u8; 32], Right>);
+
+impl Tokens {
+    /// Returns false if the token already has another right.
+    pub fn grant(&mut self, token: &[u8], right: Right) -> bool {
+        *self.0.entry(Sha256::digest(token).into()).or_insert(right) == right
+    }
+
+    pub fn are_needed(&self) -> bool {
+        !self.0.is_empty()
+    }
+
+    pub fn right_of(&self, token: Option<&[u8]>) -> Right {
+        if !self.are_needed() {
+            return Right::Write;
+        }
+        let right = token.and_then(|token| self.0.get::<[u8; 32]>(&Sha256::digest(token).into()));
+        right.copied().unwrap_or(Right::None)
+    }
+}

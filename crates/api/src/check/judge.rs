@@ -1,0 +1,233 @@
+//! Compares what the nodes said with what the ring calls for.
+
+use std::collections::{BTreeMap, HashSet};
+
+use rangemap::RangeInclusiveSet;
+use ringkeep_core::{Id, Intake, Peer, RangePhase, RangeStatus, Span, place};
+
+use super::walk::{Seen, Walk};
+use crate::json::{self, Check, Finding, FindingKind, LostRange, RingId, Survivor};
+
+/// The IDs after the first, up to and including the second.
+type Bounds = (Id, Id);
+
+#[derive(Clone, Copy)]
+struct Replica<'a> {
+    holder: &'a Seen,
+    range: &'a RangeStatus,
+}
+
+impl<'a> Replica<'a> {
+    fn node(&self) -> &'a Peer {
+        &self.holder.status.me
+    }
+
+    fn digests(&self) -> impl Iterator<Item = u128> {
+        let bounds = (self.range.start, self.range.end);
+        let earlier = self.holder.earlier_digests.iter().filter(move |(seen, _)| *seen == bounds);
+        earlier.map(|(_, digest)| *digest).chain([self.range.digest])
+    }
+}
+
+struct Judge<'a> {
+    walk: &'a Walk,
+    check: Check,
+}
+
+pub(super) fn judge(walk: &Walk) -> Check {
+    let ring: Vec<&Peer> = walk.seen.values().map(|seen| &seen.status.me).collect();
+    let mut held: BTreeMap<Bounds, Vec<Replica>> = BTreeMap::new();
+    for holder in walk.seen.values() {
+        for range in &holder.status.ranges {
+            held.entry((range.start, range.end)).or_default().push(Replica { holder, range });
+        }
+    }
+    let mut silent: Vec<_> = walk.named.values().filter(|peer| !walk.seen.contains_key(&peer.id())).collect();
+    silent.sort_by_key(|peer| peer.id());
+    let check = Check {
+        nodes: ring.len() as u64,
+        hosts: ring.iter().map(|peer| &peer.host).collect::<HashSet<_>>().len() as u64,
+        replicas: walk.seen.values().map(|seen| seen.status.replicas).max().unwrap_or(0),
+        unreachable: json::Peer::list(silent),
+        ..Check::default()
+    };
+    let mut judge = Judge { walk, check };
+    judge.find_lost(&held);
+    for (at, seen) in walk.seen.values().enumerate() {
+        let (before, after) = (ring[(at + ring.len() - 1) % ring.len()], ring[(at + 1) % ring.len()]);
+        judge.judge_node(seen, before, after);
+        let bounds = (before.id(), ring[at].id());
+        let clockwise = ring[at..].iter().chain(&ring[..at]).copied();
+        judge.judge_range(bounds, clockwise, &held.remove(&bounds).unwrap_or_default());
+    }
+    for (bounds, replicas) in held {
+        let holders: Vec<_> = replicas.iter().map(Replica::node).collect();
+        let detail = format!("is not the range of any one live node, but is held by {}", names(&holders));
+        judge.report(FindingKind::StrayCopy, Some(bounds), detail, &holders);
+    }
+    let mut check = judge.check;
+    check.problems.sort_by_key(|found| found.kind);
+    check.problem_count = check.problems.len() as u64;
+    check.ok = check.problems.is_empty();
+    check
+}
+
+impl Judge<'_> {
+    fn report(&mut self, kind: FindingKind, bounds: Option<Bounds>, detail: String, nodes: &[&Peer]) {
+        self.check.problems.push(Finding {
+            kind,
+            detail: match bounds {
+                Some((start, end)) => format!("range {start:?}..{end:?} {detail}"),
+                None => detail,
+            },
+            start: bounds.map(|(start, _)| RingId(start)),
+            end: bounds.map(|(_, end)| RingId(end)),
+            nodes: json::Peer::list(nodes.iter().copied()),
+        });
+    }
+
+    fn judge_node(&mut self, Seen { status, .. }: &Seen, before: &Peer, after: &Peer) {
+        let me = &status.me;
+        let links = [
+            ("predecessor", status.predecessor.as_ref(), before),
+            ("successor", status.successors.first(), after),
+        ];
+        for (role, claimed, actual) in links {
+            // A node that is alone may name itself or nobody.
+            let (detail, other) = match claimed {
+                _ if claimed.unwrap_or(me).id() == actual.id() => continue,
+                None => (format!("has no {role}"), actual),
+                Some(other) if self.walk.seen.contains_key(&other.id()) => {
+                    (format!("takes {} for its {role}, which is {}", name(other), name(actual)), actual)
+                }
+                Some(other) => {
+                    (format!("takes {}, which doesn't answer, for its {role}", name(other)), other)
+                }
+            };
+            self.report(FindingKind::BrokenRing, None, format!("{} {detail}", name(me)), &[me, other]);
+        }
+        let trouble = [
+            (status.disk_stalled, "has a stalled disk"),
+            (status.leaving, "is still leaving"),
+            (!status.ready, "takes no requests"),
+            (status.replicas != self.check.replicas, "has not heard that the count of replicas was raised"),
+        ];
+        if let Some((_, words)) = trouble.iter().find(|(applies, _)| *applies) {
+            self.report(FindingKind::NodeTrouble, None, format!("{} {words}", name(me)), &[me]);
+        }
+    }
+
+    fn judge_range<'p>(
+        &mut self,
+        bounds: Bounds,
+        clockwise: impl Iterator<Item = &'p Peer>,
+        replicas: &[Replica],
+    ) {
+        let holders: Vec<&Peer> = replicas.iter().map(Replica::node).collect();
+        let holds = |peer: &Peer| holders.iter().any(|holder| holder.id() == peer.id());
+        let rightful = place(clockwise, self.check.replicas.into(), |peer| match peer.intake {
+            Intake::Open => true,
+            Intake::Full => holds(peer),
+            Intake::Closed => false,
+        });
+        let is_rightful = |peer: &Peer| rightful.iter().any(|other| other.id() == peer.id());
+        let at_rest = |range: &RangeStatus| {
+            range.settled && range.members.len() == rightful.len() && range.members.iter().all(is_rightful)
+        };
+        let missing: Vec<&Peer> = rightful.iter().filter(|peer| !holds(peer)).collect();
+        let strays: Vec<&Peer> = holders.iter().copied().filter(|peer| !is_rightful(peer)).collect();
+        let unsettled: Vec<&Peer> =
+            replicas.iter().filter(|copy| !at_rest(copy.range)).map(Replica::node).collect();
+
+        let problems_before = self.check.problems.len();
+        if !missing.is_empty() {
+            let detail = format!("is missing from {}", names(&missing));
+            self.report(FindingKind::MissingCopy, Some(bounds), detail, &missing);
+        }
+        if !strays.is_empty() {
+            let detail = format!("is also on {}, where it doesn't belong", names(&strays));
+            self.report(FindingKind::StrayCopy, Some(bounds), detail, &strays);
+        }
+        if !unsettled.is_empty() {
+            let detail = format!("has not settled on {}", names(&unsettled));
+            self.report(FindingKind::Unsettled, Some(bounds), detail, &unsettled);
+        } else if let Some(detail) = disagreement(replicas) {
+            self.report(FindingKind::OutOfStep, Some(bounds), detail, &holders);
+        }
+        self.check.healthy_ranges +=
+            u64::from(!replicas.is_empty() && self.check.problems.len() == problems_before);
+        if let Some(fullest) = replicas.iter().max_by_key(|copy| copy.range.keys) {
+            self.check.keys += fullest.range.keys;
+            self.check.bytes += fullest.range.bytes;
+        }
+    }
+
+    fn find_lost(&mut self, held: &BTreeMap<Bounds, Vec<Replica>>) {
+        let mut covered = RangeInclusiveSet::new();
+        for (&bounds, replicas) in held {
+            covered.extend(Span::of_arc(bounds.0, bounds.1).into_iter().map(Span::range));
+            if replicas.iter().any(|copy| copy.range.phase == RangePhase::NoQuorum) {
+                self.report_lost(bounds, replicas);
+            }
+        }
+        for gap in covered.gaps(&Span::ALL.range()) {
+            self.report_lost((gap.start().previous(), *gap.end()), &[]);
+        }
+    }
+
+    fn report_lost(&mut self, (start, end): Bounds, replicas: &[Replica]) {
+        let awaited: BTreeMap<Id, &Peer> =
+            replicas.iter().flat_map(|copy| &copy.range.waiting_for).map(|peer| (peer.id(), peer)).collect();
+        let awaited: Vec<&Peer> = awaited.into_values().collect();
+        let holders: Vec<&Peer> = replicas.iter().map(Replica::node).collect();
+        let detail = match replicas {
+            [] => "is held by no node that answers".to_owned(),
+            _ => format!(
+                "has no quorum: it survives on {}, and waits for {}",
+                names(&holders),
+                names(&awaited)
+            ),
+        };
+        self.report(FindingKind::NoQuorum, Some((start, end)), detail, &[holders, awaited.clone()].concat());
+        let survivors = replicas.iter().map(|copy| Survivor {
+            node: copy.node().into(),
+            keys: copy.range.keys,
+            epoch: copy.range.epoch,
+        });
+        self.check.no_quorum.push(LostRange {
+            start: RingId(start),
+            end: RingId(end),
+            survivors: survivors.collect(),
+            waiting_for: json::Peer::list(awaited),
+        });
+    }
+}
+
+/// Two replicas are in step if they showed the same digest at some point of the walk, or each did so with a third.
+fn disagreement(replicas: &[Replica]) -> Option<String> {
+    let (first, rest) = replicas.split_first()?;
+    let (mut agreed, mut apart): (Vec<u128>, Vec<&Replica>) =
+        (first.digests().collect(), rest.iter().collect());
+    while let Some(at) = apart.iter().position(|copy| copy.digests().any(|digest| agreed.contains(&digest))) {
+        agreed.extend(apart.swap_remove(at).digests());
+    }
+    if apart.is_empty() {
+        return None;
+    }
+    let apart: Vec<&Peer> = apart.into_iter().map(Replica::node).collect();
+    let all_changed = replicas.iter().all(|copy| copy.digests().any(|digest| digest != copy.range.digest));
+    let advice =
+        if all_changed { "; writes kept changing it, so check again when they are fewer" } else { "" };
+    Some(format!("differs between {} and {}{advice}", name(first.node()), names(&apart)))
+}
+
+fn name(peer: &Peer) -> String {
+    format!("{:?} ({:?}, {})", peer.id(), peer.host, peer.contact.addr)
+}
+
+fn names(peers: &[&Peer]) -> String {
+    match peers {
+        [] => "nobody".to_owned(),
+        _ => peers.iter().map(|peer| name(peer)).collect::<Vec<_>>().join(", "),
+    }
+}

@@ -1,0 +1,128 @@
+//! Finds every node, and asks each for its state.
+//!
+//! Each answer names more nodes to ask. One chain of successor lists would take minutes on a large ring,
+//! so the walk starts from every known peer, and from lookups spread round the ring if those are few.
+
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::time::Duration;
+
+use futures_util::stream::{self, FuturesUnordered, StreamExt};
+use ringkeep_core::{Failure, Id, Located, Peer, Request, Status};
+use ringkeep_node::Handle;
+use tokio::time::timeout;
+
+use crate::service::expect;
+
+const CALLS_MAX: usize = 256;
+const CALL_WAIT: Duration = Duration::from_secs(3);
+/// About how many nodes lie between two starting points.
+const STRETCH: u128 = 64;
+const LOOKUPS_MAX: u128 = 1024;
+
+pub(super) struct Seen {
+    pub status: Status,
+    /// The digests that earlier looks found, with their ranges' bounds.
+    pub earlier_digests: Vec<((Id, Id), u128)>,
+}
+
+pub(super) struct Walk {
+    node: Handle,
+    own_id: Id,
+    /// Every node that anyone spoke of. Statuses share these, which keeps a large ring's picture small.
+    pub named: HashMap<Id, Peer>,
+    pub seen: BTreeMap<Id, Seen>,
+    to_ask: VecDeque<Id>,
+}
+
+impl Walk {
+    pub async fn whole_ring(node: Handle) -> Result<Walk, Failure> {
+        let own: Box<Status> = expect(node.call(Request::Inspect(None)).await)?;
+        let known = node.known_peers().await;
+        let starts = find_starts(&node, &own, known.len()).await;
+        let in_ring = !node.report().gateway;
+        let mut walk = Walk {
+            node,
+            own_id: own.me.id(),
+            named: HashMap::new(),
+            seen: BTreeMap::new(),
+            to_ask: VecDeque::new(),
+        };
+        let peers = [&own.me].into_iter().chain(&own.successors).chain(&starts).chain(&known);
+        for peer in peers.filter(|peer| in_ring || peer.id() != own.me.id()) {
+            walk.note(&mut peer.clone());
+        }
+        walk.ask_all().await;
+        Ok(walk)
+    }
+
+    pub async fn revisit(&mut self, ids: Vec<Id>) {
+        // In the order given, so that a range's replicas are seen at nearly the same moment.
+        let mut queued = HashSet::new();
+        self.to_ask.extend(ids.into_iter().filter(|&id| queued.insert(id)));
+        self.ask_all().await;
+    }
+
+    async fn ask_all(&mut self) {
+        let mut calls = FuturesUnordered::new();
+        loop {
+            while calls.len() < CALLS_MAX
+                && let Some(id) = self.to_ask.pop_front()
+            {
+                let contact = self.named[&id].contact;
+                let call = self.node.call(Request::Inspect((id != self.own_id).then_some(contact)));
+                calls.push(async move { (id, timeout(CALL_WAIT, call).await) });
+            }
+            let Some((id, answer)) = calls.next().await else { return };
+            let before = self.seen.remove(&id);
+            if let Ok(Ok(status)) = answer.map(expect::<Box<Status>>) {
+                self.record(*status, before);
+            }
+        }
+    }
+
+    fn record(&mut self, mut status: Status, before: Option<Seen>) {
+        self.named.insert(status.me.id(), status.me.clone());
+        let in_ranges =
+            status.ranges.iter_mut().flat_map(|range| range.members.iter_mut().chain(&mut range.waiting_for));
+        for peer in status.successors.iter_mut().chain(&mut status.predecessor).chain(in_ranges) {
+            self.note(peer);
+        }
+        let earlier_digests = before.map_or(Vec::new(), |Seen { status, mut earlier_digests }| {
+            earlier_digests
+                .extend(status.ranges.iter().map(|range| ((range.start, range.end), range.digest)));
+            earlier_digests
+        });
+        self.seen.insert(status.me.id(), Seen { status, earlier_digests });
+    }
+
+    /// Queues a node that is new to the walk, or has a newer address than the one that was tried.
+    fn note(&mut self, peer: &mut Peer) {
+        let id = peer.id();
+        match self.named.get(&id) {
+            Some(known) if known.contact == peer.contact || known.incarnation >= peer.incarnation => {
+                *peer = known.clone();
+            }
+            _ => {
+                self.named.insert(id, peer.clone());
+                self.to_ask.push_back(id);
+            }
+        }
+    }
+}
+
+async fn find_starts(node: &Handle, own: &Status, known: usize) -> Vec<Peer> {
+    let Some(furthest) = own.successors.last() else { return Vec::new() };
+    let mean_gap = own.me.id().distance_to(furthest.id()) / own.successors.len() as u128;
+    let nodes = u128::MAX.checked_div(mean_gap).unwrap_or(1);
+    if known as u128 > nodes / 8 {
+        return Vec::new();
+    }
+    let lookups = (nodes / STRETCH).min(LOOKUPS_MAX);
+    let found = stream::iter(0..lookups).map(|step| {
+        let id = Id(u128::MAX / lookups * step);
+        timeout(CALL_WAIT, node.call(Request::Locate { id, by_fingers: false }))
+    });
+    let owners =
+        found.buffer_unordered(CALLS_MAX).map(|answer| Some(expect::<Located>(answer.ok()?).ok()?.owner));
+    owners.collect::<Vec<_>>().await.into_iter().flatten().collect()
+}

@@ -1,0 +1,184 @@
+//! Questions about the ring, and the operator's commands.
+
+use axum::Json;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
+use axum::http::{StatusCode, Uri, header};
+use axum::response::IntoResponse;
+use bytes::Bytes;
+use ringkeep_core::{self as core, Failure, Id, Located, Request, Span};
+use ringkeep_node::Report;
+use serde::Deserialize;
+use utoipa::{IntoParams, ToSchema};
+
+use super::Shared;
+use super::keys::key_of;
+use super::openapi::KeyParam;
+use super::problem::parse_json;
+use crate::json::{Check, Location, Order, Peer, Peers, Problem, Recover, RingId, Status};
+use crate::service::{Service, expect};
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct LocateQuery {
+    /// With `fingers`, the lookup uses finger tables and successor lists alone.
+    #[param(inline)]
+    route: Option<Route>,
+}
+
+#[derive(Deserialize, PartialEq, ToSchema)]
+#[serde(rename_all = "lowercase")]
+enum Route {
+    Fingers,
+    Fastest,
+}
+
+type MaybeQuery = Result<Query<LocateQuery>, QueryRejection>;
+type MaybeId = Result<Path<RingId>, PathRejection>;
+
+/// Find who holds a key
+#[utoipa::path(get, path = "/v1/locate/{key}", tag = "ring", params(KeyParam, LocateQuery),
+    responses((status = 200, description = "The key's owner and replicas.", body = Location)))]
+pub(super) async fn locate_key(
+    State(service): Shared,
+    uri: Uri,
+    query: MaybeQuery,
+) -> Result<Json<Location>, Problem> {
+    locate(&service, Id::of_key(&key_of(&uri)?), query).await
+}
+
+/// Find who holds an ID
+#[utoipa::path(get, path = "/v1/ids/{id}", tag = "ring", params(("id" = RingId, Path), LocateQuery),
+    responses((status = 200, description = "The ID's owner and replicas.", body = Location)))]
+pub(super) async fn locate_id(
+    State(service): Shared,
+    id: MaybeId,
+    query: MaybeQuery,
+) -> Result<Json<Location>, Problem> {
+    locate(&service, id?.0.0, query).await
+}
+
+async fn locate(service: &Service, id: Id, query: MaybeQuery) -> Result<Json<Location>, Problem> {
+    let by_fingers = query?.route == Some(Route::Fingers);
+    let located: Located = service.call(Request::Locate { id, by_fingers }).await?;
+    Ok(Json(Location {
+        key_id: RingId(id),
+        owner: Peer::from(&located.owner),
+        replicas: Peer::list(&located.replicas),
+        hops: located.hops,
+        range_start: RingId(located.predecessor),
+    }))
+}
+
+/// This node's state. With a failed disk that is the last one seen, and the report says what is wrong.
+async fn own_status(service: &Service) -> (Result<core::Status, Failure>, Report) {
+    let fresh = expect::<Box<core::Status>>(service.node.call(Request::Inspect(None)).await);
+    let mut report = service.node.report();
+    let status = fresh.map(|status| *status).or_else(|failure| {
+        let mut stale = report.last_status.take().ok_or(failure)?;
+        stale.ready = service.node.is_ready();
+        stale.ranges.iter_mut().for_each(|range| range.settled = false);
+        Ok(stale)
+    });
+    (status, report)
+}
+
+fn describe(status: &core::Status, report: &Report) -> Status {
+    let mut described = Status::from(status);
+    described.problems.splice(..0, report.problems.iter().cloned());
+    described.process = Some(report.into());
+    described
+}
+
+/// Describe this node
+#[utoipa::path(get, path = "/v1/status", tag = "ring",
+    responses((status = 200, description = "Its neighbours, ranges and problems.", body = Status)))]
+pub(super) async fn status(State(service): Shared) -> Result<Json<Status>, Problem> {
+    match own_status(&service).await {
+        (Ok(status), report) => Ok(Json(describe(&status, &report))),
+        (Err(failure), report) if report.problems.is_empty() => Err(failure.into()),
+        (Err(_), report) => {
+            Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", report.problems.join(" ")))
+        }
+    }
+}
+
+/// List the peers that this node knows
+#[utoipa::path(get, path = "/v1/peers", tag = "ring",
+    responses((status = 200, description = "With a full peer table, the whole ring.", body = Peers)))]
+pub(super) async fn peers(State(service): Shared) -> Json<Peers> {
+    Json(Peers { peers: Peer::list(&service.node.known_peers().await) })
+}
+
+/// Describe another node
+#[utoipa::path(get, path = "/v1/peers/{id}/status", tag = "ring", params(("id" = RingId, Path)),
+    responses(
+        (status = 200, description = "What that node says of itself.", body = Status),
+        (status = 404, description = "No live node has this ID."),
+    ))]
+pub(super) async fn peer_status(State(service): Shared, id: MaybeId) -> Result<Json<Status>, Problem> {
+    let Path(RingId(id)) = id?;
+    let Located { owner, .. } = service.call(Request::Locate { id, by_fingers: false }).await?;
+    if owner.id() != id {
+        let detail = "no live node has this ID; /v1/peers lists those that this node knows";
+        return Err(Problem::new(StatusCode::NOT_FOUND, "no_such_node", detail));
+    }
+    let status: Box<core::Status> = service.call(Request::Inspect(Some(owner.contact))).await?;
+    Ok(Json(Status::from(&*status)))
+}
+
+/// Check the whole ring
+///
+/// Asks every node for its state. One walk runs at a time, and those who wait share the next.
+#[utoipa::path(get, path = "/v1/check", tag = "ring",
+    responses((status = 200, description = "What the walk found, good or bad.", body = Check)))]
+pub(super) async fn check(State(service): Shared) -> Result<Json<Check>, Problem> {
+    Ok(Json(service.checker.check(&service.node).await?))
+}
+
+/// Leave the ring
+#[utoipa::path(post, path = "/v1/leave", tag = "operations",
+    responses(
+        (status = 202, description = "The handover has begun. The node exits when it is done.", body = Status),
+        (status = 409, description = "The node cannot leave now."),
+    ))]
+pub(super) async fn leave(State(service): Shared) -> Result<(StatusCode, Json<Status>), Problem> {
+    // Read first, since a node that holds little may be gone a moment later.
+    let Json(before) = status(State(service.clone())).await?;
+    service.node.leave().await.map_err(|error| Problem::new(StatusCode::CONFLICT, "cannot_leave", error))?;
+    Ok((StatusCode::ACCEPTED, Json(Status { leaving: true, ..before })))
+}
+
+/// Recover a span that has lost its quorum
+#[utoipa::path(post, path = "/v1/recover", tag = "operations", request_body = Recover,
+    responses((status = 204, description = "The span is served again.")))]
+pub(super) async fn recover(State(service): Shared, body: Bytes) -> Result<StatusCode, Problem> {
+    let Recover { first, last, order } = parse_json(&body)?;
+    if first > last {
+        return Err(Problem::bad_request("`first` is after `last`; recover a range that wraps as two spans"));
+    }
+    service.node.recover(Span::new(first.0, last.0), order.0.into()).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Spread an order that the authority signed
+#[utoipa::path(post, path = "/v1/announce", tag = "operations", request_body = Order,
+    responses((status = 204, description = "This node has applied it, and is passing it on.")))]
+pub(super) async fn announce(State(service): Shared, body: Bytes) -> Result<StatusCode, Problem> {
+    let Order { order } = parse_json(&body)?;
+    service.node.announce(order.0.into()).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Read the metrics
+#[utoipa::path(get, path = "/metrics", tag = "operations",
+    responses((status = 200, description = "Prometheus text.", content_type = "text/plain", body = String)))]
+pub(super) async fn metrics(State(service): Shared) -> impl IntoResponse {
+    let (status, report) = own_status(&service).await;
+    let status = status.ok();
+    let problems =
+        status.as_ref().map_or(report.problems.len(), |status| describe(status, &report).problems.len());
+    let text = service.metrics.render(status.as_ref(), &report, problems, service.pool.lent());
+    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)
+}

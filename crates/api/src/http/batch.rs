@@ -1,0 +1,98 @@
+//! Many gets or puts in one request, each with its own outcome.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use bytes::Bytes;
+use ringkeep_core::{Answer, Change, Condition, Failure, Record, VALUE_LEN_MAX, Written};
+use tokio::time::Instant;
+
+use super::Shared;
+use super::conditions::parse_version;
+use super::keys::{put_status, valid_key};
+use super::problem::parse_json;
+use crate::json::{BATCH_ITEMS_MAX, BatchGet, BatchPut, BatchReply, Blob, Outcome, Problem, Put};
+use crate::sequencer::{Action, Sequencer};
+use crate::service::{Service, expect, write};
+
+const REPLY_VALUE_BYTES_MAX: usize = 16 << 20;
+
+/// Read many records
+///
+/// Each key is read on its own, so the values are not a snapshot. Once they pass 16 MiB, the
+/// remaining items get 503 and can be asked for again.
+#[utoipa::path(post, path = "/v1/batch/get", operation_id = "batch_get", tag = "records", request_body = BatchGet,
+    responses((status = 200, description = "An outcome for each key.", body = BatchReply)))]
+pub(super) async fn get(State(service): Shared, body: Bytes) -> Result<Json<BatchReply>, Problem> {
+    let BatchGet { keys } = parse_json(&body)?;
+    let (mut lease, mut held) = (service.pool.lease(), 0);
+    let actions = keys.into_iter().map(|Blob(key)| valid_key(key).map(Action::Get));
+    run(service, actions, |answer| {
+        let record = expect::<Option<Record>>(answer)?.ok_or_else(Problem::no_such_key)?;
+        if held + record.value.len() > REPLY_VALUE_BYTES_MAX {
+            let detail = "the reply is full; ask for this key again";
+            return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "reply_full", detail));
+        }
+        if !lease.resize(held + record.value.len()) {
+            return Err(Failure::Overloaded.into());
+        }
+        held += record.value.len();
+        let (value, version) = (Some(Blob(record.value)), Some(record.version.to_string()));
+        Ok(Outcome { status: StatusCode::OK.as_u16(), value, version, problem: None })
+    })
+    .await
+}
+
+/// Write many records
+///
+/// Not atomic: check every outcome. If the request as a whole is refused, nothing was written.
+#[utoipa::path(post, path = "/v1/batch/put", operation_id = "batch_put", tag = "records", request_body = BatchPut,
+    responses((status = 200, description = "An outcome for each record.", body = BatchReply)))]
+pub(super) async fn put(State(service): Shared, body: Bytes) -> Result<Json<BatchReply>, Problem> {
+    let BatchPut { records } = parse_json(&body)?;
+    drop(body);
+    run(service, records.into_iter().map(put_action), |answer| {
+        let written: Written = expect(answer)?;
+        let version = written.version.map(|version| version.to_string());
+        Ok(Outcome { status: put_status(&written)?.as_u16(), version, ..Outcome::default() })
+    })
+    .await
+}
+
+fn put_action(Put { key, value, if_version, if_absent }: Put) -> Result<Action, Problem> {
+    if value.0.len() > VALUE_LEN_MAX {
+        return Err(Failure::ValueLength.into());
+    }
+    let if_version =
+        if_version.map(|text| Condition::VersionIn(Vec::from_iter(parse_version(text.as_bytes()))));
+    let conditions = if_version.into_iter().chain(if_absent.then_some(Condition::Absent)).collect();
+    Ok(Action::Write(write(valid_key(key.0)?, Change::Put(value.0), conditions)))
+}
+
+async fn run(
+    service: Arc<Service>,
+    actions: impl ExactSizeIterator<Item = Result<Action, Problem>>,
+    mut outcome: impl FnMut(Answer) -> Result<Outcome, Problem>,
+) -> Result<Json<BatchReply>, Problem> {
+    if actions.len() > BATCH_ITEMS_MAX {
+        let detail = format!("a batch is at most {BATCH_ITEMS_MAX} items; split it up");
+        return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", detail));
+    }
+    let failed =
+        |problem: Problem| Outcome { status: problem.status, problem: Some(problem), ..Outcome::default() };
+    let mut results = vec![Outcome::default(); actions.len()];
+    let (mut sequencer, arrived) = (Sequencer::new(service), Instant::now());
+    for (place, action) in actions.enumerate() {
+        match action {
+            Ok(action) => sequencer.submit((0, place as u32), action, arrived),
+            Err(problem) => results[place] = failed(problem),
+        }
+    }
+    while let Some(((_, place), answer)) = poll_fn(|cx| sequencer.poll_answer(cx)).await {
+        results[place as usize] = outcome(answer).unwrap_or_else(failed);
+    }
+    Ok(Json(BatchReply { results }))
+}

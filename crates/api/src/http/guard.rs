@@ -1,0 +1,170 @@
+//! What every request must pass: its origin, its token, and the bounds on its body and its reply.
+
+use std::net::IpAddr;
+
+use axum::body::{Body, HttpBody};
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, HeaderValue, Method, Request, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use hyper::service::Service as _;
+use ringkeep_core::{Failure, VALUE_LEN_MAX};
+use tokio::time::timeout;
+
+use super::{Port, site};
+use crate::access::Right;
+use crate::json::{BATCH_BODY_MAX, Problem};
+use crate::listener::{Activity, PATIENCE};
+use crate::memory::{ALLOWANCE, Lease};
+
+/// Unless a handler says otherwise, a browser may not run, embed or keep a reply.
+const SAFE_HEADERS: [(&str, &str); 4] = [
+    ("x-content-type-options", "nosniff"),
+    ("content-security-policy", "default-src 'none'; sandbox"),
+    ("cross-origin-resource-policy", "same-origin"),
+    ("cache-control", "no-store"),
+];
+
+pub(super) async fn handle(port: &Port, activity: &Activity, request: Request<Incoming>) -> Response {
+    let mut response = pass(port, activity, request).await.unwrap_or_else(Problem::into_response);
+    for (name, value) in SAFE_HEADERS {
+        response.headers_mut().entry(name).or_insert(HeaderValue::from_static(value));
+    }
+    response
+}
+
+async fn pass(port: &Port, activity: &Activity, request: Request<Incoming>) -> Result<Response, Problem> {
+    let (head, body) = request.into_parts();
+    let needs = right_needed(&head.method, head.uri.path());
+    admit(port, &head.headers, needs).inspect_err(|_| port.service.metrics.denied.inc())?;
+
+    let mut lease = port.service.pool.lease();
+    let body = match head.method {
+        _ if needs == Right::None || body.is_end_stream() => Bytes::new(),
+        Method::POST => read_body(body, &head.headers, BATCH_BODY_MAX, &mut lease).await?,
+        _ => read_body(body, &head.headers, VALUE_LEN_MAX, &mut lease).await?,
+    };
+
+    let mark_busy = |busy| (needs > Right::None).then(|| activity.set_busy(busy));
+    mark_busy(true);
+    let Ok(response) = port.router.call(Request::from_parts(head, Body::from(body))).await;
+    mark_busy(false);
+
+    // The replies to writes are small, and must not be turned into "not applied".
+    let size = response.body().size_hint().lower() as usize;
+    if size <= ALLOWANCE || needs != Right::Read {
+        return Ok(response);
+    }
+    if !lease.resize(size) {
+        return Err(Failure::Overloaded.into());
+    }
+    let (head, body) = response.into_parts();
+    let bytes = body.collect().await.map_err(|_| Failure::Unavailable)?.to_bytes();
+    Ok(Response::from_parts(head, Bytes::from_owner(Leased { bytes, _lease: lease }).into()))
+}
+
+/// Keeps a reply counted until its last byte has been sent.
+struct Leased {
+    bytes: Bytes,
+    _lease: Lease,
+}
+
+impl AsRef<[u8]> for Leased {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+fn right_needed(method: &Method, path: &str) -> Right {
+    match method.is_safe() {
+        true if site::is_public(path) => Right::None,
+        false if path != "/v1/batch/get" => Right::Write,
+        _ => Right::Read,
+    }
+}
+
+fn admit(port: &Port, headers: &HeaderMap, needs: Right) -> Result<(), Problem> {
+    let tokens = &port.service.tokens;
+    if !tokens.are_needed() && is_foreign(headers, &port.name, needs) {
+        let detail =
+            "without --token-file, this port answers only to localhost, and to no other site's pages";
+        return Err(Problem::new(StatusCode::FORBIDDEN, "foreign_origin", detail));
+    }
+    let credentials =
+        headers.get(header::AUTHORIZATION).and_then(|value| value.as_bytes().split_at_checked(7));
+    let token = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case(b"bearer "));
+    match tokens.right_of(token.map(|(_, token)| token.trim_ascii())) {
+        right if right >= needs => Ok(()),
+        Right::None => {
+            let detail = "send a valid token, as `Authorization: Bearer TOKEN`";
+            Err(Problem::new(StatusCode::UNAUTHORIZED, "bad_token", detail))
+        }
+        _ => Err(Problem::new(StatusCode::FORBIDDEN, "read_only", "this token may only read")),
+    }
+}
+
+/// Whether another site's page may have sent this, by a name that it rebound to loopback or directly.
+fn is_foreign(headers: &HeaderMap, own_name: &str, needs: Right) -> bool {
+    let host = headers.get(header::HOST).map(HeaderValue::as_bytes);
+    let is_local = |host: &[u8]| {
+        Authority::try_from(host).is_ok_and(|authority| {
+            let name = authority.host();
+            name.eq_ignore_ascii_case("localhost")
+                || name.eq_ignore_ascii_case(own_name)
+                || name.trim_matches(['[', ']']).parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
+        })
+    };
+    let is_own = |origin: &[u8]| {
+        let authority = origin.strip_prefix(b"http://").or(origin.strip_prefix(b"https://"));
+        authority.is_some() && authority == host
+    };
+    host.is_some_and(|host| !is_local(host))
+        || headers.get(header::ORIGIN).is_some_and(|origin| !is_own(origin.as_bytes()))
+        || needs > Right::None
+            && headers.get("sec-fetch-site").is_some_and(|site| site != "same-origin" && site != "none")
+}
+
+/// Takes memory only as bytes arrive, so that announcing a large body reserves nothing.
+async fn read_body(
+    mut body: Incoming,
+    headers: &HeaderMap,
+    max: usize,
+    lease: &mut Lease,
+) -> Result<Bytes, Problem> {
+    let too_large = || {
+        Problem::new(
+            StatusCode::PAYLOAD_TOO_LARGE,
+            "too_large",
+            format!("this body may be at most {max} bytes"),
+        )
+    };
+    if body.size_hint().lower() > max as u64 {
+        return Err(too_large());
+    }
+    if headers.get(header::CONTENT_ENCODING).is_some_and(|coding| coding != "identity") {
+        let detail = "send the body without a Content-Encoding";
+        return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "bad_encoding", detail));
+    }
+    let read = async {
+        let mut bytes = Vec::new();
+        while let Some(frame) = body.frame().await {
+            let frame =
+                frame.map_err(|error| Problem::bad_request(format!("the body broke off: {error}")))?;
+            let Some(data) = frame.data_ref() else { continue };
+            if bytes.len() + data.len() > max {
+                return Err(too_large());
+            }
+            if !lease.resize(bytes.len() + data.len()) {
+                return Err(Failure::Overloaded.into());
+            }
+            bytes.extend_from_slice(data);
+        }
+        Ok(bytes.into_boxed_slice().into())
+    };
+    timeout(PATIENCE, read).await.unwrap_or_else(|_| {
+        let detail = format!("the body took over {} s to arrive; send less at a time", PATIENCE.as_secs());
+        Err(Problem::new(StatusCode::REQUEST_TIMEOUT, "slow_body", detail))
+    })
+}

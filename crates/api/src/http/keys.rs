@@ -1,0 +1,145 @@
+//! One record at a time, and the listing.
+
+use axum::Json;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, Request as HttpRequest, State};
+use axum::http::request::Parts;
+use axum::http::{HeaderName, StatusCode, Uri, header};
+use axum::response::{AppendHeaders, IntoResponse, Response};
+use bytes::Bytes;
+use percent_encoding::percent_decode_str;
+use ringkeep_core::{Change, Condition, Id, Record, Request, Span, Version, Written};
+
+use super::Shared;
+use super::conditions::Preconditions;
+use super::openapi::{ConditionParams, KeyParam};
+use crate::json::{self, Blob, LIST_LIMIT_MAX, ListQuery, Listing, Problem, RingId};
+use crate::service::{Service, check_key, write};
+
+const LIST_LIMIT_DEFAULT: u32 = 1000;
+
+/// The key in a path such as `/v1/keys/{key}`.
+pub(super) fn key_of(uri: &Uri) -> Result<Bytes, Problem> {
+    let encoded = uri.path().splitn(4, '/').nth(3).unwrap_or_default();
+    let is_escape =
+        |rest: &str| rest.as_bytes().get(..2).is_some_and(|pair| pair.iter().all(u8::is_ascii_hexdigit));
+    if !encoded.split('%').skip(1).all(is_escape) {
+        return Err(Problem::bad_request("the key has a stray %; write it as %25"));
+    }
+    valid_key(percent_decode_str(encoded).collect())
+}
+
+pub(super) fn valid_key(key: Bytes) -> Result<Bytes, Problem> {
+    match check_key(&key) {
+        Ok(()) => Ok(key),
+        Err(failure) if key.is_empty() => Err(Problem::new(StatusCode::BAD_REQUEST, "key_length", failure)),
+        Err(failure) => Err(failure.into()),
+    }
+}
+
+fn etag(version: Option<Version>) -> AppendHeaders<Option<(HeaderName, String)>> {
+    AppendHeaders(version.map(|version| (header::ETAG, format!("\"{version}\""))))
+}
+
+pub(super) fn put_status(written: &Written) -> Result<StatusCode, Problem> {
+    match (written.applied, written.existed) {
+        (false, _) => Err(Problem::condition_failed()),
+        (true, Some(false)) => Ok(StatusCode::CREATED),
+        (true, _) => Ok(StatusCode::NO_CONTENT),
+    }
+}
+
+/// Read a record
+#[utoipa::path(get, path = "/v1/keys/{key}", operation_id = "get", tag = "records",
+    params(KeyParam, ConditionParams),
+    responses(
+        (status = 200, description = "The value.", content_type = "application/octet-stream",
+            headers(("ETag" = String))),
+        (status = 304, description = "`If-None-Match` names the record's version.", headers(("ETag" = String))),
+        (status = 404, description = "No record has this key."),
+        (status = 412, description = "`If-Match` does not name the record's version."),
+    ))]
+pub(super) async fn get(State(service): Shared, request: HttpRequest) -> Result<Response, Problem> {
+    let (key, conditions) = (key_of(request.uri())?, Preconditions::parse(request.headers())?);
+    let record: Option<Record> = service.call(Request::Get { key }).await?;
+    let record = record.ok_or_else(Problem::no_such_key)?;
+    let fails =
+        |condition: Option<Condition>| condition.is_some_and(|condition| !condition.holds(Some(&record)));
+    let headers = (etag(Some(record.version)), [(header::CACHE_CONTROL, "private, no-cache")]);
+    Ok(if fails(conditions.if_match) {
+        (headers, Problem::condition_failed()).into_response()
+    } else if fails(conditions.if_none_match) {
+        (StatusCode::NOT_MODIFIED, headers).into_response()
+    } else {
+        (headers, [(header::CONTENT_TYPE, "application/octet-stream")], record.value).into_response()
+    })
+}
+
+/// Write a record
+#[utoipa::path(put, path = "/v1/keys/{key}", operation_id = "put", tag = "records",
+    params(KeyParam, ConditionParams),
+    request_body(description = "Up to 1 MiB of any bytes.", content(("application/octet-stream"))),
+    responses(
+        (status = 201, description = "Saved, under a new key.", headers(("ETag" = String))),
+        (status = 204, description = "Saved.", headers(("ETag" = String))),
+        (status = 412, description = "A condition failed, and nothing was written."),
+    ))]
+pub(super) async fn put(State(service): Shared, head: Parts, value: Bytes) -> Result<Response, Problem> {
+    if head.headers.contains_key(header::CONTENT_RANGE) {
+        return Err(Problem::bad_request("a put replaces the whole value; send it without Content-Range"));
+    }
+    let written = apply(&service, &head, Change::Put(value)).await?;
+    Ok((etag(written.version), put_status(&written)).into_response())
+}
+
+/// Delete a record
+#[utoipa::path(delete, path = "/v1/keys/{key}", operation_id = "delete", tag = "records",
+    params(KeyParam, ConditionParams),
+    responses(
+        (status = 204, description = "The key is gone, or was never there."),
+        (status = 412, description = "A condition failed, and nothing was deleted."),
+    ))]
+pub(super) async fn delete(State(service): Shared, head: Parts) -> Result<Response, Problem> {
+    let written = apply(&service, &head, Change::Delete).await?;
+    Ok(match written.applied {
+        true => StatusCode::NO_CONTENT.into_response(),
+        false => (etag(written.version), Problem::condition_failed()).into_response(),
+    })
+}
+
+async fn apply(service: &Service, head: &Parts, change: Change) -> Result<Written, Problem> {
+    // Otherwise a write meant for the key `a?b` would land on `a`.
+    if head.uri.query().is_some() {
+        return Err(Problem::bad_request("a write takes no query; write a ? in a key as %3F"));
+    }
+    let write = write(key_of(&head.uri)?, change, Preconditions::parse(&head.headers)?.all());
+    Ok(service.call(Request::Write(write)).await?)
+}
+
+/// List records
+///
+/// Follow `next` until it is null. The pages hold every record that existed throughout, and none that was
+/// deleted before the first. After a failure, ask for the same page again.
+#[utoipa::path(get, path = "/v1/keys", tag = "records", params(ListQuery),
+    responses((status = 200, description = "One page.", body = Listing)))]
+pub(super) async fn list(
+    State(service): Shared,
+    query: Result<Query<ListQuery>, QueryRejection>,
+) -> Result<Json<Listing>, Problem> {
+    let Query(ListQuery { cursor, last, limit, values }) = query?;
+    let (first, last) = (cursor.map_or(Id::MIN, |id| id.0), last.map_or(Id::MAX, |id| id.0));
+    if first > last {
+        return Err(Problem::bad_request("`cursor` is after `last`; list a range that wraps as two spans"));
+    }
+    let limit = limit.unwrap_or(LIST_LIMIT_DEFAULT);
+    if !(1..=LIST_LIMIT_MAX).contains(&limit) {
+        return Err(Problem::bad_request(format!("`limit` is 1 to {LIST_LIMIT_MAX}")));
+    }
+    let page = service.scan(Span::new(first, last), limit, !values).await?;
+    let records = page.records.into_iter().map(|record| json::Record {
+        key: Blob(record.key),
+        value: values.then_some(Blob(record.value)),
+        version: record.version.to_string(),
+    });
+    Ok(Json(Listing { records: records.collect(), next: page.next.map(RingId) }))
+}

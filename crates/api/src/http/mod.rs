@@ -1,0 +1,101 @@
+//! The HTTP port. Every request passes `guard`, and then reaches one handler.
+
+mod admin;
+mod batch;
+mod conditions;
+mod guard;
+mod keys;
+mod openapi;
+mod problem;
+mod site;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::http::StatusCode;
+use axum::routing::{get, post};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+
+use crate::json::Problem;
+use crate::listener::Client;
+use crate::service::Service;
+
+/// Also how long a connection may idle between requests.
+const HEADER_WAIT: Duration = Duration::from_secs(60);
+const HEADER_BYTES_MAX: usize = 64 << 10;
+
+type Shared = axum::extract::State<Arc<Service>>;
+
+pub(crate) struct Port {
+    service: Arc<Service>,
+    router: TowerToHyperService<Router>,
+    /// The host name in `--http`.
+    name: String,
+}
+
+impl Port {
+    pub fn new(service: Arc<Service>, addr: &str) -> Arc<Port> {
+        let record = get(keys::get).put(keys::put).delete(keys::delete);
+        let router = Router::new()
+            .route("/v1/keys", get(keys::list))
+            .route("/v1/keys/", record.clone())
+            .route("/v1/keys/{*key}", record)
+            .route("/v1/batch/get", post(batch::get))
+            .route("/v1/batch/put", post(batch::put))
+            .route("/v1/locate/{*key}", get(admin::locate_key))
+            .route("/v1/ids/{id}", get(admin::locate_id))
+            .route("/v1/status", get(admin::status))
+            .route("/v1/peers", get(admin::peers))
+            .route("/v1/peers/{id}/status", get(admin::peer_status))
+            .route("/v1/check", get(admin::check))
+            .route("/v1/leave", post(admin::leave))
+            .route("/v1/recover", post(admin::recover))
+            .route("/v1/announce", post(admin::announce))
+            .route("/metrics", get(admin::metrics))
+            .merge(site::routes())
+            .fallback(async || {
+                Problem::new(StatusCode::NOT_FOUND, "no_such_route", "no such path; /openapi.json lists them")
+            })
+            .method_not_allowed_fallback(async || {
+                Problem::new(
+                    StatusCode::METHOD_NOT_ALLOWED,
+                    "bad_method",
+                    "use a method from the Allow header",
+                )
+            })
+            .layer(axum::extract::DefaultBodyLimit::disable())
+            .with_state(service.clone());
+        let name = addr.rsplit_once(':').map_or(addr, |(name, _)| name).to_owned();
+        Arc::new(Port { service, router: TowerToHyperService::new(router), name })
+    }
+
+    pub async fn serve(self: Arc<Port>, mut client: Client) {
+        let mut stopping = client.stopping.clone();
+        let handler = service_fn(|request| {
+            let (port, activity) = (self.clone(), client.activity.clone());
+            async move { Ok::<_, Infallible>(guard::handle(&port, &activity, request).await) }
+        });
+        {
+            let connection = http1::Builder::new()
+                .timer(TokioTimer::new())
+                .header_read_timeout(HEADER_WAIT)
+                .max_buf_size(HEADER_BYTES_MAX)
+                .half_close(true)
+                .serve_connection(TokioIo::new(&mut client.stream), handler);
+            let mut connection = std::pin::pin!(connection);
+            tokio::select! {
+                _ = &mut connection => {}
+                _ = stopping.changed() => {
+                    connection.as_mut().graceful_shutdown();
+                    let _ = connection.await;
+                }
+            }
+        }
+        client.close().await;
+    }
+}

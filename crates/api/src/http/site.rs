@@ -1,0 +1,58 @@
+//! What needs no token: the probes, the status page's files and the API's description.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::routing::get;
+use axum::{Json, Router};
+
+use super::{Shared, openapi};
+use crate::json::Problem;
+use crate::service::Service;
+
+const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+    connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+    require-trusted-types-for 'script'";
+
+macro_rules! asset {
+    ($path:expr, $file:expr, $type:expr) => {
+        ($path, concat!($type, "; charset=utf-8"), include_str!(concat!("../../page/", $file)))
+    };
+    ($file:expr, $type:expr) => {
+        asset!(concat!("/page/", $file), $file, $type)
+    };
+}
+
+const ASSETS: &[(&str, &str, &str)] = &[asset!("/", "index.html", "text/html")];
+
+pub(super) fn is_public(path: &str) -> bool {
+    matches!(path, "/healthz" | "/readyz" | "/openapi.json") || ASSETS.iter().any(|asset| asset.0 == path)
+}
+
+pub(super) fn routes() -> Router<Arc<Service>> {
+    let probes = Router::new()
+        .route("/healthz", get(healthz))
+        .route("/readyz", get(readyz))
+        .route("/openapi.json", get(async || Json(openapi::describe())));
+    ASSETS.iter().fold(probes, |router, &(path, media_type, text)| {
+        let headers = [(header::CONTENT_TYPE, media_type), (header::CONTENT_SECURITY_POLICY, PAGE_POLICY)];
+        router.route(path, get((headers, text)))
+    })
+}
+
+/// See that the process lives
+#[utoipa::path(get, path = "/healthz", tag = "operations", security(()),
+    responses((status = 200, description = "It does.", content_type = "text/plain", body = String)))]
+pub(super) async fn healthz() -> &'static str {
+    "alive\n"
+}
+
+/// See that the node takes requests for any key
+#[utoipa::path(get, path = "/readyz", tag = "operations", security(()),
+    responses((status = 200, description = "It does.", content_type = "text/plain", body = String)))]
+pub(super) async fn readyz(State(service): Shared) -> Result<&'static str, Problem> {
+    let detail = "this node takes no requests now; `ringkeep status` says why";
+    let not_ready = || Problem::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", detail);
+    service.node.is_ready().then_some("ready\n").ok_or_else(not_ready)
+}

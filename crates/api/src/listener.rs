@@ -1,0 +1,151 @@
+//! Accepts clients, and keeps their number bounded.
+//!
+//! A full port makes room by closing its idlest connection, so silent clients can't lock others out.
+
+use std::collections::HashMap;
+use std::io;
+use std::pin::pin;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::task::{self, AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_io_timeout::TimeoutWriter;
+use tokio_rustls::TlsAcceptor;
+
+use crate::metrics::PortMetrics;
+
+/// How long a client may take over one request's bytes, or go without taking any of its replies.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
+const HANDSHAKE_WAIT: Duration = Duration::from_secs(10);
+/// A connection that was used more recently is never closed to make room.
+const IDLE_MIN: Duration = Duration::from_secs(1);
+const LINGER: Duration = Duration::from_secs(2);
+const FLUSH_WAIT: Duration = Duration::from_secs(1);
+const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+
+pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+pub(crate) struct Client {
+    pub stream: Box<dyn Stream>,
+    pub activity: Activity,
+    /// Changes when the node stops.
+    pub stopping: watch::Receiver<()>,
+}
+
+/// In the order in which connections are closed to make room.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Use {
+    NeverServed(Instant),
+    Idle(Instant),
+    Busy,
+}
+
+#[derive(Clone)]
+pub(crate) struct Activity(Arc<Mutex<Use>>);
+
+impl Activity {
+    /// A busy connection waits for the ring, and not the other way round.
+    pub fn set_busy(&self, busy: bool) {
+        let state = if busy { Use::Busy } else { Use::Idle(Instant::now()) };
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = state;
+    }
+
+    fn idleness(&self, now: Instant) -> Option<Use> {
+        let state = *self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        matches!(state, Use::NeverServed(since) | Use::Idle(since) if now - since >= IDLE_MIN)
+            .then_some(state)
+    }
+}
+
+pub(crate) struct Listener {
+    pub tls: Option<TlsAcceptor>,
+    pub clients_max: usize,
+    pub metrics: PortMetrics,
+}
+
+type Open = HashMap<task::Id, (Activity, AbortHandle)>;
+
+impl Listener {
+    pub async fn run<S, F>(self, socket: std::net::TcpListener, serve: S, stop: impl Future<Output = ()>)
+    where
+        S: Fn(Client) -> F + Clone + Send + 'static,
+        F: Future<Output = ()> + Send,
+    {
+        let socket = match TcpListener::from_std(socket) {
+            Ok(socket) => socket,
+            Err(error) => return tracing::error!("a client port failed; restart the node: {error}"),
+        };
+        let (announce_stop, stopping) = watch::channel(());
+        let (mut tasks, mut open) = (JoinSet::new(), Open::new());
+        let mut stop = pin!(stop);
+        loop {
+            self.metrics.open.set(open.len() as i64);
+            let accepted = tokio::select! {
+                biased;
+                () = &mut stop => break,
+                Some(ended) = tasks.join_next_with_id() => {
+                    open.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
+                    continue;
+                }
+                accepted = socket.accept() => accepted,
+            };
+            let Ok((stream, _)) = accepted else {
+                // Most likely the process is out of file descriptors.
+                self.metrics.shed.inc();
+                close_idlest(&mut open);
+                sleep(ACCEPT_RETRY).await;
+                continue;
+            };
+            if open.len() >= self.clients_max {
+                self.metrics.shed.inc();
+                if close_idlest(&mut open).is_none() {
+                    continue;
+                }
+            }
+            let activity = Activity(Arc::new(Mutex::new(Use::NeverServed(Instant::now()))));
+            let (tls, serve, stopping, own) =
+                (self.tls.clone(), serve.clone(), stopping.clone(), activity.clone());
+            let task = tasks.spawn(async move {
+                if let Ok(stream) = prepare(stream, tls).await {
+                    serve(Client { stream, activity: own, stopping }).await;
+                }
+            });
+            open.insert(task.id(), (activity, task));
+        }
+        drop(socket);
+        announce_stop.send_replace(());
+        let _ = timeout(FLUSH_WAIT, async { while tasks.join_next().await.is_some() {} }).await;
+    }
+}
+
+fn close_idlest(open: &mut Open) -> Option<()> {
+    let now = Instant::now();
+    let (_, id) = open.iter().filter_map(|(id, (activity, _))| Some((activity.idleness(now)?, *id))).min()?;
+    open.remove(&id).map(|(_, task)| task.abort())
+}
+
+async fn prepare(stream: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<Box<dyn Stream>> {
+    let mut stream = TimeoutWriter::new(stream);
+    stream.set_timeout(Some(PATIENCE));
+    let stream = Box::pin(stream);
+    Ok(match tls {
+        Some(tls) => Box::new(timeout(HANDSHAKE_WAIT, tls.accept(stream)).await??),
+        None => Box::new(stream),
+    })
+}
+
+impl Client {
+    /// Closing with input unread would reset the connection, and could wipe out the last reply.
+    pub async fn close(mut self) {
+        let _ = self.stream.shutdown().await;
+        if self.stopping.has_changed().is_ok_and(|stopping| !stopping) {
+            let _ = timeout(LINGER, tokio::io::copy(&mut self.stream, &mut tokio::io::sink())).await;
+        }
+    }
+}

@@ -1,0 +1,224 @@
+//! The numbers behind `/metrics`.
+
+use std::time::Duration;
+
+use prometheus::core::Collector;
+use prometheus::{
+    Counter, Gauge, Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, IntGaugeVec,
+    Opts, Registry, TextEncoder,
+};
+use ringkeep_core::{Answer, Change, Failure, RangePhase, Request, Status, Write};
+use ringkeep_node::Report;
+
+use crate::sequencer::Action;
+
+const WAIT_BUCKETS: [f64; 16] =
+    [0.0005, 0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 1.0, 2.5, 5.0, 10.0];
+const OPERATIONS: [&str; 6] = ["get", "put", "delete", "scan", "locate", "inspect"];
+const OUTCOMES: [&str; 3] = ["ok", "refused", "unknown"];
+const PHASES: [(RangePhase, &str); 6] = [
+    (RangePhase::Settled, "settled"),
+    (RangePhase::Moving, "moving"),
+    (RangePhase::Copying, "copying"),
+    (RangePhase::HandingOver, "handing_over"),
+    (RangePhase::Founding, "founding"),
+    (RangePhase::NoQuorum, "no_quorum"),
+];
+
+/// Indexes [`OPERATIONS`].
+#[derive(Clone, Copy)]
+pub(crate) enum Operation {
+    Get,
+    Put,
+    Delete,
+    Scan,
+    Locate,
+    Inspect,
+}
+
+impl Operation {
+    pub fn of(request: &Request) -> Operation {
+        match request {
+            Request::Get { .. } => Operation::Get,
+            Request::Write(write) => Operation::of_write(write),
+            Request::Scan { .. } => Operation::Scan,
+            Request::Locate { .. } => Operation::Locate,
+            _ => Operation::Inspect,
+        }
+    }
+
+    pub fn of_action(action: &Action) -> Operation {
+        match action {
+            Action::Get(_) => Operation::Get,
+            Action::Write(write) => Operation::of_write(write),
+        }
+    }
+
+    fn of_write(write: &Write) -> Operation {
+        if write.change == Change::Delete { Operation::Delete } else { Operation::Put }
+    }
+}
+
+pub(crate) struct PortMetrics {
+    pub open: IntGauge,
+    pub shed: IntCounter,
+}
+
+pub(crate) struct Metrics {
+    registry: Registry,
+    /// Looked up once, since a lookup by label costs more than the count.
+    requests: [([IntCounter; OUTCOMES.len()], Histogram); OPERATIONS.len()],
+    open: IntGaugeVec,
+    shed: IntCounterVec,
+    pub denied: IntCounter,
+}
+
+fn opts(name: &str, help: &str) -> Opts {
+    Opts::new(name, help).namespace("ringkeep")
+}
+
+fn add<C: Collector + Clone + 'static>(registry: &Registry, metric: prometheus::Result<C>) -> C {
+    let metric = metric.expect("metric names are valid");
+    registry.register(Box::new(metric.clone())).expect("metric names are distinct");
+    metric
+}
+
+impl Metrics {
+    pub fn new() -> Metrics {
+        let registry = Registry::new();
+        let counts = opts("requests_total", "Client requests that entered here, one for each key.");
+        let counts = add(&registry, IntCounterVec::new(counts, &["op", "outcome"]));
+        let waits = HistogramOpts::from(opts("request_seconds", "How long client requests waited."));
+        let waits = add(&registry, HistogramVec::new(waits.buckets(WAIT_BUCKETS.into()), &["op"]));
+        let open = opts("client_connections", "Open client connections.");
+        let shed = opts("client_connections_shed_total", "Connections closed because the port was full.");
+        let denied = opts("client_denials_total", "Requests turned away for their token or origin.");
+        Metrics {
+            requests: OPERATIONS.map(|op| {
+                (
+                    OUTCOMES.map(|outcome| counts.with_label_values(&[op, outcome])),
+                    waits.with_label_values(&[op]),
+                )
+            }),
+            open: add(&registry, IntGaugeVec::new(open, &["protocol"])),
+            shed: add(&registry, IntCounterVec::new(shed, &["protocol"])),
+            denied: add(&registry, IntCounter::with_opts(denied)),
+            registry,
+        }
+    }
+
+    pub fn port(&self, protocol: &str) -> PortMetrics {
+        PortMetrics {
+            open: self.open.with_label_values(&[protocol]),
+            shed: self.shed.with_label_values(&[protocol]),
+        }
+    }
+
+    pub fn record(&self, operation: Operation, answer: &Answer, wait: Duration) {
+        let ([ok, refused, unknown], waits) = &self.requests[operation as usize];
+        match answer {
+            Ok(_) => ok.inc(),
+            Err(Failure::OutcomeUnknown) => unknown.inc(),
+            Err(_) => refused.inc(),
+        }
+        waits.observe(wait.as_secs_f64());
+    }
+
+    pub fn render(
+        &self,
+        status: Option<&Status>,
+        report: &Report,
+        problems: usize,
+        buffered: usize,
+    ) -> String {
+        let now = Snapshot(Registry::new());
+        now.gauge("problems", "Matters that need a person; /v1/status names them.", problems as f64);
+        now.gauge("client_buffer_bytes", "Bytes lent to large requests and replies.", buffered as f64);
+        now.describe_process(report);
+        status.inspect(|status| now.describe_node(status));
+        let families = [self.registry.gather(), now.0.gather()].concat();
+        TextEncoder::new().encode_to_string(&families).expect("gathered families are complete")
+    }
+}
+
+/// The figures that are read at the time of a scrape.
+struct Snapshot(Registry);
+
+impl Snapshot {
+    fn gauge(&self, name: &str, help: &str, value: f64) {
+        add(&self.0, Gauge::with_opts(opts(name, help))).set(value);
+    }
+
+    fn counter(&self, name: &str, help: &str, value: f64) {
+        add(&self.0, Counter::with_opts(opts(name, help))).inc_by(value);
+    }
+
+    fn describe_process(&self, report: &Report) {
+        let build = opts("build_info", "Always 1.").const_label("version", report.version);
+        add(&self.0, Gauge::with_opts(build)).set(1.0);
+        self.gauge("uptime_seconds", "Time since the process started.", report.uptime.as_secs_f64());
+        self.gauge("disk_used_bytes", "The size of the data folder.", report.disk_bytes as f64);
+        self.gauge("disk_free_bytes", "Free space on the data folder's disk.", report.disk_free_bytes as f64);
+        self.counter("disk_sync_seconds_total", "Time spent syncing.", report.sync_time.as_secs_f64());
+        report
+            .disk_cap
+            .inspect(|&cap| self.gauge("disk_cap_bytes", "The cap on the data folder.", cap as f64));
+        let traffic = report.traffic;
+        for (name, help, value) in [
+            ("disk_syncs_total", "Batches synced to the disk.", report.syncs),
+            ("peer_sent_packets_total", "Packets sent to peers.", traffic.packets_sent),
+            ("peer_received_packets_total", "Packets received from peers.", traffic.packets_received),
+            (
+                "peer_rejected_packets_total",
+                "Malformed, replayed or uninvited packets.",
+                traffic.packets_rejected,
+            ),
+            ("peer_sent_bytes_total", "Bytes sent to peers.", traffic.bytes_sent),
+            ("peer_received_bytes_total", "Bytes received from peers.", traffic.bytes_received),
+        ] {
+            self.counter(name, help, value as f64);
+        }
+    }
+
+    fn describe_node(&self, status: &Status) {
+        let ranges = IntGaugeVec::new(opts("ranges", "Ranges that this node holds a copy of."), &["phase"]);
+        let ranges = add(&self.0, ranges);
+        for (phase, name) in PHASES {
+            let count = status.ranges.iter().filter(|range| range.phase == phase).count();
+            ranges.with_label_values(&[name]).set(count as i64);
+        }
+        let held = || status.ranges.iter();
+        for (name, help, value) in [
+            ("ready", "1 if the node takes requests for any key.", status.ready.into()),
+            ("leaving", "1 if the node is handing its ranges over for good.", status.leaving.into()),
+            ("disk_stalled", "1 if a sync has been under way for too long.", status.disk_stalled.into()),
+            ("replicas", "The copies that the ring keeps of each record.", status.replicas.into()),
+            ("known_peers", "Live peers that this node knows of.", status.known_peers.into()),
+            ("keys", "Live records held here.", held().map(|range| range.keys).sum::<u64>()),
+            ("record_bytes", "The size of the records held here.", held().map(|range| range.bytes).sum()),
+            ("tombstones", "Deletions not yet collected.", held().map(|range| range.tombstones).sum()),
+        ] {
+            self.gauge(name, help, value as f64);
+        }
+        let counters = status.counters;
+        for (name, help, value) in [
+            ("roster_changes_total", "Rosters that this node installed.", counters.roster_changes),
+            ("claims_total", "Ranges that this node took over.", counters.claims),
+            ("copy_sent_bytes_total", "Bytes of ranges copied to peers.", counters.copied_bytes_sent),
+            (
+                "copy_received_bytes_total",
+                "Bytes of ranges copied from peers.",
+                counters.copied_bytes_received,
+            ),
+            ("slow_gets_total", "Gets that needed more than one round of reads.", counters.slow_gets),
+            (
+                "redirected_writes_total",
+                "Writes that first went to the wrong node.",
+                counters.redirected_writes,
+            ),
+            ("finger_lookups_total", "Lookups made by fingers.", counters.finger_lookups),
+        ] {
+            self.counter(name, help, value as f64);
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! Moves one client's bytes: reads, parses, collects answers and writes, all without blocking each other.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use bytes::{Buf, BytesMut};
+use futures_util::FutureExt;
+use ringkeep_core::Failure;
+use tokio::io::{AsyncReadExt, AsyncWrite};
+use tokio::time::{Instant, Sleep, sleep};
+
+use super::commands::Plan;
+use super::parser::Parser;
+use super::pipeline::Pipeline;
+use super::reply::Reply;
+use super::session::Session;
+use crate::access::Right;
+use crate::listener::{Client, PATIENCE};
+use crate::memory::{ALLOWANCE, Lease};
+use crate::service::Service;
+
+const READ_MIN: usize = 2 << 10;
+const READ_MAX: usize = 64 << 10;
+/// Some clients send a whole pipeline before they read any of it, so unsent replies may pile up past
+/// this, but only while memory is plentiful.
+const BACKLOG_ASSURED: usize = 4 << 10;
+/// Rounds of work before other tasks get a turn.
+const ROUNDS_MAX: usize = 8;
+
+pub(crate) async fn serve(service: Arc<Service>, client: Client) {
+    let mut stopping = client.stopping.clone();
+    let mut stopping = pin!(stopping.changed());
+    let mut connection = Connection {
+        client,
+        session: Session::new(service.clone()),
+        pipeline: Pipeline::new(service.clone()),
+        parser: Parser::default(),
+        input: BytesMut::new(),
+        output: BytesMut::new(),
+        input_lease: service.pool.lease(),
+        output_lease: service.pool.lease(),
+        read_size: READ_MIN,
+        output_peak: 0,
+        needs_input: true,
+        closing: false,
+        stall: None,
+        service,
+    };
+    let served = poll_fn(|cx| {
+        connection.closing = connection.closing || stopping.poll_unpin(cx).is_ready();
+        connection.poll(cx)
+    });
+    if served.await.is_ok() {
+        connection.client.close().await;
+    }
+}
+
+struct Connection {
+    service: Arc<Service>,
+    client: Client,
+    session: Session,
+    pipeline: Pipeline,
+    parser: Parser,
+    input: BytesMut,
+    output: BytesMut,
+    input_lease: Lease,
+    output_lease: Lease,
+    read_size: usize,
+    /// The most that `output` has held since it was allocated.
+    output_peak: usize,
+    /// Whether the parser has taken all that it can.
+    needs_input: bool,
+    /// No more commands are taken. Those under way still get their replies.
+    closing: bool,
+    /// Runs while the client owes us the rest of a command, or a token.
+    stall: Option<Pin<Box<Sleep>>>,
+}
+
+impl Connection {
+    fn poll(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        for _ in 0..ROUNDS_MAX {
+            let read = self.read(cx)?;
+            let parsed = self.parse();
+            let answered = self.pipeline.advance(cx, &mut self.output);
+            let (wrote, flushed) = self.write(cx)?;
+            if (parsed || answered) && self.session.right > Right::None {
+                self.client.activity.set_busy(!self.pipeline.is_empty());
+            }
+            if self.closing && self.pipeline.is_empty() && flushed {
+                return Poll::Ready(Ok(()));
+            }
+            if !(read || parsed || answered || wrote) {
+                return self.poll_stall(cx).map(Err);
+            }
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    fn read(&mut self, cx: &mut Context<'_>) -> io::Result<bool> {
+        if self.closing || !self.needs_input {
+            return Ok(false);
+        }
+        let held = self.parser.held_bytes() + self.input.len();
+        if self.session.right == Right::None && held > ALLOWANCE {
+            self.quit("NOAUTH Authentication required.".into());
+            return Ok(true);
+        }
+        if !self.input_lease.resize(held + self.read_size) {
+            self.read_size = READ_MIN;
+            if !self.input_lease.resize(held + READ_MIN) {
+                if self.parser.abandon() {
+                    self.needs_input = false;
+                    self.push(Plan::Reply(Failure::Overloaded.into()), Instant::now());
+                } else {
+                    self.quit(format!("TRYAGAIN {}", Failure::Overloaded));
+                }
+                return Ok(true);
+            }
+        }
+        self.input.reserve(self.read_size);
+        let Poll::Ready(count) = pin!(self.client.stream.read_buf(&mut self.input)).poll(cx)? else {
+            if self.input.is_empty() && self.pipeline.is_empty() {
+                self.input = BytesMut::new();
+                self.read_size = READ_MIN;
+                self.input_lease.resize(held);
+            }
+            return Ok(false);
+        };
+        if count >= self.read_size {
+            self.read_size = READ_MAX;
+        }
+        (self.needs_input, self.closing) = (false, count == 0);
+        Ok(true)
+    }
+
+    fn parse(&mut self) -> bool {
+        let backlog = self.output.len();
+        if self.needs_input || backlog > BACKLOG_ASSURED && !self.may_pile_up() {
+            return false;
+        }
+        let (arrived, mut parsed_any) = (Instant::now(), false);
+        while !self.closing && self.pipeline.has_room() {
+            match self.parser.parse(&mut self.input) {
+                Ok(Some(parsed)) => {
+                    let plan = self.session.plan(parsed);
+                    self.push(plan, arrived);
+                }
+                Ok(None) => {
+                    self.needs_input = true;
+                    return true;
+                }
+                Err(error) => self.quit(format!("ERR Protocol error: {error}")),
+            }
+            parsed_any = true;
+        }
+        parsed_any
+    }
+
+    fn may_pile_up(&self) -> bool {
+        self.session.right > Right::None && self.service.pool.is_roomy()
+    }
+
+    fn push(&mut self, plan: Plan, arrived: Instant) {
+        self.closing |= matches!(plan, Plan::Quit(_));
+        if self.session.right > Right::None {
+            self.stall = None;
+        }
+        self.pipeline.push(plan, self.session.dialect, arrived);
+    }
+
+    fn quit(&mut self, error: String) {
+        self.push(Plan::Quit(Reply::error(error)), Instant::now());
+    }
+
+    /// Returns whether any bytes went out, and whether all have.
+    fn write(&mut self, cx: &mut Context<'_>) -> io::Result<(bool, bool)> {
+        let mut stream = Pin::new(&mut self.client.stream);
+        self.output_peak = self.output_peak.max(self.output.len());
+        let mut wrote = false;
+        while !self.output.is_empty() {
+            match stream.as_mut().poll_write(cx, &self.output)? {
+                Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Poll::Ready(count) => self.output.advance(count),
+                Poll::Pending => break,
+            }
+            wrote = true;
+        }
+        if self.output.is_empty() && self.output_peak > ALLOWANCE / 4 {
+            (self.output, self.output_peak) = (BytesMut::new(), 0);
+        }
+        // The pipeline has just given these bytes back, so only a pool that others have emptied refuses.
+        if !self.output_lease.resize(self.output.len()) {
+            return Err(io::ErrorKind::OutOfMemory.into());
+        }
+        Ok((wrote, self.output.is_empty() && stream.poll_flush(cx)?.is_ready()))
+    }
+
+    fn poll_stall(&mut self, cx: &mut Context<'_>) -> Poll<io::Error> {
+        let owes_bytes = self.needs_input && (self.parser.is_inside_command() || !self.input.is_empty());
+        if !owes_bytes && self.session.right > Right::None {
+            self.stall = None;
+            return Poll::Pending;
+        }
+        let stall = self.stall.get_or_insert_with(|| Box::pin(sleep(PATIENCE)));
+        stall.poll_unpin(cx).map(|()| io::ErrorKind::TimedOut.into())
+    }
+}

@@ -1,0 +1,14 @@
+//! The Redis-protocol port. Bytes pass through `parser`, `session` and `pipeline`, driven by `connection`.
+
+mod commands;
+mod connection;
+mod glob;
+mod parser;
+mod pipeline;
+mod reply;
+mod scan;
+mod session;
+
+pub(crate) use connection::serve;
+pub use glob::glob_matches;
+pub use parser::{Parsed, Parser, ProtocolError};

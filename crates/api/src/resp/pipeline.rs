@@ -1,0 +1,146 @@
+//! A connection's commands between parsing and their replies, which leave in the order of the commands.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use bytes::BytesMut;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use ringkeep_core::{Change, Condition, Failure};
+use tokio::time::Instant;
+
+use super::commands::Plan;
+use super::reply::{Dialect, Gathering, Reply, Shape};
+use crate::memory::Lease;
+use crate::sequencer::{Action, Sequencer};
+use crate::service::Service;
+
+/// How far replies may pile up behind one that is slow.
+const SLOTS_MAX: usize = 4096;
+const HELD_BYTES_MAX: usize = 16 << 20;
+/// What one key costs to keep track of, here and in the node.
+const BOOKKEEPING_BYTES: usize = 768;
+const SLOTS_KEPT: usize = 8;
+
+enum Progress {
+    Gathering(Gathering),
+    Scanning(BoxFuture<'static, Reply>),
+    Done(Reply),
+}
+
+struct Slot {
+    progress: Progress,
+    dialect: Dialect,
+    bytes: usize,
+}
+
+pub(super) struct Pipeline {
+    service: Arc<Service>,
+    sequencer: Sequencer,
+    slots: VecDeque<Slot>,
+    /// The number of the command in the first slot.
+    first: u64,
+    held_bytes: usize,
+    lease: Lease,
+}
+
+impl Pipeline {
+    pub fn new(service: Arc<Service>) -> Pipeline {
+        let (sequencer, lease) = (Sequencer::new(service.clone()), service.pool.lease());
+        Pipeline { service, sequencer, slots: VecDeque::new(), first: 0, held_bytes: 0, lease }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.slots.is_empty()
+    }
+
+    /// A scan touches every key, so it waits for the commands before it and holds up those after.
+    pub fn has_room(&mut self) -> bool {
+        self.slots.len() < SLOTS_MAX
+            && self.held_bytes < HELD_BYTES_MAX
+            && self.sequencer.has_room()
+            && !self.slots.back().is_some_and(|slot| matches!(slot.progress, Progress::Scanning(_)))
+            && self.lease.resize(self.held_bytes + 4 * BOOKKEEPING_BYTES)
+    }
+
+    pub fn push(&mut self, plan: Plan, dialect: Dialect, arrived: Instant) {
+        let (progress, bytes) = match plan {
+            Plan::Reply(reply) | Plan::Quit(reply) => {
+                let bytes = reply.size();
+                (Progress::Done(reply), bytes)
+            }
+            Plan::Scan(scan) => (Progress::Scanning(scan.run(self.service.clone()).boxed()), 0),
+            Plan::Keys(shape, actions) => {
+                let bytes = actions.iter().map(cost).sum();
+                if !self.lease.resize(self.held_bytes + bytes) {
+                    return self.push(Plan::Reply(Failure::Overloaded.into()), dialect, arrived);
+                }
+                let gathering = Gathering::new(shape, actions.len());
+                let number = self.first + self.slots.len() as u64;
+                for (action, place) in actions.into_iter().zip(0..) {
+                    self.sequencer.submit((number, place), action, arrived);
+                }
+                (Progress::Gathering(gathering), bytes)
+            }
+        };
+        self.held_bytes += bytes;
+        self.slots.push_back(Slot { progress, dialect, bytes });
+    }
+
+    /// Starts what can start, and encodes the replies whose turn has come. Returns whether anything ended.
+    pub fn advance(&mut self, cx: &mut Context<'_>, out: &mut BytesMut) -> bool {
+        let mut moved = false;
+        while let Poll::Ready(Some(((number, place), answer))) = self.sequencer.poll_answer(cx) {
+            moved = true;
+            let slot = &mut self.slots[(number - self.first) as usize];
+            let Progress::Gathering(gathering) = &mut slot.progress else { continue };
+            let mut part = gathering.shape.part(answer);
+            if let Ok(Reply::Bulk(value)) = &part {
+                if self.lease.resize(self.held_bytes + value.len()) {
+                    self.held_bytes += value.len();
+                    slot.bytes += value.len();
+                } else {
+                    let wrote = gathering.shape == Shape::Previous;
+                    part = Err(if wrote { Failure::OutcomeUnknown } else { Failure::Overloaded });
+                }
+            }
+            if let Some(reply) = gathering.add(place as usize, part) {
+                slot.progress = Progress::Done(reply);
+            }
+        }
+        while let Some(slot) = self.slots.front_mut() {
+            match &mut slot.progress {
+                Progress::Done(reply) => reply.encode(slot.dialect, out),
+                Progress::Scanning(scan) => match scan.poll_unpin(cx) {
+                    Poll::Ready(reply) => reply.encode(slot.dialect, out),
+                    Poll::Pending => break,
+                },
+                Progress::Gathering(_) => break,
+            }
+            moved = true;
+            self.held_bytes -= slot.bytes;
+            self.first += 1;
+            self.slots.pop_front();
+        }
+        if moved && self.slots.is_empty() {
+            self.slots.shrink_to(SLOTS_KEPT);
+            self.sequencer.shrink(SLOTS_KEPT);
+        }
+        self.lease.resize(self.held_bytes);
+        moved
+    }
+}
+
+fn cost(action: &Action) -> usize {
+    BOOKKEEPING_BYTES
+        + match action {
+            Action::Get(key) => key.len(),
+            Action::Write(write) => {
+                let value = if let Change::Put(value) = &write.change { value.len() } else { 0 };
+                let compared =
+                    if let [Condition::ValueIs(old)] = &write.conditions[..] { old.len() } else { 0 };
+                write.key.len() + value + compared
+            }
+        }
+}

@@ -1,0 +1,189 @@
+//! Replies, and how they are made from the ring's answers.
+
+use std::borrow::Cow;
+
+use bytes::{BufMut, Bytes, BytesMut};
+use ringkeep_core::{Answer, Failure, Record, Written};
+
+use crate::service::expect;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Dialect {
+    Resp2 = 2,
+    Resp3 = 3,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Reply {
+    Simple(&'static str),
+    /// Starts with its code, and holds no line break.
+    Error(Cow<'static, str>),
+    Integer(i64),
+    Bulk(Bytes),
+    Null,
+    Array(Vec<Reply>),
+    Map(Vec<(&'static str, Reply)>),
+}
+
+pub(super) const OK: Reply = Reply::Simple("OK");
+pub(super) const SYNTAX_ERROR: Reply = Reply::Error(Cow::Borrowed("ERR syntax error"));
+
+impl Reply {
+    pub fn error(text: impl Into<Cow<'static, str>>) -> Reply {
+        Reply::Error(text.into())
+    }
+
+    pub fn text(text: impl Into<Bytes>) -> Reply {
+        Reply::Bulk(text.into())
+    }
+
+    /// About how much memory it holds.
+    pub fn size(&self) -> usize {
+        size_of::<Reply>()
+            + match self {
+                Reply::Error(text) => text.len(),
+                Reply::Bulk(bytes) => bytes.len(),
+                Reply::Array(items) => items.iter().map(Reply::size).sum(),
+                Reply::Map(pairs) => pairs.iter().map(|(_, value)| value.size()).sum(),
+                Reply::Simple(_) | Reply::Integer(_) | Reply::Null => 0,
+            }
+    }
+
+    pub fn encode(&self, dialect: Dialect, out: &mut BytesMut) {
+        match (self, dialect) {
+            (Reply::Simple(text), _) => line(out, b'+', text),
+            (Reply::Error(text), _) => line(out, b'-', text),
+            (Reply::Integer(value), _) => number(out, b':', *value),
+            (Reply::Bulk(bytes), _) => bulk(out, bytes),
+            (Reply::Null, Dialect::Resp2) => line(out, b'$', "-1"),
+            (Reply::Null, Dialect::Resp3) => line(out, b'_', ""),
+            (Reply::Array(items), _) => {
+                number(out, b'*', items.len());
+                items.iter().for_each(|item| item.encode(dialect, out));
+            }
+            (Reply::Map(pairs), _) => {
+                match dialect {
+                    Dialect::Resp2 => number(out, b'*', pairs.len() * 2),
+                    Dialect::Resp3 => number(out, b'%', pairs.len()),
+                }
+                for (name, value) in pairs {
+                    bulk(out, name.as_bytes());
+                    value.encode(dialect, out);
+                }
+            }
+        }
+    }
+}
+
+fn line(out: &mut BytesMut, kind: u8, text: &str) {
+    out.put_u8(kind);
+    out.put_slice(text.as_bytes());
+    out.put_slice(b"\r\n");
+}
+
+fn number(out: &mut BytesMut, kind: u8, value: impl itoa::Integer) {
+    line(out, kind, itoa::Buffer::new().format(value));
+}
+
+fn bulk(out: &mut BytesMut, bytes: &[u8]) {
+    number(out, b'$', bytes.len());
+    out.reserve(bytes.len() + 2);
+    out.put_slice(bytes);
+    out.put_slice(b"\r\n");
+}
+
+/// A client's word, made safe to quote in an error.
+pub(super) fn quote(word: &[u8]) -> String {
+    format!("'{}'", word[..word.len().min(64)].escape_ascii())
+}
+
+impl From<Failure> for Reply {
+    fn from(failure: Failure) -> Reply {
+        let code = match failure {
+            Failure::KeyLength | Failure::ValueLength => "ERR",
+            Failure::OutcomeUnknown => "UNKNOWN",
+            _ => "TRYAGAIN",
+        };
+        Reply::error(format!("{code} {failure}"))
+    }
+}
+
+/// What a command makes of the answers for its keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Shape {
+    Value,
+    Values,
+    Length,
+    Type,
+    CountFound,
+    OkIfApplied,
+    CountApplied,
+    CountDeleted,
+    Previous,
+}
+
+impl Shape {
+    /// The part of the reply that one key gives.
+    pub fn part(self, answer: Answer) -> Result<Reply, Failure> {
+        let value = |record: Option<Record>| record.map_or(Reply::Null, |record| Reply::Bulk(record.value));
+        let count = |counts: bool| Reply::Integer(counts.into());
+        let read = expect::<Option<Record>>;
+        let written = expect::<Written>;
+        Ok(match self {
+            Shape::Value | Shape::Values => value(read(answer)?),
+            Shape::Length => Reply::Integer(read(answer)?.map_or(0, |record| record.value.len() as i64)),
+            Shape::Type => Reply::Simple(read(answer)?.map_or("none", |_| "string")),
+            Shape::CountFound => count(read(answer)?.is_some()),
+            Shape::OkIfApplied => {
+                if written(answer)?.applied {
+                    OK
+                } else {
+                    Reply::Null
+                }
+            }
+            Shape::CountApplied => count(written(answer)?.applied),
+            Shape::CountDeleted => count(written(answer)?.existed == Some(true)),
+            Shape::Previous => value(written(answer)?.previous),
+        })
+    }
+
+    pub fn writes(self) -> bool {
+        matches!(self, Shape::OkIfApplied | Shape::CountApplied | Shape::CountDeleted | Shape::Previous)
+    }
+}
+
+/// A reply that is put together as the answers for its keys come in.
+pub(super) struct Gathering {
+    pub shape: Shape,
+    missing: usize,
+    so_far: Reply,
+    failure: Option<Failure>,
+    any_succeeded: bool,
+}
+
+impl Gathering {
+    pub fn new(shape: Shape, keys: usize) -> Gathering {
+        let so_far = if shape == Shape::Values { Reply::Array(vec![Reply::Null; keys]) } else { Reply::Null };
+        Gathering { shape, missing: keys, so_far, failure: None, any_succeeded: false }
+    }
+
+    /// Returns the reply once every key has its part.
+    pub fn add(&mut self, place: usize, part: Result<Reply, Failure>) -> Option<Reply> {
+        self.any_succeeded |= part.is_ok();
+        match (part, &mut self.so_far) {
+            (Err(_), _) if self.failure == Some(Failure::OutcomeUnknown) => {}
+            (Err(failure), _) => self.failure = Some(failure),
+            (Ok(part), Reply::Array(parts)) => parts[place] = part,
+            (Ok(Reply::Integer(more)), Reply::Integer(sum)) => *sum += more,
+            (Ok(part), whole) => *whole = part,
+        }
+        self.missing -= 1;
+        (self.missing == 0).then(|| match self.failure {
+            None => std::mem::replace(&mut self.so_far, Reply::Null),
+            Some(failure) if self.any_succeeded && self.shape.writes() => {
+                Reply::error(format!("UNKNOWN the command took effect on only some of its keys: {failure}"))
+            }
+            Some(failure) => failure.into(),
+        })
+    }
+}

@@ -1,0 +1,82 @@
+//! `SCAN`. Its cursor is the top 64 bits of the next ID to list.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ringkeep_core::{Failure, Id, KEY_LEN_MAX, Span};
+use tokio::time::{Instant, timeout};
+
+use super::glob::glob_matches;
+use super::parser::parse_number;
+use super::reply::{Reply, SYNTAX_ERROR};
+use crate::service::Service;
+
+const COUNT_DEFAULT: usize = 10;
+const COUNT_MAX: usize = 1000;
+/// How long one call goes on through empty ranges in search of its count.
+const EFFORT: Duration = Duration::from_millis(500);
+
+pub(super) struct Scan {
+    cursor: u64,
+    count: usize,
+    pattern: Option<Bytes>,
+    /// False if `TYPE` names something that no key here is.
+    wants_strings: bool,
+}
+
+fn cursor_of(id: Id) -> u64 {
+    (id.0 >> 64) as u64
+}
+
+impl Scan {
+    pub fn parse(cursor: &[u8], options: &[Bytes]) -> Result<Scan, Reply> {
+        let cursor = parse_number(cursor).ok_or(Reply::error("ERR invalid cursor"))?;
+        let mut scan = Scan { cursor, count: COUNT_DEFAULT, pattern: None, wants_strings: true };
+        for option in options.chunks(2) {
+            let [name, value] = option else { return Err(SYNTAX_ERROR) };
+            match &name.to_ascii_lowercase()[..] {
+                b"match" if value.len() > 2 * KEY_LEN_MAX => {
+                    return Err(Reply::error(format!("ERR patterns are at most {} bytes", 2 * KEY_LEN_MAX)));
+                }
+                b"match" => scan.pattern = Some(value.clone()),
+                b"type" => scan.wants_strings = value.eq_ignore_ascii_case(b"string"),
+                b"count" => match parse_number::<i64>(value) {
+                    Some(count @ 1..) => scan.count = (count as usize).min(COUNT_MAX),
+                    Some(_) => return Err(SYNTAX_ERROR),
+                    None => return Err(Reply::error("ERR value is not an integer or out of range")),
+                },
+                _ => return Err(SYNTAX_ERROR),
+            }
+        }
+        Ok(scan)
+    }
+
+    pub async fn run(self, service: Arc<Service>) -> Reply {
+        let page = timeout(service.deadline(), self.page(&service)).await;
+        page.unwrap_or(Err(Failure::Unavailable)).unwrap_or_else(Reply::from)
+    }
+
+    async fn page(&self, service: &Service) -> Result<Reply, Failure> {
+        let (started, mut keys) = (Instant::now(), Vec::new());
+        let mut from = Id(u128::from(self.cursor) << 64);
+        let cursor = loop {
+            let limit = self.count.saturating_sub(keys.len()) + 1;
+            let page = service.scan(Span::new(from, Id::MAX), limit as u32, true).await?;
+            keys.extend(page.records.into_iter().map(|record| record.key));
+            let Some(next) = page.next else { break 0 };
+            // A page may end among the IDs that the old cursor stands for, and the cursor must move.
+            if cursor_of(next) > self.cursor && (keys.len() > self.count || started.elapsed() > EFFORT) {
+                // The next call lists these.
+                while keys.pop_if(|key| cursor_of(Id::of_key(key)) == cursor_of(next)).is_some() {}
+                break cursor_of(next);
+            }
+            from = next;
+        };
+        keys.retain(|key| {
+            self.wants_strings && self.pattern.as_ref().is_none_or(|pattern| glob_matches(pattern, key))
+        });
+        let keys = keys.into_iter().map(Reply::Bulk).collect();
+        Ok(Reply::Array(vec![Reply::text(cursor.to_string()), Reply::Array(keys)]))
+    }
+}

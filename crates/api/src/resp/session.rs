@@ -1,0 +1,232 @@
+//! A connection's settings, and the commands that touch no key.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+
+use bytes::Bytes;
+use ringkeep_core::Failure;
+
+use super::commands::{COMMANDS, Command, Plan, refuse, unsupported, wrong_arity};
+use super::glob::glob_matches;
+use super::parser::{Parsed, parse_number};
+use super::reply::{Dialect, OK, Reply, SYNTAX_ERROR, quote};
+use crate::access::Right;
+use crate::service::Service;
+
+/// The Redis release whose replies these follow. Clients choose their features by it.
+const REDIS_VERSION: &str = "7.0.0";
+const NAME_LEN_MAX: usize = 256;
+/// What Redis's settings would say of a store that syncs every write and evicts nothing.
+const SETTINGS: [(&str, &str); 5] = [
+    ("save", ""),
+    ("appendonly", "yes"),
+    ("appendfsync", "always"),
+    ("databases", "1"),
+    ("maxmemory-policy", "noeviction"),
+];
+
+type Planned = Result<Plan, Reply>;
+
+pub(super) struct Session {
+    service: Arc<Service>,
+    pub dialect: Dialect,
+    pub right: Right,
+    id: i64,
+    name: Option<Bytes>,
+    /// Clients send a transaction whole, without waiting to hear that `MULTI` was refused.
+    in_refused_transaction: bool,
+}
+
+impl Session {
+    pub fn new(service: Arc<Service>) -> Session {
+        static NEXT_ID: AtomicI64 = AtomicI64::new(1);
+        Session {
+            dialect: Dialect::Resp2,
+            right: service.tokens.right_of(None),
+            id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
+            name: None,
+            in_refused_transaction: false,
+            service,
+        }
+    }
+
+    pub fn plan(&mut self, parsed: Parsed<'_>) -> Plan {
+        match parsed {
+            Parsed::Command(words) => self.dispatch(&words[0], &words[1..]).unwrap_or_else(Plan::Reply),
+            Parsed::ArgumentTooLong => Plan::Reply(Failure::ValueLength.into()),
+            Parsed::CommandTooLong => Plan::Reply(Reply::error("ERR the command is too long; split it up")),
+        }
+    }
+
+    fn dispatch(&mut self, name: &[u8], args: &[Bytes]) -> Planned {
+        let is = |word: &str| name.eq_ignore_ascii_case(word.as_bytes());
+        // A web page can make a browser send HTTP here, with commands in its body.
+        if is("post") || is("host:") {
+            self.service.metrics.denied.inc();
+            return Ok(Plan::Quit(Reply::error("ERR this port speaks the Redis protocol, not HTTP")));
+        }
+        let command = Command::find(name);
+        if command.map_or(Right::Read, |command| command.needs) > self.right {
+            self.service.metrics.denied.inc();
+            return Err(Reply::error(match self.right {
+                Right::None => "NOAUTH Authentication required.",
+                _ => "NOPERM this token may only read",
+            }));
+        }
+        if is("exec") || is("discard") {
+            return match (std::mem::take(&mut self.in_refused_transaction), is("exec")) {
+                (true, true) => {
+                    Err(Reply::error("EXECABORT Transaction discarded because MULTI is not supported."))
+                }
+                (true, false) => Ok(Plan::Reply(OK)),
+                (false, true) => Err(Reply::error("ERR EXEC without MULTI")),
+                (false, false) => Err(Reply::error("ERR DISCARD without MULTI")),
+            };
+        }
+        if self.in_refused_transaction && !is("quit") && !is("reset") {
+            return Err(Reply::error("ERR not run, because MULTI is not supported; send DISCARD"));
+        }
+        self.in_refused_transaction = is("multi");
+        command.ok_or_else(|| refuse(name))?.plan(self, args)
+    }
+
+    pub fn ping(&mut self, args: &[Bytes]) -> Planned {
+        match args {
+            [] => Ok(Plan::Reply(Reply::Simple("PONG"))),
+            [message] => Ok(Plan::Reply(Reply::text(message.to_vec()))),
+            _ => Err(wrong_arity("ping")),
+        }
+    }
+
+    pub fn auth(&mut self, args: &[Bytes]) -> Planned {
+        match args {
+            [_] if !self.service.tokens.are_needed() => {
+                return Err(Reply::error("ERR AUTH <password> called without any password configured"));
+            }
+            [token] => self.log_in(b"default", token)?,
+            [user, token] => self.log_in(user, token)?,
+            _ => return Err(SYNTAX_ERROR),
+        }
+        Ok(Plan::Reply(OK))
+    }
+
+    fn log_in(&mut self, user: &[u8], token: &[u8]) -> Result<(), Reply> {
+        let right = self.service.tokens.right_of(Some(token));
+        if user != b"default" || right == Right::None {
+            self.service.metrics.denied.inc();
+            return Err(Reply::error("WRONGPASS invalid username-password pair or user is disabled."));
+        }
+        self.right = right;
+        Ok(())
+    }
+
+    pub fn hello(&mut self, args: &[Bytes]) -> Planned {
+        let dialect = match args.first().map(|version| parse_number::<i64>(version)) {
+            None => self.dialect,
+            Some(Some(2)) => Dialect::Resp2,
+            Some(Some(3)) => Dialect::Resp3,
+            Some(Some(_)) => return Err(Reply::error("NOPROTO unsupported protocol version")),
+            Some(None) => return Err(Reply::error("ERR Protocol version is not an integer or out of range")),
+        };
+        let mut options = args.get(1..).unwrap_or_default();
+        while let [option, rest @ ..] = options {
+            options = match (&option.to_ascii_lowercase()[..], rest) {
+                (b"auth", [user, token, rest @ ..]) => self.log_in(user, token).map(|()| rest)?,
+                (b"setname", [name, rest @ ..]) => self.set_name(name).map(|()| rest)?,
+                _ => return Err(Reply::error(format!("ERR Syntax error in HELLO option {}", quote(option)))),
+            };
+        }
+        if self.right == Right::None {
+            return Err(Reply::error("NOAUTH send AUTH first, or HELLO <version> AUTH default <token>"));
+        }
+        self.dialect = dialect;
+        Ok(Plan::Reply(Reply::Map(vec![
+            ("server", Reply::text("ringkeep")),
+            ("version", Reply::text(REDIS_VERSION)),
+            ("proto", Reply::Integer(dialect as i64)),
+            ("id", Reply::Integer(self.id)),
+            ("mode", Reply::text("standalone")),
+            ("role", Reply::text("master")),
+            ("modules", Reply::Array(Vec::new())),
+        ])))
+    }
+
+    fn set_name(&mut self, name: &[u8]) -> Result<(), Reply> {
+        if name.len() > NAME_LEN_MAX || !name.iter().all(u8::is_ascii_graphic) {
+            return Err(Reply::error(format!(
+                "ERR a name is up to {NAME_LEN_MAX} printable bytes, with no spaces"
+            )));
+        }
+        self.name = (!name.is_empty()).then(|| Bytes::copy_from_slice(name));
+        Ok(())
+    }
+
+    pub fn select(&mut self, args: &[Bytes]) -> Planned {
+        match parse_number::<i64>(&args[0]) {
+            Some(0) => Ok(Plan::Reply(OK)),
+            Some(_) => Err(Reply::error("ERR DB index is out of range")),
+            None => Err(Reply::error("ERR value is not an integer or out of range")),
+        }
+    }
+
+    pub fn client(&mut self, args: &[Bytes]) -> Planned {
+        Ok(Plan::Reply(match (&args[0].to_ascii_lowercase()[..], &args[1..]) {
+            (b"setname", [name]) => self.set_name(name).map(|()| OK)?,
+            (b"getname", []) => self.name.clone().map_or(Reply::Null, Reply::Bulk),
+            (b"setinfo", [_, _]) => OK,
+            (b"id", []) => Reply::Integer(self.id),
+            _ => unsupported(
+                &args[0],
+                "CLIENT takes SETNAME <name>, GETNAME, SETINFO <attribute> <value> and ID",
+            ),
+        }))
+    }
+
+    pub fn command(&mut self, args: &[Bytes]) -> Planned {
+        let subcommand = args.first().map_or(b"info".to_vec(), |word| word.to_ascii_lowercase());
+        Ok(Plan::Reply(match (&subcommand[..], args.get(1..).unwrap_or_default()) {
+            (b"info", []) => Reply::Array(COMMANDS.iter().map(Command::describe).collect()),
+            (b"info", names) if names.len() <= COMMANDS.len() => Reply::Array(
+                names.iter().map(|name| Command::find(name).map_or(Reply::Null, Command::describe)).collect(),
+            ),
+            (b"list", []) => Reply::Array(COMMANDS.iter().map(|command| Reply::text(command.name)).collect()),
+            (b"count", []) => Reply::Integer(COMMANDS.len() as i64),
+            // Refused DOCS, redis-cli uses the help that it was built with.
+            _ => unsupported(&subcommand, "COMMAND takes INFO, LIST and COUNT"),
+        }))
+    }
+
+    pub fn config(&mut self, args: &[Bytes]) -> Planned {
+        if !args[0].eq_ignore_ascii_case(b"get") {
+            return Err(unsupported(&args[0], "a node's settings are its flags"));
+        }
+        if args.len() == 1 {
+            return Err(wrong_arity("config|get"));
+        }
+        let patterns: Vec<_> = args[1..].iter().map(|pattern| pattern.to_ascii_lowercase()).collect();
+        let asked = |name: &str| patterns.iter().any(|pattern| glob_matches(pattern, name.as_bytes()));
+        let settings = SETTINGS.into_iter().filter(|(name, _)| asked(name));
+        Ok(Plan::Reply(Reply::Map(settings.map(|(name, value)| (name, Reply::text(value))).collect())))
+    }
+
+    pub fn info(&mut self, _sections: &[Bytes]) -> Planned {
+        let report = self.service.node.report();
+        Ok(Plan::Reply(Reply::text(format!(
+            "# Server\r\nredis_version:{REDIS_VERSION}\r\nredis_mode:standalone\r\nserver_name:ringkeep\r\n\
+             ringkeep_version:{}\r\nuptime_in_seconds:{}\r\n\r\n# Persistence\r\nloading:{}\r\n\r\n\
+             # Replication\r\nrole:master\r\n\r\n# Cluster\r\ncluster_enabled:0\r\n",
+            report.version,
+            report.uptime.as_secs(),
+            u8::from(!self.service.node.is_ready()),
+        ))))
+    }
+
+    pub fn reset(&mut self, _: &[Bytes]) -> Planned {
+        *self = Session { id: self.id, ..Session::new(self.service.clone()) };
+        Ok(Plan::Reply(Reply::Simple("RESET")))
+    }
+
+    pub fn quit(&mut self, _: &[Bytes]) -> Planned {
+        Ok(Plan::Quit(OK))
+    }
+}

@@ -1,0 +1,279 @@
+//! Runs one client's gets and writes: many keys at once, and each key's in the order given.
+//!
+//! Each key has a lane of steps. A write runs alone, at the head of its lane. Gets overlap, and one
+//! that may have overtaken the get before it is made again. Neighbours that are still waiting merge:
+//! gets share one read, and of plain puts only the last is sent, since nobody could see the others.
+
+use std::collections::{HashMap, VecDeque};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use ringkeep_core::{Answer, Change, Failure, Request, Response, Version, Write};
+use ringkeep_node::Call;
+use smallvec::{SmallVec, smallvec};
+use tokio::task::coop::{Unconstrained, unconstrained};
+use tokio::time::{Instant, Sleep, sleep_until};
+
+use crate::metrics::Operation;
+use crate::service::{Service, value_bytes};
+
+const CALLS_MAX: usize = 1024;
+/// Fewer calls run at once when values are large, so that their answers come to about this much.
+const WINDOW_BYTES: usize = 8 << 20;
+const VALUE_BYTES_FIRST_GUESS: usize = 64 << 10;
+/// A step that waited longer than this for its turn can't rely on the call's own deadline.
+const WAIT_NEGLIGIBLE: Duration = Duration::from_millis(50);
+
+/// Names a request to whoever submitted it.
+pub(crate) type Tag = (u64, u32);
+
+pub(crate) enum Action {
+    Get(Bytes),
+    Write(Write),
+}
+
+impl Action {
+    fn key(&self) -> &Bytes {
+        match self {
+            Action::Get(key) | Action::Write(Write { key, .. }) => key,
+        }
+    }
+
+    fn is_get(&self) -> bool {
+        matches!(self, Action::Get(_))
+    }
+
+    fn is_plain_put(&self) -> bool {
+        matches!(self, Action::Write(Write { change: Change::Put(_), conditions, wants_previous: false, .. })
+            if conditions.is_empty())
+    }
+
+    fn request(&self) -> Request {
+        match self {
+            Action::Get(key) => Request::Get { key: key.clone() },
+            Action::Write(write) => Request::Write(write.clone()),
+        }
+    }
+}
+
+enum State {
+    Waiting,
+    Running { serial: u64 },
+    Answered(Answer),
+}
+
+struct Step {
+    action: Action,
+    tags: SmallVec<[Tag; 1]>,
+    arrived: Instant,
+    state: State,
+    /// Whether it started before the step ahead of it had ended.
+    overlapped: bool,
+}
+
+#[derive(Default)]
+struct Lane {
+    steps: VecDeque<Step>,
+    /// What the latest get found, if no write has run since.
+    last_read: Option<Option<Version>>,
+}
+
+pub(crate) struct Sequencer {
+    service: Arc<Service>,
+    lanes: HashMap<Bytes, Lane>,
+    /// Keys whose lanes may have a step to start.
+    due: VecDeque<Bytes>,
+    running: FuturesUnordered<Running>,
+    answers: VecDeque<(Tag, Answer)>,
+    serial: u64,
+    unanswered: usize,
+    /// A decaying maximum of the sizes of values read.
+    value_bytes: usize,
+}
+
+impl Sequencer {
+    pub fn new(service: Arc<Service>) -> Sequencer {
+        Sequencer {
+            service,
+            lanes: HashMap::new(),
+            due: VecDeque::new(),
+            running: FuturesUnordered::new(),
+            answers: VecDeque::new(),
+            serial: 0,
+            unanswered: 0,
+            value_bytes: VALUE_BYTES_FIRST_GUESS,
+        }
+    }
+
+    /// Whether a request for a new key would start at once.
+    pub fn has_room(&self) -> bool {
+        self.unanswered < self.window()
+    }
+
+    fn window(&self) -> usize {
+        (WINDOW_BYTES / self.value_bytes.max(1)).min(CALLS_MAX)
+    }
+
+    /// Gives back the room that a burst took.
+    pub fn shrink(&mut self, kept: usize) {
+        self.lanes.shrink_to(kept);
+        self.due.shrink_to(kept);
+        self.answers.shrink_to(kept);
+    }
+
+    /// Nothing starts until the next poll, so that what arrives together can merge.
+    pub fn submit(&mut self, tag: Tag, action: Action, arrived: Instant) {
+        self.unanswered += 1;
+        let steps = &mut self.lanes.entry(action.key().clone()).or_default().steps;
+        if let Some(last @ Step { state: State::Waiting, .. }) = steps.back_mut()
+            && (last.action.is_get() && action.is_get()
+                || last.action.is_plain_put() && action.is_plain_put())
+        {
+            last.action = action;
+            last.tags.push(tag);
+            return;
+        }
+        self.due.push_back(action.key().clone());
+        if steps.is_empty() {
+            steps.reserve_exact(1);
+        }
+        steps.push_back(Step {
+            action,
+            tags: smallvec![tag],
+            arrived,
+            state: State::Waiting,
+            overlapped: false,
+        });
+    }
+
+    /// The next answer, in any order, or `None` once all have been given.
+    pub fn poll_answer(&mut self, cx: &mut Context<'_>) -> Poll<Option<(Tag, Answer)>> {
+        loop {
+            if let Some(answer) = self.answers.pop_front() {
+                self.unanswered -= 1;
+                return Poll::Ready(Some(answer));
+            }
+            while self.running.len() < self.window()
+                && let Some(key) = self.due.pop_front()
+            {
+                self.start(&key);
+            }
+            if self.answers.is_empty() {
+                let Some((key, serial, answer)) = ready!(self.running.poll_next_unpin(cx)) else {
+                    return Poll::Ready(None);
+                };
+                self.finish(key, serial, answer);
+            }
+        }
+    }
+
+    fn start(&mut self, key: &Bytes) {
+        let Some(lane) = self.lanes.get_mut(key) else { return };
+        let (deadline, mut gave_up) = (self.service.deadline(), false);
+        for (place, step) in lane.steps.iter_mut().enumerate() {
+            let is_get = step.action.is_get();
+            if matches!(step.state, State::Waiting) && (is_get || place == 0) {
+                let waited = step.arrived.elapsed();
+                if waited > deadline.mul_f32(0.9) {
+                    // So late a write would most likely end as "unknown". This way it is "not applied".
+                    step.state = State::Answered(Err(Failure::Unavailable));
+                    gave_up = true;
+                } else {
+                    self.serial += 1;
+                    (step.state, step.overlapped) = (State::Running { serial: self.serial }, place > 0);
+                    self.running.push(Running {
+                        key: key.clone(),
+                        serial: self.serial,
+                        call: unconstrained(self.service.node.call(step.action.request())),
+                        expiry: (waited > WAIT_NEGLIGIBLE)
+                            .then(|| Box::pin(sleep_until(step.arrived + deadline))),
+                        on_expiry: if is_get { Failure::Unavailable } else { Failure::OutcomeUnknown },
+                    });
+                }
+            }
+            if !is_get {
+                break;
+            }
+        }
+        if gave_up {
+            self.deliver(key.clone());
+        }
+    }
+
+    fn finish(&mut self, key: Bytes, serial: u64, answer: Answer) {
+        self.value_bytes = value_bytes(&answer).max(self.value_bytes - self.value_bytes / 8);
+        let mut steps = self.lanes.get_mut(&key).into_iter().flat_map(|lane| &mut lane.steps);
+        if let Some(step) =
+            steps.find(|step| matches!(step.state, State::Running { serial: own } if own == serial))
+        {
+            step.state = State::Answered(answer);
+            self.deliver(key);
+        }
+    }
+
+    /// Passes on the answers at the head of a lane.
+    fn deliver(&mut self, key: Bytes) {
+        let Some(lane) = self.lanes.get_mut(&key) else { return };
+        while let Some(mut step) = lane.steps.pop_front_if(|step| matches!(step.state, State::Answered(_))) {
+            let State::Answered(answer) = std::mem::replace(&mut step.state, State::Waiting) else { break };
+            if let Ok(Response::Value(record)) = &answer {
+                let read = record.as_ref().map(|record| record.version);
+                if step.overlapped && lane.last_read.is_some_and(|earlier| earlier != read) {
+                    // One new read serves every get behind it too, or a busy key would never catch up.
+                    while let Some(later) = lane.steps.pop_front_if(|step| step.action.is_get()) {
+                        step.tags.extend(later.tags);
+                    }
+                    lane.steps.push_front(step);
+                    break;
+                }
+                lane.last_read = Some(read);
+            } else if !step.action.is_get() {
+                lane.last_read = None;
+            }
+            let (operation, wait) = (Operation::of_action(&step.action), step.arrived.elapsed());
+            let copies = std::iter::repeat_n(answer, step.tags.len());
+            for (place, (&tag, mut answer)) in step.tags.iter().zip(copies).enumerate() {
+                if let Ok(Response::Written(written)) = &mut answer {
+                    written.existed = if place == 0 { written.existed } else { Some(true) };
+                    written.version = written.version.filter(|_| place + 1 == step.tags.len());
+                }
+                self.service.metrics.record(operation, &answer, wait);
+                self.answers.push_back((tag, answer));
+            }
+        }
+        if lane.steps.is_empty() {
+            self.lanes.remove(&key);
+        } else {
+            self.due.push_back(key);
+        }
+    }
+}
+
+struct Running {
+    key: Bytes,
+    serial: u64,
+    /// Tokio's task budget would make a large set of ready calls spin, and the socket already yields.
+    call: Unconstrained<Call>,
+    expiry: Option<Pin<Box<Sleep>>>,
+    on_expiry: Failure,
+}
+
+impl Future for Running {
+    type Output = (Bytes, u64, Answer);
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
+        let answer = match self.call.poll_unpin(cx) {
+            Poll::Ready(answer) => answer,
+            Poll::Pending if self.expiry.as_mut().is_some_and(|expiry| expiry.poll_unpin(cx).is_ready()) => {
+                Err(self.on_expiry)
+            }
+            Poll::Pending => return Poll::Pending,
+        };
+        Poll::Ready((std::mem::take(&mut self.key), self.serial, answer))
+    }
+}

@@ -1,0 +1,87 @@
+//! What both ports share.
+
+use bytes::Bytes;
+use ringkeep_core::{
+    Answer, Change, Condition, Failure, KEY_LEN_MAX, Located, Page, Record, Request, Response, Span, Status,
+    Write, Written,
+};
+use ringkeep_node::Handle;
+use tokio::time::Instant;
+
+use crate::access::Tokens;
+use crate::check::Checker;
+use crate::memory::Pool;
+use crate::metrics::{Metrics, Operation};
+
+pub(crate) struct Service {
+    pub node: Handle,
+    pub tokens: Tokens,
+    pub pool: Pool,
+    pub metrics: Metrics,
+    pub checker: Checker,
+}
+
+impl Service {
+    pub fn new(node: Handle, tokens: Tokens) -> Service {
+        Service { node, tokens, pool: Pool::default(), metrics: Metrics::new(), checker: Checker::default() }
+    }
+
+    pub fn deadline(&self) -> std::time::Duration {
+        std::time::Duration::from_millis(9900)
+    }
+
+    /// Makes a request for a client, and counts it.
+    pub async fn call<T: Expected>(&self, request: Request) -> Result<T, Failure> {
+        let (operation, started) = (Operation::of(&request), Instant::now());
+        let answer = self.node.call(request).await;
+        self.metrics.record(operation, &answer, started.elapsed());
+        expect(answer)
+    }
+
+    pub async fn scan(&self, span: Span, limit: u32, keys_only: bool) -> Result<Page, Failure> {
+        self.call(Request::Scan { span, limit, keys_only }).await
+    }
+}
+
+/// What one kind of request is answered with.
+pub(crate) trait Expected: Sized {
+    fn take(response: Response) -> Option<Self>;
+}
+
+macro_rules! expected {
+    ($($variant:ident => $type:ty),*) => {$(
+        impl Expected for $type {
+            fn take(response: Response) -> Option<Self> {
+                match response {
+                    Response::$variant(inner) => Some(inner),
+                    _ => None,
+                }
+            }
+        }
+    )*};
+}
+
+expected!(Value => Option<Record>, Written => Written, Page => Page, Located => Located, Status => Box<Status>);
+
+/// An answer of the wrong kind tells nothing about what happened.
+pub(crate) fn expect<T: Expected>(answer: Answer) -> Result<T, Failure> {
+    T::take(answer?).ok_or(Failure::OutcomeUnknown)
+}
+
+pub(crate) fn check_key(key: &[u8]) -> Result<(), Failure> {
+    if (1..=KEY_LEN_MAX).contains(&key.len()) { Ok(()) } else { Err(Failure::KeyLength) }
+}
+
+pub(crate) fn write(key: Bytes, change: Change, conditions: Vec<Condition>) -> Write {
+    Write { key, change, conditions, wants_previous: false }
+}
+
+/// The bytes of stored values that an answer carries.
+pub(crate) fn value_bytes(answer: &Answer) -> usize {
+    match answer {
+        Ok(Response::Value(Some(record)) | Response::Written(Written { previous: Some(record), .. })) => {
+            record.value.len()
+        }
+        _ => 0,
+    }
+}
