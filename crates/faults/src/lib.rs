@@ -1,1 +1,0 @@
-//! Ringkeep's fault suite on real processes.

@@ -1,0 +1,156 @@
+//! The fault suite: rings of real `ringkeep` processes, under load and under faults, held to every promise.
+//!
+//! It judges only from outside: by what clients sent and got, and by what `locate`, `status`, `check` and
+//! the logs say.
+
+mod audit;
+mod scenarios;
+mod survey;
+mod system;
+mod trial;
+mod wire;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Mutex;
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+
+use scenarios::Scenario;
+use trial::{Figures, Site, Trial};
+
+/// The full suite must move this many ranges.
+const RANGE_MOVES_MIN: u64 = 10_000;
+const REPORT_LINES_SHOWN: usize = 12;
+
+/// Runs rings of real processes under load and faults, and checks every promise from outside
+#[derive(Parser)]
+struct Args {
+    /// Run only the scenarios whose names contain one of these
+    filters: Vec<String>,
+    /// Fewer and smaller scenarios, for CI
+    #[arg(long)]
+    short: bool,
+    /// List the scenarios, and run none
+    #[arg(long)]
+    list: bool,
+    /// Scenarios to run at once [default: half the cores]
+    #[arg(long, short, value_parser = clap::value_parser!(u16).range(1..))]
+    jobs: Option<u16>,
+    /// Times to run each scenario. Every run draws new node IDs and keys
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    repeat: u16,
+    /// The program to test [default: `ringkeep`, beside this one]
+    #[arg(long)]
+    binary: Option<PathBuf>,
+    /// Where the rings live. A failed scenario leaves its report, history, logs and data here
+    #[arg(long, default_value = "target/faults")]
+    dir: PathBuf,
+    /// Each ring takes ports from here up, on a loopback address of its own
+    #[arg(long, default_value_t = 22_000)]
+    base_port: u16,
+}
+
+enum Ending {
+    Passed(Figures),
+    Failed(Figures, String),
+    Skipped(String),
+}
+
+fn main() -> Result<ExitCode> {
+    let args = Args::parse();
+    let is_wanted = |scenario: &&Scenario| match args.filters.as_slice() {
+        [] => scenario.in_short || !args.short,
+        filters => filters.iter().any(|filter| scenario.name.contains(filter)),
+    };
+    let chosen: Vec<&Scenario> = scenarios::ALL.iter().filter(is_wanted).collect();
+    ensure!(!chosen.is_empty(), "no scenario matches {:?}; --list shows them all", args.filters);
+    if args.list {
+        chosen.iter().for_each(|scenario| println!("{:24} {}", scenario.name, scenario.story));
+        return Ok(ExitCode::SUCCESS);
+    }
+    let start = Instant::now();
+    let endings = run_all(&args, &chosen)?;
+    let (mut passed, mut failed, mut skipped, mut requests, mut moves) = (0, 0, 0, 0, 0);
+    for ending in &endings {
+        match ending {
+            Ending::Passed(figures) => {
+                (passed, requests, moves) =
+                    (passed + 1, requests + figures.requests, moves + figures.range_moves);
+            }
+            Ending::Failed(..) => failed += 1,
+            Ending::Skipped(_) => skipped += 1,
+        }
+    }
+    println!("\n{passed} passed, {failed} failed, {skipped} skipped, in {:.0?}", start.elapsed());
+    println!("Those that passed made {requests} requests and at least {moves} range moves.");
+    let is_full = args.filters.is_empty() && !args.short;
+    ensure!(!is_full || moves >= RANGE_MOVES_MIN, "the full suite needs {RANGE_MOVES_MIN} range moves");
+    Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn run_all(args: &Args, chosen: &[&Scenario]) -> Result<Vec<Ending>> {
+    let binary = args.binary.clone().unwrap_or(std::env::current_exe()?.with_file_name("ringkeep"));
+    ensure!(binary.is_file(), "{} does not exist; build it, or pass --binary", binary.display());
+    let run_dir = std::path::absolute(&args.dir)?.join(std::process::id().to_string());
+    std::fs::create_dir_all(&run_dir).with_context(|| format!("cannot create {}", run_dir.display()))?;
+    let jobs = args.jobs.map_or(std::thread::available_parallelism()?.get().div_ceil(2).max(2), usize::from);
+    let queue =
+        Mutex::new(chosen.iter().flat_map(|scenario| (1..=args.repeat).map(move |run| (scenario, run))));
+    let take = || queue.lock().expect("taking a scenario does not panic").next();
+    let work = |(scenario, run): (&&Scenario, u16)| {
+        let dir = run_dir.join(format!("{}-{run}", scenario.name));
+        let site = Site { binary: binary.clone(), dir, base_port: args.base_port, short: args.short };
+        let start = Instant::now();
+        let ending = run_one(scenario, &site);
+        print!("{}", describe(scenario, &site, &ending, start.elapsed().as_secs()));
+        if !matches!(ending, Ending::Failed(..)) {
+            std::fs::remove_dir_all(&site.dir).ok();
+        }
+        ending
+    };
+    let endings = std::thread::scope(|scope| {
+        let worker = || std::iter::from_fn(take).map(work).collect::<Vec<_>>();
+        let workers: Vec<_> = (0..jobs).map(|_| scope.spawn(worker)).collect();
+        workers.into_iter().flat_map(|worker| worker.join().expect("a scenario panicked")).collect()
+    });
+    // It stays if a scenario left something in it.
+    std::fs::remove_dir(&run_dir).ok();
+    Ok(endings)
+}
+
+fn run_one(scenario: &Scenario, site: &Site) -> Ending {
+    if let Some(Err(lack)) = scenario.need.map(|need| need.probe(&site.dir)) {
+        return Ending::Skipped(format!("{lack:#}"));
+    }
+    let mut trial = match Trial::found(site, scenario.replicas) {
+        Ok(trial) => trial,
+        Err(error) => return Ending::Failed(Figures::default(), format!("{error:#}")),
+    };
+    let script = (scenario.script)(&mut trial);
+    match trial.conclude(script) {
+        (figures, report) if report.is_empty() => Ending::Passed(figures),
+        (figures, report) => Ending::Failed(figures, report),
+    }
+}
+
+fn describe(scenario: &Scenario, site: &Site, ending: &Ending, seconds: u64) -> String {
+    let line = |word, Figures { requests, failed, range_moves, slowest_healing }| {
+        format!(
+            "{word} {:24} {seconds:4} s {requests:8} requests {failed:6} failed {range_moves:5} moves, healed in {:4.1} s\n",
+            scenario.name,
+            slowest_healing.as_secs_f64(),
+        )
+    };
+    match ending {
+        Ending::Passed(figures) => line("pass", *figures),
+        Ending::Skipped(lack) => format!("skip {:24} {lack}\n", scenario.name),
+        Ending::Failed(figures, report) => {
+            let shown: String =
+                report.lines().take(REPORT_LINES_SHOWN).map(|line| format!("     {line}\n")).collect();
+            format!("{}{shown}     see {}\n", line("FAIL", *figures), site.dir.display())
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! The scenarios. Each is a script of faults; [`Trial::conclude`] then holds its record to every promise.
+
+mod cuts;
+mod disks;
+mod handoff;
+mod identity;
+mod input;
+mod marathon;
+mod membership;
+mod overload;
+mod recovery;
+mod time;
+
+use anyhow::Result;
+
+use crate::system::Need;
+use crate::trial::Trial;
+
+pub struct Scenario {
+    pub name: &'static str,
+    pub story: &'static str,
+    pub replicas: u8,
+    pub in_short: bool,
+    pub need: Option<Need>,
+    pub script: fn(&mut Trial) -> Result<()>,
+}
+
+const fn full(
+    name: &'static str,
+    replicas: u8,
+    script: fn(&mut Trial) -> Result<()>,
+    story: &'static str,
+) -> Scenario {
+    Scenario { name, story, replicas, in_short: false, need: None, script }
+}
+
+impl Scenario {
+    const fn short(self) -> Scenario {
+        Scenario { in_short: true, ..self }
+    }
+
+    const fn needs(self, need: Need) -> Scenario {
+        Scenario { need: Some(need), ..self }
+    }
+}
+
+/// Name, R, script and story. The longest come first, so that they don't run alone at the end.
+#[rustfmt::skip]
+pub const ALL: &[Scenario] = &[
+    full("marathon-gentle", 7, marathon::gentle, "thousands of range moves by joins and leaves").short(),
+    full("marathon-crowded", 3, marathon::crowded, "the same at R = 3, with several nodes on each host"),
+    full("marathon-restarts", 7, marathon::restarts, "thousands of range moves by kills and restarts"),
+    full("marathon-rough", 7, marathon::rough, "random faults of every kind, on a network with delay"),
+    full("cut-long", 5, cuts::outlasting_the_seeds, "a cut of minutes, healed after the seed is gone"),
+    full("handoff-kill-sender", 3, handoff::kill_sender, "100,000 keys move; the sender dies at each stage").short(),
+    full("handoff-kill-receiver", 3, handoff::kill_receiver, "the receiver dies at each stage"),
+    full("handoff-freeze-sender", 3, handoff::freeze_sender, "the sender freezes at each stage"),
+    full("handoff-freeze-receiver", 3, handoff::freeze_receiver, "the receiver freezes at each stage"),
+    full("handoff-cut-link", 3, handoff::cut_link, "the link between them is cut at each stage"),
+    full("deletes-moved-back", 3, handoff::deletes_moved_back, "keys deleted in a slow handoff; the range moves back").short(),
+    full("deletes-free-space", 3, disks::deletes_free_space, "deleted records give their room back"),
+    full("join-storm", 7, membership::join_storm, "500 joins a minute through one seed, which then dies").short(),
+    full("host-destroyed", 3, membership::host_destroyed, "a host that runs most of the nodes is lost").short(),
+    full("replace-all", 3, membership::replace_all, "every original node is replaced in turn"),
+    full("leave-together", 3, membership::leave_together, "all of a range's replicas leave at once").short(),
+    full("rolling-restart", 7, membership::rolling_restart, "every node is stopped and started in turn").short(),
+    full("kill-all", 5, membership::kill_all, "every node is killed at once and started again").short(),
+    full("owner-paused", 3, time::owner_paused, "an owner is replaced, then wakes to queued requests").short(),
+    full("clocks", 5, time::clocks, "wall clocks move by hours and years, both ways").short().needs(Need::Faketime),
+    full("cut-one-node", 3, cuts::one_node, "one node is cut off").short(),
+    full("cut-half", 5, cuts::half, "the ring is cut in two").short(),
+    full("cut-one-way", 5, cuts::one_way, "a node is deaf, then mute; then half the ring is").short(),
+    full("cut-neighbours", 5, cuts::neighbours, "two neighbours lose each other, and nothing flaps").short(),
+    full("disk-forgets-write", 3, disks::forgets_write, "an acknowledger's old disk returns; the other is cut off").short(),
+    full("disk-wiped", 3, disks::wiped, "a node loses its store, then its whole folder").short(),
+    full("disk-old", 5, disks::old, "each node in turn comes back from an old copy"),
+    full("disk-flip-table", 3, disks::flip_in_table, "a byte of a table is flipped").short(),
+    full("disk-flip-log", 3, disks::flip_in_log, "a byte in the middle of the log is flipped").short(),
+    full("disk-scrub", 3, disks::scrub, "a record that nobody reads rots under a running node"),
+    full("disk-full", 3, disks::full, "a disk fills, and is freed").short().needs(Need::Volume),
+    full("disk-hung", 3, disks::hung, "a disk stops answering, and resumes").short().needs(Need::Volume),
+    full("folder-copied", 3, identity::folder_copied, "two copies of a node run on opposite sides of a cut").short(),
+    full("address-new", 3, identity::new_address, "nodes come back at new addresses"),
+    full("address-swap", 5, identity::swapped_addresses, "two nodes swap addresses").short(),
+    full("address-other-ring", 3, identity::other_ring, "another ring's node takes a dead member's address"),
+    full("founder-wiped", 3, identity::founder_wiped, "the founder loses its folder").short(),
+    full("founder-first-day", 3, identity::founder_first_day, "the founder is restored from its first day").short(),
+    full("founder-second-archive", 3, identity::second_archive, "that old founder gathers nodes of its own"),
+    full("recover", 3, recovery::recover, "a lost quorum is recovered; the missing nodes return").short(),
+    full("overload-cpu", 3, overload::of_the_processor, "five times what one core can serve").short(),
+    full("overload-network", 3, overload::of_the_network, "five times what capped uplinks can carry"),
+    full("hot-key", 5, overload::hot_key, "one key is hammered while a dead node is replaced"),
+    full("slow-clients", 3, input::slow_clients, "clients that stall, trickle or never read").short(),
+    full("bad-requests", 3, input::bad_requests, "oversized and malformed input on the client ports").short(),
+    full("bad-peers", 3, input::bad_peers, "junk, replays and strangers on the peer port").short(),
+];

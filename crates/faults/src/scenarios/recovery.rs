@@ -1,0 +1,88 @@
+//! The operator's way out of a lost quorum.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use serde::Deserialize;
+
+use crate::audit::Service;
+use crate::survey::{Id, Peer, id_of_key, is_within};
+use crate::trial::{HEALING, Trial};
+use crate::wire::exchange;
+
+#[derive(Deserialize)]
+struct Check {
+    no_quorum: Vec<LostRange>,
+}
+
+#[derive(Deserialize)]
+struct LostRange {
+    end: Id,
+    waiting_for: Vec<Peer>,
+}
+
+/// `check` must fail, and name the range of the first missing node and both that it waits for.
+fn ensure_named_as_lost(trial: &mut Trial, via: usize, missing: &[Id; 2]) -> Result<()> {
+    let output = trial.command(via, &["check", "--json"])?;
+    ensure!(!output.status.success(), "`check` passes");
+    let lost = serde_json::from_slice::<Check>(&output.stdout)?.no_quorum;
+    let awaited = lost.iter().filter(|range| range.end == missing[0]).flat_map(|range| &range.waiting_for);
+    let is_named = awaited.map(|peer| &peer.id).collect::<BTreeSet<_>>() == missing.iter().collect();
+    ensure!(is_named, "`check` says {}", String::from_utf8_lossy(&output.stdout));
+    Ok(())
+}
+
+/// Every write in the history reaches every replica before the cut, so recovery may lose none of them.
+/// The write that it does lose is kept out of the history.
+pub fn recover(trial: &mut Trial) -> Result<()> {
+    trial.begin(7)?;
+    trial.await_in_step()?;
+    let order = trial.ring_order_from_longest()?;
+    let (missing, survivors) = order.split_at(2);
+    let ((start, end), via) = (trial.range_of(missing[0])?, survivors[1]);
+    let missing_ids = [end.clone(), trial.status(missing[1])?.id];
+    let lost_key = (0..).map(|n| format!("lost-{n}")).find(|key| is_within(&id_of_key(key), &start, &end));
+    let lost_key = lost_key.expect("the search has no end");
+
+    trial.expect(Service::Honest);
+    trial.isolate(missing)?;
+    missing.iter().for_each(|&node| trial.ring.targets().remove(trial.ring.nodes[node].spec.endpoint));
+    trial.start_traffic();
+    let (status, body) = exchange(trial.spec(missing[0]).endpoint.http, "PUT", &lost_key, b"only here")?;
+    ensure!(status < 300, "two of three replicas took no write: {body}");
+    trial.within(HEALING, "`check` names the range with no quorum", |trial| {
+        ensure_named_as_lost(trial, via, &missing_ids)
+    })?;
+
+    let [authority, keyless] = [0, 1].map(|node| trial.spec(node).data.display().to_string());
+    let refusals =
+        [("with no key", &["--data", &keyless, "--yes"][..]), ("unasked", &["--data", &authority])];
+    for (how, args) in refusals {
+        ensure!(!trial.command(via, &[&["recover"], args].concat())?.status.success(), "recovered {how}");
+        ensure_named_as_lost(trial, via, &missing_ids)?;
+    }
+    trial.fault("recover");
+    let output = trial.command(via, &["recover", "--data", &authority, "--yes"])?;
+    let said = String::from_utf8_lossy(&output.stderr);
+    ensure!(
+        output.status.success() && said.contains("lost"),
+        "`recover` ended with {}: {said}",
+        output.status
+    );
+    trial.await_healed_among(survivors, std::time::Duration::ZERO)?;
+    trial.expect(Service::Available);
+    trial.get_all(survivors, &trial.history.keys_held())?;
+
+    trial.mend_cuts()?;
+    trial.await_healed()?;
+    for &node in missing {
+        ensure!(trial.status(node)?.has_set_aside, "node {node} set nothing aside");
+        trial.stop(node)?;
+        let data = trial.spec(node).data.display().to_string();
+        let records = trial.ring.run(&["set-aside", "--data", &data])?;
+        ensure!(records.contains(&lost_key), "node {node} deleted a write that recovery passed over");
+        trial.start(node)?;
+        trial.await_healed()?;
+    }
+    Ok(())
+}

@@ -1,0 +1,66 @@
+//! Nodes for which time jumps.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use ringkeep_load::Action;
+
+use crate::system::WallClock;
+use crate::trial::Trial;
+
+pub fn owner_paused(trial: &mut Trial) -> Result<()> {
+    trial.begin(6)?;
+    let owner = trial.ring_order_from_longest()?[0];
+    let (start, end) = trial.range_of(owner)?;
+    let keys = trial.new_keys(&start, &end, 60);
+    let others = trial.all_but(&[owner]);
+    for _ in 0..trial.scaled(1, 3) {
+        trial.put_all(&[owner], &keys)?;
+        trial.get_all(&[owner], &keys)?;
+        trial.pause(owner);
+        // These wait in the paused owner's peer socket.
+        let mut queued = trial.force(others[0], &keys[..20], || Action::Put(rand::random()))?;
+        trial.await_healed_among(&others, Duration::ZERO)?;
+        trial.put_all(&others, &keys)?;
+        trial.delete_all(&others, &keys[50..])?;
+        trial.collect(std::mem::take(&mut queued));
+        // And these on its client port, where all that it remembers is stale.
+        queued.extend(trial.force(owner, &keys[20..], || Action::Get)?);
+        queued.extend(trial.force(owner, &keys[20..30], || Action::Put(rand::random()))?);
+        trial.resume(owner);
+        trial.collect(queued);
+        trial.get_all(&others, &keys)?;
+        trial.await_healed()?;
+    }
+    Ok(())
+}
+
+pub fn clocks(trial: &mut Trial) -> Result<()> {
+    const OFFSETS: [&str; 4] = ["+5h", "-7h", "+10y", "-20y"];
+    let mut clocks = Vec::new();
+    for _ in 0..6 {
+        let node = trial.create()?;
+        let clock = WallClock::new(trial.path(&format!("node{node}.clock")))?;
+        trial.spec(node).env.extend(clock.environment()?);
+        trial.start(node)?;
+        clocks.push((node, clock));
+    }
+    trial.begin(7)?;
+    for round in 0..trial.scaled(2, OFFSETS.len()) {
+        trial.note("move the clocks");
+        for (node, clock) in &clocks {
+            clock.set(OFFSETS[(node + round) % OFFSETS.len()])?;
+        }
+        trial.run_for(4);
+        // A node that starts with a wrong clock, after a run with another.
+        let (node, _) = clocks[round + 1];
+        trial.kill(&[node]);
+        trial.start_and_question(node, &trial.sample_keys())?;
+        trial.await_healed()?;
+    }
+    // A newcomer whose clock is decades behind, through seeds whose clocks are wrong too.
+    let (node, clock) = (trial.create()?, WallClock::new(trial.path("newcomer.clock"))?);
+    clock.set("-20y")?;
+    trial.spec(node).env.extend(clock.environment()?);
+    trial.start(node)
+}

@@ -1,0 +1,239 @@
+//! Promises 7 and 8, judged from every node's `status` and `locate`.
+//!
+//! The shapes and the placement rule are written out here, and not taken from the product, so that a
+//! mistake there can't excuse itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, ensure};
+use serde::Deserialize;
+use sha2::{Digest, Sha256};
+
+/// Lower-case hex of one width, so it sorts as text.
+pub type Id = String;
+
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct Peer {
+    pub id: Id,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct Status {
+    pub id: Id,
+    pub host: String,
+    pub predecessor: Option<Peer>,
+    pub successors: Vec<Peer>,
+    pub ranges: Vec<Range>,
+    pub problems: Vec<String>,
+    pub has_set_aside: bool,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct Range {
+    pub start: Id,
+    pub end: Id,
+    pub keys: u64,
+    pub tombstones: u64,
+    pub digest: String,
+    pub settled: bool,
+    pub phase: String,
+    pub members: Vec<Peer>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+pub struct Counters {
+    pub roster_changes: u64,
+    pub claims: u64,
+    pub copied_bytes_received: u64,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+pub struct Location {
+    pub key_id: Id,
+    pub owner: Peer,
+    pub replicas: Vec<Peer>,
+    pub hops: u32,
+}
+
+pub fn id_of_key(key: &str) -> Id {
+    format!("{:032x}", u128::from_be_bytes(*Sha256::digest(key).first_chunk().expect("16 of 32 bytes")))
+}
+
+/// Whether `id` lies after `start`, up to and including `end`.
+pub fn is_within(id: &str, start: &str, end: &str) -> bool {
+    if start < end { start < id && id <= end } else { start < id || id <= end }
+}
+
+pub fn short(id: &str) -> &str {
+    id.get(..8).unwrap_or(id)
+}
+
+/// What every live node said of itself, in ring order.
+pub struct Survey {
+    pub nodes: Vec<Status>,
+    replicas: usize,
+}
+
+impl Survey {
+    pub fn new(mut nodes: Vec<Status>, replicas: usize) -> Survey {
+        nodes.sort_by(|a, b| a.id.cmp(&b.id));
+        Survey { nodes, replicas }
+    }
+
+    fn at(&self, position: usize) -> &Status {
+        &self.nodes[position % self.nodes.len()]
+    }
+
+    /// The ID at which the range of the node `owner` starts.
+    pub fn start_of(&self, owner: &str) -> &Id {
+        &self.at(self.nodes.partition_point(|node| *node.id < *owner) + self.nodes.len() - 1).id
+    }
+
+    /// The clockwise successor of `id`, then the next successors on distinct hosts.
+    pub fn rightful_holders(&self, id: &str) -> Vec<&Status> {
+        let first = self.nodes.partition_point(|node| *node.id < *id);
+        let mut hosts = BTreeSet::new();
+        let successors = (first..first + self.nodes.len()).map(|position| self.at(position));
+        successors.filter(|node| hosts.insert(&node.host)).take(self.replicas).collect()
+    }
+
+    pub fn check_one_ring(&self) -> Result<()> {
+        for (position, node) in self.nodes.iter().enumerate() {
+            let neighbours = [
+                ("successor", node.successors.first(), &self.at(position + 1).id),
+                ("predecessor", node.predecessor.as_ref(), self.start_of(&node.id)),
+            ];
+            for (role, named, actual) in neighbours {
+                let named = named.map_or("nobody", |peer| &peer.id);
+                ensure!(
+                    named == actual,
+                    "{}'s {role} is {}, not {}",
+                    short(&node.id),
+                    short(named),
+                    short(actual)
+                );
+            }
+        }
+        Ok(())
+    }
+
+    pub fn check_location(&self, location: &Location) -> Result<()> {
+        let rightful: Vec<_> =
+            self.rightful_holders(&location.key_id).iter().map(|node| short(&node.id)).collect();
+        let named: Vec<_> = location.replicas.iter().map(|peer| short(&peer.id)).collect();
+        let (key, owner) = (short(&location.key_id), short(&location.owner.id));
+        ensure!(owner == rightful[0], "{key} was routed to {owner}, not {}", rightful[0]);
+        ensure!(
+            named.iter().collect::<BTreeSet<_>>() == rightful.iter().collect(),
+            "{key}'s replicas were named as {named:?}, not {rightful:?}"
+        );
+        Ok(())
+    }
+
+    fn copies(&self) -> BTreeMap<(&Id, &Id), Vec<(&Status, &Range)>> {
+        let mut copies = BTreeMap::<_, Vec<_>>::new();
+        for node in &self.nodes {
+            for range in &node.ranges {
+                copies.entry((&range.start, &range.end)).or_default().push((node, range));
+            }
+        }
+        copies
+    }
+
+    /// Every range is settled on its rightful holders, and is nowhere else.
+    pub fn check_placement(&self) -> Result<()> {
+        let mut copies = self.copies();
+        for owner in &self.nodes {
+            let start = self.start_of(&owner.id);
+            let name = format!("range {}..{}", short(start), short(&owner.id));
+            let held = copies.remove(&(start, &owner.id)).unwrap_or_default();
+            let holders: BTreeSet<_> = held.iter().map(|(node, _)| short(&node.id)).collect();
+            let rightful = self.rightful_holders(&owner.id).iter().map(|node| short(&node.id)).collect();
+            ensure!(holders == rightful, "{name} is on {holders:?}, not {rightful:?}");
+            for (node, range) in held {
+                ensure!(range.settled, "{name} is not settled on {}: {}", short(&node.id), range.phase);
+            }
+        }
+        for ((start, end), held) in copies {
+            ensure!(
+                held.is_empty(),
+                "{} holds {}..{}, nobody's range",
+                short(&held[0].0.id),
+                short(start),
+                short(end)
+            );
+        }
+        Ok(())
+    }
+
+    /// Only holds while no write is in flight.
+    pub fn check_digests(&self) -> Result<()> {
+        for ((start, end), held) in self.copies() {
+            let states: BTreeSet<_> = held.iter().map(|(_, range)| (range.keys, &range.digest)).collect();
+            ensure!(states.len() == 1, "copies of {}..{} differ: {states:?}", short(start), short(end));
+        }
+        Ok(())
+    }
+
+    /// Live records, each counted once.
+    pub fn keys(&self) -> u64 {
+        self.copies().values().map(|held| held[0].1.keys).sum()
+    }
+
+    pub fn tombstones(&self) -> u64 {
+        self.nodes.iter().flat_map(|node| &node.ranges).map(|range| range.tombstones).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn range(start: &str, end: &str) -> Range {
+        Range { start: start.into(), end: end.into(), settled: true, ..Range::default() }
+    }
+
+    /// Nodes 2 and 4 share a host, so with R = 2 the range of 2 passes over 4.
+    fn healthy() -> Survey {
+        let node = |before: &str, id: &str, after: &str, host: &str, ranges| Status {
+            id: id.into(),
+            host: host.into(),
+            predecessor: Some(Peer { id: before.into() }),
+            successors: vec![Peer { id: after.into() }],
+            ranges,
+            ..Status::default()
+        };
+        let nodes = vec![
+            node("6", "2", "4", "a", vec![range("6", "2"), range("4", "6")]),
+            node("2", "4", "6", "a", vec![range("2", "4")]),
+            node("4", "6", "2", "b", vec![range("6", "2"), range("2", "4"), range("4", "6")]),
+        ];
+        Survey::new(nodes, 2)
+    }
+
+    fn judge(survey: &Survey) -> Result<()> {
+        survey.check_one_ring().and(survey.check_placement()).and(survey.check_digests())
+    }
+
+    #[test]
+    fn each_flaw_is_named() {
+        judge(&healthy()).unwrap();
+        type Spoil = fn(&mut [Status]);
+        let flaws: [(&str, Spoil); 7] = [
+            ("successor", |nodes| nodes[0].successors[0].id = "6".into()),
+            ("predecessor", |nodes| nodes[1].predecessor = None),
+            ("is on", |nodes| nodes[1].ranges.clear()),
+            ("is on", |nodes| nodes[1].ranges.push(range("6", "2"))),
+            ("nobody's range", |nodes| nodes[1].ranges.push(range("6", "1"))),
+            ("not settled", |nodes| nodes[2].ranges[0].settled = false),
+            ("differ", |nodes| nodes[2].ranges[1].digest = "other".into()),
+        ];
+        for (complaint, spoil) in flaws {
+            let mut survey = healthy();
+            spoil(&mut survey.nodes);
+            let error = judge(&survey).unwrap_err().to_string();
+            assert!(error.contains(complaint), "{error}");
+        }
+    }
+}

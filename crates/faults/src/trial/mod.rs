@@ -1,0 +1,122 @@
+//! One scenario's ring, the load on it, and the record of what was done to it.
+
+mod faults;
+mod observe;
+mod traffic;
+mod verdict;
+
+use std::collections::BTreeMap;
+use std::fmt::{Display, Write as _};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use ringkeep_load::clock::{self, Micros};
+use ringkeep_load::ring::Emulation;
+use ringkeep_load::{Dataset, History, Load, NodeSpec, Ring, RingOptions};
+
+use crate::audit::{Service, Timeline};
+pub use observe::HEALING;
+pub use verdict::Figures;
+
+const PRELOADED_KEYS: u64 = 2000;
+
+/// Where and how a scenario runs.
+pub struct Site {
+    pub binary: PathBuf,
+    pub dir: PathBuf,
+    pub base_port: u16,
+    pub short: bool,
+}
+
+/// Nodes are named by their numbers in [`Ring::nodes`].
+pub struct Trial {
+    pub ring: Ring,
+    pub short: bool,
+    pub history: History,
+    loads: Vec<Load>,
+    timeline: Timeline,
+    started: Micros,
+    diary: String,
+    /// Each node's count of roster changes when it was last read.
+    counts: BTreeMap<usize, u64>,
+    /// A lower bound, since a node's count goes with its process.
+    pub range_moves: u64,
+    slowest_healing: Duration,
+}
+
+impl Trial {
+    /// Starts the founder, node 0.
+    pub fn found(site: &Site, replicas: u8) -> Result<Trial> {
+        let options = RingOptions {
+            replicas,
+            base_port: site.base_port,
+            emulation: Some(Emulation { watch: true, ..Emulation::default() }),
+            ..RingOptions::new(&site.binary, &site.dir)
+        };
+        let started = clock::now();
+        Ok(Trial {
+            ring: Ring::found(options, "host0")?,
+            short: site.short,
+            history: History::new(Dataset::new(rand::random::<u32>().into(), PRELOADED_KEYS)),
+            loads: Vec::new(),
+            timeline: Timeline { services: vec![(started, Service::Flawless)], ..Timeline::default() },
+            started,
+            diary: String::new(),
+            counts: BTreeMap::new(),
+            range_moves: 0,
+            slowest_healing: Duration::ZERO,
+        })
+    }
+
+    /// Grows the ring to this many nodes, each on a host of its own, loads it and starts the traffic.
+    pub fn begin(&mut self, nodes: usize) -> Result<()> {
+        while self.members().len() < nodes {
+            self.join()?;
+        }
+        self.ring.wait_ready(HEALING)?;
+        self.await_healed()?;
+        self.preload()?;
+        self.start_traffic();
+        self.run_for(2);
+        Ok(())
+    }
+
+    pub fn members(&self) -> Vec<usize> {
+        self.ring.members()
+    }
+
+    pub fn all_but(&self, nodes: &[usize]) -> Vec<usize> {
+        self.members().into_iter().filter(|node| !nodes.contains(node)).collect()
+    }
+
+    pub fn spec(&mut self, node: usize) -> &mut NodeSpec {
+        &mut self.ring.nodes[node].spec
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.ring.options.dir.join(name)
+    }
+
+    /// The first of two sizes in the short form, and the second in the full suite.
+    pub fn scaled<T>(&self, short: T, full: T) -> T {
+        if self.short { short } else { full }
+    }
+
+    pub fn expect(&mut self, service: Service) {
+        self.timeline.services.push((clock::now(), service));
+    }
+
+    pub fn run_for(&self, seconds: u64) {
+        std::thread::sleep(Duration::from_secs(seconds));
+    }
+
+    /// A line for the report of a failure.
+    pub fn note(&mut self, what: impl Display) {
+        let _ = writeln!(self.diary, "{:8.2} {what}", self.age(clock::now()));
+    }
+
+    fn age(&self, time: Micros) -> f64 {
+        clock::seconds(time.saturating_sub(self.started))
+    }
+}

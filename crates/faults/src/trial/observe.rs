@@ -1,0 +1,170 @@
+//! Asking the nodes about themselves, and waiting for what they promise.
+
+use std::process::{Command, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use ringkeep_load::http;
+
+use super::Trial;
+use crate::audit::Service;
+use crate::survey::{Counters, Location, Status, Survey, id_of_key, short};
+
+/// Promises 7 and 8. Copying is uncapped on loopback, so it gets no time of its own.
+pub const HEALING: Duration = Duration::from_secs(30);
+const POLL_EVERY: Duration = Duration::from_millis(200);
+const LOOKUPS_PER_NODE: usize = 4;
+
+impl Trial {
+    pub fn status(&mut self, node: usize) -> Result<Status> {
+        let status: Status = http::get_json(self.spec(node).endpoint.http, "/v1/status")?;
+        let count = status.counters.roster_changes;
+        self.range_moves += count.saturating_sub(self.counts.insert(node, count).unwrap_or(0));
+        Ok(status)
+    }
+
+    pub fn survey_of(&mut self, nodes: &[usize]) -> Result<Survey> {
+        let statuses = nodes.iter().map(|&node| self.status(node)).collect::<Result<_>>()?;
+        Ok(Survey::new(statuses, self.ring.options.replicas.into()))
+    }
+
+    pub fn survey(&mut self) -> Result<Survey> {
+        self.survey_of(&self.members())
+    }
+
+    /// The members in the order of their IDs.
+    pub fn ring_order(&mut self) -> Result<Vec<usize>> {
+        let ids = self.members().into_iter().map(|node| Ok((self.status(node)?.id, node)));
+        let mut ids = ids.collect::<Result<Vec<_>>>()?;
+        ids.sort();
+        Ok(ids.into_iter().map(|(_, node)| node).collect())
+    }
+
+    /// The members in ring order, from the owner of the longest range.
+    pub fn ring_order_from_longest(&mut self) -> Result<Vec<usize>> {
+        let (mut order, survey) = (self.ring_order()?, self.survey()?);
+        let number = |id: &str| u128::from_str_radix(id, 16).unwrap_or_default();
+        let length = |node: &Status| number(&node.id).wrapping_sub(number(survey.start_of(&node.id)));
+        let longest = (0..order.len()).max_by_key(|&position| length(&survey.nodes[position]));
+        order.rotate_left(longest.unwrap_or(0));
+        Ok(order)
+    }
+
+    /// The bounds of the range that this node owns.
+    pub fn range_of(&mut self, node: usize) -> Result<(String, String)> {
+        let end = self.status(node)?.id;
+        Ok((self.survey()?.start_of(&end).clone(), end))
+    }
+
+    /// Sums over the members.
+    pub fn counters(&mut self) -> Result<Counters> {
+        let nodes = self.survey()?.nodes;
+        let sum = |field: fn(&Counters) -> u64| nodes.iter().map(|node| field(&node.counters)).sum();
+        Ok(Counters {
+            roster_changes: sum(|counters| counters.roster_changes),
+            claims: sum(|counters| counters.claims),
+            copied_bytes_received: sum(|counters| counters.copied_bytes_received),
+        })
+    }
+
+    /// Polls until `test` passes, and gives its last error after `limit`. Fails at once if a node crashes.
+    pub fn within<T>(
+        &mut self,
+        limit: Duration,
+        what: &str,
+        mut test: impl FnMut(&mut Trial) -> Result<T>,
+    ) -> Result<T> {
+        let start = Instant::now();
+        loop {
+            self.ring.ensure_no_crash()?;
+            let is_last_try = start.elapsed() > limit;
+            match test(self) {
+                Ok(value) => {
+                    self.note(format!("{what}, after {:.1?}", start.elapsed()));
+                    return Ok(value);
+                }
+                Err(error) if is_last_try => {
+                    return Err(error.context(format!("not within {limit:?}: {what}")));
+                }
+                Err(_) => std::thread::sleep(POLL_EVERY),
+            }
+        }
+    }
+
+    /// Call when the last fault has stopped. From the ring's healing on, no request may fail.
+    pub fn await_healed(&mut self) -> Result<()> {
+        self.await_healed_among(&self.members(), Duration::ZERO)?;
+        self.expect(Service::Flawless);
+        Ok(())
+    }
+
+    /// These nodes, and no others, must make up a whole ring. `copying` is the time that an upload cap adds.
+    pub fn await_healed_among(&mut self, nodes: &[usize], copying: Duration) -> Result<()> {
+        let start = Instant::now();
+        self.within(HEALING, "one ring with true routes (promise 7)", |trial| {
+            let survey = trial.survey_of(nodes)?;
+            survey.check_one_ring().and_then(|()| trial.check_routes(nodes, &survey))
+        })?;
+        let left = (HEALING + copying).saturating_sub(start.elapsed());
+        self.await_placement(nodes, left)?;
+        self.slowest_healing = self.slowest_healing.max(start.elapsed().saturating_sub(copying));
+        Ok(())
+    }
+
+    pub fn await_placement(&mut self, nodes: &[usize], limit: Duration) -> Result<()> {
+        self.within(limit, "every range in its place (promise 8)", |trial| {
+            trial.survey_of(nodes)?.check_placement()
+        })
+    }
+
+    fn check_routes(&self, nodes: &[usize], survey: &Survey) -> Result<()> {
+        let mut hops = 0;
+        for &node in nodes {
+            for lookup in 0..LOOKUPS_PER_NODE {
+                // The same keys at every poll, so that a wrong route can't be dodged by luck.
+                let key = format!("route-{node}-{lookup}");
+                let path = format!("/v1/locate/{key}?route=fingers");
+                let location: Location = http::get_json(self.ring.nodes[node].spec.endpoint.http, &path)?;
+                ensure!(location.key_id == id_of_key(&key), "{key} has the ID {}", short(&location.key_id));
+                survey.check_location(&location).with_context(|| format!("through node {node}"))?;
+                hops += location.hops;
+            }
+        }
+        let mean = f64::from(hops) / (nodes.len() * LOOKUPS_PER_NODE) as f64;
+        ensure!(
+            mean <= (nodes.len() as f64).log2().ceil(),
+            "lookups among {} nodes take {mean} hops",
+            nodes.len()
+        );
+        Ok(())
+    }
+
+    pub fn log_of(&mut self, node: usize) -> String {
+        String::from_utf8_lossy(&std::fs::read(&self.spec(node).log).unwrap_or_default()).into_owned()
+    }
+
+    /// Waits for the node's log or status to name a trouble by one of these words.
+    pub fn await_complaint(&mut self, node: usize, limit: Duration, words: &[&str]) -> Result<()> {
+        self.within(limit, &format!("node {node} says one of {words:?}"), |trial| {
+            let problems = trial.status(node).map(|status| status.problems.concat()).unwrap_or_default();
+            let said = trial.log_of(node) + &problems;
+            ensure!(words.iter().any(|word| said.contains(word)), "it said: {said}");
+            Ok(())
+        })
+    }
+
+    /// Runs a client command against a node, with nothing on its standard input.
+    pub fn command(&self, node: usize, args: &[&str]) -> Result<Output> {
+        let mut command = Command::new(&self.ring.options.binary);
+        Ok(command.args(args).args(["--node", &self.ring.url(node)]).stdin(Stdio::null()).output()?)
+    }
+
+    /// The most memory that the node has had resident.
+    pub fn peak_memory_mib(&self, node: usize) -> Result<u64> {
+        let pid = self.ring.nodes[node].process.as_ref().context("the node is not running")?.pid();
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
+        let peak =
+            status.lines().find_map(|line| line.strip_prefix("VmHWM:")).context("the node has exited")?;
+        Ok(peak.trim_end_matches("kB").trim().parse::<u64>()? >> 10)
+    }
+}

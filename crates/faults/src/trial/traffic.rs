@@ -1,0 +1,132 @@
+//! The requests of a trial. All go into one history.
+
+use std::collections::HashSet;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use ringkeep_load::{
+    Action, Intent, Key, Load, LoadOptions, Protocol, Record, Request, Targets, Workload, http, run_script,
+};
+
+use super::{HEALING, Trial};
+use crate::survey::{id_of_key, is_within};
+use crate::wire::{Pending, finish_all};
+
+/// Few enough that requests race for them.
+const HOT_KEYS: Key = 48;
+
+impl Trial {
+    pub fn load_options(&self, workload: Workload, rate: f64) -> LoadOptions {
+        LoadOptions {
+            window: 256,
+            patience: HEALING,
+            ..LoadOptions::new(self.history.dataset, workload, rate)
+        }
+    }
+
+    pub(super) fn preload(&mut self) -> Result<()> {
+        let options = self.load_options(Workload::uniform(), 0.0);
+        let doubtful = ringkeep_load::preload(&self.ring.targets(), &options, 0..options.dataset.keys)?;
+        self.history.extend(doubtful);
+        Ok(())
+    }
+
+    /// Gets, puts, deletes and conditional writes through every ready node: on all keys over the
+    /// Redis protocol, and on a few hot ones over HTTP.
+    pub fn start_traffic(&mut self) {
+        self.note("start traffic");
+        self.add_traffic(Protocol::Resp, (0..self.history.dataset.keys).collect(), 200.0);
+        self.add_traffic(Protocol::Http, (0..HOT_KEYS).collect(), 100.0);
+    }
+
+    pub fn add_traffic(&mut self, protocol: Protocol, keys: Vec<Key>, rate: f64) {
+        let workload = Workload { ranking: Some(keys.into()), new_share: 0.0, ..Workload::conditional() };
+        let options =
+            LoadOptions { protocol, generator: self.loads.len() as u16, ..self.load_options(workload, rate) };
+        self.add_load(options);
+    }
+
+    pub fn add_load(&mut self, options: LoadOptions) {
+        self.loads.push(Load::start(&self.ring.targets(), options));
+    }
+
+    pub fn stop_traffic(&mut self) {
+        for load in std::mem::take(&mut self.loads) {
+            self.history.extend(load.stop());
+        }
+    }
+
+    /// Keys that no request has touched, whose IDs lie after `start`, up to and including `end`.
+    pub fn new_keys(&self, start: &str, end: &str, count: usize) -> Vec<Key> {
+        let dataset = self.history.dataset;
+        let first = Key::from(rand::random_range(1..=u8::MAX)) << 32 | Key::from(rand::random::<u32>());
+        (first..).filter(|&key| is_within(&id_of_key(&dataset.name(key)), start, end)).take(count).collect()
+    }
+
+    pub fn put_all(&mut self, via: &[usize], keys: &[Key]) -> Result<()> {
+        self.apply_to_all(via, keys, || Intent::Put(rand::random()))
+    }
+
+    pub fn delete_all(&mut self, via: &[usize], keys: &[Key]) -> Result<()> {
+        self.apply_to_all(via, keys, || Intent::Delete)
+    }
+
+    pub fn get_all(&mut self, via: &[usize], keys: &[Key]) -> Result<()> {
+        self.apply_to_all(via, keys, || Intent::Get)
+    }
+
+    /// Tries each key until it is answered. Whether a try was allowed to fail is judged at the end.
+    fn apply_to_all(&mut self, via: &[usize], keys: &[Key], intent: fn() -> Intent) -> Result<()> {
+        let targets = Targets::new(via.iter().map(|&node| self.ring.nodes[node].spec.endpoint));
+        let options = LoadOptions { protocol: Protocol::Resp, ..self.load_options(Workload::uniform(), 0.0) };
+        let mut left: HashSet<Key> = keys.iter().copied().collect();
+        let mut progressed = Instant::now();
+        while !left.is_empty() {
+            ensure!(progressed.elapsed() < HEALING, "{} keys got no answer through {via:?}", left.len());
+            let requests: Vec<_> = left.iter().map(|&key| Request { key, intent: intent() }).collect();
+            let round = run_script(&targets, &options, &requests);
+            for record in round.records.iter().filter(|record| record.failure().is_none()) {
+                left.remove(&record.key);
+                progressed = Instant::now();
+            }
+            self.history.extend(round);
+        }
+        self.note(format!("{:?} of {} keys done", intent(), keys.len()));
+        Ok(())
+    }
+
+    /// Sends the requests to this node, ready or not, and does not wait for the answers.
+    pub fn force(&self, node: usize, keys: &[Key], action: fn() -> Action) -> Result<Vec<Pending>> {
+        let addr = self.ring.nodes[node].spec.endpoint.http;
+        keys.iter().map(|&key| Pending::send(addr, self.history.dataset, key, action())).collect()
+    }
+
+    pub fn collect(&mut self, pending: Vec<Pending>) -> Vec<Record> {
+        let records = finish_all(pending);
+        self.history.records.extend(&records);
+        records
+    }
+
+    /// A spread of the preloaded keys, hot and cold.
+    pub fn sample_keys(&self) -> Vec<Key> {
+        (0..8).chain((0..24).map(|_| rand::random_range(0..self.history.dataset.keys))).collect()
+    }
+
+    /// Starts a node, and asks it for these keys from the moment that its port opens until it is ready.
+    pub fn start_and_question(&mut self, node: usize, keys: &[Key]) -> Result<()> {
+        self.start(node)?;
+        let started = Instant::now();
+        loop {
+            let was_ready = http::is_ready(self.spec(node).endpoint.http);
+            if let Ok(pending) = self.force(node, keys, || Action::Get) {
+                self.collect(pending);
+            }
+            if was_ready {
+                return Ok(());
+            }
+            self.ring.ensure_no_crash()?;
+            ensure!(started.elapsed() < HEALING, "node {node} is not ready:\n{}", self.spec(node).log_tail());
+            std::thread::sleep(started.elapsed().clamp(Duration::from_millis(2), Duration::from_millis(500)));
+        }
+    }
+}
