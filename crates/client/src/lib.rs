@@ -18,6 +18,7 @@ use std::io;
 use std::process::ExitCode;
 
 pub use http::{Client, ConnectOptions, HttpError, Reply, Request};
+pub use input::{Format, InputOptions, Pair, Parsed, Reader};
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {

@@ -75,7 +75,7 @@ impl Feed {
     }
 
     pub fn next(&mut self) -> anyhow::Result<Option<Entry>> {
-        while let Some((line, parsed)) = self.reader.next()? {
+        while let Some((line, parsed)) = self.reader.next_line()? {
             let (counter, verdict, why) = match parsed {
                 Parsed::Record(Pair { key, value }) => {
                     let mark = self.mark;

@@ -115,7 +115,7 @@ impl Reader {
     }
 
     /// The next line that is not blank, and its number.
-    pub fn next(&mut self) -> anyhow::Result<Option<(u64, Parsed)>> {
+    pub fn next_line(&mut self) -> anyhow::Result<Option<(u64, Parsed)>> {
         self.parse_next().with_context(|| format!("the input can't be read past line {}", self.lines.count()))
     }
 

@@ -10,7 +10,7 @@ fn keyed(field: &str) -> InputOptions {
 fn try_read(name: &str, bytes: impl Into<Vec<u8>>, options: &InputOptions) -> anyhow::Result<Vec<String>> {
     let mut reader = Reader::new(Cursor::new(bytes.into()), Path::new(name), options)?;
     let mut seen = Vec::new();
-    while let Some((line, parsed)) = reader.next()? {
+    while let Some((line, parsed)) = reader.next_line()? {
         match parsed {
             Parsed::Record(Pair { key, value }) => {
                 seen.push(format!("{}={}", String::from_utf8_lossy(&key), String::from_utf8_lossy(&value)));
