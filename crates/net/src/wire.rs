@@ -1,11 +1,115 @@
-use std::net::{IpAddr, SocketAddr};
-pub fn addr_bytes(addr: SocketAddr) -> [u8; 18] {
-    let ip = match addr.ip() {
-        IpAddr::V4(ip) => ip.to_ipv6_mapped(),
-        IpAddr::V6(ip) => ip,
-    };
+//! Byte layouts that datagrams and streams share. Numbers are big-endian.
+
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+
+use minicbor::{Decode, Encode};
+use ringkeep_core::{Boot, Contact};
+
+use crate::keys::{Credential, Notice};
+
+/// Raised only for a change that older nodes can't skip over.
+pub const WIRE_VERSION: u8 = 1;
+/// The longest encoded message that is carried.
+pub const PACKET_LEN_MAX: usize = 4 << 20;
+
+pub type AddrBytes = [u8; 18];
+pub type Salt = [u8; 16];
+
+/// The first sealed byte of every payload. A reader skips the kinds that it doesn't know.
+pub mod frame {
+    pub const PACKET: u8 = 0;
+    pub const CONTROL: u8 = 1;
+    pub const FRAGMENT: u8 = 2;
+}
+
+/// What transports say to each other.
+#[derive(Debug, Encode, Decode)]
+pub enum Control {
+    /// Opens a path through the sender's NAT.
+    #[n(0)]
+    Ping,
+    #[n(1)]
+    Notices(#[n(0)] Vec<Notice>),
+    /// The receiver's datagrams arrive from this address.
+    #[n(2)]
+    Seen(#[n(0)] IpAddr),
+    /// The sender has something for a stream, and can't connect.
+    #[n(3)]
+    DialMe(#[n(0)] Lane),
+    #[n(4)]
+    PleaseProbe(#[n(0)] Contact, #[n(1)] u64),
+    #[n(5)]
+    Probe(#[n(0)] u64),
+}
+
+/// Each has its own connection, so that a request never waits behind a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Lane {
+    #[n(0)]
+    Requests,
+    #[n(1)]
+    Bulk,
+    #[n(2)]
+    Probe,
+}
+
+/// All that a stranger needs to open a session.
+#[derive(Clone, Copy)]
+pub struct Introduction {
+    pub salt: Salt,
+    pub credential: Credential,
+    pub boot: Boot,
+    /// Where the sender believes that it is.
+    pub addr: SocketAddr,
+}
+
+impl Introduction {
+    pub const LEN: usize = size_of::<Salt>() + Credential::LEN + 8 + size_of::<AddrBytes>();
+
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.extend(self.salt);
+        self.credential.write(out);
+        out.extend(self.boot.0.to_be_bytes());
+        out.extend(addr_bytes(self.addr));
+    }
+
+    pub fn read(bytes: &mut &[u8]) -> Option<Introduction> {
+        Some(Introduction {
+            salt: take(bytes)?,
+            credential: Credential::read(bytes)?,
+            boot: Boot(u64::from_be_bytes(take(bytes)?)),
+            addr: addr_from(take(bytes)?),
+        })
+    }
+}
+
+pub fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+    let (first, rest) = bytes.split_first_chunk()?;
+    *bytes = rest;
+    Some(*first)
+}
+
+pub fn ip_bytes(ip: IpAddr) -> [u8; 16] {
+    match ip {
+        IpAddr::V4(ip) => ip.to_ipv6_mapped().octets(),
+        IpAddr::V6(ip) => ip.octets(),
+    }
+}
+
+pub fn addr_bytes(addr: SocketAddr) -> AddrBytes {
     let mut bytes = [0; 18];
-    bytes[..16].copy_from_slice(&ip.octets());
+    bytes[..16].copy_from_slice(&ip_bytes(addr.ip()));
     bytes[16..].copy_from_slice(&addr.port().to_be_bytes());
     bytes
+}
+
+pub fn addr_from([ip @ .., high, low]: AddrBytes) -> SocketAddr {
+    SocketAddr::new(Ipv6Addr::from(ip).to_canonical(), u16::from_be_bytes([high, low]))
+}
+
+/// A socket for both families shows an IPv4 peer under an IPv6 alias.
+pub fn canonical(mut addr: SocketAddr) -> SocketAddr {
+    addr.set_ip(addr.ip().to_canonical());
+    addr
 }

@@ -1,2 +1,156 @@
+//! An emulated network for tests and benchmarks. Each node delays or drops what it sends.
+
 mod plan;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use parking_lot::{Mutex, MutexGuard};
 pub use plan::{EMULATE_ENV, Emulation, Ports, RegionBy, Wan};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep_until};
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// A router's buffer: a datagram that would wait longer for the uplink is dropped.
+const UPLINK_QUEUE: Duration = Duration::from_millis(500);
+const DELAYED_MAX: usize = 65_536;
+const SEGMENT_LEN: usize = 1400;
+/// Of IPv4 and UDP.
+const HEADERS_LEN: usize = 28;
+
+pub struct Emulator {
+    state: Mutex<State>,
+    sooner: Notify,
+}
+
+struct State {
+    path: PathBuf,
+    plan: Emulation,
+    stamp: (u64, SystemTime),
+    checked: Instant,
+    uplink_free: Instant,
+    delayed: BTreeMap<(Instant, u64), (SocketAddr, Vec<u8>)>,
+    serial: u64,
+}
+
+fn stamp(path: &Path) -> io::Result<(u64, SystemTime)> {
+    let metadata = path.metadata()?;
+    Ok((metadata.ino(), metadata.modified()?))
+}
+
+impl State {
+    fn follow_file(&mut self) -> io::Result<()> {
+        let stamp = stamp(&self.path)?;
+        if stamp != self.stamp {
+            self.plan = Emulation { watch: true, ..Emulation::read(&self.path)? };
+            self.stamp = stamp;
+        }
+        Ok(())
+    }
+
+    fn one_way(&self, from: SocketAddr, to: SocketAddr) -> Duration {
+        let plan = &self.plan;
+        let slow = if plan.is_slow(from) { plan.slow_ms } else { 0.0 };
+        let round_trip = plan.wan.as_ref().map_or(0.0, |wan| {
+            wan.round_trip_ms[plan.region_of(from)][plan.region_of(to)] + wan.jitter_ms * fastrand::f64()
+        });
+        Duration::from_secs_f64((slow + round_trip / 2.0) / 1000.0)
+    }
+
+    fn is_lost(&self) -> bool {
+        self.plan.wan.as_ref().is_some_and(|wan| fastrand::f64() * 100.0 < wan.loss_percent)
+    }
+
+    /// When the last of these bytes has left the node.
+    fn occupy_uplink(&mut self, len: usize, now: Instant) -> Instant {
+        let Some(wan) = self.plan.wan.as_ref().filter(|wan| wan.uplink_mbit_s > 0.0) else { return now };
+        let bits = 8 * (len + HEADERS_LEN * len.div_ceil(SEGMENT_LEN));
+        self.uplink_free =
+            self.uplink_free.max(now) + Duration::from_secs_f64(bits as f64 / wan.uplink_mbit_s / 1e6);
+        self.uplink_free
+    }
+}
+
+impl Emulator {
+    pub fn load(path: PathBuf) -> io::Result<Emulator> {
+        let named =
+            |error: io::Error| io::Error::new(error.kind(), format!("{EMULATE_ENV} names {path:?}: {error}"));
+        let (stamp, plan) = (stamp(&path).map_err(named)?, Emulation::read(&path).map_err(named)?);
+        let now = Instant::now();
+        let state =
+            State { path, plan, stamp, checked: now, uplink_free: now, delayed: BTreeMap::new(), serial: 0 };
+        Ok(Emulator { state: Mutex::new(state), sooner: Notify::new() })
+    }
+
+    fn current(&self) -> MutexGuard<'_, State> {
+        let mut state = self.state.lock();
+        if state.plan.watch && state.checked.elapsed() >= WATCH_INTERVAL {
+            state.checked = Instant::now();
+            if let Err(error) = state.follow_file() {
+                tracing::warn!(%error, "keeping the last emulated network");
+            }
+        }
+        state
+    }
+
+    pub fn is_wan(&self) -> bool {
+        self.current().plan.wan.is_some()
+    }
+
+    /// Drops or keeps a datagram. Returns true if it should be sent at once instead.
+    pub fn passes(&self, from: SocketAddr, to: SocketAddr, datagram: &[u8]) -> bool {
+        let (mut state, now) = (self.current(), Instant::now());
+        if state.plan.is_blocked(from, to) || state.uplink_free > now + UPLINK_QUEUE {
+            return false;
+        }
+        let due = state.occupy_uplink(datagram.len(), now) + state.one_way(from, to);
+        if state.is_lost() || state.delayed.len() >= DELAYED_MAX {
+            return false;
+        }
+        if due > now {
+            if state.delayed.first_key_value().is_none_or(|((first, _), _)| due < *first) {
+                self.sooner.notify_one();
+            }
+            state.serial += 1;
+            let place = (due, state.serial);
+            state.delayed.insert(place, (to, datagram.to_vec()));
+        }
+        due <= now
+    }
+
+    /// Waits for a kept datagram to fall due.
+    pub async fn next_due(&self) -> (SocketAddr, Vec<u8>) {
+        loop {
+            let first = match self.state.lock().delayed.first_entry() {
+                Some(first) if first.key().0 <= Instant::now() => return first.remove(),
+                first => first.map(|first| first.key().0),
+            };
+            match first {
+                Some(due) => tokio::select! {
+                    () = sleep_until(due) => {}
+                    () = self.sooner.notified() => {}
+                },
+                None => self.sooner.notified().await,
+            }
+        }
+    }
+
+    /// `None` if a block stops TCP between the two, as one in either direction does.
+    pub fn round_trip(&self, from: SocketAddr, to: SocketAddr) -> Option<Duration> {
+        let state = self.current();
+        let is_blocked = state.plan.is_blocked(from, to) || state.plan.is_blocked(to, from);
+        (!is_blocked).then(|| state.one_way(from, to) + state.one_way(to, from))
+    }
+
+    /// When a slice of a stream has left, and when it arrives. A lost segment costs a round trip.
+    pub fn schedule(&self, from: SocketAddr, to: SocketAddr, len: usize) -> (Instant, Instant) {
+        let mut state = self.current();
+        let left = state.occupy_uplink(len, Instant::now());
+        let trips = if (0..len.div_ceil(SEGMENT_LEN)).any(|_| state.is_lost()) { 3 } else { 1 };
+        (left, left + state.one_way(from, to) * trips)
+    }
+}

@@ -1,0 +1,73 @@
+//! The key that governs a ring. No node needs it to run.
+
+use std::path::Path;
+
+use ringkeep_core::Boot;
+use serde::{Deserialize, Serialize};
+
+use super::{AuthorityId, Decree, Invitation, KeyFileError, Notice, RingId, Terms, file};
+use crate::crypto::{Purpose, Secret, random};
+
+const KIND: &str = "authority key";
+
+/// A key that may invite nodes, and sign decrees and orders.
+#[derive(Serialize, Deserialize)]
+pub struct Authority {
+    ring: RingId,
+    replicas: u8,
+    pub(super) secret: Secret,
+}
+
+impl Authority {
+    /// Its name in a data folder.
+    pub const FILE: &str = "authority.key";
+
+    /// The first authority of a new ring.
+    pub fn found(replicas: u8) -> Authority {
+        let secret = Secret::random();
+        Authority { ring: RingId(secret.verifying_key()), replicas, secret }
+    }
+
+    /// A further key for the same ring, which counts once [`Decree::AddAuthority`] names it.
+    pub fn another(&self) -> Authority {
+        Authority { secret: Secret::random(), ..*self }
+    }
+
+    pub fn load(path: &Path) -> Result<Authority, KeyFileError> {
+        file::load(KIND, path)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<(), KeyFileError> {
+        file::save(KIND, path, self)
+    }
+
+    pub fn id(&self) -> AuthorityId {
+        AuthorityId(self.secret.verifying_key())
+    }
+
+    pub fn ring(&self) -> RingId {
+        self.ring
+    }
+
+    /// The count that the ring was founded with.
+    pub fn replicas(&self) -> u8 {
+        self.replicas
+    }
+
+    pub fn invite(&self, terms: Terms) -> Invitation {
+        Invitation::new(self, terms)
+    }
+
+    /// An order that only the node which is running as `boot` accepts, and only once.
+    pub fn sign_order(&self, boot: Boot, order: &[u8]) -> Vec<u8> {
+        let body = [&random::<16>()[..], order].concat();
+        let signature = self.secret.sign(Purpose::Order, &[&self.ring.0, &boot.0.to_be_bytes(), &body]);
+        [&signature[..], &body].concat()
+    }
+
+    /// For [`Transport::publish`](crate::Transport::publish) on any node. `known` is that node's
+    /// notices: when an authority is retired, those that it signed stay in force, and no others.
+    pub fn sign_decree(&self, decree: Decree, known: &[Notice]) -> Notice {
+        Notice::new(self, decree, known)
+    }
+}

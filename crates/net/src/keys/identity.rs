@@ -1,0 +1,133 @@
+//! A node's key file.
+
+use std::path::{Path, PathBuf};
+
+use ringkeep_core::{Lineage, NodeKey};
+use serde::{Deserialize, Serialize};
+
+use super::ledger::Ledger;
+use super::{Authority, Credential, Invitation, InvitationId, KeyFileError, Notice, RingId, Terms, file};
+use crate::crypto::{AgreementKey, Secret};
+
+const KIND: &str = "node key";
+
+/// A key that a new node might take, and with it a place on the ring. It lives in memory alone.
+pub struct Candidate {
+    secret: Secret,
+    key: NodeKey,
+}
+
+impl Candidate {
+    #[expect(clippy::new_without_default, reason = "each one differs")]
+    pub fn new() -> Candidate {
+        let secret = Secret::random();
+        Candidate { key: AgreementKey::new(&secret).public(), secret }
+    }
+
+    pub fn key(&self) -> NodeKey {
+        self.key
+    }
+}
+
+/// A node's key and credential. The transport keeps the file up to date with its admission and the
+/// ring's notices. The invitation's own key is not kept, so a node's folder can't invite others.
+#[derive(Serialize, Deserialize)]
+pub struct Identity {
+    #[serde(skip)]
+    path: PathBuf,
+    replicas: u8,
+    lineage: Option<u64>,
+    pub(super) secret: Secret,
+    pub(super) credential: Credential,
+    /// Known to every member, and given to a newcomer by the seed that admits it.
+    pub(super) ring_secret: Option<Secret>,
+    pub(super) ledger: Ledger,
+}
+
+impl Identity {
+    /// Its name in a data folder.
+    pub const FILE: &str = "node.key";
+
+    /// The ring's first node, which needs nobody to admit it. Writes `path`.
+    pub fn found(path: &Path, authority: &Authority) -> Result<Identity, KeyFileError> {
+        let invitation =
+            authority.invite(Terms { replicas: authority.replicas(), lineage: None, expires: None });
+        Identity::write_new(path, &invitation, Candidate::new(), Some(Secret::random()))
+    }
+
+    /// A new node, which its first [`Transport::hello`](crate::Transport::hello) admits. Writes `path`.
+    pub fn create(path: &Path, invitation: &Invitation) -> Result<Identity, KeyFileError> {
+        Identity::create_as(path, invitation, Candidate::new())
+    }
+
+    /// Like [`Identity::create`], with a chosen key. It replaces `path` in one step.
+    pub fn create_as(
+        path: &Path,
+        invitation: &Invitation,
+        candidate: Candidate,
+    ) -> Result<Identity, KeyFileError> {
+        Identity::write_new(path, invitation, candidate, None)
+    }
+
+    fn write_new(
+        path: &Path,
+        invitation: &Invitation,
+        Candidate { secret, key }: Candidate,
+        ring_secret: Option<Secret>,
+    ) -> Result<Identity, KeyFileError> {
+        let terms = invitation.terms();
+        let identity = Identity {
+            path: path.into(),
+            replicas: terms.replicas,
+            lineage: terms.lineage.map(|lineage| lineage.0),
+            credential: invitation.vouch_for(key),
+            secret,
+            ring_secret,
+            ledger: Ledger::new(invitation.ring()),
+        };
+        identity.save().map(|()| identity)
+    }
+
+    pub fn load(path: &Path) -> Result<Identity, KeyFileError> {
+        Ok(Identity { path: path.into(), ..file::load(KIND, path)? })
+    }
+
+    pub(super) fn save(&self) -> Result<(), KeyFileError> {
+        file::save(KIND, &self.path, self)
+    }
+
+    pub fn key(&self) -> NodeKey {
+        self.credential.node()
+    }
+
+    pub fn ring(&self) -> RingId {
+        self.ledger.ring()
+    }
+
+    pub fn invitation(&self) -> InvitationId {
+        self.credential.invitation()
+    }
+
+    /// The invitation's count, or a higher one that was decreed since.
+    pub fn replicas(&self) -> u8 {
+        self.replicas.max(self.ledger.replicas())
+    }
+
+    pub fn lineage(&self) -> Option<Lineage> {
+        self.lineage.map(Lineage)
+    }
+
+    /// Until it is admitted, a node may be created afresh from another invitation.
+    pub fn is_admitted(&self) -> bool {
+        self.ring_secret.is_some()
+    }
+
+    /// Whether the ring has told this node to go.
+    pub fn is_revoked(&self) -> bool {
+        self.ledger.is_unwanted(self.key().id(), self.invitation())
+    }
+
+    pub fn notices(&self) -> &[Notice] {
+        self.ledger.notices()
+    }
+}

@@ -1,0 +1,159 @@
+//! The notices that a node holds, and what they add up to.
+//!
+//! A notice counts if an earlier one named its signer. Retiring a key also drops whatever it signed
+//! that the retirement doesn't list, so nodes agree whichever of the two they heard first.
+
+use ringkeep_core::{Id, REPLICAS_MAX};
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
+
+use super::notice::NoticeId;
+use super::{AuthorityId, Decree, InvitationId, Notice, RingId, Subject, Unauthorized};
+use crate::crypto::prefix;
+
+const NOTICES_MAX: usize = 16_384;
+
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    ring: RingId,
+    notices: Vec<Notice>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
+pub struct Ledger {
+    ring: RingId,
+    notices: Vec<Notice>,
+    ids: FxHashSet<NoticeId>,
+    decrees: FxHashSet<Decree>,
+    /// The retired ones too, since their members stay.
+    authorities: Vec<AuthorityId>,
+    retired: FxHashMap<AuthorityId, FxHashSet<NoticeId>>,
+    replicas: u8,
+    digest: u32,
+}
+
+impl Ledger {
+    pub fn new(ring: RingId) -> Ledger {
+        Ledger {
+            ring,
+            notices: Vec::new(),
+            ids: FxHashSet::default(),
+            decrees: FxHashSet::default(),
+            authorities: vec![AuthorityId(ring.0)],
+            retired: FxHashMap::default(),
+            replicas: 0,
+            digest: 0,
+        }
+    }
+
+    /// Returns whether the notice is news.
+    pub fn insert(&mut self, notice: Notice) -> Result<bool, Unauthorized> {
+        let id = notice.id();
+        if self.ids.contains(&id) {
+            return Ok(false);
+        }
+        if self.retired.get(&notice.signer()).is_some_and(|kept| !kept.contains(&id)) {
+            return Err(Unauthorized::Retired);
+        }
+        if !self.authorities.contains(&notice.signer()) || !notice.is_signed(&self.ring) {
+            return Err(Unauthorized::Unsigned);
+        }
+        match notice.decree() {
+            Some(Decree::RetireAuthority(authority)) => *self = self.retiring(authority, notice)?,
+            _ if self.notices.len() >= NOTICES_MAX => return Err(Unauthorized::Full),
+            _ => self.apply(notice),
+        }
+        Ok(true)
+    }
+
+    fn retiring(&self, authority: AuthorityId, retirement: Notice) -> Result<Ledger, Unauthorized> {
+        let kept: FxHashSet<NoticeId> = retirement.kept().collect();
+        let mut next = Ledger::new(self.ring);
+        for notice in &self.notices {
+            let is_dropped = notice.signer() == authority && !kept.contains(&notice.id());
+            if !is_dropped && next.authorities.contains(&notice.signer()) {
+                next.apply(notice.clone());
+            }
+        }
+        if !next.authorities.contains(&retirement.signer()) {
+            return Err(Unauthorized::Unsigned);
+        }
+        next.apply(retirement);
+        let has_authority = next.current_authorities().next().is_some();
+        has_authority.then_some(next).ok_or(Unauthorized::LastAuthority)
+    }
+
+    fn apply(&mut self, notice: Notice) {
+        let (id, decree) = (notice.id(), notice.decree());
+        match decree {
+            Some(Decree::RaiseReplicas(count)) => self.replicas = self.replicas.max(count.min(REPLICAS_MAX)),
+            Some(Decree::AddAuthority(key)) if !self.authorities.contains(&key) => self.authorities.push(key),
+            Some(Decree::RetireAuthority(key)) => {
+                let kept: FxHashSet<NoticeId> = notice.kept().collect();
+                self.retired.entry(key).and_modify(|old| old.retain(|id| kept.contains(id))).or_insert(kept);
+            }
+            _ => {}
+        }
+        self.decrees.extend(decree);
+        self.digest ^= u32::from_be_bytes(prefix(&id));
+        self.ids.insert(id);
+        self.notices.push(notice);
+    }
+
+    pub fn ring(&self) -> RingId {
+        self.ring
+    }
+
+    /// Each comes after the one that named its signer.
+    pub fn notices(&self) -> &[Notice] {
+        &self.notices
+    }
+
+    /// Equal on nodes that hold the same notices.
+    pub fn digest(&self) -> u32 {
+        self.digest
+    }
+
+    pub fn replicas(&self) -> u8 {
+        self.replicas
+    }
+
+    pub fn authorities(&self) -> &[AuthorityId] {
+        &self.authorities
+    }
+
+    pub fn current_authorities(&self) -> impl Iterator<Item = &AuthorityId> {
+        self.authorities.iter().filter(|key| !self.retired.contains_key(key))
+    }
+
+    pub fn holds(&self, decree: Decree) -> bool {
+        self.decrees.contains(&decree)
+    }
+
+    fn names(&self, decree: fn(Subject) -> Decree, node: Id, invitation: InvitationId) -> bool {
+        self.holds(decree(Subject::Node(node))) || self.holds(decree(Subject::Invitation(invitation)))
+    }
+
+    pub fn is_shut_out(&self, node: Id, invitation: InvitationId) -> bool {
+        self.names(Decree::ShutOut, node, invitation)
+    }
+
+    pub fn is_unwanted(&self, node: Id, invitation: InvitationId) -> bool {
+        self.names(Decree::Drain, node, invitation) || self.is_shut_out(node, invitation)
+    }
+}
+
+impl From<Stored> for Ledger {
+    fn from(stored: Stored) -> Ledger {
+        let mut ledger = Ledger::new(stored.ring);
+        stored.notices.into_iter().for_each(|notice| ledger.apply(notice));
+        ledger
+    }
+}
+
+impl From<Ledger> for Stored {
+    fn from(ledger: Ledger) -> Stored {
+        Stored { ring: ledger.ring, notices: ledger.notices }
+    }
+}

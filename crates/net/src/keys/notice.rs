@@ -1,0 +1,114 @@
+//! What an authority tells the whole ring.
+
+use minicbor::bytes::ByteArray;
+use minicbor::{Decode, Encode};
+use ringkeep_core::{Id, codec};
+use serde::{Deserialize, Serialize};
+
+use super::{Authority, AuthorityId, InvitationId, RingId};
+use crate::crypto::{Purpose, Signature, fingerprint, is_signed};
+
+pub type NoticeId = [u8; 16];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+pub enum Subject {
+    #[n(0)]
+    Node(#[n(0)] Id),
+    /// Every node that joined with it.
+    #[n(1)]
+    Invitation(#[n(0)] InvitationId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+pub enum Decree {
+    /// It admits nobody new. Its members stay.
+    #[n(0)]
+    RevokeInvitation(#[n(0)] InvitationId),
+    /// The nodes get [`Incoming::Revoked`](crate::Incoming::Revoked), and leave.
+    #[n(1)]
+    Drain(#[n(0)] Subject),
+    /// Nobody talks to the nodes any more.
+    #[n(2)]
+    ShutOut(#[n(0)] Subject),
+    #[n(3)]
+    RaiseReplicas(#[n(0)] u8),
+    #[n(4)]
+    AddAuthority(#[n(0)] AuthorityId),
+    /// The key signs nothing more, and its invitations admit nobody new. Its members stay.
+    #[n(5)]
+    RetireAuthority(#[n(0)] AuthorityId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unauthorized {
+    #[error("it is not signed by an authority key of this ring; use a current key of the ring")]
+    Unsigned,
+    #[error("the authority key that signed it was retired; use its replacement")]
+    Retired,
+    #[error(
+        "the order is not for this run of this node, or not from an authority of its ring; sign it again"
+    )]
+    ForeignOrder,
+    #[error("the order was used before; sign it again")]
+    Repeated,
+    #[error("it would leave the ring with no authority key; add another one first")]
+    LastAuthority,
+    #[error("the ring holds as many notices as it can; found a new ring, and import an export into it")]
+    Full,
+}
+
+#[derive(Encode, Decode)]
+struct Body {
+    #[n(0)]
+    decree: Decree,
+    /// The notices of a retired authority that stay in force.
+    #[n(1)]
+    kept: Vec<ByteArray<16>>,
+}
+
+/// A signed decree, which spreads from node to node. One from a later version is passed on unread.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
+pub struct Notice {
+    #[n(0)]
+    signer: AuthorityId,
+    #[cbor(n(1), with = "minicbor::bytes")]
+    #[serde(with = "hex")]
+    body: Vec<u8>,
+    #[cbor(n(2), with = "minicbor::bytes")]
+    #[serde(with = "hex")]
+    signature: Signature,
+}
+
+impl Notice {
+    pub(super) fn new(authority: &Authority, decree: Decree, known: &[Notice]) -> Notice {
+        let kept = known.iter().filter(|notice| decree == Decree::RetireAuthority(notice.signer));
+        let body = codec::encode(&Body { decree, kept: kept.map(|notice| notice.id().into()).collect() });
+        let signature = authority.secret.sign(Purpose::Notice, &[&authority.ring().0, &body]);
+        Notice { signer: authority.id(), body, signature }
+    }
+
+    /// `None` if it is from a later version.
+    pub fn decree(&self) -> Option<Decree> {
+        self.body().map(|body| body.decree)
+    }
+
+    pub fn signer(&self) -> AuthorityId {
+        self.signer
+    }
+
+    fn body(&self) -> Option<Body> {
+        minicbor::decode(&self.body).ok()
+    }
+
+    pub(super) fn kept(&self) -> impl Iterator<Item = NoticeId> {
+        self.body().into_iter().flat_map(|body| body.kept).map(|id| *id)
+    }
+
+    pub(super) fn id(&self) -> NoticeId {
+        fingerprint(&[&self.signer.0[..], &self.body].concat())
+    }
+
+    pub(super) fn is_signed(&self, ring: &RingId) -> bool {
+        is_signed(&self.signer.0, Purpose::Notice, &[&ring.0, &self.body], &self.signature)
+    }
+}

@@ -1,0 +1,92 @@
+//! Datagrams that can't be delivered yet: those that await a proof, and fragments that await the rest.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+
+use super::datagram::SessionId;
+use super::{TICKS_A_SECOND, Tick};
+
+const LIFE: Tick = 3 * TICKS_A_SECOND;
+const PARKED_MAX: usize = 512;
+const PARKED_BYTES_MAX: usize = 512 << 10;
+const PARTIALS_MAX: usize = 256;
+
+pub const FRAGMENTS_MAX: usize = 6;
+/// The kind of the whole, the fragment's index, and the count of fragments.
+pub const FRAGMENT_HEADER_LEN: usize = 3;
+
+pub struct ParkedDatagram {
+    pub source: SocketAddr,
+    pub bytes: Vec<u8>,
+    session: SessionId,
+    since: Tick,
+}
+
+#[derive(Default)]
+pub struct Parked {
+    datagrams: VecDeque<ParkedDatagram>,
+    bytes: usize,
+}
+
+impl Parked {
+    pub fn park(&mut self, session: SessionId, source: SocketAddr, bytes: &[u8], now: Tick) {
+        self.bytes += bytes.len();
+        self.datagrams.push_back(ParkedDatagram { source, bytes: bytes.to_vec(), session, since: now });
+        while let Some(oldest) = self.datagrams.front()
+            && (self.bytes > PARKED_BYTES_MAX
+                || self.datagrams.len() > PARKED_MAX
+                || oldest.since + LIFE < now)
+        {
+            self.bytes -= oldest.bytes.len();
+            self.datagrams.pop_front();
+        }
+    }
+
+    pub fn release(&mut self, session: SessionId, source: SocketAddr, now: Tick) -> VecDeque<ParkedDatagram> {
+        let live = self.datagrams.drain(..).filter(|parked| parked.since + LIFE >= now);
+        let (released, kept) = live.partition(|parked| parked.session == session && parked.source == source);
+        self.datagrams = kept;
+        self.bytes = self.datagrams.iter().map(|parked| parked.bytes.len()).sum();
+        released
+    }
+}
+
+struct Partial {
+    /// A message's fragments have consecutive counters, so the first one names it.
+    name: (SessionId, u32),
+    since: Tick,
+    pieces: Vec<Option<Vec<u8>>>,
+}
+
+#[derive(Default)]
+pub struct Fragments(VecDeque<Partial>);
+
+impl Fragments {
+    /// Returns the kind and bytes of the whole, once its last fragment is in.
+    pub fn add(
+        &mut self,
+        session: SessionId,
+        counter: u32,
+        fragment: &[u8],
+        now: Tick,
+    ) -> Option<(u8, Vec<u8>)> {
+        let (&[kind, index, count], piece) = fragment.split_first_chunk()?;
+        if index >= count || usize::from(count) > FRAGMENTS_MAX || piece.len() > super::DATAGRAM_LEN_MAX {
+            return None;
+        }
+        while self.0.len() > PARTIALS_MAX || self.0.front().is_some_and(|oldest| oldest.since + LIFE < now) {
+            self.0.pop_front();
+        }
+        let name = (session, counter.checked_sub(index.into())?);
+        let at = self.0.iter().rposition(|partial| partial.name == name).unwrap_or_else(|| {
+            self.0.push_back(Partial { name, since: now, pieces: vec![None; count.into()] });
+            self.0.len() - 1
+        });
+        *self.0[at].pieces.get_mut(usize::from(index))? = Some(piece.to_vec());
+        if self.0[at].pieces.contains(&None) {
+            return None;
+        }
+        let pieces: Vec<Vec<u8>> = self.0.remove(at)?.pieces.into_iter().flatten().collect();
+        Some((kind, pieces.concat()))
+    }
+}

@@ -1,0 +1,216 @@
+//! One exchange over TCP with a seed that is known only by its address.
+//!
+//! It is also where a new node is admitted. The seed checks its invitation, and seals the ring's
+//! secret to its key. From then on the node is a member, whatever becomes of the invitation.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use minicbor::bytes::{ByteArray, ByteVec};
+use minicbor::{Decode, Encode};
+use ringkeep_core::{Contact, codec};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+
+use super::framing::{self, OPENING_TIMEOUT, SEALED_LEN_MAX, invalid, read_frame, with_len, within};
+use super::reach::ProbeRequest;
+use super::{Shared, State};
+use crate::crypto::{Cipher, MAC_LEN, Purpose, Secret, random};
+use crate::keys::{Credential, Membership, Notice, Refusal, RingId};
+use crate::wire::{WIRE_VERSION, canonical};
+
+const HELLO_LEN_MAX: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Greeting {
+    /// May be this very node.
+    pub contact: Contact,
+    /// The IP address that the seed saw, with this node's port.
+    pub seen_as: SocketAddr,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum HelloError {
+    #[error("no answer: {0}")]
+    Unreachable(#[from] io::Error),
+    /// Asking this seed again is of no use.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+}
+
+#[derive(Encode, Decode)]
+struct Hello {
+    #[n(0)]
+    ring: RingId,
+    #[n(1)]
+    credential: ByteVec,
+    #[n(2)]
+    nonce: ByteArray<16>,
+    #[n(3)]
+    probe: Option<ProbeRequest>,
+}
+
+#[derive(Encode, Decode)]
+struct Request {
+    /// An encoded [`Hello`].
+    #[n(0)]
+    hello: ByteVec,
+    /// The ring's MAC of it, which shows that the caller was admitted before.
+    #[n(1)]
+    mac: Option<ByteArray<MAC_LEN>>,
+}
+
+#[derive(Encode, Decode)]
+enum Reply {
+    #[n(0)]
+    Refused(#[n(0)] Refusal),
+    #[n(1)]
+    Welcome {
+        #[n(0)]
+        credential: ByteVec,
+        #[n(1)]
+        nonce: ByteArray<16>,
+        /// A [`Welcome`], which also authenticates the hello.
+        #[n(2)]
+        sealed: ByteVec,
+    },
+}
+
+#[derive(Encode, Decode)]
+struct Welcome {
+    #[n(0)]
+    ring_secret: ByteArray<32>,
+    #[n(1)]
+    seen: IpAddr,
+    #[n(2)]
+    notices: Vec<Notice>,
+}
+
+fn decode<'b, T: Decode<'b, ()>>(bytes: &'b [u8]) -> io::Result<T> {
+    minicbor::decode(bytes).map_err(|_| invalid("a hello or its reply is malformed"))
+}
+
+fn own_credential(membership: &Membership) -> ByteVec {
+    let mut bytes = Vec::new();
+    membership.credential().write(&mut bytes);
+    bytes.into()
+}
+
+fn read_credential(mut bytes: &[u8]) -> io::Result<Credential> {
+    Credential::read(&mut bytes).ok_or_else(|| invalid("a credential is cut short"))
+}
+
+impl Shared {
+    pub async fn hello(
+        self: &Arc<Self>,
+        seed: SocketAddr,
+        probe: Option<ProbeRequest>,
+    ) -> Result<Greeting, HelloError> {
+        let seed = canonical(seed);
+        let request = {
+            let membership = &self.state.lock().sessions.membership;
+            let (ring, credential) = (membership.identity().ring(), own_credential(membership));
+            let hello = codec::encode(&Hello { ring, credential, nonce: random().into(), probe });
+            let mac = membership.ring_mac().map(|key| key.mac(Purpose::Admitted, &[&hello]).into());
+            Request { hello: hello.into(), mac }
+        };
+        match decode(&within(OPENING_TIMEOUT, self.exchange(seed, &request)).await?)? {
+            Reply::Refused(refusal) => Err(refusal.into()),
+            Reply::Welcome { credential, nonce, mut sealed } => {
+                let (state, credential) = (&mut *self.state.lock(), read_credential(&credential)?);
+                let (key, me) = (credential.node(), state.sessions.me.key);
+                let secret = state.sessions.membership.welcome_secret(&key);
+                let cipher =
+                    secret.map(|secret| Cipher::new(&secret.derive(Purpose::Welcome, &key, &me, &*nonce)));
+                let plain = cipher.and_then(|cipher| cipher.open(0, &request.hello, &mut sealed));
+                let welcome: Welcome = decode(plain.ok_or_else(|| invalid("the reply is not authentic"))?)?;
+                let seen = welcome.seen;
+                self.take_welcome(state, &credential, welcome)?;
+                state.note_seen(key, seen, self.now());
+                let seen_as = SocketAddr::new(seen, state.sessions.me.addr.port());
+                Ok(Greeting { contact: Contact { key, addr: seed }, seen_as })
+            }
+        }
+    }
+
+    async fn exchange(&self, seed: SocketAddr, request: &Request) -> Result<Vec<u8>, HelloError> {
+        self.emulate_round_trip(seed).await?;
+        let mut stream = self.sockets.connect(seed).await?;
+        self.emulate_round_trip(seed).await?;
+        let request = [framing::banner(framing::HELLO), with_len(&codec::encode(request))].concat();
+        stream.write_all(&request).await?;
+        let (theirs, _) = framing::read_banner(&mut stream).await?;
+        if theirs != WIRE_VERSION {
+            return Err(Refusal::IncompatibleVersion { ours: WIRE_VERSION, theirs }.into());
+        }
+        let reply = read_frame(&mut stream, SEALED_LEN_MAX).await?;
+        self.state.lock().meter.count_exchange(request.len(), reply.len());
+        Ok(reply)
+    }
+
+    fn take_welcome(
+        self: &Arc<Self>,
+        state: &mut State,
+        seed: &Credential,
+        welcome: Welcome,
+    ) -> Result<(), HelloError> {
+        // Notices come first: they speak for themselves, and may name the authority that invited the seed.
+        self.learn(state, welcome.notices).unwrap_or_default();
+        let membership = &mut state.sessions.membership;
+        if membership.verify(seed).is_none() || membership.is_shut_out(&seed.node(), Some(seed.invitation()))
+        {
+            return Err(invalid("the seed is no member of the ring").into());
+        }
+        match membership.ring_secret() {
+            Some(own) if own.0 == *welcome.ring_secret => Ok(()),
+            Some(_) => Err(Refusal::AnotherRing.into()),
+            None => Ok(membership.enter(Secret(*welcome.ring_secret)).map_err(io::Error::other)?),
+        }
+    }
+
+    pub async fn answer_hello(self: &Arc<Self>, mut stream: TcpStream, ip: IpAddr) -> io::Result<()> {
+        let request = read_frame(&mut stream, HELLO_LEN_MAX).await?;
+        let reply = self.reply(&mut self.state.lock(), &decode(&request)?, ip)?;
+        // A founder that listens on every address learns its first one here.
+        if self.me().addr.ip().is_unspecified() && matches!(reply, Reply::Welcome { .. }) {
+            self.state.lock().move_to(canonical(stream.local_addr()?));
+        }
+        let reply = [framing::banner(framing::HELLO), with_len(&codec::encode(&reply))].concat();
+        self.state.lock().meter.count_exchange(reply.len(), request.len());
+        stream.write_all(&reply).await
+    }
+
+    fn reply(self: &Arc<Self>, state: &mut State, request: &Request, ip: IpAddr) -> io::Result<Reply> {
+        let hello: Hello = decode(&request.hello)?;
+        let caller = read_credential(&hello.credential)?;
+        let (me, membership) = (state.sessions.me, &mut state.sessions.membership);
+        if hello.ring != membership.identity().ring() {
+            return Ok(Reply::Refused(Refusal::AnotherRing));
+        }
+        let (Some(ring_secret), Some(ring_mac)) = (membership.ring_secret(), membership.ring_mac()) else {
+            return Err(io::Error::other("this node is not admitted itself"));
+        };
+        let is_member =
+            request.mac.is_some_and(|mac| ring_mac.matches(Purpose::Admitted, &[&request.hello], &*mac));
+        if let Err(refusal) = membership.judge(&caller, is_member, SystemTime::now()) {
+            return Ok(Reply::Refused(refusal));
+        }
+
+        let secret =
+            membership.welcome_secret(&caller.node()).ok_or_else(|| invalid("a key of small order"))?;
+        let notices = membership.identity().notices().to_vec();
+        let welcome = codec::encode(&Welcome { ring_secret: ring_secret.0.into(), seen: ip, notices });
+        let (nonce, mut sealed) = (random(), [&request.hello[..], &welcome].concat());
+        let key = secret.derive(Purpose::Welcome, &me.key, &caller.node(), &nonce);
+        Cipher::new(&key).seal(0, &mut sealed, request.hello.len());
+        let sealed = sealed.split_off(request.hello.len()).into();
+        let credential = own_credential(membership);
+
+        if let Some(probe) = hello.probe.filter(|_| is_member) {
+            self.arrange_probes(state, caller.node(), &probe);
+        }
+        Ok(Reply::Welcome { credential, nonce: nonce.into(), sealed })
+    }
+}

@@ -1,0 +1,46 @@
+//! What waits for the caller: mostly packets from streams, which hold their room until they are taken.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::Waker;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::Incoming;
+
+const STREAM_BYTES_MAX: usize = 2 * crate::wire::PACKET_LEN_MAX;
+const PACKETS_MAX: usize = 1024;
+
+pub struct Inbox {
+    queue: VecDeque<(Incoming, Option<OwnedSemaphorePermit>)>,
+    pub room: Arc<Semaphore>,
+    pub waker: Option<Waker>,
+}
+
+impl Default for Inbox {
+    fn default() -> Inbox {
+        Inbox { queue: VecDeque::new(), room: Arc::new(Semaphore::new(STREAM_BYTES_MAX)), waker: None }
+    }
+}
+
+impl Inbox {
+    /// Only a caller that is not receiving lets it fill with datagrams.
+    pub fn is_full(&self) -> bool {
+        self.queue.len() >= PACKETS_MAX
+    }
+
+    pub fn push(&mut self, incoming: Incoming) {
+        self.push_holding(incoming, None);
+    }
+
+    pub fn push_holding(&mut self, incoming: Incoming, room: Option<OwnedSemaphorePermit>) {
+        self.queue.push_back((incoming, room));
+        if let Some(waker) = self.waker.take() {
+            waker.wake();
+        }
+    }
+
+    pub fn pop(&mut self) -> Option<Incoming> {
+        self.queue.pop_front().map(|(incoming, _)| incoming)
+    }
+}

@@ -1,0 +1,233 @@
+//! Puts sessions on a UDP socket and a TCP listener.
+//!
+//! The caller's own task reads and writes datagrams, with no queue between. Only streams run in
+//! background tasks, and nothing wakes while the node is idle.
+
+mod address;
+mod datagrams;
+mod framing;
+mod hello;
+mod inbox;
+mod links;
+mod notices;
+mod reach;
+mod sockets;
+mod streams;
+mod traffic;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use address::AddressVotes;
+pub use hello::{Greeting, HelloError};
+use inbox::Inbox;
+use links::Links;
+use parking_lot::Mutex;
+pub use reach::Reachability;
+use ringkeep_core::{Boot, Contact, Packet, Sender, Transmit};
+use sockets::Sockets;
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+use traffic::Meter;
+pub use traffic::Traffic;
+
+use crate::crypto::random;
+use crate::emulation::{EMULATE_ENV, Emulator};
+use crate::keys::{Identity, Membership, Notice, Unauthorized};
+use crate::session::{Recent, Sessions, TICKS_A_SECOND, Tick};
+
+pub struct TransportConfig {
+    pub identity: Identity,
+    pub boot: Boot,
+    /// One port number for UDP and TCP. Port 0 picks a free one.
+    pub listen: SocketAddr,
+    /// Without it, the address is `listen` until seeds and peers see the node elsewhere.
+    pub advertise: Option<SocketAddr>,
+    /// Bytes a second for bulk traffic, to all peers together.
+    pub bulk_rate: Option<u64>,
+    /// The file of an [`Emulation`](crate::Emulation).
+    pub emulate: Option<PathBuf>,
+}
+
+impl TransportConfig {
+    /// Draws a boot, and takes `emulate` from [`EMULATE_ENV`].
+    pub fn new(identity: Identity, listen: SocketAddr) -> TransportConfig {
+        let boot = Boot(u64::from_ne_bytes(random()).max(1));
+        let emulate = std::env::var_os(EMULATE_ENV).filter(|path| !path.is_empty()).map(PathBuf::from);
+        TransportConfig { identity, boot, listen, advertise: None, bulk_rate: None, emulate }
+    }
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Incoming {
+    Packet(Sender, Packet),
+    /// Peers now see this node at another address.
+    AddressChanged(SocketAddr),
+    /// This node was revoked, and should leave. Repeated at every start.
+    Revoked,
+    ReplicasRaised(u8),
+}
+
+/// A cheap handle. The sockets close soon after the last clone is dropped.
+#[derive(Clone)]
+pub struct Transport {
+    shared: Arc<Shared>,
+    _tasks: Arc<StopTasks>,
+}
+
+struct Shared {
+    boot: Boot,
+    sockets: Sockets,
+    emulator: Option<Emulator>,
+    started: Instant,
+    runtime: Handle,
+    state: Mutex<State>,
+    /// `None` once the last handle is gone.
+    tasks: Mutex<Option<JoinSet<()>>>,
+}
+
+struct State {
+    sessions: Sessions,
+    inbox: Inbox,
+    links: Links,
+    meter: Meter,
+    votes: AddressVotes,
+    probes: reach::Probes,
+    streams_seen: Recent<()>,
+    notices_due: Tick,
+    buffer: Box<[u8]>,
+}
+
+struct StopTasks(Arc<Shared>);
+
+impl Drop for StopTasks {
+    fn drop(&mut self) {
+        let tasks = self.0.tasks.lock().take();
+        drop(tasks);
+    }
+}
+
+impl Shared {
+    fn now(&self) -> Tick {
+        1 + (self.started.elapsed().as_millis() * u128::from(TICKS_A_SECOND) / 1000) as Tick
+    }
+
+    fn me(&self) -> Contact {
+        self.state.lock().sessions.me
+    }
+
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        if let Some(tasks) = &mut *self.tasks.lock() {
+            while tasks.try_join_next().is_some() {}
+            tasks.spawn_on(task, &self.runtime);
+        }
+    }
+}
+
+impl Transport {
+    /// Must be called inside a tokio runtime.
+    pub fn bind(config: TransportConfig) -> io::Result<Transport> {
+        let emulator = config.emulate.map(Emulator::load).transpose()?;
+        let (sockets, listener) = Sockets::bind(config.listen)?;
+        let mut inbox = Inbox::default();
+        if config.identity.is_revoked() {
+            inbox.push(Incoming::Revoked);
+        }
+        let addr = config.advertise.unwrap_or(sockets.local);
+        let state = State {
+            sessions: Sessions::new(Membership::new(config.identity), config.boot, addr),
+            inbox,
+            links: Links::new(config.bulk_rate),
+            meter: Meter::new(),
+            votes: AddressVotes::new(config.advertise.is_none() && !addr.ip().is_loopback()),
+            probes: reach::Probes::default(),
+            streams_seen: Recent::new(streams::REMEMBERED_MAX),
+            notices_due: 0,
+            buffer: vec![0; 1 << 16].into(),
+        };
+        let shared = Arc::new(Shared {
+            boot: config.boot,
+            sockets,
+            emulator,
+            started: Instant::now(),
+            runtime: Handle::current(),
+            state: Mutex::new(state),
+            tasks: Mutex::new(Some(JoinSet::new())),
+        });
+        shared.spawn(shared.clone().accept(listener));
+        shared.spawn(shared.clone().send_delayed());
+        Ok(Transport { _tasks: Arc::new(StopTasks(shared.clone())), shared })
+    }
+
+    /// Stops the background tasks. If this is the last handle, the port is free on return.
+    pub async fn close(self) {
+        let tasks = self.shared.tasks.lock().take();
+        tasks.unwrap_or_default().shutdown().await;
+    }
+
+    pub fn boot(&self) -> Boot {
+        self.shared.boot
+    }
+
+    pub fn local_addr(&self) -> SocketAddr {
+        self.shared.sockets.local
+    }
+
+    /// This node's key, and its advertised or learned address.
+    pub fn contact(&self) -> Contact {
+        self.shared.me()
+    }
+
+    /// Never waits. What can't be sent is dropped and counted.
+    pub fn send(&self, transmit: Transmit) {
+        self.shared.send(&transmit);
+    }
+
+    /// Safe to cancel. One task at a time may wait here.
+    pub async fn recv(&self) -> Incoming {
+        std::future::poll_fn(|cx| self.poll_recv(cx)).await
+    }
+
+    pub fn poll_recv(&self, cx: &mut Context<'_>) -> Poll<Incoming> {
+        self.shared.poll_recv(cx)
+    }
+
+    /// Reads straight from the socket.
+    pub fn try_recv(&self) -> Option<Incoming> {
+        self.shared.try_recv().ok().flatten()
+    }
+
+    /// Learns a seed's key, and has it admit this node if it is new. Gives up after 5 s. Needs no `recv`.
+    pub async fn hello(&self, seed: SocketAddr) -> Result<Greeting, HelloError> {
+        self.shared.hello(seed, None).await
+    }
+
+    /// Has the seed ask other peers to dial this node's address. Needs no `recv`.
+    pub async fn check_reachable(&self, seed: SocketAddr) -> Result<Reachability, HelloError> {
+        self.shared.check_reachable(seed).await
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        let state = self.shared.state.lock();
+        Traffic { first_contacts: state.sessions.first_contacts, ..state.meter.read(self.shared.now()) }
+    }
+
+    /// Returns the order inside what [`Authority::sign_order`](crate::Authority::sign_order) made.
+    /// Each is accepted once.
+    pub fn verify_order(&self, signed: &[u8]) -> Result<Vec<u8>, Unauthorized> {
+        self.shared.state.lock().sessions.membership.take_order(self.shared.boot, signed)
+    }
+
+    /// Puts a notice in force here, from where it spreads to every node.
+    pub fn publish(&self, notice: Notice) -> Result<(), Unauthorized> {
+        self.shared.learn(&mut self.shared.state.lock(), vec![notice])
+    }
+
+    pub fn notices(&self) -> Vec<Notice> {
+        self.shared.state.lock().sessions.membership.identity().notices().to_vec()
+    }
+}

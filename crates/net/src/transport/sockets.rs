@@ -1,0 +1,92 @@
+//! The operating system's side: one port number, for UDP and TCP.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+
+use socket2::{Domain, SockRef, Socket, Type};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+use crate::session::DATAGRAM_LEN_MAX;
+use crate::wire::canonical;
+
+/// The system may grant less.
+const UDP_BUFFER_LEN: usize = 4 << 20;
+/// macOS refuses longer ones by default.
+const LOOPBACK_DATAGRAM_LEN_MAX: usize = if cfg!(target_os = "linux") { 60_000 } else { 9000 };
+
+pub struct Sockets {
+    /// Watched for reading alone: being told after every send that it is writable would double the wakeups.
+    pub udp: AsyncFd<UdpSocket>,
+    pub local: SocketAddr,
+    pub loopback_datagram_len_max: usize,
+}
+
+fn bound(addr: SocketAddr, kind: Type) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(addr), kind, None)?;
+    if addr.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    socket.set_reuse_address(kind == Type::STREAM)?;
+    socket.set_nonblocking(true)?;
+    socket.bind(&addr.into())?;
+    Ok(socket)
+}
+
+impl Sockets {
+    pub fn bind(listen: SocketAddr) -> io::Result<(Sockets, TcpListener)> {
+        // A port that is free for TCP may be taken for UDP.
+        let mut tries_left = if listen.port() == 0 { 32 } else { 0 };
+        loop {
+            match Sockets::bind_once(listen) {
+                Err(error) if error.kind() == io::ErrorKind::AddrInUse && tries_left > 0 => tries_left -= 1,
+                result => return result,
+            }
+        }
+    }
+
+    fn bind_once(listen: SocketAddr) -> io::Result<(Sockets, TcpListener)> {
+        let tcp = bound(listen, Type::STREAM)?;
+        tcp.listen(1024)?;
+        let listener = TcpListener::from_std(tcp.into())?;
+        let local = listener.local_addr()?;
+        let udp = bound(local, Type::DGRAM)?;
+        udp.set_recv_buffer_size(UDP_BUFFER_LEN)?;
+        udp.set_send_buffer_size(UDP_BUFFER_LEN)?;
+        // Peers on this machine get the same buffer, and it should hold a burst of the longest datagrams.
+        let loopback_datagram_len_max =
+            (udp.recv_buffer_size()? / 32).clamp(DATAGRAM_LEN_MAX, LOOPBACK_DATAGRAM_LEN_MAX);
+        #[expect(deprecated, reason = "it is sound for a socket that owns its descriptor")]
+        let udp = AsyncFd::with_interest(udp.into(), Interest::READABLE)?;
+        Ok((Sockets { udp, local: canonical(local), loopback_datagram_len_max }, listener))
+    }
+
+    pub fn send_to(&self, datagram: &[u8], mut to: SocketAddr) -> io::Result<usize> {
+        if let (IpAddr::V4(ip), true) = (to.ip(), self.local.is_ipv6()) {
+            to.set_ip(ip.to_ipv6_mapped().into());
+        }
+        self.udp.get_ref().send_to(datagram, to)
+    }
+
+    /// Dials from the listening address, so that peers see streams and datagrams come from one place.
+    pub async fn connect(&self, to: SocketAddr) -> io::Result<TcpStream> {
+        let socket = if to.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        if !self.local.ip().is_unspecified() {
+            // Lets a node that starts meanwhile listen on the port that this happens to draw.
+            socket.set_reuseaddr(true)?;
+            socket.bind(SocketAddr::new(self.local.ip(), 0))?;
+        }
+        let stream = socket.connect(to).await?;
+        tune(&stream)?;
+        Ok(stream)
+    }
+}
+
+pub fn tune(stream: &TcpStream) -> io::Result<()> {
+    let socket = SockRef::from(stream);
+    // Otherwise TCP's backoff keeps a connection silent for minutes after a cut has healed.
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(std::time::Duration::from_secs(10)))?;
+    socket.set_tcp_nodelay(true)
+}

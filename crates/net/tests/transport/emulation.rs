@@ -1,0 +1,85 @@
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use ringkeep_net::{Emulation, HelloError, Ports, RegionBy, Wan};
+use tokio::time::sleep;
+
+use crate::ring::{Node, Ring, packet};
+
+fn flat(round_trip_ms: f64, uplink_mbit_s: f64) -> Option<Wan> {
+    Some(Wan { share: vec![1.0], round_trip_ms: vec![vec![round_trip_ms]], uplink_mbit_s, ..Wan::default() })
+}
+
+async fn emulated_pair(emulation: &Emulation) -> (Ring, Node, tempfile::TempDir) {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("net.json");
+    emulation.write(&path).unwrap();
+    let ring = Ring::found_with(|config| config.emulate = Some(path.clone()));
+    let node = ring.join_with(|config| config.emulate = Some(path)).await;
+    (ring, node, folder)
+}
+
+#[tokio::test]
+async fn datagrams_fragments_and_streams_are_delayed_and_capped() {
+    let (ring, node, _folder) =
+        emulated_pair(&Emulation { wan: flat(100.0, 8.0), ..Emulation::default() }).await;
+    // Half a round trip, and a microsecond a byte. A new stream adds a round trip.
+    for (len, least_ms, datagrams) in [(10, 50, 1), (5000, 55, 5), (300_000, 450, 1)] {
+        let (start, before) = (Instant::now(), node.traffic().datagrams_sent);
+        node.deliver(&ring.founder, &packet(len)).await;
+        assert!(start.elapsed() >= Duration::from_millis(least_ms), "{len} bytes took {:?}", start.elapsed());
+        assert_eq!(node.traffic().datagrams_sent - before, datagrams);
+    }
+}
+
+#[tokio::test]
+async fn a_block_runs_one_way_and_follows_the_file() {
+    let mut emulation = Emulation { watch: true, ..Emulation::default() };
+    let (ring, node, folder) = emulated_pair(&emulation).await;
+    let rewrite = async |emulation: &Emulation| {
+        emulation.write(&folder.path().join("net.json")).unwrap();
+        sleep(Duration::from_millis(110)).await;
+    };
+    emulation.blocked =
+        vec![(Ports::One(node.local_addr().port()), Ports::Many(vec![ring.founder.local_addr().port()]))];
+    rewrite(&emulation).await;
+    node.tell(ring.founder.contact(), &packet(10));
+    ring.founder.deliver(&node, &packet(10)).await;
+    assert!(matches!(node.hello(ring.founder.local_addr()).await, Err(HelloError::Unreachable(_))));
+
+    emulation.blocked.clear();
+    rewrite(&emulation).await;
+    node.deliver(&ring.founder, &packet(20)).await;
+    node.deliver(&ring.founder, &packet(100_000)).await;
+}
+
+#[test]
+fn regions_slow_nodes_and_cuts_follow_their_shares() {
+    let wan = Wan { share: vec![0.7, 0.3], round_trip_ms: vec![vec![1.0; 2]; 2], ..Wan::default() };
+    let mut emulation =
+        Emulation { wan: Some(wan), slow_percent: 5.0, cut_pair_percent: 10.0, ..Emulation::default() };
+    let addrs: Vec<SocketAddr> = (1..=10_000).map(|port| ([127, 0, 0, 1], port).into()).collect();
+    let count = |holds: &dyn Fn(SocketAddr) -> bool| addrs.iter().filter(|addr| holds(**addr)).count();
+    assert!(count(&|addr| emulation.region_of(addr) == 1).abs_diff(3000) < 200);
+    assert!(count(&|addr| emulation.is_slow(addr)).abs_diff(500) < 100);
+    assert!(count(&|addr| emulation.is_blocked(addr, addrs[0])).abs_diff(1000) < 150);
+    assert_eq!(
+        count(&|addr| emulation.is_blocked(addr, addrs[0]) != emulation.is_blocked(addrs[0], addr)),
+        0
+    );
+    emulation.region_by = RegionBy::Ip;
+    assert_eq!(count(&|addr| emulation.region_of(addr) != emulation.region_of(addrs[0])), 0);
+}
+
+#[test]
+fn a_file_that_makes_no_sense_is_refused() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    for (text, complaint) in [
+        (r#"{"slow_precent": 1}"#, "slow_precent"),
+        (r#"{"slow_ms": -1}"#, "slow_ms"),
+        (r#"{"wan": {"share": [0.5, 0.5], "round_trip_ms": [[1]]}}"#, "round_trip_ms"),
+    ] {
+        std::fs::write(file.path(), text).unwrap();
+        assert!(Emulation::read(file.path()).unwrap_err().to_string().contains(complaint));
+    }
+}

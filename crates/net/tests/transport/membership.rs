@@ -1,0 +1,182 @@
+use std::time::{Duration, SystemTime};
+
+use ringkeep_core::Boot;
+use ringkeep_net::{
+    Authority, Decree, HelloError, Identity, Incoming, Invitation, Refusal, Subject, Terms, Unauthorized,
+    WIRE_VERSION,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::ring::{FOR_EVER, Node, Ring, packet, run_until};
+
+async fn refusal(node: &Node, seed: &Node) -> Option<Refusal> {
+    match node.hello(seed.local_addr()).await {
+        Ok(_) => None,
+        Err(HelloError::Refused(refusal)) => Some(refusal),
+        Err(error) => panic!("{error}"),
+    }
+}
+
+async fn admission(ring: &Ring, invitation: &Invitation) -> Option<Refusal> {
+    refusal(&ring.newcomer(invitation, |_| {}), &ring.founder).await
+}
+
+fn decree(authority: &Authority, at: &Node, decree: Decree) -> Result<(), Unauthorized> {
+    at.publish(authority.sign_decree(decree, &at.notices()))
+}
+
+#[tokio::test]
+async fn outsiders_are_refused_by_name_and_are_not_heard() {
+    let (ring, foreign) = (Ring::found(), Ring::found());
+    assert_eq!(refusal(&foreign.founder, &ring.founder).await, Some(Refusal::AnotherRing));
+    assert_eq!(admission(&ring, &ring.authority.another().invite(FOR_EVER)).await, Some(Refusal::NotInvited));
+    let expired = ring.authority.invite(Terms { expires: Some(SystemTime::now()), ..FOR_EVER });
+    assert_eq!(admission(&ring, &expired).await, Some(Refusal::InvitationExpired));
+    let expires = Some(SystemTime::now() + Duration::from_secs(3600));
+    assert_eq!(admission(&ring, &ring.authority.invite(Terms { expires, ..FOR_EVER })).await, None);
+
+    foreign.founder.tell(ring.founder.contact(), &packet(10));
+    foreign.founder.tell(ring.founder.contact(), &packet(100_000));
+    let got = run_until(&[&ring.founder], || ring.founder.traffic().rejected >= 3).await;
+    assert_eq!(got, [[]]);
+}
+
+#[tokio::test]
+async fn a_second_founding_with_the_same_authority_key_is_another_ring() {
+    let ring = Ring::found();
+    let path = ring.folder.path().join("second");
+    Identity::found(&path, &ring.authority).unwrap();
+    assert_eq!(refusal(&Node::start(path, |_| {}), &ring.founder).await, Some(Refusal::AnotherRing));
+}
+
+#[tokio::test]
+async fn another_wire_version_is_refused_by_name_on_both_sides() {
+    let ring = Ring::found();
+    let later = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let answer = async {
+        let (mut stream, _) = later.accept().await.unwrap();
+        stream.write_all(b"RKNP\x09\x00").await.unwrap();
+        stream
+    };
+    let (said, _stream) = tokio::join!(ring.founder.hello(later.local_addr().unwrap()), answer);
+    let expected = Refusal::IncompatibleVersion { ours: WIRE_VERSION, theirs: 9 };
+    assert!(matches!(said, Err(HelloError::Refused(refusal)) if refusal == expected));
+
+    let (mut stream, mut reply) = (TcpStream::connect(ring.founder.local_addr()).await.unwrap(), Vec::new());
+    stream.write_all(b"RKNP\x09\x00 and whatever a later version says").await.unwrap();
+    stream.read_to_end(&mut reply).await.unwrap();
+    assert_eq!(reply, [b'R', b'K', b'N', b'P', WIRE_VERSION, 0]);
+}
+
+#[tokio::test]
+async fn a_revoked_invitation_admits_nobody_new_and_its_members_stay() {
+    let ring = Ring::found();
+    let member = ring.join().await;
+    decree(&ring.authority, &ring.founder, Decree::RevokeInvitation(ring.invitation.id())).unwrap();
+    assert_eq!(admission(&ring, &ring.invitation).await, Some(Refusal::InvitationRevoked));
+
+    let member = member.restart().await;
+    assert_eq!(refusal(&member, &ring.founder).await, None);
+    member.deliver(&ring.founder, &packet(10)).await;
+    let (member, newcomer) = (member.restart().await, ring.newcomer(&ring.invitation, |_| {}));
+    assert_eq!(refusal(&newcomer, &member).await, Some(Refusal::InvitationRevoked));
+}
+
+#[tokio::test]
+async fn notices_spread_with_ordinary_traffic_and_outlive_a_restart() {
+    let ring = Ring::found();
+    let mut nodes = Vec::new();
+    for _ in 0..6 {
+        nodes.push(ring.join().await);
+    }
+    // Too many for datagrams, so they need a stream.
+    for _ in 0..600 {
+        decree(&ring.authority, &nodes[0], Decree::RevokeInvitation(ring.authority.invite(FOR_EVER).id()))
+            .unwrap();
+    }
+    decree(&ring.authority, &nodes[5], Decree::RaiseReplicas(9)).unwrap();
+    let all: Vec<&Node> = nodes.iter().collect();
+    let got = run_until(&all, || {
+        nodes.windows(2).for_each(|pair| pair[0].tell(pair[1].contact(), &packet(1)));
+        nodes.iter().all(|node| node.notices().len() == 601)
+    });
+    for (got, node) in got.await.iter().zip(&nodes) {
+        assert_eq!(got.iter().filter(|incoming| **incoming == Incoming::ReplicasRaised(9)).count(), 1);
+        assert_eq!(Identity::load(&node.path).unwrap().replicas(), 9);
+    }
+}
+
+#[tokio::test]
+async fn a_revoked_node_is_told_and_heard_until_it_is_shut_out() {
+    for by_invitation in [false, true] {
+        let ring = Ring::found();
+        let node = ring.join().await;
+        let subject = if by_invitation {
+            Subject::Invitation(ring.invitation.id())
+        } else {
+            Subject::Node(node.contact().id())
+        };
+        node.deliver(&ring.founder, &packet(10)).await;
+        decree(&ring.authority, &ring.founder, Decree::Drain(subject)).unwrap();
+        assert_eq!(node.next().await, Incoming::Revoked);
+        let node = node.restart().await;
+        assert_eq!(node.next().await, Incoming::Revoked);
+        node.deliver(&ring.founder, &packet(100_000)).await;
+
+        decree(&ring.authority, &ring.founder, Decree::ShutOut(subject)).unwrap();
+        assert_eq!(refusal(&node, &ring.founder).await, Some(Refusal::NodeRevoked));
+        node.tell(ring.founder.contact(), &packet(10));
+        node.tell(ring.founder.contact(), &packet(100_000));
+        assert_eq!(run_until(&[&ring.founder], || ring.founder.traffic().rejected >= 2).await, [[]]);
+    }
+}
+
+#[tokio::test]
+async fn an_authority_key_is_replaced_and_its_members_stay() {
+    let ring = Ring::found();
+    let (old, new, member) = (&ring.authority, ring.authority.another(), ring.join().await);
+    let retire = Decree::RetireAuthority(old.id());
+    assert_eq!(decree(old, &ring.founder, retire), Err(Unauthorized::LastAuthority));
+    assert_eq!(decree(&new, &ring.founder, Decree::AddAuthority(new.id())), Err(Unauthorized::Unsigned));
+    decree(old, &ring.founder, Decree::AddAuthority(new.id())).unwrap();
+    decree(&new, &ring.founder, retire).unwrap();
+
+    assert_eq!(decree(old, &ring.founder, Decree::RaiseReplicas(9)), Err(Unauthorized::Retired));
+    assert!(ring.founder.verify_order(&old.sign_order(ring.founder.boot(), b"x")).is_err());
+    assert_eq!(admission(&ring, &ring.invitation).await, Some(Refusal::InvitationRevoked));
+    let newcomer = ring.newcomer(&new.invite(FOR_EVER), |_| {});
+    assert_eq!(refusal(&newcomer, &ring.founder).await, None);
+    assert_eq!(refusal(&member, &newcomer).await, None);
+    member.deliver(&newcomer, &packet(10)).await;
+}
+
+#[tokio::test]
+async fn a_retirement_undoes_what_a_thief_signed_elsewhere() {
+    let ring = Ring::found();
+    let (old, new, thief) = (&ring.authority, ring.authority.another(), ring.authority.another());
+    let misled = ring.join().await;
+    decree(old, &misled, Decree::AddAuthority(thief.id())).unwrap();
+    decree(&thief, &misled, Decree::RevokeInvitation(ring.invitation.id())).unwrap();
+    decree(old, &ring.founder, Decree::AddAuthority(new.id())).unwrap();
+    decree(&new, &ring.founder, Decree::RetireAuthority(old.id())).unwrap();
+    let rightful = ring.founder.notices();
+    assert_eq!(refusal(&ring.founder, &misled).await, None);
+    assert_eq!(refusal(&misled, &ring.founder).await, None);
+    assert_eq!((misled.notices(), ring.founder.notices()), (rightful.clone(), rightful));
+}
+
+#[tokio::test]
+async fn an_order_works_once_and_for_one_run_of_one_node() {
+    let ring = Ring::found();
+    let boot = ring.founder.boot();
+    let signed = ring.authority.sign_order(boot, b"recover");
+    let altered = [&signed[..], b"!"].concat();
+    let (elsewhere, foreign) =
+        (ring.authority.sign_order(Boot(1), b"x"), Authority::found(3).sign_order(boot, b"x"));
+    for wrong in [&altered[..], &signed[..70], &[], &elsewhere, &foreign] {
+        assert_eq!(ring.founder.verify_order(wrong), Err(Unauthorized::ForeignOrder));
+    }
+    assert_eq!(ring.founder.verify_order(&signed).unwrap(), b"recover");
+    assert_eq!(ring.founder.verify_order(&signed), Err(Unauthorized::Repeated));
+}
