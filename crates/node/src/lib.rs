@@ -2,6 +2,7 @@
 
 mod handle;
 mod report;
+mod storage;
 
 pub use handle::{Call, Command, Handle, Inbox, LeaveError, OrderError};
 pub use report::{Report, Traffic};

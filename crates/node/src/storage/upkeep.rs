@@ -1,0 +1,81 @@
+//! Background care of the store: measuring it, scrubbing it, and giving back the room of deleted rows.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use super::Fault;
+use super::engine::Engine;
+use super::scrub::Scrub;
+use super::space::Space;
+
+pub const INTERVAL: Duration = Duration::from_secs(2);
+const SCRUB_BYTES_A_STEP: u64 = 4 << 20;
+/// After a pass the scrub rests long enough to average this many bytes a second: a gigabyte in three hours.
+const SCRUB_RATE: u64 = 100_000;
+const SCRUB_REST_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
+const IDLE_MEMTABLE_BYTES: u64 = 64 << 10;
+const REMOVALS_MIN: u64 = 256;
+
+pub struct Upkeep {
+    engine: Engine,
+    /// Rows that the writer has removed since the last compaction.
+    removals: Arc<AtomicU64>,
+    scrub: Option<Scrub>,
+    scrubbed_at: Option<Instant>,
+    memtable_bytes: u64,
+    is_compaction_due: bool,
+}
+
+impl Upkeep {
+    pub fn new(engine: Engine, removals: Arc<AtomicU64>) -> Upkeep {
+        Upkeep { engine, removals, scrub: None, scrubbed_at: None, memtable_bytes: 0, is_compaction_due: false }
+    }
+
+    pub fn step(&mut self) -> Result<Space, Fault> {
+        // Writes to an unlinked journal succeed, and would be acknowledged.
+        if !self.engine.path.join("witness").try_exists()? {
+            return Err(Fault::Damaged("the store's files were removed".into()));
+        }
+        self.engine.check_health()?;
+        let space = Space::measure(&self.engine.path.join(".."))?;
+        self.scrub()?;
+        self.tidy(space)?;
+        Ok(space)
+    }
+
+    fn scrub(&mut self) -> Result<(), Fault> {
+        let rest = Duration::from_secs(self.engine.rows.disk_space() / SCRUB_RATE).min(SCRUB_REST_MAX);
+        if self.scrub.is_none() && self.scrubbed_at.is_none_or(|at| at.elapsed() >= rest) {
+            self.scrub = Some(Scrub::new(&self.engine));
+        }
+        if let Some(scrub) = &mut self.scrub
+            && scrub.step(&self.engine, SCRUB_BYTES_A_STEP)?
+        {
+            (self.scrub, self.scrubbed_at) = (None, Some(Instant::now()));
+        }
+        Ok(())
+    }
+
+    fn tidy(&mut self, space: Space) -> Result<(), Fault> {
+        let rows = &self.engine.rows;
+        if rows.sealed_memtable_count() > 0 {
+            return Ok(());
+        }
+        let before = std::mem::replace(&mut self.memtable_bytes, self.engine.memtable_bytes());
+        let is_idle = before == self.memtable_bytes;
+        let is_wasteful =
+            self.removals.load(Ordering::Relaxed) > (rows.approximate_len() as u64 / 4).max(REMOVALS_MIN);
+        if std::mem::take(&mut self.is_compaction_due) {
+            rows.major_compact()?;
+        } else if is_wasteful && space.free > rows.disk_space() {
+            // The removals must reach a table before a compaction can act on them.
+            rows.rotate_memtable()?;
+            self.removals.store(0, Ordering::Relaxed);
+            self.is_compaction_due = true;
+        } else if is_idle && self.memtable_bytes > IDLE_MEMTABLE_BYTES {
+            rows.rotate_memtable()?;
+        }
+        Ok(())
+    }
+}
