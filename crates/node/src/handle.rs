@@ -1,17 +1,17 @@
 //! How the client ports talk to the node, from any thread.
 
 use std::pin::Pin;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use ringkeep_core::{Answer, CannotLeave, Failure, Peer, Request, Span};
+use ringkeep_net::Notice;
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, Sleep, sleep_until, timeout};
 
-use crate::report::Report;
+use crate::report::{Board, Report};
 
 const QUEUED_MAX: usize = 16_384;
 /// How long a question about this node alone may take. Only a hung disk makes it slow.
@@ -25,7 +25,8 @@ pub enum Command {
     Leave(oneshot::Sender<Result<(), LeaveError>>),
     /// Checks the authority's signature on an order to recover a span.
     CheckRecovery(Span, Vec<u8>, oneshot::Sender<Result<(), OrderError>>),
-    /// A notice that the authority signed, to apply and pass on.
+    Notices(oneshot::Sender<Vec<Notice>>),
+    /// A notice that the authority signed, as JSON, to apply and pass on.
     Announce(Vec<u8>, oneshot::Sender<Result<(), OrderError>>),
 }
 
@@ -45,34 +46,40 @@ pub enum OrderError {
     Failed(#[from] Failure),
 }
 
-#[derive(Debug)]
-struct Shared {
-    ready: AtomicBool,
-    report: Mutex<Report>,
-    started: Instant,
-    deadline: Duration,
-}
-
 #[derive(Clone, Debug)]
 pub struct Handle {
     commands: mpsc::Sender<Command>,
-    shared: Arc<Shared>,
+    board: Arc<Board>,
+    deadline: Duration,
 }
 
 /// The driver's end of a [`Handle`]. A test may play the driver.
 #[derive(Debug)]
 pub struct Inbox {
     pub commands: mpsc::Receiver<Command>,
-    shared: Arc<Shared>,
+    pub(crate) board: Arc<Board>,
 }
 
 impl Inbox {
     pub fn set_ready(&self, ready: bool) {
-        self.shared.ready.store(ready, Ordering::Relaxed);
+        self.board.set_ready(ready);
     }
 
     pub fn update_report(&self, update: impl FnOnce(&mut Report)) {
-        update(&mut self.shared.report.lock().unwrap_or_else(PoisonError::into_inner));
+        self.board.update(update);
+    }
+}
+
+impl Command {
+    /// Answers for a protocol that is not running.
+    pub(crate) fn refuse(self, failure: Failure) {
+        match self {
+            Command::Call(_, reply) => drop(reply.send(Err(failure))),
+            Command::CheckRecovery(.., reply) | Command::Announce(_, reply) => {
+                drop(reply.send(Err(failure.into())));
+            }
+            Command::KnownPeers(_) | Command::Leave(_) | Command::Notices(_) => {}
+        }
     }
 }
 
@@ -80,13 +87,8 @@ impl Handle {
     /// No call will take longer than `deadline`.
     pub fn new(deadline: Duration) -> (Handle, Inbox) {
         let (sender, commands) = mpsc::channel(QUEUED_MAX);
-        let shared = Arc::new(Shared {
-            ready: AtomicBool::new(false),
-            report: Mutex::new(Report { version: env!("CARGO_PKG_VERSION"), ..Report::default() }),
-            started: Instant::now(),
-            deadline,
-        });
-        (Handle { commands: sender, shared: Arc::clone(&shared) }, Inbox { commands, shared })
+        let board = Arc::new(Board::new());
+        (Handle { commands: sender, board: Arc::clone(&board), deadline }, Inbox { commands, board })
     }
 
     /// Submits the request now, not when the future is first polled, so calls reach the node in order.
@@ -94,9 +96,9 @@ impl Handle {
     /// [`Request::Recover`] belongs in [`Handle::recover`], which checks the operator's authority.
     pub fn call(&self, request: Request) -> Call {
         let (unanswered, wait) = match request {
-            Request::Write(_) | Request::Recover(_) => (Failure::OutcomeUnknown, self.shared.deadline),
+            Request::Write(_) | Request::Recover(_) => (Failure::OutcomeUnknown, self.deadline),
             Request::Inspect(None) => (Failure::Unavailable, LOCAL_DEADLINE),
-            _ => (Failure::Unavailable, self.shared.deadline),
+            _ => (Failure::Unavailable, self.deadline),
         };
         let (reply, answer) = oneshot::channel();
         let unanswered = match self.commands.try_send(Command::Call(request, reply)) {
@@ -109,13 +111,12 @@ impl Handle {
 
     /// Whether the node takes requests for any key.
     pub fn is_ready(&self) -> bool {
-        self.shared.ready.load(Ordering::Relaxed)
+        self.board.is_ready()
     }
 
     /// Never waits for the protocol or the disk.
     pub fn report(&self) -> Report {
-        let report = self.shared.report.lock().unwrap_or_else(PoisonError::into_inner).clone();
-        Report { uptime: self.shared.started.elapsed(), ..report }
+        self.board.report()
     }
 
     /// Every live peer that this node knows of, in ID order. Empty while its disk has failed.
@@ -125,10 +126,10 @@ impl Handle {
 
     /// Returns once the handover has begun. The process exits when it is done.
     pub async fn leave(&self) -> Result<(), LeaveError> {
-        self.ask(Command::Leave, self.shared.deadline).await.unwrap_or(Err(LeaveError::NotRunning))
+        self.ask(Command::Leave, self.deadline).await.unwrap_or(Err(LeaveError::NotRunning))
     }
 
-    /// Rebuilds a span that has lost its quorum, if the authority signed `order` for that span.
+    /// Rebuilds a span that has lost its quorum, if the authority signed the encoded span as `order`.
     pub async fn recover(&self, span: Span, order: Vec<u8>) -> Result<(), OrderError> {
         let checked = self.ask(|reply| Command::CheckRecovery(span, order, reply), LOCAL_DEADLINE);
         checked.await.ok_or(Failure::Unavailable)??;
@@ -136,9 +137,14 @@ impl Handle {
         Ok(())
     }
 
+    /// The authority's notices that have reached this node.
+    pub async fn notices(&self) -> Result<Vec<Notice>, Failure> {
+        self.ask(Command::Notices, LOCAL_DEADLINE).await.ok_or(Failure::Unavailable)
+    }
+
     /// Applies a notice that the authority signed, such as a revocation, and spreads it through the ring.
     pub async fn announce(&self, notice: Vec<u8>) -> Result<(), OrderError> {
-        let applied = self.ask(|reply| Command::Announce(notice, reply), self.shared.deadline);
+        let applied = self.ask(|reply| Command::Announce(notice, reply), self.deadline);
         applied.await.ok_or(Failure::OutcomeUnknown)?
     }
 

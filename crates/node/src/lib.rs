@@ -1,8 +1,24 @@
 //! Drives Ringkeep's protocol with real sockets, disks and time.
+//!
+//! A [`Runner`] owns a data [`Folder`]. It joins the ring if it has not yet, and then runs one driver after
+//! another, each with a new boot, for as long as they end in disk faults. Client ports reach whichever is
+//! running through a [`Handle`].
 
+mod args;
+mod driver;
+mod error;
+mod folder;
 mod handle;
+mod join;
+mod machine;
 mod report;
+mod runner;
+mod seeds;
 mod storage;
 
+pub use args::Args;
+pub use error::Error;
+pub use folder::Folder;
 pub use handle::{Call, Command, Handle, Inbox, LeaveError, OrderError};
 pub use report::{Report, Traffic};
+pub use runner::Runner;

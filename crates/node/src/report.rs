@@ -1,6 +1,9 @@
 //! What the process knows about itself, apart from the protocol's state.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use ringkeep_core::{Boot, Status};
 
@@ -28,7 +31,7 @@ pub struct Report {
     pub last_status: Option<Status>,
 }
 
-/// Totals between this node and its peers since the process started.
+/// Totals between this node and its peers since the current boot.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Traffic {
     pub packets_sent: u64,
@@ -37,4 +40,86 @@ pub struct Traffic {
     pub bytes_received: u64,
     /// Packets that were malformed, replayed or not from a member.
     pub packets_rejected: u64,
+    /// Packets lost to full queues and failed connections.
+    pub packets_dropped: u64,
+    /// Distinct remote addresses in the last 30 s.
+    pub addresses_met: u64,
+}
+
+impl From<ringkeep_net::Traffic> for Traffic {
+    fn from(traffic: ringkeep_net::Traffic) -> Traffic {
+        Traffic {
+            packets_sent: traffic.datagrams_sent,
+            packets_received: traffic.datagrams_received,
+            bytes_sent: traffic.bytes_sent,
+            bytes_received: traffic.bytes_received,
+            packets_rejected: traffic.rejected,
+            packets_dropped: traffic.dropped,
+            addresses_met: traffic.addresses_met,
+        }
+    }
+}
+
+/// Each has at most one problem at a time. The gravest comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Topic {
+    Disk,
+    Stall,
+    Damage,
+    Space,
+    Revoked,
+    Reachability,
+    Seeds,
+    OtherArchive,
+}
+
+/// Where the driver posts what a [`crate::Handle`] must be able to read even when the driver is stuck.
+#[derive(Debug)]
+pub(crate) struct Board {
+    ready: AtomicBool,
+    started: Instant,
+    posted: Mutex<(Report, BTreeMap<Topic, String>)>,
+}
+
+impl Board {
+    pub fn new() -> Board {
+        let report = Report { version: env!("CARGO_PKG_VERSION"), ..Report::default() };
+        Board { ready: false.into(), started: Instant::now(), posted: Mutex::new((report, BTreeMap::new())) }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.ready.load(Ordering::Relaxed)
+    }
+
+    pub fn set_ready(&self, ready: bool) {
+        self.ready.store(ready, Ordering::Relaxed);
+    }
+
+    pub fn report(&self) -> Report {
+        let posted = self.lock();
+        let mut report = Report { uptime: self.started.elapsed(), ..posted.0.clone() };
+        report.problems.extend(posted.1.values().cloned());
+        report
+    }
+
+    pub fn update(&self, update: impl FnOnce(&mut Report)) {
+        update(&mut self.lock().0);
+    }
+
+    /// Logs the problem if its topic had none, so that retries stay quiet.
+    pub fn raise(&self, topic: Topic, problem: String) {
+        let earlier = self.lock().1.insert(topic, problem.clone());
+        if earlier.is_none() {
+            tracing::warn!("{problem}");
+        }
+    }
+
+    /// Returns whether there was a problem.
+    pub fn clear(&self, topic: Topic) -> bool {
+        self.lock().1.remove(&topic).is_some()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, (Report, BTreeMap<Topic, String>)> {
+        self.posted.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }

@@ -20,6 +20,7 @@ const MEMTABLE_BYTES: u64 = 4 << 20;
 /// While flushes lag, the memtable may grow to this before writes wait.
 const MEMTABLE_BYTES_MAX: u64 = 16 << 20;
 const TABLE_BYTES: u64 = 16 << 20;
+const FILLER_KEY: [u8; 1] = [0xfe];
 
 /// Clones read the same store. It closes when the last is dropped.
 #[derive(Clone)]
@@ -55,6 +56,15 @@ impl Engine {
     /// Fails if a background flush or compaction has.
     pub(super) fn check_health(&self) -> Result<(), Fault> {
         Ok(self.db.persist(PersistMode::Buffer)?)
+    }
+
+    /// Starts to write the memtable out. Only then does fjall let go of old memtables and replaced tables,
+    /// and only of those that are two writes behind.
+    pub(super) fn flush(&self) -> Result<(), Fault> {
+        self.rows.insert(FILLER_KEY, [])?;
+        self.rows.insert(FILLER_KEY, [])?;
+        self.rows.rotate_memtable()?;
+        Ok(())
     }
 
     pub(super) fn memtable_bytes(&self) -> u64 {

@@ -83,7 +83,7 @@ pub fn open(path: &Path, is_after_fault: bool) -> Result<(Engine, Writer), Fault
         Scrub::new(&engine).step(&engine, u64::MAX)?;
         writer.commit([])?;
         // After a failed sync the journal may be right in the page cache alone, so write its rows anew.
-        engine.rows.rotate_memtable()?;
+        engine.flush()?;
     }
     Ok((engine, writer))
 }

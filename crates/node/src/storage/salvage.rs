@@ -41,7 +41,7 @@ pub fn create(store: &Path) -> Result<(), Fault> {
         for table in [Table::Meta, Table::SetAside, Table::Records] {
             salvaged += copy_readable(&damaged, table, &mut writer)?;
         }
-        log::warn!("salvaged {salvaged} rows from the damaged store");
+        tracing::warn!("salvaged {salvaged} rows from the damaged store");
     }
     drop(writer);
     Ok(rename(&unfinished, store)?)

@@ -17,6 +17,12 @@ const SCRUB_REST_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 const IDLE_MEMTABLE_BYTES: u64 = 64 << 10;
 const REMOVALS_MIN: u64 = 256;
 
+/// One is done at each step. A list ends with a flush, which frees what the chores before it made obsolete.
+enum Chore {
+    Flush,
+    Compact,
+}
+
 pub struct Upkeep {
     engine: Engine,
     /// Rows that the writer has removed since the last compaction.
@@ -24,12 +30,12 @@ pub struct Upkeep {
     scrub: Option<Scrub>,
     scrubbed_at: Option<Instant>,
     memtable_bytes: u64,
-    is_compaction_due: bool,
+    chores: &'static [Chore],
 }
 
 impl Upkeep {
     pub fn new(engine: Engine, removals: Arc<AtomicU64>) -> Upkeep {
-        Upkeep { engine, removals, scrub: None, scrubbed_at: None, memtable_bytes: 0, is_compaction_due: false }
+        Upkeep { engine, removals, scrub: None, scrubbed_at: None, memtable_bytes: 0, chores: &[] }
     }
 
     pub fn step(&mut self) -> Result<Space, Fault> {
@@ -59,22 +65,22 @@ impl Upkeep {
 
     fn tidy(&mut self, space: Space) -> Result<(), Fault> {
         let rows = &self.engine.rows;
-        if rows.sealed_memtable_count() > 0 {
-            return Ok(());
-        }
         let before = std::mem::replace(&mut self.memtable_bytes, self.engine.memtable_bytes());
-        let is_idle = before == self.memtable_bytes;
-        let is_wasteful =
-            self.removals.load(Ordering::Relaxed) > (rows.approximate_len() as u64 / 4).max(REMOVALS_MIN);
-        if std::mem::take(&mut self.is_compaction_due) {
-            rows.major_compact()?;
-        } else if is_wasteful && space.free > rows.disk_space() {
-            // The removals must reach a table before a compaction can act on them.
-            rows.rotate_memtable()?;
-            self.removals.store(0, Ordering::Relaxed);
-            self.is_compaction_due = true;
-        } else if is_idle && self.memtable_bytes > IDLE_MEMTABLE_BYTES {
-            rows.rotate_memtable()?;
+        if self.chores.is_empty() {
+            let removals_max = (rows.approximate_len() as u64 / 4).max(REMOVALS_MIN);
+            if self.removals.load(Ordering::Relaxed) > removals_max && space.free > rows.disk_space() {
+                self.removals.store(0, Ordering::Relaxed);
+                self.chores = &[Chore::Flush, Chore::Compact, Chore::Flush];
+            } else if before == self.memtable_bytes && before > IDLE_MEMTABLE_BYTES {
+                self.chores = &[Chore::Flush, Chore::Flush];
+            }
+        }
+        if rows.sealed_memtable_count() == 0 {
+            match self.chores.split_off_first() {
+                Some(Chore::Flush) => self.engine.flush()?,
+                Some(Chore::Compact) => rows.major_compact()?,
+                None => {}
+            }
         }
         Ok(())
     }

@@ -1,0 +1,270 @@
+//! Runs one boot of the protocol: feeds it packets, requests, syncs and time, and carries out what it asks.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::ops::ControlFlow::{self, Break, Continue};
+use std::pin::pin;
+use std::time::Duration;
+
+use ringkeep_core::{Answer, Config, Event, Intake, Node, Notice, Span, Stop, Ticket, Time};
+use ringkeep_net::{Incoming, Transport};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep_until};
+
+use crate::folder::{Folder, State};
+use crate::handle::{Command, Inbox, OrderError};
+use crate::report::Topic;
+use crate::seeds::Finding;
+use crate::storage::{Disk, DiskEvent, Engine, Fault, IntakePolicy, Space};
+
+/// The most that one round takes in, so that answers and timers keep flowing under a flood.
+const PACKETS_A_ROUND: usize = 256;
+const COMMANDS_A_ROUND: usize = 512;
+/// After a round this busy, the transport's streams get a turn.
+const BUSY_ROUND: usize = 32;
+const STATUS_INTERVAL: Duration = Duration::from_secs(10);
+const SHUT_DOWN_WAIT: Duration = Duration::from_secs(3);
+const SLEEP_MAX: Duration = Duration::from_secs(3600);
+
+/// What outlives a boot.
+pub struct Surroundings<'a> {
+    pub folder: &'a mut Folder,
+    pub inbox: &'a mut Inbox,
+    pub policy: &'a mut IntakePolicy,
+    pub transport: &'a Transport,
+    pub disk: &'a mut Disk,
+}
+
+pub struct Driver<'a> {
+    core: Node,
+    around: Surroundings<'a>,
+    origin: Instant,
+    /// Dropping a reply tells its caller that the outcome is unknown.
+    replies: HashMap<Ticket, oneshot::Sender<Answer>>,
+    intake: Intake,
+    is_revoked: bool,
+    next_status: Time,
+    stop_by: Time,
+}
+
+impl<'a> Driver<'a> {
+    pub fn new(config: Config, engine: Engine, around: Surroundings<'a>) -> Result<Driver<'a>, Fault> {
+        let intake = config.me.intake;
+        Ok(Driver {
+            core: Node::new(config, Box::new(engine), Time(0))?,
+            around,
+            origin: Instant::now(),
+            replies: HashMap::new(),
+            intake,
+            is_revoked: false,
+            next_status: Time(0),
+            stop_by: Time::NEVER,
+        })
+    }
+
+    /// Each round takes in all that is waiting and then flushes once. A lone request thus goes out at once,
+    /// and under load requests share packets and syncs.
+    pub async fn run(mut self, mut findings: mpsc::Receiver<Finding>, mut stop: watch::Receiver<bool>) -> Stop {
+        let mut timer = pin!(sleep_until(self.origin));
+        let mut stopped = pin!(stop.wait_for(|stop| *stop));
+        loop {
+            tokio::select! {
+                biased;
+                _ = &mut stopped, if self.stop_by == Time::NEVER => self.shut_down(),
+                Some(finding) = findings.recv() => self.handle_finding(finding),
+                Some(event) = self.around.disk.events.recv() => if let Break(stop) = self.handle_disk(event) {
+                    return stop;
+                },
+                incoming = self.around.transport.recv() => self.handle_incoming(self.now(), incoming),
+                Some(command) = self.around.inbox.commands.recv() => self.handle_command(self.now(), command),
+                () = &mut timer => {}
+            }
+            let inputs = self.drain_inputs();
+            if let Break(stop) = self.flush() {
+                if stop == Stop::Left {
+                    self.around.inbox.update_report(|report| report.last_status = Some(self.core.status()));
+                }
+                return stop;
+            }
+            let wake = self.core.next_timer().min(self.stop_by).min(self.now() + SLEEP_MAX);
+            let wake = self.origin + (wake - Time(0));
+            // Waking too early costs one empty round, which is less than moving the timer in every round.
+            if wake < timer.deadline() || timer.is_elapsed() {
+                timer.as_mut().reset(wake);
+            }
+            if inputs >= BUSY_ROUND {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    fn now(&self) -> Time {
+        Time(0) + self.origin.elapsed()
+    }
+
+    /// Peers come first: their packets finish requests, and clients only start more.
+    fn drain_inputs(&mut self) -> usize {
+        let (transport, now, mut count) = (self.around.transport, self.now(), 0);
+        for incoming in std::iter::from_fn(|| transport.try_recv()).take(PACKETS_A_ROUND) {
+            self.handle_incoming(now, incoming);
+            count += 1;
+        }
+        let now = self.now();
+        for _ in 0..COMMANDS_A_ROUND {
+            let Ok(command) = self.around.inbox.commands.try_recv() else { break };
+            self.handle_command(now, command);
+            count += 1;
+        }
+        count
+    }
+
+    fn flush(&mut self) -> ControlFlow<Stop> {
+        let now = self.now();
+        if self.core.next_timer() <= now {
+            self.core.handle_timer(now);
+        }
+        self.core.flush(now);
+        if let Some(batch) = self.core.poll_batch() {
+            self.around.disk.commit(batch);
+        }
+        for transmit in self.core.poll_transmits() {
+            self.around.transport.send(transmit);
+        }
+        let mut outcome = if now < self.stop_by { Continue(()) } else { Break(Stop::ShutDown) };
+        while let Some(event) = self.core.poll_event() {
+            match event {
+                Event::Answer(ticket, answer) => drop(self.replies.remove(&ticket).map(|reply| reply.send(answer))),
+                Event::Notice(notice) => self.handle_notice(notice),
+                Event::Stop(stop) => outcome = Break(stop),
+            }
+        }
+        self.around.inbox.set_ready(self.core.is_ready());
+        outcome
+    }
+
+    fn shut_down(&mut self) {
+        self.stop_by = self.now() + SHUT_DOWN_WAIT;
+        self.core.shut_down(self.now());
+    }
+
+    fn handle_finding(&mut self, finding: Finding) {
+        match finding {
+            Finding::Seed(seed) => self.core.handle_seed(self.now(), seed),
+            Finding::Address(addr) => self.move_to(addr),
+        }
+    }
+
+    fn handle_disk(&mut self, event: DiskEvent) -> ControlFlow<Stop> {
+        match event {
+            DiskEvent::Synced(took) => {
+                self.core.handle_synced(self.now());
+                self.around.inbox.update_report(|report| {
+                    report.syncs += 1;
+                    report.sync_time += took;
+                });
+            }
+            DiskEvent::Measured(space) => self.review(space),
+            DiskEvent::Fault(fault) => return Break(Stop::Disk(fault.into())),
+        }
+        Continue(())
+    }
+
+    fn handle_incoming(&mut self, now: Time, incoming: Incoming) {
+        match incoming {
+            Incoming::Packet(from, packet) => self.core.handle_packet(now, from, packet),
+            Incoming::AddressChanged(addr) => self.move_to(addr),
+            Incoming::ReplicasRaised(replicas) => self.core.set_replicas(now, replicas),
+            Incoming::Revoked => self.leave_as_revoked(),
+        }
+    }
+
+    fn handle_command(&mut self, now: Time, command: Command) {
+        match command {
+            Command::Call(request, reply) => drop(self.replies.insert(self.core.handle_request(now, request), reply)),
+            Command::KnownPeers(reply) => drop(reply.send(self.core.known_peers())),
+            Command::Leave(reply) => drop(reply.send(self.core.leave(now).map_err(Into::into))),
+            Command::CheckRecovery(span, order, reply) => drop(reply.send(self.check_recovery(span, &order))),
+            Command::Notices(reply) => drop(reply.send(self.around.transport.notices())),
+            Command::Announce(notice, reply) => drop(reply.send(self.announce(&notice))),
+        }
+    }
+
+    fn handle_notice(&mut self, notice: Notice) {
+        let board = &self.around.inbox.board;
+        match notice {
+            Notice::DiskStalled => board.raise(Topic::Stall, notice.to_string()),
+            Notice::DiskRecovered => {
+                board.clear(Topic::Stall);
+                tracing::info!("{notice}");
+            }
+            Notice::OtherArchive { .. } => board.raise(Topic::OtherArchive, notice.to_string()),
+            Notice::LineageKnown(lineage) => self.remember(|state| state.lineage = Some(lineage.0)),
+            Notice::Joined => tracing::info!("{notice}"),
+            _ => tracing::warn!("{notice}"),
+        }
+    }
+
+    fn check_recovery(&self, span: Span, signed: &[u8]) -> Result<(), OrderError> {
+        let order = self.around.transport.verify_order(signed).map_err(unauthorized)?;
+        if order == ringkeep_core::codec::encode(&span) { Ok(()) } else { Err(unauthorized("it is for another range")) }
+    }
+
+    fn announce(&self, notice: &[u8]) -> Result<(), OrderError> {
+        self.around.transport.publish(serde_json::from_slice(notice).map_err(unauthorized)?).map_err(unauthorized)
+    }
+
+    fn move_to(&mut self, addr: SocketAddr) {
+        tracing::info!("peers now reach this node at {addr}");
+        self.core.set_address(self.now(), addr);
+        self.remember(|state| state.public_ip = Some(addr.ip()));
+    }
+
+    fn leave_as_revoked(&mut self) {
+        let leaving = self.core.leave(self.now());
+        self.is_revoked = leaving.is_err();
+        let outlook = leaving.map_or_else(|why| format!("cannot leave yet: {why}"), |()| "is leaving".into());
+        self.around.inbox.board.raise(Topic::Revoked, format!("this node was revoked, and {outlook}"));
+    }
+
+    /// For hints that the node can do without.
+    fn remember(&mut self, change: impl Fn(&mut State)) {
+        let folder = &mut self.around.folder;
+        let mut state = folder.state.clone();
+        change(&mut state);
+        if state != folder.state
+            && let Err(error) = folder.save(change)
+        {
+            tracing::warn!("cannot save the node's state in {}: {error}", folder.path().display());
+        }
+    }
+
+    /// The chores of every few seconds. They ride on the disk's measurements, to wake an idle node less.
+    fn review(&mut self, space: Space) {
+        let now = self.now();
+        let intake = self.around.policy.decide(std::time::Instant::now(), space);
+        let board = &self.around.inbox.board;
+        if std::mem::replace(&mut self.intake, intake) != intake {
+            self.core.set_intake(now, intake);
+            board.clear(Topic::Space);
+        }
+        if let Some(problem) = self.around.policy.problem(space) {
+            board.raise(Topic::Space, problem);
+        }
+        let status = (now >= self.next_status).then(|| self.core.status());
+        if status.is_some() {
+            self.next_status = now + STATUS_INTERVAL;
+        }
+        board.update(|report| {
+            (report.disk_bytes, report.disk_free_bytes) = (space.used, space.free);
+            report.traffic = self.around.transport.traffic().into();
+            report.last_status = status.or(report.last_status.take());
+        });
+        if self.is_revoked {
+            self.leave_as_revoked();
+        }
+    }
+}
+
+fn unauthorized(why: impl ToString) -> OrderError {
+    OrderError::Unauthorized(why.to_string())
+}

@@ -1,0 +1,168 @@
+//! The data folder: its lock, its format, and the few facts that must outlive a damaged store.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, ErrorKind, Write};
+use std::net::IpAddr;
+use std::ops::ControlFlow;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use ringkeep_core::{Lineage, Record, Span, Store, StoreError, Table, decode_set_aside};
+use ringkeep_net::{Authority, Identity};
+use serde::{Deserialize, Serialize};
+
+use crate::error::Error;
+use crate::storage::Engine;
+
+const FORMAT: u32 = 1;
+const STATE_FILE: &str = "state.json";
+const STATE_DRAFT: &str = "state.json.new";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum Stage {
+    /// Its key may still change.
+    Joining,
+    /// `ringkeep init` made it, and its first start writes the ring's first roster. No later one does.
+    Founding,
+    Gateway,
+    Member,
+    Left,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct State {
+    format: u32,
+    pub stage: Stage,
+    pub boots: u64,
+    pub lineage: Option<u64>,
+    /// Where peers last saw the node, to start from when no seed answers.
+    pub public_ip: Option<IpAddr>,
+}
+
+/// An open data folder. No other process can open it meanwhile.
+pub struct Folder {
+    path: PathBuf,
+    pub(crate) state: State,
+    /// The folder itself carries the lock, so there is no lock file to delete by mistake.
+    lock: File,
+}
+
+impl Folder {
+    /// Founds a ring in an empty or missing folder.
+    pub fn init(path: &Path, replicas: u8) -> Result<Authority, Error> {
+        let mut folder = Folder::lock(path)?;
+        if !folder.is_empty()? {
+            return Err(Error::NotEmpty(path.into()));
+        }
+        let authority = Authority::found(replicas);
+        authority.save(&path.join(Authority::FILE))?;
+        Identity::found(&folder.identity_path(), &authority)?;
+        folder.save(|state| state.stage = Stage::Founding).map_err(Error::at(path))?;
+        Ok(authority)
+    }
+
+    /// Opens a node's folder, or makes one for a node that is about to join.
+    pub(crate) fn open_or_create(path: &Path) -> Result<Folder, Error> {
+        let mut folder = Folder::lock(path)?;
+        match read_state(path)? {
+            Some(state) => folder.state = state,
+            None if folder.is_empty()? => folder.save(|_| ()).map_err(Error::at(path))?,
+            None => return Err(Error::Foreign(path.into())),
+        }
+        Ok(folder)
+    }
+
+    pub fn open(path: &Path) -> Result<Folder, Error> {
+        read_state(path)?.ok_or_else(|| Error::NotJoined(path.into()))?;
+        Folder::open_or_create(path)
+    }
+
+    /// The archive that the node belongs to, once it knows. The node may be running.
+    pub fn lineage(path: &Path) -> Result<Option<Lineage>, Error> {
+        Ok(read_state(path)?.and_then(|state| state.lineage).map(Lineage))
+    }
+
+    /// Whether the node has left its ring for good.
+    pub fn has_left(path: &Path) -> Result<bool, Error> {
+        Ok(read_state(path)?.is_some_and(|state| state.stage == Stage::Left))
+    }
+
+    /// Visits the records that recoveries passed over.
+    pub fn read_set_aside(&self, mut visit: impl FnMut(Record) -> ControlFlow<()>) -> Result<(), StoreError> {
+        if !self.store_path().exists() {
+            return Ok(());
+        }
+        let mut decoded = Ok(());
+        Engine::open(&self.store_path())?.scan(Table::SetAside, Span::ALL, &mut |_, row| {
+            decode_set_aside(&row).map(&mut visit).unwrap_or_else(|error| {
+                decoded = Err(error);
+                ControlFlow::Continue(())
+            })
+        })?;
+        decoded
+    }
+
+    pub(crate) fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub(crate) fn identity_path(&self) -> PathBuf {
+        self.path.join(Identity::FILE)
+    }
+
+    pub(crate) fn store_path(&self) -> PathBuf {
+        self.path.join("store")
+    }
+
+    pub(crate) fn save(&mut self, change: impl FnOnce(&mut State)) -> io::Result<()> {
+        let mut state = self.state.clone();
+        change(&mut state);
+        let mut draft = File::create(self.path.join(STATE_DRAFT))?;
+        draft.write_all(&serde_json::to_vec_pretty(&state)?)?;
+        draft.sync_all()?;
+        fs::rename(self.path.join(STATE_DRAFT), self.path.join(STATE_FILE))?;
+        self.lock.sync_all()?;
+        self.state = state;
+        Ok(())
+    }
+
+    fn lock(path: &Path) -> Result<Folder, Error> {
+        if !path.exists() {
+            DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(Error::at(path))?;
+            File::open(path.join("..")).and_then(|parent| parent.sync_all()).map_err(Error::at(path))?;
+        }
+        let lock = File::open(path).map_err(Error::at(path))?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => Error::Locked(path.into()),
+            TryLockError::Error(cause) => Error::at(path)(cause),
+        })?;
+        let state = State { format: FORMAT, stage: Stage::Joining, boots: 0, lineage: None, public_ip: None };
+        Ok(Folder { path: path.into(), state, lock })
+    }
+
+    /// A disk of its own is empty too, and so is a folder whose first save was cut short.
+    fn is_empty(&self) -> Result<bool, Error> {
+        let entries = fs::read_dir(&self.path).map_err(Error::at(&self.path))?;
+        Ok(entries.flatten().all(|entry| ["lost+found", STATE_DRAFT].iter().any(|name| entry.file_name() == *name)))
+    }
+}
+
+fn read_state(folder: &Path) -> Result<Option<State>, Error> {
+    #[derive(Deserialize)]
+    struct Header {
+        format: u32,
+    }
+    let path = folder.join(STATE_FILE);
+    let bytes = match fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        bytes => bytes.map_err(Error::at(&path))?,
+    };
+    let damaged = |error| {
+        Error::at(&path)(io::Error::other(format!("damaged ({error}); join again with an empty folder")))
+    };
+    match serde_json::from_slice::<Header>(&bytes).map_err(damaged)?.format {
+        FORMAT => serde_json::from_slice(&bytes).map_err(damaged),
+        found => Err(Error::Format { path: folder.into(), found, known: FORMAT }),
+    }
+}

@@ -1,0 +1,190 @@
+//! Finding the ring through the addresses in `--join`, whose names are looked up afresh each time.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ringkeep_core::{Contact, Status};
+use ringkeep_net::{HelloError, Reachability, Refusal, Transport};
+use tokio::net::lookup_host;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use crate::error::Error;
+use crate::report::{Board, Topic};
+
+const RETRY_MIN: Duration = Duration::from_millis(250);
+const RETRY_MAX: Duration = Duration::from_secs(10);
+const REVISIT_MIN: Duration = Duration::from_secs(20);
+const ADVERTISED_REFRESH: Duration = Duration::from_secs(60);
+
+/// What the background tasks tell the driver.
+pub enum Finding {
+    Seed(Contact),
+    Address(SocketAddr),
+}
+
+/// Waits that double, each a little different so that nodes which started together drift apart.
+pub struct Backoff(Duration);
+
+impl Backoff {
+    pub fn new() -> Backoff {
+        Backoff(RETRY_MIN)
+    }
+
+    pub async fn wait(&mut self) {
+        sleep(jittered(self.0)).await;
+        self.0 = (self.0 * 2).min(RETRY_MAX);
+    }
+}
+
+fn jittered(wait: Duration) -> Duration {
+    wait.mul_f64(0.75 + fastrand::f64() / 2.0)
+}
+
+pub async fn resolve(addr: &str) -> Result<SocketAddr, Error> {
+    let failed = |cause| Error::Resolve { addr: addr.into(), cause };
+    let found = lookup_host(addr).await.map_err(failed)?.min_by_key(SocketAddr::is_ipv6);
+    found.ok_or_else(|| failed(std::io::ErrorKind::NotFound.into()))
+}
+
+pub enum Miss {
+    Silent(String),
+    Refused(Refusal),
+}
+
+async fn greet(transport: Transport, seed: String) -> Result<Contact, Miss> {
+    let addrs = lookup_host(&seed).await.map_err(|error| Miss::Silent(error.to_string()))?;
+    let mut miss = Miss::Silent("it is this node".into());
+    for addr in addrs {
+        match transport.hello(addr).await {
+            Ok(greeting) if greeting.contact.key == transport.contact().key => {}
+            Ok(greeting) => return Ok(greeting.contact),
+            Err(HelloError::Unreachable(error)) => miss = Miss::Silent(error.to_string()),
+            Err(HelloError::Refused(refusal)) => return Err(Miss::Refused(refusal)),
+        }
+    }
+    Err(miss)
+}
+
+/// Greets every seed at once, so that a dead one delays nothing.
+fn greet_all(transport: &Transport, seeds: &[String]) -> JoinSet<(String, Result<Contact, Miss>)> {
+    let greet_one = |seed: &String| {
+        let (seed, greeting) = (seed.clone(), greet(transport.clone(), seed.clone()));
+        async { (seed, greeting.await) }
+    };
+    seeds.iter().map(greet_one).collect()
+}
+
+/// Tries until a seed admits this node, or all of them refuse it.
+pub async fn first_contact(transport: &Transport, seeds: &[String], board: &Board) -> Result<Contact, Error> {
+    let mut backoff = Backoff::new();
+    loop {
+        let (mut greetings, mut reasons, mut refusals) = (greet_all(transport, seeds), Vec::new(), 0);
+        while let Some(Ok((seed, greeting))) = greetings.join_next().await {
+            match greeting {
+                Ok(contact) => {
+                    board.clear(Topic::Seeds);
+                    return Ok(contact);
+                }
+                Err(Miss::Silent(why)) => reasons.push(format!("{seed}: {why}")),
+                Err(Miss::Refused(refusal)) if refusals + 1 == seeds.len() => {
+                    return Err(Error::Refused { seed, refusal });
+                }
+                Err(Miss::Refused(refusal)) => {
+                    refusals += 1;
+                    reasons.push(format!("{seed}: {refusal}"));
+                }
+            }
+        }
+        let reasons = reasons.join("; ");
+        board.raise(Topic::Seeds, format!("no seed answers ({reasons}); still trying. --join takes a node's peer port"));
+        backoff.wait().await;
+    }
+}
+
+/// Whether peers can dial this node, or `None` if the seed did not say. If they can't, says what to do.
+pub async fn check_reachable(transport: &Transport, seed: Contact, board: &Board) -> Option<bool> {
+    let closed = match transport.check_reachable(seed.addr).await.ok()? {
+        Reachability { udp: true, tcp: true } => {
+            board.clear(Topic::Reachability);
+            return Some(true);
+        }
+        Reachability { udp: true, .. } => "TCP",
+        Reachability { tcp: true, .. } => "UDP",
+        Reachability { .. } => "UDP and TCP",
+    };
+    let (public, local) = (transport.contact().addr, transport.local_addr().port());
+    board.raise(
+        Topic::Reachability,
+        format!(
+            "peers cannot reach this node at {public}: forward {closed} port {} on the router to port {local} \
+             of this machine and open it in the firewall, or run with --gateway",
+            public.port()
+        ),
+    );
+    Some(false)
+}
+
+/// Offers the seeds often while the node is not ready, and now and then afterwards, which mends a split ring.
+pub async fn keep_offering(
+    transport: Transport,
+    seeds: Vec<String>,
+    mut has_just_met: bool,
+    board: Arc<Board>,
+    findings: mpsc::Sender<Finding>,
+) {
+    let mut needs_check = !has_just_met && !board.report().gateway;
+    let mut backoff = Backoff::new();
+    loop {
+        if !std::mem::take(&mut has_just_met) {
+            let mut greetings = greet_all(&transport, &seeds);
+            while let Some(Ok((seed, greeting))) = greetings.join_next().await {
+                match greeting {
+                    Ok(contact) => {
+                        let _ = findings.send(Finding::Seed(contact)).await;
+                        needs_check = needs_check
+                            && !contact.addr.ip().is_loopback()
+                            && check_reachable(&transport, contact, &board).await != Some(true);
+                    }
+                    Err(Miss::Refused(refusal)) if !board.is_ready() => {
+                        board.raise(Topic::Seeds, Error::Refused { seed, refusal }.to_string());
+                    }
+                    Err(_) => {}
+                }
+            }
+        }
+        let (offered_at, patience) = (Instant::now(), 0.75 + fastrand::f64() / 2.0);
+        backoff.wait().await;
+        while board.is_ready() && offered_at.elapsed() < revisit_interval(&board).mul_f64(patience) {
+            board.clear(Topic::Seeds);
+            sleep(RETRY_MAX).await;
+        }
+    }
+}
+
+/// A second for each node in the ring, so that a seed is greeted once a second however large the ring grows.
+fn revisit_interval(board: &Board) -> Duration {
+    let ring_size = board.report().last_status.as_ref().and_then(estimate_ring_size);
+    Duration::from_secs(ring_size.unwrap_or(0).into()).max(REVISIT_MIN)
+}
+
+fn estimate_ring_size(status: &Status) -> Option<u32> {
+    let spacing = status.me.id().distance_to(status.successors.last()?.id()) / status.successors.len() as u128;
+    u128::MAX.checked_div(spacing)?.try_into().ok()
+}
+
+/// Follows a dynamic DNS name.
+pub async fn follow_name(name: String, mut addr: SocketAddr, findings: mpsc::Sender<Finding>) {
+    loop {
+        sleep(ADVERTISED_REFRESH).await;
+        let found: Vec<_> = lookup_host(&name).await.into_iter().flatten().collect();
+        if !found.contains(&addr)
+            && let Some(moved) = found.into_iter().min_by_key(SocketAddr::is_ipv6)
+        {
+            addr = moved;
+            let _ = findings.send(Finding::Address(addr)).await;
+        }
+    }
+}
