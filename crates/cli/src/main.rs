@@ -1,1 +1,73 @@
-fn main() {}
+//! The `ringkeep` command.
+
+mod config_file;
+mod dev;
+mod fleet;
+mod host;
+mod node;
+mod process;
+mod ring;
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser};
+
+/// Exit code 1 is for a missing key.
+const FAILURE: u8 = 2;
+
+#[derive(Parser)]
+#[command(name = "ringkeep", version, about, max_term_width = 110, after_help = "To try it:
+  ringkeep dev                   # a ring on this machine
+  ringkeep put greeting hello    # in another terminal
+  ringkeep get greeting
+
+`ringkeep COMMAND --help` gives examples.")]
+enum Command {
+    /// Start a ring on this machine, to try Ringkeep or develop against it
+    Dev(dev::Args),
+    /// Found a ring: its authority key and its first node
+    Init(ring::InitArgs),
+    /// Write an invitation, with which any number of nodes may join
+    Invite(ring::InviteArgs),
+    /// Run one node
+    Node(Box<node::Args>),
+    /// Run many nodes on one host, each as its own process
+    Host(Box<host::Args>),
+    #[command(flatten)]
+    Client(Box<ringkeep_client::Command>),
+    /// Print a shell's completion script
+    #[command(after_help = "Example:
+  ringkeep completions bash > ~/.local/share/bash-completion/completions/ringkeep")]
+    Completions { shell: clap_complete::Shell },
+}
+
+fn main() -> ExitCode {
+    run().unwrap_or_else(|error| {
+        let _ = writeln!(io::stderr(), "error: {error:#}");
+        ExitCode::from(FAILURE)
+    })
+}
+
+fn run() -> anyhow::Result<ExitCode> {
+    let arguments = config_file::expand(Command::command(), std::env::args_os().collect())?;
+    match Command::parse_from(arguments) {
+        Command::Dev(args) => process::block_on(dev::run(args))?,
+        Command::Init(args) => ring::init(&args)?,
+        Command::Invite(args) => ring::invite(&args)?,
+        Command::Node(args) => process::block_on(node::run(*args))?,
+        Command::Host(args) => process::block_on(host::run(*args))?,
+        Command::Client(command) => return Ok(ringkeep_client::run(*command)),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Command::command(), "ringkeep", &mut script);
+            io::stdout().write_all(&script)?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+#[test]
+fn the_flags_do_not_clash() {
+    Command::command().debug_assert();
+}

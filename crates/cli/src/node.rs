@@ -1,0 +1,81 @@
+//! `ringkeep node`: the ring on one thread and the client ports on another, so that a disk which hangs the
+//! first still leaves the second to say so.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use ringkeep_api::Server;
+use ringkeep_node::Runner;
+use tokio::sync::{oneshot, watch};
+use tracing::level_filters::LevelFilter;
+
+use crate::config_file::ConfigFile;
+use crate::process;
+
+/// Longer than a working node takes to stop.
+const STOP_WAIT: Duration = Duration::from_secs(5);
+
+#[derive(Debug, clap::Args)]
+#[command(after_help = "Examples:
+  ringkeep node --data ./founder                  # after `ringkeep init --data ./founder`
+  ringkeep node --data ./node --invite ring.invite --join seed.example.org:7402
+  ringkeep node --config /etc/ringkeep/node.toml
+
+The same command restarts the node. SIGTERM or Ctrl-C stops it and keeps its data; to go for good, use
+`ringkeep leave`.")]
+pub struct Args {
+    #[command(flatten)]
+    node: ringkeep_node::Args,
+    #[command(flatten)]
+    config: ConfigFile,
+    /// How much to log to standard error: off, error, warn, info, debug or trace
+    #[arg(long, env = "RINGKEEP_LOG", value_name = "LEVEL", default_value = "info")]
+    log: LevelFilter,
+    /// Stop when the pipe on standard input closes
+    #[arg(long, hide = true)]
+    supervised: bool,
+    #[command(flatten)]
+    clients: ringkeep_api::Args,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let interruption = process::interruption()?;
+    let logger = tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false);
+    logger.with_target(false).with_max_level(args.log).init();
+    process::raise_open_file_limit();
+
+    let (runner, handle) = Runner::new(args.node)?;
+    let server = Server::bind(&args.clients)?;
+    if let Some(addr) = server.http_addr() {
+        tracing::info!("HTTP and the status page are on {addr}");
+    }
+    if let Some(addr) = server.resp_addr() {
+        tracing::info!("the Redis protocol is on {addr}");
+    }
+
+    let (stop, stopped) = watch::channel(false);
+    let (end, ended) = oneshot::channel();
+    let ring = move || end.send(process::block_on(async { Ok(runner.run(stopped).await?) }));
+    std::thread::Builder::new().name("ring".into()).spawn(ring)?;
+    let (close_ports, ports_closed) = oneshot::channel::<()>();
+    let serving = tokio::spawn(server.serve(handle, async { drop(ports_closed.await) }));
+
+    let overdue = async {
+        tokio::select! {
+            () = interruption => {}
+            () = process::parent_gone(), if args.supervised => {}
+        }
+        stop.send_replace(true);
+        tokio::time::sleep(STOP_WAIT).await;
+    };
+    let result = tokio::select! {
+        result = ended => result.context("the node crashed")?,
+        () = overdue => {
+            tracing::warn!("stopped without a handover, as the disk does not answer");
+            Ok(())
+        }
+    };
+    drop(close_ports);
+    serving.await?;
+    result
+}

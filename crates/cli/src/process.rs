@@ -1,0 +1,49 @@
+//! What a long-running command needs from the operating system.
+
+use std::io;
+use std::os::fd::AsFd;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::unix::pipe;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Prints a line. A reader that has gone away is no reason to stop a ring.
+macro_rules! say {
+    ($($words:tt)*) => {{
+        use std::io::Write;
+        let _ = writeln!(std::io::stdout(), $($words)*);
+    }};
+}
+pub(crate) use say;
+
+pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(work);
+    // Not a drop, which would wait for a hung disk or name lookup.
+    runtime.shutdown_background();
+    result
+}
+
+/// Resolves at SIGTERM or Ctrl-C. The signals are caught from this call on.
+pub fn interruption() -> io::Result<impl Future<Output = ()>> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+/// Resolves once the pipe on standard input closes, as it does however the process at its other end dies.
+pub async fn parent_gone() {
+    let pipe = io::stdin().as_fd().try_clone_to_owned().and_then(pipe::Receiver::from_owned_fd);
+    let Ok(pipe) = pipe else { return };
+    while pipe.readable().await.is_ok() && !matches!(pipe.try_read(&mut [0; 64]), Ok(0)) {}
+}
+
+/// The usual soft limit of 1,024 is fewer than a node's clients and streams may need.
+pub fn raise_open_file_limit() {
+    let limit = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+}

@@ -1,0 +1,97 @@
+//! `ringkeep init` and `ringkeep invite`.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, ensure};
+use ringkeep_core::{REPLICAS_DEFAULT, REPLICAS_MAX};
+use ringkeep_net::{Authority, Identity, Invitation, Terms};
+use ringkeep_node::Folder;
+
+use crate::process::say;
+
+pub fn replicas_parser() -> impl clap::builder::TypedValueParser<Value = u8> {
+    clap::value_parser!(u8).range(1..=i64::from(REPLICAS_MAX))
+}
+
+#[derive(Debug, clap::Args)]
+#[command(after_help = "Example:
+  ringkeep init --data ./founder
+  ringkeep node --data ./founder")]
+pub struct InitArgs {
+    /// A new or empty folder for the first node
+    #[arg(long, env = "RINGKEEP_DATA", value_name = "DIR")]
+    data: PathBuf,
+    /// Copies of each record, each on another host. It can be raised later, but not lowered
+    #[arg(long, env = "RINGKEEP_REPLICAS", value_name = "R", default_value_t = REPLICAS_DEFAULT,
+          value_parser = replicas_parser())]
+    replicas: u8,
+}
+
+pub fn init(args: &InitArgs) -> anyhow::Result<()> {
+    let authority = Folder::init(&args.data, args.replicas)?;
+    let data = args.data.display();
+    say!("Founded ring {}, with --replicas {}.", authority.ring(), args.replicas);
+    say!("Back up {}: without it nobody new can be invited.", args.data.join(Authority::FILE).display());
+    if args.replicas >= 3 {
+        say!("The ring takes writes once it has nodes on three hosts.");
+    }
+    say!("\nNext:\n  ringkeep invite --data {data} --out ring.invite\n  ringkeep node --data {data}");
+    Ok(())
+}
+
+#[derive(Debug, clap::Args)]
+#[command(after_help = "Examples:
+  ringkeep invite --data ./founder --out ring.invite
+  ringkeep invite --data ./founder --out workshop.invite --expires 7days")]
+pub struct InviteArgs {
+    /// The folder that holds the authority key. Its node may be running, or not
+    #[arg(long, env = "RINGKEEP_DATA", value_name = "DIR")]
+    data: PathBuf,
+    /// Where to write the invitation. Whoever has the file can join, so send it privately
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// How long it admits new nodes, such as 12h or 1year, or `never`. Nodes that have joined stay
+    #[arg(long, value_name = "TIME", default_value = "90days", value_parser = lifetime)]
+    expires: Lifetime,
+}
+
+#[derive(Clone, Debug)]
+struct Lifetime(Option<Duration>);
+
+fn lifetime(text: &str) -> Result<Lifetime, &'static str> {
+    const CENTURY: u64 = 100 * 366 * 24 * 3600;
+    if text == "never" {
+        return Ok(Lifetime(None));
+    }
+    let time = humantime::parse_duration(text).ok().filter(|time| (1..=CENTURY).contains(&time.as_secs()));
+    time.map(|time| Lifetime(Some(time))).ok_or("expected a time from 1s to 100years, or `never`")
+}
+
+pub fn invite(args: &InviteArgs) -> anyhow::Result<()> {
+    let is_replaceable = std::fs::metadata(&args.out).map_or(true, |file| file.len() == 0);
+    ensure!(
+        is_replaceable || Invitation::load(&args.out).is_ok(),
+        "{} exists and is not an invitation; choose another name",
+        args.out.display()
+    );
+    let expires = args.expires.0.map(|lifetime| SystemTime::now() + lifetime);
+    let invitation = draw_up_invitation(&args.data, expires)?;
+    invitation.save(&args.out)?;
+    let until = expires.map_or("for ever".into(), |at| format!("until {}", humantime::format_rfc3339_seconds(at)));
+    say!("Wrote invitation {}, which admits nodes {until}. To join:", invitation.id());
+    say!("  ringkeep node --data DIR --invite {} --join HOST:7402", args.out.display());
+    Ok(())
+}
+
+pub fn draw_up_invitation(data: &Path, expires: Option<SystemTime>) -> anyhow::Result<Invitation> {
+    let authority = load_authority(data)?;
+    let identity = data.join(Identity::FILE);
+    let replicas = if identity.exists() { Identity::load(&identity)?.replicas() } else { authority.replicas() };
+    Ok(authority.invite(Terms { replicas, lineage: Folder::lineage(data)?, expires }))
+}
+
+pub fn load_authority(data: &Path) -> anyhow::Result<Authority> {
+    Authority::load(&data.join(Authority::FILE))
+        .context("--data must name the folder that `ringkeep init` made, or one with a copy of its authority key")
+}
