@@ -20,7 +20,8 @@ pub fn expand(root: clap::Command, mut arguments: Vec<OsString>) -> anyhow::Resu
         return Ok(arguments);
     };
     let Some((name, given)) = matches.subcommand() else { return Ok(arguments) };
-    let (Some(command), Ok(Some(path))) = (root.find_subcommand(name), given.try_get_one::<PathBuf>("config"))
+    let (Some(command), Ok(Some(path))) =
+        (root.find_subcommand(name), given.try_get_one::<PathBuf>("config"))
     else {
         return Ok(arguments);
     };
@@ -29,11 +30,15 @@ pub fn expand(root: clap::Command, mut arguments: Vec<OsString>) -> anyhow::Resu
     let mut added = Vec::new();
     for (key, value) in text.parse::<toml::Table>().with_context(in_file)? {
         let long = key.replace('_', "-");
-        let Some(flag) = command.get_arguments().find(|flag| flag.get_long() == Some(&long) && long != "config")
+        let Some(flag) =
+            command.get_arguments().find(|flag| flag.get_long() == Some(&long) && long != "config")
         else {
             bail!("{}: {key:?} is not a flag of `ringkeep {name}`; see its --help", in_file());
         };
-        if given.value_source(flag.get_id().as_str()).is_some_and(|source| source != ValueSource::DefaultValue) {
+        if given
+            .value_source(flag.get_id().as_str())
+            .is_some_and(|source| source != ValueSource::DefaultValue)
+        {
             continue;
         }
         for value in value.as_array().map_or(std::slice::from_ref(&value), Vec::as_slice) {

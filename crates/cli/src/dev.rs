@@ -55,8 +55,13 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let interruption = interruption()?;
     let ip = Ipv4Addr::LOCALHOST.into();
-    let layout =
-        Layout { dir: args.dir.clone(), base_port: args.base_port, client_ip: ip, listen_ip: ip, advertise_ip: None };
+    let layout = Layout {
+        dir: args.dir.clone(),
+        base_port: args.base_port,
+        client_ip: ip,
+        listen_ip: ip,
+        advertise_ip: None,
+    };
     let (founder, invitation) = (Layout::data(&args.dir, 0), args.dir.join("ring.invite"));
     let nodes = count_nodes(&args);
     let hosts = args.hosts.unwrap_or(nodes).min(nodes);
@@ -70,7 +75,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
 
     let life = async {
-        say!("starting {} nodes on {hosts} hosts in {}, with --replicas {replicas}", fleet.members.len(), args.dir.display());
+        say!(
+            "starting {} nodes on {hosts} hosts in {}, with --replicas {replicas}",
+            fleet.members.len(),
+            args.dir.display()
+        );
         for at in 0..fleet.members.len() {
             fleet.start(at)?;
         }
@@ -100,7 +109,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 
 fn count_nodes(args: &Args) -> u16 {
     let folders = std::fs::read_dir(&args.dir).into_iter().flatten().flatten();
-    let indexes = folders.filter_map(|folder| folder.file_name().to_str()?.strip_prefix("node")?.parse().ok());
+    let indexes =
+        folders.filter_map(|folder| folder.file_name().to_str()?.strip_prefix("node")?.parse().ok());
     let existing = indexes.max().map(|last: u16| last.saturating_add(1));
     args.nodes.max(existing).unwrap_or(NODES_DEFAULT)
 }
@@ -125,7 +135,13 @@ fn choose_replicas(args: &Args, hosts: u16, invitation: &Path) -> anyhow::Result
     Ok(replicas)
 }
 
-fn members(args: &Args, layout: &Layout, nodes: u16, hosts: u16, invitation: &Path) -> anyhow::Result<Vec<Member>> {
+fn members(
+    args: &Args,
+    layout: &Layout,
+    nodes: u16,
+    hosts: u16,
+    invitation: &Path,
+) -> anyhow::Result<Vec<Member>> {
     let mut members = (0..nodes).map(|index| layout.member(index)).collect::<anyhow::Result<Vec<_>>>()?;
     members.retain(|member| !Folder::has_left(&member.data).unwrap_or(false));
     let seeds: Vec<_> = members.iter().map(|member| member.peer).take(SEEDS).collect();

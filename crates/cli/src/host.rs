@@ -96,7 +96,11 @@ fn members(args: &Args) -> anyhow::Result<Vec<Member>> {
         first.data.display()
     );
     if first.peer.ip().is_unspecified() {
-        first.peer.set_ip(if first.peer.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
+        first.peer.set_ip(if first.peer.is_ipv4() {
+            Ipv4Addr::LOCALHOST.into()
+        } else {
+            Ipv6Addr::LOCALHOST.into()
+        });
     }
     let mut members = Vec::new();
     for index in 0..args.nodes {

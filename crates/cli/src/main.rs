@@ -1,12 +1,15 @@
 //! The `ringkeep` command.
 
+mod authority;
 mod config_file;
 mod dev;
 mod fleet;
 mod host;
 mod node;
 mod process;
+mod revoke;
 mod ring;
+mod set_aside;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -17,12 +20,18 @@ use clap::{CommandFactory, Parser};
 const FAILURE: u8 = 2;
 
 #[derive(Parser)]
-#[command(name = "ringkeep", version, about, max_term_width = 110, after_help = "To try it:
+#[command(
+    name = "ringkeep",
+    version,
+    about,
+    max_term_width = 110,
+    after_help = "To try it:
   ringkeep dev                   # a ring on this machine
   ringkeep put greeting hello    # in another terminal
   ringkeep get greeting
 
-`ringkeep COMMAND --help` gives examples.")]
+`ringkeep COMMAND --help` gives examples."
+)]
 enum Command {
     /// Start a ring on this machine, to try Ringkeep or develop against it
     Dev(dev::Args),
@@ -36,6 +45,16 @@ enum Command {
     Host(Box<host::Args>),
     #[command(flatten)]
     Client(Box<ringkeep_client::Command>),
+    /// Revoke an invitation or a node
+    #[command(subcommand)]
+    Revoke(revoke::Command),
+    /// Keep more copies of each record, on a running ring
+    RaiseReplicas(authority::RaiseArgs),
+    /// Back up, add or retire authority keys
+    #[command(subcommand)]
+    Authority(authority::Command),
+    /// Write the records that a recovery passed over, as JSON Lines
+    SetAside(set_aside::Args),
     /// Print a shell's completion script
     #[command(after_help = "Example:
   ringkeep completions bash > ~/.local/share/bash-completion/completions/ringkeep")]
@@ -58,6 +77,10 @@ fn run() -> anyhow::Result<ExitCode> {
         Command::Node(args) => process::block_on(node::run(*args))?,
         Command::Host(args) => process::block_on(host::run(*args))?,
         Command::Client(command) => return Ok(ringkeep_client::run(*command)),
+        Command::Revoke(command) => process::block_on(revoke::run(command))?,
+        Command::RaiseReplicas(args) => process::block_on(authority::raise_replicas(args))?,
+        Command::Authority(command) => process::block_on(authority::run(command))?,
+        Command::SetAside(args) => set_aside::run(&args)?,
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Command::command(), "ringkeep", &mut script);

@@ -78,7 +78,8 @@ pub fn invite(args: &InviteArgs) -> anyhow::Result<()> {
     let expires = args.expires.0.map(|lifetime| SystemTime::now() + lifetime);
     let invitation = draw_up_invitation(&args.data, expires)?;
     invitation.save(&args.out)?;
-    let until = expires.map_or("for ever".into(), |at| format!("until {}", humantime::format_rfc3339_seconds(at)));
+    let until =
+        expires.map_or("for ever".into(), |at| format!("until {}", humantime::format_rfc3339_seconds(at)));
     say!("Wrote invitation {}, which admits nodes {until}. To join:", invitation.id());
     say!("  ringkeep node --data DIR --invite {} --join HOST:7402", args.out.display());
     Ok(())
@@ -87,11 +88,13 @@ pub fn invite(args: &InviteArgs) -> anyhow::Result<()> {
 pub fn draw_up_invitation(data: &Path, expires: Option<SystemTime>) -> anyhow::Result<Invitation> {
     let authority = load_authority(data)?;
     let identity = data.join(Identity::FILE);
-    let replicas = if identity.exists() { Identity::load(&identity)?.replicas() } else { authority.replicas() };
+    let replicas =
+        if identity.exists() { Identity::load(&identity)?.replicas() } else { authority.replicas() };
     Ok(authority.invite(Terms { replicas, lineage: Folder::lineage(data)?, expires }))
 }
 
 pub fn load_authority(data: &Path) -> anyhow::Result<Authority> {
-    Authority::load(&data.join(Authority::FILE))
-        .context("--data must name the folder that `ringkeep init` made, or one with a copy of its authority key")
+    Authority::load(&data.join(Authority::FILE)).context(
+        "--data must name the folder that `ringkeep init` made, or one with a copy of its authority key",
+    )
 }

@@ -64,7 +64,11 @@ impl<'a> Driver<'a> {
 
     /// Each round takes in all that is waiting and then flushes once. A lone request thus goes out at once,
     /// and under load requests share packets and syncs.
-    pub async fn run(mut self, mut findings: mpsc::Receiver<Finding>, mut stop: watch::Receiver<bool>) -> Stop {
+    pub async fn run(
+        mut self,
+        mut findings: mpsc::Receiver<Finding>,
+        mut stop: watch::Receiver<bool>,
+    ) -> Stop {
         let mut timer = pin!(sleep_until(self.origin));
         let mut stopped = pin!(stop.wait_for(|stop| *stop));
         loop {
@@ -133,7 +137,9 @@ impl<'a> Driver<'a> {
         let mut outcome = if now < self.stop_by { Continue(()) } else { Break(Stop::ShutDown) };
         while let Some(event) = self.core.poll_event() {
             match event {
-                Event::Answer(ticket, answer) => drop(self.replies.remove(&ticket).map(|reply| reply.send(answer))),
+                Event::Answer(ticket, answer) => {
+                    drop(self.replies.remove(&ticket).map(|reply| reply.send(answer)))
+                }
                 Event::Notice(notice) => self.handle_notice(notice),
                 Event::Stop(stop) => outcome = Break(stop),
             }
@@ -180,7 +186,9 @@ impl<'a> Driver<'a> {
 
     fn handle_command(&mut self, now: Time, command: Command) {
         match command {
-            Command::Call(request, reply) => drop(self.replies.insert(self.core.handle_request(now, request), reply)),
+            Command::Call(request, reply) => {
+                drop(self.replies.insert(self.core.handle_request(now, request), reply))
+            }
             Command::KnownPeers(reply) => drop(reply.send(self.core.known_peers())),
             Command::Leave(reply) => drop(reply.send(self.core.leave(now).map_err(Into::into))),
             Command::CheckRecovery(span, order, reply) => drop(reply.send(self.check_recovery(span, &order))),
@@ -206,11 +214,18 @@ impl<'a> Driver<'a> {
 
     fn check_recovery(&self, span: Span, signed: &[u8]) -> Result<(), OrderError> {
         let order = self.around.transport.verify_order(signed).map_err(unauthorized)?;
-        if order == ringkeep_core::codec::encode(&span) { Ok(()) } else { Err(unauthorized("it is for another range")) }
+        if order == ringkeep_core::codec::encode(&span) {
+            Ok(())
+        } else {
+            Err(unauthorized("it is for another range"))
+        }
     }
 
     fn announce(&self, notice: &[u8]) -> Result<(), OrderError> {
-        self.around.transport.publish(serde_json::from_slice(notice).map_err(unauthorized)?).map_err(unauthorized)
+        self.around
+            .transport
+            .publish(serde_json::from_slice(notice).map_err(unauthorized)?)
+            .map_err(unauthorized)
     }
 
     fn move_to(&mut self, addr: SocketAddr) {

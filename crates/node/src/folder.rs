@@ -28,6 +28,8 @@ pub(crate) enum Stage {
     Gateway,
     Member,
     Left,
+    /// There is no node, only an authority key.
+    Key,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,6 +83,14 @@ impl Folder {
     /// The archive that the node belongs to, once it knows. The node may be running.
     pub fn lineage(path: &Path) -> Result<Option<Lineage>, Error> {
         Ok(read_state(path)?.and_then(|state| state.lineage).map(Lineage))
+    }
+
+    /// Notes the archive beside a copy of the authority key, for the invitations that it will write.
+    pub fn mark_as_key_folder(path: &Path, lineage: Option<Lineage>) -> Result<(), Error> {
+        let lineage = lineage.map(|lineage| lineage.0);
+        Folder::lock(path)?
+            .save(|state| (state.stage, state.lineage) = (Stage::Key, lineage))
+            .map_err(Error::at(path))
     }
 
     /// Whether the node has left its ring for good.
@@ -144,7 +154,9 @@ impl Folder {
     /// A disk of its own is empty too, and so is a folder whose first save was cut short.
     fn is_empty(&self) -> Result<bool, Error> {
         let entries = fs::read_dir(&self.path).map_err(Error::at(&self.path))?;
-        Ok(entries.flatten().all(|entry| ["lost+found", STATE_DRAFT].iter().any(|name| entry.file_name() == *name)))
+        Ok(entries
+            .flatten()
+            .all(|entry| ["lost+found", STATE_DRAFT].iter().any(|name| entry.file_name() == *name)))
     }
 }
 

@@ -19,7 +19,8 @@ const READY_POLL: Duration = Duration::from_millis(10);
 impl Life {
     /// Gets the node admitted, and makes sure that peers can reach it before it may take any range.
     pub async fn join(&mut self) -> Result<Link, Error> {
-        let invitation = self.args.invite.as_deref().ok_or_else(|| Error::NotJoined(self.args.data.clone()))?;
+        let invitation =
+            self.args.invite.as_deref().ok_or_else(|| Error::NotJoined(self.args.data.clone()))?;
         let invitation = Invitation::load(invitation)?;
         Identity::create(&self.folder.identity_path(), &invitation)?;
         let link = self.greet(!self.args.gateway).await?;
@@ -50,7 +51,8 @@ pub async fn roomiest(ring: &Handle, ids: &[Id]) -> Option<usize> {
     while !ring.is_ready() && Instant::now() < give_up {
         sleep(READY_POLL).await;
     }
-    let lookups: Vec<_> = ids.iter().map(|&id| ring.call(Request::Locate { id, by_fingers: false })).collect();
+    let lookups: Vec<_> =
+        ids.iter().map(|&id| ring.call(Request::Locate { id, by_fingers: false })).collect();
     let mut best = None;
     for (index, (&id, lookup)) in ids.iter().zip(lookups).enumerate() {
         if let Ok(Ok(Response::Located(range))) = timeout_at(give_up, lookup).await {

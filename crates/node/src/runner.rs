@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ringkeep_core::{Config, Contact, Failure, Intake, Lineage, Node, PeerInfo, Request, Response, Status, Stop};
+use ringkeep_core::{
+    Config, Contact, Failure, Intake, Lineage, Node, PeerInfo, Request, Response, Status, Stop,
+};
 use ringkeep_net::{Identity, Invitation, Transport, TransportConfig};
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
@@ -16,10 +18,10 @@ use crate::driver::{Driver, Surroundings};
 use crate::error::Error;
 use crate::folder::{Folder, Stage};
 use crate::handle::{Command, Handle, Inbox};
+use crate::machine;
 use crate::report::{Board, Topic};
 use crate::seeds::{self, Backoff, Finding};
 use crate::storage::{self, Disk, Fault, IntakePolicy};
-use crate::machine;
 
 const UPLOAD_DEFAULT: u64 = 1_000_000;
 /// The core gives up this much sooner than the handle, and the handle than the client, so that the more exact
@@ -52,11 +54,17 @@ impl Runner {
             Stage::Gateway if !can_join && !args.gateway => return Err(Error::NotJoined(args.data)),
             Stage::Founding | Stage::Member if args.gateway => return Err(Error::NotAGateway(args.data)),
             Stage::Left => return Err(Error::Left(args.data)),
+            Stage::Key => return Err(Error::Foreign(args.data)),
             Stage::Joining => {}
             // A member may have thrown its invitation away.
             _ => {
                 let ring = Identity::load(&folder.identity_path())?.ring();
-                if args.invite.iter().flat_map(|path| Invitation::load(path)).any(|given| given.ring() != ring) {
+                if args
+                    .invite
+                    .iter()
+                    .flat_map(|path| Invitation::load(path))
+                    .any(|given| given.ring() != ring)
+                {
                     return Err(Error::OtherRing(args.data));
                 }
             }
@@ -188,9 +196,15 @@ impl Life {
             let identity = Identity::load(&self.folder.identity_path())?;
             let (replicas, machine) = (identity.replicas(), machine::fingerprint(identity.ring()));
             let lineage = self.folder.state.lineage.map(Lineage).or(identity.lineage());
-            let config = TransportConfig { advertise, bulk_rate: upload_cap, ..TransportConfig::new(identity, listen) };
+            let config = TransportConfig {
+                advertise,
+                bulk_rate: upload_cap,
+                ..TransportConfig::new(identity, listen)
+            };
             match Transport::bind(config) {
-                Ok(transport) => return Ok(Link { transport, seed: None, replicas, lineage, machine, upload_cap }),
+                Ok(transport) => {
+                    return Ok(Link { transport, seed: None, replicas, lineage, machine, upload_cap });
+                }
                 Err(error) if error.kind() == ErrorKind::AddrInUse && attempts_left > 0 => attempts_left -= 1,
                 Err(cause) => return Err(Error::Listen { addr: self.args.listen.clone(), cause }),
             }
@@ -252,7 +266,11 @@ impl Life {
         (ended, Some(disk))
     }
 
-    async fn open_store(&mut self, config: &Config, is_after_fault: bool) -> Result<(storage::Engine, Disk), Fault> {
+    async fn open_store(
+        &mut self,
+        config: &Config,
+        is_after_fault: bool,
+    ) -> Result<(storage::Engine, Disk), Fault> {
         let path = self.folder.store_path();
         let first_roster = (self.folder.state.stage == Stage::Founding).then(|| Node::found(config));
         let opening = spawn_blocking(move || {
@@ -287,7 +305,13 @@ impl Life {
         }
         if !self.args.join.is_empty() {
             let (transport, seeds) = (link.transport.clone(), self.args.join.clone());
-            tasks.spawn(seeds::keep_offering(transport, seeds, link.seed.is_some(), Arc::clone(board), found));
+            tasks.spawn(seeds::keep_offering(
+                transport,
+                seeds,
+                link.seed.is_some(),
+                Arc::clone(board),
+                found,
+            ));
         }
         let damaged = storage::damaged_path(&self.folder.store_path());
         if damaged.exists() {
@@ -303,7 +327,8 @@ impl Life {
         if is_damaged {
             let kept = storage::damaged_path(&store);
             let cure = "this node set its store aside and copies its ranges again; check the disk's health";
-            self.board.raise(Topic::Damage, format!("{fault}; {cure} (the old store is in {})", kept.display()));
+            self.board
+                .raise(Topic::Damage, format!("{fault}; {cure} (the old store is in {})", kept.display()));
         } else {
             self.board.raise(Topic::Disk, format!("{fault}; this node serves nothing until the disk works"));
         }

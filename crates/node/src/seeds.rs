@@ -99,7 +99,10 @@ pub async fn first_contact(transport: &Transport, seeds: &[String], board: &Boar
             }
         }
         let reasons = reasons.join("; ");
-        board.raise(Topic::Seeds, format!("no seed answers ({reasons}); still trying. --join takes a node's peer port"));
+        board.raise(
+            Topic::Seeds,
+            format!("no seed answers ({reasons}); still trying. --join takes a node's peer port"),
+        );
         backoff.wait().await;
     }
 }
@@ -171,7 +174,8 @@ fn revisit_interval(board: &Board) -> Duration {
 }
 
 fn estimate_ring_size(status: &Status) -> Option<u32> {
-    let spacing = status.me.id().distance_to(status.successors.last()?.id()) / status.successors.len() as u128;
+    let spacing =
+        status.me.id().distance_to(status.successors.last()?.id()) / status.successors.len() as u128;
     u128::MAX.checked_div(spacing)?.try_into().ok()
 }
 

@@ -87,7 +87,8 @@ impl IntakePolicy {
             Intake::Full => "takes no new ranges",
             Intake::Closed => "is handing its ranges to others",
         };
-        let [used, cap, free] = [space.used, self.cap, space.free].map(|bytes| ByteSize(bytes).display().si());
+        let [used, cap, free] =
+            [space.used, self.cap, space.free].map(|bytes| ByteSize(bytes).display().si());
         Some(format!(
             "disk space is low ({used} used of the {cap} allowed, {free} free), so this node {effect}; \
              free some space or raise --max-disk"

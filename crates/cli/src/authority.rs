@@ -1,0 +1,139 @@
+//! Commands that use the authority key to change a running ring.
+
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use ringkeep_api::json::{Blob, Order};
+use ringkeep_client::{Client, ConnectOptions, Request};
+use ringkeep_net::{Authority, AuthorityId, Decree, Notice};
+use ringkeep_node::Folder;
+
+use crate::process::say;
+use crate::ring::{load_authority, replicas_parser};
+
+#[derive(Debug, clap::Args)]
+pub struct SignerArgs {
+    /// The folder that holds the authority key
+    #[arg(long, env = "RINGKEEP_DATA", value_name = "DIR")]
+    data: PathBuf,
+    #[command(flatten)]
+    connect: ConnectOptions,
+}
+
+/// An authority key, and a node through which its decrees reach the ring. The key never leaves this process.
+pub struct Signer {
+    pub authority: Authority,
+    pub client: Client,
+}
+
+impl Signer {
+    pub fn new(args: &SignerArgs) -> anyhow::Result<Signer> {
+        Ok(Signer { authority: load_authority(&args.data)?, client: Client::new(&args.connect)? })
+    }
+
+    pub async fn decree(&self, decree: Decree) -> anyhow::Result<()> {
+        let known: Vec<Notice> = self.client.send(&Request::get("/v1/notices")).await?.json()?;
+        let notice = serde_json::to_vec(&self.authority.sign_decree(decree, &known))?;
+        self.client.send(&Request::post("/v1/announce", &Order { order: Blob(notice.into()) })).await?;
+        Ok(())
+    }
+}
+
+#[derive(Debug, clap::Args)]
+#[command(after_help = "Example:\n  ringkeep raise-replicas 9 --data ./founder && ringkeep check --wait 600")]
+pub struct RaiseArgs {
+    /// The new number of copies of each record
+    #[arg(value_name = "R", value_parser = replicas_parser())]
+    replicas: u8,
+    #[command(flatten)]
+    signer: SignerArgs,
+}
+
+pub async fn raise_replicas(args: RaiseArgs) -> anyhow::Result<()> {
+    let signer = Signer::new(&args.signer)?;
+    let current = signer.client.status().await?.replicas;
+    ensure!(args.replicas >= current, "the ring keeps {current} copies, and that cannot be lowered");
+    if args.replicas > current {
+        signer.decree(Decree::RaiseReplicas(args.replicas)).await?;
+    }
+    say!("The ring keeps {} copies from now on. `ringkeep check` passes once they are made.", args.replicas);
+    Ok(())
+}
+
+#[derive(Debug, clap::Subcommand)]
+#[command(after_help = "Examples:
+  ringkeep authority backup --data ./founder --out /media/stick/ringkeep
+  ringkeep authority add --data ./founder --out ./second     # a key for another person
+
+To replace a key, add a new one, and retire the old one with it:
+  ringkeep authority retire \"$(ringkeep authority id --data ./founder)\" --data ./second")]
+pub enum Command {
+    /// Print the key's ID
+    Id {
+        /// The folder that holds the authority key
+        #[arg(long, env = "RINGKEEP_DATA", value_name = "DIR")]
+        data: PathBuf,
+    },
+    /// Copy the key to a new folder, which then serves as --data for invite, revoke and recover
+    Backup {
+        /// The folder that holds the authority key
+        #[arg(long, env = "RINGKEEP_DATA", value_name = "DIR")]
+        data: PathBuf,
+        /// A folder that does not exist yet
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+    /// Make another key with the same powers, and tell the ring
+    Add {
+        /// A folder that does not exist yet
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+        #[command(flatten)]
+        signer: SignerArgs,
+    },
+    /// Tell the ring to stop trusting a key
+    Retire {
+        /// As `ringkeep authority id` prints it
+        id: AuthorityId,
+        #[command(flatten)]
+        signer: SignerArgs,
+    },
+}
+
+pub async fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Id { data } => say!("{}", load_authority(&data)?.id()),
+        Command::Backup { data, out } => {
+            write_key_folder(&load_authority(&data)?, &data, &out)?;
+            say!("Copied the authority key to {}. Whoever has it controls the ring.", out.display());
+        }
+        Command::Add { out, signer: args } => {
+            let signer = Signer::new(&args)?;
+            signer.client.status().await?;
+            let added = signer.authority.another();
+            write_key_folder(&added, &args.data, &out)?;
+            let told = signer.decree(Decree::AddAuthority(added.id())).await;
+            told.with_context(|| format!("the ring has not confirmed the key in {}", out.display()))?;
+            say!("The ring now also trusts key {}, in {}.", added.id(), out.display());
+        }
+        Command::Retire { id, signer } => {
+            let signer = Signer::new(&signer)?;
+            ensure!(
+                id != signer.authority.id(),
+                "a key cannot retire itself, or the ring might be left with none; \
+                 make another with `ringkeep authority add`, and pass its folder as --data"
+            );
+            signer.decree(Decree::RetireAuthority(id)).await?;
+            say!("The ring no longer trusts key {id}.");
+        }
+    }
+    Ok(())
+}
+
+fn write_key_folder(authority: &Authority, from: &Path, out: &Path) -> anyhow::Result<()> {
+    DirBuilder::new().mode(0o700).create(out).with_context(|| format!("cannot create {}", out.display()))?;
+    authority.save(&out.join(Authority::FILE))?;
+    Ok(Folder::mark_as_key_folder(out, Folder::lineage(from)?)?)
+}

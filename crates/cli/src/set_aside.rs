@@ -1,0 +1,38 @@
+//! `ringkeep set-aside`.
+
+use std::io::{self, BufWriter, Write};
+use std::ops::ControlFlow;
+use std::path::PathBuf;
+
+use ringkeep_api::json::Blob;
+use ringkeep_node::Folder;
+
+#[derive(Debug, clap::Args)]
+#[command(after_help = "Example, with the node stopped:
+  ringkeep set-aside --data ./node > set-aside.jsonl
+
+These are the node's records of ranges that `ringkeep recover` rebuilt while it was away. They may be newer
+or older than the ring's, so compare before you `ringkeep import` any.")]
+pub struct Args {
+    /// The data folder of a node that is not running
+    #[arg(long, env = "RINGKEEP_DATA", value_name = "DIR")]
+    data: PathBuf,
+}
+
+#[derive(serde::Serialize)]
+struct Line {
+    key: Blob,
+    value: Blob,
+}
+
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    let (mut out, mut written) = (BufWriter::new(io::stdout().lock()), Ok(()));
+    let read = Folder::open(&args.data)?.read_set_aside(|record| {
+        let line = Line { key: Blob(record.key), value: Blob(record.value) };
+        written =
+            serde_json::to_writer(&mut out, &line).map_err(io::Error::from).and_then(|()| writeln!(out));
+        if written.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
+    written.and_then(|()| out.flush())?;
+    Ok(read?)
+}
