@@ -109,6 +109,10 @@ impl Handle {
         Call { answer, unanswered, expiry: Instant::now() + wait, timer: None }
     }
 
+    pub fn deadline(&self) -> Duration {
+        self.deadline
+    }
+
     /// Whether the node takes requests for any key.
     pub fn is_ready(&self) -> bool {
         self.board.is_ready()

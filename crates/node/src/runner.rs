@@ -333,7 +333,7 @@ impl Life {
             self.board.raise(Topic::Disk, format!("{fault}; this node serves nothing until the disk works"));
         }
         let closing = spawn_blocking(move || {
-            disk.map(Disk::close);
+            disk.into_iter().for_each(Disk::close);
             if is_damaged { storage::set_aside(&store) } else { Ok(()) }
         });
         if let Err(fault) = closing.await.expect("closing the store panicked") {
