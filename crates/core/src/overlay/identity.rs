@@ -1,0 +1,150 @@
+//! This node's own record: raising it above rumours and earlier runs, and finding a copy that runs too.
+
+use std::time::Duration;
+
+use super::message::{News, OverlayMessage, TwinMessage};
+use super::{Overlay, OverlayEvent};
+use crate::context::Context;
+use crate::event::{Event, Stop};
+use crate::peer::{Boot, Contact, Peer, PeerInfo, Sender};
+use crate::time::{Time, ms};
+
+/// Keeps two copies that can't reach each other from outbidding each other at the speed of the network.
+const REFUTE_GAP: Duration = ms(500);
+const CHALLENGES: u8 = 4;
+
+#[derive(Default)]
+pub(super) struct Identity {
+    started: Time,
+    refute_after: Time,
+    /// An incarnation to rise above as soon as that is allowed.
+    owed: Option<u64>,
+    twin: Option<Twin>,
+    /// The run that this one has ruled must stop. A ruling is never changed, so only one of the two stops.
+    ousted: Option<Boot>,
+    is_stopped: bool,
+}
+
+struct Twin {
+    contact: Contact,
+    challenge: u64,
+    challenges_left: u8,
+}
+
+impl Identity {
+    pub fn new(now: Time) -> Identity {
+        Identity { started: now, ..Identity::default() }
+    }
+
+    fn stop(&mut self, cx: &mut Context, other: Contact) {
+        if !std::mem::replace(&mut self.is_stopped, true) {
+            cx.events.push_back(Event::Stop(Stop::Duplicate(other)));
+        }
+    }
+
+    fn challenge(&mut self, cx: &mut Context, contact: Contact) {
+        if self.twin.as_ref().is_none_or(|twin| twin.contact != contact) {
+            self.twin = Some(Twin { contact, challenge: cx.rng.u64(..), challenges_left: CHALLENGES });
+            self.repeat_challenge(cx);
+        }
+    }
+
+    fn repeat_challenge(&mut self, cx: &mut Context) {
+        self.twin.take_if(|twin| twin.challenges_left == 0);
+        if let Some(twin) = &mut self.twin {
+            twin.challenges_left -= 1;
+            cx.send_direct(&twin.contact, OverlayMessage::Twin(TwinMessage::Challenge(twin.challenge)));
+        }
+    }
+
+    /// The run with the lower boot judges, and only once its own fresh challenge has been answered.
+    pub fn handle_own_key(&mut self, cx: &mut Context, from: &Sender, message: OverlayMessage) {
+        if from.boot == cx.me.boot || self.is_stopped {
+            return;
+        }
+        let is_judge = cx.me.boot < from.boot;
+        let uptime = (cx.now - self.started).as_millis() as u64;
+        match message {
+            OverlayMessage::Twin(TwinMessage::Challenge(challenge)) if !is_judge => {
+                let response = TwinMessage::Response { challenge, uptime_ms: uptime };
+                cx.send_direct(&from.contact, OverlayMessage::Twin(response));
+            }
+            OverlayMessage::Twin(TwinMessage::Response { challenge, uptime_ms }) => {
+                if !is_judge || self.twin.as_ref().is_none_or(|twin| twin.challenge != challenge) {
+                    return;
+                }
+                if uptime_ms > uptime && self.ousted != Some(from.boot) {
+                    return self.stop(cx, from.contact);
+                }
+                self.ousted = Some(from.boot);
+                cx.send_direct(&from.contact, OverlayMessage::Twin(TwinMessage::Yield(from.boot)));
+            }
+            OverlayMessage::Twin(TwinMessage::Yield(boot)) if boot == cx.me.boot => {
+                self.stop(cx, from.contact);
+            }
+            _ => self.challenge(cx, from.contact),
+        }
+    }
+}
+
+impl Overlay {
+    pub(super) fn see_own_record(&mut self, cx: &mut Context, record: &Peer) {
+        if record.boot == cx.me.boot {
+            return;
+        }
+        if record.contact != cx.me.contact {
+            self.identity.challenge(cx, record.contact);
+        }
+        self.refute(cx, record.incarnation);
+    }
+
+    /// Rises above an incarnation that is held dead, or that belongs to another run.
+    pub(super) fn refute(&mut self, cx: &mut Context, incarnation: u64) {
+        if self.is_gateway || incarnation < cx.me.incarnation {
+            return;
+        }
+        if cx.now < self.identity.refute_after {
+            self.identity.owed = self.identity.owed.max(Some(incarnation));
+            return;
+        }
+        self.identity.refute_after = cx.now + REFUTE_GAP;
+        self.publish(cx, PeerInfo { incarnation: incarnation.saturating_add(1), ..(*cx.me).clone() });
+    }
+
+    pub(super) fn publish(&mut self, cx: &mut Context, me: PeerInfo) {
+        cx.me = Peer::new(me);
+        self.me = cx.me.clone();
+        self.events.push_back(OverlayEvent::NeighboursChanged);
+        self.ring.is_changed = true;
+        if self.is_member() {
+            self.announce(cx, News::Alive(cx.me.clone()));
+        }
+    }
+
+    pub(super) fn handle_correct(
+        &mut self,
+        cx: &mut Context,
+        from: &Sender,
+        record: Option<Peer>,
+        buried: Option<u64>,
+    ) {
+        let record = record.filter(|record| record.id() == cx.me.id());
+        let to_beat = buried.max(record.as_ref().filter(|it| it.boot != cx.me.boot).map(|it| it.incarnation));
+        if let Some(incarnation) = to_beat {
+            self.refute(cx, incarnation);
+        }
+        if let Some(record) = &record {
+            self.see_own_record(cx, record);
+        }
+        if !self.is_gateway && to_beat.is_some_and(|incarnation| incarnation < cx.me.incarnation) {
+            cx.send(&from.contact, OverlayMessage::Tell(News::Alive(cx.me.clone())));
+        }
+    }
+
+    pub(super) fn tick_identity(&mut self, cx: &mut Context) {
+        self.identity.repeat_challenge(cx);
+        if let Some(incarnation) = self.identity.owed.take() {
+            self.refute(cx, incarnation);
+        }
+    }
+}

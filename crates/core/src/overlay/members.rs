@@ -1,0 +1,164 @@
+//! The newest record of each node met lately, and the graves of those found dead.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::message::{News, OverlayMessage};
+use super::{Overlay, OverlayEvent};
+use crate::context::Context;
+use crate::id::Id;
+use crate::peer::{Peer, Sender};
+use crate::time::{Time, ms, secs};
+
+/// Long enough to outlast every stale list and message that names the node.
+pub(super) const GRAVE_LIFE: Duration = secs(20);
+const GRAVES_MAX: usize = 1 << 15;
+const RECORD_LIFE: Duration = secs(300);
+const RECORDS_MAX: usize = 1024;
+/// No true verdict is reached this soon after the node last answered.
+const FRESH_ANSWER: Duration = ms(900);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Evidence {
+    Witnessed,
+    /// This node's word alone, which holds only while it has nobody to ask.
+    Unwitnessed,
+    Departed,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Grave {
+    pub incarnation: u64,
+    pub since: Time,
+    pub until: Time,
+    pub evidence: Evidence,
+}
+
+#[derive(Default)]
+pub(super) struct Members {
+    /// With when each was last of use.
+    records: FxHashMap<Id, (Peer, Time)>,
+    pub graves: FxHashMap<Id, Grave>,
+}
+
+impl Members {
+    pub fn expire(&mut self, now: Time) {
+        self.records.retain(|_, (_, used)| now - *used < RECORD_LIFE);
+        self.graves.retain(|_, grave| grave.until > now);
+        self.records.shrink_to(2 * self.records.len());
+        self.graves.shrink_to(2 * self.graves.len());
+    }
+
+    fn keep(&mut self, peer: &Peer, now: Time) {
+        if self.records.len() >= RECORDS_MAX {
+            let mut uses: Vec<Time> = self.records.values().map(|(_, used)| *used).collect();
+            let median = *uses.select_nth_unstable(RECORDS_MAX / 2).1;
+            self.records.retain(|_, (_, used)| *used > median);
+        }
+        self.records.insert(peer.id(), (peer.clone(), now));
+    }
+
+    pub fn is_buried(&self, peer: &Peer) -> bool {
+        self.graves.get(&peer.id()).is_some_and(|grave| grave.incarnation >= peer.incarnation)
+    }
+}
+
+impl Overlay {
+    /// The newest record of another node, dead or alive.
+    pub(super) fn record(&self, id: Id) -> Option<&Peer> {
+        let met = self.members.records.get(&id).map(|(peer, _)| peer);
+        met.or_else(|| self.contacts().find(|peer| peer.id() == id))
+    }
+
+    /// Takes in a record, and gives the newest one if that is of another node, and a live one.
+    pub(super) fn absorb(&mut self, cx: &mut Context, peer: &Peer) -> Option<Peer> {
+        let id = peer.id();
+        if id == cx.me.id() {
+            self.see_own_record(cx, peer);
+            return None;
+        }
+        let known = self.record(id).cloned();
+        let newest = known.as_ref().filter(|known| known.incarnation >= peer.incarnation).unwrap_or(peer);
+        self.members.keep(newest, cx.now);
+        if self.members.is_buried(newest) {
+            return None;
+        }
+        self.members.graves.remove(&id);
+        if let Some(old) = known.as_ref().filter(|known| known.incarnation < peer.incarnation) {
+            self.supersede(cx, old, peer);
+        }
+        Some(newest.clone())
+    }
+
+    fn supersede(&mut self, cx: &mut Context, old: &Peer, new: &Peer) {
+        if old.boot != new.boot {
+            self.events.push_back(OverlayEvent::Lost(new.id()));
+        }
+        self.probes.cancel(new.id());
+        self.fingers.update(new);
+        self.update_neighbour(cx, new);
+    }
+
+    pub(super) fn bury(&mut self, cx: &mut Context, id: Id, incarnation: u64, evidence: Evidence) {
+        if let Some(grave) = self.members.graves.get_mut(&id) {
+            if incarnation >= grave.incarnation && evidence != Evidence::Unwitnessed {
+                grave.incarnation = incarnation;
+                grave.evidence = if grave.evidence == Evidence::Departed { grave.evidence } else { evidence };
+            }
+            return;
+        }
+        if self.members.graves.len() < GRAVES_MAX || self.members.records.contains_key(&id) {
+            let grave = Grave { incarnation, since: cx.now, until: cx.now + GRAVE_LIFE, evidence };
+            self.members.graves.insert(id, grave);
+        }
+        self.events.push_back(OverlayEvent::Lost(id));
+        self.probes.cancel(id);
+        cx.links.clear_detour(id);
+        self.fingers.remove(id);
+        self.drop_neighbour(cx, id, evidence);
+    }
+
+    pub(super) fn hear_news(&mut self, cx: &mut Context, news: &News) {
+        match *news {
+            News::Alive(ref peer) => {
+                if let Some(peer) = self.absorb(cx, peer) {
+                    self.consider(cx, &peer);
+                }
+            }
+            News::Dead { id, incarnation, .. } if id == cx.me.id() => self.refute(cx, incarnation),
+            News::Dead { id, incarnation, departed } => {
+                let known = self.record(id).cloned();
+                if known.as_ref().is_some_and(|known| known.incarnation > incarnation) {
+                    return;
+                }
+                let has_just_answered =
+                    self.probes.last_answer(id).is_some_and(|at| cx.now - at < FRESH_ANSWER);
+                match known {
+                    _ if departed => self.bury(cx, id, incarnation, Evidence::Departed),
+                    Some(known) if has_just_answered => {
+                        let correction = OverlayMessage::Correct { record: None, buried: Some(incarnation) };
+                        cx.send(&known.contact, correction);
+                    }
+                    _ => self.bury(cx, id, incarnation, Evidence::Witnessed),
+                }
+            }
+        }
+    }
+
+    /// Tells a sender if it is held dead, or is known here by another run's record.
+    pub(super) fn correct(&self, cx: &mut Context, from: &Sender) {
+        let known = self.record(from.id());
+        let record = known.filter(|known| known.boot != from.boot).cloned();
+        let is_same_run = known.is_some() && record.is_none();
+        let grave = self.members.graves.get(&from.id()).filter(|grave| match grave.evidence {
+            Evidence::Witnessed => true,
+            Evidence::Unwitnessed => false,
+            Evidence::Departed => !is_same_run,
+        });
+        if record.is_some() || grave.is_some() {
+            let buried = grave.map(|grave| grave.incarnation);
+            cx.send(&from.contact, OverlayMessage::Correct { record, buried });
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! What the ring's nodes say to each other.
+
+use minicbor::{Decode, Encode};
+
+use super::Neighbourhood;
+use crate::id::Id;
+use crate::peer::{Boot, Contact, Peer};
+
+/// The asker's clock, echoed in the reply, so that every reply measures a round trip.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Stamp(#[n(0)] pub u32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Role {
+    #[n(0)]
+    Member,
+    #[n(1)]
+    Joining,
+    #[n(2)]
+    Gateway,
+}
+
+/// The heartbeat to a successor, which is also Chord's "notify".
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct Stabilize {
+    #[n(0)]
+    pub stamp: Stamp,
+    /// Of the receiver's [`State`], as the sender holds it.
+    #[n(1)]
+    pub version: u32,
+    /// The sender knows of no ring beyond the receiver.
+    #[n(2)]
+    pub lonely: bool,
+    /// The sender is a gateway, and wants no place.
+    #[n(3)]
+    pub guest: bool,
+    /// Left out once the receiver has the sender as its predecessor.
+    #[n(4)]
+    pub me: Option<Peer>,
+}
+
+/// A node's place on the ring, in answer to [`Stabilize`] or pushed when it changes.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct State {
+    #[n(0)]
+    pub stamp: Option<Stamp>,
+    #[n(1)]
+    pub version: u32,
+    #[n(2)]
+    pub me: Peer,
+    #[n(3)]
+    pub predecessor: Option<Peer>,
+    #[n(4)]
+    pub successors: Vec<Peer>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Want {
+    #[n(0)]
+    Neighbourhood,
+    /// The owner's record alone.
+    #[n(1)]
+    Owner,
+    /// The asker's own place, so no hop may go to the asker.
+    #[n(2)]
+    Place,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct Query {
+    #[n(0)]
+    pub serial: u32,
+    #[n(1)]
+    pub target: Id,
+    #[n(2)]
+    pub want: Want,
+    #[n(3)]
+    pub hops: u32,
+    /// It has passed the target, and from here on only walks back.
+    #[n(4)]
+    pub past: bool,
+    /// Left out on the first hop, where it is the sender.
+    #[n(5)]
+    pub asker: Option<Contact>,
+    /// Set on retries: the answer also goes through this node, in case the direct path is cut.
+    #[n(6)]
+    pub via: Option<Contact>,
+}
+
+/// A change to who is on the ring.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub enum News {
+    #[n(0)]
+    Alive(#[n(0)] Peer),
+    #[n(1)]
+    Dead {
+        #[n(0)]
+        id: Id,
+        #[n(1)]
+        incarnation: u64,
+        /// On its own word.
+        #[n(2)]
+        departed: bool,
+    },
+}
+
+/// Between two processes that have one key.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub enum TwinMessage {
+    #[n(0)]
+    Challenge(#[n(0)] u64),
+    #[n(1)]
+    Response {
+        #[n(0)]
+        challenge: u64,
+        #[n(1)]
+        uptime_ms: u64,
+    },
+    /// The run with this boot must stop.
+    #[n(2)]
+    Yield(#[n(0)] Boot),
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub enum OverlayMessage {
+    #[n(0)]
+    Ping(#[n(0)] Stamp),
+    #[n(1)]
+    Pong(#[n(0)] Stamp, #[n(1)] Peer, #[n(2)] Role),
+    #[n(2)]
+    Stabilize(#[n(0)] Stabilize),
+    /// Answers [`Stabilize`] when nothing has changed.
+    #[n(3)]
+    Steady(#[n(0)] Stamp),
+    #[n(4)]
+    State(#[n(0)] State),
+    /// One hop of a lookup, with the number that [`OverlayMessage::Taken`] echoes.
+    #[n(5)]
+    Lookup(#[n(0)] u32, #[n(1)] Query),
+    /// Whether the receiver of a hop will carry it on.
+    #[n(6)]
+    Taken(#[n(0)] u32, #[n(1)] bool),
+    #[n(7)]
+    Found {
+        #[n(0)]
+        serial: u32,
+        #[n(1)]
+        hops: u32,
+        /// `None` if the lookup met a dead end.
+        #[n(2)]
+        result: Option<Neighbourhood>,
+    },
+    /// Asks a witness to ping a silent node.
+    #[n(8)]
+    Check(#[n(0)] Stamp, #[n(1)] Peer),
+    /// The witness's answer: the node's record if it answered.
+    #[n(9)]
+    Report(#[n(0)] Stamp, #[n(1)] Id, #[n(2)] Option<Peer>),
+    /// What the sender holds about the receiver seems out of date.
+    #[n(10)]
+    Correct {
+        #[n(0)]
+        record: Option<Peer>,
+        /// The incarnation that it holds dead.
+        #[n(1)]
+        buried: Option<u64>,
+    },
+    /// For the receiver alone.
+    #[n(11)]
+    Tell(#[n(0)] News),
+    /// A node that its predecessor may not know of, to be passed on toward that predecessor.
+    #[n(12)]
+    Introduce(#[n(0)] Peer),
+    /// A node of what may be another ring.
+    #[n(13)]
+    Meet(#[n(0)] Contact),
+    #[n(14)]
+    Twin(#[n(0)] TwinMessage),
+}

@@ -1,0 +1,379 @@
+//! Failure detection. A node is dead once it has ignored this node's pings and a witness's too.
+//!
+//! Only an answer proves life: a node that sends but can't hear is of no use to anyone.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::Overlay;
+use super::lookup::Purpose;
+use super::members::{Evidence, GRAVE_LIFE};
+use super::message::{News, OverlayMessage, Role, Stamp};
+use crate::context::Context;
+use crate::id::Id;
+use crate::peer::{Contact, Peer, Sender};
+use crate::time::{Time, ms, secs};
+
+/// The least silence, beyond one timeout, that makes a verdict.
+const PATIENCE: Duration = secs(1);
+const WITNESS_PATIENCE: Duration = ms(750);
+/// For a node that is still sending, and for verdicts on weak evidence.
+const LONG_PATIENCE: Duration = secs(4);
+const PING_GAP_MIN: Duration = ms(125);
+const PING_GAP_MAX: Duration = ms(400);
+const WITNESS_GAP: Duration = ms(500);
+const WITNESSES: usize = 3;
+/// After an answer, or between pings of a dead node.
+const REST: Duration = ms(700);
+/// One in so many pings of a dead node is a whole probe, in case only the direct path is still cut.
+const PINGS_PER_REPROBE: u32 = 8;
+const PROBES_MAX: usize = 512;
+const ASKERS_MAX: usize = 16;
+const ANSWERS_KEPT: usize = 16;
+const LAG_MAX: Duration = secs(1);
+/// A timer this late means that the node was not listening, so the silence so far proves nothing.
+const PAUSE: Duration = ms(300);
+
+struct Probe {
+    peer: Peer,
+    since: Time,
+    next_ping: Time,
+    pings: u32,
+    /// Nodes that wait for this one's testimony.
+    askers: Vec<(Contact, Stamp)>,
+    /// Set if this node wants a verdict itself.
+    trial: Option<Trial>,
+}
+
+#[derive(Default)]
+struct Trial {
+    next_ask: Time,
+    asked: Vec<Peer>,
+    /// The witnesses that heard nothing either.
+    agreed: Vec<Peer>,
+    /// A witness that got an answer, and when to give up on the direct path.
+    reached: Option<(Contact, Time)>,
+}
+
+#[derive(Default)]
+pub(super) struct Probes {
+    running: FxHashMap<Id, Probe>,
+    resting: FxHashMap<Id, Time>,
+    /// The nodes that answered last, newest first.
+    answers: VecDeque<(Id, Time)>,
+    /// How late this node's timers have lately been: a measure of its machine's overload.
+    lag: Duration,
+}
+
+impl Probes {
+    pub fn cancel(&mut self, id: Id) {
+        self.running.remove(&id);
+    }
+
+    pub fn is_overdue(&self, id: Id) -> bool {
+        self.running.get(&id).and_then(|probe| probe.trial.as_ref()).is_some_and(|it| !it.asked.is_empty())
+    }
+
+    pub fn last_answer(&self, id: Id) -> Option<Time> {
+        self.answers.iter().find(|(answerer, _)| *answerer == id).map(|(_, at)| *at)
+    }
+
+    pub fn lag(&self) -> Duration {
+        self.lag
+    }
+
+    pub fn note_lateness(&mut self, lateness: Duration, now: Time) {
+        self.lag = self.lag.max(lateness.min(LAG_MAX));
+        if lateness > PAUSE {
+            for probe in self.running.values_mut() {
+                probe.since = now.min(probe.since + lateness);
+                probe.trial.iter_mut().for_each(|trial| trial.agreed.clear());
+            }
+        }
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        self.lag -= self.lag / 16;
+        self.resting.retain(|_, until| *until > now);
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.running.values().map(|probe| probe.next_ping).min().unwrap_or(Time::NEVER)
+    }
+
+    fn note_answer(&mut self, id: Id, at: Time) {
+        self.answers.retain(|(answerer, _)| *answerer != id);
+        self.answers.truncate(ANSWERS_KEPT - 1);
+        self.answers.push_front((id, at));
+    }
+
+    fn is_resting(&self, id: Id, now: Time) -> bool {
+        self.resting.get(&id).is_some_and(|until| *until > now)
+    }
+
+    fn open(&mut self, peer: &Peer, since: Time, now: Time) -> Option<&mut Probe> {
+        let new =
+            || Probe { peer: peer.clone(), since, next_ping: now, pings: 0, askers: Vec::new(), trial: None };
+        (self.running.len() < PROBES_MAX).then(|| self.running.entry(peer.id()).or_insert_with(new))
+    }
+}
+
+impl Overlay {
+    /// Seeks a verdict on a node that was first asked something at `since`.
+    pub(super) fn probe(&mut self, cx: &mut Context, peer: &Peer, since: Time) {
+        if !self.probes.is_resting(peer.id(), cx.now) && !self.members.is_buried(peer) {
+            // What was asked before a pause may have been answered into a full buffer.
+            let since = if cx.now - since > cx.links.timeout(peer.id()) + PAUSE { cx.now } else { since };
+            self.start_trial(cx, peer, since);
+        }
+    }
+
+    fn start_trial(&mut self, cx: &mut Context, peer: &Peer, since: Time) {
+        if let Some(probe) = self.probes.open(peer, since, cx.now) {
+            let next_ask = since + cx.links.timeout(peer.id());
+            probe.trial.get_or_insert_with(|| Trial { next_ask, ..Trial::default() });
+            self.wake = self.wake.min(probe.next_ping);
+        }
+    }
+
+    /// Keeps a dead node's grave, and looks for signs that it is back.
+    pub(super) fn visit_grave(&mut self, cx: &mut Context, id: Id) {
+        let Some(grave) = self.members.graves.get_mut(&id) else { return };
+        grave.until = cx.now + GRAVE_LIFE;
+        let Some(peer) = self.record(id).filter(|_| !self.probes.is_resting(id, cx.now)).cloned() else {
+            return;
+        };
+        self.probes.resting.insert(id, cx.now + REST);
+        self.ping(cx, &peer.contact);
+        if cx.rng.u32(..PINGS_PER_REPROBE) == 0 {
+            self.start_trial(cx, &peer, cx.now);
+            self.start_lookup(cx, Purpose::Record, id, None);
+        }
+    }
+
+    pub(super) fn ping(&self, cx: &mut Context, to: &Contact) {
+        cx.send(to, OverlayMessage::Ping(self.stamp(cx.now)));
+    }
+
+    pub(super) fn send_pong(&self, cx: &mut Context, to: &Sender, stamp: Stamp) {
+        let role = match (self.is_gateway, self.has_joined) {
+            (true, _) => Role::Gateway,
+            (false, true) => Role::Member,
+            (false, false) => Role::Joining,
+        };
+        cx.send(&to.contact, OverlayMessage::Pong(stamp, cx.me.clone(), role));
+    }
+
+    /// Takes an echoed stamp as proof of life, unless it is too old to be one. Says which.
+    pub(super) fn note_answer(&mut self, cx: &mut Context, from: &Sender, stamp: Stamp) -> bool {
+        let id = from.id();
+        let Some(asked) = self.stamp_time(stamp, cx.now) else { return false };
+        cx.links.note_round_trip(id, cx.now - asked);
+        self.probes.note_answer(id, asked);
+        if self.members.graves.get(&id).is_some_and(|grave| grave.evidence != Evidence::Departed) {
+            self.members.graves.remove(&id);
+        }
+        if let Some(probe) = self.probes.running.remove(&id) {
+            self.probes.resting.insert(id, cx.now + REST);
+            let record = self.record(id).unwrap_or(&probe.peer);
+            for (asker, stamp) in &probe.askers {
+                cx.send(asker, OverlayMessage::Report(*stamp, id, Some(record.clone())));
+            }
+        }
+        true
+    }
+
+    pub(super) fn handle_pong(
+        &mut self,
+        cx: &mut Context,
+        from: &Sender,
+        stamp: Stamp,
+        peer: Peer,
+        role: Role,
+    ) {
+        if peer.id() != from.id() || self.stamp_time(stamp, cx.now).is_none() {
+            return;
+        }
+        let known = self.record(from.id()).map(|known| known.incarnation);
+        self.note_answer(cx, from, stamp);
+        match (role, known) {
+            (Role::Gateway, Some(incarnation)) => self.bury(cx, from.id(), incarnation, Evidence::Departed),
+            (Role::Gateway, None) => {}
+            _ => {
+                if let Some(peer) = self.absorb(cx, &peer).filter(|_| role == Role::Member) {
+                    self.consider(cx, &peer);
+                }
+            }
+        }
+        if role != Role::Joining {
+            self.handle_stray_answer(cx, from);
+        }
+    }
+
+    pub(super) fn handle_check(&mut self, cx: &mut Context, from: &Sender, stamp: Stamp, peer: &Peer) {
+        let newest = self.record(peer.id()).filter(|it| it.incarnation > peer.incarnation).unwrap_or(peer);
+        if peer.id() != cx.me.id()
+            && let Some(probe) = self.probes.open(&newest.clone(), cx.now, cx.now)
+        {
+            probe.askers.retain(|(asker, _)| *asker != from.contact);
+            probe.askers.truncate(ASKERS_MAX - 1);
+            probe.askers.push((from.contact, stamp));
+            self.wake = self.wake.min(probe.next_ping);
+        }
+    }
+
+    pub(super) fn handle_report(
+        &mut self,
+        cx: &mut Context,
+        from: &Sender,
+        stamp: Stamp,
+        id: Id,
+        record: Option<Peer>,
+    ) {
+        let Some(asked) = self.stamp_time(stamp, cx.now) else { return };
+        if self.probes.last_answer(from.id()).is_none_or(|at| at < asked) {
+            self.probes.note_answer(from.id(), asked);
+        }
+        if let Some(record) = &record {
+            self.absorb(cx, record);
+        }
+        let Some(probe) = self.probes.running.get_mut(&id).filter(|probe| probe.since <= asked) else {
+            return;
+        };
+        let Some(trial) = &mut probe.trial else { return };
+        if record.is_some() {
+            trial.reached.get_or_insert((from.contact, cx.now + cx.links.timeout(id)));
+        } else {
+            trial.agreed.extend(trial.asked.iter().find(|peer| peer.id() == from.id()).cloned());
+        }
+    }
+
+    pub(super) fn handle_probe_timer(&mut self, cx: &mut Context) {
+        let due = self.probes.running.iter().filter(|(_, probe)| probe.next_ping <= cx.now);
+        for id in due.map(|(id, _)| *id).collect::<Vec<_>>() {
+            if let Some(mut probe) = self.probes.running.remove(&id)
+                && self.advance(cx, &mut probe)
+            {
+                self.probes.running.insert(id, probe);
+            }
+        }
+        self.sweep(cx);
+    }
+
+    /// Says whether the probe goes on.
+    fn advance(&mut self, cx: &mut Context, probe: &mut Probe) -> bool {
+        let id = probe.peer.id();
+        let timeout = cx.links.timeout(id);
+        let is_sending = cx.links.last_heard(id).is_some_and(|heard| heard > probe.since);
+        let allowance = 4 * self.probes.lag + if is_sending { LONG_PATIENCE } else { Duration::ZERO };
+        let testify_at = probe.since + WITNESS_PATIENCE.max(timeout * 3 / 2) + allowance;
+        let judge_at = probe.since + (PATIENCE + timeout).max(timeout * 5 / 2) + allowance;
+        if cx.now >= testify_at && probe.pings > 1 {
+            for (asker, stamp) in probe.askers.drain(..) {
+                cx.send(&asker, OverlayMessage::Report(stamp, id, None));
+            }
+        }
+        let goes_on = match &mut probe.trial {
+            None => !probe.askers.is_empty(),
+            Some(Trial { reached: Some((via, at)), .. }) if *at <= cx.now => {
+                cx.links.set_detour(id, *via, cx.now);
+                self.probes.resting.insert(id, cx.now + REST);
+                self.ping(cx, &probe.peer.contact);
+                false
+            }
+            Some(Trial { reached: Some(_), .. }) => true,
+            Some(trial) => {
+                let is_over = cx.now >= judge_at && self.judge(cx, &probe.peer, trial, probe.since);
+                if !is_over && cx.now >= trial.next_ask {
+                    self.ask_witnesses(cx, &probe.peer, trial);
+                }
+                !is_over
+            }
+        };
+        if goes_on {
+            self.ping(cx, &probe.peer.contact);
+            probe.pings += 1;
+            let gap =
+                (timeout + self.probes.lag).max(PING_GAP_MIN * probe.pings.div_ceil(2)).min(PING_GAP_MAX);
+            let next = if cx.now >= judge_at && cx.now < judge_at + PATIENCE { PING_GAP_MIN } else { gap };
+            let marks = [testify_at, judge_at].into_iter().filter(|mark| *mark > cx.now);
+            probe.next_ping = marks.fold(cx.now + next, Time::min);
+        }
+        goes_on
+    }
+
+    /// Says whether the trial is over.
+    fn judge(&mut self, cx: &mut Context, peer: &Peer, trial: &Trial, since: Time) -> bool {
+        let is_long = cx.now - since > LONG_PATIENCE + 4 * self.probes.lag;
+        // A witness on this node's host shares its network, so it can't tell a death from a cut.
+        let is_independent = |witness: &Peer| !witness.shares_host(&cx.me) && !witness.shares_host(peer);
+        let is_proven = trial.agreed.iter().any(|witness| !witness.shares_host(&cx.me))
+            || (!trial.agreed.is_empty() && (is_long || !trial.asked.iter().any(is_independent)));
+        if self.members.is_buried(peer) {
+            return is_proven || is_long;
+        }
+        if is_proven {
+            let news = News::Dead { id: peer.id(), incarnation: peer.incarnation, departed: false };
+            self.bury(cx, peer.id(), peer.incarnation, Evidence::Witnessed);
+            for witness in &trial.agreed {
+                cx.send(&witness.contact, OverlayMessage::Tell(news.clone()));
+            }
+            self.announce(cx, news);
+            return true;
+        }
+        let has_company = self.probes.answers.front().is_some_and(|(_, at)| cx.now - *at < LONG_PATIENCE);
+        let is_alone = trial.asked.is_empty() || (is_long && !has_company);
+        if is_alone {
+            self.bury(cx, peer.id(), peer.incarnation, Evidence::Unwitnessed);
+            if !trial.asked.is_empty() {
+                self.isolate(cx);
+            }
+        }
+        is_alone || cx.now - since > 4 * LONG_PATIENCE
+    }
+
+    fn ask_witnesses(&mut self, cx: &mut Context, peer: &Peer, trial: &mut Trial) {
+        trial.next_ask = cx.now + WITNESS_GAP + self.probes.lag;
+        let answered = self.probes.answers.iter().filter_map(|(id, _)| self.peer(*id));
+        let mut pool: Vec<&Peer> =
+            self.contacts().chain(answered).filter(|it| it.id() != peer.id()).collect();
+        pool.sort_by_key(|witness| witness.id());
+        pool.dedup_by_key(|witness| witness.id());
+        cx.rng.shuffle(&mut pool);
+        pool.sort_by_key(|witness| {
+            let is_fresh = self.probes.last_answer(witness.id()).is_some_and(|at| cx.now - at < PATIENCE);
+            let is_doubtful = self.probes.is_overdue(witness.id()) || trial.asked.contains(witness);
+            (is_doubtful && !is_fresh, witness.shares_host(&cx.me) || witness.shares_host(peer), !is_fresh)
+        });
+        for witness in pool.into_iter().take(WITNESSES) {
+            cx.send(&witness.contact, OverlayMessage::Check(self.stamp(cx.now), peer.clone()));
+            if !trial.asked.contains(witness) {
+                trial.asked.push(witness.clone());
+            }
+        }
+    }
+
+    /// Neighbours often die together. While the nearest are silent, probes ever more of those behind them.
+    fn sweep(&mut self, cx: &mut Context) {
+        let ahead = || self.ring.successors.iter();
+        let silent = ahead().take_while(|peer| self.probes.is_overdue(peer.id())).count();
+        for peer in ahead().skip(silent).take(3 * silent).cloned().collect::<Vec<_>>() {
+            self.probe(cx, &peer, cx.now);
+        }
+    }
+
+    /// Nobody answers. Gives up on every neighbour at once, and keeps that to itself.
+    fn isolate(&mut self, cx: &mut Context) {
+        let mut contacts: Vec<Peer> = self.contacts().cloned().collect();
+        // Farthest first, so that no node about to be dropped is greeted as the new successor.
+        contacts.sort_by_key(|peer| peer.id().distance_to(cx.me.id()));
+        for peer in contacts {
+            self.merge.add_stray(cx, peer.contact);
+            self.bury(cx, peer.id(), peer.incarnation, Evidence::Unwitnessed);
+        }
+        self.probes.answers.clear();
+        self.ring.floor = None;
+    }
+}
