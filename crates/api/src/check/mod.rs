@@ -1,6 +1,8 @@
 //! Checks the whole ring: `walk` asks every node for its state, and `judge` says what is wrong with it.
 
 mod judge;
+#[cfg(test)]
+mod tests;
 mod walk;
 
 use std::time::Duration;

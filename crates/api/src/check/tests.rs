@@ -1,0 +1,200 @@
+//! Walks made-up rings, in simulated time, with 150 ms round trips.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ringkeep_core::{
+    Boot, Contact, Counters, Failure, Id, Intake, Located, NodeKey, Peer, PeerInfo, RangePhase, RangeStatus,
+    Request, Response, Status, place,
+};
+use ringkeep_node::{Command, Handle};
+use tokio::time::{Instant, sleep};
+
+use super::Checker;
+use crate::json::{Check, FindingKind};
+
+const ROUND_TRIP: Duration = Duration::from_millis(150);
+const LOOKUP_HOPS: u32 = 7;
+
+type Ring = BTreeMap<Id, Status>;
+
+fn settled_ring(nodes: usize, hosts: usize, replicas: u8) -> Ring {
+    let mut random = fastrand::Rng::with_seed(1);
+    let new_peer = |number| {
+        let contact =
+            Contact { key: NodeKey([(); 32].map(|()| random.u8(..))), addr: ([192, 0, 2, 1], 1).into() };
+        let host = format!("host{}", number % hosts);
+        Peer::new(PeerInfo {
+            contact,
+            boot: Boot(1),
+            incarnation: 0,
+            host,
+            machine: None,
+            intake: Intake::Open,
+        })
+    };
+    let mut peers: Vec<Peer> = (0..nodes).map(new_peer).collect();
+    peers.sort_by_key(|peer| peer.id());
+    let clockwise = |at: usize| peers[at..].iter().chain(&peers[..at]);
+    let before = |at: usize| peers[(at + nodes - 1) % nodes].clone();
+    let status = |at: usize| Status {
+        me: peers[at].clone(),
+        lineage: None,
+        replicas,
+        ready: true,
+        predecessor: Some(before(at)),
+        successors: clockwise(at).skip(1).take(8).cloned().collect(),
+        ranges: Vec::new(),
+        leaving: false,
+        disk_stalled: false,
+        has_set_aside: false,
+        known_peers: 0,
+        counters: Counters::default(),
+    };
+    let mut ring: Ring = (0..nodes).map(|at| (peers[at].id(), status(at))).collect();
+    for (at, owner) in peers.iter().enumerate() {
+        let members = place(clockwise(at), replicas.into(), |_| true);
+        for member in &members {
+            ring.get_mut(&member.id()).unwrap().ranges.push(RangeStatus {
+                start: before(at).id(),
+                end: owner.id(),
+                keys: 10,
+                bytes: 100,
+                tombstones: 0,
+                digest: owner.id().0,
+                settled: true,
+                phase: RangePhase::Settled,
+                epoch: 1,
+                members: members.clone(),
+                owning: member == owner,
+                waiting_for: Vec::new(),
+            });
+        }
+    }
+    ring
+}
+
+/// Checks through the first node, which has no peer table. `live` alters a status as time passes.
+async fn check_while(ring: Ring, live: fn(&mut Status, Duration)) -> Check {
+    let (node, mut inbox) = Handle::new(Duration::from_secs(10));
+    let (ring, began) = (Arc::new(ring), Instant::now());
+    let answer = move |request| {
+        let ring = ring.clone();
+        async move {
+            let first = ring.values().next();
+            match request {
+                Request::Inspect(contact) => {
+                    sleep(ROUND_TRIP).await;
+                    let status = contact.map_or(first, |contact| ring.get(&contact.id()));
+                    let mut status = status.ok_or(Failure::Unavailable)?.clone();
+                    live(&mut status, began.elapsed());
+                    Ok(Response::Status(Box::new(status)))
+                }
+                Request::Locate { id, .. } => {
+                    sleep(ROUND_TRIP * LOOKUP_HOPS).await;
+                    let owner =
+                        ring.range(id..).next().map(|(_, status)| status).or(first).unwrap().me.clone();
+                    Ok(Response::Located(Located {
+                        owner,
+                        predecessor: id,
+                        replicas: Vec::new(),
+                        hops: LOOKUP_HOPS,
+                    }))
+                }
+                _ => Err(Failure::Unavailable),
+            }
+        }
+    };
+    tokio::spawn(async move {
+        while let Some(command) = inbox.commands.recv().await {
+            if let Command::Call(request, reply) = command {
+                let answer = answer(request);
+                tokio::spawn(async move { reply.send(answer.await) });
+            }
+        }
+    });
+    Checker::default().check(&node).await.unwrap()
+}
+
+async fn kinds_after(damage: impl FnOnce(&mut Ring)) -> Vec<FindingKind> {
+    let mut ring = settled_ring(30, 6, 3);
+    damage(&mut ring);
+    let check = check_while(ring, |_, _| ()).await;
+    let mut kinds: Vec<_> = check.problems.iter().map(|found| found.kind).collect();
+    kinds.dedup();
+    assert_eq!(check.ok, kinds.is_empty());
+    kinds
+}
+
+fn tenth(ring: &mut Ring) -> &mut Status {
+    ring.values_mut().nth(10).unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn twenty_thousand_nodes_take_under_half_a_minute_without_a_table() {
+    let check = check_while(settled_ring(20_000, 5000, 7), |_, _| ()).await;
+    println!("{} ms of simulated time", check.elapsed_ms);
+    assert_eq!((check.ok, check.nodes, check.healthy_ranges, check.keys), (true, 20_000, 20_000, 200_000));
+    assert!(check.elapsed_ms < 30_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn rings_with_fewer_hosts_than_replicas_pass() {
+    for (nodes, hosts) in [(1, 1), (2, 2), (9, 3)] {
+        let check = check_while(settled_ring(nodes, hosts, 7), |_, _| ()).await;
+        assert!(check.ok && check.nodes == nodes as u64, "{check:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_kind_of_damage_is_named() {
+    use FindingKind::*;
+    assert_eq!(kinds_after(|_| ()).await, []);
+    assert_eq!(kinds_after(|ring| tenth(ring).ranges[0].digest += 1).await, [OutOfStep]);
+    assert_eq!(kinds_after(|ring| tenth(ring).ranges[0].settled = false).await, [Unsettled]);
+    assert_eq!(kinds_after(|ring| tenth(ring).ranges[0].members.truncate(2)).await, [Unsettled]);
+    assert_eq!(kinds_after(|ring| drop(tenth(ring).ranges.pop())).await, [MissingCopy]);
+    assert_eq!(kinds_after(|ring| drop(tenth(ring).successors.remove(0))).await, [BrokenRing]);
+    assert_eq!(kinds_after(|ring| tenth(ring).predecessor = None).await, [BrokenRing]);
+    assert_eq!(kinds_after(|ring| tenth(ring).disk_stalled = true).await, [NodeTrouble]);
+    assert_eq!(kinds_after(|ring| tenth(ring).ranges[0].start.0 += 1).await, [MissingCopy, StrayCopy]);
+    let stray = |ring: &mut Ring| {
+        let far = ring.values().nth(25).unwrap().ranges[0].clone();
+        tenth(ring).ranges.push(far);
+    };
+    assert_eq!(kinds_after(stray).await, [StrayCopy]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_ranges_name_their_survivors_and_whom_they_wait_for() {
+    for survivors in [1, 0] {
+        let mut ring = settled_ring(30, 30, 3);
+        let lost = tenth(&mut ring).ranges.iter().find(|range| range.owning).unwrap().clone();
+        let (alive, dead) = lost.members.split_at(survivors);
+        ring.retain(|id, _| dead.iter().all(|peer| peer.id() != *id));
+        for range in
+            ring.values_mut().flat_map(|status| &mut status.ranges).filter(|range| range.end == lost.end)
+        {
+            (range.phase, range.settled, range.waiting_for) = (RangePhase::NoQuorum, false, dead.to_vec());
+        }
+        let check = check_while(ring, |_, _| ()).await;
+        let [found] = &check.no_quorum[..] else { panic!("{check:?}") };
+        assert_eq!((found.start.0, found.end.0), (lost.start, lost.end));
+        assert!(
+            found.survivors.iter().map(|survivor| survivor.node.id.0).eq(alive.iter().map(|peer| peer.id()))
+        );
+        assert_eq!(found.waiting_for.len(), 2 * survivors);
+        assert_eq!((check.ok, check.unreachable.len()), (false, dead.len()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_that_lag_behind_live_writes_pass() {
+    let lagging = |status: &mut Status, elapsed: Duration| {
+        let writes_applied = (elapsed.as_millis() + 250 * (status.me.id().0 % 2)) / 250;
+        status.ranges.iter_mut().for_each(|range| range.digest = writes_applied);
+    };
+    let check = check_while(settled_ring(5, 5, 3), lagging).await;
+    assert!(check.ok, "{check:?}");
+}

@@ -1,0 +1,118 @@
+//! Real client ports in front of a scripted node, which can delay, reorder and fail requests at will.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use clap::Parser;
+use ringkeep_api::{Args, Server};
+use ringkeep_core::{
+    Answer, Boot, Change, Failure, Id, Page, Record, Request, Response, Version, Write, Written,
+};
+use ringkeep_node::{Command, Handle};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::sleep;
+
+#[derive(Parser)]
+struct Flags {
+    #[command(flatten)]
+    ports: Args,
+}
+
+/// Keys that start with `refused` or `unknown` fail that way.
+#[derive(Default)]
+pub struct Archive {
+    records: BTreeMap<Id, Record>,
+    serial: u64,
+    pub calls: usize,
+}
+
+impl Archive {
+    pub fn put(&mut self, key: impl Into<Bytes>, value: impl Into<Bytes>) -> Version {
+        self.serial += 1;
+        let (key, version) = (key.into(), Version { boot: Boot(1), serial: self.serial });
+        self.records.insert(Id::of_key(&key), Record { key, value: value.into(), version });
+        version
+    }
+
+    fn answer(&mut self, request: Request) -> Answer {
+        self.calls += 1;
+        match request {
+            Request::Get { key } | Request::Write(Write { key, .. }) if key.starts_with(b"refused") => {
+                Err(Failure::Unavailable)
+            }
+            Request::Write(Write { key, .. }) if key.starts_with(b"unknown") => Err(Failure::OutcomeUnknown),
+            Request::Get { key } => Ok(Response::Value(self.records.get(&Id::of_key(&key)).cloned())),
+            Request::Write(write) => Ok(Response::Written(self.write(write))),
+            Request::Scan { span, limit, .. } => {
+                // Like a real range, each sixteenth of the ring ends among the IDs of one SCAN cursor.
+                let range_end = Id((span.first.0.wrapping_add(1 << 60) | u128::MAX >> 4) - (1 << 60));
+                let end = if range_end < span.first { span.last } else { range_end.min(span.last) };
+                let records: Vec<_> = self.records.range(span.first..=end).take(limit as usize).collect();
+                let covered =
+                    if records.len() == limit as usize { *records[records.len() - 1].0 } else { end };
+                let records = records.into_iter().map(|(_, record)| record.clone()).collect();
+                Ok(Response::Page(Page { records, next: (covered < span.last).then(|| covered.next()) }))
+            }
+            _ => Err(Failure::NotJoined),
+        }
+    }
+
+    fn write(&mut self, Write { key, change, conditions, .. }: Write) -> Written {
+        let previous = self.records.get(&Id::of_key(&key)).cloned();
+        let applied = conditions.iter().all(|condition| condition.holds(previous.as_ref()));
+        let version = match change {
+            _ if !applied => previous.as_ref().map(|record| record.version),
+            Change::Put(value) => Some(self.put(key, value)),
+            Change::Delete => self.records.remove(&Id::of_key(&key)).and(None),
+        };
+        Written { applied, version, existed: Some(previous.is_some()), previous }
+    }
+}
+
+pub struct Ports {
+    pub http: SocketAddr,
+    pub resp: SocketAddr,
+    pub archive: Arc<Mutex<Archive>>,
+}
+
+/// Each request takes effect at a random moment between its arrival and its answer.
+pub fn start(flags: &[&str]) -> Ports {
+    let always = ["test", "--http", "127.0.0.1:0", "--resp", "127.0.0.1:0"];
+    let server = Server::bind(&Flags::parse_from(always.iter().chain(flags)).ports).unwrap();
+    let ports = Ports {
+        http: server.http_addr().unwrap(),
+        resp: server.resp_addr().unwrap(),
+        archive: Arc::default(),
+    };
+    let (node, mut inbox) = Handle::new(Duration::from_secs(10));
+    tokio::spawn(server.serve(node, std::future::pending()));
+    let archive = ports.archive.clone();
+    tokio::spawn(async move {
+        let mut random = fastrand::Rng::with_seed(1);
+        while let Some(Command::Call(request, reply)) = inbox.commands.recv().await {
+            let (archive, [there, back]) =
+                (archive.clone(), [(); 2].map(|()| Duration::from_millis(random.u64(0..4))));
+            tokio::spawn(async move {
+                sleep(there).await;
+                let answer = archive.lock().unwrap().answer(request);
+                sleep(back).await;
+                let _ = reply.send(answer);
+            });
+        }
+    });
+    ports
+}
+
+/// Sends all of `request` before reading, and returns all that comes back.
+pub async fn exchange(addr: SocketAddr, request: impl AsRef<[u8]>) -> String {
+    let mut stream = TcpStream::connect(addr).await.unwrap();
+    stream.write_all(request.as_ref()).await.unwrap();
+    stream.shutdown().await.unwrap();
+    let mut reply = String::new();
+    stream.read_to_string(&mut reply).await.unwrap();
+    reply
+}

@@ -1,0 +1,200 @@
+//! What a healthy ring can't show: reordered answers, failures, and clients that misbehave.
+
+mod common;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use common::{Ports, exchange, start};
+use ringkeep_api::json::BatchReply;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
+use tokio::time::sleep;
+
+async fn http(ports: &Ports, line: &str, body: &str) -> String {
+    let head = format!("{line} HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n", body.len());
+    exchange(ports.http, head + body).await
+}
+
+async fn buffered_bytes(ports: &Ports) -> usize {
+    let metrics = http(ports, "GET /metrics", "").await;
+    let value = metrics.lines().find_map(|line| line.strip_prefix("ringkeep_client_buffer_bytes "));
+    value.unwrap().parse().unwrap()
+}
+
+#[tokio::test]
+async fn a_pipeline_acts_as_if_run_one_command_at_a_time() {
+    let (ports, mut random) = (start(&[]), fastrand::Rng::with_seed(7));
+    let (mut model, mut commands, mut expected) = (vec![None; 60], String::new(), String::new());
+    let bulk = |value: Option<u32>| value.map_or("$-1\r\n".to_owned(), |value| format!("$5\r\n{value}\r\n"));
+    for value in 10_000..16_000 {
+        let (key, other) = (random.usize(..model.len()), random.usize(..model.len()));
+        let (command, reply) = match random.u8(..7) {
+            0 | 1 => (format!("GET {key}"), bulk(model[key])),
+            2 | 3 => {
+                model[key] = Some(value);
+                (format!("SET {key} {value}"), "+OK\r\n".to_owned())
+            }
+            4 => (format!("SET {key} {value} GET"), bulk(model[key].replace(value))),
+            5 => (format!("MGET {key} {other}"), format!("*2\r\n{}{}", bulk(model[key]), bulk(model[other]))),
+            _ => {
+                let deleted = model[key].take().iter().count() + model[other].take().iter().count();
+                (format!("DEL {key} {other}"), format!(":{deleted}\r\n"))
+            }
+        };
+        commands += &format!("{command}\r\n");
+        expected += &reply;
+    }
+    assert!(exchange(ports.resp, commands).await == expected);
+}
+
+#[tokio::test]
+async fn overlapping_gets_never_go_back_in_time() {
+    let ports = start(&[]);
+    let mut stream = TcpStream::connect(ports.resp).await.unwrap();
+    stream.set_nodelay(true).unwrap();
+    for value in 0..500 {
+        ports.archive.lock().unwrap().put("hot", value.to_string());
+        stream.write_all(b"GET hot\r\n").await.unwrap();
+        sleep(Duration::from_micros(100)).await;
+    }
+    stream.shutdown().await.unwrap();
+    let mut replies = String::new();
+    stream.read_to_string(&mut replies).await.unwrap();
+    let values: Vec<u32> = replies.lines().filter_map(|line| line.parse().ok()).collect();
+    assert_eq!(values.len(), 500);
+    assert!(values.is_sorted(), "{values:?}");
+    assert!(values.iter().zip(0..).all(|(&read, written)| read >= written), "{values:?}");
+}
+
+#[tokio::test]
+async fn a_burst_on_one_key_costs_the_ring_two_requests() {
+    let ports = start(&[]);
+    let replies =
+        exchange(ports.resp, "SET k a\r\n".repeat(20) + "SET k b\r\n" + &"GET k\r\n".repeat(20)).await;
+    assert_eq!(replies, "+OK\r\n".repeat(21) + &"$1\r\nb\r\n".repeat(20));
+    assert_eq!(ports.archive.lock().unwrap().calls, 2);
+}
+
+#[tokio::test]
+async fn not_applied_is_said_only_if_no_part_was() {
+    let ports = start(&[]);
+    for (command, code) in [
+        ("SET refused v", "-TRYAGAIN"),
+        ("SET unknown v", "-UNKNOWN"),
+        ("DEL refused1 refused2", "-TRYAGAIN"),
+        ("DEL refused1 fine", "-UNKNOWN"),
+        ("DEL unknown refused1 refused2", "-UNKNOWN"),
+        ("MGET fine refused", "-TRYAGAIN"),
+        ("EXISTS fine refused", "-TRYAGAIN"),
+    ] {
+        let reply = exchange(ports.resp, format!("{command}\r\n")).await;
+        assert!(reply.starts_with(code) && reply.lines().count() == 1, "{command}: {reply}");
+    }
+    assert!(http(&ports, "PUT /v1/keys/refused", "v").await.starts_with("HTTP/1.1 503"));
+    assert!(http(&ports, "GET /v1/keys/refused", "").await.starts_with("HTTP/1.1 503"));
+    assert!(http(&ports, "DELETE /v1/keys/unknown", "").await.starts_with("HTTP/1.1 504"));
+
+    let records =
+        ["refused", "fine", "unknown", "fine"].map(|key| format!(r#"{{"key":"{key}","value":""}}"#));
+    let reply =
+        http(&ports, "POST /v1/batch/put", &format!(r#"{{"records":[{}]}}"#, records.join(","))).await;
+    let BatchReply { results } = serde_json::from_str(reply.split_once("\r\n\r\n").unwrap().1).unwrap();
+    let outcomes: Vec<_> =
+        results.iter().map(|outcome| (outcome.status, outcome.version.is_some())).collect();
+    assert_eq!(outcomes, [(503, false), (201, false), (504, false), (204, true)]);
+}
+
+#[tokio::test]
+async fn scan_lists_each_key_once_whatever_the_count() {
+    let ports = start(&[]);
+    let keys: BTreeSet<String> = (0..100).map(|number| format!("key{number}")).collect();
+    for key in &keys {
+        ports.archive.lock().unwrap().put(key.clone(), "");
+    }
+    for count in [1, 7, 1000] {
+        let (mut cursor, mut listed) = ("0".to_owned(), Vec::new());
+        while listed.is_empty() || cursor != "0" {
+            let reply = exchange(ports.resp, format!("SCAN {cursor} COUNT {count}\r\n")).await;
+            cursor = reply.lines().nth(2).unwrap().to_owned();
+            listed.extend(reply.lines().filter(|line| line.starts_with("key")).map(str::to_owned));
+        }
+        listed.sort();
+        assert!(listed.iter().eq(&keys), "with COUNT {count}");
+    }
+    let reply = exchange(ports.resp, "SET new v\r\nSCAN 0 COUNT 1000 MATCH n*\r\nDEL new\r\n").await;
+    assert!(reply.contains("\r\nnew\r\n"), "a scan keeps its place in a pipeline: {reply}");
+}
+
+#[tokio::test]
+async fn a_client_may_send_a_long_pipeline_before_it_reads() {
+    let ports = start(&[]);
+    let echo = format!("ECHO {}\r\n", "x".repeat(1000));
+    assert_eq!(exchange(ports.resp, echo.repeat(30_000)).await.len(), 30_000 * 1009);
+}
+
+#[tokio::test]
+async fn clients_that_never_read_hold_bounded_memory_and_stop_nobody() {
+    let ports = start(&[]);
+    ports.archive.lock().unwrap().put("big", vec![b'x'; 1 << 20]);
+    let mut hogs = Vec::new();
+    for _ in 0..8 {
+        let mut hog = TcpStream::connect(ports.resp).await.unwrap();
+        hog.write_all("GET big\r\n".repeat(2000).as_bytes()).await.unwrap();
+        hogs.push(hog);
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert!((1 << 20..=128 << 20).contains(&buffered_bytes(&ports).await));
+    assert_eq!(exchange(ports.resp, "SET k v\r\nGET k\r\n").await, "+OK\r\n$1\r\nv\r\n");
+    drop(hogs);
+    while buffered_bytes(&ports).await > 0 {
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_full_port_closes_a_silent_client_before_one_in_use() {
+    let ports = start(&["--max-clients", "2"]);
+    let mut regular = BufReader::new(TcpStream::connect(ports.resp).await.unwrap());
+    let mut ping = async || {
+        let mut reply = String::new();
+        regular.write_all(b"PING\r\n").await.unwrap();
+        regular.read_line(&mut reply).await.unwrap();
+        assert_eq!(reply, "+PONG\r\n");
+    };
+    ping().await;
+    let mut silent = TcpStream::connect(ports.resp).await.unwrap();
+    sleep(Duration::from_millis(1500)).await;
+    assert_eq!(exchange(ports.resp, "PING\r\n").await, "+PONG\r\n");
+    assert_eq!(silent.read(&mut [0]).await.unwrap(), 0);
+    ping().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn half_a_request_is_not_waited_for_forever() {
+    let ports = start(&[]);
+    for (addr, start) in [
+        (ports.resp, "*2\r\n$3\r\nGET\r\n"),
+        (ports.http, "GET /v1/status HTTP/1.1\r\n"),
+        (ports.http, "PUT /v1/keys/k HTTP/1.1\r\nContent-Length: 9\r\n\r\nhalf"),
+    ] {
+        let mut stream = TcpStream::connect(addr).await.unwrap();
+        stream.write_all(start.as_bytes()).await.unwrap();
+        stream.read_to_end(&mut Vec::new()).await.unwrap();
+    }
+    assert_eq!(ports.archive.lock().unwrap().calls, 0);
+}
+
+#[tokio::test]
+async fn a_limit_is_enforced_before_the_bytes_arrive() {
+    let ports = start(&[]);
+    for (addr, start, reply) in [
+        (ports.resp, "*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1048577\r\n", "-ERR values are at most"),
+        (ports.http, "PUT /v1/keys/k HTTP/1.1\r\nContent-Length: 1048577\r\n\r\n", "HTTP/1.1 413"),
+    ] {
+        let (mut stream, mut line) = (BufReader::new(TcpStream::connect(addr).await.unwrap()), String::new());
+        stream.write_all(start.as_bytes()).await.unwrap();
+        stream.read_line(&mut line).await.unwrap();
+        assert!(line.starts_with(reply), "{line}");
+    }
+}
