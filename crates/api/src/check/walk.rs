@@ -17,6 +17,8 @@ const CALLS_MAX: usize = 256;
 const CALL_WAIT: Duration = Duration::from_secs(3);
 /// About how many nodes lie between two starting points.
 const STRETCH: u128 = 64;
+/// The size of the ring, to a node that has no successors to judge it by, such as a gateway.
+const NODES_GUESSED: u128 = 16_384;
 const LOOKUPS_MAX: u128 = 1024;
 
 pub(super) struct Seen {
@@ -111,10 +113,11 @@ impl Walk {
 }
 
 async fn find_starts(node: &Handle, own: &Status, known: usize) -> Vec<Peer> {
-    let Some(furthest) = own.successors.last() else { return Vec::new() };
-    let mean_gap = own.me.id().distance_to(furthest.id()) / own.successors.len() as u128;
-    let nodes = u128::MAX.checked_div(mean_gap).unwrap_or(1);
-    if known as u128 > nodes / 8 {
+    let reach = own.successors.last().map_or(0, |furthest| own.me.id().distance_to(furthest.id()));
+    let mean_gap = reach / own.successors.len().max(1) as u128;
+    let nodes = u128::MAX.checked_div(mean_gap).unwrap_or(NODES_GUESSED);
+    let is_alone = own.successors.is_empty() && !own.ranges.is_empty();
+    if is_alone || known as u128 > nodes / 8 {
         return Vec::new();
     }
     let lookups = (nodes / STRETCH).min(LOOKUPS_MAX);

@@ -48,6 +48,8 @@ pub struct Status {
     pub problems: Vec<String>,
     /// The ring's lasting identity, drawn when it first had three hosts.
     pub lineage: Option<String>,
+    /// Names this run of the node. An order to recover is signed for it.
+    pub boot: String,
     pub replicas: u8,
     pub leaving: bool,
     /// False if the node is full, leaving, or has trouble with its disk.
@@ -165,6 +167,7 @@ impl From<&core::Status> for Status {
             ready: status.ready,
             problems: problems(status),
             lineage: status.lineage.map(|lineage| lineage.to_string()),
+            boot: format!("{:016x}", status.me.boot.0),
             replicas: status.replicas,
             leaving: status.leaving,
             takes_ranges: status.me.intake == Intake::Open,

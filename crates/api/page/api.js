@@ -1,0 +1,26 @@
+// Requests to the node that served the page.
+
+const TOKEN = "ringkeep-token";
+
+export class NeedsToken extends Error {}
+
+/** @param {string} token */
+export const keepToken = (token) => sessionStorage.setItem(TOKEN, token);
+export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
+
+/** @param {string} path */
+export async function request(path, waitMs = 15_000) {
+  const response = await fetch(path, {
+    headers: hasToken() ? { authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` } : {},
+    signal: AbortSignal.timeout(waitMs),
+  });
+  if (response.status === 401) throw new NeedsToken("a valid token is needed");
+  if (!response.ok) throw new Error((await response.json()).detail);
+  return response;
+}
+
+/** @type {(path: string, waitMs?: number) => Promise<any>} */
+export const getJson = async (path, waitMs) => (await request(path, waitMs)).json();
+
+/** @param {unknown} error */
+export const reason = (error) => (error instanceof Error ? error.message : String(error));
