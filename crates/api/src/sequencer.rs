@@ -174,7 +174,7 @@ impl Sequencer {
 
     fn start(&mut self, key: &Bytes) {
         let Some(lane) = self.lanes.get_mut(key) else { return };
-        let (deadline, mut gave_up) = (self.service.deadline(), false);
+        let (deadline, mut gave_up) = (self.service.node.deadline(), false);
         for (place, step) in lane.steps.iter_mut().enumerate() {
             let is_get = step.action.is_get();
             if matches!(step.state, State::Waiting) && (is_get || place == 0) {

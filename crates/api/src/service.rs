@@ -26,10 +26,6 @@ impl Service {
         Service { node, tokens, pool: Pool::default(), metrics: Metrics::new(), checker: Checker::default() }
     }
 
-    pub fn deadline(&self) -> std::time::Duration {
-        std::time::Duration::from_millis(9900)
-    }
-
     /// Makes a request for a client, and counts it.
     pub async fn call<T: Expected>(&self, request: Request) -> Result<T, Failure> {
         let (operation, started) = (Operation::of(&request), Instant::now());

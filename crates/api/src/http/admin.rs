@@ -171,6 +171,13 @@ pub(super) async fn announce(State(service): Shared, body: Bytes) -> Result<Stat
     Ok(StatusCode::NO_CONTENT)
 }
 
+/// List the orders that have been announced
+#[utoipa::path(get, path = "/v1/notices", tag = "operations",
+    responses((status = 200, description = "Each as the authority signed it.", body = Vec<Object>)))]
+pub(super) async fn notices(State(service): Shared) -> Result<impl IntoResponse, Problem> {
+    Ok(Json(service.node.notices().await?))
+}
+
 /// Read the metrics
 #[utoipa::path(get, path = "/metrics", tag = "operations",
     responses((status = 200, description = "Prometheus text.", content_type = "text/plain", body = String)))]

@@ -56,6 +56,7 @@ impl Port {
             .route("/v1/leave", post(admin::leave))
             .route("/v1/recover", post(admin::recover))
             .route("/v1/announce", post(admin::announce))
+            .route("/v1/notices", get(admin::notices))
             .route("/metrics", get(admin::metrics))
             .merge(site::routes())
             .fallback(async || {

@@ -14,7 +14,7 @@ use crate::json::Problem;
     paths(
         keys::get, keys::put, keys::delete, keys::list, batch::get, batch::put, admin::locate_key,
         admin::locate_id, admin::status, admin::peers, admin::peer_status, admin::check, admin::leave,
-        admin::recover, admin::announce, admin::metrics, site::healthz, site::readyz,
+        admin::recover, admin::announce, admin::notices, admin::metrics, site::healthz, site::readyz,
     ),
     components(schemas(Problem)),
     security((), ("token" = [])),

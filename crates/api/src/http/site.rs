@@ -24,7 +24,17 @@ macro_rules! asset {
     };
 }
 
-const ASSETS: &[(&str, &str, &str)] = &[asset!("/", "index.html", "text/html"),asset!("style.css", "text/css"),asset!("icon.svg", "image/svg+xml"),asset!("main.js", "text/javascript"),asset!("api.js", "text/javascript"),asset!("dom.js", "text/javascript"),asset!("probes.js", "text/javascript"),asset!("ring.js", "text/javascript"),asset!("traffic.js", "text/javascript"),];
+const ASSETS: &[(&str, &str, &str)] = &[
+    asset!("/", "index.html", "text/html"),
+    asset!("style.css", "text/css"),
+    asset!("icon.svg", "image/svg+xml"),
+    asset!("main.js", "text/javascript"),
+    asset!("api.js", "text/javascript"),
+    asset!("dom.js", "text/javascript"),
+    asset!("probes.js", "text/javascript"),
+    asset!("ring.js", "text/javascript"),
+    asset!("traffic.js", "text/javascript"),
+];
 
 pub(super) fn is_public(path: &str) -> bool {
     matches!(path, "/healthz" | "/readyz" | "/openapi.json") || ASSETS.iter().any(|asset| asset.0 == path)

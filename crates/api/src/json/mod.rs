@@ -14,6 +14,7 @@
 //! | `GET /v1/check` | | [`Check`], with 200 whatever it found |
 //! | `POST /v1/leave` | | 202 with [`Status`], or 409 |
 //! | `POST /v1/recover` | [`Recover`] | 204 |
+//! | `GET /v1/notices` | | an array of the signed orders in force |
 //! | `POST /v1/announce` | [`Order`] | 204 |
 
 mod check;

@@ -53,7 +53,7 @@ impl Scan {
     }
 
     pub async fn run(self, service: Arc<Service>) -> Reply {
-        let page = timeout(service.deadline(), self.page(&service)).await;
+        let page = timeout(service.node.deadline(), self.page(&service)).await;
         page.unwrap_or(Err(Failure::Unavailable)).unwrap_or_else(Reply::from)
     }
 
