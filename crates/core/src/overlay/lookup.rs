@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 
 use super::message::{OverlayMessage, Query, Want};
 use super::ring::{UNBROKEN, is_between};
+use super::seen::Seen;
 use super::{Neighbourhood, Overlay, OverlayEvent};
 use crate::context::Context;
 use crate::id::Id;
@@ -56,6 +57,8 @@ struct Hop {
 pub(super) struct Lookups {
     own: FxHashMap<u32, Lookup>,
     hops: FxHashMap<u32, Hop>,
+    /// A detour or a late acknowledgement doubles a query, and copies must not double again at each hop.
+    pub seen: Seen,
 }
 
 impl Lookups {
@@ -98,13 +101,14 @@ impl Overlay {
         let wait = (4 * cx.links.stranger_timeout()).max(ms(250) * lookup.attempts);
         lookup.retry_at = lookup.deadline.min(cx.now + wait.min(secs(2)));
         self.wake = self.wake.min(lookup.retry_at);
-        let (purpose, target, is_retry) = (lookup.purpose, lookup.target, lookup.attempts > 1);
+        let (purpose, target, attempt) = (lookup.purpose, lookup.target, lookup.attempts);
+        let is_retry = attempt > 1;
         let want = match purpose {
             Purpose::Caller { .. } => Want::Neighbourhood,
             Purpose::Finger(_) | Purpose::Record => Want::Owner,
             Purpose::Place(_) => Want::Place,
         };
-        let mut query = Query { serial, target, want, hops: 0, past: false, asker: None, via: None };
+        let mut query = Query { serial, target, want, hops: 0, past: false, asker: None, via: None, attempt };
         if let Purpose::Place(through) = purpose {
             query.via = is_retry.then_some(through);
             return self.send_hop(cx, query, through, false, Vec::new());
@@ -179,7 +183,7 @@ impl Overlay {
             self.is_member() && (self.ring.settled_at <= cx.now || self.ring.successor().is_some());
         let takes = is_placed || (is_seed && self.is_gateway && self.is_joined());
         cx.send(&from.contact, OverlayMessage::Taken(number, takes));
-        if takes {
+        if takes && self.lookups.seen.is_new((query.target, query.serial, query.attempt, query.past)) {
             query.asker.get_or_insert(from.contact);
             self.route(cx, query, Vec::new());
         }

@@ -88,6 +88,8 @@ pub struct Query {
     /// Set on retries: the answer also goes through this node, in case the direct path is cut.
     #[n(6)]
     pub via: Option<Contact>,
+    #[n(7)]
+    pub attempt: u32,
 }
 
 /// A change to who is on the ring.

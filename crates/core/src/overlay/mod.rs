@@ -9,6 +9,7 @@ mod message;
 mod placement;
 mod probe;
 mod ring;
+mod seen;
 #[cfg(test)]
 mod tests;
 
@@ -323,6 +324,7 @@ impl Overlay {
         self.tick_merge(cx);
         if self.ticks.is_multiple_of(TICKS_PER_CLEANUP) {
             self.members.expire(cx.now);
+            self.lookups.seen.age();
         }
     }
 

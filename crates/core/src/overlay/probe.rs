@@ -19,6 +19,7 @@ use crate::time::{Time, ms, secs};
 /// The least silence, beyond one timeout, that makes a verdict.
 const PATIENCE: Duration = secs(1);
 const WITNESS_PATIENCE: Duration = ms(750);
+const DOUBTFUL_PATIENCE: Duration = ms(2500);
 /// For a node that is still sending, and for verdicts on weak evidence.
 const LONG_PATIENCE: Duration = secs(4);
 const PING_GAP_MIN: Duration = ms(125);
@@ -309,8 +310,13 @@ impl Overlay {
         let is_long = cx.now - since > LONG_PATIENCE + 4 * self.probes.lag;
         // A witness on this node's host shares its network, so it can't tell a death from a cut.
         let is_independent = |witness: &Peer| !witness.shares_host(&cx.me) && !witness.shares_host(peer);
-        let is_proven = trial.agreed.iter().any(|witness| !witness.shares_host(&cx.me))
-            || (!trial.agreed.is_empty() && (is_long || !trial.asked.iter().any(is_independent)));
+        let is_sound = trial.agreed.iter().any(|witness| !witness.shares_host(&cx.me))
+            || !trial.asked.iter().any(is_independent);
+        // If most witnesses are silent too, this node may be on the small side of a cut that soon heals.
+        let first_asked = &trial.asked[..trial.asked.len().min(WITNESSES)];
+        let first_agreed = first_asked.iter().filter(|witness| trial.agreed.contains(witness)).count();
+        let is_clear = 2 * first_agreed >= first_asked.len() || cx.now - since > DOUBTFUL_PATIENCE;
+        let is_proven = !trial.agreed.is_empty() && (is_long || (is_sound && is_clear));
         if self.members.is_buried(peer) {
             return is_proven || is_long;
         }

@@ -36,6 +36,8 @@ pub(super) struct Ring {
     version: u32,
     /// Of the successor's state that the list was made from.
     copied: Option<(Boot, u32)>,
+    /// Whether nodes held dead here are missing from that copy. They may return, so it is fetched again.
+    has_gaps: bool,
     /// Whether the successor has this node as its predecessor.
     is_accepted: bool,
     /// When the heartbeat in flight was sent, and when it is overdue.
@@ -103,7 +105,11 @@ impl Overlay {
         let is_known = self.is_gateway || (is_successor && self.ring.is_accepted);
         let stabilize = Stabilize {
             stamp: self.stamp(cx.now),
-            version: self.ring.copied.filter(|_| is_successor).map_or(0, |(_, version)| version),
+            version: self
+                .ring
+                .copied
+                .filter(|_| is_successor && !self.ring.has_gaps)
+                .map_or(0, |(_, version)| version),
             lonely: self.ring.successors.iter().all(|peer| peer.id() == to.id()),
             guest: self.is_gateway,
             me: (!is_known).then(|| cx.me.clone()),
@@ -222,6 +228,13 @@ impl Overlay {
         list.extend(state.successors.iter().filter_map(|peer| self.absorb(cx, peer)));
         self.replace_successors(cx, &list);
         self.ring.copied = Some((from.boot, state.version));
+        self.ring.has_gaps = false;
+        for peer in state.successors.iter().chain(&state.predecessor) {
+            if self.members.is_buried(peer) {
+                self.ring.has_gaps = true;
+                self.visit_grave(cx, peer.id());
+            }
+        }
         self.ring.is_accepted = state.predecessor.as_ref() == Some(&cx.me);
         if let Some(theirs) = state.predecessor.and_then(|peer| self.absorb(cx, &peer)) {
             self.consider(cx, &theirs);
@@ -297,8 +310,7 @@ impl Overlay {
                 let others = self.contacts().filter(|peer| peer.id() != id);
                 list.extend(others.min_by_key(|peer| cx.me.id().distance_to(peer.id())).cloned());
             }
-            // The list no longer mirrors the successor's, which must be fetched again if the node returns.
-            self.ring.copied = self.ring.copied.map(|(boot, version)| (boot, version.saturating_sub(1)));
+            self.ring.has_gaps = true;
             self.set_successors(cx, &list);
         }
         if let Some(lost) = lost.filter(|_| evidence != Evidence::Departed) {

@@ -62,6 +62,8 @@ fn a_storm_through_one_seed_gives_logarithmic_lookups() {
             net.join(Some(0), |_| {});
             net.run(ms(120));
         }
+        // The last one knows of no node but the seed until that has answered.
+        net.run_until(secs(3), |net| net.nodes.iter().all(|node| node.overlay.is_joined()));
         net.nodes[0].is_up = false;
         converges(net, secs(20));
         net.run(secs(10));

@@ -228,12 +228,39 @@ impl Net {
         })
     }
 
+    /// The first few members whose own neighbourhood or table is wrong.
+    fn astray(&self) -> String {
+        let ring = self.ring();
+        let ids = |found: Neighbourhood| {
+            (
+                found.predecessor,
+                found.successors.iter().map(|it| (it.id(), it.incarnation)).collect::<Vec<_>>(),
+            )
+        };
+        let lines = self.members().into_iter().filter_map(|index| {
+            let Process { cx, overlay, .. } = &self.nodes[index];
+            let has = overlay.own_neighbourhood(cx, cx.me.id()).map(ids);
+            let wants = ids(truth(&ring, cx.me.id()));
+            let known = overlay.known_peers();
+            (has.as_ref() != Some(&wants) || (self.table_capacity >= ring.len() && known != ring)).then(
+                || {
+                    format!(
+                        "{index} knows {} of {}, has {has:?}\n  wants {wants:?}\n",
+                        known.len(),
+                        ring.len()
+                    )
+                },
+            )
+        });
+        lines.take(3).collect()
+    }
+
     /// Runs until `is_done`, and gives the time that it took.
     #[track_caller]
     pub fn run_until(&mut self, limit: Duration, is_done: impl Fn(&Net) -> bool) -> Duration {
         let start = self.now;
         while !is_done(self) {
-            assert!(self.now - start < limit, "not done within {limit:?}");
+            assert!(self.now - start < limit, "not done within {limit:?}; astray:\n{}", self.astray());
             self.run(ms(100));
         }
         self.now - start
