@@ -1,1 +1,253 @@
+//! Sessions joined by hand, so that a test can record, alter, repeat and misdirect datagrams.
 
+use ringkeep_core::Sender;
+use tempfile::TempDir;
+
+use super::*;
+use crate::keys::{Authority, Identity, Terms};
+
+type Datagram = (SocketAddr, Vec<u8>);
+
+const ELSEWHERE: SocketAddr =
+    SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::new(192, 0, 2, 99)), 9);
+
+struct Ring {
+    folder: TempDir,
+    authority: Authority,
+    secret: Secret,
+}
+
+#[derive(Default)]
+struct Outcome {
+    is_rejected: bool,
+    packets: Vec<(Sender, Vec<u8>)>,
+    sent: Vec<Datagram>,
+}
+
+impl Ring {
+    fn new() -> Ring {
+        Ring {
+            folder: tempfile::tempdir().unwrap(),
+            authority: Authority::found(3),
+            secret: Secret::random(),
+        }
+    }
+
+    /// Starts node `number`, or another run of it.
+    fn start(&self, number: u8) -> Sessions {
+        let path = self.folder.path().join(number.to_string());
+        let invitation = self.authority.invite(Terms { replicas: 3, lineage: None, expires: None });
+        let identity = Identity::load(&path).or_else(|_| Identity::create(&path, &invitation)).unwrap();
+        let mut membership = Membership::new(identity);
+        membership.enter(self.secret).unwrap();
+        Sessions::new(membership, Boot(fastrand::u64(1..)), ([192, 0, 2, number], 7402).into())
+    }
+}
+
+impl Sessions {
+    fn sealed(&mut self, to: Contact, payload: &[u8], now: Tick) -> Vec<Vec<u8>> {
+        let mut datagrams = Vec::new();
+        let emit = |datagram: &[u8]| datagrams.push(datagram.to_vec());
+        self.seal(&to, (frame::PACKET, payload), DATAGRAM_LEN_MAX, now, emit).unwrap();
+        datagrams
+    }
+
+    fn one(&mut self, to: Contact, payload: &[u8]) -> Vec<u8> {
+        self.sealed(to, payload, 1).remove(0)
+    }
+
+    fn hear(&mut self, source: SocketAddr, datagram: &[u8]) -> Outcome {
+        let mut outcome = Outcome::default();
+        let opened = self.open(source, &mut datagram.to_vec(), 1, &mut |output| match output {
+            Output::Frame { from, kind: frame::PACKET, payload, .. } => {
+                outcome.packets.push((from, payload.to_vec()))
+            }
+            Output::Frame { .. } => {}
+            Output::Datagram { to, bytes } => outcome.sent.push((to, bytes.to_vec())),
+        });
+        Outcome { is_rejected: opened.is_none(), ..outcome }
+    }
+}
+
+impl Outcome {
+    fn payloads(&self) -> Vec<&[u8]> {
+        self.packets.iter().map(|(_, payload)| &payload[..]).collect()
+    }
+
+    fn is_ignored(&self) -> bool {
+        self.is_rejected && self.packets.is_empty() && self.sent.is_empty()
+    }
+}
+
+fn warm_pair(ring: &Ring) -> (Sessions, Sessions) {
+    let (mut a, mut b) = (ring.start(1), ring.start(2));
+    assert_eq!(b.hear(a.me.addr, &a.one(b.me, b"ask")).payloads(), [b"ask"]);
+    assert_eq!(a.hear(b.me.addr, &b.one(a.me, b"reply")).payloads(), [b"reply"]);
+    (a, b)
+}
+
+/// Delivers a datagram that earns a challenge, and then the proof.
+fn after_proof(from: &mut Sessions, source: SocketAddr, to: &mut Sessions, datagram: &[u8]) -> Outcome {
+    let challenged = to.hear(source, datagram);
+    assert!(challenged.packets.is_empty());
+    let [(target, challenge)] = &challenged.sent[..] else { panic!("expected one challenge") };
+    assert!(*target == source && challenge.len() < datagram.len());
+    to.hear(source, &from.hear(to.me.addr, challenge).sent[0].1)
+}
+
+#[test]
+fn introductions_stop_once_acknowledged_and_return_after_a_silence() {
+    let (mut a, b) = warm_pair(&Ring::new());
+    assert_eq!(a.one(b.me, b"").len(), 42);
+    assert_eq!(a.sealed(b.me, b"", 2 + WARM_FOR)[0].len(), 284);
+}
+
+#[test]
+fn the_payload_is_hidden_and_no_byte_can_be_changed() {
+    let ring = Ring::new();
+    let (mut a, mut b) = warm_pair(&ring);
+    let mut stranger = ring.start(3);
+    for sender in [&mut a, &mut stranger] {
+        let datagram = sender.one(b.me, b"catalog record");
+        assert!(!datagram.windows(7).any(|window| window == b"catalog"));
+        for at in 0..datagram.len() {
+            let mut altered = datagram.clone();
+            altered[at] ^= 1;
+            assert!(b.hear(sender.me.addr, &altered).packets.is_empty());
+            assert!(b.hear(sender.me.addr, &datagram[..at]).packets.is_empty());
+        }
+        assert_eq!(b.hear(sender.me.addr, &datagram).payloads(), [b"catalog record"]);
+    }
+}
+
+#[test]
+fn reordered_datagrams_arrive_once_each() {
+    let ring = Ring::new();
+    let (mut a, mut b) = (ring.start(1), ring.start(2));
+    let datagrams: Vec<Vec<u8>> = (0..100).map(|number| a.one(b.me, &[number])).collect();
+    for (number, datagram) in datagrams.iter().enumerate().rev() {
+        assert_eq!(b.hear(a.me.addr, datagram).payloads(), [[number as u8]]);
+        assert!(b.hear(a.me.addr, datagram).is_ignored());
+        assert!(b.hear(ELSEWHERE, datagram).is_ignored());
+    }
+}
+
+#[test]
+fn a_reflected_or_misdirected_datagram_is_not_delivered() {
+    let ring = Ring::new();
+    let (mut a, mut b, mut c) = (ring.start(1), ring.start(2), ring.start(3));
+    let first = a.one(b.me, b"x");
+    assert!(a.hear(b.me.addr, &first).is_ignored());
+    assert!(c.hear(a.me.addr, &first).is_ignored());
+    assert_eq!(c.first_contacts, 0);
+    let to_itself = a.one(a.me, b"x");
+    assert!(a.hear(a.me.addr, &to_itself).is_ignored());
+
+    b.hear(a.me.addr, &first);
+    a.hear(b.me.addr, &b.one(a.me, b"y"));
+    let warm = a.one(b.me, b"x");
+    let reflected = a.hear(b.me.addr, &warm);
+    assert!(reflected.packets.is_empty() && b.hear(a.me.addr, &reflected.sent[0].1).is_ignored());
+}
+
+#[test]
+fn a_recording_from_a_false_address_earns_that_address_only_a_short_challenge() {
+    let ring = Ring::new();
+    let (mut a, mut b) = warm_pair(&ring);
+    for datagram in [a.one(b.me, b""), ring.start(3).one(b.me, b"")] {
+        let outcome = b.hear(ELSEWHERE, &datagram);
+        let [(_, challenge)] = &outcome.sent[..] else { panic!("expected one challenge") };
+        assert!(outcome.packets.is_empty() && challenge.len() < datagram.len());
+        for (to, proof) in a.hear(ELSEWHERE, challenge).sent {
+            assert_eq!(to, b.me.addr);
+            assert!(a.hear(ELSEWHERE, challenge).sent.is_empty());
+            // The cookie is good only from the address that it was made for.
+            assert!(b.hear(([192, 0, 2, 98], 9).into(), &proof).sent.iter().all(|(_, sent)| sent.len() < 42));
+        }
+    }
+}
+
+#[test]
+fn a_sender_behind_a_nat_is_heard_after_its_proof() {
+    let ring = Ring::new();
+    let (mut a, mut b) = (ring.start(1), ring.start(2));
+    let datagram = a.one(b.me, b"x");
+    let outcome = after_proof(&mut a, ELSEWHERE, &mut b, &datagram);
+    assert_eq!((outcome.packets[0].0.contact.addr, outcome.payloads()), (ELSEWHERE, vec![&b"x"[..]]));
+    assert_eq!(b.hear(ELSEWHERE, &a.one(b.me, b"y")).payloads(), [b"y"]);
+}
+
+#[test]
+fn a_receiver_that_forgot_the_session_still_gets_the_message() {
+    let (mut a, mut b) = warm_pair(&Ring::new());
+    b.forget_all();
+    let (source, datagram) = (a.me.addr, a.one(b.me, b"x"));
+    assert_eq!(after_proof(&mut a, source, &mut b, &datagram).payloads(), [b"x"]);
+}
+
+#[test]
+fn a_recording_of_a_twin_is_not_taken_for_a_live_one() {
+    let ring = Ring::new();
+    let (mut twin, mut original) = (ring.start(1), ring.start(1));
+    let (addr, datagram) = (twin.me.addr, twin.one(original.me, b"x"));
+    let proof = twin.hear(addr, &original.hear(addr, &datagram).sent[0].1).sent.remove(0).1;
+    assert_eq!(original.hear(addr, &proof).packets[0].0.boot, twin.boot);
+    let mut restarted = ring.start(1);
+    assert!(
+        restarted.hear(addr, &datagram).packets.is_empty() && restarted.hear(addr, &proof).packets.is_empty()
+    );
+}
+
+#[test]
+fn restarts_forgetting_and_spent_counters_each_bring_a_new_key() {
+    let ring = Ring::new();
+    let (mut a, mut b) = (ring.start(1), ring.start(2));
+    let mut datagrams = vec![a.one(b.me, &[0; 32]), ring.start(1).one(b.me, &[0; 32])];
+    a.forget_all();
+    datagrams.push(a.one(b.me, &[0; 32]));
+    a.pair(&b.me.key, 1).unwrap().counter = DATAGRAMS_A_SESSION;
+    datagrams.push(a.one(b.me, &[0; 32]));
+    let mut keystreams = std::collections::BTreeSet::new();
+    for datagram in &datagrams {
+        assert_eq!(datagram[1..5], [0; 4]);
+        assert!(keystreams.insert(datagram[datagram.len() - 48..][..32].to_vec()));
+        assert_eq!(b.hear(a.me.addr, datagram).payloads(), [[0; 32]]);
+    }
+}
+
+#[test]
+fn neither_the_ring_secret_nor_an_invitation_is_enough_alone() {
+    let ring = Ring::new();
+    let mut b = ring.start(2);
+    let mut uninvited = Ring { secret: ring.secret, ..Ring::new() }.start(1);
+    assert!(b.hear(uninvited.me.addr, &uninvited.one(b.me, b"x")).is_ignored());
+    let mut unadmitted = Ring { secret: Secret::random(), ..ring }.start(3);
+    assert!(b.hear(unadmitted.me.addr, &unadmitted.one(b.me, b"x")).is_ignored());
+}
+
+#[test]
+fn fragments_fit_the_link_and_join_in_any_order() {
+    let (mut a, mut b) = warm_pair(&Ring::new());
+    let payload: Vec<u8> = (0..FRAGMENTS_MAX * FRAGMENT_LEN).map(|at| at as u8).collect();
+    for now in [1, 2 + WARM_FOR] {
+        let mut datagrams = [a.sealed(b.me, &payload, now), a.sealed(b.me, &payload[1..], now)].concat();
+        assert!(datagrams.iter().all(|datagram| datagram.len() <= DATAGRAM_LEN_MAX));
+        fastrand::shuffle(&mut datagrams);
+        let mut wholes: Vec<_> =
+            datagrams.iter().flat_map(|datagram| b.hear(a.me.addr, datagram).packets).collect();
+        wholes.sort_by_key(|(_, whole)| whole.len());
+        assert!(wholes.len() == 2 && wholes[0].1 == payload[1..] && wholes[1].1 == payload);
+    }
+}
+
+#[test]
+fn a_key_of_small_order_gets_no_session() {
+    let to = Contact { key: NodeKey([0; 32]), addr: ELSEWHERE };
+    assert!(Ring::new().start(1).seal(&to, (frame::PACKET, b"x"), DATAGRAM_LEN_MAX, 1, |_| {}).is_none());
+}
+
+#[test]
+fn full_tables_hold_six_megabytes() {
+    let entry = |value: usize| value + size_of::<(u64, Tick)>();
+    assert!(PAIRS_MAX * entry(size_of::<Pair>()) + INBOUND_MAX * entry(size_of::<Inbound>()) < 6_000_000);
+}

@@ -11,6 +11,7 @@ mod inbox;
 mod links;
 mod notices;
 mod reach;
+mod router;
 mod sockets;
 mod streams;
 mod traffic;
@@ -30,6 +31,7 @@ pub use reach::Reachability;
 use ringkeep_core::{Boot, Contact, Packet, Sender, Transmit};
 use sockets::Sockets;
 use tokio::runtime::Handle;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 use traffic::Meter;
@@ -49,6 +51,8 @@ pub struct TransportConfig {
     pub advertise: Option<SocketAddr>,
     /// Bytes a second for bulk traffic, to all peers together.
     pub bulk_rate: Option<u64>,
+    /// Whether to ask the router, by UPnP, to forward the port.
+    pub map_port: bool,
     /// The file of an [`Emulation`](crate::Emulation).
     pub emulate: Option<PathBuf>,
 }
@@ -58,7 +62,7 @@ impl TransportConfig {
     pub fn new(identity: Identity, listen: SocketAddr) -> TransportConfig {
         let boot = Boot(u64::from_ne_bytes(random()).max(1));
         let emulate = std::env::var_os(EMULATE_ENV).filter(|path| !path.is_empty()).map(PathBuf::from);
-        TransportConfig { identity, boot, listen, advertise: None, bulk_rate: None, emulate }
+        TransportConfig { identity, boot, listen, advertise: None, bulk_rate: None, map_port: false, emulate }
     }
 }
 
@@ -85,6 +89,8 @@ struct Shared {
     emulator: Option<Emulator>,
     started: Instant,
     runtime: Handle,
+    /// False while the router is first being asked for the port.
+    is_port_settled: watch::Sender<bool>,
     state: Mutex<State>,
     /// `None` once the last handle is gone.
     tasks: Mutex<Option<JoinSet<()>>>,
@@ -155,11 +161,15 @@ impl Transport {
             emulator,
             started: Instant::now(),
             runtime: Handle::current(),
+            is_port_settled: watch::Sender::new(!config.map_port),
             state: Mutex::new(state),
             tasks: Mutex::new(Some(JoinSet::new())),
         });
         shared.spawn(shared.clone().accept(listener));
         shared.spawn(shared.clone().send_delayed());
+        if config.map_port {
+            shared.spawn(shared.clone().keep_port_mapped());
+        }
         Ok(Transport { _tasks: Arc::new(StopTasks(shared.clone())), shared })
     }
 
@@ -185,6 +195,12 @@ impl Transport {
     /// Never waits. What can't be sent is dropped and counted.
     pub fn send(&self, transmit: Transmit) {
         self.shared.send(&transmit);
+    }
+
+    /// Seals any bytes as a frame, so that a fuzzer can reach what lies behind the seal.
+    #[doc(hidden)]
+    pub fn send_frame(&self, to: &Contact, kind: u8, payload: &[u8]) {
+        self.shared.send_frame(&mut self.shared.state.lock(), *to, kind, payload.to_vec());
     }
 
     /// Safe to cancel. One task at a time may wait here.

@@ -62,6 +62,7 @@ impl Shared {
     pub async fn check_reachable(self: &Arc<Self>, seed: SocketAddr) -> Result<Reachability, HelloError> {
         // The node must be a member, and know its address.
         self.hello(seed, None).await?;
+        self.is_port_settled.subscribe().wait_for(|is_settled| *is_settled).await.ok();
         let (nonce, mut reached) = self.state.lock().probes.begin();
         for round in 1..=ROUNDS {
             self.hello(seed, Some(ProbeRequest { addr: self.me().addr, nonce, is_last: round == ROUNDS }))
