@@ -134,6 +134,16 @@ impl Span {
         Id(self.first.0.midpoint(self.last.0))
     }
 
+    /// Cuts a span of more than one ID into about `parts`, at multiples of a power of two. Every node's
+    /// digest index is cut at such IDs too.
+    pub(crate) fn divide(self, parts: u64) -> Vec<Span> {
+        let width_bits = u128::BITS - (self.last.0 - self.first.0).leading_zeros();
+        let low_bits = (1u128 << width_bits.saturating_sub(parts.max(2).ilog2())) - 1;
+        let part_from = |first: Id| Span::new(first, Id(first.0 | low_bits).min(self.last));
+        let next = |part: &Span| (part.last < self.last).then(|| part_from(part.last.next()));
+        std::iter::successors(Some(part_from(self.first)), next).collect()
+    }
+
     pub fn range(self) -> RangeInclusive<Id> {
         self.first..=self.last
     }
@@ -174,6 +184,18 @@ mod tests {
                     assert_eq!(holders, usize::from(id.is_within(start, end)));
                 }
             }
+        }
+    }
+
+    #[test]
+    fn the_parts_of_a_span_tile_it() {
+        for span in
+            [Span::ALL, Span::new(Id(4), Id(5)), Span::new(Id(5), Id(6)), Span::new(Id(77), Id(1 << 90))]
+        {
+            let parts = span.divide(16);
+            assert!((2..=17).contains(&parts.len()), "{span:?} gave {}", parts.len());
+            assert!(parts.windows(2).all(|pair| pair[0].abuts(pair[1])));
+            assert_eq!((parts[0].first, parts[parts.len() - 1].last), (span.first, span.last));
         }
     }
 

@@ -6,11 +6,14 @@ use rustc_hash::FxHashMap;
 
 use crate::id::Id;
 use crate::peer::Contact;
+use crate::recent::Recent;
 use crate::time::{Time, ms, secs};
 
 /// Links are forgotten in two generations of this size.
 const GENERATION_LEN: usize = 1024;
 const DETOUR_LIFE: Duration = secs(20);
+const REPLY_DETOUR_LIFE: Duration = ms(500);
+const UNRESPONSIVE_LIFE: Duration = secs(10);
 const TIMEOUT_MIN: Duration = ms(25);
 const TIMEOUT_MAX: Duration = secs(2);
 const TIMEOUT_UNMEASURED: Duration = ms(400);
@@ -43,35 +46,69 @@ impl Estimate {
     }
 }
 
+/// Doubles a timeout for each try that has failed, up to a point.
+pub(crate) fn backoff(timeout: Duration, tries: u32) -> Duration {
+    (timeout * (1 << tries.min(6))).min(TIMEOUT_MAX.max(timeout))
+}
+
 #[derive(Clone, Copy, Default)]
 struct Link {
     estimate: Option<Estimate>,
     heard: Option<Time>,
+    heard_directly: Option<Time>,
+    /// When it last left a request unanswered, if it has not been heard since.
+    unanswered: Option<Time>,
 }
 
-#[derive(Default)]
 pub(crate) struct Links {
-    recent: FxHashMap<Id, Link>,
-    older: FxHashMap<Id, Link>,
+    links: Recent<Id, Link>,
     /// Over all peers, for strangers.
     overall: Option<Estimate>,
     detours: FxHashMap<Id, (Contact, Time)>,
 }
 
+impl Default for Links {
+    fn default() -> Links {
+        Links { links: Recent::new(GENERATION_LEN), overall: None, detours: FxHashMap::default() }
+    }
+}
+
 impl Links {
     fn get(&self, id: Id) -> Link {
-        self.recent.get(&id).or_else(|| self.older.get(&id)).copied().unwrap_or_default()
+        self.links.peek(&id).copied().unwrap_or_default()
     }
 
     fn touch(&mut self, id: Id) -> &mut Link {
-        if self.recent.len() >= GENERATION_LEN {
-            self.older = std::mem::take(&mut self.recent);
-        }
-        self.recent.entry(id).or_insert_with(|| self.older.get(&id).copied().unwrap_or_default())
+        self.links.touch(id, Link::default, |_| 1)
     }
 
     pub fn note_heard(&mut self, id: Id, now: Time) {
-        self.touch(id).heard = Some(now);
+        let link = self.touch(id);
+        (link.heard, link.unanswered) = (Some(now), None);
+    }
+
+    pub fn note_heard_directly(&mut self, id: Id, now: Time) {
+        let link = self.touch(id);
+        (link.heard, link.heard_directly, link.unanswered) = (Some(now), Some(now), None);
+    }
+
+    /// Replies to a relayed message go back the same way. If the sender can be heard directly too, the
+    /// detour is brief, or two nodes would keep each other's alive for ever.
+    pub fn note_relayed(&mut self, id: Id, via: Contact, now: Time) {
+        let is_heard_directly = self.get(id).heard_directly.is_some_and(|at| now - at < DETOUR_LIFE);
+        if !is_heard_directly {
+            self.set_detour(id, via, now);
+        } else if self.detour(id, now).is_none() && self.detours.len() < GENERATION_LEN {
+            self.detours.insert(id, (via, now + REPLY_DETOUR_LIFE));
+        }
+    }
+
+    pub fn note_unanswered(&mut self, id: Id, now: Time) {
+        self.touch(id).unanswered = Some(now);
+    }
+
+    pub fn is_unresponsive(&self, id: Id, now: Time) -> bool {
+        self.get(id).unanswered.is_some_and(|at| now - at < UNRESPONSIVE_LIFE)
     }
 
     /// When any message last came from a node, directly or by relay.
@@ -84,6 +121,12 @@ impl Links {
         let sample = took.min(TIMEOUT_MAX).as_micros() as u32;
         Estimate::update(&mut self.touch(id).estimate, sample);
         Estimate::update(&mut self.overall, sample);
+    }
+
+    /// For a request that may have been sent again. The reply is taken for the first copy's, within reason,
+    /// so that timeouts that are too short do grow.
+    pub fn note_reply(&mut self, id: Id, since_first_copy: Duration) {
+        self.note_round_trip(id, since_first_copy.min(2 * self.timeout(id)));
     }
 
     pub fn round_trip(&self, id: Id) -> Option<Duration> {
@@ -105,6 +148,11 @@ impl Links {
 
     pub fn stranger_timeout(&self) -> Duration {
         self.overall.map_or(TIMEOUT_UNMEASURED, |all| all.timeout(3))
+    }
+
+    /// How long the bytes themselves may take, on a home uplink.
+    pub fn transfer_time(len: usize) -> Duration {
+        Duration::from_micros(len as u64)
     }
 
     /// For a while, messages to `id` also go through `via`.

@@ -2,6 +2,7 @@
 
 use minicbor::{Decode, Decoder, Encode};
 
+use crate::message::{ToEntry, ToMember, ToOwner, ToSteward};
 use crate::overlay::OverlayMessage;
 use crate::peer::{Contact, Lineage, Sender};
 
@@ -24,13 +25,27 @@ pub enum Message {
         #[cbor(n(1), with = "minicbor::bytes")]
         message: Vec<u8>,
     },
+    #[n(3)]
+    Member(#[n(0)] ToMember),
+    #[n(4)]
+    Steward(#[n(0)] ToSteward),
+    #[n(5)]
+    Owner(#[n(0)] ToOwner),
+    #[n(6)]
+    Entry(#[n(0)] ToEntry),
 }
 
-impl From<OverlayMessage> for Message {
-    fn from(message: OverlayMessage) -> Message {
-        Message::Overlay(message)
-    }
+macro_rules! message_from {
+    ($($variant:ident($kind:ty)),*) => {$(
+        impl From<$kind> for Message {
+            fn from(message: $kind) -> Message {
+                Message::$variant(message)
+            }
+        }
+    )*};
 }
+
+message_from!(Overlay(OverlayMessage), Member(ToMember), Steward(ToSteward), Owner(ToOwner), Entry(ToEntry));
 
 /// Messages for one node. Each stands alone, so a transport may spread them over several packets,
 /// and may lose, repeat or reorder them. It should keep them in order when it can.

@@ -53,6 +53,12 @@ pub struct Record {
     pub version: Version,
 }
 
+impl Record {
+    pub(crate) fn len(&self) -> usize {
+        self.key.len() + self.value.len()
+    }
+}
+
 /// What must hold of a key for a write to be applied.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub enum Condition {

@@ -1,0 +1,224 @@
+//! A node's durable state. Writes show at once, and reach the store in atomic batches.
+
+mod buckets;
+mod rows;
+mod slots;
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use minicbor::{Decode, Encode};
+
+use self::buckets::Buckets;
+pub use self::buckets::Summary;
+pub(crate) use self::rows::Barrier;
+use self::rows::Rows;
+pub(crate) use self::slots::{Holding, Slot, Slots};
+use crate::id::{Id, Span};
+use crate::recent::Recent;
+use crate::request::Record;
+use crate::roster::Stamp;
+use crate::store::{Batch, Store, StoreError, Table};
+
+/// Bytes in each of the record cache's two generations.
+const CACHE_BUDGET: usize = 3 << 20;
+const CACHE_ENTRY_COST: usize = 200;
+/// With this much waiting for the disk, the node takes no more writes.
+const BACKLOG_MAX: usize = 32 << 20;
+
+/// A row of [`Table::Records`] or [`Table::SetAside`].
+type Stored = (Stamp, Record);
+
+/// The rows of [`Table::Meta`].
+#[derive(Clone, Copy)]
+pub(crate) enum Meta {
+    Lineage = 0,
+    RememberedPeers = 1,
+}
+
+/// What the disk has for one key: a record, a tombstone (no record), or nothing (the lowest stamp too).
+#[derive(Clone, Default)]
+pub(crate) struct Cell {
+    pub stamp: Stamp,
+    pub record: Option<Record>,
+}
+
+pub(crate) struct Disk {
+    rows: Rows,
+    pub slots: Slots,
+    /// The batch that took the latest change to the slots.
+    slots_barrier: Barrier,
+    buckets: Buckets,
+    tombstones: BTreeMap<Id, Stamp>,
+    cache: Recent<Id, Option<Stored>>,
+    pub has_set_aside: bool,
+}
+
+/// Reads a row of [`Table::SetAside`].
+pub fn decode_set_aside(row: &[u8]) -> Result<Record, StoreError> {
+    rows::decode(row).map(|(_, record): Stored| record)
+}
+
+impl Disk {
+    pub fn open(store: Box<dyn Store>, bucket_records_max: u64) -> Disk {
+        let mut rows = Rows::new(store);
+        let mut has_set_aside = false;
+        rows.scan(Table::SetAside, Span::ALL, |_, _: Stored| {
+            has_set_aside = true;
+            ControlFlow::Break(())
+        });
+        Disk {
+            slots: Slots::load(&mut rows),
+            slots_barrier: Barrier::default(),
+            buckets: Buckets::load(&mut rows, bucket_records_max),
+            tombstones: rows.load(Table::Tombstones),
+            cache: Recent::new(CACHE_BUDGET),
+            has_set_aside,
+            rows,
+        }
+    }
+
+    pub fn meta<T: for<'a> Decode<'a, ()>>(&mut self, which: Meta) -> Option<T> {
+        self.rows.get(Table::Meta, Id(which as u128))
+    }
+
+    pub fn set_meta<T: Encode<()>>(&mut self, which: Meta, value: &T) {
+        self.rows.put(Table::Meta, Id(which as u128), value);
+    }
+
+    pub fn cell(&mut self, id: Id) -> Cell {
+        if let Some(&stamp) = self.tombstones.get(&id) {
+            return Cell { stamp, record: None };
+        }
+        let cost = |stored: &Option<Stored>| {
+            CACHE_ENTRY_COST + stored.as_ref().map_or(0, |(_, record)| record.len())
+        };
+        let stored = self.cache.touch(id, || self.rows.get(Table::Records, id), cost).clone();
+        stored.map_or_else(Cell::default, |(stamp, record)| Cell {
+            stamp: self.slots.vet(id, stamp),
+            record: Some(record),
+        })
+    }
+
+    /// Stores a record or a tombstone. `old` is the record that the key has now.
+    pub fn put_cell(&mut self, id: Id, old: Option<&Record>, cell: Cell) {
+        match cell.record {
+            Some(record) => self.replace_record(id, old, Some((cell.stamp, record))),
+            None => {
+                self.replace_record(id, old, None);
+                self.tombstones.insert(id, cell.stamp);
+                self.rows.put(Table::Tombstones, id, &cell.stamp);
+            }
+        }
+    }
+
+    /// Stores or removes a record, and leaves no tombstone.
+    pub fn replace_record(&mut self, id: Id, old: Option<&Record>, new: Option<Stored>) {
+        if self.tombstones.remove(&id).is_some() {
+            self.rows.remove(Table::Tombstones, id);
+        }
+        match &new {
+            Some(stored) => self.rows.put(Table::Records, id, stored),
+            None if old.is_some() => self.rows.remove(Table::Records, id),
+            None => {}
+        }
+        self.cache.remove(&id);
+        self.buckets.note_write(&mut self.rows, id, old, new.as_ref().map(|(_, record)| record));
+    }
+
+    /// A span's records in order, until `limit` of them or a little over `len_max` bytes.
+    pub fn records_up_to(&mut self, span: Span, limit: usize, len_max: usize) -> Vec<(Id, Stamp, Record)> {
+        let (mut records, mut len) = (Vec::new(), 0);
+        self.rows.scan(Table::Records, span, |id, (stamp, record): Stored| {
+            len += record.len();
+            records.push((id, self.slots.vet(id, stamp), record));
+            if records.len() < limit && len < len_max {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            }
+        });
+        records
+    }
+
+    /// For spans that are known to be short.
+    pub fn records(&mut self, span: Span) -> Vec<(Id, Stamp, Record)> {
+        self.records_up_to(span, usize::MAX, usize::MAX)
+    }
+
+    pub fn tombstones(&self, span: Span) -> impl Iterator<Item = (Id, Stamp)> {
+        self.tombstones.range(span.range()).map(|(id, stamp)| (*id, *stamp))
+    }
+
+    pub fn remove_tombstones(&mut self, span: Span, is_spent: impl Fn(Stamp) -> bool) {
+        for (id, _) in self.tombstones.extract_if(span.range(), |_, stamp| is_spent(*stamp)) {
+            self.rows.remove(Table::Tombstones, id);
+        }
+    }
+
+    pub fn summary(&mut self, span: Span) -> Summary {
+        self.buckets.summary(&mut self.rows, span)
+    }
+
+    /// Copies a span's records to where only an operator reads them, and counts them.
+    pub fn set_aside(&mut self, span: Span) -> u64 {
+        let records = self.records(span);
+        for (id, stamp, record) in &records {
+            // Mixed with the version, so that a later recovery can't overwrite what an earlier one kept.
+            self.rows.put(Table::SetAside, Id(id.0 ^ record.version.bits()), &(stamp, record));
+            self.has_set_aside = true;
+        }
+        records.len() as u64
+    }
+
+    pub fn tidy(&mut self) {
+        self.slots.tidy();
+        self.buckets.tidy(|id| self.slots.is_bound(id));
+    }
+
+    /// What must be synced before a reply shows rosters, promises or floors.
+    pub fn slots_barrier(&self) -> Barrier {
+        if self.slots.has_changed() { self.rows.open_barrier() } else { self.slots_barrier }
+    }
+
+    /// What must be synced before a reply shows one key's state.
+    pub fn key_barrier(&self, id: Id) -> Barrier {
+        let cell = self.rows.barrier(Table::Records, id).max(self.rows.barrier(Table::Tombstones, id));
+        cell.max(self.slots_barrier())
+    }
+
+    /// What must be synced before a reply shows anything at all.
+    pub fn full_barrier(&self) -> Barrier {
+        self.rows.latest_barrier().max(self.slots_barrier())
+    }
+
+    pub fn is_synced(&self, barrier: Barrier) -> bool {
+        self.rows.is_synced(barrier)
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.rows.backlog() > BACKLOG_MAX
+    }
+
+    pub fn fault(&self) -> Option<&StoreError> {
+        self.rows.fault.as_ref()
+    }
+
+    pub fn take_batch(&mut self) -> Option<Batch> {
+        if self.rows.is_syncing() {
+            return None;
+        }
+        self.slots_barrier = self.slots_barrier();
+        self.slots.write_changes(&mut self.rows);
+        if !self.rows.is_synced(self.slots_barrier) {
+            // Changes that cancelled out wrote no row, yet replies wait for this batch.
+            self.buckets.touch_first();
+        }
+        self.buckets.write_changes(&mut self.rows);
+        self.rows.take_batch()
+    }
+
+    pub fn note_synced(&mut self) {
+        self.rows.note_synced();
+    }
+}

@@ -1,0 +1,294 @@
+//! A request that goes to the key's owner: a write, a page of a scan, or a get that reads could not settle.
+//!
+//! A write is applied at most once. Each attempt names one run of one node, and there is another attempt
+//! only after that run has refused it.
+
+use std::time::Duration;
+
+use super::Waiter;
+use super::search::{Search, likely_members};
+use crate::id::Id;
+use crate::links::{Links, backoff};
+use crate::local::Local;
+use crate::message::{Command, Read, Report, Route, Submit, ToMember, ToOwner};
+use crate::overlay::Neighbourhood;
+use crate::peer::{Boot, Peer, Sender};
+use crate::roster::{Vote, Votes};
+use crate::routes::ROUTE_LIFE;
+use crate::time::{Time, ms, secs};
+
+/// A node heard this lately is taken to be there still. On one network, checking costs nothing.
+const NEAR_TRUST: Duration = ms(50);
+const FAR_TRUST: Duration = secs(1);
+const RETRY_MAX: Duration = ms(500);
+
+pub(super) struct Errand {
+    pub id: Id,
+    pub command: Command,
+    pub waiter: Waiter,
+    pub deadline: Time,
+    search: Search,
+    pub attempt: Option<Attempt>,
+    /// The run that has last answered in person, or been named by a lookup.
+    vouched: Option<(Id, Boot)>,
+    /// The run that refused the last attempt. It is not asked again before the next round.
+    refuser: Option<Id>,
+    rounds: u32,
+    retry_at: Time,
+}
+
+pub(super) struct Attempt {
+    pub owner: Target,
+    sent_at: Time,
+    receipts: Votes,
+    /// Whether the members have been seen to follow another owner.
+    is_overtaken: bool,
+    /// Whether the owner itself has answered anything lately.
+    owner_heard_at: Time,
+    pub is_being_read_back: bool,
+}
+
+/// One run of one node.
+#[derive(Clone)]
+pub(super) struct Target {
+    peer: Peer,
+    boot: Boot,
+}
+
+impl Target {
+    fn of(peer: &Peer) -> Target {
+        Target { peer: peer.clone(), boot: peer.boot }
+    }
+
+    fn owner_of(local: &Local, route: &Route) -> Target {
+        let (seat, boot) = route.roster.owner(route.ballot);
+        Target { peer: local.latest(seat), boot }
+    }
+
+    pub fn is(&self, sender: &Sender) -> bool {
+        self.peer.id() == sender.id()
+    }
+}
+
+pub(super) enum Progress {
+    Waiting,
+    /// An owner has been found. The errand needs a new serial, and then [`Errand::send`].
+    Ready(Target),
+    /// No answer will come from the owner that was asked.
+    Abandoned,
+}
+
+impl Errand {
+    pub fn new(command: Command, waiter: Waiter, deadline: Time) -> Errand {
+        let (id, search) = (command.id(), Search::default());
+        Errand {
+            id,
+            command,
+            waiter,
+            deadline,
+            search,
+            attempt: None,
+            vouched: None,
+            refuser: None,
+            rounds: 0,
+            retry_at: Time(0),
+        }
+    }
+
+    fn likely_owner(&self, local: &Local) -> Option<Target> {
+        match local.route(self.id, ROUTE_LIFE) {
+            Some(route) => Some(Target::owner_of(local, &route)),
+            None => likely_members(local, &local.overlay.guess(&local.cx, self.id)?).first().map(Target::of),
+        }
+    }
+
+    /// A write sent to a dead owner ends in doubt, so it goes only to one that is very likely alive.
+    fn is_trusted(&self, local: &Local, target: &Target) -> bool {
+        let (id, now, links) = (target.peer.id(), local.cx.now, &local.cx.links);
+        let listed = local.overlay.peer(id).map(|peer| peer.boot == target.boot);
+        let heard_within = |age: Duration| links.last_heard(id).is_some_and(|at| now - at < age);
+        if self.refuser == Some(id) {
+            false
+        } else if local.is_me(&target.peer) {
+            target.boot == local.cx.me.boot
+        } else if self.vouched == Some((id, target.boot)) {
+            true
+        } else if listed == Some(false)
+            || links.is_unresponsive(id, now)
+            || local.overlay.dead_since(id).is_some()
+        {
+            false
+        } else if links.is_near(id) {
+            heard_within(NEAR_TRUST)
+        } else {
+            listed == Some(true) || heard_within(FAR_TRUST)
+        }
+    }
+
+    fn choose_owner(&self, local: &Local) -> Progress {
+        self.likely_owner(local)
+            .filter(|target| self.is_trusted(local, target))
+            .map_or(Progress::Waiting, Progress::Ready)
+    }
+
+    fn read(&self, tag: u64, owner_silent: bool) -> ToMember {
+        // Assuming nothing makes every member send its route.
+        ToMember::Read(Read { tag, id: self.id, assumed: 0, len_max: 0, owner_silent, have: None })
+    }
+
+    /// Asks the members who the owner is. If it has been silent, that also makes them check on it.
+    fn canvass(&mut self, local: &mut Local, tag: u64, owner_silent: bool) {
+        let has_hint = self.search.recall(local, self.id);
+        if !has_hint || self.rounds % 4 == 3 {
+            self.search.look_up(local, tag, self.id);
+        }
+        for index in 0..self.search.nodes.len() {
+            self.search.nodes[index].is_awaited = true;
+            local.cx.send(&self.search.nodes[index].contact, self.read(tag, owner_silent));
+        }
+    }
+
+    fn ask_the_rest(&mut self, local: &mut Local, tag: u64) {
+        let read = self.read(tag, false);
+        for node in self.search.nodes.iter_mut().filter(|node| !node.is_awaited && !node.has_answered) {
+            node.is_awaited = true;
+            local.cx.send(&node.contact, read.clone());
+        }
+    }
+
+    pub fn send(&mut self, local: &mut Local, owner: Target, serial: u64, open_from: u64) {
+        let now = local.cx.now;
+        let receipts = Votes::default();
+        self.attempt = Some(Attempt {
+            owner,
+            sent_at: now,
+            receipts,
+            is_overtaken: false,
+            owner_heard_at: now,
+            is_being_read_back: false,
+        });
+        (self.rounds, self.vouched) = (0, None);
+        self.submit(local, serial, open_from);
+    }
+
+    fn submit(&mut self, local: &mut Local, serial: u64, open_from: u64) {
+        let Some(Attempt { owner: Target { peer, boot }, .. }) = &self.attempt else { return };
+        let submit = ToOwner::Submit(Submit {
+            serial,
+            open_from,
+            owner: (*boot, peer.incarnation),
+            command: self.command.clone(),
+        });
+        if self.rounds > 0
+            && let Some(relay) = self.search.relay(local, peer.id()).filter(|_| !local.is_me(peer))
+        {
+            local.cx.send_via(&relay, &peer.contact, submit.clone());
+        }
+        local.cx.send(&peer.contact, submit);
+        let timeout = local.cx.links.timeout(peer.id()).max(local.cx.links.stranger_timeout());
+        let transfer = Links::transfer_time(self.command.len()) * u32::from(local.cx.config.replicas);
+        self.retry_at =
+            local.wake_after(backoff(timeout, self.rounds / 3).min(RETRY_MAX.max(timeout)) + transfer);
+    }
+
+    /// Returns whether a quorum has now acknowledged the write.
+    pub fn handle_receipt(&mut self, size: u8, vote: Vote) -> bool {
+        self.attempt.as_mut().is_some_and(|attempt| {
+            attempt.receipts.add(vote);
+            attempt.receipts.is_quorum(size)
+        })
+    }
+
+    pub fn handle_refusal(&mut self, local: &mut Local, tag: u64) -> Progress {
+        local.cx.counters.redirected_writes += 1;
+        self.refuser = self.attempt.take().map(|attempt| attempt.owner.peer.id());
+        self.rounds = 0;
+        self.seek(local, tag)
+    }
+
+    fn seek(&mut self, local: &mut Local, tag: u64) -> Progress {
+        let progress = self.choose_owner(local);
+        if let Progress::Waiting = progress {
+            self.canvass(local, tag, self.rounds > 0);
+            let timeout = self.search.timeout(local);
+            self.retry_at = local.wake_after(backoff(timeout, self.rounds / 16).min(RETRY_MAX));
+            if let Some(owner) = self.likely_owner(local).filter(|_| self.rounds > 0)
+                && let Some(relay) = self.search.relay(local, owner.peer.id())
+            {
+                local.cx.send_via(&relay, &owner.peer.contact, self.read(tag, false));
+            }
+            self.rounds += 1;
+        }
+        progress
+    }
+
+    pub fn handle_found(&mut self, local: &mut Local, tag: u64, found: &Option<Neighbourhood>) -> Progress {
+        self.search.add_found(local, found);
+        // The successor has just answered in person, and is most likely the owner.
+        if let Some(successor) = found.as_ref().and_then(|around| around.successors.first())
+            && self.attempt.is_none()
+            && self.refuser.is_none()
+            && local.route(self.id, ROUTE_LIFE).is_none()
+        {
+            return Progress::Ready(Target::of(successor));
+        }
+        self.ask_the_rest(local, tag);
+        Progress::Waiting
+    }
+
+    pub fn handle_report(&mut self, local: &mut Local, tag: u64, from: &Sender, report: Report) -> Progress {
+        self.search.note_answer(from.id());
+        let route = report.route.filter(|route| route.roster.is_well_formed());
+        if let Some(route) = &route {
+            self.search.add_route(local, route);
+            self.ask_the_rest(local, tag);
+        }
+        let likely = self.likely_owner(local);
+        let Some(attempt) = &mut self.attempt else {
+            if likely.is_some_and(|owner| owner.is(from)) {
+                self.vouched = Some((from.id(), from.boot));
+            }
+            return self.choose_owner(local);
+        };
+        if from.boot == attempt.owner.boot {
+            attempt.owner_heard_at = local.cx.now;
+        }
+        attempt.is_overtaken |=
+            route.is_some_and(|route| route.roster.owner(route.ballot).1 != attempt.owner.boot);
+        Progress::Waiting
+    }
+
+    pub fn handle_timer(&mut self, local: &mut Local, tag: u64, open_from: u64) -> Progress {
+        if !local.is_due(self.retry_at) {
+            return Progress::Waiting;
+        }
+        let Some(attempt) = &self.attempt else {
+            self.refuser = self.refuser.filter(|_| self.rounds == 0);
+            return self.seek(local, tag);
+        };
+        let (owner, now) = (attempt.owner.peer.clone(), local.cx.now);
+        let silence = now - attempt.owner_heard_at;
+        if attempt.is_overtaken
+            && self.rounds > 2
+            && silence > ms(200) + 3 * local.cx.links.timeout(owner.id())
+        {
+            self.retry_at = local.wake_after(RETRY_MAX);
+            return Progress::Abandoned;
+        }
+        let is_silent = local
+            .cx
+            .links
+            .last_heard(owner.id())
+            .is_none_or(|at| at <= attempt.sent_at.max(attempt.owner_heard_at));
+        if is_silent && !local.is_me(&owner) {
+            local.cx.links.note_unanswered(owner.id(), now);
+        }
+        self.rounds += 1;
+        // An owner that is heard from but slow is most likely overloaded, and needs no canvass on top.
+        if is_silent || self.rounds % 4 == 0 {
+            self.canvass(local, tag, true);
+        }
+        self.submit(local, tag, open_from);
+        Progress::Waiting
+    }
+}

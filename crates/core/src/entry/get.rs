@@ -1,0 +1,227 @@
+//! A get: one round of reads straight to the key's members, with no owner involved.
+
+use std::time::Duration;
+
+use super::search::Search;
+use super::{Waiter, tally};
+use crate::id::Id;
+use crate::links::{Links, backoff};
+use crate::local::Local;
+use crate::message::{Content, KeyState, Read, Report, ToMember};
+use crate::overlay::Neighbourhood;
+use crate::peer::{Contact, Sender};
+use crate::request::Record;
+use crate::roster::majority;
+use crate::time::{Time, secs};
+
+/// Far members all send a record up to this long, so that the nearest quorum is always enough.
+const SHORT_RECORD_MAX: u32 = 1100;
+const REPORTS_MAX: usize = 64;
+const RETRY_MAX: Duration = secs(1);
+
+pub(super) struct Get {
+    pub id: Id,
+    pub waiters: Vec<Waiter>,
+    pub deadline: Time,
+    tag: u64,
+    search: Search,
+    /// Every report was made after the get began, so those of all rounds count together.
+    states: Vec<KeyState>,
+    reporters: Vec<Contact>,
+    records: Vec<Record>,
+    /// The member that has been asked for the record, however long it is.
+    source: Option<Id>,
+    rounds: u32,
+    round_began: Time,
+    retry_at: Time,
+    has_asked_owner: bool,
+}
+
+pub(super) enum Progress {
+    Waiting,
+    /// The members disagree in a way that only a write by the owner will settle.
+    NeedsOwner,
+    Done(Option<Record>),
+}
+
+impl Get {
+    pub fn new(local: &mut Local, tag: u64, id: Id, waiter: Waiter, deadline: Time) -> Get {
+        let mut get = Get {
+            id,
+            waiters: vec![waiter],
+            deadline,
+            tag,
+            search: Search::default(),
+            states: Vec::new(),
+            reporters: Vec::new(),
+            records: Vec::new(),
+            source: None,
+            rounds: 0,
+            round_began: local.cx.now,
+            retry_at: local.wake_after(RETRY_MAX),
+            has_asked_owner: false,
+        };
+        if get.search.recall(local, id) {
+            get.first_round(local);
+        } else {
+            get.search.look_up(local, tag, id);
+        }
+        get
+    }
+
+    fn read(&self, len_max: u32) -> ToMember {
+        let have = self.records.last().map(|record| record.version);
+        ToMember::Read(Read {
+            tag: self.tag,
+            id: self.id,
+            assumed: self.search.assumed,
+            len_max,
+            owner_silent: false,
+            have,
+        })
+    }
+
+    /// On one network a retry is cheap and messages are not, so only a majority is asked. Across the
+    /// internet it is the other way round, so all are.
+    fn first_round(&mut self, local: &mut Local) {
+        let (me, links) = (local.cx.me.id(), &local.cx.links);
+        let is_near =
+            self.search.nodes.iter().all(|node| node.contact.id() == me || links.is_near(node.contact.id()));
+        let count = if is_near { majority(self.search.nodes.len()) } else { self.search.nodes.len() };
+        let spread = self.id.0 as u32;
+        self.search.nodes.sort_by_cached_key(|node| {
+            let id = node.contact.id();
+            (
+                id != me,
+                links.is_unresponsive(id, local.cx.now),
+                (id.0 as u32 ^ spread).wrapping_mul(0x9e37_79b9),
+            )
+        });
+        self.source = self.search.nodes.first().map(|node| node.contact.id());
+        self.rounds = 1;
+        self.ask(local, if is_near { 0 } else { SHORT_RECORD_MAX }, |index, _| index < count);
+    }
+
+    fn ask(&mut self, local: &mut Local, len_max: u32, is_chosen: impl Fn(usize, bool) -> bool) {
+        let mut has_asked = false;
+        for index in 0..self.search.nodes.len() {
+            let node = self.search.nodes[index];
+            if is_chosen(index, node.is_awaited || node.has_answered) {
+                let len_max = if self.source == Some(node.contact.id()) { u32::MAX } else { len_max };
+                local.cx.send(&node.contact, self.read(len_max));
+                self.search.nodes[index].is_awaited = true;
+                has_asked = true;
+            }
+        }
+        if has_asked {
+            self.round_began = local.cx.now;
+            let timeout = backoff(self.search.timeout(local), self.rounds.saturating_sub(2) / 2);
+            self.retry_at = local.wake_after(timeout.min(RETRY_MAX));
+        }
+    }
+
+    fn ask_the_rest(&mut self, local: &mut Local) {
+        self.ask(local, SHORT_RECORD_MAX, |_, was_asked| !was_asked);
+    }
+
+    pub fn handle_found(&mut self, local: &mut Local, found: &Option<Neighbourhood>) {
+        self.search.add_found(local, found);
+        if self.rounds == 0 && found.is_some() {
+            self.first_round(local);
+        } else {
+            self.ask_the_rest(local);
+        }
+    }
+
+    pub fn handle_report(&mut self, local: &mut Local, from: &Sender, report: Report) -> Progress {
+        if self.search.note_answer(from.id()) && self.rounds == 1 {
+            local.note_reply(from, self.round_began);
+        }
+        self.records.extend(
+            report.record.filter(|record| self.records.iter().all(|had| had.version != record.version)),
+        );
+        if let Some(state) = report.state {
+            if self.states.len() == REPORTS_MAX {
+                self.states.remove(0);
+                self.reporters.remove(0);
+            }
+            self.states.push(state);
+            self.reporters.push(from.contact);
+        }
+        let mut lacking = None;
+        for content in tally::proven(&self.states) {
+            let Content::Present { version, len } = content else { return Progress::Done(None) };
+            match self.records.iter().position(|record| record.version == version) {
+                Some(index) => return Progress::Done(Some(self.records.swap_remove(index))),
+                None => lacking = Some((content, len)),
+            }
+        }
+        if let Some((content, len)) = lacking {
+            self.ask_for_bytes(local, content, len);
+            return Progress::Waiting;
+        }
+        if let Some(route) = report.route.filter(|route| route.roster.is_well_formed()) {
+            self.search.add_route(local, &route);
+            self.ask_the_rest(local);
+        }
+        if self.search.nodes.iter().any(|node| node.is_awaited) {
+            return Progress::Waiting;
+        }
+        if self.search.nodes.iter().any(|node| !node.has_answered) {
+            self.ask_the_rest(local);
+            return Progress::Waiting;
+        }
+        if self.rounds == 1 { self.retry(local) } else { Progress::Waiting }
+    }
+
+    /// The answer is known but its bytes have not come. The source gets time to send them, if it still may.
+    fn ask_for_bytes(&mut self, local: &mut Local, content: Content, len: u32) {
+        let is_source_awaited =
+            self.search.nodes.iter().any(|node| node.is_awaited && Some(node.contact.id()) == self.source);
+        if !is_source_awaited {
+            let holders =
+                self.reporters.iter().zip(&self.states).filter(|(_, state)| state.content == content);
+            let Some(holder) =
+                local.cx.rng.choice(holders.map(|(holder, _)| holder.id()).collect::<Vec<_>>())
+            else {
+                return;
+            };
+            let index = self.search.nodes.iter().position(|node| node.contact.id() == holder);
+            (self.source, self.rounds) = (Some(holder), self.rounds + 1);
+            self.ask(local, 0, |other, _| Some(other) == index);
+        }
+        self.retry_at =
+            self.round_began + self.search.timeout(local) + Links::transfer_time(2 * len as usize);
+    }
+
+    /// Asks everyone again, those that stay silent also through a relay, and looks further afield.
+    fn retry(&mut self, local: &mut Local) -> Progress {
+        local.cx.counters.slow_gets += u64::from(self.rounds == 1);
+        self.rounds += 1;
+        self.retry_at = local.wake_after(RETRY_MAX);
+        let silent: Vec<Contact> =
+            self.search.nodes.iter().filter(|node| node.is_awaited).map(|node| node.contact).collect();
+        for contact in silent {
+            local.cx.links.note_unanswered(contact.id(), local.cx.now);
+            if let Some(relay) = self.search.relay(local, contact.id()).filter(|_| self.rounds > 2) {
+                local.cx.send_via(&relay, &contact, self.read(SHORT_RECORD_MAX));
+            }
+        }
+        if !self.search.recall(local, self.id) && self.states.is_empty() || self.rounds > 2 {
+            self.search.look_up(local, self.tag, self.id);
+        }
+        self.source = local.cx.rng.choice(&self.reporters).map(Contact::id);
+        self.ask(local, SHORT_RECORD_MAX, |_, _| true);
+        let is_contested =
+            self.states.first().is_some_and(|state| self.states.len() >= majority(state.size.into()));
+        if is_contested && !std::mem::replace(&mut self.has_asked_owner, true) {
+            Progress::NeedsOwner
+        } else {
+            Progress::Waiting
+        }
+    }
+
+    pub fn handle_timer(&mut self, local: &mut Local) -> Progress {
+        if local.is_due(self.retry_at) { self.retry(local) } else { Progress::Waiting }
+    }
+}

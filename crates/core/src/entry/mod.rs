@@ -1,0 +1,353 @@
+//! An entry node's side of the protocol: it sees each client request through, and answers by the deadline.
+
+mod errand;
+mod get;
+mod inquiry;
+mod search;
+mod tally;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use self::errand::Errand;
+use self::get::Get;
+use self::inquiry::{Inquiry, Recovery};
+use crate::event::Event;
+use crate::id::Id;
+use crate::local::Local;
+use crate::message::{Command, Outcome, Report, ToEntry};
+use crate::overlay::Neighbourhood;
+use crate::peer::Sender;
+use crate::request::{
+    Answer, Change, Failure, KEY_LEN_MAX, Record, Request, Response, Ticket, VALUE_LEN_MAX, Version, Written,
+};
+use crate::time::{Time, ms};
+
+/// Requests are given up this long before their deadline, to leave time for the answer.
+const DEADLINE_MARGIN: Duration = ms(100);
+/// The most bytes that writes in flight may hold.
+const WRITES_LEN_MAX: usize = 64 << 20;
+
+/// Who is waiting for a get or an errand.
+enum Waiter {
+    Client(Ticket),
+    /// With the key, to be sure that no other key has its ID.
+    Reader(Ticket, Bytes),
+    /// A write whose owner fell silent, by its serial.
+    ReadBack(u64),
+    /// A get that has asked the owner, by its tag.
+    Get(u64),
+}
+
+#[derive(Default)]
+pub(crate) struct Entry {
+    gets: FxHashMap<u64, Get>,
+    /// Gets whose reads have not left yet, which later gets of their keys may therefore share.
+    unsent: FxHashMap<Id, u64>,
+    /// By the serial of the latest attempt.
+    errands: BTreeMap<u64, Errand>,
+    inquiries: BTreeMap<u64, (Inquiry, Ticket, Time, Time)>,
+    clients: usize,
+    writes_len: usize,
+}
+
+fn validate(request: &Request) -> Result<(), Failure> {
+    let (key, value_len) = match request {
+        Request::Get { key } => (key, 0),
+        Request::Write(write) => {
+            (&write.key, if let Change::Put(value) = &write.change { value.len() } else { 0 })
+        }
+        _ => return Ok(()),
+    };
+    if !(1..=KEY_LEN_MAX).contains(&key.len()) {
+        return Err(Failure::KeyLength);
+    }
+    if value_len > VALUE_LEN_MAX { Err(Failure::ValueLength) } else { Ok(()) }
+}
+
+impl Entry {
+    pub fn is_idle(&self) -> bool {
+        self.clients == 0
+    }
+
+    pub fn submit(&mut self, local: &mut Local, ticket: Ticket, request: Request) -> Result<(), Failure> {
+        validate(&request)?;
+        let needs_archive = matches!(request, Request::Get { .. } | Request::Write(_) | Request::Scan { .. });
+        if !local.overlay.is_joined() {
+            return Err(Failure::NotJoined);
+        } else if needs_archive && local.lineage().is_none() {
+            return Err(Failure::TooFewHosts);
+        } else if self.clients >= local.cx.config.requests_max || self.writes_len > WRITES_LEN_MAX {
+            return Err(Failure::Overloaded);
+        }
+        self.clients += 1;
+        let deadline = local.wake_after(local.cx.config.deadline.saturating_sub(DEADLINE_MARGIN));
+        let client = Waiter::Client(ticket);
+        match request {
+            Request::Get { key } => {
+                self.start_get(local, Id::of_key(&key), Waiter::Reader(ticket, key), deadline)
+            }
+            Request::Write(write) => self.start_errand(local, Command::Write(write), client, deadline),
+            Request::Scan { span, limit, keys_only } => {
+                self.start_errand(local, Command::Scan { span, limit, keys_only }, client, deadline);
+            }
+            Request::Locate { id, by_fingers } => {
+                self.start_inquiry(
+                    local,
+                    Inquiry::Locate { id, by_fingers, is_looking_up: false },
+                    ticket,
+                    deadline,
+                );
+            }
+            Request::Inspect(contact) => {
+                let contact = contact.unwrap_or(local.cx.me.contact);
+                self.start_inquiry(local, Inquiry::Inspect { contact, tries: 0 }, ticket, deadline);
+            }
+            Request::Recover(span) => {
+                let recovery = Box::new(Recovery::new(span, local.cx.now));
+                self.start_inquiry(local, Inquiry::Recover(recovery), ticket, deadline);
+            }
+        }
+        Ok(())
+    }
+
+    /// Call before any read that has been sent can be handled, this node's own included.
+    pub fn note_sent(&mut self) {
+        self.unsent.clear();
+    }
+
+    fn answer(&mut self, local: &mut Local, ticket: Ticket, answer: Answer) {
+        self.clients -= 1;
+        local.cx.events.push_back(Event::Answer(ticket, answer));
+    }
+
+    fn start_get(&mut self, local: &mut Local, id: Id, waiter: Waiter, deadline: Time) {
+        match self
+            .unsent
+            .get(&id)
+            .and_then(|tag| self.gets.get_mut(tag))
+            .filter(|get| get.deadline <= deadline)
+        {
+            Some(get) => get.waiters.push(waiter),
+            None => {
+                let tag = local.cx.next_serial();
+                self.unsent.insert(id, tag);
+                self.gets.insert(tag, Get::new(local, tag, id, waiter, deadline));
+            }
+        }
+    }
+
+    fn advance_get(&mut self, local: &mut Local, tag: u64, progress: get::Progress) {
+        match progress {
+            get::Progress::Waiting => {}
+            get::Progress::Done(record) => self.finish_get(local, tag, Ok(record)),
+            get::Progress::NeedsOwner => {
+                if let Some(&Get { id, deadline, .. }) = self.gets.get(&tag) {
+                    self.start_errand(local, Command::Get(id), Waiter::Get(tag), deadline);
+                }
+            }
+        }
+    }
+
+    fn finish_get(&mut self, local: &mut Local, tag: u64, result: Result<Option<Record>, Failure>) {
+        for waiter in self.gets.remove(&tag).into_iter().flat_map(|get| get.waiters) {
+            match waiter {
+                Waiter::Reader(ticket, key) => {
+                    let answer = result
+                        .clone()
+                        .map(|record| Response::Value(record.filter(|record| record.key == key)));
+                    self.answer(local, ticket, answer);
+                }
+                Waiter::ReadBack(serial) => {
+                    let version = Some(Version { boot: local.cx.me.boot, serial });
+                    let is_there = result
+                        .as_ref()
+                        .is_ok_and(|record| record.as_ref().map(|record| record.version) == version);
+                    let written = Written { applied: true, version, existed: None, previous: None };
+                    self.finish_errand(
+                        local,
+                        serial,
+                        if is_there { Ok(Response::Written(written)) } else { Err(Failure::OutcomeUnknown) },
+                    );
+                }
+                Waiter::Client(_) | Waiter::Get(_) => unreachable!("they wait for errands"),
+            }
+        }
+    }
+
+    fn start_errand(&mut self, local: &mut Local, command: Command, waiter: Waiter, deadline: Time) {
+        self.writes_len += command.len();
+        let (tag, mut errand) = (local.cx.next_serial(), Errand::new(command, waiter, deadline));
+        let progress = errand.handle_timer(local, tag, tag);
+        self.errands.insert(tag, errand);
+        self.advance_errand(local, tag, progress);
+    }
+
+    fn open_from(&self) -> u64 {
+        self.errands.first_key_value().map_or(u64::MAX, |(serial, _)| *serial)
+    }
+
+    fn advance_errand(&mut self, local: &mut Local, tag: u64, progress: errand::Progress) {
+        match progress {
+            errand::Progress::Waiting => {}
+            errand::Progress::Ready(owner) => {
+                let Some(mut errand) = self.errands.remove(&tag) else { return };
+                let serial = local.cx.next_serial();
+                errand.send(local, owner, serial, self.open_from().min(serial));
+                self.errands.insert(serial, errand);
+            }
+            errand::Progress::Abandoned => self.abandon(local, tag),
+        }
+    }
+
+    /// What only reads can go to another owner. A put is done if the key shows its version; nothing else can be told.
+    fn abandon(&mut self, local: &mut Local, serial: u64) {
+        let Some(errand) = self.errands.get_mut(&serial) else { return };
+        let (Command::Write(write), Some(attempt)) = (&errand.command, &mut errand.attempt) else {
+            let progress = errand.handle_refusal(local, serial);
+            return self.advance_errand(local, serial, progress);
+        };
+        if write.wants_previous || write.change == Change::Delete {
+            self.finish_errand(local, serial, Err(Failure::OutcomeUnknown));
+        } else if !std::mem::replace(&mut attempt.is_being_read_back, true) {
+            let (id, deadline) = (errand.id, errand.deadline);
+            self.start_get(local, id, Waiter::ReadBack(serial), deadline);
+        }
+    }
+
+    fn finish_errand(&mut self, local: &mut Local, serial: u64, answer: Answer) {
+        let Some(errand) = self.errands.remove(&serial) else { return };
+        self.writes_len -= errand.command.len();
+        match (errand.waiter, answer) {
+            (Waiter::Client(ticket), answer) => self.answer(local, ticket, answer),
+            (Waiter::Get(tag), Ok(Response::Written(written))) => {
+                self.finish_get(local, tag, Ok(written.previous))
+            }
+            _ => {}
+        }
+    }
+
+    fn start_inquiry(&mut self, local: &mut Local, inquiry: Inquiry, ticket: Ticket, deadline: Time) {
+        let tag = local.cx.next_serial();
+        self.inquiries.insert(tag, (inquiry, ticket, Time(0), deadline));
+        self.pursue_inquiry(local, tag);
+    }
+
+    fn pursue_inquiry(&mut self, local: &mut Local, tag: u64) {
+        let Some((inquiry, _, retry_at, deadline)) = self.inquiries.get_mut(&tag) else { return };
+        if local.is_due(*deadline) {
+            self.finish_inquiry(local, tag, Err(Failure::Unavailable));
+        } else if local.is_due(*retry_at) {
+            match inquiry.pursue(local, tag) {
+                Ok(wait) => *retry_at = local.wake_after(wait),
+                Err(failure) => self.finish_inquiry(local, tag, Err(failure)),
+            }
+        }
+    }
+
+    fn finish_inquiry(&mut self, local: &mut Local, tag: u64, answer: Answer) {
+        if let Some((_, ticket, ..)) = self.inquiries.remove(&tag) {
+            self.answer(local, ticket, answer);
+        }
+    }
+
+    pub fn handle(&mut self, local: &mut Local, from: &Sender, message: ToEntry) {
+        match message {
+            ToEntry::Report(report) => self.handle_report(local, from, report),
+            ToEntry::Receipt { serial, size, vote, written } => {
+                if self.errands.get_mut(&serial).is_some_and(|errand| errand.handle_receipt(size, vote)) {
+                    self.finish_errand(local, serial, Ok(Response::Written(written)));
+                }
+            }
+            ToEntry::Outcome { serial, outcome } => self.handle_outcome(local, from, serial, outcome),
+            ToEntry::Inspected { tag, status } => {
+                self.finish_inquiry(local, tag, Ok(Response::Status(status)))
+            }
+            ToEntry::Inspect { .. } => {}
+        }
+    }
+
+    fn handle_report(&mut self, local: &mut Local, from: &Sender, report: Report) {
+        let tag = report.tag;
+        if let Some(route) = &report.route {
+            local.routes.learn(route, local.cx.now);
+        }
+        if let Some(get) = self.gets.get_mut(&tag) {
+            let progress = get.handle_report(local, from, report);
+            self.advance_get(local, tag, progress);
+        } else if let Some(errand) = self.errands.get_mut(&tag) {
+            let progress = errand.handle_report(local, tag, from, report);
+            self.advance_errand(local, tag, progress);
+        } else if let Some((inquiry, ..)) = self.inquiries.get_mut(&tag)
+            && let Some(response) = inquiry.handle_report(local, from, report)
+        {
+            self.finish_inquiry(local, tag, Ok(response));
+        }
+    }
+
+    fn handle_outcome(&mut self, local: &mut Local, from: &Sender, serial: u64, outcome: Outcome) {
+        let is_asked =
+            |errand: &&mut Errand| errand.attempt.as_ref().is_some_and(|attempt| attempt.owner.is(from));
+        let Some(errand) = self.errands.get_mut(&serial).filter(is_asked) else { return };
+        match outcome {
+            Outcome::Written(written) => self.finish_errand(local, serial, Ok(Response::Written(written))),
+            Outcome::Page(page) => self.finish_errand(local, serial, Ok(Response::Page(page))),
+            Outcome::Lost => self.abandon(local, serial),
+            Outcome::Refused(route) => {
+                route.iter().for_each(|route| local.routes.learn(route, local.cx.now));
+                let progress = errand.handle_refusal(local, serial);
+                self.advance_errand(local, serial, progress);
+            }
+        }
+    }
+
+    pub fn handle_found(&mut self, local: &mut Local, tag: u64, found: &Option<Neighbourhood>, hops: u32) {
+        if let Some(get) = self.gets.get_mut(&tag) {
+            get.handle_found(local, found);
+        } else if let Some(errand) = self.errands.get_mut(&tag) {
+            let progress = errand.handle_found(local, tag, found);
+            self.advance_errand(local, tag, progress);
+        } else if let Some((inquiry, ..)) = self.inquiries.get_mut(&tag)
+            && let Some(response) = inquiry.handle_found(local, found, hops)
+        {
+            self.finish_inquiry(local, tag, Ok(response));
+        }
+    }
+
+    pub fn handle_timer(&mut self, local: &mut Local) {
+        for tag in self.gets.keys().copied().collect::<Vec<_>>() {
+            let Some(get) = self.gets.get_mut(&tag) else { continue };
+            if local.is_due(get.deadline) {
+                self.finish_get(local, tag, Err(Failure::Unavailable));
+            } else {
+                let progress = get.handle_timer(local);
+                self.advance_get(local, tag, progress);
+            }
+        }
+        for tag in self.errands.keys().copied().collect::<Vec<_>>() {
+            let open_from = self.open_from();
+            let Some(errand) = self.errands.get_mut(&tag) else { continue };
+            let is_unwanted = matches!(errand.waiter, Waiter::Get(get) if !self.gets.contains_key(&get));
+            if is_unwanted || local.is_due(errand.deadline) {
+                let is_in_doubt = errand.attempt.is_some() && matches!(errand.command, Command::Write(_));
+                self.finish_errand(
+                    local,
+                    tag,
+                    Err(if is_in_doubt { Failure::OutcomeUnknown } else { Failure::Unavailable }),
+                );
+            } else {
+                let progress = errand.handle_timer(local, tag, open_from);
+                self.advance_errand(local, tag, progress);
+            }
+        }
+        self.inquiries
+            .keys()
+            .copied()
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|tag| self.pursue_inquiry(local, tag));
+    }
+}

@@ -1,0 +1,104 @@
+//! Finding a key's members: from memory if possible, then from their own replies, then by a lookup.
+
+use std::time::Duration;
+
+use crate::id::Id;
+use crate::local::Local;
+use crate::message::Route;
+use crate::overlay::Neighbourhood;
+use crate::peer::{Contact, Intake, Peer, place};
+use crate::roster::fingerprint;
+use crate::routes::ROUTE_LIFE;
+
+/// More nodes than this are never asked for one key, whatever they say of each other.
+const ASKED_MAX: usize = 48;
+
+#[derive(Clone, Copy)]
+pub(super) struct Asked {
+    pub contact: Contact,
+    /// In the current round.
+    pub is_awaited: bool,
+    pub has_answered: bool,
+}
+
+/// The nodes that one request has reason to ask about its key.
+#[derive(Default)]
+pub(super) struct Search {
+    pub nodes: Vec<Asked>,
+    /// The fingerprint of the latest likely roster.
+    pub assumed: u32,
+    is_looking_up: bool,
+}
+
+pub(super) fn likely_members(local: &Local, around: &Neighbourhood) -> Vec<Peer> {
+    place(&around.successors, local.cx.config.replicas.into(), |peer| peer.intake != Intake::Closed)
+}
+
+impl Search {
+    fn add(&mut self, members: impl Iterator<Item = Contact> + Clone) {
+        self.assumed = fingerprint(members.clone().map(|contact| contact.id()));
+        for contact in members {
+            if self.nodes.len() < ASKED_MAX && !self.nodes.iter().any(|node| node.contact == contact) {
+                self.nodes.push(Asked { contact, is_awaited: false, has_answered: false });
+            }
+        }
+    }
+
+    pub fn add_route(&mut self, local: &Local, route: &Route) {
+        self.add(route.roster.seats.iter().map(|seat| local.latest_contact(seat)));
+    }
+
+    pub fn add_found(&mut self, local: &Local, found: &Option<Neighbourhood>) {
+        self.is_looking_up = false;
+        if let Some(around) = found {
+            // The successor is asked even if it holds nothing, as the holders announce themselves to it.
+            self.add(around.successors.iter().take(1).map(|peer| peer.contact));
+            self.add(likely_members(local, around).iter().map(|peer| peer.contact));
+        }
+    }
+
+    /// Adds the members that this node's memory suggests, and returns whether there were any.
+    pub fn recall(&mut self, local: &Local, id: Id) -> bool {
+        if let Some(route) = local.route(id, ROUTE_LIFE) {
+            self.add_route(local, &route);
+        } else if let Some(around) = local.overlay.guess(&local.cx, id) {
+            self.add(likely_members(local, &around).iter().map(|peer| peer.contact));
+        } else {
+            return false;
+        }
+        true
+    }
+
+    pub fn look_up(&mut self, local: &mut Local, tag: u64, id: Id) {
+        if !std::mem::replace(&mut self.is_looking_up, true) {
+            local.cx.counters.finger_lookups += 1;
+            local.overlay.lookup(&mut local.cx, tag, id, false);
+        }
+    }
+
+    /// Returns whether the node was awaited.
+    pub fn note_answer(&mut self, from: Id) -> bool {
+        let mut was_awaited = false;
+        for node in self.nodes.iter_mut().filter(|node| node.contact.id() == from) {
+            was_awaited |= std::mem::take(&mut node.is_awaited);
+            node.has_answered = true;
+        }
+        was_awaited
+    }
+
+    /// A node that has answered, to pass messages on to one that has not.
+    pub fn relay(&self, local: &mut Local, to: Id) -> Option<Contact> {
+        let me = local.cx.me.id();
+        let relays =
+            self.nodes.iter().filter(|node| node.has_answered && ![to, me].contains(&node.contact.id()));
+        local.cx.rng.choice(relays.map(|node| node.contact).collect::<Vec<_>>())
+    }
+
+    /// How long the slowest of the awaited nodes should take.
+    pub fn timeout(&self, local: &Local) -> Duration {
+        let awaited =
+            self.nodes.iter().filter(|node| node.is_awaited && node.contact.key != local.cx.me.contact.key);
+        let slowest = awaited.map(|node| local.cx.links.timeout(node.contact.id())).max();
+        slowest.unwrap_or_else(|| local.cx.links.stranger_timeout())
+    }
+}

@@ -1,0 +1,146 @@
+//! The state that a node's roles share: its context, disk, place on the ring, and one alarm.
+
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::disk::{Barrier, Disk, Meta};
+use crate::event::{Event, Notice};
+use crate::id::Id;
+use crate::message::Route;
+use crate::overlay::Overlay;
+use crate::packet::Message;
+use crate::peer::{Contact, Lineage, Peer, Sender};
+use crate::routes::Routes;
+use crate::time::Time;
+
+/// Beyond this many replies waiting for the disk, more are dropped, as the network might have.
+const WITHHELD_MAX: usize = 1 << 15;
+
+pub(crate) struct Local {
+    pub cx: Context,
+    pub disk: Disk,
+    pub overlay: Overlay,
+    pub routes: Routes,
+    /// With the batch that stores it. Until that is synced, nobody is told.
+    lineage: Option<(Lineage, Barrier)>,
+    /// Replies that show state which is not yet synced.
+    withheld: Vec<(Barrier, Contact, Message)>,
+    /// The earliest time for which a role has asked to be woken.
+    pub alarm: Time,
+}
+
+impl Local {
+    pub fn new(mut cx: Context, mut disk: Disk) -> Local {
+        let remembered = disk.meta(Meta::RememberedPeers).unwrap_or_default();
+        let overlay = Overlay::new(&mut cx, remembered, disk.slots.holds_any());
+        let stored = disk.meta(Meta::Lineage);
+        let lineage = stored.map(|lineage| (lineage, Barrier::default()));
+        let mut local = Local {
+            alarm: cx.now,
+            cx,
+            disk,
+            overlay,
+            routes: Routes::default(),
+            lineage,
+            withheld: Vec::new(),
+        };
+        match (stored, local.cx.config.lineage) {
+            (Some(lineage), _) => local.notify(Notice::LineageKnown(lineage)),
+            (None, Some(lineage)) => local.join_archive(lineage),
+            (None, None) => {}
+        }
+        local
+    }
+
+    pub fn notify(&mut self, notice: Notice) {
+        self.cx.events.push_back(Event::Notice(notice));
+    }
+
+    pub fn lineage(&self) -> Option<Lineage> {
+        self.lineage.map(|(lineage, _)| lineage)
+    }
+
+    pub fn synced_lineage(&self) -> Option<Lineage> {
+        self.lineage.filter(|(_, barrier)| self.disk.is_synced(*barrier)).map(|(lineage, _)| lineage)
+    }
+
+    pub fn set_lineage(&mut self, lineage: Lineage) {
+        self.disk.set_meta(Meta::Lineage, &lineage);
+        self.lineage = Some((lineage, self.disk.full_barrier()));
+    }
+
+    /// All that a node can hold before it has a lineage is a founder's empty first roster. The archive
+    /// has moved on from that, so it must go before it can grow into a second one.
+    pub fn join_archive(&mut self, lineage: Lineage) {
+        self.disk.slots.clear();
+        self.set_lineage(lineage);
+    }
+
+    /// Sends a message once the disk has reached a barrier.
+    pub fn send_synced(&mut self, barrier: Barrier, to: &Contact, message: impl Into<Message>) {
+        if self.disk.is_synced(barrier) {
+            self.cx.send(to, message);
+        } else if self.withheld.len() < WITHHELD_MAX {
+            self.withheld.push((barrier, *to, message.into()));
+        }
+    }
+
+    pub fn note_synced(&mut self) {
+        let known_before = self.synced_lineage();
+        self.disk.note_synced();
+        for (_, to, message) in self.withheld.extract_if(.., |(barrier, ..)| self.disk.is_synced(*barrier)) {
+            self.cx.send(&to, message);
+        }
+        if let (None, Some(lineage)) = (known_before, self.synced_lineage()) {
+            self.notify(Notice::LineageKnown(lineage));
+        }
+    }
+
+    /// Sets the alarm for after `wait`, and returns that time.
+    pub fn wake_after(&mut self, wait: Duration) -> Time {
+        let at = self.cx.now + wait;
+        self.alarm = self.alarm.min(at);
+        at
+    }
+
+    /// Whether a time has come. If not, the alarm is set for it.
+    pub fn is_due(&mut self, at: Time) -> bool {
+        if at > self.cx.now {
+            self.alarm = self.alarm.min(at);
+        }
+        at <= self.cx.now
+    }
+
+    /// Measures a round trip from a reply to a request that was first sent at `asked_at`.
+    pub fn note_reply(&mut self, from: &Sender, asked_at: Time) {
+        if from.contact.key != self.cx.me.contact.key {
+            self.cx.links.note_reply(from.id(), self.cx.now - asked_at);
+        }
+    }
+
+    pub fn is_me(&self, peer: &Peer) -> bool {
+        peer.contact.key == self.cx.me.contact.key
+    }
+
+    fn newest<'a>(&'a self, seat: &'a Peer) -> &'a Peer {
+        if self.is_me(seat) {
+            return &self.cx.me;
+        }
+        self.overlay.peer(seat.id()).filter(|known| known.incarnation >= seat.incarnation).unwrap_or(seat)
+    }
+
+    /// The newest record of a node that a roster names.
+    pub fn latest(&self, seat: &Peer) -> Peer {
+        self.newest(seat).clone()
+    }
+
+    pub fn latest_contact(&self, seat: &Peer) -> Contact {
+        self.newest(seat).contact
+    }
+
+    /// The newest roster for an ID that this node holds, or has heard of within `age_max`.
+    pub fn route(&self, id: Id, age_max: Duration) -> Option<Route> {
+        let held = self.disk.slots.holding(id).map(|(span, holding)| holding.route(span));
+        self.routes.get(id, self.cx.now, age_max).into_iter().chain(held).max_by_key(|route| route.ballot)
+    }
+}

@@ -1,0 +1,131 @@
+//! An owner's heartbeat. It keeps members from taking over, and shows who answers and with which boot.
+
+use std::time::Duration;
+
+use super::claim::Claim;
+use crate::links::backoff;
+use crate::local::Local;
+use crate::message::ToSteward;
+use crate::peer::{Contact, Peer, Sender};
+use crate::roster::{Vote, Votes};
+use crate::time::{Time, ms, secs};
+
+pub(crate) const BEAT_INTERVAL: Duration = secs(4);
+/// An owner that has had no quorum for this long makes way for one that might.
+const QUORUM_WAIT_MAX: Duration = secs(4);
+
+/// The latest round of beats.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Beat {
+    tag: u64,
+    votes: Votes,
+    started: Time,
+    tries: u32,
+    resend_at: Time,
+    next_at: Time,
+    /// The tag of the latest round that a quorum answered. No higher ballot had a quorum when it began.
+    pub confirmed: u64,
+    /// What members were last told.
+    settled: bool,
+}
+
+impl Beat {
+    /// Starts the next round as soon as this one has its quorum.
+    pub fn hurry(&mut self) {
+        self.next_at = Time::default();
+    }
+
+    fn is_confirmed(&self) -> bool {
+        self.confirmed == self.tag
+    }
+}
+
+impl Claim {
+    /// Sends the beats that are due. False once it is time to give up.
+    pub fn keep_beating(&mut self, local: &mut Local) -> bool {
+        let now = local.cx.now;
+        self.follow_overlay(local);
+        let settled = self.bearings.is_at_rest && self.takes_requests();
+        if self.beat.is_confirmed() && (settled != self.beat.settled || now >= self.beat.next_at) {
+            self.beat = Beat {
+                tag: local.cx.next_serial(),
+                started: now,
+                next_at: now + local.cx.jitter(BEAT_INTERVAL),
+                confirmed: self.beat.confirmed,
+                settled,
+                ..Beat::default()
+            };
+        }
+        let is_complete = (0..self.roster.size()).all(|seat| self.beat.votes.has(seat));
+        if !is_complete && local.is_due(self.beat.resend_at) {
+            self.beat.resend_at =
+                local.wake_after(backoff(self.timeout(local), self.beat.tries).min(secs(1)));
+            self.beat.tries += 1;
+            for seat in 0..self.roster.size() {
+                if !self.beat.votes.has(seat) {
+                    let follower = &mut self.followers[usize::from(seat)];
+                    follower.unanswered_since.get_or_insert(now);
+                    let to = follower.peer.contact;
+                    self.send_beat(local, &to);
+                }
+            }
+        }
+        // Counting tries too keeps a pause of this process from passing for the members' silence.
+        self.beat.is_confirmed() || self.beat.tries < 4 || now - self.beat.started < QUORUM_WAIT_MAX
+    }
+
+    /// Trades news of members with the overlay, which hears of deaths and restarts sooner than beats do.
+    fn follow_overlay(&mut self, local: &mut Local) {
+        for follower in &mut self.followers {
+            let latest = local.latest(&follower.peer);
+            let is_newer = latest.incarnation > follower.peer.incarnation;
+            if is_newer && (latest.boot == follower.peer.boot || follower.unanswered_since.is_some()) {
+                follower.update(latest, self.span);
+            } else if follower.is_silent(local) {
+                local.overlay.suspect(&mut local.cx, &follower.peer);
+            } else if is_newer || local.overlay.dead_since(follower.peer.id()).is_some() {
+                self.beat.next_at = self.beat.next_at.min(self.beat.started + ms(500));
+            }
+        }
+    }
+
+    pub fn send_beat(&self, local: &mut Local, to: &Contact) {
+        if let Some(follower) = self.followers.iter().find(|follower| follower.peer.id() == to.id()) {
+            let (order, knows) =
+                (self.order(self.span, self.beat.tag), (follower.peer.boot, follower.peer.incarnation));
+            local.cx.send(to, ToSteward::Beat { order, settled: self.beat.settled, knows });
+        }
+    }
+
+    /// Whether the members have been silent for so long that a new write would likely end in doubt.
+    pub fn is_out_of_touch(&self, local: &Local) -> bool {
+        !self.beat.is_confirmed() && local.cx.now - self.beat.started > ms(300) + 3 * self.timeout(local)
+    }
+
+    pub fn handle_alive(
+        &mut self,
+        local: &mut Local,
+        from: &Sender,
+        tag: u64,
+        vote: Vote,
+        peer: Option<Peer>,
+    ) {
+        let (span, is_current) = (self.span, tag == self.beat.tag);
+        let Some(follower) = self.follower_mut(from.id()).filter(|_| is_current) else { return };
+        if follower.is_silent(local) {
+            follower.fall_out_of_step(span);
+        }
+        follower.unanswered_since = None;
+        if let Some(peer) = peer.filter(|peer| peer.id() == from.id()) {
+            local.overlay.learn(&mut local.cx, &peer);
+            follower.update(peer, span);
+        }
+        if !self.beat.votes.has(vote.seat) {
+            local.note_reply(from, self.beat.started);
+        }
+        self.beat.votes.add(vote);
+        if self.has_written(self.beat.votes) {
+            self.beat.confirmed = tag;
+        }
+    }
+}

@@ -1,0 +1,316 @@
+//! One span under one ballot: how it is won, and what the owner knows of its members.
+
+use std::time::Duration;
+
+use rangemap::RangeInclusiveMap;
+
+use super::beat::Beat;
+use super::catch_up::CatchUp;
+use super::moves::Bearings;
+use super::sweeps::Sweeps;
+use crate::id::{Id, Span};
+use crate::local::Local;
+use crate::member;
+use crate::message::{Order, Route, ToMember, Verdict};
+use crate::peer::{Contact, Peer};
+use crate::roster::{Ballot, Roster, Vote, Votes};
+use crate::time::{Time, ms, secs};
+
+const PREPARE_TIME_MAX: Duration = secs(5);
+
+#[derive(Clone, Debug)]
+pub(super) struct Claim {
+    pub span: Span,
+    pub roster: Roster,
+    pub ballot: Ballot,
+    pub phase: Phase,
+    pub electorate: Electorate,
+    pub seal: Option<Seal>,
+    /// One for each seat, this node's too.
+    pub followers: Vec<Follower>,
+    /// Former members that hold the roster's first state.
+    pub witnesses: Vec<Contact>,
+    pub catch_up: CatchUp,
+    pub beat: Beat,
+    pub bearings: Bearings,
+    /// When to sweep the whole span again.
+    pub pass_at: Time,
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum Phase {
+    Preparing(Preparing),
+    Leading,
+    /// Finishing the writes in flight, so that `heir` can claim without leaving any in doubt.
+    Draining {
+        heir: Contact,
+        resend_at: Time,
+        give_up_at: Time,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Preparing {
+    tag: u64,
+    votes: Votes,
+    verdicts: RangeInclusiveMap<Id, Verdict>,
+    resend_at: Time,
+    give_up_at: Time,
+}
+
+/// Whose word an owner needs.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Electorate {
+    AnyQuorum,
+    /// The quorum that showed a seal. Reading from no other makes the contents those that were first sealed.
+    Sealers(Votes),
+    /// All that are left, on an operator's word.
+    Survivors(Votes),
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Seal {
+    pub next: Roster,
+    /// Whether this claim drew the roster up, and did not just find it.
+    pub is_own: bool,
+    pub chosen_at: Option<Time>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Follower {
+    pub peer: Peer,
+    /// When the oldest beat that it has not answered was sent.
+    pub unanswered_since: Option<Time>,
+    /// Whether this run of it has acknowledged a sweep of every key.
+    pub in_step: bool,
+    pub sweeps: Sweeps,
+    /// It refuses rosters up to this epoch, the present one among them.
+    pub fenced: Option<u64>,
+}
+
+impl Follower {
+    pub fn is_silent(&self, local: &Local) -> bool {
+        let patience = ms(600) + 2 * local.cx.links.timeout(self.peer.id());
+        self.unanswered_since.is_some_and(|since| local.cx.now - since > patience)
+    }
+
+    /// Takes a newer record. What an earlier run acknowledged says nothing of a later run's disk.
+    pub fn update(&mut self, peer: Peer, span: Span) {
+        if peer.boot != self.peer.boot {
+            self.fall_out_of_step(span);
+        }
+        self.peer = peer;
+    }
+
+    pub fn fall_out_of_step(&mut self, span: Span) {
+        self.in_step = false;
+        self.sweeps = Sweeps::of(span);
+    }
+}
+
+impl Claim {
+    fn new(
+        local: &Local,
+        span: Span,
+        roster: Roster,
+        ballot: Ballot,
+        phase: Phase,
+        catch_up: CatchUp,
+    ) -> Claim {
+        let follower = |seat: &Peer| Follower {
+            peer: local.latest(seat),
+            unanswered_since: None,
+            in_step: false,
+            sweeps: Sweeps::of(span),
+            fenced: None,
+        };
+        Claim {
+            followers: roster.seats.iter().map(follower).collect(),
+            span,
+            roster,
+            ballot,
+            phase,
+            electorate: Electorate::AnyQuorum,
+            seal: None,
+            witnesses: Vec::new(),
+            catch_up,
+            beat: Beat::default(),
+            bearings: Bearings::new(local.cx.now),
+            pass_at: Time::NEVER,
+        }
+    }
+
+    /// For the run that drew a roster up. It has the first state and the first ballot, so it may write at once.
+    pub fn inaugurate(local: &Local, span: Span, roster: Roster) -> Claim {
+        let ballot = Ballot::first(roster.epoch);
+        Claim::new(local, span, roster, ballot, Phase::Leading, CatchUp::done(span))
+    }
+
+    /// Starts to gather promises for a ballot above the route's.
+    pub fn prepare(local: &mut Local, route: Route, electorate: Electorate) -> Option<Claim> {
+        let Route { span, roster, ballot: above } = route;
+        let seat = roster.seat_of(local.cx.me.id())?;
+        let ballot =
+            Ballot { epoch: roster.epoch, round: above.round.checked_add(1)?, seat, boot: local.cx.me.boot };
+        // Promised here first, so that this run never picks the round again.
+        member::promise(local, span, ballot);
+        let phase = Phase::Preparing(Preparing {
+            tag: local.cx.next_serial(),
+            votes: Votes::default(),
+            verdicts: RangeInclusiveMap::new(),
+            resend_at: local.cx.now,
+            give_up_at: local.cx.now + PREPARE_TIME_MAX,
+        });
+        let catch_up = CatchUp::of(span, local.cx.now);
+        Some(Claim { electorate, ..Claim::new(local, span, roster, ballot, phase, catch_up) })
+    }
+
+    /// Asks for the promises still missing. False once it is time to give up.
+    pub fn pursue_promises(&mut self, local: &mut Local) -> bool {
+        let timeout = self.timeout(local);
+        let Phase::Preparing(preparing) = &mut self.phase else { return true };
+        if local.is_due(preparing.resend_at) {
+            preparing.resend_at = local.wake_after(timeout);
+            let (tag, votes) = (preparing.tag, preparing.votes);
+            let order = Order { span: self.span, ballot: self.ballot, tag };
+            for (_, follower) in (0..).zip(&self.followers).filter(|(seat, _)| !votes.has(*seat)) {
+                local
+                    .cx
+                    .send(&follower.peer.contact, ToMember::Prepare { order, roster: self.roster.clone() });
+            }
+        }
+        !local.is_due(preparing.give_up_at)
+    }
+
+    /// With the last promise needed, returns the claim as it goes on: one part for each seal that was found.
+    pub fn handle_promise(
+        &mut self,
+        tag: u64,
+        vote: Vote,
+        verdicts: Vec<(Span, Verdict)>,
+    ) -> Option<Vec<Claim>> {
+        let Phase::Preparing(preparing) = &mut self.phase else { return None };
+        if tag != preparing.tag {
+            return None;
+        }
+        preparing.votes.add(vote);
+        let rank = |verdict: &Verdict| (verdict.ballot, verdict.seal.is_some());
+        for (span, verdict) in verdicts {
+            let overlapping = preparing.verdicts.overlapping(span.range());
+            let higher = overlapping.filter(|(_, other)| rank(other) > rank(&verdict));
+            let higher: Vec<_> = higher.map(|(range, other)| (range.clone(), other.clone())).collect();
+            preparing.verdicts.insert(span.range(), verdict);
+            preparing.verdicts.extend(higher);
+        }
+        let votes = preparing.votes;
+        let is_recovery = matches!(self.electorate, Electorate::Survivors(_));
+        let seals: RangeInclusiveMap<Id, Option<Roster>> = (preparing.verdicts.iter())
+            .map(|(range, verdict)| (range.clone(), verdict.seal.clone().filter(|_| !is_recovery)))
+            .collect();
+        if !self.has_written(votes) {
+            return None;
+        }
+        self.phase = Phase::Leading;
+        let part = |(range, seal): (&_, &Option<Roster>)| {
+            let mut part = self.restricted(self.span.overlap(Span::from(range))?);
+            if let Some(next) = seal.clone() {
+                part.seal = Some(Seal { next, is_own: false, chosen_at: None });
+                part.electorate = Electorate::Sealers(votes);
+            }
+            Some(part)
+        };
+        Some(seals.iter().filter_map(part).collect())
+    }
+
+    /// The same claim on less.
+    pub fn restricted(&self, span: Span) -> Claim {
+        let mut part = Claim { span, beat: Beat::default(), ..self.clone() };
+        part.catch_up.restrict(span);
+        part.bearings.forget();
+        part.followers.iter_mut().for_each(|follower| follower.sweeps.restrict(span));
+        part
+    }
+
+    pub fn order(&self, span: Span, tag: u64) -> Order {
+        Order { span, ballot: self.ballot, tag }
+    }
+
+    pub fn route(&self) -> Route {
+        Route { span: self.span, roster: self.roster.clone(), ballot: self.ballot }
+    }
+
+    /// How long to wait for a quorum.
+    pub fn timeout(&self, local: &Local) -> Duration {
+        let mut timeouts: Vec<_> =
+            self.followers.iter().map(|member| local.cx.links.timeout(member.peer.id())).collect();
+        let quorum_last = (timeouts.len() / 2 + 1).min(timeouts.len() - 1);
+        *timeouts.select_nth_unstable(quorum_last).1
+    }
+
+    pub fn has_written(&self, votes: Votes) -> bool {
+        match self.electorate {
+            Electorate::AnyQuorum | Electorate::Sealers(_) => votes.is_quorum(self.roster.size()),
+            Electorate::Survivors(all) => votes.includes(all),
+        }
+    }
+
+    pub fn has_read(&self, votes: Votes) -> bool {
+        match self.electorate {
+            Electorate::AnyQuorum => votes.is_quorum(self.roster.size()),
+            Electorate::Sealers(all) | Electorate::Survivors(all) => votes.includes(all),
+        }
+    }
+
+    /// The members to read from, and the witnesses.
+    pub fn sources(&self) -> impl Iterator<Item = &Contact> {
+        let is_source = |seat: u8| match self.electorate {
+            Electorate::AnyQuorum => true,
+            Electorate::Sealers(all) | Electorate::Survivors(all) => all.has(seat),
+        };
+        let members = (0..).zip(&self.followers).filter(move |(seat, _)| is_source(*seat));
+        members.map(|(_, follower)| &follower.peer.contact).chain(&self.witnesses)
+    }
+
+    pub fn is_recovery(&self) -> bool {
+        matches!(self.electorate, Electorate::Survivors(_))
+    }
+
+    pub fn votes_of(&self, counts: impl Fn(&Follower) -> bool) -> Votes {
+        let counted = self.followers.iter().filter(|follower| counts(follower));
+        counted.filter_map(|follower| self.roster.vote_of(&follower.peer)).collect()
+    }
+
+    /// Whether a quorum has every record under this ballot.
+    pub fn is_in_step(&self) -> bool {
+        self.has_written(self.votes_of(|follower| follower.in_step))
+    }
+
+    /// Whether older copies may go: a quorum has the records, and so has every member that answers.
+    pub fn is_proven(&self, local: &Local) -> bool {
+        self.is_in_step()
+            && self.followers.iter().all(|follower| follower.in_step || follower.is_silent(local))
+    }
+
+    pub fn takes_requests(&self) -> bool {
+        matches!(self.phase, Phase::Leading) && self.seal.is_none() && !self.is_recovery()
+    }
+
+    pub fn describe(&self) -> String {
+        let Claim { span, roster, ballot, phase, electorate, seal, catch_up, bearings, .. } = self;
+        let followers = self.followers.iter().map(|follower| {
+            let Follower { peer, unanswered_since, in_step, sweeps, fenced } = follower;
+            format!(
+                "\n    {:?} in_step={in_step} unanswered={unanswered_since:?} fenced={fenced:?} {sweeps:?}",
+                peer.id()
+            )
+        });
+        let (followers, at_rest): (String, _) = (followers.collect(), bearings.is_at_rest);
+        format!(
+            "{span:?} {roster:?} {ballot:?} {phase:?} {electorate:?} {seal:?} at_rest={at_rest} {catch_up:?}{followers}"
+        )
+    }
+
+    pub fn follower_mut(&mut self, id: Id) -> Option<&mut Follower> {
+        self.followers.iter_mut().find(|follower| follower.peer.id() == id)
+    }
+}

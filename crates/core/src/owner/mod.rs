@@ -1,0 +1,327 @@
+//! An owner's side of the protocol: it orders a span's writes, keeps its members in step, and moves it.
+//!
+//! The owner is whichever member holds the highest ballot. Nothing here outlives the process, and a claim
+//! lasts only while this node's own disk still promises its ballot.
+
+mod beat;
+mod catch_up;
+mod claim;
+mod moves;
+mod plan;
+mod requests;
+mod sessions;
+mod sweeps;
+
+use std::collections::BTreeMap;
+
+pub(crate) use self::beat::BEAT_INTERVAL;
+use self::catch_up::CatchUp;
+pub(crate) use self::claim::Electorate;
+use self::claim::{Claim, Phase};
+use self::moves::Candidates;
+pub(crate) use self::moves::recovered;
+use self::requests::{Job, Requests};
+use self::sweeps::Pacer;
+use crate::event::Notice;
+use crate::id::{Id, Span};
+use crate::local::Local;
+use crate::member;
+use crate::message::{Refusal, Reply, Route, ToMember, ToOwner};
+use crate::overlay::Neighbourhood;
+use crate::peer::{Contact, Intake, Peer, Sender};
+use crate::roster::{Roster, RosterInfo};
+
+const WITNESSES_MAX: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Owner {
+    /// By their first IDs. They never overlap.
+    claims: BTreeMap<Id, Claim>,
+    requests: Requests,
+    candidates: Candidates,
+    pacer: Pacer,
+    /// Claims to advance before the node next sleeps, each by some ID in it.
+    stirred: Vec<Id>,
+    /// Hands every claim to any member that can take it, and makes no new ones.
+    pub is_resigning: bool,
+}
+
+fn claim_at(claims: &mut BTreeMap<Id, Claim>, id: Id) -> Option<&mut Claim> {
+    claims.range_mut(..=id).next_back().map(|(_, claim)| claim).filter(|claim| claim.span.contains(id))
+}
+
+impl Owner {
+    fn overlapping(&self, span: Span) -> impl Iterator<Item = &Claim> {
+        let claims = self.claims.range(..=span.last).rev().map(|(_, claim)| claim);
+        claims.take_while(move |claim| claim.span.last >= span.first)
+    }
+
+    pub fn claimed(&self, span: Span) -> impl Iterator<Item = Span> {
+        self.overlapping(span).map(|claim| claim.span)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.claims.is_empty() && self.requests.is_idle()
+    }
+
+    fn insert(&mut self, claim: Claim) {
+        self.stirred.push(claim.span.first);
+        self.claims.insert(claim.span.first, claim);
+    }
+
+    /// Bids for a span with a ballot above the route's.
+    pub fn claim(&mut self, local: &mut Local, route: Route, electorate: Electorate) {
+        if self.overlapping(route.span).next().is_none()
+            && !self.is_resigning
+            && let Some(claim) = Claim::prepare(local, route, electorate)
+        {
+            self.insert(claim);
+        }
+    }
+
+    /// Gives up whatever this node's disk no longer promises to it. Call before acting on any claim.
+    pub fn follow_disk(&mut self, local: &mut Local, disturbed: Span) {
+        let mut lost = Vec::new();
+        for claim in self.overlapping(disturbed) {
+            for (part, slot) in local.disk.slots.parts(claim.span) {
+                let is_kept = matches!(slot, Some(crate::disk::Slot::Held(held)) if held.route(part).ballot == claim.ballot);
+                lost.extend((!is_kept).then_some(part));
+            }
+        }
+        lost.into_iter().for_each(|span| self.relinquish(local, span));
+    }
+
+    pub fn relinquish(&mut self, local: &mut Local, span: Span) {
+        let firsts: Vec<Id> = self.overlapping(span).map(|claim| claim.span.first).collect();
+        for first in firsts {
+            let Some(claim) = self.claims.remove(&first) else { continue };
+            if !matches!(claim.phase, Phase::Preparing(_)) {
+                claim.span.without(span).for_each(|rest| self.insert(claim.restricted(rest)));
+            }
+        }
+        self.requests.note_deposed(local, span);
+        self.stirred.push(span.first);
+        local.wake_after(std::time::Duration::ZERO);
+    }
+
+    pub fn handle(&mut self, local: &mut Local, from: &Sender, message: ToOwner) {
+        match message {
+            ToOwner::Submit(submit) => {
+                if let Some(job) = self.requests.receive(local, from, submit) {
+                    let id = job.id;
+                    if !self.dispatch(local, job) {
+                        self.stirred.push(id);
+                    }
+                }
+            }
+            ToOwner::Accepted { seq, vote } => {
+                let Some(id) = self.requests.handle_accepted(local, from, seq, vote) else { return };
+                if self.requests.has_snapshots()
+                    || claim_at(&mut self.claims, id).is_some_and(|claim| !claim.takes_requests())
+                {
+                    self.stirred.push(id);
+                }
+            }
+            ToOwner::Reply { at, tag, reply } => self.handle_reply(local, from, (at, tag), reply),
+            ToOwner::Refused { span, epoch, reason } => self.handle_refusal(local, from, span, epoch, reason),
+            ToOwner::Volunteer(peer) if peer.id() == from.id() => {
+                self.candidates.handle_volunteer(local, peer);
+                self.stirred.extend(self.claims.keys());
+            }
+            ToOwner::Volunteer(_) => {}
+        }
+    }
+
+    fn dispatch(&mut self, local: &mut Local, job: Job) -> bool {
+        self.requests.dispatch(local, claim_at(&mut self.claims, job.id), job)
+    }
+
+    fn release(&mut self, local: &mut Local, span: Span) {
+        self.requests.take_waiting(span).into_iter().for_each(|job| _ = self.dispatch(local, job));
+    }
+
+    fn handle_reply(&mut self, local: &mut Local, from: &Sender, (at, tag): (Id, u64), reply: Reply) {
+        let Some(claim) = claim_at(&mut self.claims, at) else { return };
+        self.stirred.push(at);
+        match reply {
+            Reply::Alive { vote, peer } => claim.handle_alive(local, from, tag, vote, peer),
+            Reply::Promised { vote, verdicts } => {
+                let first = claim.span.first;
+                if let Some(parts) = claim.handle_promise(tag, vote, verdicts) {
+                    local.cx.counters.claims += 1;
+                    self.claims.remove(&first);
+                    parts.into_iter().for_each(|part| self.insert(part));
+                }
+            }
+            Reply::Fetched { vote, stamp, content, record } => {
+                claim.handle_fetched(local, (at, tag), vote, (stamp, content, record));
+            }
+            Reply::Surveyed(surveyed) => claim.handle_surveyed(local, tag, surveyed),
+            Reply::Swept(_) | Reply::Differs(_) | Reply::Lacks(_) => {
+                claim.handle_swept(local, from, (at, tag), reply)
+            }
+        }
+    }
+
+    /// Refusals of a steward's probes come here too, and teach this node's disk the same.
+    fn handle_refusal(&mut self, local: &mut Local, from: &Sender, span: Span, epoch: u64, reason: Refusal) {
+        let claim = claim_at(&mut self.claims, span.first).filter(|claim| claim.roster.epoch == epoch);
+        match (reason, claim) {
+            (Refusal::Outbid(ballot), _) => member::promise(local, span, ballot),
+            (Refusal::Superseded(roster), _) => member::learn_roster(local, span, &roster),
+            (Refusal::Behind, Some(claim)) => {
+                local.cx.send(
+                    &from.contact,
+                    ToMember::Installed { span: claim.span, roster: claim.roster.clone() },
+                );
+                claim.send_beat(local, &from.contact);
+            }
+            (Refusal::Fenced(fence), Some(claim)) => {
+                if let Some(follower) = claim.follower_mut(from.id()) {
+                    follower.fenced = follower.fenced.max(Some(fence));
+                }
+            }
+            (_, None) => {}
+        }
+    }
+
+    /// Shows a doubting member that this node is at work.
+    pub fn reassure(&self, local: &mut Local, span: Span, member: &Contact) {
+        self.overlapping(span).for_each(|claim| claim.send_beat(local, member));
+    }
+
+    /// A node still holds a span under an older epoch. It may be needed as a witness, or be free to go.
+    pub fn handle_announcement(&mut self, local: &mut Local, from: &Contact, span: Span, held_epoch: u64) {
+        let claims =
+            self.claims.range_mut(..=span.last).rev().take_while(|(_, claim)| claim.span.last >= span.first);
+        for (_, claim) in claims
+            .filter(|(_, claim)| claim.roster.epoch > held_epoch && claim.roster.seat_of(from.id()).is_none())
+        {
+            if claim.is_proven(local) {
+                local.cx.send(from, ToMember::Retire { span: claim.span, roster: claim.roster.clone() });
+            } else if !claim.witnesses.contains(from) && claim.witnesses.len() < WITNESSES_MAX {
+                claim.witnesses.push(*from);
+            }
+        }
+    }
+
+    pub fn handle_found(&mut self, local: &mut Local, tag: u64, found: &Option<Neighbourhood>) {
+        if let Some(claim) = self.claims.values_mut().find(|claim| claim.bearings.lookup == Some(tag)) {
+            claim.handle_found(local, found.clone());
+            self.stirred.push(claim.span.first);
+        }
+    }
+
+    pub fn handle_timer(&mut self, local: &mut Local) {
+        for (id, ballot, is_given_up) in self.requests.pursue(local) {
+            match claim_at(&mut self.claims, id).filter(|claim| claim.ballot == ballot) {
+                // The tip can be neither taken back nor relied on, so a new ballot must settle it.
+                Some(claim) if is_given_up => {
+                    let span = claim.span;
+                    self.relinquish(local, span);
+                }
+                Some(claim) => claim.beat.hurry(),
+                None => {}
+            }
+        }
+        self.stirred.extend(self.claims.keys());
+        self.release(local, Span::ALL);
+    }
+
+    pub fn tidy(&mut self, local: &mut Local) {
+        self.requests.sessions.tidy(local);
+        self.candidates.tidy(local.cx.now);
+    }
+
+    /// Advances the claims that something has happened to. Returns whether there were any.
+    pub fn advance_stirred(&mut self, local: &mut Local) -> bool {
+        let stirred = std::mem::take(&mut self.stirred);
+        let mut firsts: Vec<Id> =
+            stirred.iter().filter_map(|id| Some(claim_at(&mut self.claims, *id)?.span.first)).collect();
+        firsts.sort_unstable();
+        firsts.dedup();
+        for first in firsts {
+            let Some(claim) = self.claims.remove(&first) else { continue };
+            let span = claim.span;
+            self.advance(local, claim);
+            self.release(local, span);
+            if let Some(claim) = self.claims.get_mut(&first).filter(|claim| claim.takes_requests()) {
+                // For the keys that the requests just released are waiting on.
+                claim.pursue_catch_up(local);
+            }
+            self.merge(local, first);
+        }
+        !stirred.is_empty()
+    }
+
+    /// Does all that can be done for a claim now, and puts back what remains of it.
+    fn advance(&mut self, local: &mut Local, mut claim: Claim) {
+        let is_alive = match claim.phase {
+            Phase::Preparing(_) => claim.pursue_promises(local),
+            _ => claim.pursue_catch_up(local),
+        };
+        let is_under_way = !matches!(claim.phase, Phase::Preparing(_));
+        if is_alive && is_under_way && claim.catch_up.is_done() {
+            if claim.takes_requests() && self.is_resigning {
+                let others = claim.followers.iter().map(|follower| follower.peer.clone());
+                let heirs: Vec<Peer> =
+                    others.filter(|peer| !local.is_me(peer) && peer.intake != Intake::Closed).collect();
+                claim.offer_to(local, &heirs);
+            } else if claim.takes_requests()
+                && let Some(around) = claim.neighbourhood(local)
+            {
+                if let Some(parts) = claim.split(local, &around) {
+                    return parts.into_iter().for_each(|part| self.insert(part));
+                }
+                claim.steer(local, &mut self.candidates, &around);
+            } else if claim.is_recovery() && claim.seal.is_none() && claim.is_in_step() {
+                claim.seal_recovery(local);
+            }
+            claim.pursue_sweeps(local, &mut self.pacer);
+            if claim.is_ready_to_install(local) {
+                self.requests.note_sealed(local, claim.span, claim.ballot);
+                if claim.is_recovery() {
+                    local.notify(Notice::Recovered(claim.span));
+                }
+                return claim.install(local).into_iter().for_each(|next| self.insert(next));
+            }
+            if matches!(claim.phase, Phase::Draining { .. }) {
+                claim.pursue_handover(local, self.requests.has_writes_in_flight(claim.span));
+            }
+            self.requests.release_snapshots(local, &mut claim);
+        }
+        if is_alive && (!is_under_way || claim.keep_beating(local)) {
+            self.claims.insert(claim.span.first, claim);
+        } else {
+            self.relinquish(local, claim.span);
+        }
+    }
+
+    /// Joins two claims on one node's range. If their rosters or ballots differ, both first move to one roster.
+    fn merge(&mut self, local: &mut Local, first: Id) {
+        let mut pair = self.claims.range_mut(first..).map(|(_, claim)| claim);
+        let (Some(left), Some(right)) = (pair.next(), pair.next()) else { return };
+        if !left.belongs_with(right) {
+            return;
+        }
+        let gone = right.span;
+        self.stirred.extend([left.span.first, gone.first]);
+        if (left.ballot, &left.roster) == (right.ballot, &right.roster) {
+            *left = left.restricted(Span::new(left.span.first, gone.last));
+            left.catch_up = CatchUp::done(left.span);
+            left.pass_at = local.cx.now;
+            self.claims.remove(&gone.first);
+        } else {
+            let later = if left.roster.epoch > right.roster.epoch { &*left } else { &*right };
+            let seats = later.followers.iter().map(|follower| follower.peer.clone()).collect();
+            let recovered_at = left.roster.recovered_at.max(right.roster.recovered_at);
+            let next = Roster::new(RosterInfo { recovered_at, ..later.draw_up(local, seats) });
+            left.seal_into(next.clone());
+            right.seal_into(next);
+        }
+    }
+
+    pub fn describe(&self) -> String {
+        self.claims.values().map(|claim| format!("  claim {}\n", claim.describe())).collect()
+    }
+}

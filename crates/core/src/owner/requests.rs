@@ -1,0 +1,355 @@
+//! Clients' requests at the owner: apply each to its key's tip, send the result, and answer on a quorum.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::claim::Claim;
+use super::sessions::{Arrival, Sessions};
+use super::sweeps::PASS_AFTER_WRITE;
+use crate::id::{Id, Span};
+use crate::links::{Links, backoff};
+use crate::local::Local;
+use crate::member;
+use crate::message::{Accept, Command, Outcome, ReceiptOrder, Submit, ToEntry, ToMember};
+use crate::peer::Sender;
+use crate::request::{Change, Page, Record, Version, Written};
+use crate::roster::{Ballot, Roster, Vote, Votes};
+use crate::routes::HINT_LIFE;
+use crate::time::{Time, ms, secs};
+
+/// A request that has waited this long is refused, while that can still be said.
+const WAIT_MAX: Duration = secs(2);
+const WRITE_TIME_MAX: Duration = secs(12);
+/// Once a write has its quorum, the other members get this many copies in all. A pass mends the rest.
+const TRIES_FOR_ALL: u32 = 3;
+/// The bytes that requests may hold here, each counted with an overhead.
+const HELD_LEN_MAX: usize = 48 << 20;
+const OVERHEAD: usize = 1024;
+const PAGE_RECORDS_MAX: u32 = 4096;
+const PAGE_LEN_MAX: usize = 512 << 10;
+
+/// Whom to answer.
+#[derive(Clone, Copy)]
+struct Client {
+    sender: Sender,
+    serial: u64,
+}
+
+pub(super) struct Job {
+    client: Client,
+    pub id: Id,
+    command: Command,
+    len: usize,
+    refuse_at: Time,
+}
+
+/// A write that some member has yet to acknowledge.
+struct Proposal {
+    accept: Accept,
+    roster: Roster,
+    votes: Votes,
+    /// Until there is a quorum.
+    answer: Option<(Client, Written)>,
+    len: usize,
+    sent_at: Time,
+    tries: u32,
+    resend_at: Time,
+    give_up_at: Time,
+}
+
+/// Tips that become an answer once they are chosen, and a quorum has confirmed the ballot since they were read.
+struct Snapshot {
+    client: Client,
+    page: Page,
+    span: Span,
+    ballot: Ballot,
+    seq: u64,
+    give_up_at: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Requests {
+    pub sessions: Sessions,
+    waiting: BTreeMap<Id, Vec<Job>>,
+    proposals: BTreeMap<u64, Proposal>,
+    snapshots: Vec<Snapshot>,
+    held_len: usize,
+}
+
+impl Requests {
+    /// Returns the job, unless this node has seen it before.
+    pub fn receive(&mut self, local: &mut Local, from: &Sender, submit: Submit) -> Option<Job> {
+        let serial = submit.serial;
+        if let Command::Write(_) = submit.command
+            && let Arrival::Again(answer) = self.sessions.arrive(local, from.boot, &submit)
+        {
+            local.cx.send(&from.contact, ToEntry::Outcome { serial, outcome: answer? });
+            return None;
+        }
+        let (client, command) = (Client { sender: *from, serial }, submit.command);
+        Some(Job {
+            client,
+            id: command.id(),
+            len: OVERHEAD + command.len(),
+            command,
+            refuse_at: local.cx.now + WAIT_MAX,
+        })
+    }
+
+    fn answer(&mut self, local: &mut Local, client: Client, outcome: Outcome) {
+        self.sessions.finish(client.sender.boot, client.serial, &outcome);
+        local.cx.send(&client.sender.contact, ToEntry::Outcome { serial: client.serial, outcome });
+    }
+
+    fn refuse(&mut self, local: &mut Local, client: Client, id: Id) {
+        self.answer(local, client, Outcome::Refused(local.route(id, HINT_LIFE)));
+    }
+
+    /// Runs a job under the claim on its key, or makes it wait for that claim, or refuses it.
+    /// Returns false if the claim has more to do for it.
+    pub fn dispatch(&mut self, local: &mut Local, claim: Option<&mut Claim>, job: Job) -> bool {
+        let has_room = self.held_len < HELD_LEN_MAX && !local.disk.is_congested();
+        let Some(claim) =
+            claim.filter(|claim| claim.roster.serving && has_room && local.cx.now < job.refuse_at)
+        else {
+            self.refuse(local, job.client, job.id);
+            return true;
+        };
+        let is_open = claim.takes_requests() && !claim.is_out_of_touch(local);
+        match job.command {
+            Command::Scan { span, limit, keys_only } if is_open && claim.is_in_step() => {
+                self.snapshot(local, claim, job.client, span, limit, keys_only);
+            }
+            Command::Write(_) | Command::Get(_) if is_open && claim.catch_up.knows(job.id) => {
+                self.propose(local, claim, job);
+                return true;
+            }
+            _ => {
+                if is_open && !claim.catch_up.knows(job.id) {
+                    claim.catch_up.want(local, job.id);
+                }
+                self.held_len += job.len;
+                local.is_due(job.refuse_at);
+                self.waiting.entry(job.id).or_default().push(job);
+            }
+        }
+        false
+    }
+
+    /// The jobs that wait in a span, to be dispatched again.
+    pub fn take_waiting(&mut self, span: Span) -> Vec<Job> {
+        let jobs: Vec<Job> =
+            self.waiting.extract_if(span.range(), |_, _| true).flat_map(|(_, jobs)| jobs).collect();
+        self.held_len -= jobs.iter().map(|job| job.len).sum::<usize>();
+        jobs
+    }
+
+    /// Every answer is a write, even of an unchanged tip: only a quorum can say that the tip stands.
+    fn propose(&mut self, local: &mut Local, claim: &mut Claim, job: Job) {
+        let Job { client, id, command, .. } = job;
+        let (record, written) = apply(command, client, local.disk.cell(id).record);
+        let entry = client.sender.contact;
+        // Receipts save half a round trip, which is not worth their cost on one network.
+        let wants_receipts = written.previous.is_none() && !local.cx.links.is_near(entry.id());
+        let receipt =
+            wants_receipts.then(|| ReceiptOrder { entry, serial: client.serial, written: written.clone() });
+        let record_len = record.as_ref().map_or(0, Record::len);
+        let accept = Accept { order: claim.order(claim.span, local.cx.next_serial()), id, record, receipt };
+        for follower in &claim.followers {
+            if local.is_me(&follower.peer) {
+                // At once, as this makes it the tip.
+                member::accept(local, &follower.peer.contact, accept.clone());
+            } else {
+                local.cx.send(&follower.peer.contact, ToMember::Accept(accept.clone()));
+            }
+        }
+        let now = local.cx.now;
+        claim.pass_at = claim.pass_at.min(now + PASS_AFTER_WRITE);
+        let len = OVERHEAD + record_len;
+        self.held_len += len;
+        let proposal = Proposal {
+            accept,
+            roster: claim.roster.clone(),
+            votes: Votes::default(),
+            answer: Some((client, written)),
+            len,
+            sent_at: now,
+            tries: 1,
+            resend_at: local
+                .wake_after(claim.timeout(local) + Links::transfer_time(record_len * claim.followers.len())),
+            give_up_at: now + WRITE_TIME_MAX,
+        };
+        self.proposals.insert(proposal.accept.order.tag, proposal);
+    }
+
+    /// Returns the key, if this vote completes its quorum.
+    pub fn handle_accepted(&mut self, local: &mut Local, from: &Sender, seq: u64, vote: Vote) -> Option<Id> {
+        let proposal = self
+            .proposals
+            .get_mut(&seq)
+            .filter(|proposal| proposal.roster.seat_of(from.id()) == Some(vote.seat))?;
+        if !proposal.votes.has(vote.seat) && proposal.len < 4 * OVERHEAD {
+            local.note_reply(from, proposal.sent_at);
+        }
+        proposal.votes.add(vote);
+        let (id, votes, size) = (proposal.accept.id, proposal.votes, proposal.roster.size());
+        let answer = proposal.answer.take_if(|_| votes.is_quorum(size));
+        if (0..size).all(|seat| votes.has(seat)) {
+            self.held_len -= self.proposals.remove(&seq)?.len;
+        }
+        let (client, written) = answer?;
+        self.answer(local, client, Outcome::Written(written));
+        Some(id)
+    }
+
+    fn unchosen(&self, span: Span) -> impl Iterator<Item = (&u64, &Proposal)> {
+        self.proposals
+            .iter()
+            .filter(move |(_, write)| write.answer.is_some() && span.contains(write.accept.id))
+    }
+
+    pub fn has_writes_in_flight(&self, span: Span) -> bool {
+        self.unchosen(span).next().is_some()
+    }
+
+    /// A chosen seal includes every write that came before it.
+    pub fn note_sealed(&mut self, local: &mut Local, span: Span, ballot: Ballot) {
+        let is_covered =
+            |write: &mut Proposal| write.accept.order.ballot == ballot && span.contains(write.accept.id);
+        let covered: Vec<_> = self.proposals.extract_if(.., |_, write| is_covered(write)).collect();
+        for (_, proposal) in covered {
+            self.held_len -= proposal.len;
+            if let Some((client, written)) = proposal.answer {
+                self.answer(local, client, Outcome::Written(written));
+            }
+        }
+    }
+
+    /// Once the claim is gone, only acknowledgements that are on their way can still help.
+    pub fn note_deposed(&mut self, local: &mut Local, span: Span) {
+        for proposal in self.proposals.values_mut().filter(|proposal| span.contains(proposal.accept.id)) {
+            proposal.give_up_at =
+                proposal.give_up_at.min(local.wake_after(ms(200) + 2 * local.cx.links.stranger_timeout()));
+        }
+        let void: Vec<_> =
+            self.snapshots.extract_if(.., |snapshot| snapshot.span.overlap(span).is_some()).collect();
+        void.into_iter().for_each(|snapshot| self.refuse(local, snapshot.client, snapshot.span.first));
+    }
+
+    /// Sends writes again. Returns those that found no quorum, and whether each has been given up.
+    pub fn pursue(&mut self, local: &mut Local) -> Vec<(Id, Ballot, bool)> {
+        let mut troubled = Vec::new();
+        let mut over = Vec::new();
+        for (&seq, proposal) in &mut self.proposals {
+            if !local.is_due(proposal.resend_at.min(proposal.give_up_at)) {
+                continue;
+            }
+            let is_chosen = proposal.answer.is_none();
+            let is_over = local.cx.now >= proposal.give_up_at || is_chosen && proposal.tries >= TRIES_FOR_ALL;
+            if !is_chosen && (is_over || proposal.tries > 1) {
+                troubled.push((proposal.accept.id, proposal.accept.order.ballot, is_over));
+            }
+            if is_over {
+                over.push(seq);
+                continue;
+            }
+            let mut timeout = Duration::ZERO;
+            for (_, seat) in (0..).zip(&proposal.roster.seats).filter(|(seat, _)| !proposal.votes.has(*seat))
+            {
+                timeout = timeout.max(local.cx.links.timeout(seat.id()));
+                let to = local.latest(seat).contact;
+                local.cx.send(&to, ToMember::Accept(proposal.accept.clone()));
+            }
+            let transfer = Links::transfer_time(proposal.len * proposal.roster.seats.len());
+            proposal.resend_at = local.wake_after(backoff(timeout, proposal.tries - 1) + transfer);
+            proposal.tries += 1;
+        }
+        for seq in over {
+            let Some(proposal) = self.proposals.remove(&seq) else { continue };
+            self.held_len -= proposal.len;
+            if let Some((client, _)) = proposal.answer {
+                self.answer(local, client, Outcome::Lost);
+            }
+        }
+        self.snapshots.retain(|snapshot| local.cx.now < snapshot.give_up_at);
+        troubled
+    }
+
+    fn snapshot(
+        &mut self,
+        local: &mut Local,
+        claim: &mut Claim,
+        client: Client,
+        span: Span,
+        limit: u32,
+        keys_only: bool,
+    ) {
+        let is_repeat =
+            |other: &Snapshot| (other.client.sender, other.client.serial) == (client.sender, client.serial);
+        if self.snapshots.len() * PAGE_LEN_MAX >= HELD_LEN_MAX || self.snapshots.iter().any(is_repeat) {
+            return;
+        }
+        let mut covered = Span::new(span.first, span.last.min(claim.span.last));
+        let limit = limit.clamp(1, PAGE_RECORDS_MAX) as usize;
+        let found = local.disk.records_up_to(covered, limit, PAGE_LEN_MAX);
+        let is_cut_short = found.len() == limit
+            || found.iter().map(|(.., record)| record.len()).sum::<usize>() >= PAGE_LEN_MAX;
+        if let Some((last, ..)) = found.last().filter(|_| is_cut_short) {
+            covered.last = *last;
+        }
+        let trim = |record: Record| if keys_only { Record { value: Bytes::new(), ..record } } else { record };
+        let records = found.into_iter().map(|(.., record)| trim(record)).collect();
+        let page = Page { records, next: (covered.last < span.last).then(|| covered.last.next()) };
+        let (seq, give_up_at) = (local.cx.next_serial(), local.cx.now + WAIT_MAX);
+        self.snapshots.push(Snapshot { client, page, span: covered, ballot: claim.ballot, seq, give_up_at });
+        claim.beat.hurry();
+    }
+
+    pub fn release_snapshots(&mut self, local: &mut Local, claim: &mut Claim) {
+        let mut index = 0;
+        while let Some(snapshot) = self.snapshots.get(index) {
+            let is_mine = snapshot.ballot == claim.ballot && claim.span.covers(snapshot.span);
+            let is_confirmed = claim.beat.confirmed > snapshot.seq;
+            if is_mine && is_confirmed && self.unchosen(snapshot.span).all(|(seq, _)| *seq > snapshot.seq) {
+                let Snapshot { client, page, .. } = self.snapshots.swap_remove(index);
+                self.answer(local, client, Outcome::Page(page));
+            } else {
+                if is_mine && !is_confirmed {
+                    claim.beat.hurry();
+                }
+                index += 1;
+            }
+        }
+    }
+
+    pub fn has_snapshots(&self) -> bool {
+        !self.snapshots.is_empty()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.waiting.is_empty() && !self.has_writes_in_flight(Span::ALL)
+    }
+}
+
+/// A key's next tip, and what the client is told.
+fn apply(command: Command, client: Client, tip: Option<Record>) -> (Option<Record>, Written) {
+    let existed = Some(tip.is_some());
+    let (applied, previous, next) = match command {
+        Command::Write(write) => {
+            let previous = tip.clone().filter(|_| write.wants_previous);
+            let applied = write.conditions.iter().all(|condition| condition.holds(tip.as_ref()));
+            let version = Version { boot: client.sender.boot, serial: client.serial };
+            let next = match write.change {
+                _ if !applied => tip,
+                Change::Put(value) => Some(Record { key: write.key, value, version }),
+                Change::Delete => None,
+            };
+            (applied, previous, next)
+        }
+        Command::Get(_) | Command::Scan { .. } => (false, tip.clone(), tip),
+    };
+    let version = next.as_ref().map(|record| record.version);
+    (next, Written { applied, version, existed, previous })
+}

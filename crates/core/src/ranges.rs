@@ -1,0 +1,78 @@
+//! The ranges that a node holds, as people see them: one for each owner, across zero too.
+
+use crate::id::{Id, Span};
+use crate::local::Local;
+use crate::owner::Owner;
+use crate::roster::Roster;
+use crate::status::{RangePhase, RangeStatus};
+use crate::steward::Steward;
+
+pub(crate) fn report(local: &mut Local, owner: &Owner, steward: &Steward) -> Vec<RangeStatus> {
+    let mut ranges: Vec<(Roster, RangeStatus)> = Vec::new();
+    for (span, holding) in local.disk.slots.pieces(Span::ALL) {
+        let waiting_for = steward.missing(span, local.cx.now);
+        let is_fresh = holding.roster.vote_of(&local.cx.me).is_some_and(|vote| vote.fresh);
+        let is_sealed = local.disk.slots.held(span).any(|(_, part)| part.verdict.seal.is_some());
+        let phase = match () {
+            _ if holding.superseded.is_some() => RangePhase::HandingOver,
+            _ if waiting_for.is_some() => RangePhase::NoQuorum,
+            _ if !holding.roster.serving => RangePhase::Founding,
+            _ if holding.hollow => RangePhase::Copying,
+            _ if is_sealed || !is_fresh || !steward.is_settled(span) => RangePhase::Moving,
+            _ => RangePhase::Settled,
+        };
+        let summary = local.disk.summary(span);
+        let range = RangeStatus {
+            start: span.first.previous(),
+            end: span.last,
+            keys: summary.count,
+            bytes: summary.bytes,
+            tombstones: local.disk.tombstones(span).count() as u64,
+            digest: summary.digest,
+            settled: phase == RangePhase::Settled,
+            phase,
+            epoch: holding.roster.epoch,
+            members: holding.roster.seats.clone(),
+            owning: owner.claimed(span).next().is_some(),
+            waiting_for: waiting_for.unwrap_or_default(),
+        };
+        let next = (holding.roster, range);
+        match ranges.last_mut().filter(|last| continues(last, &next)) {
+            Some((_, last)) => extend(last, next.1),
+            None => ranges.push(next),
+        }
+    }
+    if let [first, .., last] = &ranges[..]
+        && continues(last, first)
+    {
+        let (_, first) = ranges.remove(0);
+        ranges.last_mut().into_iter().for_each(|(_, last)| extend(last, first.clone()));
+    }
+    if let [(roster, whole)] = &mut ranges[..]
+        && (whole.start, whole.end) == (Id::MAX, Id::MAX)
+    {
+        (whole.start, whole.end) = (roster.anchor, roster.anchor);
+    }
+    ranges.into_iter().map(|(_, range)| range).collect()
+}
+
+fn continues((roster, range): &(Roster, RangeStatus), (next_roster, next): &(Roster, RangeStatus)) -> bool {
+    let is_apart = |phase| matches!(phase, RangePhase::HandingOver | RangePhase::NoQuorum);
+    range.end == next.start
+        && range.end != roster.anchor
+        && roster.anchor == next_roster.anchor
+        && roster.has_same_members(next_roster)
+        && (range.phase == next.phase || !is_apart(range.phase) && !is_apart(next.phase))
+}
+
+fn extend(range: &mut RangeStatus, next: RangeStatus) {
+    range.end = next.end;
+    range.keys += next.keys;
+    range.bytes += next.bytes;
+    range.tombstones += next.tombstones;
+    range.digest = range.digest.wrapping_add(next.digest);
+    range.settled &= next.settled;
+    range.phase = range.phase.max(next.phase);
+    range.epoch = range.epoch.max(next.epoch);
+    range.owning |= next.owning;
+}

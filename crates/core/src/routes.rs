@@ -1,0 +1,57 @@
+//! Rosters that this node has lately heard of. They are hints, and a wrong one costs a redirect.
+
+use std::time::Duration;
+
+use rangemap::RangeInclusiveMap;
+
+use crate::id::Id;
+use crate::message::Route;
+use crate::roster::{Ballot, Roster};
+use crate::time::{Time, secs};
+
+/// How long a route is used for this node's own requests. A leaving node lingers for longer.
+pub(crate) const ROUTE_LIFE: Duration = secs(3);
+/// How long one is passed on to others, who have nothing better.
+pub(crate) const HINT_LIFE: Duration = secs(15);
+const ROUTES_MAX: usize = 4096;
+
+#[derive(Clone, PartialEq, Eq)]
+struct Heard {
+    roster: Roster,
+    ballot: Ballot,
+    at: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct Routes(RangeInclusiveMap<Id, Heard>);
+
+impl Routes {
+    /// A higher ballot wins, until it has gone unconfirmed for a while.
+    pub fn learn(&mut self, route: &Route, now: Time) {
+        if !route.roster.is_well_formed() {
+            return;
+        }
+        if self.0.len() >= ROUTES_MAX {
+            self.0.clear();
+        }
+        let better = |heard: &Heard| heard.ballot > route.ballot && now - heard.at < ROUTE_LIFE;
+        let overlapping = self.0.overlapping(route.span.range());
+        let kept: Vec<_> =
+            overlapping.filter(|(_, old)| better(old)).map(|(at, old)| (at.clone(), old.clone())).collect();
+        self.0.insert(
+            route.span.range(),
+            Heard { roster: route.roster.clone(), ballot: route.ballot, at: now },
+        );
+        self.0.extend(kept);
+    }
+
+    pub fn get(&self, id: Id, now: Time, age_max: Duration) -> Option<Route> {
+        let (range, heard) = self.0.get_key_value(&id).filter(|(_, heard)| now - heard.at < age_max)?;
+        Some(Route { span: range.into(), roster: heard.roster.clone(), ballot: heard.ballot })
+    }
+
+    pub fn tidy(&mut self, now: Time) {
+        self.0 =
+            std::mem::take(&mut self.0).into_iter().filter(|(_, heard)| now - heard.at < HINT_LIFE).collect();
+    }
+}
