@@ -192,6 +192,11 @@ impl Transport {
         self.shared.me()
     }
 
+    /// Replaces the advertised address, as when a DNS name has moved. Peers then need no proof of it.
+    pub fn advertise(&self, addr: SocketAddr) {
+        self.shared.state.lock().sessions.me.addr = addr;
+    }
+
     /// Never waits. What can't be sent is dropped and counted.
     pub fn send(&self, transmit: Transmit) {
         self.shared.send(&transmit);
