@@ -1,27 +1,13 @@
-//! What clients sent and got, and its form in a file or on a stream.
-//!
-//! A file is a header line, the data set, and then batches of records. The data set and each batch are
-//! frames: a little-endian `u32` length, then postcard's encoding, gzipped.
+//! What clients sent and got.
 
-use std::fs::File;
-use std::io::{self, BufReader, BufWriter, Read, Write};
-use std::path::Path;
+use std::collections::HashSet;
 
-use anyhow::{Context, Result, ensure};
-use flate2::Compression;
-use flate2::read::GzDecoder;
-use flate2::write::GzEncoder;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Micros;
 use crate::dataset::{Dataset, Key, WriteId};
 
-const HEADER: &[u8] = b"ringkeep-history 1\n";
-const BATCH_RECORDS_MAX: usize = 1 << 16;
-const FRAME_LEN_MAX: u64 = 1 << 24;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Action {
     Get,
     Put(WriteId),
@@ -30,7 +16,7 @@ pub enum Action {
     PutIfValue { expected: WriteId, write: WriteId },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Outcome {
     Found(WriteId),
     Absent,
@@ -65,7 +51,7 @@ impl Failure {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Record {
     pub key: Key,
     pub action: Action,
@@ -139,78 +125,10 @@ impl History {
         (0..self.dataset.keys).chain(new).collect()
     }
 
-    pub fn save(&self, path: &Path) -> Result<()> {
-        let save = || Writer::new(BufWriter::new(File::create(path)?), &self.dataset)?.write(&self.records);
-        save().with_context(|| format!("cannot write {}", path.display()))
+    /// The written keys that no get has been answered for since `time`.
+    pub fn keys_unread_since(&self, time: Micros) -> Vec<Key> {
+        let is_read = |record: &&Record| record.is_get() && record.failure().is_none() && record.sent >= time;
+        let read: HashSet<Key> = self.records.iter().filter(is_read).map(|record| record.key).collect();
+        self.keys_written().into_iter().filter(|key| !read.contains(key)).collect()
     }
-
-    pub fn load(path: &Path) -> Result<History> {
-        let load = || {
-            let mut reader = Reader::new(BufReader::new(File::open(path)?))?;
-            let mut history = History::new(reader.dataset);
-            while let Some(batch) = reader.next_batch()? {
-                history.records.extend(batch);
-            }
-            anyhow::Ok(history)
-        };
-        load().with_context(|| format!("cannot read {}", path.display()))
-    }
-}
-
-pub struct Writer<W>(W);
-
-impl<W: Write> Writer<W> {
-    pub fn new(mut sink: W, dataset: &Dataset) -> Result<Writer<W>> {
-        sink.write_all(HEADER)?;
-        write_frame(&mut sink, dataset)?;
-        Ok(Writer(sink))
-    }
-
-    pub fn write(&mut self, records: &[Record]) -> Result<()> {
-        for batch in records.chunks(BATCH_RECORDS_MAX) {
-            write_frame(&mut self.0, batch)?;
-        }
-        Ok(self.0.flush()?)
-    }
-}
-
-pub struct Reader<R> {
-    pub dataset: Dataset,
-    source: R,
-}
-
-impl<R: Read> Reader<R> {
-    pub fn new(mut source: R) -> Result<Reader<R>> {
-        let mut header = Vec::new();
-        source.by_ref().take(HEADER.len() as u64).read_to_end(&mut header)?;
-        ensure!(header == HEADER, "not a history in this version's format");
-        let dataset = read_frame(&mut source)?.context("the history ends before its data set")?;
-        Ok(Reader { dataset, source })
-    }
-
-    pub fn next_batch(&mut self) -> Result<Option<Vec<Record>>> {
-        read_frame(&mut self.source)
-    }
-}
-
-fn write_frame<T: Serialize + ?Sized>(sink: &mut impl Write, item: &T) -> Result<()> {
-    let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
-    encoder.write_all(&postcard::to_stdvec(item)?)?;
-    let body = encoder.finish()?;
-    Ok(sink.write_all(&[&(body.len() as u32).to_le_bytes()[..], &body].concat())?)
-}
-
-fn read_frame<T: DeserializeOwned>(source: &mut impl Read) -> Result<Option<T>> {
-    let mut len = [0; 4];
-    match source.read_exact(&mut len) {
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
-        other => other?,
-    }
-    let len = u32::from_le_bytes(len);
-    ensure!(u64::from(len) <= FRAME_LEN_MAX, "a frame is damaged");
-    let mut body = vec![0; len as usize];
-    source.read_exact(&mut body).context("the last frame is cut short")?;
-    let mut plain = Vec::new();
-    GzDecoder::new(&body[..]).take(FRAME_LEN_MAX).read_to_end(&mut plain).context("a frame is damaged")?;
-    Ok(Some(postcard::from_bytes(&plain).context("a frame is damaged")?))
 }

@@ -16,8 +16,13 @@
 //! # anyhow::Ok(())
 //! ```
 
+pub mod archive;
+pub mod bench;
 pub mod check;
+pub mod churn;
+pub mod cli;
 pub mod clock;
+pub mod collect;
 pub mod dataset;
 pub mod history;
 pub mod http;
@@ -32,5 +37,6 @@ pub use dataset::{Dataset, Key, WriteId};
 pub use history::{Action, Failure, History, Outcome, Record};
 pub use load::{Load, LoadOptions, Protocol, preload, read_back, run_script};
 pub use ring::{NodeSpec, Ring, RingOptions};
+pub use summary::Summary;
 pub use targets::{Endpoint, Targets};
 pub use workload::{Generator, Intent, Request, Workload};

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Zipf;
+use serde::{Deserialize, Serialize};
 
 use crate::dataset::{Key, WriteId};
 
@@ -29,7 +30,7 @@ pub enum Intent {
 }
 
 /// Shares are from 0 to 1, and skews are Zipf exponents over one ranking of the keys; 0 is uniform.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Workload {
     pub write_share: f64,
     pub get_skew: f64,

@@ -1,11 +1,13 @@
 //! Sends requests and records what came of them: open-loop load, and scripts such as a preload.
 
 mod http;
+mod plan;
 mod prober;
 mod resp;
 mod script;
 mod worker;
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::JoinHandle;
@@ -14,15 +16,19 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use crate::clock::{self, Micros, SECOND};
-use crate::dataset::{Dataset, mix};
+use crate::dataset::Dataset;
 use crate::history::{History, Record};
 use crate::targets::Targets;
-use crate::workload::{Generator, Workload};
-use prober::Prober;
-pub use script::{preload, read_back, run_script};
+use crate::workload::{Request, Workload};
+pub use plan::Plan;
+pub(crate) use prober::Prober;
+pub use script::{preload, read_back, run_script, until_answered};
 use worker::Worker;
 
 const HAND_IN_EVERY: Duration = Duration::from_millis(50);
+/// Rounded up to the timer's next millisecond, so requests that fall due within one go out together.
+const TICK: Duration = Duration::from_micros(1);
+const BURST_MAX: usize = 2000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -87,7 +93,7 @@ struct Shared {
 /// Open-loop load on threads of its own: each request is sent when it is due, whatever became of the last.
 pub struct Load {
     dataset: Dataset,
-    start: Micros,
+    plan: Plan,
     shared: Arc<Shared>,
     threads: Vec<JoinHandle<()>>,
     _prober: Prober,
@@ -96,22 +102,27 @@ pub struct Load {
 impl Load {
     /// Returns once every target has been probed.
     pub fn start(targets: &Targets, options: LoadOptions) -> Load {
-        let prober = Prober::start(targets, &options);
-        let start = options.start.unwrap_or_else(|| clock::now() + SECOND / 50);
+        let prober = Prober::start(targets, options.token.clone());
+        let plan = Plan::new(&options, options.start.unwrap_or_else(|| clock::now() + SECOND / 50));
         let shared = Arc::new(Shared::default());
         let spawn = |thread| {
             let (targets, options, shared) = (targets.clone(), options.clone(), shared.clone());
+            let schedule = plan.schedule(&options.dataset, thread);
             std::thread::spawn(move || {
-                Worker::run(targets, options, async |worker| offer(worker, thread, start, &shared).await)
+                Worker::run(targets, options, async |w| offer(w, schedule, &shared).await)
             })
         };
         let threads = (0..options.threads).map(spawn).collect();
-        Load { dataset: options.dataset, start, shared, threads, _prober: prober }
+        Load { dataset: options.dataset, plan, shared, threads, _prober: prober }
     }
 
     /// When the first request was due.
     pub fn started(&self) -> Micros {
-        self.start
+        self.plan.start
+    }
+
+    pub fn plan(&self) -> &Plan {
+        &self.plan
     }
 
     /// Takes the records finished so far. They will not be in a later result.
@@ -124,9 +135,14 @@ impl Load {
         self.threads.iter().all(JoinHandle::is_finished)
     }
 
+    /// Sends no more. Requests in flight go on.
+    pub fn cease(&self) {
+        self.shared.stop.store(true, Ordering::Relaxed);
+    }
+
     /// Sends no more, and waits for the requests in flight.
     pub fn stop(self) -> History {
-        self.shared.stop.store(true, Ordering::Relaxed);
+        self.cease();
         self.finish()
     }
 
@@ -141,37 +157,33 @@ impl Load {
 
 impl Drop for Load {
     fn drop(&mut self) {
-        self.shared.stop.store(true, Ordering::Relaxed);
+        self.cease();
     }
 }
 
-async fn offer(worker: &std::rc::Rc<Worker>, thread: usize, start: Micros, shared: &Shared) {
-    let options = &worker.options;
-    // The start is in the seed so that two loads on one data set never repeat a write.
-    let seed = mix(&[options.dataset.seed, options.generator.into(), thread as u64, start]);
-    let mut generator = Generator::new(options.workload.clone(), options.dataset.keys, seed);
-    let end = options.duration.map_or(Micros::MAX, |duration| start + clock::micros(duration));
-    // Generators that start together must not all send in the same instant.
-    let phase = f64::from(mix(&[options.generator.into()]) as u16) / 65536.0;
-    let due = |serial: usize| start.saturating_add(((serial as f64 + phase) / options.rate * 1e6) as Micros);
-    let mut serial = thread;
-    let mut handed_in = start;
+async fn offer(worker: &Rc<Worker>, schedule: impl Iterator<Item = (Micros, Request)>, shared: &Shared) {
+    let mut schedule = schedule.peekable();
+    let mut handed_in = 0;
     loop {
         let now = clock::now();
-        let offering = due(serial) < end && !shared.stop.load(Ordering::Relaxed);
-        while offering && due(serial) <= now.min(end - 1) {
-            worker.submit(generator.next_request(), due(serial));
-            serial += options.threads;
+        let stopped = shared.stop.load(Ordering::Relaxed);
+        // A generator that has fallen behind still has to read its answers.
+        for _ in 0..BURST_MAX {
+            let Some((due, request)) = schedule.next_if(|(due, _)| *due <= now && !stopped) else { break };
+            worker.submit(request, due);
         }
-        let finished = !offering && worker.in_flight() == 0;
+        let next = schedule.peek().filter(|_| !stopped).map(|(due, _)| *due);
+        let finished = next.is_none() && worker.in_flight() == 0;
         if finished || now > handed_in + clock::micros(HAND_IN_EVERY) {
             shared.batches.lock().push(worker.take_records());
             handed_in = now;
         }
-        if finished {
-            return;
+        match next {
+            _ if finished => return,
+            Some(due) if due <= now => tokio::task::yield_now().await,
+            _ => {
+                tokio::time::sleep(next.map_or(HAND_IN_EVERY, clock::until).clamp(TICK, HAND_IN_EVERY)).await
+            }
         }
-        let pause = if offering { clock::until(due(serial)) } else { HAND_IN_EVERY };
-        tokio::time::sleep(pause.clamp(Duration::from_micros(1), HAND_IN_EVERY)).await;
     }
 }

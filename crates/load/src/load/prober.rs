@@ -7,12 +7,11 @@ use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
-use super::LoadOptions;
 use crate::http;
 use crate::targets::{Endpoint, Targets};
 
 const TICK: Duration = Duration::from_millis(100);
-const UNREADY_EVERY: Duration = Duration::from_millis(200);
+const UNREADY_EVERY: Duration = Duration::from_millis(300);
 const READY_EVERY: Duration = Duration::from_secs(3);
 
 /// Probes until it is dropped.
@@ -21,10 +20,10 @@ pub struct Prober {
 }
 
 impl Prober {
-    pub fn start(targets: &Targets, options: &LoadOptions) -> Prober {
+    pub fn start(targets: &Targets, token: Option<String>) -> Prober {
         let (stop, stopped) = oneshot::channel();
         let (first_round, first_round_done) = mpsc::channel::<()>();
-        let (targets, token) = (targets.clone(), options.token.clone());
+        let targets = targets.clone();
         std::thread::spawn(move || {
             http::runtime().block_on(async {
                 tokio::select! {

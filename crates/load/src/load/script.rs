@@ -22,7 +22,7 @@ const BACKOFF: Duration = Duration::from_millis(100);
 /// Sends each request once, [`LoadOptions::window`] at a time and in no set order.
 /// To choose the entry node, pass `Targets::new([endpoint])`.
 pub fn run_script(targets: &Targets, options: &LoadOptions, requests: &[Request]) -> History {
-    let _prober = Prober::start(targets, options);
+    let _prober = Prober::start(targets, options.token.clone());
     let next = AtomicUsize::new(0);
     let records = std::thread::scope(|scope| {
         let work = || Worker::run(targets.clone(), options.clone(), async |w| play(w, requests, &next).await);
@@ -54,7 +54,8 @@ pub fn read_back(
     until_answered(targets, options, keys, Intent::Get)
 }
 
-fn until_answered(
+/// Sends one request for each key over the Redis protocol, and again for those that failed.
+pub fn until_answered(
     targets: &Targets,
     options: &LoadOptions,
     keys: impl IntoIterator<Item = Key>,

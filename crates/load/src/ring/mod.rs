@@ -3,6 +3,7 @@
 mod observe;
 mod process;
 pub mod status;
+mod usage;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
@@ -17,6 +18,7 @@ pub use ringkeep_net::{Emulation, Wan};
 
 use crate::targets::{Endpoint, Targets};
 pub use process::{NodeSpec, Process, Signal};
+pub use usage::Usage;
 
 const SEEDS: usize = 3;
 const JOIN_LIMIT: Duration = Duration::from_secs(120);
@@ -46,6 +48,8 @@ pub struct RingOptions {
     pub env: Vec<(String, String)>,
     /// Lists for `taskset -c`, given to the nodes in turn.
     pub cpus: Vec<String>,
+    /// A file to keep the node list in, for generators in other processes.
+    pub node_list: Option<PathBuf>,
 }
 
 impl RingOptions {
@@ -61,6 +65,7 @@ impl RingOptions {
             args: Vec::new(),
             env: Vec::new(),
             cpus: Vec::new(),
+            node_list: None,
         }
     }
 }
@@ -173,7 +178,7 @@ impl Ring {
         let node = &mut self.nodes[node];
         (node.process, node.dismissed) = (Some(node.spec.spawn()?), false);
         self.targets.add(node.spec.endpoint);
-        Ok(())
+        self.publish()
     }
 
     pub fn restart_at_new_address(&mut self, node: usize) -> Result<()> {
@@ -190,11 +195,13 @@ impl Ring {
     /// Signals them all before it waits for any.
     pub fn kill_all(&mut self, nodes: &[usize]) {
         for &node in nodes {
-            if let Node { spec, process: Some(process), .. } = &mut self.nodes[node] {
+            if let Node { spec, process: Some(_), .. } = &self.nodes[node] {
                 self.targets.mark_killed(spec.endpoint);
-                process.signal(Signal::KILL);
             }
         }
+        // A generator must find the mark by the time that its connection breaks.
+        let _ = self.publish();
+        nodes.iter().for_each(|&node| self.signal(node, Signal::KILL));
         nodes.iter().for_each(|&node| self.nodes[node].process = None);
     }
 
@@ -291,6 +298,11 @@ impl Ring {
     fn dismiss(&mut self, node: usize) {
         self.nodes[node].dismissed = true;
         self.targets.remove(self.nodes[node].spec.endpoint);
+        let _ = self.publish();
+    }
+
+    fn publish(&self) -> Result<()> {
+        self.options.node_list.as_ref().map_or(Ok(()), |path| self.targets.save(path))
     }
 
     fn emulation_path(&self) -> PathBuf {

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use rand::seq::IndexedRandom;
 
 use super::Ring;
@@ -30,12 +30,16 @@ impl Ring {
         self.members().choose(&mut rand::rng()).copied().context("no node is running")
     }
 
-    /// Fails, with its log, if a node has exited unasked, or has failed when asked to stop.
+    /// Fails, with its log, if a node has exited unasked, or has failed when asked to stop. That node is
+    /// then no longer a member.
     pub fn ensure_no_crash(&mut self) -> Result<()> {
-        for (index, node) in self.nodes.iter_mut().enumerate() {
-            if let Some(status) = node.process.as_mut().and_then(|process| process.exit_status()) {
-                let expected = node.dismissed && status.success();
-                ensure!(expected, "node {index} ended by itself, {status}:\n{}", node.spec.log_tail());
+        for index in self.all() {
+            let node = &mut self.nodes[index];
+            let exit = node.process.as_mut().and_then(|process| process.exit_status());
+            if let Some(status) = exit.filter(|status| !(node.dismissed && status.success())) {
+                node.process = None;
+                self.dismiss(index);
+                bail!("node {index} ended by itself, {status}:\n{}", self.nodes[index].spec.log_tail());
             }
         }
         Ok(())

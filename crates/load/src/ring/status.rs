@@ -24,8 +24,10 @@ pub struct Range {
     pub start: String,
     pub end: String,
     pub keys: u64,
-    pub digest: serde_json::Value,
+    pub bytes: u64,
+    pub digest: String,
     pub settled: bool,
+    pub members: Vec<Peer>,
 }
 
 impl Range {

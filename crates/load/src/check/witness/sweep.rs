@@ -40,6 +40,7 @@ pub struct Sweep<'a> {
     ops: &'a [Op],
     chains: &'a Chains,
     initial: State,
+    has_conditions: bool,
     now: i64,
     at: Checkpoint,
     /// A rank to sort by, a time and a write.
@@ -63,8 +64,21 @@ impl<'a> Sweep<'a> {
             puts: Vec::new(),
             placed_count: 0,
         };
+        let has_conditions =
+            ops.iter().any(|op| !matches!((op.test, op.set), (Test::Any, _) | (Test::Is(_), None)));
         let (is_placed, rng) = (vec![false; ops.len()], Xoshiro256PlusPlus::seed_from_u64(0));
-        Sweep { ops, chains, initial, now: i64::MIN, at, placed: Vec::new(), is_placed, exploring: 0.0, rng }
+        Sweep {
+            ops,
+            chains,
+            initial,
+            has_conditions,
+            now: i64::MIN,
+            at,
+            placed: Vec::new(),
+            is_placed,
+            exploring: 0.0,
+            rng,
+        }
     }
 
     pub fn state(&self) -> State {
@@ -101,6 +115,8 @@ impl<'a> Sweep<'a> {
         match self.ops[write] {
             Op { set: Some(None), .. } => self.at.deletes.push(write),
             Op { set: Some(value), .. } if self.chains.of(value).writer != Some(write) => {}
+            // Only conditions ever call for a put that nothing is known to have read.
+            _ if !self.has_conditions => {}
             Op { test: Test::Is(None), .. } => self.at.creates.push(write),
             _ => self.at.puts.push(write),
         }

@@ -1,0 +1,96 @@
+//! A key's owner is killed under load, several times over.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Args;
+use serde_json::{Value, json};
+
+use super::spread;
+use super::trial::{SETTLE_LIMIT, Setup, Shape, Trial};
+use crate::cli::values;
+use crate::clock::{self, Micros, SECOND};
+use crate::summary::Figures;
+use crate::{Key, LoadOptions, Record, Workload, ring};
+
+const PROBE_KEYS: usize = 50;
+const PROBE_RATE: f64 = 200.0;
+const BEFORE_KILL: Duration = Duration::from_secs(4);
+
+#[derive(Args)]
+pub struct Failover {
+    /// 500 nodes on the emulated internet, and not 16 on loopback at 10,000 requests a second
+    #[arg(long)]
+    wan: bool,
+    #[arg(long, default_value = "5", value_parser = values::count)]
+    kills: usize,
+    #[command(flatten)]
+    setup: Setup,
+}
+
+impl Failover {
+    pub fn run(self) -> Result<Value> {
+        let shape = match self.wan {
+            true => Shape { emulation: Some(ring::wan()), seconds: 12, ..Shape::default() },
+            false => Shape { nodes: 16, rate: Some(10_000.0), seconds: 8, ..Shape::default() },
+        };
+        self.setup.run(shape, |trial| {
+            let kills = (0..self.kills).map(|_| kill_an_owner(trial)).collect::<Result<Vec<_>>>()?;
+            let over_kills =
+                |name: &str| spread(kills.iter().map(|kill| kill[name].as_f64().unwrap_or(f64::INFINITY)));
+            Ok(json!({
+                "wan": self.wan,
+                "writes_resumed_ms": over_kills("writes_resumed_ms"),
+                "get_wait_max_ms": over_kills("get_wait_max_ms"),
+                "get_wait_max_before_ms": over_kills("get_wait_max_before_ms"),
+                "kills": kills,
+            }))
+        })
+    }
+}
+
+/// Some of the owner's keys are only read, and others only written.
+fn kill_an_owner(trial: &mut Trial) -> Result<Value> {
+    let victim = trial.ring.any_member()?;
+    let keys = trial.fill(&trial.range_of(victim)?, 2 * PROBE_KEYS)?;
+    let probe = |keys: &[Key], write_share, generator| {
+        let workload = Workload { write_share, ranking: Some(keys.into()), ..Workload::uniform() };
+        trial.start(LoadOptions {
+            workload,
+            rate: PROBE_RATE,
+            threads: 1,
+            generator,
+            ..trial.options.clone()
+        })
+    };
+    let (gets, writes) = (probe(&keys[..PROBE_KEYS], 0.0, 1), probe(&keys[PROBE_KEYS..], 1.0, 2));
+    let background = trial.start(trial.options.clone());
+    trial.watch(BEFORE_KILL, None)?;
+    let killed = trial.note(&format!("kill node {victim}"));
+    trial.ring.kill(victim);
+    let dead = clock::now();
+    trial.watch(trial.seconds, None)?;
+    [&gets, &writes, &background].iter().for_each(|load| load.cease());
+    let (gets, writes) = (trial.stop(gets).records, trial.stop(writes).records);
+    let background = trial.figures(background, killed);
+
+    let host = trial.ring.nodes[victim].spec.host.clone();
+    trial.ring.add(&host)?;
+    trial.ring.wait_ready(SETTLE_LIMIT)?;
+    trial.ring.wait_whole(SETTLE_LIMIT)?;
+    trial.read_back(keys)?;
+
+    let resumed =
+        writes.iter().filter(|write| write.sent > dead && write.failure().is_none()).map(Record::done).min();
+    let in_flight_from: Micros = killed - SECOND;
+    let (after, writes) = (Figures::of(&gets, in_flight_from..).gets, Figures::of(&writes, in_flight_from..));
+    Ok(json!({
+        "writes_resumed_ms": resumed.map(|done| (done - killed) / 1000),
+        "write_wait_max_ms": writes.writes.max_ms,
+        "write_failures": writes.failures,
+        "get_wait_max_ms": after.max_ms,
+        "get_wait_max_before_ms": Figures::of(&gets, ..in_flight_from).gets.max_ms,
+        "gets_failed": after.failed,
+        "other_keys": background.all,
+    }))
+}

@@ -1,0 +1,164 @@
+//! How long full-sized ranges take to move, after a leave and after a crash.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use serde_json::{Value, json};
+
+use super::spread;
+use super::trial::{SETTLE_LIMIT, Setup, Shape, Trial};
+use crate::cli::values;
+use crate::clock::{self, Micros};
+use crate::ring::status::Range;
+use crate::{LoadOptions, Workload, ring};
+
+/// Loopback has no cap unless one is given.
+const USUAL_UPLOAD: &[&str] = &["--max-upload", "8"];
+const COPY_LIMIT: Duration = Duration::from_secs(3600);
+
+/// One range is filled, and its owner leaves. `--seconds` of load come before that.
+#[derive(Args)]
+pub struct Handoff {
+    #[arg(long, default_value = "100000", value_parser = values::count)]
+    range_keys: usize,
+    /// Run on the emulated internet
+    #[arg(long)]
+    wan: bool,
+    #[command(flatten)]
+    setup: Setup,
+}
+
+impl Handoff {
+    pub fn run(self) -> Result<Value> {
+        let emulation = self.wan.then(ring::wan);
+        let shape = Shape {
+            nodes: 16,
+            keys: 1,
+            rate: Some(100.0),
+            seconds: 5,
+            node_args: USUAL_UPLOAD,
+            emulation,
+            ..Shape::default()
+        };
+        self.setup.run(shape, |trial| {
+            let owner = trial.ring.any_member()?;
+            let keys = trial.fill(&trial.range_of(owner)?, self.range_keys)?;
+            trial.ring.wait_whole(SETTLE_LIMIT)?;
+            let range = trial.range_of(owner)?;
+            let workload = Workload {
+                write_share: 0.5,
+                delete_share: 0.1,
+                ranking: Some(keys[..].into()),
+                ..Workload::uniform()
+            };
+            let load = trial.start(LoadOptions { workload, ..trial.options.clone() });
+            trial.watch(trial.seconds, None)?;
+            let left = trial.note(&format!("leave node {owner}"));
+            trial.ring.leave(owner)?;
+            let moves = follow(trial, owner, vec![range.clone()], left)?;
+            trial.ring.wait_exit(owner, COPY_LIMIT)?;
+            let exited = trial.note("exited");
+            let waits = trial.figures(load, left);
+            trial.read_back(keys)?;
+            Ok(json!({
+                "keys": range.keys,
+                "bytes": range.bytes,
+                "handoff_s": moves[0].full_copy_s,
+                "exited_after_s": clock::seconds(exited - left),
+                "waits": waits,
+            }))
+        })
+    }
+}
+
+/// The owner of the longest range is killed. The default records make 100,000 in the mean range.
+#[derive(Args)]
+pub struct Repair {
+    /// Run on the emulated internet
+    #[arg(long)]
+    wan: bool,
+    #[command(flatten)]
+    setup: Setup,
+}
+
+impl Repair {
+    pub fn run(self) -> Result<Value> {
+        let emulation = self.wan.then(ring::wan);
+        let shape = Shape {
+            nodes: 16,
+            keys: 1_600_000,
+            seconds: 5,
+            node_args: USUAL_UPLOAD,
+            emulation,
+            ..Shape::default()
+        };
+        self.setup.run(shape, |trial| {
+            trial.ring.wait_whole(SETTLE_LIMIT)?;
+            let sized = |node| Ok((trial.range_of(node)?.keys, node));
+            let sizes = trial.ring.members().into_iter().map(sized).collect::<Result<Vec<_>>>()?;
+            let (longest, victim) = sizes.into_iter().max().context("no node is running")?;
+            let load = trial.start(trial.options.clone());
+            trial.watch(trial.seconds, None)?;
+            let ranges = trial.ring.status(victim)?.ranges;
+            let killed = trial.note(&format!("kill node {victim}"));
+            trial.ring.kill(victim);
+            let moves = follow(trial, victim, ranges, killed)?;
+            let waits = trial.figures(load, killed);
+            trial.read_back(trial.history.keys_written())?;
+            Ok(json!({
+                "new_roster_s": spread(moves.iter().filter_map(|range| range.new_roster_s)),
+                "full_copy_s": spread(moves.iter().filter_map(|range| range.full_copy_s)),
+                "longest_range_keys": longest,
+                "ranges": moves,
+                "waits": waits,
+            }))
+        })
+    }
+}
+
+#[derive(serde::Serialize)]
+struct Move {
+    keys: u64,
+    bytes: u64,
+    /// Until some member has a roster without the node that went.
+    new_roster_s: Option<f64>,
+    /// Until the full count of nodes have the range settled, on such a roster.
+    full_copy_s: Option<f64>,
+}
+
+/// Polls every node until each of the ranges that `gone` held is whole without it.
+fn follow(trial: &mut Trial, gone: usize, ranges: Vec<Range>, since: Micros) -> Result<Vec<Move>> {
+    let (gone, replicas) = (trial.ring.nodes[gone].spec.peer, usize::from(trial.ring.options.replicas));
+    ensure!(
+        trial.hosts > replicas,
+        "the ring needs more hosts than replicas, or there is nowhere to copy to"
+    );
+    let begin =
+        |range: &Range| Move { keys: range.keys, bytes: range.bytes, new_roster_s: None, full_copy_s: None };
+    let mut moves: Vec<Move> = ranges.iter().map(begin).collect();
+    trial.measuring(|trial| {
+        trial.ring.wait_until(COPY_LIMIT, |ring| {
+            let statuses = ring.members().into_iter().filter_map(|node| ring.status(node).ok());
+            let mut held: Vec<Range> = statuses.flat_map(|status| status.ranges).collect();
+            held.retain(|copy| {
+                !copy.members.is_empty() && copy.members.iter().all(|member| member.addr != gone)
+            });
+            let elapsed = clock::seconds(clock::now() - since);
+            for (range, times) in ranges.iter().zip(&mut moves) {
+                let copies = || held.iter().filter(|copy| copy.contains(&range.end));
+                if copies().next().is_some() {
+                    times.new_roster_s.get_or_insert(elapsed);
+                }
+                if copies().filter(|copy| copy.settled).count() >= replicas {
+                    times.full_copy_s.get_or_insert(elapsed);
+                }
+            }
+            let left = moves.iter().filter(|times| times.full_copy_s.is_none()).count();
+            ensure!(left == 0, "{left} ranges lack a copy");
+            Ok(())
+        })
+    })?;
+    trial.note("copied");
+    Ok(moves)
+}

@@ -1,0 +1,309 @@
+//! What every benchmark shares: its ring, its history, and the report of how it was run.
+
+use std::fmt::Write as _;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use ringkeep_core::Id;
+use serde_json::{Value, json};
+
+use super::RATE_PER_NODE;
+use crate::churn::{self, Churn};
+use crate::cli::values;
+use crate::clock::{self, Micros};
+use crate::load::until_answered;
+use crate::ring::Emulation;
+use crate::ring::status::Range;
+use crate::summary::{FINE, Figures};
+use crate::{
+    Dataset, History, Intent, Key, Load, LoadOptions, Protocol, Ring, RingOptions, Summary, Workload,
+};
+
+pub const SETTLE_LIMIT: Duration = Duration::from_secs(300);
+pub const WARM_UP: Duration = Duration::from_secs(10);
+const CHOSEN_KEYS_FROM: Key = 1 << 50;
+
+/// Where one of these is not given, the benchmark has its own default, which its report shows.
+#[derive(Args)]
+pub struct Setup {
+    /// The ringkeep program [default: the one beside this one]
+    #[arg(long, value_name = "FILE")]
+    binary: Option<PathBuf>,
+    /// Where to make a folder for the ring. It must be on a real disk, and is removed unless the run fails
+    #[arg(long, default_value = "target")]
+    dir: PathBuf,
+    /// Keep the folder, with the logs, the history, each second's figures and the events
+    #[arg(long)]
+    keep: bool,
+    #[arg(long, value_parser = values::count)]
+    nodes: Option<usize>,
+    #[arg(long, value_parser = values::count)]
+    hosts: Option<usize>,
+    #[arg(long)]
+    replicas: Option<u8>,
+    /// Records to preload
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..1 << 40))]
+    keys: Option<u64>,
+    /// Bytes in a value: one length, or a range
+    #[arg(long, value_parser = values::value_len)]
+    value_len: Option<values::ValueLen>,
+    /// Requests a second
+    #[arg(long, value_parser = values::rate)]
+    rate: Option<f64>,
+    /// How long to measure
+    #[arg(long, value_parser = values::seconds)]
+    seconds: Option<Duration>,
+    #[arg(long, value_enum)]
+    protocol: Option<Protocol>,
+    /// Names the keys and values [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Passed to every `ringkeep node`
+    #[arg(last = true)]
+    node_args: Vec<String>,
+}
+
+/// A benchmark's defaults.
+pub struct Shape {
+    pub nodes: usize,
+    /// By default, one for each node.
+    pub hosts: Option<usize>,
+    pub replicas: u8,
+    pub keys: u64,
+    /// By default, 200 to 800.
+    pub value_len: Option<usize>,
+    /// By default, [`RATE_PER_NODE`] for each node.
+    pub rate: Option<f64>,
+    pub seconds: u64,
+    pub protocol: Protocol,
+    pub emulation: Option<Emulation>,
+    pub cpus: Option<String>,
+    pub node_args: &'static [&'static str],
+}
+
+impl Default for Shape {
+    fn default() -> Shape {
+        Shape {
+            nodes: 500,
+            hosts: None,
+            replicas: 7,
+            keys: 50_000,
+            value_len: None,
+            rate: None,
+            seconds: 60,
+            protocol: Protocol::Http,
+            emulation: None,
+            cpus: None,
+            node_args: &[],
+        }
+    }
+}
+
+pub struct Trial {
+    pub ring: Ring,
+    pub hosts: usize,
+    /// For `catalog`, with no end.
+    pub options: LoadOptions,
+    /// How long to measure.
+    pub seconds: Duration,
+    pub history: History,
+    began: Micros,
+    events: String,
+    /// For each measurement, the share of the machine's CPU time that anything used.
+    busy: Vec<f64>,
+}
+
+impl Setup {
+    /// Forms and preloads a ring, runs `measure`, and checks all that it added to the history.
+    pub fn run(&self, shape: Shape, measure: impl FnOnce(&mut Trial) -> Result<Value>) -> Result<Value> {
+        let make = || {
+            std::fs::create_dir_all(&self.dir)
+                .and_then(|()| tempfile::TempDir::with_prefix_in("bench-", &self.dir))
+        };
+        let mut dir = make().with_context(|| format!("cannot make a folder in {}", self.dir.display()))?;
+        let report = self.run_in(dir.path().to_owned(), shape, measure);
+        if self.keep || !report.as_ref().is_ok_and(|report| report["passed"] == true) {
+            dir.disable_cleanup(true);
+            eprintln!("kept {}", dir.path().display());
+        }
+        report
+    }
+
+    fn run_in(
+        &self,
+        dir: PathBuf,
+        shape: Shape,
+        measure: impl FnOnce(&mut Trial) -> Result<Value>,
+    ) -> Result<Value> {
+        let nodes = self.nodes.unwrap_or(shape.nodes);
+        let hosts = self.hosts.or(shape.hosts).unwrap_or(nodes).min(nodes);
+        let dataset =
+            Dataset::new(self.seed.unwrap_or(rand::random::<u32>().into()), self.keys.unwrap_or(shape.keys));
+        let dataset = shape.value_len.map_or(dataset, |len| dataset.with_value_len(len));
+        let dataset = self.value_len.map_or(dataset, |len| len.apply(dataset));
+        let rate = self.rate.or(shape.rate).unwrap_or(RATE_PER_NODE * nodes as f64);
+        let options = LoadOptions {
+            protocol: self.protocol.unwrap_or(shape.protocol),
+            threads: 2,
+            window: if shape.emulation.is_some() { 8 * nodes } else { 2048 },
+            ..LoadOptions::new(dataset, Workload::catalog(), rate)
+        };
+        let ring_options = RingOptions {
+            replicas: self.replicas.unwrap_or(shape.replicas),
+            emulation: shape.emulation,
+            cpus: shape.cpus.into_iter().collect(),
+            args: shape
+                .node_args
+                .iter()
+                .map(|arg| arg.to_string())
+                .chain(self.node_args.iter().cloned())
+                .collect(),
+            ..RingOptions::new(values::binary(&self.binary)?, dir)
+        };
+        let (began, busy_before) =
+            (clock::now(), busy_during(|| std::thread::sleep(Duration::from_millis(500))).1);
+        eprintln!("starting {nodes} nodes in {}", ring_options.dir.display());
+        let mut trial = Trial {
+            ring: Ring::start(ring_options, nodes, hosts)?,
+            hosts,
+            seconds: self.seconds.unwrap_or(Duration::from_secs(shape.seconds)),
+            history: History::new(dataset),
+            options,
+            began,
+            events: String::new(),
+            busy: Vec::new(),
+        };
+        trial.ring.wait_whole(SETTLE_LIMIT)?;
+        let formed = trial.note("formed");
+        trial.history = crate::preload(&trial.ring.targets(), &trial.options, 0..dataset.keys)?;
+        let preloaded = trial.note("preloaded");
+        let figures = measure(&mut trial).and_then(|figures| trial.ring.ensure_no_crash().map(|()| figures));
+        trial.ring.kill_all(&trial.ring.members());
+        let verdict = crate::check(&trial.history, Duration::ZERO);
+        eprintln!("{verdict}");
+        let passed = verdict.passed() && figures.as_ref().is_ok_and(|figures| figures["passed"] != false);
+        if self.keep || !passed {
+            trial.save()?;
+        }
+        let mut report = figures?;
+        report["passed"] = passed.into();
+        report["check"] = verdict.to_json();
+        report["setup"] = json!({
+            "nodes": nodes,
+            "hosts": hosts,
+            "replicas": trial.ring.options.replicas,
+            "dataset": dataset,
+            "rate": rate,
+            "seconds": trial.seconds.as_secs_f64(),
+            "protocol": trial.options.protocol,
+            "forming_s": clock::seconds(formed - began).round(),
+            "preload_s": clock::seconds(preloaded - formed).round(),
+            "machine_busy_percent": { "before": busy_before, "during": super::spread(trial.busy) },
+        });
+        Ok(report)
+    }
+}
+
+impl Trial {
+    /// Returns the time.
+    pub fn note(&mut self, event: &str) -> Micros {
+        let now = clock::now();
+        eprintln!("{:7.1} s  {event}", clock::seconds(now - self.began));
+        let _ = writeln!(self.events, "{:.3} {event}", clock::seconds(now));
+        now
+    }
+
+    pub fn start(&self, options: LoadOptions) -> Load {
+        Load::start(&self.ring.targets(), options)
+    }
+
+    /// Stops a load, keeps its records for the check, and returns a copy.
+    pub fn stop(&mut self, load: Load) -> History {
+        let history = load.stop();
+        self.history.extend(history.clone());
+        history
+    }
+
+    /// Stops a load, and gives the figures of its requests that were due from this time on.
+    pub fn figures(&mut self, load: Load, from: Micros) -> Figures {
+        Figures::of(&self.stop(load).records, from..)
+    }
+
+    /// Lets time pass.
+    pub fn watch(&mut self, time: Duration, mut churn: Option<&mut Churn>) -> Result<()> {
+        let end = clock::now() + clock::micros(time);
+        self.measuring(|trial| {
+            while clock::now() < end {
+                std::thread::sleep(clock::until(end).min(churn::TICK));
+                trial.ring.ensure_no_crash()?;
+                let events = churn.as_mut().map(|churn| churn.tick(&mut trial.ring)).transpose()?;
+                events.iter().flatten().for_each(|event| _ = trial.note(event));
+            }
+            Ok(())
+        })
+    }
+
+    /// Notes how busy the machine was meanwhile.
+    pub fn measuring<T>(&mut self, work: impl FnOnce(&mut Trial) -> T) -> T {
+        let (result, busy) = busy_during(|| work(self));
+        self.busy.push(busy);
+        result
+    }
+
+    /// The range that a node owns.
+    pub fn range_of(&self, node: usize) -> Result<Range> {
+        let status = self.ring.status(node)?;
+        status
+            .ranges
+            .into_iter()
+            .find(|range| range.end == status.id)
+            .context("a node holds no range of its own")
+    }
+
+    /// Writes new keys that all fall in one range, and returns them.
+    pub fn fill(&mut self, range: &Range, count: usize) -> Result<Vec<Key>> {
+        let (start, end): (Id, Id) = (range.start.parse()?, range.end.parse()?);
+        let dataset = self.options.dataset;
+        let from = rand::random_range(CHOSEN_KEYS_FROM..2 * CHOSEN_KEYS_FROM);
+        let within = |key: &Key| Id::of_key(dataset.name(*key).as_bytes()).is_within(start, end);
+        let keys: Vec<Key> = (from..).filter(within).take(count).collect();
+        let id = self.ring.locate(self.ring.any_member()?, &dataset.name(keys[0]))?.key_id;
+        anyhow::ensure!(
+            range.contains(&id),
+            "this ringkeep hashes keys in another way than this ringkeep-load"
+        );
+        let written =
+            until_answered(&self.ring.targets(), &self.options, keys.iter().copied(), Intent::Create(1))?;
+        self.history.extend(written);
+        Ok(keys)
+    }
+
+    pub fn read_back(&mut self, keys: Vec<Key>) -> Result<()> {
+        let count = keys.len();
+        self.history.extend(crate::read_back(&self.ring.targets(), &self.options, keys)?);
+        self.note(&format!("read {count} keys back"));
+        Ok(())
+    }
+
+    fn save(&self) -> Result<()> {
+        let (dir, mut summary) = (&self.ring.options.dir, Summary::new(FINE));
+        summary.record(&self.history.records);
+        summary.save_series(&dir.join("series.jsonl"))?;
+        std::fs::write(dir.join("events"), &self.events)?;
+        self.history.save(&dir.join("history"))
+    }
+}
+
+/// The percentage of the whole machine's CPU time that was used while `work` ran.
+fn busy_during<T>(work: impl FnOnce() -> T) -> (T, f64) {
+    let sample = || {
+        let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+        let ticks: Vec<f64> =
+            stat.split_whitespace().skip(1).take(8).filter_map(|n| n.parse().ok()).collect();
+        (ticks.iter().sum::<f64>(), ticks.iter().skip(3).take(2).sum::<f64>())
+    };
+    let ((all_before, idle_before), result, (all, idle)) = (sample(), work(), sample());
+    (result, (100.0 * (1.0 - (idle - idle_before) / (all - all_before).max(1.0))).round())
+}

@@ -1,0 +1,158 @@
+//! How long requests take across an emulated internet.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Args;
+use rand::seq::IndexedRandom;
+use serde_json::{Value, json};
+
+use super::spread;
+use super::trial::{Setup, Shape, WARM_UP};
+use crate::churn::{Churn, Style};
+use crate::cli::values::{self, WorkloadName};
+use crate::clock::{self, SECOND};
+use crate::ring::{self, Emulation};
+use crate::summary::Figures;
+use crate::{LoadOptions, Workload};
+
+const ARCHIVE_KEYS: f64 = 2e9;
+const ARCHIVE_RATE: f64 = 68_000.0;
+
+#[derive(Args)]
+pub struct Wan {
+    #[arg(long, value_enum, default_value = "steady")]
+    churn: Style,
+    #[arg(long, value_enum, default_value = "catalog")]
+    workload: WorkloadName,
+    #[command(flatten)]
+    setup: Setup,
+}
+
+impl Wan {
+    pub fn run(self) -> Result<Value> {
+        let mut emulation = ring::wan();
+        self.churn.impair(&mut emulation);
+        self.setup.run(Shape { emulation: Some(emulation), seconds: 150, ..Shape::default() }, |trial| {
+            let load = trial.start(LoadOptions { workload: self.workload.into(), ..trial.options.clone() });
+            trial.watch(WARM_UP, None)?;
+            let from = trial.note("measuring");
+            let mut churn = Churn::new(self.churn, trial.options.dataset.seed);
+            trial.watch(trial.seconds / 2, Some(&mut churn))?;
+            // Steady churn takes one of 500 nodes every 144 s, and a short run must not miss it.
+            if churn.departures == 0 && self.churn != Style::None {
+                churn.depart(&mut trial.ring).map(|event| trial.note(&event));
+            }
+            trial.watch(trial.seconds / 2, Some(&mut churn))?;
+            let ring = &trial.ring;
+            let met = ring
+                .members()
+                .into_iter()
+                .filter_map(|node| ring.metric(node, "ringkeep_peer_addresses_met").ok());
+            Ok(json!({
+                "addresses_met_in_30s": spread(met),
+                "churn": self.churn,
+                "departures": churn.departures,
+                "workload": self.workload,
+                "waits": trial.figures(load, from),
+            }))
+        })
+    }
+}
+
+#[derive(Args)]
+pub struct Flat {
+    #[command(flatten)]
+    setup: Setup,
+}
+
+impl Flat {
+    pub fn run(self) -> Result<Value> {
+        let wan = ring::Wan { share: vec![1.0], round_trip_ms: vec![vec![80.0]], ..ring::Wan::default() };
+        let emulation = Some(Emulation { wan: Some(wan), ..Emulation::default() });
+        self.setup.run(Shape { nodes: 1000, seconds: 30, emulation, ..Shape::default() }, |trial| {
+            let load = trial.start(trial.options.clone());
+            trial.watch(WARM_UP, None)?;
+            let from = trial.note("measuring");
+            trial.watch(trial.seconds, None)?;
+            let members = trial.ring.members();
+            let victims: Vec<usize> =
+                members.sample(&mut rand::rng(), members.len().div_ceil(20)).copied().collect();
+            let killed = trial.note(&format!("kill {} nodes", victims.len()));
+            trial.ring.kill_all(&victims);
+            trial.watch(trial.seconds, None)?;
+            let records = trial.stop(load).records;
+            let alive = Figures::of(&records, from..killed - SECOND);
+            Ok(json!({
+                "all_alive": { "gets": alive.gets, "writes": alive.writes },
+                "after_deaths": {
+                    "gets": Figures::of(&records, killed..).gets,
+                    "writes_from_3s": Figures::of(&records, killed + 3 * SECOND..).writes,
+                },
+            }))
+        })
+    }
+}
+
+/// A ring of 500 can't take a whole archive's requests, but a hot key's few replicas get the same traffic in
+/// a ring of any size. So the hottest keys run at their full rates, over cold load scaled to the ring.
+#[derive(Args)]
+pub struct Hot {
+    #[arg(long, value_enum, default_value = "contended")]
+    workload: WorkloadName,
+    /// How many of the archive's hottest keys run at their full rates
+    #[arg(long, default_value = "3", value_parser = values::count)]
+    hot_keys: usize,
+    #[command(flatten)]
+    setup: Setup,
+}
+
+impl Hot {
+    pub fn run(self) -> Result<Value> {
+        self.setup.run(Shape { emulation: Some(ring::wan()), seconds: 30, ..Shape::default() }, |trial| {
+            let (whole, hot_keys): (Workload, _) = (self.workload.into(), self.hot_keys as u64);
+            let gets = (1.0 - whole.write_share)
+                * (1.0 - whole.missing_share)
+                * head_share(hot_keys, whole.get_skew);
+            let writes = whole.write_share * (1.0 - whole.new_share) * head_share(hot_keys, whole.write_skew);
+            let hot = Workload {
+                write_share: writes / (gets + writes),
+                missing_share: 0.0,
+                new_share: 0.0,
+                // A deleted key is answered without a value, which would be the easy case.
+                delete_share: 0.0,
+                ranking: Some((0..hot_keys).collect()),
+                ..whole.clone()
+            };
+            let rest = Some((hot_keys..trial.options.dataset.keys).collect());
+            let cold = Workload { get_skew: 0.0, write_skew: 0.0, ranking: rest, ..whole };
+            let rate = ARCHIVE_RATE * (gets + writes);
+            let cold = trial.start(LoadOptions { workload: cold, ..trial.options.clone() });
+            let hot = trial.start(LoadOptions {
+                workload: hot,
+                rate,
+                threads: 4,
+                generator: 1,
+                ..trial.options.clone()
+            });
+            trial.watch(WARM_UP.min(trial.seconds).max(Duration::from_secs(1)), None)?;
+            let from = clock::now();
+            trial.watch(trial.seconds, None)?;
+            cold.cease();
+            let (hot, cold) = (trial.figures(hot, from), trial.figures(cold, from));
+            Ok(json!({
+                "workload": self.workload,
+                "hot_rate": rate.round(),
+                "hot": { "gets": hot.gets, "writes": hot.writes, "failures": hot.failures },
+                "cold": { "gets": cold.gets, "writes": cold.writes, "failures": cold.failures },
+            }))
+        })
+    }
+}
+
+/// The share of an archive's Zipf draws that go to its first `ranks` keys.
+fn head_share(ranks: u64, skew: f64) -> f64 {
+    let sum = |ranks: u64| (1..=ranks).map(|rank| (rank as f64).powf(-skew)).sum::<f64>();
+    let tail = (ARCHIVE_KEYS.powf(1.0 - skew) - 1000.5_f64.powf(1.0 - skew)) / (1.0 - skew);
+    sum(ranks) / (sum(1000) + tail)
+}

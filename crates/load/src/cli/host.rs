@@ -1,0 +1,189 @@
+//! Runs one machine's nodes: a whole local ring, or a part of a ring on many machines.
+
+use std::fs::File;
+use std::io::Write;
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use serde_json::{Value, json};
+use tokio::signal::unix::SignalKind;
+
+use super::values;
+use crate::churn::{self, Churn, Style};
+use crate::clock::{self, Micros};
+use crate::load::Prober;
+use crate::ring::{self, Emulation, Ring, RingOptions};
+
+#[derive(Args)]
+pub struct Host {
+    /// The ringkeep program [default: the one beside this one]
+    #[arg(long, value_name = "FILE")]
+    binary: Option<PathBuf>,
+    /// A new folder, for the nodes' data and logs, the node list (`nodes`) and what happened (`events`)
+    #[arg(long)]
+    dir: PathBuf,
+    /// Join the ring that this invitation is for. Without it, a ring is founded, and DIR/invitation written
+    #[arg(long, value_name = "FILE", requires = "join")]
+    invite: Option<PathBuf>,
+    /// Peer addresses of seeds. Each node is given three of them at random
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = resolve)]
+    join: Vec<SocketAddr>,
+    /// Found the ring from this folder, which `ringkeep init` made, as node 0
+    #[arg(long, value_name = "DIR", requires = "invite")]
+    founder: Option<PathBuf>,
+    #[arg(long, default_value_t = 7, conflicts_with = "invite")]
+    replicas: u8,
+    #[arg(long, default_value = "16", value_parser = values::count)]
+    nodes: usize,
+    /// Host labels, given to the nodes in turn [default: one for each node]
+    #[arg(long = "host", value_name = "LABEL", value_delimiter = ',')]
+    labels: Vec<String>,
+    /// The address that peers reach this machine at. Client ports stay on loopback
+    #[arg(long, default_value = "127.0.0.1")]
+    ip: IpAddr,
+    /// Node i has HTTP on port P+3i, the Redis protocol on P+3i+1 and peers on P+3i+2, if those are free
+    #[arg(long, value_name = "P", default_value_t = 7400)]
+    base_port: u16,
+    /// Emulate the delays, loss and uplinks of an internet of eight regions
+    #[arg(long)]
+    wan: bool,
+    /// Spread the nodes' starts over this time
+    #[arg(long, value_name = "SECONDS", default_value = "5", value_parser = values::seconds)]
+    start_over: Duration,
+    /// none, steady or rough; with @TIME (Unix seconds or +SECONDS), from then on. May be repeated
+    #[arg(long, value_name = "STYLE[@TIME]", value_delimiter = ',', value_parser = phase)]
+    churn: Vec<(Micros, Style)>,
+    /// How many nodes join in a burst. SIGUSR1 starts one
+    #[arg(long, value_name = "NODES", default_value_t = 0)]
+    burst: usize,
+    /// Also start a burst at this time
+    #[arg(long, value_name = "TIME", value_parser = values::time)]
+    burst_at: Option<Micros>,
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = values::seconds)]
+    burst_over: Duration,
+    /// The one seed that a burst joins through [default: the first of --join, or else the oldest node here]
+    #[arg(long, value_name = "HOST:PORT", value_parser = resolve)]
+    burst_seed: Option<SocketAddr>,
+    /// Passed to every `ringkeep node`
+    #[arg(last = true)]
+    node_args: Vec<String>,
+}
+
+fn resolve(text: &str) -> Result<SocketAddr> {
+    text.to_socket_addrs()?.min().context("it has no address")
+}
+
+fn phase(text: &str) -> Result<(Micros, Style)> {
+    let (style, time) = text.split_once('@').unwrap_or((text, "0"));
+    Ok((values::time(time)?, clap::ValueEnum::from_str(style, true).map_err(anyhow::Error::msg)?))
+}
+
+/// When each of `count` nodes starts: once in each equal part of the time.
+fn stagger(count: usize, over: Duration) -> impl Iterator<Item = Micros> {
+    let now = clock::now();
+    (0..count).map(move |nth| {
+        now + clock::micros(over.mul_f64((nth as f64 + rand::random::<f64>()) / count as f64))
+    })
+}
+
+impl Host {
+    pub fn run(mut self) -> Result<Value> {
+        let (stops, bursts) =
+            (super::count_stop_signals()?, super::count_signals(&[SignalKind::user_defined1()])?);
+        let mut ring = self.open()?;
+        let mut events = File::create(self.dir.join("events"))?;
+        let mut note = |event: &str| {
+            eprintln!("{event}");
+            writeln!(
+                events,
+                "{:.3} {}",
+                clock::seconds(clock::now()),
+                event.lines().next().unwrap_or_default()
+            )
+        };
+        note("start")?;
+        // Each with its own seed, if it is part of a burst.
+        let mut starts: Vec<_> =
+            stagger(self.nodes - ring.nodes.len(), self.start_over).map(|at| (at, None)).collect();
+        let mut awaited = Some(Prober::start(&ring.targets(), None));
+        let mut churn = Churn::new(Style::None, rand::random());
+        let mut crashes = 0;
+        self.churn.sort_by_key(|(time, _)| *time);
+        while stops.load(Relaxed) == 0 {
+            std::thread::sleep(churn::TICK);
+            let now = clock::now();
+            for (_, seed) in starts.extract_if(.., |(at, _)| *at <= now) {
+                let node = ring.create(&self.label(ring.nodes.len()))?;
+                if let Some(seed) = seed {
+                    ring.nodes[node].spec.join = vec![seed];
+                }
+                ring.restart(node)?;
+            }
+            let live = ring.targets().live();
+            if awaited.take_if(|_| starts.is_empty() && live.iter().all(|(_, ready)| *ready)).is_some() {
+                note(&format!("ready {}", live.len()))?;
+            }
+            if bursts.swap(0, Relaxed) > 0 || self.burst_at.take_if(|at| *at <= now).is_some() {
+                let oldest = ring.members().first().map(|&node| ring.nodes[node].spec.peer);
+                let seed = self.burst_seed.or(self.join.first().copied()).or(oldest);
+                starts.extend(stagger(self.burst, self.burst_over).map(|at| (at, seed)));
+                awaited = Some(Prober::start(&ring.targets(), None));
+                note("burst")?;
+            }
+            for (_, style) in self.churn.extract_if(.., |(at, _)| *at <= now) {
+                churn.style = style;
+                if ring.options.emulation.as_ref().is_some_and(|emulation| emulation.watch) {
+                    ring.emulate(|emulation| style.impair(emulation))?;
+                }
+                note(&format!("churn {style:?}").to_lowercase())?;
+            }
+            churn.tick(&mut ring)?.iter().try_for_each(|event| note(event))?;
+            if let Err(error) = ring.ensure_no_crash() {
+                crashes += 1;
+                note(&format!("crash {error}"))?;
+                ensure!(!ring.members().is_empty() || !starts.is_empty(), "every node has ended");
+            }
+        }
+        Ok(
+            json!({ "passed": crashes == 0, "nodes": ring.members().len(), "departures": churn.departures, "crashes": crashes }),
+        )
+    }
+
+    fn open(&self) -> Result<Ring> {
+        let is_new = self.dir.read_dir().map_or(true, |mut entries| entries.next().is_none());
+        ensure!(is_new, "{} is not empty; give a new --dir", self.dir.display());
+        let watch = self.churn.iter().any(|(_, style)| *style == Style::Rough);
+        let network = self.wan.then(ring::wan).or(watch.then(Emulation::default));
+        let options = RingOptions {
+            replicas: self.replicas,
+            ip: self.ip,
+            base_port: self.base_port,
+            emulation: network.map(|network| Emulation { watch, ..network }),
+            args: self.node_args.clone(),
+            node_list: Some(self.dir.join("nodes")),
+            ..RingOptions::new(values::binary(&self.binary)?, &self.dir)
+        };
+        let Some(invitation) = &self.invite else { return Ring::found(options, &self.label(0)) };
+        ensure!(
+            invitation.is_file(),
+            "{} does not exist; `ringkeep invite` writes one",
+            invitation.display()
+        );
+        let mut ring = Ring::attach(options, invitation.clone(), self.join.clone())?;
+        if let Some(data) = &self.founder {
+            let node = ring.create(&self.label(0))?;
+            let spec = &mut ring.nodes[node].spec;
+            (spec.data, spec.invite, spec.join) = (data.clone(), None, Vec::new());
+            ring.restart(node)?;
+        }
+        Ok(ring)
+    }
+
+    fn label(&self, node: usize) -> String {
+        self.labels.iter().cycle().nth(node).cloned().unwrap_or_else(|| format!("{}-{node}", self.ip))
+    }
+}

@@ -1,0 +1,90 @@
+//! Values that several commands take.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+
+use crate::clock::{self, Micros};
+use crate::dataset::{Dataset, VALUE_LEN_MAX, VALUE_LEN_MIN};
+use crate::workload::Workload;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WorkloadName {
+    /// 60 gets to 8 writes; gets Zipf 0.99, writes Zipf 0.6, with new keys and deletes
+    Catalog,
+    /// `catalog` with writes at Zipf 0.99
+    Contended,
+    /// `catalog` with gets at Zipf 1.2
+    Flash,
+    /// 88% gets and 12% updates, both Zipf 0.99
+    Rivals,
+    /// Half writes, and half of those conditional
+    Conditional,
+    /// 88% gets and 12% updates, spread evenly
+    Uniform,
+}
+
+impl From<WorkloadName> for Workload {
+    fn from(name: WorkloadName) -> Workload {
+        match name {
+            WorkloadName::Catalog => Workload::catalog(),
+            WorkloadName::Contended => Workload::contended(),
+            WorkloadName::Flash => Workload::flash(),
+            WorkloadName::Rivals => Workload::rivals(),
+            WorkloadName::Conditional => Workload::conditional(),
+            WorkloadName::Uniform => Workload::uniform(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ValueLen(usize, usize);
+
+impl ValueLen {
+    pub fn apply(self, dataset: Dataset) -> Dataset {
+        Dataset { value_len_min: self.0, value_len_max: self.1, ..dataset }
+    }
+}
+
+/// `500` or `200-800`.
+pub fn value_len(text: &str) -> Result<ValueLen> {
+    let (min, max) = text.split_once('-').unwrap_or((text, text));
+    let (min, max) = (min.parse()?, max.parse()?);
+    ensure!(
+        VALUE_LEN_MIN <= min && min <= max && max <= VALUE_LEN_MAX,
+        "values are {VALUE_LEN_MIN} to {VALUE_LEN_MAX} bytes"
+    );
+    Ok(ValueLen(min, max))
+}
+
+pub fn seconds(text: &str) -> Result<Duration> {
+    let seconds: f64 = text.parse()?;
+    ensure!((0.0..1e10).contains(&seconds), "it must be a number of seconds, 0 or more");
+    Ok(Duration::from_secs_f64(seconds))
+}
+
+/// Unix seconds, or `+SECONDS` from now.
+pub fn time(text: &str) -> Result<Micros> {
+    let origin = if text.starts_with('+') { clock::now() } else { 0 };
+    Ok(origin + clock::micros(seconds(text)?))
+}
+
+pub fn rate(text: &str) -> Result<f64> {
+    let rate = text.parse()?;
+    ensure!((0.001..=1e8).contains(&rate), "it must be 0.001 to 100,000,000 requests a second");
+    Ok(rate)
+}
+
+pub fn count(text: &str) -> Result<usize> {
+    let count = text.parse()?;
+    ensure!(count > 0, "it must be 1 or more");
+    Ok(count)
+}
+
+/// The given path, or `ringkeep` beside this program.
+pub fn binary(given: &Option<PathBuf>) -> Result<PathBuf> {
+    let beside = || Ok(std::env::current_exe().context("pass --binary")?.with_file_name("ringkeep"));
+    given.clone().map_or_else(beside, Ok)
+}
