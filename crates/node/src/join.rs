@@ -1,16 +1,19 @@
-//! Choosing a new node's place on the ring.
+//! A new node's first steps: being admitted, proving reachable, and choosing its place on the ring.
 
 use std::time::Duration;
 
 use ringkeep_core::{Id, Request, Response};
-use ringkeep_net::{Identity, Invitation};
+use ringkeep_net::{Candidate, Identity, Invitation};
+use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::error::Error;
 use crate::folder::Stage;
 use crate::handle::Handle;
-use crate::runner::{Life, Link};
+use crate::life::{Life, Link};
 use crate::seeds::{self, Backoff};
+use crate::storage::Disk;
 
 /// A good place is worth only so much waiting.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -23,10 +26,30 @@ impl Life {
             self.args.invite.as_deref().ok_or_else(|| Error::NotJoined(self.args.data.clone()))?;
         let invitation = Invitation::load(invitation)?;
         Identity::create(&self.folder.identity_path(), &invitation)?;
-        let link = self.greet(!self.args.gateway).await?;
+        let mut link = self.greet(!self.args.gateway).await?;
+        if !self.args.gateway && self.args.id_choices > 1 {
+            let chosen = self.choose_key(link).await;
+            Identity::create_as(&self.folder.identity_path(), &invitation, chosen)?;
+            link = self.greet(false).await?;
+        }
         let stage = if self.args.gateway { Stage::Gateway } else { Stage::Member };
         self.folder.save(|state| state.stage = stage).map_err(Error::at(&self.args.data))?;
         Ok(link)
+    }
+
+    /// Looks at the ring as a gateway, under a key that is then thrown away.
+    async fn choose_key(&mut self, link: Link) -> Candidate {
+        let mut candidates: Vec<_> = (0..self.args.id_choices).map(|_| Candidate::new()).collect();
+        let ids: Vec<_> = candidates.iter().map(|candidate| candidate.key().id()).collect();
+        let ((ring, mut inbox), (stop, stopped)) = (Handle::new(PATIENCE), watch::channel(false));
+        let choosing = async {
+            let best = roomiest(&ring, &ids).await;
+            stop.send_replace(true);
+            best
+        };
+        let ((_, disk), best) = tokio::join!(self.boot(link, false, &mut inbox, stopped), choosing);
+        let _ = spawn_blocking(|| disk.map(Disk::close)).await;
+        candidates.swap_remove(best.unwrap_or(0))
     }
 
     async fn greet(&self, must_be_reachable: bool) -> Result<Link, Error> {
@@ -46,7 +69,7 @@ impl Life {
 }
 
 /// Which of `ids` lies farthest from any node, and so best splits a long range. `ring` is a gateway into it.
-pub async fn roomiest(ring: &Handle, ids: &[Id]) -> Option<usize> {
+async fn roomiest(ring: &Handle, ids: &[Id]) -> Option<usize> {
     let give_up = Instant::now() + PATIENCE;
     while !ring.is_ready() && Instant::now() < give_up {
         sleep(READY_POLL).await;

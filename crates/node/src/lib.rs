@@ -10,6 +10,7 @@ mod error;
 mod folder;
 mod handle;
 mod join;
+mod life;
 mod machine;
 mod report;
 mod runner;

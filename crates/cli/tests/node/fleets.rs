@@ -1,0 +1,63 @@
+use rustix::process::Signal;
+
+use crate::harness::{Place, Process, signal};
+
+fn pid(place: &Place, index: usize) -> Option<u32> {
+    let list: serde_json::Value = serde_json::from_str(&place.read("ring/nodes.json")).ok()?;
+    list[index]["pid"].as_u64().map(|pid| pid as u32)
+}
+
+fn dev(place: &Place) -> Process {
+    let dev = place.spawn(&format!("dev --nodes 4 --dir ring --base-port {}", place.base_port), "dev");
+    place.until("dev is ready", || place.read("dev.log").lines().any(|line| line.starts_with("ready")));
+    dev
+}
+
+#[test]
+fn dev_outlives_a_node_keeps_its_data_and_takes_its_nodes_with_it() {
+    let place = Place::new();
+    let mut first = dev(&place);
+    place.ok(&format!("check {}", place.at(0)));
+    place.ok(&format!("put greeting hello {}", place.at(3)));
+    signal(pid(&place, 3).unwrap(), Signal::KILL);
+    place.until("dev says so", || place.read("dev.log").contains("node 3 has stopped"));
+    assert_eq!(place.ok(&format!("get greeting {}", place.at(1))), "hello");
+    assert!(first.terminate().success());
+    assert!((0..4).all(|slot| place.status(slot).is_none()));
+
+    let second = dev(&place);
+    assert_eq!(place.ok(&format!("get greeting {}", place.at(3))), "hello");
+    drop(second);
+    place.until("the orphans have stopped", || (0..4).all(|slot| place.status(slot).is_none()));
+}
+
+#[test]
+fn dev_says_why_it_cannot_start() {
+    let place = Place::new();
+    place.fails("dev --nodes 2", "use --replicas 2");
+    place.fails("dev --base-port 65530", "lower --base-port");
+    let _taken = std::net::TcpListener::bind(("127.0.0.1", place.base_port + 5)).unwrap();
+    place.fails(&format!("dev --nodes 3 --base-port {}", place.base_port), "node 1 failed: cannot listen");
+}
+
+#[test]
+fn host_runs_its_nodes_as_one_host_and_restarts_those_that_crash() {
+    let place = Place::new();
+    place.ok("init --data ring/node0 --replicas 1");
+    place.ok("invite --data ring/node0 --out invite");
+    let line = format!(
+        "host --dir ring --nodes 3 --invite invite --listen-ip 127.0.0.1 --base-port {}",
+        place.base_port
+    );
+    let mut host = place.spawn(&line, "host");
+    place.settle(0..3);
+    assert_eq!(place.status(0).unwrap().host, place.status(2).unwrap().host);
+    let records = place.load(0, 100);
+
+    let crashed = pid(&place, 1).unwrap();
+    signal(crashed, Signal::KILL);
+    place.until("it runs again", || pid(&place, 1).is_some_and(|pid| pid != crashed));
+    place.settle(0..3);
+    assert_eq!(place.records(1), records);
+    assert!(host.terminate().success());
+}

@@ -1,0 +1,58 @@
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use crate::harness::Place;
+
+#[test]
+fn keys_are_private_and_never_overwritten() {
+    let place = Place::founded(1);
+    for file in ["node0", "node0/authority.key", "node0/node.key", "invite"] {
+        assert_eq!(fs::metadata(place.path(file)).unwrap().permissions().mode() & 0o077, 0, "{file}");
+    }
+    place.fails("init --data node0", "is not empty");
+    place.fails("invite --data node0 --out node0/authority.key", "is not an invitation");
+}
+
+#[test]
+fn a_folder_takes_one_process_but_invitations_can_still_be_written() {
+    let place = Place::founded(1);
+    let _ring = place.ring(1);
+    place.fails(&place.node_line(0, 1), "in use by another ringkeep process");
+    place.ok("invite --data node0 --out another");
+}
+
+#[test]
+fn folders_that_are_not_this_nodes_are_refused() {
+    let place = Place::founded(1);
+    place.fails("node --data wiped", "--invite FILE and --join ADDR");
+    assert!(!place.path("wiped").exists());
+
+    fs::create_dir(place.path("node1")).unwrap();
+    fs::write(place.path("node1/thesis.txt"), "").unwrap();
+    place.fails(&place.node_line(1, 1), "not a node's");
+
+    place.ok("init --data node2");
+    place.fails(&place.node_line(2, 2), "belongs to another ring");
+
+    fs::write(place.path("node0/state.json"), r#"{"format": 2}"#).unwrap();
+    place.fails(&place.node_line(0, 0), "has disk format 2");
+}
+
+#[test]
+fn flags_beat_the_environment_which_beats_the_file() {
+    let place = Place::new();
+    fs::write(place.path("node.toml"), "data = 'file'\nmax_upload = 0.5\ngateway = true").unwrap();
+    let complaint = |flags: &str, data: Option<&str>| {
+        let mut command = place.command(&format!("node --config node.toml {flags}"));
+        String::from_utf8(command.envs(data.map(|data| ("RINGKEEP_DATA", data))).output().unwrap().stderr)
+            .unwrap()
+    };
+    assert!(complaint("", None).contains("file has not joined"));
+    assert!(complaint("", Some("environment")).contains("environment has not joined"));
+    assert!(complaint("--data flag", Some("environment")).contains("flag has not joined"));
+
+    fs::write(place.path("node.toml"), "data = 'file'\nmax-uplaod = 1").unwrap();
+    place.fails("node --config node.toml", "\"max-uplaod\" is not a flag");
+    fs::write(place.path("node.toml"), "data = 'file'\nmax-disk = 20").unwrap();
+    place.fails("node --config node.toml", "expected a size of at least");
+}

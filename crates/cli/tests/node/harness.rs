@@ -1,0 +1,197 @@
+//! Real `ringkeep` processes in a scratch folder.
+
+use std::fs::{self, File};
+use std::net::{TcpListener, UdpSocket};
+use std::path::PathBuf;
+use std::process::{Child, Command, ExitStatus, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use ringkeep_api::json::Status;
+use rustix::process::{Pid, Signal, kill_process};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+/// Below the ports that the kernel hands out by itself.
+const PORT_BLOCKS: std::ops::Range<u16> = 8000..10_000;
+const BLOCK_LEN: u16 = 32;
+
+pub struct Place {
+    folder: tempfile::TempDir,
+    pub base_port: u16,
+    /// The block's last port, held to keep other tests out of it.
+    _claim: TcpListener,
+}
+
+impl Place {
+    pub fn new() -> Place {
+        let is_free = |port| {
+            TcpListener::bind(("127.0.0.1", port)).is_ok() && UdpSocket::bind(("127.0.0.1", port)).is_ok()
+        };
+        let claim = |base_port: u16| {
+            let claim = TcpListener::bind(("127.0.0.1", base_port + BLOCK_LEN - 1)).ok()?;
+            (base_port..base_port + BLOCK_LEN - 1).all(is_free).then_some((base_port, claim))
+        };
+        let (base_port, _claim) = PORT_BLOCKS.step_by(BLOCK_LEN.into()).find_map(claim).expect("free ports");
+        Place { folder: tempfile::tempdir().unwrap(), base_port, _claim }
+    }
+
+    /// A ring in the folder `node0`, with the invitation `invite`.
+    pub fn founded(replicas: u8) -> Place {
+        let place = Place::new();
+        place.ok(&format!("init --data node0 --replicas {replicas}"));
+        place.ok("invite --data node0 --out invite");
+        place
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).unwrap_or_default()
+    }
+
+    pub fn command(&self, line: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_ringkeep"));
+        command.args(line.split_whitespace()).current_dir(&self.folder).stdin(Stdio::null());
+        command
+    }
+
+    pub fn run(&self, line: &str) -> Output {
+        self.command(line).output().unwrap()
+    }
+
+    #[track_caller]
+    pub fn ok(&self, line: &str) -> String {
+        let output = self.run(line);
+        assert!(output.status.success(), "{line}: {output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    /// Asserts that the command fails, and says `reason`.
+    #[track_caller]
+    pub fn fails(&self, line: &str, reason: &str) {
+        let status = self.spawn(line, "failure").wait();
+        let log = self.read("failure.log");
+        assert!(status.code() == Some(2) && log.contains(reason), "{line}: {status}: {log}");
+    }
+
+    /// Its output goes to `NAME.log`.
+    pub fn spawn(&self, line: &str, name: &str) -> Process {
+        let log = File::create(self.path(&format!("{name}.log"))).unwrap();
+        Process(self.command(line).stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap())
+    }
+
+    /// The flags for a node on the `slot`th three ports, joining through slot 0.
+    pub fn ports(&self, slot: u16) -> String {
+        let (http, seed) = (self.base_port + 3 * slot, self.base_port + 2);
+        let peer = http + 2;
+        format!("--http 127.0.0.1:{http} --resp off --listen 127.0.0.1:{peer} --join 127.0.0.1:{seed}")
+    }
+
+    pub fn node_line(&self, index: u16, slot: u16) -> String {
+        format!("node --data node{index} --host host{index} --invite invite {}", self.ports(slot))
+    }
+
+    pub fn node(&self, index: u16) -> Process {
+        self.spawn(&self.node_line(index, index), &format!("node{index}"))
+    }
+
+    pub fn ring(&self, nodes: u16) -> Vec<Process> {
+        let ring = (0..nodes).map(|index| self.node(index)).collect();
+        self.settle(0..nodes);
+        ring
+    }
+
+    /// The flag that sends a client command to a slot.
+    pub fn at(&self, slot: u16) -> String {
+        format!("--node http://127.0.0.1:{}", self.base_port + 3 * slot)
+    }
+
+    pub fn status(&self, slot: u16) -> Option<Status> {
+        serde_json::from_slice(&self.run(&format!("status --json {}", self.at(slot))).stdout).ok()
+    }
+
+    /// Waits until these slots are the whole ring, and it is in step.
+    #[track_caller]
+    pub fn settle(&self, slots: impl IntoIterator<Item = u16>) {
+        let slots: Vec<_> = slots.into_iter().collect();
+        let knows_all = |status: Status| status.ready && status.successors.len() + 1 >= slots.len();
+        self.until("every node has joined", || {
+            slots.iter().all(|&slot| self.status(slot).is_some_and(knows_all))
+        });
+        self.ok(&format!("check --wait 60 {}", self.at(slots[0])));
+    }
+
+    #[track_caller]
+    pub fn until(&self, what: &str, mut holds: impl FnMut() -> bool) {
+        let began = Instant::now();
+        while !holds() {
+            assert!(began.elapsed() < PATIENCE, "gave up waiting until {what}");
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    }
+
+    /// Stores `count` records, and returns them as `export` would.
+    pub fn load(&self, slot: u16, count: usize) -> Vec<String> {
+        let mut lines: Vec<_> =
+            (0..count).map(|n| format!(r#"{{"key":"key{n}","value":"{n:0300}"}}"#)).collect();
+        fs::write(self.path("records.jsonl"), lines.join("\n")).unwrap();
+        self.ok(&format!("import records.jsonl {}", self.at(slot)));
+        lines.sort();
+        lines
+    }
+
+    pub fn records(&self, slot: u16) -> Vec<String> {
+        let mut lines: Vec<_> =
+            self.ok(&format!("export {}", self.at(slot))).lines().map(String::from).collect();
+        lines.sort();
+        lines
+    }
+}
+
+impl Drop for Place {
+    fn drop(&mut self) {
+        for file in fs::read_dir(&self.folder).unwrap().flatten().map(|file| file.path()) {
+            if std::thread::panicking() && file.extension().is_some_and(|extension| extension == "log") {
+                eprintln!("{}:\n{}", file.display(), fs::read_to_string(&file).unwrap_or_default());
+            }
+        }
+    }
+}
+
+/// Killed with SIGKILL when dropped.
+pub struct Process(Child);
+
+impl Process {
+    pub fn pid(&self) -> u32 {
+        self.0.id()
+    }
+
+    pub fn terminate(&mut self) -> ExitStatus {
+        signal(self.pid(), Signal::TERM);
+        self.wait()
+    }
+
+    #[track_caller]
+    pub fn wait(&mut self) -> ExitStatus {
+        let began = Instant::now();
+        loop {
+            if let Some(status) = self.0.try_wait().unwrap() {
+                return status;
+            }
+            assert!(began.elapsed() < PATIENCE, "the process did not exit");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+pub fn signal(pid: u32, signal: Signal) {
+    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}

@@ -1,0 +1,7 @@
+//! The commands that run and govern nodes, tried on real processes.
+
+mod authority;
+mod fleets;
+mod folders;
+mod harness;
+mod restarts;

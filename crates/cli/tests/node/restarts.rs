@@ -1,0 +1,86 @@
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use crate::harness::Place;
+
+#[test]
+fn killing_every_node_loses_nothing() {
+    let place = Place::founded(3);
+    let ring = place.ring(4);
+    let records = place.load(1, 2000);
+    drop(ring);
+    let _ring = place.ring(4);
+    assert_eq!(place.records(2), records);
+}
+
+#[test]
+fn a_node_comes_back_at_a_new_address_after_its_seed_has_left() {
+    let place = Place::founded(3);
+    let mut ring = place.ring(4);
+    let records = place.load(1, 200);
+    place.ok(&format!("leave {}", place.at(0)));
+    assert!(ring[0].wait().success());
+    place.fails(&place.node_line(0, 0), "has left the ring");
+
+    let id = place.status(3).unwrap().id;
+    assert!(ring[3].terminate().success());
+    ring[3] = place.spawn(&place.node_line(3, 5), "moved");
+    place.settle([1, 2, 5]);
+    assert_eq!(place.status(5).unwrap().id, id);
+    assert_eq!(place.records(5), records);
+}
+
+#[test]
+fn the_scrub_finds_a_flipped_byte_and_the_founder_repairs_itself() {
+    let place = Place::founded(3);
+    let _ring = place.ring(3);
+    let records = place.load(1, 1000);
+    let before = place.status(0).unwrap();
+    place.until("a table is written", || {
+        let tables = fs::read_dir(place.path("node0/store/keyspaces/1/tables")).unwrap().flatten();
+        let mut large = tables.filter(|table| table.metadata().is_ok_and(|file| file.len() > 100_000));
+        large.any(|table| {
+            fs::File::options().write(true).open(table.path()).unwrap().write_at(b"?", 50_000).is_ok()
+        })
+    });
+    place.until("the node has started afresh", || place.status(0).is_some_and(|now| now.boot != before.boot));
+    place.settle(0..3);
+    let after = place.status(0).unwrap();
+    assert!(after.problems.iter().any(|problem| problem.contains("damaged")), "{:?}", after.problems);
+    assert_eq!(after.lineage, before.lineage);
+    assert_eq!(place.records(0), records);
+}
+
+#[test]
+fn a_founder_that_lost_its_store_does_not_found_again() {
+    let place = Place::founded(1);
+    let ring = place.ring(1);
+    place.ok(&format!("put key value {}", place.at(0)));
+    drop(ring);
+    fs::remove_dir_all(place.path("node0/store")).unwrap();
+    let _founder = place.spawn(&format!("{} --deadline 1s", place.node_line(0, 0)), "node0");
+    place.until("it runs", || place.status(0).is_some());
+    assert_eq!(place.run(&format!("get key {}", place.at(0))).status.code(), Some(2));
+}
+
+#[test]
+fn a_gateway_serves_every_key_and_holds_none() {
+    let place = Place::founded(1);
+    let _ring = place.ring(2);
+    let _gateway = place.spawn(&format!("{} --gateway", place.node_line(2, 2)), "gateway");
+    place.until("the gateway is ready", || place.status(2).is_some_and(|status| status.ready));
+    let records = place.load(2, 50);
+    assert_eq!(place.records(0), records);
+    assert!(place.status(2).unwrap().ranges.is_empty());
+}
+
+#[test]
+fn a_new_node_takes_the_middle_of_the_longest_range() {
+    let place = Place::founded(1);
+    let _founder = place.ring(1);
+    let _second = place.spawn(&format!("{} --id-choices 512", place.node_line(1, 1)), "node1");
+    place.settle(0..2);
+    let [first, second] = [0, 1].map(|slot| place.status(slot).unwrap().id.0);
+    // That all 512 candidates miss this twentieth of the ring has a chance of 4 in 10^12.
+    assert!(first.distance_to(second).abs_diff(u128::MAX / 2) < u128::MAX / 40);
+}

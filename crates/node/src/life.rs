@@ -1,0 +1,262 @@
+//! The steps of a node's life: binding a transport, booting the protocol on it, and mending the store.
+
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ringkeep_core::{Config, Contact, Failure, Intake, Lineage, Node, PeerInfo, Stop};
+use ringkeep_net::{Identity, Transport, TransportConfig};
+use tokio::sync::{mpsc, watch};
+use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::sleep;
+
+use crate::args::Args;
+use crate::driver::{Driver, Surroundings};
+use crate::error::Error;
+use crate::folder::{Folder, Stage};
+use crate::handle::Inbox;
+use crate::machine;
+use crate::report::{Board, Topic};
+use crate::seeds::{self, Backoff, Finding};
+use crate::storage::{self, Disk, Fault, IntakePolicy};
+
+const UPLOAD_DEFAULT: u64 = 1_000_000;
+/// The core gives up this much sooner than the handle, and the handle than the client, so that the more exact
+/// answer wins.
+pub const DEADLINE_MARGIN: Duration = Duration::from_millis(100);
+/// Leaves room for the raises that the core makes during a boot.
+const INCARNATIONS_A_BOOT: u64 = 1 << 10;
+const DAMAGE_REVIEW: Duration = Duration::from_secs(60);
+
+/// A transport, which is good for one boot.
+pub struct Link {
+    pub transport: Transport,
+    /// A seed that it has just greeted.
+    pub seed: Option<Contact>,
+    replicas: u8,
+    lineage: Option<Lineage>,
+    machine: u64,
+    upload_cap: Option<u64>,
+}
+
+pub struct Life {
+    pub args: Args,
+    pub folder: Folder,
+    pub board: Arc<Board>,
+    pub policy: IntakePolicy,
+}
+
+impl Life {
+    pub async fn first_link(&mut self) -> Result<Link, Error> {
+        let is_new = match self.folder.state.stage {
+            Stage::Gateway => !self.args.gateway,
+            stage => stage == Stage::Joining,
+        };
+        let link = if is_new { self.join().await? } else { self.link().await? };
+        let (id, addr) = (link.transport.contact().id(), link.transport.local_addr());
+        tracing::info!("node {id} listens for peers on {addr}");
+        Ok(link)
+    }
+
+    pub async fn link(&self) -> Result<Link, Error> {
+        let listen = seeds::resolve(&self.args.listen).await?;
+        let advertise = match &self.args.advertise {
+            Some(addr) => Some(seeds::resolve(addr).await?),
+            None => None,
+        };
+        let is_loopback = advertise.unwrap_or(listen).ip().is_loopback();
+        let upload_cap = self.args.max_upload.or((!is_loopback).then_some(UPLOAD_DEFAULT));
+        // The last boot's tasks may need a moment to let go of the port.
+        let mut attempts_left = 50;
+        loop {
+            let identity = Identity::load(&self.folder.identity_path())?;
+            let (replicas, machine) = (identity.replicas(), machine::fingerprint(identity.ring()));
+            let lineage = self.folder.state.lineage.map(Lineage).or(identity.lineage());
+            let config = TransportConfig {
+                advertise,
+                bulk_rate: upload_cap,
+                ..TransportConfig::new(identity, listen)
+            };
+            match Transport::bind(config) {
+                Ok(transport) => {
+                    return Ok(Link { transport, seed: None, replicas, lineage, machine, upload_cap });
+                }
+                Err(error) if error.kind() == ErrorKind::AddrInUse && attempts_left > 0 => attempts_left -= 1,
+                Err(cause) => return Err(Error::Listen { addr: self.args.listen.clone(), cause }),
+            }
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    fn config(&self, link: &Link) -> Config {
+        let mut contact = link.transport.contact();
+        if contact.addr.ip().is_unspecified() {
+            contact.addr.set_ip(self.folder.state.public_ip.unwrap_or(contact.addr.ip()));
+        }
+        let me = PeerInfo {
+            contact,
+            boot: link.transport.boot(),
+            incarnation: self.folder.state.boots * INCARNATIONS_A_BOOT,
+            host: self.args.host.clone().unwrap_or_else(|| format!("machine-{:012x}", link.machine >> 16)),
+            machine: self.args.host.is_none().then_some(link.machine),
+            intake: Intake::Open,
+        };
+        let defaults = Config::new(me, link.replicas, fastrand::u64(..));
+        let table_capacity = self.args.table_capacity.unwrap_or(defaults.table_capacity);
+        Config {
+            lineage: link.lineage,
+            gateway: !matches!(self.folder.state.stage, Stage::Founding | Stage::Member),
+            copy_rate: link.upload_cap,
+            // A node that is only choosing its ID has no use for a table.
+            table_capacity: if self.folder.state.stage == Stage::Joining { 0 } else { table_capacity },
+            deadline: self.args.deadline - 2 * DEADLINE_MARGIN,
+            ..defaults
+        }
+    }
+
+    /// Runs the protocol once. The disk comes back still open, since closing it may hang.
+    pub async fn boot(
+        &mut self,
+        link: Link,
+        is_after_fault: bool,
+        inbox: &mut Inbox,
+        mut stop: watch::Receiver<bool>,
+    ) -> (Stop, Option<Disk>) {
+        let config = self.config(&link);
+        let opening = self.open_store(&config, is_after_fault);
+        let (engine, mut disk) = match while_down(inbox, &mut stop, Failure::NotJoined, opening).await {
+            Some(Ok(opened)) => opened,
+            Some(Err(fault)) => return (Stop::Disk(fault.into()), None),
+            None => return (Stop::ShutDown, None),
+        };
+        self.board.clear(Topic::Stall);
+        if self.board.clear(Topic::Disk) {
+            tracing::info!("the disk works again");
+        }
+        inbox.update_report(|report| (report.boot, report.upload_cap) = (config.me.boot, link.upload_cap));
+        let (_tasks, findings) = self.start_tasks(&link, &inbox.board);
+        let Life { folder, policy, .. } = self;
+        let around = Surroundings { folder, inbox, policy, transport: &link.transport, disk: &mut disk };
+        let ended = match Driver::new(config, engine, around) {
+            Ok(driver) => driver.run(findings, stop).await,
+            Err(fault) => Stop::Disk(fault.into()),
+        };
+        (ended, Some(disk))
+    }
+
+    async fn open_store(
+        &mut self,
+        config: &Config,
+        is_after_fault: bool,
+    ) -> Result<(storage::Engine, Disk), Fault> {
+        let path = self.folder.store_path();
+        let first_roster = (self.folder.state.stage == Stage::Founding).then(|| Node::found(config));
+        let opening = spawn_blocking(move || {
+            let (engine, mut writer) = storage::open(&path, is_after_fault)?;
+            if let Some(batch) = first_roster {
+                writer.commit(batch.iter())?;
+            }
+            Ok::<_, Fault>((engine, writer))
+        });
+        let (engine, writer) = opening.await.expect("opening the store panicked")?;
+        let ip = config.me.contact.addr.ip();
+        let saved = self.folder.save(|state| {
+            state.boots += 1;
+            state.public_ip = (!ip.is_unspecified()).then_some(ip);
+            state.lineage = config.lineage.map(|lineage| lineage.0);
+            if state.stage == Stage::Founding {
+                state.stage = Stage::Member;
+            }
+        });
+        let disk = saved.and_then(|()| Disk::start(engine.clone(), writer));
+        Ok((engine, disk.map_err(|error| Fault::Failed(error.to_string()))?))
+    }
+
+    /// The tasks end when their set is dropped.
+    fn start_tasks(&self, link: &Link, board: &Arc<Board>) -> (JoinSet<()>, mpsc::Receiver<Finding>) {
+        let (mut tasks, (found, findings)) = (JoinSet::new(), mpsc::channel(4));
+        if let Some(seed) = link.seed {
+            let _ = found.try_send(Finding::Seed(seed));
+        }
+        if let Some(name) = self.args.advertise.clone().filter(|addr| addr.parse::<SocketAddr>().is_err()) {
+            tasks.spawn(seeds::follow_name(name, link.transport.contact().addr, found.clone()));
+        }
+        if !self.args.join.is_empty() {
+            let (transport, seeds) = (link.transport.clone(), self.args.join.clone());
+            tasks.spawn(seeds::keep_offering(
+                transport,
+                seeds,
+                link.seed.is_some(),
+                Arc::clone(board),
+                found,
+            ));
+        }
+        let damaged = storage::damaged_path(&self.folder.store_path());
+        if damaged.exists() {
+            tasks.spawn(discard_once_repaired(damaged, Arc::clone(board)));
+        }
+        (tasks, findings)
+    }
+
+    /// Says what is wrong, and readies the folder for another try.
+    pub async fn mend(&self, fault: &Fault, disk: Option<Disk>, backoff: &mut Backoff) {
+        let store = self.folder.store_path();
+        let is_damaged = matches!(fault, Fault::Damaged(_));
+        if is_damaged {
+            let kept = storage::damaged_path(&store);
+            let cure = "this node set its store aside and copies its ranges again; check the disk's health";
+            self.board
+                .raise(Topic::Damage, format!("{fault}; {cure} (the old store is in {})", kept.display()));
+        } else {
+            self.board.raise(Topic::Disk, format!("{fault}; this node serves nothing until the disk works"));
+        }
+        let closing = spawn_blocking(move || {
+            disk.into_iter().for_each(Disk::close);
+            if is_damaged { storage::set_aside(&store) } else { Ok(()) }
+        });
+        if let Err(fault) = closing.await.expect("closing the store panicked") {
+            self.board.raise(Topic::Disk, format!("cannot set the damaged store aside: {fault}"));
+        }
+        backoff.wait().await;
+    }
+
+    pub fn mark_left(&mut self) -> Result<(), Error> {
+        self.folder.save(|state| state.stage = Stage::Left).map_err(Error::at(&self.args.data))?;
+        tracing::info!("left the ring");
+        Ok(())
+    }
+}
+
+/// Until the node's ranges are in step again, the damaged store might hold the last copy of something.
+async fn discard_once_repaired(damaged: PathBuf, board: Arc<Board>) {
+    loop {
+        sleep(DAMAGE_REVIEW).await;
+        let Some(status) = board.report().last_status else { continue };
+        if !status.ranges.is_empty()
+            && status.ranges.iter().all(|range| range.settled && range.members.len() >= 3)
+        {
+            let _ = spawn_blocking(move || storage::remove_if_present(&damaged)).await;
+            board.clear(Topic::Damage);
+            return tracing::info!("repaired from replicas, and removed the damaged store");
+        }
+    }
+}
+
+/// Does `work` while no protocol runs, refusing requests meanwhile. `None` if told to stop first.
+pub async fn while_down<T>(
+    inbox: &mut Inbox,
+    stop: &mut watch::Receiver<bool>,
+    failure: Failure,
+    work: impl Future<Output = T>,
+) -> Option<T> {
+    let mut work = std::pin::pin!(work);
+    loop {
+        tokio::select! {
+            done = &mut work => return Some(done),
+            _ = stop.wait_for(|stop| *stop) => return None,
+            Some(command) = inbox.commands.recv() => command.refuse(failure),
+        }
+    }
+}
