@@ -1,6 +1,5 @@
 //! The steps of a node's life: binding a transport, booting the protocol on it, and mending the store.
 
-use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -68,26 +67,14 @@ impl Life {
         };
         let is_loopback = advertise.unwrap_or(listen).ip().is_loopback();
         let upload_cap = self.args.max_upload.or((!is_loopback).then_some(UPLOAD_DEFAULT));
-        // The last boot's tasks may need a moment to let go of the port.
-        let mut attempts_left = 50;
-        loop {
-            let identity = Identity::load(&self.folder.identity_path())?;
-            let (replicas, machine) = (identity.replicas(), machine::fingerprint(identity.ring()));
-            let lineage = self.folder.state.lineage.map(Lineage).or(identity.lineage());
-            let config = TransportConfig {
-                advertise,
-                bulk_rate: upload_cap,
-                ..TransportConfig::new(identity, listen)
-            };
-            match Transport::bind(config) {
-                Ok(transport) => {
-                    return Ok(Link { transport, seed: None, replicas, lineage, machine, upload_cap });
-                }
-                Err(error) if error.kind() == ErrorKind::AddrInUse && attempts_left > 0 => attempts_left -= 1,
-                Err(cause) => return Err(Error::Listen { addr: self.args.listen.clone(), cause }),
-            }
-            sleep(Duration::from_millis(10)).await;
-        }
+        let identity = Identity::load(&self.folder.identity_path())?;
+        let (replicas, machine) = (identity.replicas(), machine::fingerprint(identity.ring()));
+        let lineage = self.folder.state.lineage.map(Lineage).or(identity.lineage());
+        let config =
+            TransportConfig { advertise, bulk_rate: upload_cap, ..TransportConfig::new(identity, listen) };
+        let transport = Transport::bind(config)
+            .map_err(|cause| Error::Listen { addr: self.args.listen.clone(), cause })?;
+        Ok(Link { transport, seed: None, replicas, lineage, machine, upload_cap })
     }
 
     fn config(&self, link: &Link) -> Config {
@@ -116,7 +103,7 @@ impl Life {
         }
     }
 
-    /// Runs the protocol once. The disk comes back still open, since closing it may hang.
+    /// Runs the protocol once, and frees the port. The disk comes back still open, since closing it may hang.
     pub async fn boot(
         &mut self,
         link: Link,
@@ -126,24 +113,31 @@ impl Life {
     ) -> (Stop, Option<Disk>) {
         let config = self.config(&link);
         let opening = self.open_store(&config, is_after_fault);
-        let (engine, mut disk) = match while_down(inbox, &mut stop, Failure::NotJoined, opening).await {
-            Some(Ok(opened)) => opened,
-            Some(Err(fault)) => return (Stop::Disk(fault.into()), None),
-            None => return (Stop::ShutDown, None),
+        let ended = match while_down(inbox, &mut stop, Failure::NotJoined, opening).await {
+            Some(Ok((engine, mut disk))) => {
+                self.board.clear(Topic::Stall);
+                if self.board.clear(Topic::Disk) {
+                    tracing::info!("the disk works again");
+                }
+                inbox.update_report(|report| {
+                    (report.boot, report.upload_cap) = (config.me.boot, link.upload_cap)
+                });
+                let (mut tasks, findings) = self.start_tasks(&link, &inbox.board);
+                let Life { folder, policy, .. } = self;
+                let around =
+                    Surroundings { folder, inbox, policy, transport: &link.transport, disk: &mut disk };
+                let ended = match Driver::new(config, engine, around) {
+                    Ok(driver) => driver.run(findings, stop).await,
+                    Err(fault) => Stop::Disk(fault.into()),
+                };
+                tasks.shutdown().await;
+                (ended, Some(disk))
+            }
+            Some(Err(fault)) => (Stop::Disk(fault.into()), None),
+            None => (Stop::ShutDown, None),
         };
-        self.board.clear(Topic::Stall);
-        if self.board.clear(Topic::Disk) {
-            tracing::info!("the disk works again");
-        }
-        inbox.update_report(|report| (report.boot, report.upload_cap) = (config.me.boot, link.upload_cap));
-        let (_tasks, findings) = self.start_tasks(&link, &inbox.board);
-        let Life { folder, policy, .. } = self;
-        let around = Surroundings { folder, inbox, policy, transport: &link.transport, disk: &mut disk };
-        let ended = match Driver::new(config, engine, around) {
-            Ok(driver) => driver.run(findings, stop).await,
-            Err(fault) => Stop::Disk(fault.into()),
-        };
-        (ended, Some(disk))
+        link.transport.close().await;
+        ended
     }
 
     async fn open_store(
@@ -174,7 +168,6 @@ impl Life {
         Ok((engine, disk.map_err(|error| Fault::Failed(error.to_string()))?))
     }
 
-    /// The tasks end when their set is dropped.
     fn start_tasks(&self, link: &Link, board: &Arc<Board>) -> (JoinSet<()>, mpsc::Receiver<Finding>) {
         let (mut tasks, (found, findings)) = (JoinSet::new(), mpsc::channel(4));
         if let Some(seed) = link.seed {

@@ -43,7 +43,9 @@ fn the_scrub_finds_a_flipped_byte_and_the_founder_repairs_itself() {
             fs::File::options().write(true).open(table.path()).unwrap().write_at(b"?", 50_000).is_ok()
         })
     });
-    place.until("the node has started afresh", || place.status(0).is_some_and(|now| now.boot != before.boot));
+    place.until("the node has a new store", || {
+        place.path("node0/store.damaged").exists() && place.status(0).is_some_and(|status| status.ready)
+    });
     place.settle(0..3);
     let after = place.status(0).unwrap();
     assert!(after.problems.iter().any(|problem| problem.contains("damaged")), "{:?}", after.problems);
