@@ -31,6 +31,10 @@ pub struct Args {
     #[arg(long, env = "RINGKEEP_ADVERTISE", value_name = "ADDR", value_parser = address)]
     pub advertise: Option<String>,
 
+    /// Ask the router, by UPnP, to forward the peer port
+    #[arg(long, env = "RINGKEEP_MAP_PORT")]
+    pub map_port: bool,
+
     /// Names the failure domain: no range keeps two copies on one host [default: nodes count as one host
     /// if they share a machine or an IP address]
     #[arg(long, env = "RINGKEEP_HOST", value_name = "LABEL", value_parser = label)]

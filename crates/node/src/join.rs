@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ringkeep_core::{Id, Request, Response};
+use ringkeep_core::{Failure, Id, Request, Response};
 use ringkeep_net::{Candidate, Identity, Invitation};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
@@ -71,11 +71,14 @@ impl Life {
 /// Which of `ids` lies farthest from any node, and so best splits a long range. `ring` is a gateway into it.
 async fn roomiest(ring: &Handle, ids: &[Id]) -> Option<usize> {
     let give_up = Instant::now() + PATIENCE;
-    while !ring.is_ready() && Instant::now() < give_up {
+    let locate = |id| ring.call(Request::Locate { id, by_fingers: false });
+    // Not `is_ready`, which stays false in a ring that is still short of three hosts.
+    while timeout_at(give_up, locate(Id::MIN)).await == Ok(Err(Failure::NotJoined))
+        && Instant::now() < give_up
+    {
         sleep(READY_POLL).await;
     }
-    let lookups: Vec<_> =
-        ids.iter().map(|&id| ring.call(Request::Locate { id, by_fingers: false })).collect();
+    let lookups: Vec<_> = ids.iter().copied().map(locate).collect();
     let mut best = None;
     for (index, (&id, lookup)) in ids.iter().zip(lookups).enumerate() {
         if let Ok(Ok(Response::Located(range))) = timeout_at(give_up, lookup).await {

@@ -70,8 +70,12 @@ impl Life {
         let identity = Identity::load(&self.folder.identity_path())?;
         let (replicas, machine) = (identity.replicas(), machine::fingerprint(identity.ring()));
         let lineage = self.folder.state.lineage.map(Lineage).or(identity.lineage());
-        let config =
-            TransportConfig { advertise, bulk_rate: upload_cap, ..TransportConfig::new(identity, listen) };
+        let config = TransportConfig {
+            advertise,
+            bulk_rate: upload_cap,
+            map_port: self.args.map_port,
+            ..TransportConfig::new(identity, listen)
+        };
         let transport = Transport::bind(config)
             .map_err(|cause| Error::Listen { addr: self.args.listen.clone(), cause })?;
         Ok(Link { transport, seed: None, replicas, lineage, machine, upload_cap })
