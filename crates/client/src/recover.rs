@@ -6,6 +6,7 @@ use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use ringkeep_api::json::{Blob, LostRange, Recover, RingId};
 use ringkeep_core::{Boot, Span, codec};
 use ringkeep_net::Authority;
@@ -14,8 +15,10 @@ use serde_json::json;
 use crate::Exit;
 use crate::check::{describe_lost, walk};
 use crate::http::{Client, Request};
+use crate::progress::Progress;
 use crate::words::{self, count, note, print_json, print_lines};
 
+const RECOVERIES_AT_ONCE: usize = 8;
 /// How long recovered ranges are given to show a quorum.
 const SETTLE_TIME: Duration = Duration::from_secs(30);
 /// A recovery copies records before it answers.
@@ -82,11 +85,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         }
     }
 
-    for range in &lost {
-        let name = words::arc(range.start, range.end);
-        note(&format!("Recovering {name}."));
-        recover(&client, &authority, range).await.with_context(|| format!("can't recover {name}"))?;
-    }
+    recover(&client, &authority, &lost).await?;
     let still_lost = await_quorum(&client, &lost).await?;
     if json {
         let recovered: Vec<_> = lost.iter().filter(|range| !is_among(range, &still_lost)).collect();
@@ -126,19 +125,23 @@ fn confirm() -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn recover(client: &Client, authority: &Authority, range: &LostRange) -> anyhow::Result<()> {
-    let status: serde_json::Value = client.send(&Request::get("/v1/status")).await?.json()?;
-    let boot = status["boot"].as_str().and_then(|hex| u64::from_str_radix(hex, 16).ok());
-    let boot = Boot(boot.context("the node's status names no boot")?);
-    for span in Span::of_arc(range.start.0, range.end.0) {
-        let order = Blob(authority.sign_order(boot, &codec::encode(&span)).into());
+async fn recover(client: &Client, authority: &Authority, lost: &[LostRange]) -> anyhow::Result<()> {
+    let boot = u64::from_str_radix(&client.status().await?.boot, 16).context("the node's boot is not hex")?;
+    let spans = lost.iter().flat_map(|range| {
+        Span::of_arc(range.start.0, range.end.0).into_iter().map(move |span| (range, span))
+    });
+    let mut progress = Progress::spinner();
+    progress.update(None, format!("recovering {}", count(lost.len() as u64, "range")));
+    let recovery = async |(range, span): (&LostRange, Span)| {
+        let order = Blob(authority.sign_order(Boot(boot), &codec::encode(&span)).into());
         let request = Request::post(
             "/v1/recover",
             &Recover { first: RingId(span.first), last: RingId(span.last), order },
         );
-        client.send(&Request { patience: RECOVERY_TIME_MAX, ..request }).await?;
-    }
-    Ok(())
+        let reply = client.send(&Request { patience: RECOVERY_TIME_MAX, ..request }).await;
+        reply.map(drop).with_context(|| format!("can't recover {}", words::arc(range.start, range.end)))
+    };
+    stream::iter(spans).map(Ok).try_for_each_concurrent(RECOVERIES_AT_ONCE, recovery).await
 }
 
 /// Those of `recovered` that still have no quorum after a while.

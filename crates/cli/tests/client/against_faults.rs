@@ -1,0 +1,137 @@
+use std::fs;
+
+use ringkeep_core::Id;
+
+use crate::shell::{Ran, records, sorted, wait_until};
+use crate::stand_in::StandIn;
+
+#[test]
+fn the_last_line_of_a_key_wins_through_refusals() {
+    let (node, shell) = StandIn::start();
+    node.world().refuse_put = Some(|nth, _| nth.is_multiple_of(3).then_some(503));
+    let rows: String = (0..6000).map(|line| format!("k{},{line}\n", line % 1500)).collect();
+    shell.run_with_input("import", format!("key,value\n{rows}")).exits(0);
+    let world = node.world();
+    assert_eq!(world.records.len(), 1500);
+    for put in world.records.values() {
+        let line: usize = str::from_utf8(&put.value.0).unwrap().parse().unwrap();
+        assert!(line >= 4500 && put.key.0 == format!("k{}", line - 4500));
+    }
+}
+
+#[test]
+fn writes_with_no_known_outcome_are_sent_again() {
+    let (node, shell) = StandIn::start();
+    node.world().refuse_put = Some(|nth, _| nth.is_multiple_of(5).then_some(504));
+    shell.run_with_input("import", records("k", 2000)).exits(0).says("2,000 records");
+    assert_eq!(node.world().records.len(), 2000);
+}
+
+#[test]
+fn bad_lines_are_named_and_the_rest_are_stored() {
+    let (node, shell) = StandIn::start();
+    let ran = shell.run_with_input("import --json", records("a", 2) + "\n{oops\n" + &records("b", 1));
+    let summary = ran.exits(4).says("line 4 is bad").json();
+    assert_eq!((&summary["records"], &summary["bad_lines"]), (&3.into(), &1.into()));
+    assert_eq!(node.world().records.len(), 3);
+}
+
+#[test]
+fn a_killed_import_carries_on_from_its_first_unstored_record() {
+    let (node, shell) = StandIn::start();
+    shell.write("in.jsonl", records("k", 5000));
+    node.world().refuse_put = Some(|_, put| (put.key.0 == "k4000").then_some(503));
+    let import = shell.spawn("import in.jsonl --checkpoint mark");
+    wait_until("progress was saved", || {
+        fs::read_to_string(shell.path("mark")).is_ok_and(|mark| mark.contains("\"records\":4000"))
+    });
+    drop(import);
+
+    node.world().refuse_put = None;
+    node.world().puts = 0;
+    shell.run("import in.jsonl --checkpoint mark").exits(0).says("Carrying on after 4,000 records");
+    assert_eq!(node.world().records.len(), 5000);
+    assert!(node.world().puts < 1010);
+    assert!(!shell.path("mark").exists());
+}
+
+#[test]
+fn an_import_resumes_only_with_the_same_input_and_ring() {
+    let (node, shell) = StandIn::start();
+    let fail_at_the_end = |line: &str, input: &str| {
+        node.world().refuse_put = Some(|_, put| (put.key.0 == "k99").then_some(503));
+        shell.run_with_input(&format!("{line} --retry-for 1"), input).exits(2).says("gave up on line 100");
+        node.world().refuse_put = None;
+    };
+    shell.write("in.jsonl", records("k", 100));
+    fail_at_the_end("import in.jsonl", "");
+    assert_eq!(shell.run("import in.jsonl --json").exits(0).json()["resumed_after"], 99);
+
+    fail_at_the_end("import in.jsonl", "");
+    node.world().lineage += 1;
+    assert_eq!(shell.run("import in.jsonl --json").exits(0).json()["resumed_after"], 0);
+
+    fail_at_the_end("import --checkpoint mark", &records("k", 100));
+    shell.run_with_input("import --checkpoint mark", records("other", 100)).exits(2).says("--restart");
+    shell.run_with_input("import --checkpoint mark", records("k", 100)).exits(0).says("after 99 records");
+}
+
+#[test]
+fn a_failed_export_leaves_no_backup_and_carries_on_later() {
+    let (node, shell) = StandIn::start();
+    let input = records("k", 5000);
+    shell.run_with_input("import", &input).exits(0);
+    let whole = shell.run("export").exits(0).text();
+    assert_eq!(sorted(&whole), sorted(&input));
+
+    node.world().lost_from = Some(Id(u128::MAX / 2));
+    shell.run("export --out all.gz --retry-for 1").exits(2).says("not complete");
+    assert!(!shell.path("all.gz").exists());
+    node.world().lost_from = None;
+    shell.run("export --out all.gz --part 1/2").exits(2).says("another export");
+    // As if a crash had torn the last write.
+    shell.write("all.gz.partial", [fs::read(shell.path("all.gz.partial")).unwrap(), b"torn".into()].concat());
+    shell.run("export --out all.gz").exits(0).says("Carrying on after 2,");
+    assert_eq!(shell.run("import --dry-run all.gz").exits(0).text(), whole);
+}
+
+#[test]
+fn the_parts_of_an_export_add_up_to_the_whole() {
+    let (_node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 3000)).exits(0);
+    let parts = (1..=7).map(|part| {
+        shell.run(&format!("export --part {part}/7 --out part")).exits(0);
+        shell.read("part")
+    });
+    assert_eq!(parts.collect::<String>(), shell.run("export").exits(0).text());
+}
+
+#[test]
+fn a_host_label_cannot_steer_the_terminal() {
+    let (node, shell) = StandIn::start();
+    node.world().host = "a\u{1b}[2J\u{9b}\nb".into();
+    shell.run("status").exits(0).says(r"a\u{1b}[2J\u{9b}\nb");
+    let ran = shell.run("status --json").exits(0);
+    assert!(!ran.text().trim_end().contains(char::is_control));
+    assert_eq!(ran.json()["host"], node.world().host);
+}
+
+#[test]
+fn the_token_comes_from_a_file_or_the_environment() {
+    let (node, shell) = StandIn::start();
+    node.world().token = Some("sesame");
+    shell.run("status").exits(2).says("--token-file");
+    shell.write("token", "sesame\r\n");
+    shell.run("status --token-file token").exits(0);
+    Ran::of(shell.command(["status"]).env("RINGKEEP_TOKEN", "sesame")).exits(0);
+}
+
+#[test]
+fn only_a_missing_key_exits_one() {
+    let (node, shell) = StandIn::start();
+    shell.run("get k").exits(2).says("HTTP 405");
+    shell.run("put k v").exits(3);
+    drop(node);
+    shell.run("get k").exits(2).says("can't reach");
+    shell.run("put k v").exits(2);
+}

@@ -1,0 +1,141 @@
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+
+use crate::ring::{Ring, free_address};
+use crate::shell::{Ran, Shell, records, sorted, wait_until};
+
+#[test]
+fn any_key_survives_the_trip() {
+    let ring = Ring::start(3);
+    let shell = &ring.shell;
+    let run = |verb: &str, key: &[u8], value: &[&str]| {
+        Ran::of(shell.command([verb, "--"]).arg(OsStr::from_bytes(key)).args(value))
+    };
+    let keys: [&[u8]; 10] = [
+        b".",
+        b"..",
+        b"a//b",
+        b"a/b",
+        b"/a/../b/",
+        b"%2F?x#y",
+        b"-n + ",
+        b"\xff\xfe",
+        "心".as_bytes(),
+        &[b'k'; 1024],
+    ];
+    for (number, key) in keys.iter().enumerate() {
+        run("put", key, &[&number.to_string()]).exits(0);
+    }
+    for (number, key) in keys.iter().enumerate() {
+        assert_eq!(run("get", key, &[]).exits(0).text(), number.to_string());
+        run("locate", key, &[]).exits(0).says(&ringkeep_core::Id::of_key(key).to_string());
+        run("delete", key, &[]).exits(0);
+        run("get", key, &[]).exits(1);
+    }
+
+    let largest: Vec<u8> = (0..=255).cycle().take(1 << 20).collect();
+    shell.run_with_input("put big", &largest).exits(0);
+    assert!(shell.run("get big").exits(0).bytes() == largest);
+    shell.run_with_input("put big", [&largest[..], b"!"].concat()).exits(2).says("at most");
+
+    let written = shell.run("put lock me --if-absent --json").exits(0).json();
+    let version = written["version"].as_str().unwrap();
+    shell.run("put lock you --if-absent").exits(5);
+    shell.run(&format!("put lock you --if-version {version}")).exits(0);
+    shell.run(&format!("delete lock --if-version {version}")).exits(5);
+    shell.run("status").exits(0).says("Nothing needs attention");
+}
+
+/// Ends the threads that watch it, even if the test fails.
+struct StopOnDrop<'a>(&'a AtomicBool);
+
+impl Drop for StopOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+#[test]
+fn an_export_under_churn_restores_to_the_same_bytes() {
+    let mut ring = Ring::start(4);
+    let binary = "{\"key\":{\"base64\":\"/wA=\"},\"value\":{\"base64\":\"gAoN\"}}\n{\"key\":\"\\u0000\",\"value\":\"\"}\n";
+    let input = records("k", 5000) + binary;
+    ring.shell.run_with_input("import", input.clone() + &records("gone", 5)).exits(0);
+    (0..5).for_each(|number| drop(ring.shell.run(&format!("delete gone{number}")).exits(0)));
+
+    let (exporter, stop) = (Shell::new(ring.members[0].http.clone()), AtomicBool::new(false));
+    thread::scope(|scope| {
+        let _stop = StopOnDrop(&stop);
+        scope.spawn(|| {
+            while !stop.load(Ordering::Relaxed) {
+                exporter.run("export --out backup.jsonl --retry-for 60").exits(0);
+                assert!(sorted(&exporter.read("backup.jsonl")) == sorted(&input), "the export differs");
+            }
+        });
+        ring.add();
+        let mut leaver = ring.members.remove(1);
+        ring.shell.run(&format!("leave --node {}", leaver.http)).exits(0).says("has left");
+        assert!(leaver.process.0.wait().unwrap().success());
+        ring.settle();
+        ring.members.remove(1);
+        ring.add();
+        ring.settle();
+    });
+    drop(ring);
+
+    let restored = Ring::start(3);
+    let backup = exporter.read("backup.jsonl");
+    restored.shell.run_with_input("import", &backup).exits(0);
+    assert!(restored.shell.run("export").exits(0).text() == backup);
+}
+
+#[test]
+fn recover_rebuilds_what_check_says_has_no_quorum() {
+    let mut ring = Ring::start(3);
+    let input = records("k", 200);
+    ring.shell.run_with_input("import", &input).exits(0);
+    ring.settle();
+    ring.shell.run("recover --data n0 --yes").exits(0).says("Nothing was changed");
+
+    ring.members.truncate(1);
+    ring.add();
+    ring.add();
+    let shell = &ring.shell;
+    wait_until("all three ranges had no quorum", || {
+        let check = shell.run("check --json").exits(4).json();
+        let lost = check["no_quorum"].as_array().unwrap();
+        let keys: u64 = lost.iter().filter_map(|range| range["survivors"][0]["keys"].as_u64()).sum();
+        check["nodes"] == 3 && keys == 200
+    });
+    shell.run("check").exits(4).says("has no quorum").says("waits for").says("on host n1");
+    shell.run("export --retry-for 0").exits(2).says("not complete");
+
+    shell.run("recover --data n0").exits(2).says("are lost").says("nothing was changed");
+    shell.run("init --data stranger").exits(0);
+    shell.run("recover --data stranger --yes").exits(2).says("authority");
+    shell.run("recover --data n0 --yes").exits(0).says("Recovered");
+    ring.settle();
+    assert_eq!(sorted(&shell.run("export").exits(0).text()), sorted(&input));
+}
+
+#[test]
+fn tls_needs_the_right_certificate_and_skips_the_proxy_on_loopback() {
+    let http = free_address();
+    let shell = Shell::new(format!("https://{http}"));
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    shell.write("cert", made.cert.pem());
+    shell.write("key", made.signing_key.serialize_pem());
+    shell.write("other", rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap().cert.pem());
+    shell.write("token", "a-long-enough-token-for-the-test\n");
+    shell.run("init --data n0 --replicas 1").exits(0);
+    let secure = "--tls-cert cert --tls-key key --token-file token";
+    let _node =
+        shell.spawn(&format!("node --data n0 --listen {} --http {http} --resp off {secure}", free_address()));
+
+    let mut check = shell.command("check --wait 60 --ca-file cert --token-file token".split(' '));
+    Ran::of(check.env("HTTPS_PROXY", format!("http://{}", free_address()))).exits(0);
+    shell.run("status --ca-file cert").exits(2).says("--token-file");
+    shell.run("status --ca-file other --token-file token").exits(2).says("--ca-file");
+}

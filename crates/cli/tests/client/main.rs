@@ -1,0 +1,7 @@
+//! The client commands as processes: against real rings, and against a stand-in node that fails on cue.
+
+mod against_faults;
+mod against_rings;
+mod ring;
+mod shell;
+mod stand_in;

@@ -1,0 +1,113 @@
+//! A node's HTTP port over a map, which fails when a test tells it to.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use axum::extract::{DefaultBodyLimit, Query, State};
+use axum::http::{HeaderMap, StatusCode};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use ringkeep_api::json::{BatchPut, BatchReply, ListQuery, Listing, Outcome, Problem, Put, Record, RingId};
+use ringkeep_core::Id;
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+
+use crate::shell::Shell;
+
+const PAGE_LEN: usize = 40;
+
+#[derive(Default)]
+pub struct World {
+    pub records: BTreeMap<Id, Put>,
+    pub puts: usize,
+    pub pages: usize,
+    /// The status with which to refuse the nth put.
+    pub refuse_put: Option<fn(usize, &Put) -> Option<u16>>,
+    pub lost_from: Option<Id>,
+    pub lineage: u8,
+    pub host: String,
+    pub token: Option<&'static str>,
+}
+
+type Shared = Arc<Mutex<World>>;
+type Reply<T> = Result<Json<T>, (StatusCode, Json<Problem>)>;
+
+pub struct StandIn {
+    world: Shared,
+    _runtime: Runtime,
+}
+
+impl StandIn {
+    pub fn start() -> (StandIn, Shell) {
+        let world = Shared::default();
+        let routes = Router::new()
+            .route("/v1/status", get(status))
+            .route("/v1/keys", get(list))
+            .route("/v1/keys/{key}", axum::routing::put(async || refusal(504)))
+            .route("/v1/batch/put", post(put))
+            .layer(DefaultBodyLimit::max(ringkeep_api::json::BATCH_BODY_MAX))
+            .with_state(Arc::clone(&world));
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+        let shell = Shell::new(listener.local_addr().unwrap().to_string());
+        runtime.spawn(axum::serve(listener, routes).into_future());
+        (StandIn { world, _runtime: runtime }, shell)
+    }
+
+    pub fn world(&self) -> MutexGuard<'_, World> {
+        self.world.lock().unwrap()
+    }
+}
+
+fn problem(status: u16) -> Problem {
+    let code = if status == 503 { "overloaded" } else { "other" }.into();
+    Problem { status, title: String::new(), detail: format!("refused with {status}"), code }
+}
+
+fn refusal(status: u16) -> (StatusCode, Json<Problem>) {
+    (StatusCode::from_u16(status).unwrap(), Json(problem(status)))
+}
+
+async fn status(State(world): State<Shared>, headers: HeaderMap) -> Reply<Value> {
+    let world = world.lock().unwrap();
+    let sent = headers.get("authorization").and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
+    if sent != world.token {
+        return Err(refusal(401));
+    }
+    Ok(Json(json!({
+        "id": RingId(Id::MIN), "boot": "0000000000000001", "addr": "127.0.0.1:1", "host": world.host,
+        "successors": [], "ranges": [], "ready": true, "problems": [], "lineage": world.lineage.to_string(),
+        "replicas": 3, "leaving": false, "takes_ranges": true, "disk_stalled": false, "has_set_aside": false,
+        "known_peers": 3, "counters": {},
+    })))
+}
+
+async fn put(State(world): State<Shared>, Json(batch): Json<BatchPut>) -> Json<BatchReply> {
+    let mut world = world.lock().unwrap();
+    let results = batch.records.into_iter().map(|put| {
+        world.puts += 1;
+        let refused = world.refuse_put.and_then(|refuse| refuse(world.puts, &put));
+        if refused.is_none() {
+            world.records.insert(Id::of_key(&put.key.0), put);
+        }
+        Outcome { status: refused.unwrap_or(204), problem: refused.map(problem), ..Outcome::default() }
+    });
+    Json(BatchReply { results: results.collect() })
+}
+
+async fn list(State(world): State<Shared>, Query(query): Query<ListQuery>) -> Reply<Listing> {
+    let mut world = world.lock().unwrap();
+    world.pages += 1;
+    let (first, last) = (query.cursor.unwrap().0, query.last.unwrap().0);
+    if world.pages.is_multiple_of(17) || world.lost_from.is_some_and(|lost| lost <= first) {
+        return Err(refusal(503));
+    }
+    let mut found = world.records.range(first..=last);
+    let records = found.by_ref().take(PAGE_LEN).map(|(_, put)| Record {
+        key: put.key.clone(),
+        value: query.values.then(|| put.value.clone()),
+        version: String::new(),
+    });
+    Ok(Json(Listing { records: records.collect(), next: found.next().map(|(&id, _)| RingId(id)) }))
+}
