@@ -1,0 +1,44 @@
+import uuid
+from collections.abc import Iterator
+
+import pytest
+from harness import READ_TOKEN, WRITE_TOKEN, Node, Ring, dev_ring, wait_for
+
+
+@pytest.fixture(scope="session")
+def ring(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Ring]:
+    """Shared, so tests keep to their own keys and leave its members alone."""
+    with dev_ring(tmp_path_factory.mktemp("ring"), nodes=5, replicas=3) as started:
+        yield started
+
+
+@pytest.fixture
+def node(ring: Ring) -> Node:
+    return ring.nodes[0]
+
+
+@pytest.fixture
+def key() -> str:
+    return uuid.uuid4().hex
+
+
+@pytest.fixture(scope="session")
+def token_flags(tmp_path_factory: pytest.TempPathFactory) -> list[str]:
+    folder = tmp_path_factory.mktemp("tokens")
+    (folder / "write").write_text(f"an-older-token\r\n{WRITE_TOKEN}\r\n")
+    (folder / "read").write_text(READ_TOKEN)
+    return [f"--token-file={folder / 'write'}", f"--read-token-file={folder / 'read'}"]
+
+
+@pytest.fixture(scope="session")
+def small_ring(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Ring]:
+    """For tests that add nodes."""
+    with dev_ring(tmp_path_factory.mktemp("small"), nodes=3, replicas=3) as started:
+        yield started
+
+
+@pytest.fixture(scope="session")
+def locked(small_ring: Ring, token_flags: list[str]) -> Iterator[Node]:
+    with small_ring.joined("locked", *token_flags) as (node, _):
+        wait_for(node.is_ready, "the node with tokens")
+        yield node

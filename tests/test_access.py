@@ -1,0 +1,99 @@
+import os
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+import redis
+from harness import READ_TOKEN, RINGKEEP, WRITE_TOKEN, Node, Ring, free_ports, run, wait_for
+
+
+def bearer(token: str) -> dict[str, str]:
+    return {"Authorization": f"Bearer {token}"}
+
+
+@pytest.mark.parametrize(
+    "headers",
+    [
+        {"Host": "rebound.example"},
+        {"Host": "localhost.example:7400"},
+        {"Origin": "https://site.example"},
+        {"Origin": "http://localhost:3000"},
+        {"Origin": "null"},
+        {"Sec-Fetch-Site": "cross-site"},
+    ],
+    ids=str,
+)
+def test_a_tokenless_port_turns_other_sites_away(node: Node, key: str, headers: dict[str, str]) -> None:
+    batch = {"records": [{"key": key, "value": "v"}]}
+    assert node.http("POST", "/v1/batch/put", batch, headers).problem == (403, "foreign_origin")
+    assert node.http("GET", "/v1/status", None, headers).problem == (403, "foreign_origin")
+    assert node.http("GET", f"/v1/keys/{key}", None, {"Origin": node.url}).status == 404
+
+
+def test_http_on_the_redis_port_runs_nothing(node: Node, key: str) -> None:
+    with socket.create_connection(("127.0.0.1", node.resp_port)) as connection:
+        connection.sendall(f"POST / HTTP/1.1\r\nHost: localhost\r\n\r\nSET {key} v\r\n".encode())
+        assert connection.makefile("rb").read() == b"-ERR this port speaks the Redis protocol, not HTTP\r\n"
+    assert node.redis().get(key) is None
+
+
+def test_http_tokens(locked: Node, key: str) -> None:
+    path = f"/v1/keys/{key}"
+    assert locked.http("PUT", path, b"v", bearer(WRITE_TOKEN) | {"Host": "archive.example"}).status == 201
+    for private in (path, "/v1/keys", "/v1/status", "/v1/check", "/metrics"):
+        for headers in ({}, bearer(WRITE_TOKEN[:-1]), bearer("")):
+            assert locked.http("GET", private, None, headers).problem == (401, "bad_token")
+    for method, target in [("PUT", path), ("DELETE", path), ("POST", "/v1/batch/put"), ("POST", "/v1/leave")]:
+        assert locked.http(method, target, b"", bearer(READ_TOKEN)).problem == (403, "read_only")
+    batch = locked.http("POST", "/v1/batch/get", {"keys": [key]}, bearer(READ_TOKEN))
+    assert batch.json["results"][0]["value"] == "v"
+    assert {locked.http("GET", public).status for public in ("/", "/healthz", "/readyz")} == {200}
+
+
+@pytest.mark.parametrize("protocol", [2, 3])
+def test_redis_tokens(locked: Node, key: str, protocol: int) -> None:
+    assert locked.redis(password=WRITE_TOKEN, protocol=protocol).set(key, "v")
+    for password in (None, "wrong"):
+        with pytest.raises(redis.AuthenticationError):
+            locked.redis(password=password, protocol=protocol).get(key)
+    reader = locked.redis(password=READ_TOKEN, protocol=protocol)
+    for command in ("SET @ w", "DEL @", "UNLINK @", "GETDEL @", "GETSET @ w", "SETNX @ w", "DELIFEQ @ v"):
+        with pytest.raises(redis.exceptions.NoPermissionError):
+            reader.execute_command(*command.replace("@", key).split())
+    assert reader.get(key) == b"v"
+
+
+def test_tls_on_both_ports(small_ring: Ring, token_flags: list[str], tmp_path: Path, key: str) -> None:
+    cert, secret = tmp_path / "cert.pem", tmp_path / "key.pem"
+    names = ["-subj", "/CN=test", "-addext", "subjectAltName=IP:127.0.0.1"]
+    run("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-keyout", secret, "-out", cert, *names)
+    with small_ring.joined("tls", "--tls-cert", cert, "--tls-key", secret, *token_flags) as (node, process):
+        url = node.url.replace("http", "https")
+        curl = ["curl", "-sf", "--cacert", str(cert), "--oauth2-bearer", WRITE_TOKEN]
+        wait_for(lambda: subprocess.run([*curl, f"{url}/readyz"]).returncode == 0, "the node with TLS")
+        client = node.redis(ssl=True, ssl_ca_certs=str(cert), password=WRITE_TOKEN)
+        assert client.set(key, b"v" * 500_000)
+        assert client.get(key) == run(*curl, f"{url}/v1/keys/{key}") == b"v" * 500_000
+        with pytest.raises((redis.ConnectionError, redis.InvalidResponse)):
+            node.redis(password=WRITE_TOKEN).ping()
+        run(*curl, "-X", "POST", f"{url}/v1/leave")
+        assert process.wait(90) == 0
+
+
+@pytest.mark.parametrize(
+    ("environment", "complaint"),
+    [
+        ({"RINGKEEP_HTTP": "0.0.0.0:0"}, "add --token-file"),
+        ({"RINGKEEP_RESP": "[::]:0"}, "add --token-file"),
+        ({"RINGKEEP_TOKEN_FILE": os.devnull}, "it is empty"),
+        ({"RINGKEEP_TLS_CERT": os.devnull, "RINGKEEP_TLS_KEY": os.devnull}, "for TLS"),
+    ],
+)
+def test_unsafe_settings_stop_the_node(tmp_path: Path, environment: dict[str, str], complaint: str) -> None:
+    run(RINGKEEP, "init", "--data", tmp_path)
+    command = [str(RINGKEEP), "node", f"--data={tmp_path}", f"--listen=127.0.0.1:{free_ports(1)}"]
+    environment = {"RINGKEEP_HTTP": "off", "RINGKEEP_RESP": "off"} | environment
+    ended = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=30)
+    assert ended.returncode != 0
+    assert complaint in ended.stderr

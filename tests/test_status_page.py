@@ -1,0 +1,111 @@
+"""Drives the status page in Chromium. With SCREENSHOT=docs/status-page.png, also renews that picture."""
+
+import os
+import random
+import re
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from harness import READ_TOKEN, Node, dev_ring, run
+from playwright.sync_api import Browser, Page, expect, sync_playwright
+
+MARKUP = '<img src=x onerror="document.title=1">'
+QUIET = ["gpu", "quic", "background-networking", "component-update", "sync"]
+expect.set_options(timeout=20_000)
+
+
+@pytest.fixture(scope="module")
+def browser() -> Iterator[Browser]:
+    chromium = shutil.which("chromium")
+    assert chromium, "these tests need chromium on PATH"
+    with sync_playwright() as playwright:
+        flags = ["--no-first-run", *(f"--disable-{feature}" for feature in QUIET)]
+        yield playwright.chromium.launch(executable_path=chromium, args=flags)
+
+
+@pytest.fixture
+def page(browser: Browser) -> Iterator[Page]:
+    """Fails the test on any script error, or any breach of the page's content policy."""
+    errors: list[str] = []
+    with browser.new_page(viewport={"width": 1280, "height": 900}) as opened:
+        opened.on("pageerror", lambda error: errors.append(error.message))
+        opened.on("console", lambda message: errors.append(message.text))
+        yield opened
+    assert [error for error in errors if "Failed to load resource" not in error] == []
+
+
+def trace(page: Page, key: str) -> None:
+    page.get_by_label("Trace a key").fill(key)
+    page.get_by_role("button", name="Trace").click()
+    expect(page.locator("#traced")).to_contain_text(f"{key} has the ID")
+
+
+def test_markup_in_a_host_and_a_key_stays_text(page: Page, tmp_path: Path) -> None:
+    with dev_ring(tmp_path, nodes=3, replicas=7) as ring, ring.joined(MARKUP) as (node, process):
+        ring.wait_until_sound(4)
+        requested: list[str] = []
+        page.on("request", lambda request: requested.append(request.url))
+        page.goto(node.url)
+        trace(page, f"a/{MARKUP}?#")
+        for place in ("#identity", "#close-up", "#ranges", "#traced table"):
+            expect(page.locator(place)).to_contain_text(MARKUP)
+        expect(page).to_have_title(f"{MARKUP} · Ringkeep")
+        expect(page.locator("img")).to_have_count(1)
+        assert all(url.startswith(node.url) for url in requested)
+
+        process.kill()
+        expect(page.locator("#state")).to_have_text("No answer")
+
+
+def test_a_stored_page_is_downloaded_and_never_run(page: Page, node: Node, key: str) -> None:
+    node.http("PUT", f"/v1/keys/{key}.html", MARKUP.encode(), {"Content-Type": "text/html"})
+    page.goto(node.url)
+    with page.expect_download() as download:
+        page.evaluate("path => { location.href = path }", f"/v1/keys/{key}.html")
+    assert download.value.path().read_text() == MARKUP
+
+
+def test_the_page_asks_for_a_token(page: Page, locked: Node) -> None:
+    page.goto(locked.url)
+    for token, place, words in [("wrong", "#problems", "did not accept"), (READ_TOKEN, "#identity", "locked")]:
+        expect(page.locator("#dashboard")).to_be_hidden()
+        page.get_by_label("This node needs a token").fill(token)
+        page.get_by_role("button", name="Sign in").click()
+        expect(page.locator(place)).to_contain_text(words)
+    page.reload()
+    trace(page, "any")
+
+
+def test_twenty_thousand_peers_make_a_small_drawing(page: Page, node: Node) -> None:
+    ids = sorted(f"{random.getrandbits(128):032x}" for _ in range(20_000))
+    peers = [{"id": id, "addr": "192.0.2.1:7402", "host": f"home{at % 5000}"} for at, id in enumerate(ids)]
+    page.route("**/v1/peers", lambda route: route.fulfill(json={"peers": peers}))
+    page.goto(node.url)
+    expect(page.locator("#ring")).to_contain_text("20,000known nodes on 5,000 hosts")
+    assert page.locator("#ring path").count() < 200
+    box = page.locator("#ring").bounding_box()
+    assert box
+    page.locator("#ring").click(position={"x": box["width"] * 0.85, "y": box["height"] * 0.85})
+    expect(page.locator("#close-up code").first).to_have_text(re.compile("^(5f|60)"))
+
+
+def test_the_page_follows_a_busy_ring(page: Page, tmp_path: Path) -> None:
+    with dev_ring(tmp_path, nodes=12, replicas=5) as ring:
+        node = ring.nodes[0]
+        page.goto(node.url)
+        expect(page.locator("#state")).to_have_text("Ready")
+        expect(page.locator("#close-up li")).to_have_count(10)
+        picture = os.environ.get("SCREENSHOT")
+        for _ in range(100 if picture else 3):
+            for command, requests in [("set", 100), ("get", 750)]:
+                run("redis-benchmark", "-p", node.resp_port, "-t", command, "-n", requests, "-r", 10**6, "-d", 500, "-c", 4)
+            page.wait_for_timeout(400)
+        trace(page, "books/978-0-14-044913-6")
+        expect(page.locator("#traced tr")).to_have_count(5)
+        page.get_by_role("button", name="Check every node").click()
+        expect(page.locator("#checked")).to_contain_text("12 of 12 ranges were sound")
+        expect(page.locator("#waits tr").first).to_contain_text("≤")
+        if picture:
+            page.screenshot(path=picture, full_page=True)
