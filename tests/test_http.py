@@ -128,7 +128,9 @@ def test_a_listing_in_parts_has_each_record_once(ring: Ring, key: str) -> None:
     batch = {"records": [{"key": name, "value": value} for name, value in records.items()]}
     ring.nodes[0].http("POST", "/v1/batch/put", batch)
     listed: list[Any] = []
-    for node, (cursor, last) in zip(ring.nodes, [("0" * 32, "7" + "f" * 31), ("8" + "0" * 31, "f" * 32)], strict=False):
+    for node, (cursor, last) in zip(
+        ring.nodes, [("0" * 32, "7" + "f" * 31), ("8" + "0" * 31, "f" * 32)], strict=False
+    ):
         while cursor:
             page = node.http("GET", f"/v1/keys?values=true&limit=40&cursor={cursor}&last={last}").json
             assert len(page["records"]) <= 40
@@ -143,4 +145,8 @@ def test_any_node_tells_of_the_others(ring: Ring) -> None:
     assert [peer["id"] for peer in ring.nodes[0].http("GET", "/v1/peers").json["peers"]] == ids
     for index, node_id in enumerate(ids):
         status = ring.nodes[0].http("GET", f"/v1/peers/{node_id}/status").json
-        assert (status["id"], status["predecessor"]["id"], status["problems"]) == (node_id, ids[index - 1], [])
+        assert (status["id"], status["predecessor"]["id"], status["problems"]) == (
+            node_id,
+            ids[index - 1],
+            [],
+        )

@@ -69,7 +69,10 @@ def test_a_stored_page_is_downloaded_and_never_run(page: Page, node: Node, key: 
 
 def test_the_page_asks_for_a_token(page: Page, locked: Node) -> None:
     page.goto(locked.url)
-    for token, place, words in [("wrong", "#problems", "did not accept"), (READ_TOKEN, "#identity", "locked")]:
+    for token, place, words in [
+        ("wrong", "#problems", "did not accept"),
+        (READ_TOKEN, "#identity", "locked"),
+    ]:
         expect(page.locator("#dashboard")).to_be_hidden()
         page.get_by_label("This node needs a token").fill(token)
         page.get_by_role("button", name="Sign in").click()
@@ -100,7 +103,21 @@ def test_the_page_follows_a_busy_ring(page: Page, tmp_path: Path) -> None:
         picture = os.environ.get("SCREENSHOT")
         for _ in range(100 if picture else 3):
             for command, requests in [("set", 100), ("get", 750)]:
-                run("redis-benchmark", "-p", node.resp_port, "-t", command, "-n", requests, "-r", 10**6, "-d", 500, "-c", 4)
+                run(
+                    "redis-benchmark",
+                    "-p",
+                    node.resp_port,
+                    "-t",
+                    command,
+                    "-n",
+                    requests,
+                    "-r",
+                    10**6,
+                    "-d",
+                    500,
+                    "-c",
+                    4,
+                )
             page.wait_for_timeout(400)
         trace(page, "books/978-0-14-044913-6")
         expect(page.locator("#traced tr")).to_have_count(5)

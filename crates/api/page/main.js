@@ -1,7 +1,21 @@
 // Keeps the page up to date.
 
 import { getJson, hasToken, keepToken, NeedsToken, reason, request } from "./api.js";
-import { byId, cell, count, counted, duration, hostChip, html, numberCell, phaseBadge, shortId, show, size, typedIn } from "./dom.js";
+import {
+  byId,
+  cell,
+  count,
+  counted,
+  duration,
+  hostChip,
+  html,
+  numberCell,
+  phaseBadge,
+  shortId,
+  show,
+  size,
+  typedIn,
+} from "./dom.js";
 import { check, trace } from "./probes.js";
 import { drawRing, idUnder } from "./ring.js";
 import { addReading, currentRate, drawTraffic, requestRate } from "./traffic.js";
@@ -30,7 +44,12 @@ function showState(tone, words, problems) {
 function showNode(status) {
   const { ranges, process, problems } = status;
   document.title = `${status.host} · Ringkeep`;
-  show("identity", hostChip(status), html("code", "", shortId(status.id)), ` at ${status.addr} · version ${process.version}`);
+  show(
+    "identity",
+    hostChip(status),
+    html("code", "", shortId(status.id)),
+    ` at ${status.addr} · version ${process.version}`,
+  );
   if (problems.length > 0) showState("bad", "Needs attention", problems);
   else showState(status.leaving ? "busy" : "good", status.leaving ? "Leaving" : "Ready", []);
 
@@ -43,17 +62,30 @@ function showNode(status) {
     "Disk used": size(process.disk_bytes),
     "Up for": duration(process.uptime_seconds),
   };
-  show("figures", ...Object.entries(figures).map(([name, value]) => html("div", "", html("dt", "", name), html("dd", "", value))));
+  show(
+    "figures",
+    ...Object.entries(figures).map(([name, value]) =>
+      html("div", "", html("dt", "", name), html("dd", "", value)),
+    ),
+  );
 
-  const [into, out] = ["received", "sent"].map((way) => size(currentRate(`ringkeep_copy_${way}_bytes_total`)));
+  const [into, out] = ["received", "sent"].map((way) =>
+    size(currentRate(`ringkeep_copy_${way}_bytes_total`)),
+  );
   const moving = ranges.filter(({ phase }) => ["moving", "copying", "handing_over"].includes(phase)).length;
-  show("handoffs", moving ? `${counted(moving, "handoff")} in progress: ${into}/s in, ${out}/s out` : "no handoff in progress");
+  show(
+    "handoffs",
+    moving
+      ? `${counted(moving, "handoff")} in progress: ${into}/s in, ${out}/s out`
+      : "no handoff in progress",
+  );
   show("ranges", ...ranges.map(rangeRow));
 }
 
 /** @param {HeldRange} range */
 function rangeRow({ start, end, phase, owning, keys, bytes, members, waiting_for }) {
-  const awaited = waiting_for.length > 0 ? [html("span", "bad", "waits for "), ...waiting_for.map(hostChip)] : [];
+  const awaited =
+    waiting_for.length > 0 ? [html("span", "bad", "waits for "), ...waiting_for.map(hostChip)] : [];
   return html(
     "tr",
     "",

@@ -1,7 +1,18 @@
 // What the page asks of the ring only when told to: a key's trace, and the check.
 
 import { getJson } from "./api.js";
-import { cell, count, counted, duration, hostChip, html, numberCell, phaseBadge, shortId, show } from "./dom.js";
+import {
+  cell,
+  count,
+  counted,
+  duration,
+  hostChip,
+  html,
+  numberCell,
+  phaseBadge,
+  shortId,
+  show,
+} from "./dom.js";
 
 const FINDINGS_SHOWN = 20;
 const CHECK_WAIT_MS = 300_000;
@@ -34,9 +45,12 @@ async function replicaRow(peer, { key_id, owner }) {
 
 /** @param {string} key */
 export async function trace(key) {
-  if (key === "." || key === "..") throw new Error("a browser can't put this key in a path; use `ringkeep locate`");
+  if (key === "." || key === "..")
+    throw new Error("a browser can't put this key in a path; use `ringkeep locate`");
   const path = `/v1/locate/${encodeURIComponent(key)}`;
-  const [[located, direct], [, byFingers]] = await Promise.all([path, `${path}?route=fingers`].map(timedLookup));
+  const [[located, direct], [, byFingers]] = await Promise.all(
+    [path, `${path}?route=fingers`].map(timedLookup),
+  );
   const rows = await Promise.all(located.replicas.map((peer) => replicaRow(peer, located)));
   show(
     "traced",
@@ -54,7 +68,11 @@ export async function check() {
   const more = found.problem_count - shown.length;
   show(
     "checked",
-    html("span", `badge ${found.ok ? "good" : "bad"}`, found.ok ? "In step" : counted(found.problem_count, "problem")),
+    html(
+      "span",
+      `badge ${found.ok ? "good" : "bad"}`,
+      found.ok ? "In step" : counted(found.problem_count, "problem"),
+    ),
     ` At ${new Date().toLocaleTimeString()}, ${count(found.healthy_ranges)} of ${counted(found.nodes, "range")} were sound,`,
     ` with ${counted(found.keys, "record")} on ${counted(found.hosts, "host")}.`,
     ...shown.map(({ detail }) => html("p", "", detail)),

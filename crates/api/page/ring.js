@@ -1,6 +1,18 @@
 // Draws the ring, and a close-up of one stretch of it.
 
-import { count, counted, describePeer, hostChip, hostColour, html, PHASES, shortId, show, svg, tinted } from "./dom.js";
+import {
+  count,
+  counted,
+  describePeer,
+  hostChip,
+  hostColour,
+  html,
+  PHASES,
+  shortId,
+  show,
+  svg,
+  tinted,
+} from "./dom.js";
 
 const RADIUS = 190;
 /** Past this many nodes their arcs would be hairlines, so the ring shows how many lie in each sector. */
@@ -31,7 +43,9 @@ const at = (turn, radius) => Object.values(point(turn, radius)).join(" ");
 export function idUnder({ clientX, clientY, currentTarget }) {
   const { left, top, width, height } = /** @type {Element} */ (currentTarget).getBoundingClientRect();
   const turn = (Math.atan2(clientX - left - width / 2, top + height / 2 - clientY) / (2 * Math.PI) + 1) % 1;
-  return Math.floor(turn * 16 ** PREFIX_DIGITS).toString(16).padStart(PREFIX_DIGITS, "0");
+  return Math.floor(turn * 16 ** PREFIX_DIGITS)
+    .toString(16)
+    .padStart(PREFIX_DIGITS, "0");
 }
 
 /** @type {(from: number, share: number, radius: number, style: Record<string, string | number>, title: string) => SVGElement} */
@@ -107,7 +121,11 @@ export function drawRing(scene) {
     ...traceMarks(scene),
     ...(status.process.gateway ? [] : pin(status.id, "", "here", RADIUS + 22)),
     svg("text", { y: -12, class: "headline" }, count(peers.length)),
-    svg("text", { y: 22, class: "faint" }, `known node${peers.length === 1 ? "" : "s"} on ${counted(hosts, "host")}`),
+    svg(
+      "text",
+      { y: 22, class: "faint" },
+      `known node${peers.length === 1 ? "" : "s"} on ${counted(hosts, "host")}`,
+    ),
   );
   const outer = crowded ? "the nodes in each sector" : "each node's range, coloured by host";
   show("ring-note", `Outer band: ${outer}. Inner band: the ranges held here.`);
@@ -116,12 +134,21 @@ export function drawRing(scene) {
 
 /** @param {Scene} scene */
 function drawCloseUp({ status, peers, focus, traced }) {
-  const owner = Math.max(peers.findIndex((peer) => peer.id >= focus), 0);
+  const owner = Math.max(
+    peers.findIndex((peer) => peer.id >= focus),
+    0,
+  );
   const cards = Array.from({ length: Math.min(CLOSE_UP_NODES, peers.length) }, (_, step) => {
     const index = (owner + peers.length - 1 + step) % peers.length;
     const peer = peers[index];
     const share = (100 * shareOf(rangeStart(peers, index), peer.id)).toPrecision(2);
-    const card = html("li", "", hostChip(peer), html("code", "", shortId(peer.id)), html("span", "note", `${Number(share)}% of IDs`));
+    const card = html(
+      "li",
+      "",
+      hostChip(peer),
+      html("code", "", shortId(peer.id)),
+      html("span", "note", `${Number(share)}% of IDs`),
+    );
     if (peer.id === status.id) card.append(html("span", "good", "this node"));
     if (traced?.replicas.some(({ id }) => id === peer.id)) card.append(html("span", "mark", "holds the key"));
     return tinted(card, peer);

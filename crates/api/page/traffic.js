@@ -37,7 +37,8 @@ export function addReading(text) {
 }
 
 /** @param {string} series */
-export const currentRate = (series) => rate(series, readings[Math.max(readings.length - 2, 0)], readings[readings.length - 1]);
+export const currentRate = (series) =>
+  rate(series, readings[Math.max(readings.length - 2, 0)], readings[readings.length - 1]);
 
 export const requestRate = () => OPERATIONS.reduce((sum, { op }) => sum + currentRate(total(op)), 0);
 
@@ -49,7 +50,9 @@ function quantile(op, share, from, to) {
   const rank = share * growth(total(op), from, to);
   if (rank === 0) return "–";
   const prefix = `ringkeep_request_seconds_bucket{op="${op}",le="`;
-  const bucket = [...to.keys()].find((series) => series.startsWith(prefix) && growth(series, from, to) >= rank);
+  const bucket = [...to.keys()].find(
+    (series) => series.startsWith(prefix) && growth(series, from, to) >= rank,
+  );
   const bound = Number.parseFloat(bucket?.slice(prefix.length) ?? "");
   return Number.isNaN(bound) ? "over 10 s" : `≤ ${duration(bound)}`;
 }
@@ -58,7 +61,8 @@ export function drawTraffic() {
   const [first, last] = [readings[0], readings[readings.length - 1]];
   const rows = OPERATIONS.map(({ op, label, tone }) => {
     /** @param {string} outcome */
-    const ended = (outcome) => count(growth(`ringkeep_requests_total{op="${op}",outcome="${outcome}"}`, first, last));
+    const ended = (outcome) =>
+      count(growth(`ringkeep_requests_total{op="${op}",outcome="${outcome}"}`, first, last));
     const waits = [0.5, 0.99].map((share) => quantile(op, share, first, last));
     const figures = [count(rate(total(op), first, last)), ...waits, ended("refused"), ended("unknown")];
     return html("tr", "", cell(html("span", tone, "● "), label), ...figures.map(numberCell));
@@ -66,7 +70,9 @@ export function drawTraffic() {
   show("waits", ...rows);
 
   const later = readings.slice(1);
-  const rates = OPERATIONS.map(({ op }) => later.map((reading, index) => rate(total(op), readings[index], reading)));
+  const rates = OPERATIONS.map(({ op }) =>
+    later.map((reading, index) => rate(total(op), readings[index], reading)),
+  );
   const peak = Math.max(1, ...rates.flat());
   const { width, top, bottom } = CHART;
   const lines = OPERATIONS.map(({ tone }, line) => {
@@ -76,6 +82,13 @@ export function drawTraffic() {
     });
     return svg("path", { d: points.join(" "), class: tone, "stroke-width": 2 });
   });
-  const rules = [top, (top + bottom) / 2, bottom].map((y) => svg("path", { d: `M 0 ${y} H ${width}`, class: "rule" }));
-  show("rates", ...rules, svg("text", { y: 12, class: "faint" }, `${count(peak)} a second`), ...lines.reverse());
+  const rules = [top, (top + bottom) / 2, bottom].map((y) =>
+    svg("path", { d: `M 0 ${y} H ${width}`, class: "rule" }),
+  );
+  show(
+    "rates",
+    ...rules,
+    svg("text", { y: 12, class: "faint" }, `${count(peak)} a second`),
+    ...lines.reverse(),
+  );
 }
