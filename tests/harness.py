@@ -14,6 +14,8 @@ from pathlib import Path
 from typing import Any
 
 import redis
+from redis.backoff import NoBackoff
+from redis.retry import Retry
 
 ROOT = Path(__file__).resolve().parent.parent
 RINGKEEP = Path(os.environ.get("RINGKEEP", ROOT / "target/release/ringkeep")).resolve()
@@ -103,7 +105,7 @@ class Node:
             connection.close()
 
     def redis(self, **options: Any) -> Any:
-        return redis.Redis("127.0.0.1", self.resp_port, retry=None, **options)
+        return redis.Redis("127.0.0.1", self.resp_port, retry=Retry(NoBackoff(), 0), **options)
 
     def is_ready(self) -> bool:
         try:

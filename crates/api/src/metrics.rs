@@ -164,6 +164,11 @@ impl Snapshot {
             .disk_cap
             .inspect(|&cap| self.gauge("disk_cap_bytes", "The cap on the data folder.", cap as f64));
         let traffic = report.traffic;
+        self.gauge(
+            "peer_addresses_met",
+            "Distinct peer addresses in the last 30 s.",
+            traffic.addresses_met as f64,
+        );
         for (name, help, value) in [
             ("disk_syncs_total", "Batches synced to the disk.", report.syncs),
             ("peer_sent_packets_total", "Packets sent to peers.", traffic.packets_sent),
@@ -172,6 +177,11 @@ impl Snapshot {
                 "peer_rejected_packets_total",
                 "Malformed, replayed or uninvited packets.",
                 traffic.packets_rejected,
+            ),
+            (
+                "peer_dropped_packets_total",
+                "Packets lost to full queues or failed connections.",
+                traffic.packets_dropped,
             ),
             ("peer_sent_bytes_total", "Bytes sent to peers.", traffic.bytes_sent),
             ("peer_received_bytes_total", "Bytes received from peers.", traffic.bytes_received),
