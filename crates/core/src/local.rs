@@ -20,7 +20,8 @@ pub(crate) struct Local {
     pub cx: Context,
     pub disk: Disk,
     pub overlay: Overlay,
-    pub routes: Routes,
+    pub announced: Routes,
+    pub mentioned: Routes,
     /// With the batch that stores it. Until that is synced, nobody is told.
     lineage: Option<(Lineage, Barrier)>,
     /// Replies that show state which is not yet synced.
@@ -40,7 +41,8 @@ impl Local {
             cx,
             disk,
             overlay,
-            routes: Routes::default(),
+            announced: Routes::default(),
+            mentioned: Routes::default(),
             lineage,
             withheld: Vec::new(),
         };
@@ -138,9 +140,19 @@ impl Local {
         self.newest(seat).contact
     }
 
-    /// The newest roster for an ID that this node holds, or has heard of within `age_max`.
-    pub fn route(&self, id: Id, age_max: Duration) -> Option<Route> {
+    /// The newest roster for an ID that this node holds, or that a holder has announced to it. Only this is
+    /// passed on: hearsay would keep itself alive.
+    pub fn known_route(&self, id: Id) -> Option<Route> {
         let held = self.disk.slots.holding(id).map(|(span, holding)| holding.route(span));
-        self.routes.get(id, self.cx.now, age_max).into_iter().chain(held).max_by_key(|route| route.ballot)
+        self.announced.get(id, self.cx.now).into_iter().chain(held).max_by_key(|route| route.ballot)
+    }
+
+    /// As [`Local::known_route`], or a newer one that a reply has mentioned.
+    pub fn likely_route(&self, id: Id) -> Option<Route> {
+        self.mentioned
+            .get(id, self.cx.now)
+            .into_iter()
+            .chain(self.known_route(id))
+            .max_by_key(|route| route.ballot)
     }
 }

@@ -15,13 +15,12 @@ use crate::message::{
 use crate::peer::Contact;
 use crate::request::{Record, Version};
 use crate::roster::{Ballot, Roster, Stamp, Vote, fingerprint};
-use crate::routes::HINT_LIFE;
 
 pub(crate) fn handle(local: &mut Local, from: &Contact, message: ToMember) {
     match message {
         ToMember::Read(request) => read(local, from, request),
         ToMember::Accept(_) | ToMember::Sweep(_) if local.disk.is_congested() => {}
-        ToMember::Accept(request) => accept(local, from, request),
+        ToMember::Accept(request) => accept(local, from, *request),
         ToMember::Sweep(request) => sweep(local, from, request),
         ToMember::Installed { span, roster } => learn_roster(local, span, &roster),
         ToMember::Prepare { order, roster } => prepare(local, from, order, &roster),
@@ -64,7 +63,7 @@ fn read(local: &mut Local, from: &Contact, read: Read) {
             .filter(|record| record.len() <= read.len_max as usize);
     }
     if !is_assumed_right {
-        report.route = local.route(read.id, HINT_LIFE);
+        report.route = local.known_route(read.id);
     }
     local.send_synced(local.disk.key_barrier(read.id), from, ToEntry::Report(report));
 }

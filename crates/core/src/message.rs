@@ -13,7 +13,7 @@ use crate::status::Status;
 #[rustfmt::skip]
 pub enum ToMember {
     #[n(0)] Read(#[n(0)] Read),
-    #[n(1)] Accept(#[n(0)] Accept),
+    #[n(1)] Accept(#[n(0)] Box<Accept>),
     #[n(2)] Sweep(#[n(0)] Sweep),
     /// Says that a roster has been installed. A member adopts it; a former one learns that it is out.
     #[n(3)] Installed { #[n(0)] span: Span, #[n(1)] roster: Roster },

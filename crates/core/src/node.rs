@@ -203,7 +203,8 @@ impl Node {
         if now >= self.tidy_at {
             self.tidy_at = now + TIDY_INTERVAL;
             self.local.disk.tidy();
-            self.local.routes.tidy(now);
+            self.local.announced.tidy(now);
+            self.local.mentioned.tidy(now);
             self.owner.tidy(&mut self.local);
         }
         if !self.is_disk_stalled && self.syncing_since.is_some_and(|since| now - since > SYNC_TIME_MAX) {

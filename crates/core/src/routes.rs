@@ -9,10 +9,8 @@ use crate::message::Route;
 use crate::roster::{Ballot, Roster};
 use crate::time::{Time, secs};
 
-/// How long a route is used for this node's own requests. A leaving node lingers for longer.
+/// How long a route is believed. Holders announce more often, and a leaving node lingers for longer.
 pub(crate) const ROUTE_LIFE: Duration = secs(3);
-/// How long one is passed on to others, who have nothing better.
-pub(crate) const HINT_LIFE: Duration = secs(15);
 const ROUTES_MAX: usize = 4096;
 
 #[derive(Clone, PartialEq, Eq)]
@@ -45,13 +43,15 @@ impl Routes {
         self.0.extend(kept);
     }
 
-    pub fn get(&self, id: Id, now: Time, age_max: Duration) -> Option<Route> {
-        let (range, heard) = self.0.get_key_value(&id).filter(|(_, heard)| now - heard.at < age_max)?;
+    pub fn get(&self, id: Id, now: Time) -> Option<Route> {
+        let (range, heard) = self.0.get_key_value(&id).filter(|(_, heard)| now - heard.at < ROUTE_LIFE)?;
         Some(Route { span: range.into(), roster: heard.roster.clone(), ballot: heard.ballot })
     }
 
     pub fn tidy(&mut self, now: Time) {
-        self.0 =
-            std::mem::take(&mut self.0).into_iter().filter(|(_, heard)| now - heard.at < HINT_LIFE).collect();
+        self.0 = std::mem::take(&mut self.0)
+            .into_iter()
+            .filter(|(_, heard)| now - heard.at < ROUTE_LIFE)
+            .collect();
     }
 }

@@ -14,7 +14,6 @@ use crate::message::{Command, Read, Report, Route, Submit, ToMember, ToOwner};
 use crate::overlay::Neighbourhood;
 use crate::peer::{Boot, Peer, Sender};
 use crate::roster::{Vote, Votes};
-use crate::routes::ROUTE_LIFE;
 use crate::time::{Time, ms, secs};
 
 /// A node heard this lately is taken to be there still. On one network, checking costs nothing.
@@ -34,6 +33,7 @@ pub(super) struct Errand {
     /// The run that refused the last attempt. It is not asked again before the next round.
     refuser: Option<Id>,
     rounds: u32,
+    canvasses: u32,
     retry_at: Time,
 }
 
@@ -91,12 +91,13 @@ impl Errand {
             vouched: None,
             refuser: None,
             rounds: 0,
+            canvasses: 0,
             retry_at: Time(0),
         }
     }
 
     fn likely_owner(&self, local: &Local) -> Option<Target> {
-        match local.route(self.id, ROUTE_LIFE) {
+        match local.likely_route(self.id) {
             Some(route) => Some(Target::owner_of(local, &route)),
             None => likely_members(local, &local.overlay.guess(&local.cx, self.id)?).first().map(Target::of),
         }
@@ -139,7 +140,8 @@ impl Errand {
     /// Asks the members who the owner is. If it has been silent, that also makes them check on it.
     fn canvass(&mut self, local: &mut Local, tag: u64, owner_silent: bool) {
         let has_hint = self.search.recall(local, self.id);
-        if !has_hint || self.rounds % 4 == 3 {
+        self.canvasses += 1;
+        if !has_hint || self.canvasses.is_multiple_of(2) {
             self.search.look_up(local, tag, self.id);
         }
         for index in 0..self.search.nodes.len() {
@@ -228,7 +230,7 @@ impl Errand {
         if let Some(successor) = found.as_ref().and_then(|around| around.successors.first())
             && self.attempt.is_none()
             && self.refuser.is_none()
-            && local.route(self.id, ROUTE_LIFE).is_none()
+            && local.likely_route(self.id).is_none()
         {
             return Progress::Ready(Target::of(successor));
         }
@@ -285,7 +287,7 @@ impl Errand {
         }
         self.rounds += 1;
         // An owner that is heard from but slow is most likely overloaded, and needs no canvass on top.
-        if is_silent || self.rounds % 4 == 0 {
+        if is_silent || self.rounds.is_multiple_of(4) {
             self.canvass(local, tag, true);
         }
         self.submit(local, tag, open_from);

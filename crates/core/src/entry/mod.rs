@@ -273,7 +273,7 @@ impl Entry {
     fn handle_report(&mut self, local: &mut Local, from: &Sender, report: Report) {
         let tag = report.tag;
         if let Some(route) = &report.route {
-            local.routes.learn(route, local.cx.now);
+            local.mentioned.learn(route, local.cx.now);
         }
         if let Some(get) = self.gets.get_mut(&tag) {
             let progress = get.handle_report(local, from, report);
@@ -297,7 +297,7 @@ impl Entry {
             Outcome::Page(page) => self.finish_errand(local, serial, Ok(Response::Page(page))),
             Outcome::Lost => self.abandon(local, serial),
             Outcome::Refused(route) => {
-                route.iter().for_each(|route| local.routes.learn(route, local.cx.now));
+                route.iter().for_each(|route| local.mentioned.learn(route, local.cx.now));
                 let progress = errand.handle_refusal(local, serial);
                 self.advance_errand(local, serial, progress);
             }

@@ -8,7 +8,6 @@ use crate::message::Route;
 use crate::overlay::Neighbourhood;
 use crate::peer::{Contact, Intake, Peer, place};
 use crate::roster::fingerprint;
-use crate::routes::ROUTE_LIFE;
 
 /// More nodes than this are never asked for one key, whatever they say of each other.
 const ASKED_MAX: usize = 48;
@@ -59,7 +58,7 @@ impl Search {
 
     /// Adds the members that this node's memory suggests, and returns whether there were any.
     pub fn recall(&mut self, local: &Local, id: Id) -> bool {
-        if let Some(route) = local.route(id, ROUTE_LIFE) {
+        if let Some(route) = local.likely_route(id) {
             self.add_route(local, &route);
         } else if let Some(around) = local.overlay.guess(&local.cx, id) {
             self.add(likely_members(local, &around).iter().map(|peer| peer.contact));

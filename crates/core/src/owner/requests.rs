@@ -16,7 +16,6 @@ use crate::message::{Accept, Command, Outcome, ReceiptOrder, Submit, ToEntry, To
 use crate::peer::Sender;
 use crate::request::{Change, Page, Record, Version, Written};
 use crate::roster::{Ballot, Roster, Vote, Votes};
-use crate::routes::HINT_LIFE;
 use crate::time::{Time, ms, secs};
 
 /// A request that has waited this long is refused, while that can still be said.
@@ -104,7 +103,7 @@ impl Requests {
     }
 
     fn refuse(&mut self, local: &mut Local, client: Client, id: Id) {
-        self.answer(local, client, Outcome::Refused(local.route(id, HINT_LIFE)));
+        self.answer(local, client, Outcome::Refused(local.known_route(id)));
     }
 
     /// Runs a job under the claim on its key, or makes it wait for that claim, or refuses it.
@@ -162,7 +161,7 @@ impl Requests {
                 // At once, as this makes it the tip.
                 member::accept(local, &follower.peer.contact, accept.clone());
             } else {
-                local.cx.send(&follower.peer.contact, ToMember::Accept(accept.clone()));
+                local.cx.send(&follower.peer.contact, ToMember::Accept(accept.clone().into()));
             }
         }
         let now = local.cx.now;
@@ -260,7 +259,7 @@ impl Requests {
             {
                 timeout = timeout.max(local.cx.links.timeout(seat.id()));
                 let to = local.latest(seat).contact;
-                local.cx.send(&to, ToMember::Accept(proposal.accept.clone()));
+                local.cx.send(&to, ToMember::Accept(proposal.accept.clone().into()));
             }
             let transfer = Links::transfer_time(proposal.len * proposal.roster.seats.len());
             proposal.resend_at = local.wake_after(backoff(timeout, proposal.tries - 1) + transfer);

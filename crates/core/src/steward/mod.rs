@@ -128,7 +128,7 @@ impl Steward {
                 }
             }
             ToSteward::Announce { route, held_epoch } => {
-                local.routes.learn(&route, local.cx.now);
+                local.announced.learn(&route, local.cx.now);
                 member::learn_roster(local, route.span, &route.roster);
                 self.follow_disturbances(local, owner);
                 for (span, holding) in local.disk.slots.pieces(route.span) {
@@ -316,8 +316,7 @@ impl Steward {
         {
             return;
         }
-        let known =
-            local.route(span.first, crate::routes::HINT_LIFE).map_or(0, |Route { roster, .. }| roster.epoch);
+        let known = local.known_route(span.first).map_or(0, |Route { roster, .. }| roster.epoch);
         let (me, nonce) = (local.cx.me.clone(), local.cx.rng.u64(..));
         let epoch = local.disk.slots.epoch_max().max(known);
         let alone = RosterInfo {
