@@ -40,7 +40,6 @@ impl Handoff {
         let megabits = (keys as u64 * RECORD_BYTES * 8 / COPY_SECONDS / 1_000_000).to_string();
         trial.ring.options.args = vec!["--max-upload".into(), megabits];
         trial.spec(0).args = trial.ring.options.args.clone();
-        trial.stop(0)?;
         trial.start(0)?;
         trial.begin(5)?;
         let order = trial.ring_order_from_longest()?;

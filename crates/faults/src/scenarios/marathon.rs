@@ -16,8 +16,12 @@ fn run(trial: &mut Trial, moves: u64, mut round: impl FnMut(&mut Trial) -> Resul
         ensure!(start.elapsed() < TIME_MAX, "only {} ranges moved in {TIME_MAX:?}", trial.range_moves);
         round(trial)?;
         trial.ring.wait_ready(HEALING)?;
+        trial.survey()?;
     }
-    Ok(())
+    let members = trial.members();
+    let has_left = |node: &usize| !members.contains(node) && trial.ring.nodes[*node].process.is_some();
+    let leavers: Vec<usize> = (0..trial.ring.nodes.len()).filter(has_left).collect();
+    leavers.into_iter().try_for_each(|node| trial.await_clean_exit(node))
 }
 
 fn draw(trial: &Trial, count: usize) -> Vec<usize> {
@@ -30,7 +34,7 @@ pub fn gentle(trial: &mut Trial) -> Result<()> {
     run(trial, 4000, |trial| {
         let leavers = draw(trial, 3);
         (0..3).try_for_each(|_| trial.join().map(drop))?;
-        trial.leave(&leavers)
+        trial.hand_over(&leavers)
     })
 }
 
@@ -43,7 +47,7 @@ pub fn crowded(trial: &mut Trial) -> Result<()> {
     run(trial, 3000, |trial| {
         let leavers: Vec<_> = trial.all_but(&anchors).sample(&mut rand::rng(), 5).copied().collect();
         (0..5).try_for_each(|_| add(trial))?;
-        trial.leave(&leavers)
+        trial.hand_over(&leavers)
     })
 }
 
@@ -87,7 +91,7 @@ pub fn rough(trial: &mut Trial) -> Result<()> {
         trial.start(killed)?;
         rest();
         trial.mend_cuts()?;
-        trial.leave(&[gone])?;
+        trial.hand_over(&[gone])?;
         std::fs::remove_dir_all(snapshot)?;
         // One old disk at a time is what is promised.
         trial.await_healed()

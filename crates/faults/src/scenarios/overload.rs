@@ -62,7 +62,6 @@ pub fn of_the_processor(trial: &mut Trial) -> Result<()> {
         allowed.and_then(|list| list.trim().rsplit([',', '-']).next()).context("no core is allowed")?;
     trial.ring.options.cpus = vec![core.into()];
     trial.spec(0).cpus = Some(core.into());
-    trial.stop(0)?;
     trial.start(0)?;
     trial.begin(5)?;
     flood(trial)

@@ -44,12 +44,21 @@ impl Trial {
     }
 
     pub fn leave(&mut self, nodes: &[usize]) -> Result<()> {
-        self.note(format!("{nodes:?} leave"));
-        for &node in nodes {
-            self.status(node)?;
-        }
-        nodes.iter().try_for_each(|&node| self.ring.leave(node))?;
+        self.hand_over(nodes)?;
         nodes.iter().try_for_each(|&node| self.await_clean_exit(node))
+    }
+
+    /// Has the nodes leave, and waits only until they hold nothing. They linger for a while after that.
+    pub fn hand_over(&mut self, nodes: &[usize]) -> Result<()> {
+        self.note(format!("{nodes:?} leave"));
+        nodes.iter().try_for_each(|&node| self.ring.leave(node))?;
+        self.within(HEALING, "the leavers hold nothing", |trial| {
+            let holders =
+                nodes.iter().filter(|&&node| trial.status(node).is_ok_and(|it| !it.ranges.is_empty()));
+            let holders: Vec<_> = holders.collect();
+            ensure!(holders.is_empty(), "{holders:?} still hold ranges");
+            Ok(())
+        })
     }
 
     /// SIGTERM.
@@ -62,7 +71,7 @@ impl Trial {
         Ok(())
     }
 
-    fn await_clean_exit(&mut self, node: usize) -> Result<()> {
+    pub fn await_clean_exit(&mut self, node: usize) -> Result<()> {
         let status = self.await_exit(node, 2 * HEALING)?;
         ensure!(status.success(), "node {node} ended with {status}:\n{}", self.spec(node).log_tail());
         Ok(())
