@@ -20,6 +20,8 @@ pub struct Config {
     pub copy_rate: Option<u64>,
     /// The most peers to keep for one-hop routing. With none, every lookup goes by fingers.
     pub table_capacity: usize,
+    /// For a process that runs many nodes.
+    pub shared_ring: Option<crate::SharedRing>,
     /// How long a request may take.
     pub deadline: Duration,
     /// The most client requests in flight.
@@ -39,6 +41,7 @@ impl Config {
             gateway: false,
             copy_rate: Some(1_000_000),
             table_capacity: 0,
+            shared_ring: None,
             deadline: Duration::from_secs(10),
             requests_max: 16_384,
             bucket_records_max: 128,

@@ -37,7 +37,7 @@ pub use event::{Event, Notice, Stop};
 pub use founding::{PlacedRange, found_ranges};
 pub use id::{Id, Span};
 pub use node::Node;
-pub use overlay::{Neighbourhood, OverlayMessage};
+pub use overlay::{Neighbourhood, OverlayMessage, SharedRing};
 pub use packet::{Malformed, Message, Packet, Transmit};
 pub use peer::{Boot, Contact, Intake, Lineage, NodeKey, Peer, PeerInfo, Sender, place};
 pub use request::{

@@ -108,6 +108,8 @@ impl Overlay {
             return;
         }
         self.identity.refute_after = cx.now + REFUTE_GAP;
+        // No news is sent to the dead.
+        self.sync.hasten();
         self.publish(cx, PeerInfo { incarnation: incarnation.saturating_add(1), ..(*cx.me).clone() });
     }
 

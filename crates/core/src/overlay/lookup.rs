@@ -108,7 +108,10 @@ impl Overlay {
             Purpose::Finger(_) | Purpose::Record => Want::Owner,
             Purpose::Place(_) => Want::Place,
         };
-        let mut query = Query { serial, target, want, hops: 0, past: false, asker: None, via: None, attempt };
+        let by_table =
+            !is_retry && !matches!(purpose, Purpose::Caller { by_fingers: true, .. } | Purpose::Place(_));
+        let mut query =
+            Query { serial, target, want, hops: 0, past: false, asker: None, via: None, attempt, by_table };
         if let Purpose::Place(through) = purpose {
             query.via = is_retry.then_some(through);
             return self.send_hop(cx, query, through, false, Vec::new());
@@ -142,10 +145,12 @@ impl Overlay {
         let seeker = query.asker.filter(|_| query.want == Want::Place).map(|asker| asker.id());
         let is_usable = |peer: &&Peer| !tried.contains(&peer.id()) && Some(peer.id()) != seeker;
         let usable = || self.contacts().filter(is_usable);
-        let first_after = usable().min_by_key(|peer| target.distance_to(peer.id()));
+        let listed = query.by_table.then(|| self.table.clockwise(target).find(is_usable)).flatten();
+        let first_after = usable().chain(listed).min_by_key(|peer| target.distance_to(peer.id()));
         let back = first_after.filter(|peer| target.distance_to(peer.id()) < target.distance_to(me));
         let last_listed = self.ring.successors.iter().take(UNBROKEN).next_back()?;
-        if query.past || target.is_within(me, last_listed.id()) {
+        if query.past || listed.is_some_and(|peer| peer.id() != me) || target.is_within(me, last_listed.id())
+        {
             return back.map(|peer| (peer.contact, true));
         }
         let onward = usable().filter(|peer| peer.id().is_within(me, target));

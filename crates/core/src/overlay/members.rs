@@ -59,6 +59,11 @@ impl Members {
         self.records.insert(peer.id(), (peer.clone(), now));
     }
 
+    /// There is somebody to ask again.
+    pub fn forget_unwitnessed(&mut self) {
+        self.graves.retain(|_, grave| grave.evidence != Evidence::Unwitnessed);
+    }
+
     pub fn is_buried(&self, peer: &Peer) -> bool {
         self.graves.get(&peer.id()).is_some_and(|grave| grave.incarnation >= peer.incarnation)
     }
@@ -68,11 +73,22 @@ impl Overlay {
     /// The newest record of another node, dead or alive.
     pub(super) fn record(&self, id: Id) -> Option<&Peer> {
         let met = self.members.records.get(&id).map(|(peer, _)| peer);
-        met.or_else(|| self.contacts().find(|peer| peer.id() == id))
+        met.or_else(|| self.table.get(id)).or_else(|| self.contacts().find(|peer| peer.id() == id))
     }
 
     /// Takes in a record, and gives the newest one if that is of another node, and a live one.
     pub(super) fn absorb(&mut self, cx: &mut Context, peer: &Peer) -> Option<Peer> {
+        self.reconcile(cx, peer, true)
+    }
+
+    /// Takes in the record of a node that is on the ring, and puts it in the table.
+    pub(super) fn list(&mut self, cx: &mut Context, peer: &Peer) -> Option<Peer> {
+        let newest = self.reconcile(cx, peer, self.members.records.contains_key(&peer.id()))?;
+        self.table.insert(&newest, cx.now);
+        Some(newest)
+    }
+
+    fn reconcile(&mut self, cx: &mut Context, peer: &Peer, is_kept: bool) -> Option<Peer> {
         let id = peer.id();
         if id == cx.me.id() {
             self.see_own_record(cx, peer);
@@ -80,7 +96,9 @@ impl Overlay {
         }
         let known = self.record(id).cloned();
         let newest = known.as_ref().filter(|known| known.incarnation >= peer.incarnation).unwrap_or(peer);
-        self.members.keep(newest, cx.now);
+        if is_kept {
+            self.members.keep(newest, cx.now);
+        }
         if self.members.is_buried(newest) {
             return None;
         }
@@ -97,6 +115,9 @@ impl Overlay {
         }
         self.probes.cancel(new.id());
         self.fingers.update(new);
+        if self.table.get(new.id()).is_some() {
+            self.table.insert(new, cx.now);
+        }
         self.update_neighbour(cx, new);
     }
 
@@ -116,13 +137,14 @@ impl Overlay {
         self.probes.cancel(id);
         cx.links.clear_detour(id);
         self.fingers.remove(id);
+        self.table.remove(id, cx.now);
         self.drop_neighbour(cx, id, evidence);
     }
 
     pub(super) fn hear_news(&mut self, cx: &mut Context, news: &News) {
         match *news {
             News::Alive(ref peer) => {
-                if let Some(peer) = self.absorb(cx, peer) {
+                if let Some(peer) = self.list(cx, peer) {
                     self.consider(cx, &peer);
                 }
             }

@@ -7,8 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::lookup::Purpose;
-use super::members::Evidence;
-use super::message::OverlayMessage;
+use super::message::{News, OverlayMessage};
 use super::{Neighbourhood, Overlay};
 use crate::context::Context;
 use crate::peer::{Contact, Peer, Sender};
@@ -54,6 +53,11 @@ impl Merge {
             self.strays.remove(index);
         }
         self.strays.push_back(contact);
+    }
+
+    pub fn rest(&mut self, cx: &mut Context) {
+        self.check_gap = CHECK_GAP_MAX;
+        self.check_at = cx.now + cx.jitter(CHECK_GAP_MAX);
     }
 
     pub fn hasten_check(&mut self, now: Time) {
@@ -105,6 +109,7 @@ impl Overlay {
         }
         self.introduce(cx, owner);
         self.merge.hasten_check(cx.now);
+        self.sync.hasten();
         if cx.now < self.merge.meet_after {
             return;
         }
@@ -128,8 +133,17 @@ impl Overlay {
     /// This node has a successor, having had none.
     pub(super) fn enter_ring(&mut self, cx: &mut Context) {
         self.has_joined = true;
-        self.members.graves.retain(|_, grave| grave.evidence != Evidence::Unwitnessed);
+        self.members.forget_unwitnessed();
         self.merge.remember_after = cx.now;
+        if self.table.is_enabled() {
+            if self.ring.successors.iter().skip(1).any(|peer| self.table.get(peer.id()).is_none()) {
+                self.refill(cx);
+            }
+            if self.is_member() {
+                self.announce(cx, News::Alive(cx.me.clone()));
+            }
+            self.start_pulls(cx);
+        }
     }
 
     pub(super) fn tick_merge(&mut self, cx: &mut Context) {

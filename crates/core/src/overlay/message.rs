@@ -3,6 +3,7 @@
 use minicbor::{Decode, Encode};
 
 use super::Neighbourhood;
+use crate::codec::Shared;
 use crate::id::Id;
 use crate::peer::{Boot, Contact, Peer};
 
@@ -90,6 +91,9 @@ pub struct Query {
     pub via: Option<Contact>,
     #[n(7)]
     pub attempt: u32,
+    /// Whether hops may go by the peer table.
+    #[n(8)]
+    pub by_table: bool,
 }
 
 /// A change to who is on the ring.
@@ -107,6 +111,54 @@ pub enum News {
         #[n(2)]
         departed: bool,
     },
+}
+
+/// News for every node whose ID starts as the receiver's does.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct Spread {
+    /// A hash of the news, which picks the tree.
+    #[n(0)]
+    pub salt: u32,
+    /// The length of the prefix, in hexadecimal digits.
+    #[n(1)]
+    pub digits: u8,
+    /// The receiver may not refuse on the ground that its table isn't whole.
+    #[n(2)]
+    pub must: bool,
+    #[n(3)]
+    pub news: Shared<Vec<News>>,
+}
+
+/// Asks for the records that the sender lacks in a run of the table's shards.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct Pull {
+    #[n(0)]
+    pub serial: u32,
+    #[n(1)]
+    pub first: u8,
+    #[n(2)]
+    pub last: u8,
+    /// Shards that aren't whole will do.
+    #[n(3)]
+    pub is_desperate: bool,
+    /// Short hashes of the records that the sender has.
+    #[n(4)]
+    pub marks: Vec<u32>,
+}
+
+/// Ends the answer to a [`Pull`].
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct Pulled {
+    #[n(0)]
+    pub serial: u32,
+    /// The last shard served, if any was.
+    #[n(1)]
+    pub last: Option<u8>,
+    #[n(2)]
+    pub records: u32,
+    /// The marks that match no record here.
+    #[n(3)]
+    pub unknown: Vec<u32>,
 }
 
 /// Between two processes that have one key.
@@ -181,4 +233,30 @@ pub enum OverlayMessage {
     Meet(#[n(0)] Contact),
     #[n(14)]
     Twin(#[n(0)] TwinMessage),
+    /// With the number that [`OverlayMessage::Spreading`] echoes.
+    #[n(15)]
+    Spread(#[n(0)] u32, #[n(1)] Spread),
+    /// Whether the receiver of news will pass it on.
+    #[n(16)]
+    Spreading(#[n(0)] u32, #[n(1)] bool),
+    /// A sum for each group of the table's shards.
+    #[n(17)]
+    Compare(#[n(0)] Vec<u32>),
+    /// A sum for each shard of a group that differs.
+    #[n(18)]
+    Sums(#[n(0)] u8, #[n(1)] Vec<u32>),
+    #[n(19)]
+    Pull(#[n(0)] Pull),
+    /// Some of the `records` that answer a [`Pull`].
+    #[n(20)]
+    Part {
+        #[n(0)]
+        serial: u32,
+        #[n(1)]
+        records: u32,
+        #[n(2)]
+        peers: Vec<Peer>,
+    },
+    #[n(21)]
+    Pulled(#[n(0)] Pulled),
 }

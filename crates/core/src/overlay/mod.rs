@@ -1,5 +1,6 @@
 //! The Chord ring: who is alive, and who succeeds an ID. All of it is a hint; rosters give the right to answer.
 
+mod broadcast;
 mod fingers;
 mod identity;
 mod lookup;
@@ -10,6 +11,8 @@ mod placement;
 mod probe;
 mod ring;
 mod seen;
+mod sync;
+mod table;
 #[cfg(test)]
 mod tests;
 
@@ -20,8 +23,10 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 
 pub use self::message::OverlayMessage;
+pub use self::table::SharedRing;
 
-use self::fingers::Fingers;
+use self::broadcast::Broadcast;
+use self::fingers::{Fingers, finger_target};
 use self::identity::Identity;
 use self::lookup::{Lookups, Purpose};
 use self::members::Members;
@@ -30,14 +35,17 @@ use self::message::{News, Stamp};
 use self::placement::Selection;
 use self::probe::Probes;
 use self::ring::{Ring, SETTLING, UNBROKEN};
+use self::sync::Sync;
+use self::table::Table;
 use crate::context::Context;
-use crate::id::Id;
+use crate::id::{Id, Span};
 use crate::peer::{Contact, Intake, Peer, PeerInfo, Sender};
 use crate::time::{Time, ms, secs};
 
 /// The heartbeat's period. All other periodic work rides on it, so an idle node has no other timer.
 const TICK: Duration = ms(750);
 const TICKS_PER_CLEANUP: u32 = 4;
+const TICKS_PER_WIDENING: u32 = 20;
 /// An echo older than this is taken for a replay.
 const STAMP_LIFE: Duration = secs(10);
 
@@ -75,10 +83,13 @@ pub(crate) struct Overlay {
     probes: Probes,
     lookups: Lookups,
     merge: Merge,
+    table: Table,
+    broadcast: Broadcast,
+    sync: Sync,
     events: VecDeque<OverlayEvent>,
     next_tick: Time,
     ticks: u32,
-    /// No probe or lookup is due before this.
+    /// Nothing but the tick and the heartbeat is due before this.
     wake: Time,
     /// Keeps this run's stamps apart from an earlier run's.
     stamp_offset: u32,
@@ -99,6 +110,9 @@ impl Overlay {
             probes: Probes::default(),
             lookups: Lookups::default(),
             merge: Merge::default(),
+            table: Table::new(cx.me.id(), cx.config.table_capacity, cx.config.shared_ring.clone()),
+            broadcast: Broadcast::default(),
+            sync: Sync::default(),
             events: VecDeque::new(),
             next_tick: cx.now + TICK * cx.rng.u32(1..=1000) / 1000,
             ticks: 0,
@@ -107,7 +121,11 @@ impl Overlay {
         };
         if !remembered.is_empty() {
             overlay.ring.settled_at = cx.now + SETTLING;
+        } else if overlay.is_member() {
+            overlay.table.insert(&cx.me, cx.now);
+            (0..=u8::MAX).for_each(|shard| overlay.table.set_whole(shard, true));
         }
+        overlay.assume_shared_ring(cx);
         for contact in remembered {
             overlay.greet(cx, contact);
         }
@@ -155,6 +173,13 @@ impl Overlay {
             }
             OverlayMessage::Meet(contact) => self.locate(cx, contact),
             OverlayMessage::Twin(_) => {}
+            OverlayMessage::Spread(number, spread) => self.handle_spread(cx, from, number, spread),
+            OverlayMessage::Spreading(number, is_taken) => self.handle_spreading(cx, from, number, is_taken),
+            OverlayMessage::Compare(sums) => self.handle_compare(cx, from, &sums),
+            OverlayMessage::Sums(group, sums) => self.handle_sums(from, group, &sums),
+            OverlayMessage::Pull(pull) => self.handle_pull(cx, from, pull),
+            OverlayMessage::Part { serial, records, peers } => self.handle_part(cx, serial, records, &peers),
+            OverlayMessage::Pulled(pulled) => self.handle_pulled(cx, pulled),
         }
         self.flush_ring(cx, None);
     }
@@ -172,7 +197,12 @@ impl Overlay {
         if cx.now >= self.wake {
             self.handle_lookup_timer(cx);
             self.handle_probe_timer(cx);
-            self.wake = self.lookups.next_timer().min(self.probes.next_timer());
+            self.handle_broadcast_timer(cx);
+            if self.sync.next_timer() <= cx.now {
+                self.start_pulls(cx);
+            }
+            let spreading = self.broadcast.next_timer().min(self.sync.next_timer());
+            self.wake = self.lookups.next_timer().min(self.probes.next_timer()).min(spreading);
         }
         self.flush_ring(cx, None);
     }
@@ -205,15 +235,14 @@ impl Overlay {
 
     /// Every live peer that this node knows of, in ID order.
     pub fn known_peers(&self) -> Vec<Peer> {
-        let me = self.is_member().then_some(&self.me);
-        let mut peers: Vec<Peer> = self.contacts().chain(me).cloned().collect();
+        let mut peers = self.unlisted_peers();
+        peers.extend(self.table.within(Span::ALL).flatten().cloned());
         peers.sort_by_key(|peer| peer.id());
-        peers.dedup_by_key(|peer| peer.id());
         peers
     }
 
     pub fn known_peer_count(&self) -> usize {
-        self.known_peers().len()
+        self.table.len() + self.unlisted_peers().len()
     }
 
     /// First-hand, if this node is the ID's successor. Cheap.
@@ -223,7 +252,9 @@ impl Overlay {
 
     /// From memory, if this node believes that it knows every node there. Called for each request.
     pub fn guess(&self, cx: &Context, id: Id) -> Option<Neighbourhood> {
-        self.neighbourhood_of(cx, id).or_else(|| self.guess_in_small_ring(cx, id))
+        self.neighbourhood_of(cx, id)
+            .or_else(|| self.guess_in_small_ring(cx, id))
+            .or_else(|| self.table.neighbourhood(id, cx.config.replicas, self.ring.open_hosts))
     }
 
     /// Asks the ID's successor, retrying round dead hops. `by_fingers` forbids the table.
@@ -290,6 +321,36 @@ impl Overlay {
         self.ring.successors.iter().chain(&self.ring.predecessor).chain(self.fingers.iter())
     }
 
+    /// The live nodes known here that the table lacks.
+    fn unlisted_peers(&self) -> Vec<Peer> {
+        let known = self.contacts().chain(self.is_member().then_some(&self.me));
+        let mut peers: Vec<Peer> =
+            known.filter(|peer| self.table.get(peer.id()).is_none()).cloned().collect();
+        peers.sort_by_key(|peer| peer.id());
+        peers.dedup_by_key(|peer| peer.id());
+        peers
+    }
+
+    /// Starts as if this node had long been on the shared ring, if it is listed there.
+    fn assume_shared_ring(&mut self, cx: &mut Context) {
+        let me = cx.me.id();
+        let table = cx.config.shared_ring.as_ref().map(|shared| Table::of_shared(me, shared));
+        let Some(mut table) = table.filter(|table| table.get(me) == Some(&cx.me)) else { return };
+        self.has_joined = true;
+        self.ring.successors = Selection::of(cx.config.replicas, UNBROKEN, table.clockwise(me).skip(1)).peers;
+        if let Some(predecessor) = table.before(me).filter(|peer| peer.id() != me) {
+            self.set_predecessor(cx, predecessor.clone());
+        }
+        for power in self.finger_powers() {
+            if let Some(finger) = table.clockwise(finger_target(me, power)).next() {
+                self.fingers.set(power, finger.clone());
+            }
+        }
+        self.merge.rest(cx);
+        table.set_capacity(cx.config.table_capacity);
+        self.table = table;
+    }
+
     fn random_contact(&self, cx: &mut Context) -> Option<Peer> {
         let count = self.contacts().count();
         self.contacts().nth(cx.rng.usize(..count.max(1))).cloned()
@@ -312,6 +373,13 @@ impl Overlay {
         for peer in self.ring.successors.iter().chain(&self.ring.predecessor) {
             cx.send(&peer.contact, OverlayMessage::Tell(news.clone()));
         }
+        if self.table.is_enabled() {
+            match &news {
+                News::Alive(peer) => self.table.insert(peer, cx.now),
+                News::Dead { id, .. } => self.table.remove(*id, cx.now),
+            }
+            self.broadcast(cx, 0, [news]);
+        }
     }
 
     fn tick(&mut self, cx: &mut Context) {
@@ -322,9 +390,19 @@ impl Overlay {
         self.tick_ring(cx);
         self.tick_fingers(cx);
         self.tick_merge(cx);
+        if self.broadcast.tick(cx.now) {
+            self.sync.hasten();
+        }
+        if self.table.is_enabled() {
+            self.tick_sync(cx);
+        }
+        if self.ticks.is_multiple_of(TICKS_PER_WIDENING) {
+            self.table.widen();
+        }
         if self.ticks.is_multiple_of(TICKS_PER_CLEANUP) {
             self.members.expire(cx.now);
             self.lookups.seen.age();
+            self.broadcast.seen.age();
         }
     }
 

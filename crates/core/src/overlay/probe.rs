@@ -31,6 +31,7 @@ const REST: Duration = ms(700);
 /// One in so many pings of a dead node is a whole probe, in case only the direct path is still cut.
 const PINGS_PER_REPROBE: u32 = 8;
 const PROBES_MAX: usize = 512;
+const SWEEP_MAX: usize = 256;
 const ASKERS_MAX: usize = 16;
 const ANSWERS_KEPT: usize = 16;
 const LAG_MAX: Duration = secs(1);
@@ -50,6 +51,8 @@ struct Probe {
 
 #[derive(Default)]
 struct Trial {
+    /// The verdict is old news to others, so it is not announced.
+    is_quiet: bool,
     next_ask: Time,
     asked: Vec<Peer>,
     /// The witnesses that heard nothing either.
@@ -124,17 +127,27 @@ impl Probes {
 impl Overlay {
     /// Seeks a verdict on a node that was first asked something at `since`.
     pub(super) fn probe(&mut self, cx: &mut Context, peer: &Peer, since: Time) {
-        if !self.probes.is_resting(peer.id(), cx.now) && !self.members.is_buried(peer) {
+        let is_unanswered = since < cx.now;
+        if (is_unanswered || !self.probes.is_resting(peer.id(), cx.now)) && !self.members.is_buried(peer) {
             // What was asked before a pause may have been answered into a full buffer.
             let since = if cx.now - since > cx.links.timeout(peer.id()) + PAUSE { cx.now } else { since };
             self.start_trial(cx, peer, since);
         }
     }
 
+    pub(super) fn probe_quietly(&mut self, cx: &mut Context, peer: &Peer) {
+        if !self.probes.running.contains_key(&peer.id()) {
+            self.probe(cx, peer, cx.now);
+            if let Some(trial) = self.probes.running.get_mut(&peer.id()).and_then(|it| it.trial.as_mut()) {
+                trial.is_quiet = true;
+            }
+        }
+    }
+
     fn start_trial(&mut self, cx: &mut Context, peer: &Peer, since: Time) {
         if let Some(probe) = self.probes.open(peer, since, cx.now) {
             let next_ask = since + cx.links.timeout(peer.id());
-            probe.trial.get_or_insert_with(|| Trial { next_ask, ..Trial::default() });
+            probe.trial.get_or_insert_with(|| Trial { next_ask, ..Trial::default() }).is_quiet = false;
             self.wake = self.wake.min(probe.next_ping);
         }
     }
@@ -173,6 +186,9 @@ impl Overlay {
         let Some(asked) = self.stamp_time(stamp, cx.now) else { return false };
         cx.links.note_round_trip(id, cx.now - asked);
         self.probes.note_answer(id, asked);
+        if self.ring.successors.is_empty() {
+            self.members.forget_unwitnessed();
+        }
         if self.members.graves.get(&id).is_some_and(|grave| grave.evidence != Evidence::Departed) {
             self.members.graves.remove(&id);
         }
@@ -204,6 +220,9 @@ impl Overlay {
             (Role::Gateway, None) => {}
             _ => {
                 if let Some(peer) = self.absorb(cx, &peer).filter(|_| role == Role::Member) {
+                    if self.sync.vetting.remove(&peer.id()) {
+                        self.mend(cx, &peer);
+                    }
                     self.consider(cx, &peer);
                 }
             }
@@ -322,11 +341,16 @@ impl Overlay {
         }
         if is_proven {
             let news = News::Dead { id: peer.id(), incarnation: peer.incarnation, departed: false };
+            let is_news = self.table.get(peer.id()).is_some() || self.contacts().any(|it| it == peer);
             self.bury(cx, peer.id(), peer.incarnation, Evidence::Witnessed);
             for witness in &trial.agreed {
                 cx.send(&witness.contact, OverlayMessage::Tell(news.clone()));
             }
-            self.announce(cx, news);
+            if is_news && !trial.is_quiet {
+                self.announce(cx, news);
+            } else if trial.is_quiet {
+                self.sync.hasten();
+            }
             return true;
         }
         let has_company = self.probes.answers.front().is_some_and(|(_, at)| cx.now - *at < LONG_PATIENCE);
@@ -362,12 +386,22 @@ impl Overlay {
     }
 
     /// Neighbours often die together. While the nearest are silent, probes ever more of those behind them.
-    fn sweep(&mut self, cx: &mut Context) {
-        let ahead = || self.ring.successors.iter();
-        let silent = ahead().take_while(|peer| self.probes.is_overdue(peer.id())).count();
-        for peer in ahead().skip(silent).take(3 * silent).cloned().collect::<Vec<_>>() {
-            self.probe(cx, &peer, cx.now);
+    /// Also probes the nodes that the table lists before the successor.
+    pub(super) fn sweep(&mut self, cx: &mut Context) {
+        let Some(successor) = self.ring.successor() else { return };
+        let listed = || self.table.clockwise(self.me.id().next()).filter(|peer| peer.id() != self.me.id());
+        let skipped = listed().take_while(|peer| self.is_closer(peer.id())).take(SWEEP_MAX);
+        let mut due: Vec<Peer> = skipped.cloned().collect();
+        if self.probes.is_overdue(successor.id()) {
+            due.extend(self.behind_silent(|| self.ring.successors.iter()));
+            due.extend(self.behind_silent(listed));
         }
+        due.iter().for_each(|peer| self.probe(cx, peer, cx.now));
+    }
+
+    fn behind_silent<'a, I: Iterator<Item = &'a Peer>>(&self, ahead: impl Fn() -> I) -> Vec<Peer> {
+        let silent = ahead().take_while(|peer| self.probes.is_overdue(peer.id())).count();
+        ahead().take((4 * silent).min(SWEEP_MAX)).skip(silent).cloned().collect()
     }
 
     /// Nobody answers. Gives up on every neighbour at once, and keeps that to itself.
@@ -381,5 +415,6 @@ impl Overlay {
         }
         self.probes.answers.clear();
         self.ring.floor = None;
+        self.table.clear();
     }
 }

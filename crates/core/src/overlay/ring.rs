@@ -146,6 +146,9 @@ impl Overlay {
         if let Some(peer) = asked.me.and_then(|peer| self.absorb(cx, &peer)) {
             self.rectify(cx, peer);
         }
+        if asked.guest {
+            self.broadcast.note_guest(from.contact, cx.now);
+        }
         let is_predecessor = self.ring.is_predecessor(from.id());
         if is_predecessor {
             self.ring.predecessor_heard = cx.now;
@@ -228,10 +231,10 @@ impl Overlay {
         list.extend(state.successors.iter().filter_map(|peer| self.absorb(cx, peer)));
         self.replace_successors(cx, &list);
         self.ring.copied = Some((from.boot, state.version));
-        self.ring.has_gaps = false;
+        self.ring.has_gaps =
+            state.successors.iter().filter(|peer| peer.id() != cx.me.id()).count() >= list.len();
         for peer in state.successors.iter().chain(&state.predecessor) {
             if self.members.is_buried(peer) {
-                self.ring.has_gaps = true;
                 self.visit_grave(cx, peer.id());
             }
         }

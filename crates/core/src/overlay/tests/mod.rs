@@ -1,6 +1,8 @@
 //! Stories about the ring. Each runs by fingers alone, and again with the peer table.
 
+mod figures;
 mod net;
+mod table;
 
 use std::time::Duration;
 
@@ -12,7 +14,7 @@ use crate::time::{ms, secs};
 /// Runs a story on settled rings of `count` nodes. `RING_SEEDS` asks for more seeds.
 fn on_rings(count: usize, story: impl Fn(&mut Net)) {
     let seeds = std::env::var("RING_SEEDS").map_or(2, |seeds| seeds.parse().expect("a number"));
-    for (seed, table_capacity) in (0..seeds).flat_map(|seed| [(seed, 0)]) {
+    for (seed, table_capacity) in (0..seeds).flat_map(|seed| [(seed, 0), (seed, 100_000)]) {
         println!("seed {seed}, table capacity {table_capacity}");
         let mut net = Net::new(seed, table_capacity);
         grow(&mut net, count, ms(50));

@@ -11,7 +11,8 @@ use crate::config::Config;
 use crate::context::Context;
 use crate::id::Id;
 use crate::overlay::placement::Selection;
-use crate::overlay::{Neighbourhood, Overlay, OverlayEvent};
+use crate::overlay::table::{Table, fingerprint};
+use crate::overlay::{Neighbourhood, Overlay, OverlayEvent, SharedRing};
 use crate::packet::Message;
 use crate::peer::{Boot, Contact, Intake, NodeKey, Peer, PeerInfo, Sender};
 use crate::time::{Time, ms};
@@ -42,6 +43,7 @@ pub struct Net {
     pub paths: Paths,
     pub loss: f64,
     pub table_capacity: usize,
+    pub shared_ring: Option<SharedRing>,
     pub rng: fastrand::Rng,
     /// By tag: the answer, its hops and when it came.
     pub found: BTreeMap<u64, (Option<Neighbourhood>, u32, Time)>,
@@ -59,6 +61,11 @@ fn address(index: usize) -> SocketAddr {
     (Ipv4Addr::from_bits(index as u32), 7000).into()
 }
 
+fn index_of(addr: SocketAddr) -> usize {
+    let SocketAddr::V4(addr) = addr else { unreachable!("made by `address`") };
+    addr.ip().to_bits() as usize
+}
+
 impl Net {
     pub fn new(seed: u64, table_capacity: usize) -> Net {
         Net {
@@ -67,12 +74,24 @@ impl Net {
             paths: Box::new(flat),
             loss: 0.005,
             table_capacity,
+            shared_ring: None,
             rng: fastrand::Rng::with_seed(seed),
             found: BTreeMap::new(),
             queue: BinaryHeap::new(),
             parcels: FxHashMap::default(),
             parcels_sent: 0,
         }
+    }
+
+    /// A ring that starts out converged.
+    pub fn settled(seed: u64, table_capacity: usize, count: usize) -> Net {
+        let mut net = Net::new(seed, table_capacity);
+        let configs: Vec<Config> = (0..count).map(|index| net.config(index)).collect();
+        net.shared_ring = Some(SharedRing::new(configs.iter().map(|it| Peer::new(it.me.clone())).collect()));
+        for config in configs {
+            net.start(Config { shared_ring: net.shared_ring.clone(), ..config }, Vec::new(), false);
+        }
+        net
     }
 
     /// For the process that will have this index, on a host of its own.
@@ -86,11 +105,15 @@ impl Net {
             machine: None,
             intake: Intake::Open,
         };
-        Config { table_capacity: self.table_capacity, ..Config::new(me, 7, self.rng.u64(..)) }
+        Config {
+            table_capacity: self.table_capacity,
+            shared_ring: self.shared_ring.clone(),
+            ..Config::new(me, 7, self.rng.u64(..))
+        }
     }
 
     pub fn start(&mut self, config: Config, remembered: Vec<Contact>, may_stand_alone: bool) -> usize {
-        let index = config.me.contact.addr.ip().to_string().parse::<Ipv4Addr>().unwrap().to_bits() as usize;
+        let index = index_of(config.me.contact.addr);
         let mut cx = Context::new(config, self.now);
         let overlay = Overlay::new(&mut cx, remembered.clone(), may_stand_alone);
         let process = Process {
@@ -164,8 +187,7 @@ impl Net {
             let len: usize = messages.iter().map(crate::codec::encoded_len).sum();
             node.datagrams_sent += len.div_ceil(DATAGRAM_PAYLOAD);
             node.bytes_sent += len + len.div_ceil(DATAGRAM_PAYLOAD) * DATAGRAM_OVERHEAD;
-            let SocketAddr::V4(addr) = to.addr else { unreachable!() };
-            let target = addr.ip().to_bits() as usize;
+            let target = index_of(to.addr);
             if let Some(delay) = (self.paths)(index, target).filter(|_| self.rng.f64() >= self.loss) {
                 self.parcels_sent += 1;
                 self.parcels.insert(self.parcels_sent, (from, to.key, messages));
@@ -228,6 +250,16 @@ impl Net {
         })
     }
 
+    /// How many members have a table that differs from the true one. Quick for large rings.
+    pub fn wrong_tables(&self) -> usize {
+        let sum = self.ring().iter().map(fingerprint).fold(0, |sum, print| sum ^ print);
+        let is_right = |table: &Table| {
+            (0..=u8::MAX).all(|shard| table.is_whole(shard))
+                && (0..=u8::MAX).fold(0, |sum, shard| sum ^ table.sum(shard)) == sum
+        };
+        self.members().into_iter().filter(|index| !is_right(&self.nodes[*index].overlay.table)).count()
+    }
+
     /// The first few members whose own neighbourhood or table is wrong.
     fn astray(&self) -> String {
         let ring = self.ring();
@@ -242,12 +274,20 @@ impl Net {
             let has = overlay.own_neighbourhood(cx, cx.me.id()).map(ids);
             let wants = ids(truth(&ring, cx.me.id()));
             let known = overlay.known_peers();
+            let only = |these: &[Peer], those: &[Peer]| {
+                these
+                    .iter()
+                    .filter(|it| !those.contains(it))
+                    .map(|it| (it.id(), it.incarnation))
+                    .take(3)
+                    .collect::<Vec<_>>()
+            };
             (has.as_ref() != Some(&wants) || (self.table_capacity >= ring.len() && known != ring)).then(
                 || {
                     format!(
-                        "{index} knows {} of {}, has {has:?}\n  wants {wants:?}\n",
-                        known.len(),
-                        ring.len()
+                        "{index} lacks {:?}, keeps {:?}\n  has {has:?}\n  wants {wants:?}\n",
+                        only(&ring, &known),
+                        only(&known, &ring)
                     )
                 },
             )

@@ -1,0 +1,301 @@
+//! Fills the table, and mends what a broadcast has missed, by pulling shards from random peers.
+//!
+//! A pull never carries a death, so a node that was cut off can't spread its view. An entry that the other
+//! side lacks is probed, and one that only the other side has is pinged before it is believed.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+
+use super::Overlay;
+use super::message::{News, OverlayMessage, Pull, Pulled};
+use super::table::{SHARDS, fingerprint, shard_of};
+use crate::context::Context;
+use crate::id::Id;
+use crate::peer::{Contact, Peer, Sender};
+use crate::time::{Time, ms, secs};
+
+const GROUP_LEN: u8 = 16;
+/// Pulls run side by side in this many parts of the ring.
+const LANES: usize = 4;
+const PULL_GAP: Duration = ms(60);
+const REFUSAL_PAUSE: Duration = ms(250);
+/// After so many refusals in a row no table is likely to be whole, as when the whole ring has restarted.
+const REFUSALS_MAX: u32 = 10;
+/// A reply goes on to the next shard while it has fewer records than this.
+const PULL_RECORDS: usize = 64;
+const PULL_MARKS_MAX: usize = 200;
+const PART_RECORDS: usize = 9;
+/// With more missing than this, the table is far behind, and takes records on trust.
+const VETTED_MAX: u32 = 6;
+const DOUBTS_PER_ROUND: usize = 64;
+/// Ticks from comparing sums to pulling, in which news that was on its way arrives.
+const SETTLE_TICKS: u32 = 2;
+const ROUND_TICKS: u32 = 5;
+const HASTY_ROUNDS: u32 = 6;
+/// A shard that has changed this lately may differ only by news that is on its way.
+const QUIET: Duration = secs(3);
+/// Ticks that a successor may be missing from the table before this node announces it.
+const UNLISTED_TICKS: u32 = 3;
+
+#[derive(Default)]
+struct Lane {
+    flight: Option<Flight>,
+    /// When the pull in flight is given up, or the next may start.
+    due: Option<Time>,
+    refusals: u32,
+}
+
+struct Flight {
+    serial: u32,
+    shards: RangeInclusive<u8>,
+    sent: Time,
+    received: u32,
+    end: Option<Pulled>,
+}
+
+#[derive(Default)]
+pub(super) struct Sync {
+    lanes: [Lane; LANES],
+    partner: Option<Contact>,
+    /// Whole shards whose sums differ from the partner's.
+    differing: Vec<u8>,
+    round_ticks: u32,
+    /// So many more rounds run in haste, because the table was lately found to be behind.
+    hasty_rounds: u32,
+    /// Whether `differing` may be pulled yet.
+    is_settled: bool,
+    doubts: usize,
+    /// Nodes to be listed if they answer.
+    pub vetting: FxHashSet<Id>,
+    unlisted_ticks: u32,
+}
+
+impl Sync {
+    pub fn hasten(&mut self) {
+        self.hasty_rounds = HASTY_ROUNDS;
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.lanes.iter().filter_map(|lane| lane.due).min().unwrap_or(Time::NEVER)
+    }
+
+    fn lane_of(&self, serial: u32) -> Option<usize> {
+        self.lanes.iter().position(|lane| lane.flight.as_ref().is_some_and(|flight| flight.serial == serial))
+    }
+}
+
+/// Names a record within one pull. The first byte is its shard.
+fn mark(peer: &Peer, serial: u32) -> u32 {
+    let salted = (fingerprint(peer) ^ u64::from(serial)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    u32::from(shard_of(peer.id())) << 24 | (salted >> 40) as u32
+}
+
+impl Overlay {
+    /// Zero for a shard that isn't whole.
+    fn shard_sums(&self, group: u8) -> impl Iterator<Item = u32> {
+        let shards = (0..GROUP_LEN).map(move |index| group * GROUP_LEN + index);
+        shards.map(|shard| if self.table.is_whole(shard) { self.table.sum(shard) as u32 | 1 } else { 0 })
+    }
+
+    fn group_sums(&self) -> impl Iterator<Item = u32> {
+        (0..=u8::MAX / GROUP_LEN).map(|group| self.shard_sums(group).fold(0, u32::wrapping_add))
+    }
+
+    fn random_peer(&self, cx: &mut Context) -> Option<Contact> {
+        // A young table is mostly other newcomers, or empty.
+        let is_useful = self.table.len() > 1 && cx.rng.u8(..8) > 0;
+        let listed = self.table.random(&mut cx.rng).filter(|peer| is_useful && peer.id() != cx.me.id());
+        listed.cloned().or_else(|| self.random_contact(cx)).map(|peer| peer.contact)
+    }
+
+    pub(super) fn tick_sync(&mut self, cx: &mut Context) {
+        self.vouch_for_gap(cx);
+        let sync = &mut self.sync;
+        sync.round_ticks += 1;
+        let is_hasty = sync.hasty_rounds > 0;
+        if !sync.is_settled && (is_hasty || sync.round_ticks >= SETTLE_TICKS) {
+            sync.is_settled = true;
+            sync.differing.retain(|shard| is_hasty || cx.now - self.table.changed(*shard) > QUIET);
+        }
+        if (is_hasty || sync.round_ticks >= ROUND_TICKS) && sync.differing.is_empty() {
+            (sync.round_ticks, sync.doubts, sync.is_settled) = (0, 0, false);
+            sync.hasty_rounds = sync.hasty_rounds.saturating_sub(1);
+            sync.vetting = FxHashSet::default();
+            self.sync.partner = self.random_peer(cx);
+            if let Some(partner) = self.sync.partner {
+                cx.send(&partner, OverlayMessage::Compare(self.group_sums().collect()));
+            }
+        }
+        self.start_pulls(cx);
+    }
+
+    /// The ring is the authority: each node sees to it that its successor is next to it in the table.
+    fn vouch_for_gap(&mut self, cx: &mut Context) {
+        let Some(successor) = self.ring.successor().filter(|_| self.is_member()).cloned() else { return };
+        let is_unlisted =
+            self.table.is_whole(shard_of(successor.id())) && self.table.get(successor.id()).is_none();
+        self.sync.unlisted_ticks = if is_unlisted { self.sync.unlisted_ticks + 1 } else { 0 };
+        if self.sync.unlisted_ticks >= UNLISTED_TICKS {
+            self.announce(cx, News::Alive(successor));
+        }
+        self.sweep(cx);
+    }
+
+    pub(super) fn handle_compare(&mut self, cx: &mut Context, from: &Sender, theirs: &[u32]) {
+        for (group, (mine, theirs)) in (0..).zip(self.group_sums().zip(theirs)) {
+            if mine != *theirs && mine != 0 && *theirs != 0 {
+                cx.send(&from.contact, OverlayMessage::Sums(group, self.shard_sums(group).collect()));
+            }
+        }
+    }
+
+    pub(super) fn handle_sums(&mut self, from: &Sender, group: u8, theirs: &[u32]) {
+        let is_awaited = self.sync.partner.is_some_and(|partner| partner.key == from.contact.key);
+        if !is_awaited || self.sync.is_settled || group > u8::MAX / GROUP_LEN {
+            return;
+        }
+        let sums: Vec<u32> = self.shard_sums(group).collect();
+        for (shard, (mine, theirs)) in (group * GROUP_LEN..=u8::MAX).zip(sums.into_iter().zip(theirs)) {
+            if mine != *theirs && mine != 0 && *theirs != 0 && !self.sync.differing.contains(&shard) {
+                self.sync.differing.push(shard);
+            }
+        }
+    }
+
+    /// Starts a pull in each idle lane that has shards to fill or mend.
+    pub(super) fn start_pulls(&mut self, cx: &mut Context) {
+        for lane in 0..LANES {
+            if self.sync.lanes[lane].due.is_some_and(|due| due > cx.now) {
+                continue;
+            }
+            let own = (lane * SHARDS / LANES) as u8..=((lane + 1) * SHARDS / LANES - 1) as u8;
+            self.sync.lanes[lane].due = None;
+            if self.sync.lanes[lane].flight.take().is_some() {
+                // The partner may be dead. The next round finds these again.
+                self.sync.differing.retain(|shard| !own.contains(shard));
+            }
+            let differs = |shard: &u8| self.sync.is_settled && self.sync.differing.contains(shard);
+            let (source, first) = match own.clone().find(|shard| self.table.is_filling(*shard)) {
+                Some(first) => (self.random_peer(cx), Some(first)),
+                None => (self.sync.partner, own.clone().find(differs)),
+            };
+            let (Some(source), Some(first)) = (source, first) else { continue };
+            let serial = cx.next_serial() as u32;
+            let (mut marks, mut last) = (Vec::new(), first);
+            for shard in first..=*own.end() {
+                let peers = self.table.shard(shard);
+                let is_wanted = self.table.is_filling(shard) || differs(&shard) || peers.is_empty();
+                if shard > first && (!is_wanted || marks.len() + peers.len() > PULL_MARKS_MAX) {
+                    break;
+                }
+                marks.extend(peers.iter().map(|peer| mark(peer, serial)));
+                last = shard;
+            }
+            let lane = &mut self.sync.lanes[lane];
+            let is_desperate = lane.refusals >= REFUSALS_MAX;
+            cx.send(&source, OverlayMessage::Pull(Pull { serial, first, last, is_desperate, marks }));
+            lane.flight = Some(Flight { serial, shards: first..=last, sent: cx.now, received: 0, end: None });
+            lane.due = Some(cx.now + 2 * cx.links.timeout(source.id()) + self.probes.lag());
+        }
+        self.wake = self.wake.min(self.sync.next_timer());
+    }
+
+    pub(super) fn handle_pull(&mut self, cx: &mut Context, from: &Sender, pull: Pull) {
+        let (serial, mut theirs) = (pull.serial, pull.marks.into_iter().collect::<FxHashSet<u32>>());
+        let (mut missing, mut last) = (Vec::new(), None);
+        for shard in pull.first..=pull.last {
+            let is_served = self.table.is_whole(shard) || (pull.is_desperate && self.table.is_filling(shard));
+            if !is_served || missing.len() >= PULL_RECORDS {
+                break;
+            }
+            missing.extend(self.table.shard(shard).iter().filter(|peer| !theirs.remove(&mark(peer, serial))));
+            last = Some(shard);
+        }
+        let records = missing.len() as u32;
+        for part in missing.chunks(PART_RECORDS) {
+            let peers = part.iter().copied().cloned().collect();
+            cx.send(&from.contact, OverlayMessage::Part { serial, records, peers });
+        }
+        let unknown = theirs.into_iter().filter(|mark| Some(mark.to_be_bytes()[0]) <= last).collect();
+        cx.send(&from.contact, OverlayMessage::Pulled(Pulled { serial, last, records, unknown }));
+    }
+
+    pub(super) fn handle_part(&mut self, cx: &mut Context, serial: u32, records: u32, peers: &[Peer]) {
+        for peer in peers {
+            let is_whole = self.table.is_whole(shard_of(peer.id()));
+            let is_news = self.table.get(peer.id()).is_none() && peer.id() != cx.me.id();
+            if is_whole && is_news && records <= VETTED_MAX {
+                self.sync.vetting.insert(peer.id());
+                self.ping(cx, &peer.contact);
+            } else {
+                self.mend(cx, peer);
+            }
+        }
+        self.advance_pull(cx, serial, |flight| flight.received += peers.len() as u32);
+    }
+
+    /// Lists a record that no broadcast has brought.
+    pub(super) fn mend(&mut self, cx: &mut Context, peer: &Peer) {
+        let shard = shard_of(peer.id());
+        let before = self.table.sum(shard);
+        self.list(cx, peer);
+        if self.table.sum(shard) != before {
+            self.sync.hasten();
+        }
+    }
+
+    fn advance_pull(&mut self, cx: &mut Context, serial: u32, note: impl FnOnce(&mut Flight)) {
+        let Some(index) = self.sync.lane_of(serial) else { return };
+        let lane = &mut self.sync.lanes[index];
+        if let Some(flight) = &mut lane.flight {
+            note(flight);
+        }
+        let is_over =
+            |flight: &mut Flight| flight.end.as_ref().is_some_and(|end| flight.received >= end.records);
+        let Some(Flight { shards, sent, end: Some(end), .. }) = lane.flight.take_if(is_over) else { return };
+        let due = if end.last.is_some() { cx.now.max(sent + PULL_GAP) } else { cx.now + REFUSAL_PAUSE };
+        lane.due = Some(due);
+        self.wake = self.wake.min(due);
+        let Some(last) = end.last else {
+            lane.refusals += 1;
+            return self.sync.differing.retain(|shard| !shards.contains(shard));
+        };
+        if lane.refusals < REFUSALS_MAX {
+            lane.refusals = 0;
+        } else {
+            for peer in self.contacts().cloned().collect::<Vec<_>>() {
+                self.list(cx, &peer);
+            }
+            self.sync.hasten();
+        }
+        for shard in *shards.start()..=last.min(*shards.end()) {
+            if self.table.is_whole(shard) {
+                self.doubt(cx, shard, serial, &end.unknown);
+            }
+            self.table.set_whole(shard, true);
+            self.sync.differing.retain(|other| *other != shard);
+        }
+    }
+
+    pub(super) fn handle_pulled(&mut self, cx: &mut Context, pulled: Pulled) {
+        self.advance_pull(cx, pulled.serial, |flight| flight.end = Some(pulled));
+    }
+
+    fn doubt(&mut self, cx: &mut Context, shard: u8, serial: u32, unknown: &[u32]) {
+        let doubted = self.table.shard(shard).iter().filter(|peer| unknown.contains(&mark(peer, serial)));
+        let others = doubted.filter(|peer| peer.id() != cx.me.id());
+        for peer in others.take(DOUBTS_PER_ROUND - self.sync.doubts).cloned().collect::<Vec<_>>() {
+            self.sync.doubts += 1;
+            self.probe_quietly(cx, &peer);
+        }
+    }
+
+    /// The table lacks nodes that this one has just met: it has joined a ring that it didn't know.
+    pub(super) fn refill(&mut self, cx: &mut Context) {
+        (0..=u8::MAX).for_each(|shard| self.table.set_whole(shard, false));
+        self.sync = Sync::default();
+        self.start_pulls(cx);
+    }
+}
