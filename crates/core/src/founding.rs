@@ -48,7 +48,7 @@ pub fn found_ring(config: &Config) -> Batch {
 
 /// The rows of one node of a ring whose ranges are already placed. A simulator starts large rings this way.
 pub fn found_ranges(config: &Config, lineage: Option<Lineage>, ranges: &[PlacedRange]) -> Batch {
-    let mut disk = Disk::open(Box::new(EmptyStore), config.bucket_records_max);
+    let mut disk = Disk::open(Box::new(EmptyStore), config);
     lineage.iter().for_each(|lineage| disk.set_meta(Meta::Lineage, lineage));
     for PlacedRange { span, members, records } in ranges {
         let (seats, anchor, serving) = (members.to_vec(), members[0].id(), lineage.is_some());

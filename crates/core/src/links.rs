@@ -5,7 +5,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use crate::id::Id;
-use crate::peer::Contact;
+use crate::peer::{Boot, Contact, Sender};
 use crate::recent::Recent;
 use crate::time::{Time, ms, secs};
 
@@ -55,6 +55,8 @@ pub(crate) fn backoff(timeout: Duration, tries: u32) -> Duration {
 struct Link {
     estimate: Option<Estimate>,
     heard: Option<Time>,
+    /// The run that was heard last.
+    boot: Boot,
     heard_directly: Option<Time>,
     /// When it last left a request unanswered, if it has not been heard since.
     unanswered: Option<Time>,
@@ -82,20 +84,28 @@ impl Links {
         self.links.touch(id, Link::default, |_| 1)
     }
 
-    pub fn note_heard(&mut self, id: Id, now: Time) {
-        let link = self.touch(id);
-        (link.heard, link.unanswered) = (Some(now), None);
+    fn note_heard(&mut self, from: &Sender, now: Time) -> &mut Link {
+        let link = self.touch(from.id());
+        (link.heard, link.boot, link.unanswered) = (Some(now), from.boot, None);
+        link
     }
 
-    pub fn note_heard_directly(&mut self, id: Id, now: Time) {
-        let link = self.touch(id);
-        (link.heard, link.heard_directly, link.unanswered) = (Some(now), Some(now), None);
+    pub fn note_heard_directly(&mut self, from: &Sender, now: Time) {
+        self.note_heard(from, now).heard_directly = Some(now);
+    }
+
+    /// The run of a node that was heard last, if that was within `age_max`.
+    pub fn heard_within(&self, id: Id, now: Time, age_max: Duration) -> Option<Boot> {
+        let link = self.get(id);
+        link.heard.is_some_and(|at| now - at < age_max).then_some(link.boot)
     }
 
     /// Replies to a relayed message go back the same way. If the sender can be heard directly too, the
     /// detour is brief, or two nodes would keep each other's alive for ever.
-    pub fn note_relayed(&mut self, id: Id, via: Contact, now: Time) {
-        let is_heard_directly = self.get(id).heard_directly.is_some_and(|at| now - at < DETOUR_LIFE);
+    pub fn note_relayed(&mut self, from: &Sender, via: Contact, now: Time) {
+        let id = from.id();
+        let is_heard_directly =
+            self.note_heard(from, now).heard_directly.is_some_and(|at| now - at < DETOUR_LIFE);
         if !is_heard_directly {
             self.set_detour(id, via, now);
         } else if self.detour(id, now).is_none() && self.detours.len() < GENERATION_LEN {

@@ -58,7 +58,7 @@ impl Node {
     }
 
     pub fn new(config: Config, store: Box<dyn Store>, now: Time) -> Result<Node, StoreError> {
-        let (intake, disk) = (config.me.intake, Disk::open(store, config.bucket_records_max));
+        let (intake, disk) = (config.me.intake, Disk::open(store, &config));
         let local = Local::new(Context::new(config, now), disk);
         if let Some(fault) = local.disk.fault() {
             return Err(fault.clone());
@@ -95,7 +95,7 @@ impl Node {
         if !self.is_of_this_archive(&from, packet.lineage) {
             return;
         }
-        self.local.cx.links.note_heard_directly(from.id(), self.local.cx.now);
+        self.local.cx.links.note_heard_directly(&from, self.local.cx.now);
         for message in packet.messages {
             match message {
                 Message::Relay { to, message } if to.key != self.local.cx.me.contact.key => {
@@ -103,8 +103,7 @@ impl Node {
                 }
                 Message::Relay { message, .. } => self.handle_encoded(&from, &message),
                 Message::Relayed { from: origin, message } => {
-                    self.local.cx.links.note_heard(origin.id(), self.local.cx.now);
-                    self.local.cx.links.note_relayed(origin.id(), from.contact, self.local.cx.now);
+                    self.local.cx.links.note_relayed(&origin, from.contact, self.local.cx.now);
                     self.handle_encoded(&origin, &message);
                 }
                 message => self.handle_message(&from, message),

@@ -86,9 +86,14 @@ impl Buckets {
         index
     }
 
+    /// Only right after loading.
+    pub fn was_rebuilt(&self) -> bool {
+        !self.changed.is_empty()
+    }
+
     fn rebuild(&mut self, rows: &mut Rows) {
         let (mut first, mut previous, mut sum) = (Id::MIN, Id::MIN, Summary::default());
-        rows.scan(Table::Records, Span::ALL, |id, (_, record): Stored| {
+        rows.scan(Table::Records, Span::ALL, |id, Stored { record, .. }| {
             let one = Summary::of(id, &record);
             if sum.plus(one).buckets(self.records_max) > 1 {
                 self.set(first, std::mem::take(&mut sum));
@@ -138,7 +143,7 @@ impl Buckets {
 
     fn read(rows: &mut Rows, span: Span) -> Vec<(Id, Summary)> {
         let mut records = Vec::new();
-        rows.scan(Table::Records, span, |id, (_, record): Stored| {
+        rows.scan(Table::Records, span, |id, Stored { record, .. }| {
             records.push((id, Summary::of(id, &record)));
             ControlFlow::Continue(())
         });

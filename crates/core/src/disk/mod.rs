@@ -14,6 +14,7 @@ pub use self::buckets::Summary;
 pub(crate) use self::rows::Barrier;
 use self::rows::Rows;
 pub(crate) use self::slots::{Holding, Slot, Slots};
+use crate::config::Config;
 use crate::id::{Id, Span};
 use crate::recent::Recent;
 use crate::request::Record;
@@ -27,13 +28,31 @@ const CACHE_ENTRY_COST: usize = 200;
 const BACKLOG_MAX: usize = 32 << 20;
 
 /// A row of [`Table::Records`] or [`Table::SetAside`].
-type Stored = (Stamp, Record);
+#[derive(Clone, Encode, Decode)]
+struct Stored {
+    #[n(0)]
+    record: Record,
+    #[n(1)]
+    stamp: Stamp,
+    /// The [`Meta::Generation`] in which it was written.
+    #[n(2)]
+    generation: u32,
+}
+
+impl Stored {
+    /// A salvaged record has lost the promises that went with its stamp, so the stamp is void.
+    fn open(self, generation: u32) -> (Stamp, Record) {
+        (if self.generation == generation { self.stamp } else { Stamp::default() }, self.record)
+    }
+}
 
 /// The rows of [`Table::Meta`].
 #[derive(Clone, Copy)]
 pub(crate) enum Meta {
     Lineage = 0,
     RememberedPeers = 1,
+    /// Drawn anew whenever the store starts without its other tables.
+    Generation = 2,
 }
 
 /// What the disk has for one key: a record, a tombstone (no record), or nothing (the lowest stamp too).
@@ -50,27 +69,34 @@ pub(crate) struct Disk {
     slots_barrier: Barrier,
     buckets: Buckets,
     tombstones: BTreeMap<Id, Stamp>,
-    cache: Recent<Id, Option<Stored>>,
+    generation: u32,
+    cache: Recent<Id, Option<(Stamp, Record)>>,
     pub has_set_aside: bool,
 }
 
 /// Reads a row of [`Table::SetAside`].
 pub fn decode_set_aside(row: &[u8]) -> Result<Record, StoreError> {
-    rows::decode(row).map(|(_, record): Stored| record)
+    rows::decode(row).map(|stored: Stored| stored.record)
 }
 
 impl Disk {
-    pub fn open(store: Box<dyn Store>, bucket_records_max: u64) -> Disk {
+    pub fn open(store: Box<dyn Store>, config: &Config) -> Disk {
         let mut rows = Rows::new(store);
         let mut has_set_aside = false;
         rows.scan(Table::SetAside, Span::ALL, |_, _: Stored| {
             has_set_aside = true;
             ControlFlow::Break(())
         });
+        let row = Id(Meta::Generation as u128);
+        let buckets = Buckets::load(&mut rows, config.bucket_records_max);
+        if buckets.was_rebuilt() {
+            rows.put(Table::Meta, row, &(config.me.boot.0 as u32));
+        }
         Disk {
+            generation: rows.get(Table::Meta, row).unwrap_or_default(),
             slots: Slots::load(&mut rows),
             slots_barrier: Barrier::default(),
-            buckets: Buckets::load(&mut rows, bucket_records_max),
+            buckets,
             tombstones: rows.load(Table::Tombstones),
             cache: Recent::new(CACHE_BUDGET),
             has_set_aside,
@@ -90,14 +116,14 @@ impl Disk {
         if let Some(&stamp) = self.tombstones.get(&id) {
             return Cell { stamp, record: None };
         }
-        let cost = |stored: &Option<Stored>| {
+        let cost = |stored: &Option<(Stamp, Record)>| {
             CACHE_ENTRY_COST + stored.as_ref().map_or(0, |(_, record)| record.len())
         };
-        let stored = self.cache.touch(id, || self.rows.get(Table::Records, id), cost).clone();
-        stored.map_or_else(Cell::default, |(stamp, record)| Cell {
-            stamp: self.slots.vet(id, stamp),
-            record: Some(record),
-        })
+        let stored = self
+            .cache
+            .touch(id, || Some(self.rows.get::<Stored>(Table::Records, id)?.open(self.generation)), cost)
+            .clone();
+        stored.map_or_else(Cell::default, |(stamp, record)| Cell { stamp, record: Some(record) })
     }
 
     /// Stores a record or a tombstone. `old` is the record that the key has now.
@@ -113,7 +139,8 @@ impl Disk {
     }
 
     /// Stores or removes a record, and leaves no tombstone.
-    pub fn replace_record(&mut self, id: Id, old: Option<&Record>, new: Option<Stored>) {
+    pub fn replace_record(&mut self, id: Id, old: Option<&Record>, new: Option<(Stamp, Record)>) {
+        let new = new.map(|(stamp, record)| Stored { record, stamp, generation: self.generation });
         if self.tombstones.remove(&id).is_some() {
             self.rows.remove(Table::Tombstones, id);
         }
@@ -123,15 +150,16 @@ impl Disk {
             None => {}
         }
         self.cache.remove(&id);
-        self.buckets.note_write(&mut self.rows, id, old, new.as_ref().map(|(_, record)| record));
+        self.buckets.note_write(&mut self.rows, id, old, new.as_ref().map(|stored| &stored.record));
     }
 
     /// A span's records in order, until `limit` of them or a little over `len_max` bytes.
     pub fn records_up_to(&mut self, span: Span, limit: usize, len_max: usize) -> Vec<(Id, Stamp, Record)> {
         let (mut records, mut len) = (Vec::new(), 0);
-        self.rows.scan(Table::Records, span, |id, (stamp, record): Stored| {
+        self.rows.scan(Table::Records, span, |id, stored: Stored| {
+            let (stamp, record) = stored.open(self.generation);
             len += record.len();
-            records.push((id, self.slots.vet(id, stamp), record));
+            records.push((id, stamp, record));
             if records.len() < limit && len < len_max {
                 ControlFlow::Continue(())
             } else {
@@ -163,12 +191,14 @@ impl Disk {
     /// Copies a span's records to where only an operator reads them, and counts them.
     pub fn set_aside(&mut self, span: Span) -> u64 {
         let records = self.records(span);
-        for (id, stamp, record) in &records {
+        let count = records.len() as u64;
+        for (id, stamp, record) in records {
             // Mixed with the version, so that a later recovery can't overwrite what an earlier one kept.
-            self.rows.put(Table::SetAside, Id(id.0 ^ record.version.bits()), &(stamp, record));
+            let row = Id(id.0 ^ record.version.bits());
+            self.rows.put(Table::SetAside, row, &Stored { record, stamp, generation: self.generation });
             self.has_set_aside = true;
         }
-        records.len() as u64
+        count
     }
 
     pub fn tidy(&mut self) {

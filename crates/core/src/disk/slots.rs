@@ -90,13 +90,6 @@ impl Slots {
         }
     }
 
-    /// A record salvaged from a damaged store may be from a later epoch than its slot, and then has no stamp.
-    pub(super) fn vet(&self, id: Id, stamp: Stamp) -> Stamp {
-        let is_current =
-            self.holding(id).is_some_and(|(_, holding)| stamp.ballot.epoch <= holding.roster.epoch);
-        if is_current { stamp } else { Stamp::default() }
-    }
-
     fn within(&self, span: Span) -> impl Iterator<Item = (Span, &Slot)> {
         let overlapping = self.map.overlapping(span.range());
         overlapping.filter_map(move |(range, slot)| Some((span.overlap(range.into())?, slot)))

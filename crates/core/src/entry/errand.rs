@@ -107,7 +107,7 @@ impl Errand {
     fn is_trusted(&self, local: &Local, target: &Target) -> bool {
         let (id, now, links) = (target.peer.id(), local.cx.now, &local.cx.links);
         let listed = local.overlay.peer(id).map(|peer| peer.boot == target.boot);
-        let heard_within = |age: Duration| links.last_heard(id).is_some_and(|at| now - at < age);
+        let heard_within = |age: Duration| links.heard_within(id, now, age).map(|boot| boot == target.boot);
         if self.refuser == Some(id) {
             false
         } else if local.is_me(&target.peer) {
@@ -120,9 +120,9 @@ impl Errand {
         {
             false
         } else if links.is_near(id) {
-            heard_within(NEAR_TRUST)
+            heard_within(NEAR_TRUST) == Some(true)
         } else {
-            listed == Some(true) || heard_within(FAR_TRUST)
+            heard_within(FAR_TRUST).or(listed) == Some(true)
         }
     }
 

@@ -12,7 +12,7 @@ use crate::id::{Id, Span};
 use crate::local::Local;
 use crate::member;
 use crate::message::{Order, Route, ToMember, Verdict};
-use crate::peer::{Contact, Peer};
+use crate::peer::{Boot, Contact, Peer, Sender};
 use crate::roster::{Ballot, Roster, Vote, Votes};
 use crate::time::{Time, ms, secs};
 
@@ -25,6 +25,8 @@ pub(super) struct Claim {
     pub ballot: Ballot,
     pub phase: Phase,
     pub electorate: Electorate,
+    /// The runs that promised the ballot.
+    promisers: Vec<Boot>,
     pub seal: Option<Seal>,
     /// One for each seat, this node's too.
     pub followers: Vec<Follower>,
@@ -131,6 +133,7 @@ impl Claim {
             ballot,
             phase,
             electorate: Electorate::AnyQuorum,
+            promisers: Vec::new(),
             seal: None,
             witnesses: Vec::new(),
             catch_up,
@@ -185,7 +188,7 @@ impl Claim {
     /// With the last promise needed, returns the claim as it goes on: one part for each seal that was found.
     pub fn handle_promise(
         &mut self,
-        tag: u64,
+        (from, tag): (Boot, u64),
         vote: Vote,
         verdicts: Vec<(Span, Verdict)>,
     ) -> Option<Vec<Claim>> {
@@ -194,6 +197,7 @@ impl Claim {
             return None;
         }
         preparing.votes.add(vote);
+        self.promisers.push(from);
         let rank = |verdict: &Verdict| (verdict.ballot, verdict.seal.is_some());
         for (span, verdict) in verdicts {
             let overlapping = preparing.verdicts.overlapping(span.range());
@@ -259,6 +263,14 @@ impl Claim {
             Electorate::AnyQuorum => votes.is_quorum(self.roster.size()),
             Electorate::Sealers(all) | Electorate::Survivors(all) => votes.includes(all),
         }
+    }
+
+    /// A sealer that has restarted since it promised may no longer have what was sealed.
+    pub fn may_read_from(&self, from: &Sender) -> bool {
+        let is_member = self.roster.seat_of(from.id()).is_some();
+        !matches!(self.electorate, Electorate::Sealers(_))
+            || !is_member
+            || self.promisers.contains(&from.boot)
     }
 
     /// The members to read from, and the witnesses.

@@ -147,12 +147,13 @@ impl Owner {
             Reply::Alive { vote, peer } => claim.handle_alive(local, from, tag, vote, peer),
             Reply::Promised { vote, verdicts } => {
                 let first = claim.span.first;
-                if let Some(parts) = claim.handle_promise(tag, vote, verdicts) {
+                if let Some(parts) = claim.handle_promise((from.boot, tag), vote, verdicts) {
                     local.cx.counters.claims += 1;
                     self.claims.remove(&first);
                     parts.into_iter().for_each(|part| self.insert(part));
                 }
             }
+            Reply::Fetched { .. } | Reply::Surveyed(_) if !claim.may_read_from(from) => {}
             Reply::Fetched { vote, stamp, content, record } => {
                 claim.handle_fetched(local, (at, tag), vote, (stamp, content, record));
             }

@@ -148,10 +148,12 @@ impl Requests {
     /// Every answer is a write, even of an unchanged tip: only a quorum can say that the tip stands.
     fn propose(&mut self, local: &mut Local, claim: &mut Claim, job: Job) {
         let Job { client, id, command, .. } = job;
+        // Only a write is proposed at most once, so only its receipts are all for one proposal.
+        let is_unique = matches!(command, Command::Write(_));
         let (record, written) = apply(command, client, local.disk.cell(id).record);
         let entry = client.sender.contact;
         // Receipts save half a round trip, which is not worth their cost on one network.
-        let wants_receipts = written.previous.is_none() && !local.cx.links.is_near(entry.id());
+        let wants_receipts = is_unique && written.previous.is_none() && !local.cx.links.is_near(entry.id());
         let receipt =
             wants_receipts.then(|| ReceiptOrder { entry, serial: client.serial, written: written.clone() });
         let record_len = record.as_ref().map_or(0, Record::len);

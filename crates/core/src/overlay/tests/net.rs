@@ -337,7 +337,7 @@ pub fn truth(ring: &[Peer], id: Id) -> Neighbourhood {
 
 /// What a node does with a message before its overlay sees it.
 fn deliver(overlay: &mut Overlay, cx: &mut Context, from: &Sender, message: Message) {
-    cx.links.note_heard(from.id(), cx.now);
+    cx.links.note_heard_directly(&from, cx.now);
     match message {
         Message::Overlay(message) => overlay.handle_message(cx, from, message),
         Message::Relay { to, message } => cx.send_direct(&to, Message::Relayed { from: *from, message }),
