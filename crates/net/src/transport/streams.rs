@@ -1,5 +1,6 @@
 //! Accepts connections, and reads the streams of both the accepted and the dialled.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -7,9 +8,9 @@ use std::time::Duration;
 
 use ringkeep_core::{Contact, Sender};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::tcp::OwnedReadHalf;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep};
 
 use super::datagrams::Frame;
@@ -22,7 +23,9 @@ use crate::wire::{Control, Introduction, Lane, WIRE_VERSION, canonical};
 
 /// How many streams are remembered, to refuse a replay of one.
 pub const REMEMBERED_MAX: usize = 14_000;
-const ACCEPTED_MAX: usize = 512;
+const ACCEPTED_MAX: usize = 640;
+/// Of those, the ones that have not yet shown a credential.
+const STRANGERS_MAX: usize = 256;
 const OPENING_LEN_MAX: usize = 256;
 /// The longest that a frame may take to arrive, on the slowest uplink worth serving.
 const FRAME_TIMEOUT: Duration = Duration::from_secs(120);
@@ -42,21 +45,28 @@ struct Inlet {
 impl Shared {
     pub async fn accept(self: Arc<Self>, listener: TcpListener) {
         let seats = Arc::new(Semaphore::new(ACCEPTED_MAX));
+        // Dropping one closes its connection, so idle strangers can't keep members out.
+        let mut strangers: VecDeque<oneshot::Sender<()>> = VecDeque::new();
         while let Ok(seat) = seats.clone().acquire_owned().await {
-            match listener.accept().await {
-                Ok((stream, source)) => {
-                    let shared = self.clone();
-                    self.spawn(async move {
-                        let result = shared.serve(stream, canonical(source).ip()).await;
-                        shared.note_end(result);
-                        drop(seat);
-                    });
-                }
+            let (stream, source) = match listener.accept().await {
+                Ok(accepted) => accepted,
                 Err(error) => {
                     tracing::warn!(%error, "can't accept a peer's connection");
                     sleep(Duration::from_secs(1)).await;
+                    continue;
                 }
+            };
+            strangers.retain(|stranger| !stranger.is_closed());
+            if strangers.len() == STRANGERS_MAX {
+                strangers.pop_front();
             }
+            let (shared, (stranger, evicted)) = (self.clone(), oneshot::channel());
+            strangers.push_back(stranger);
+            self.spawn(async move {
+                let result = shared.serve(stream, canonical(source).ip(), evicted).await;
+                shared.note_end(result);
+                drop(seat);
+            });
         }
     }
 
@@ -69,28 +79,45 @@ impl Shared {
         }
     }
 
-    async fn serve(self: &Arc<Self>, mut stream: TcpStream, ip: IpAddr) -> io::Result<()> {
+    async fn serve(
+        self: &Arc<Self>,
+        stream: TcpStream,
+        ip: IpAddr,
+        evicted: oneshot::Receiver<()>,
+    ) -> io::Result<()> {
+        let opened = tokio::select! {
+            opened = within(OPENING_TIMEOUT, self.greet(stream, ip)) => opened?,
+            _ = evicted => None,
+        };
+        let Some((inlet, lane, half)) = opened else { return Ok(()) };
+        let activity = Activity::new(Instant::now());
+        let outlet = Outlet { half, is_dialled: false, activity: activity.subscribe() };
+        self.offer(self.sender_of(&inlet).contact, lane, outlet);
+        self.read_stream(inlet, activity).await
+    }
+
+    /// `None` if the connection was for a hello.
+    async fn greet(
+        self: &Arc<Self>,
+        mut stream: TcpStream,
+        ip: IpAddr,
+    ) -> io::Result<Option<(Inlet, Lane, OwnedWriteHalf)>> {
         sockets::tune(&stream)?;
-        match within(OPENING_TIMEOUT, framing::read_banner(&mut stream)).await? {
-            (WIRE_VERSION, framing::HELLO) => {
-                return within(OPENING_TIMEOUT, self.answer_hello(stream, ip)).await;
+        match framing::read_banner(&mut stream).await? {
+            (WIRE_VERSION, framing::HELLO) => self.answer_hello(stream, ip).await.map(|()| None),
+            (WIRE_VERSION, framing::STREAM) => {
+                let (half, write_half) = stream.into_split();
+                let (inlet, lane) = self.open_inlet(half, ip).await?;
+                Ok(Some((inlet, lane, write_half)))
             }
-            (WIRE_VERSION, framing::STREAM) => {}
             _ => {
                 stream.write_all(&framing::banner(framing::HELLO)).await?;
                 stream.shutdown().await?;
                 // Closing with bytes unread would reset the connection, and could lose the banner.
-                within(OPENING_TIMEOUT, tokio::io::copy(&mut stream.take(1 << 16), &mut tokio::io::sink()))
-                    .await?;
-                return Err(invalid("the peer speaks another wire version"));
+                tokio::io::copy(&mut stream.take(1 << 16), &mut tokio::io::sink()).await?;
+                Err(invalid("the peer speaks another wire version"))
             }
         }
-        let (half, write_half) = stream.into_split();
-        let (inlet, lane) = within(OPENING_TIMEOUT, self.open_inlet(half, ip)).await?;
-        let activity = Activity::new(Instant::now());
-        let outlet = Outlet { half: write_half, is_dialled: false, activity: activity.subscribe() };
-        self.offer(self.sender_of(&inlet).contact, lane, outlet);
-        self.read_stream(inlet, activity).await
     }
 
     /// Reads what comes back on a connection that this node dialled.

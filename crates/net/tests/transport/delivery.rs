@@ -3,7 +3,7 @@ use std::time::Instant;
 
 use ringkeep_core::{Contact, Packet, Sender, Transmit};
 use ringkeep_net::{Incoming, PACKET_LEN_MAX, Reachability};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net;
 
 use crate::ring::{Node, Ring, message, packet, run_until};
@@ -153,6 +153,37 @@ async fn rubbish_is_counted_and_does_no_harm() {
     }
     run_until(&[&ring.founder], || ring.founder.traffic().rejected == 103).await;
     node.deliver(&ring.founder, &packet(10)).await;
+}
+
+#[tokio::test]
+async fn silent_connections_make_way_for_a_member() {
+    let ring = Ring::found();
+    let mut silent = Vec::new();
+    for _ in 0..260 {
+        silent.push(net::TcpStream::connect(ring.founder.local_addr()).await.unwrap());
+    }
+    assert_eq!(silent[0].read(&mut [0]).await.unwrap(), 0);
+    ring.join().await.deliver(&ring.founder, &packet(100_000)).await;
+    assert!(silent[259].try_read(&mut [0]).is_err(), "the newest is still open, so no timeout made the room");
+}
+
+#[tokio::test]
+async fn a_recorded_stream_is_refused() {
+    let ring = Ring::found();
+    let (node, sent) = (ring.join().await, packet(100_000));
+    let recorder = net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let to = Contact { addr: recorder.local_addr().unwrap(), ..ring.founder.contact() };
+    node.send(Transmit { to, packet: sent.clone(), bulk: true });
+    let (mut stream, mut recording) = (recorder.accept().await.unwrap().0, Vec::new());
+    stream.shutdown().await.unwrap();
+    stream.read_to_end(&mut recording).await.unwrap();
+
+    let mut first = net::TcpStream::connect(ring.founder.local_addr()).await.unwrap();
+    first.write_all(&recording).await.unwrap();
+    assert!(ring.founder.next_packet().await.1 == sent);
+    let mut again = net::TcpStream::connect(ring.founder.local_addr()).await.unwrap();
+    again.write_all(&recording[..1000]).await.unwrap();
+    assert_eq!(run_until(&[&ring.founder], || ring.founder.traffic().rejected == 1).await, [[]]);
 }
 
 #[tokio::test]

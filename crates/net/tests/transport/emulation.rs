@@ -6,7 +6,7 @@ use tokio::time::sleep;
 
 use crate::ring::{Node, Ring, packet};
 
-fn flat(round_trip_ms: f64, uplink_mbit_s: f64) -> Option<Wan> {
+pub fn flat(round_trip_ms: f64, uplink_mbit_s: f64) -> Option<Wan> {
     Some(Wan { share: vec![1.0], round_trip_ms: vec![vec![round_trip_ms]], uplink_mbit_s, ..Wan::default() })
 }
 

@@ -2,12 +2,13 @@ use std::time::{Duration, SystemTime};
 
 use ringkeep_core::Boot;
 use ringkeep_net::{
-    Authority, Decree, HelloError, Identity, Incoming, Invitation, Refusal, Subject, Terms, Unauthorized,
-    WIRE_VERSION,
+    Authority, Decree, Emulation, HelloError, Identity, Incoming, Invitation, Refusal, Subject, Terms,
+    Unauthorized, WIRE_VERSION,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
+use crate::emulation::flat;
 use crate::ring::{FOR_EVER, Node, Ring, packet, run_until};
 
 async fn refusal(node: &Node, seed: &Node) -> Option<Refusal> {
@@ -86,12 +87,15 @@ async fn a_revoked_invitation_admits_nobody_new_and_its_members_stay() {
 #[tokio::test]
 async fn notices_spread_with_ordinary_traffic_and_outlive_a_restart() {
     let ring = Ring::found();
+    // An emulated WAN with no delay, for its short datagrams.
+    let path = ring.folder.path().join("net.json");
+    Emulation { wan: flat(0.0, 0.0), ..Emulation::default() }.write(&path).unwrap();
     let mut nodes = Vec::new();
     for _ in 0..6 {
-        nodes.push(ring.join().await);
+        nodes.push(ring.join_with(|config| config.emulate = Some(path.clone())).await);
     }
     // Too many for datagrams, so they need a stream.
-    for _ in 0..600 {
+    for _ in 0..70 {
         decree(&ring.authority, &nodes[0], Decree::RevokeInvitation(ring.authority.invite(FOR_EVER).id()))
             .unwrap();
     }
@@ -99,11 +103,12 @@ async fn notices_spread_with_ordinary_traffic_and_outlive_a_restart() {
     let all: Vec<&Node> = nodes.iter().collect();
     let got = run_until(&all, || {
         nodes.windows(2).for_each(|pair| pair[0].tell(pair[1].contact(), &packet(1)));
-        nodes.iter().all(|node| node.notices().len() == 601)
+        nodes.iter().all(|node| node.notices().len() == 71)
     });
     for (got, node) in got.await.iter().zip(&nodes) {
         assert_eq!(got.iter().filter(|incoming| **incoming == Incoming::ReplicasRaised(9)).count(), 1);
         assert_eq!(Identity::load(&node.path).unwrap().replicas(), 9);
+        assert!(node.traffic().streams_open > 0);
     }
 }
 
