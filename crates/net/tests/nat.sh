@@ -1,0 +1,148 @@
+#!/bin/bash
+# Runs real nodes on both sides of a home router made of network namespaces.
+#
+# Usage, as root: crates/net/tests/nat.sh [path to ringkeep]
+# Needs ip, nft, curl and miniupnpd (Debian: iproute2, nftables, curl, miniupnpd-nftables).
+set -euo pipefail
+
+ringkeep=$(realpath "${1:-target/release/ringkeep}")
+for tool in ip nft curl miniupnpd; do
+    command -v "$tool" >/dev/null || { echo "this test needs $tool" >&2; exit 2; }
+done
+
+# With a network, mounts and processes of its own, the test reaches nothing else and leaves nothing behind.
+if [[ $$ != 1 ]]; then
+    exec unshare --net --mount --pid --fork --mount-proc --kill-child "$0" "$ringkeep"
+fi
+mount -t tmpfs none /run
+mkdir /run/test
+cd /run/test
+
+on() { ip netns exec "$@"; }
+
+fail() {
+    tail -n 15 ./*.log
+    echo "FAILED: $1" >&2
+    exit 1
+}
+
+eventually() {
+    local what=$1 deadline=$((SECONDS + 90))
+    shift
+    until "$@" >last.log 2>&1; do
+        ((SECONDS < deadline)) || fail "$what"
+        sleep 0.5
+    done
+    echo "ok: $what"
+}
+
+machine() {
+    ip netns add "$1"
+    ip -n "$1" link set lo up
+    on "$1" sysctl -q net.ipv6.conf.default.accept_dad=0
+}
+
+# Arguments: the machine, its interface, the network, and its address.
+plug() {
+    ip link add "$1-$2" type veth peer name "$2" netns "$1"
+    ip link set "$1-$2" master "$3" up
+    ip -n "$1" link set "$2" up
+    ip -n "$1" address add "$4" dev "$2"
+}
+
+# Arguments: the machine, and the node's own flags.
+start() {
+    ip netns exec "$1" "$ringkeep" node --data "$1" --host "$1" --invite ring.invite "${@:2}" >>"$1.log" 2>&1 &
+}
+
+http() { on "$1" curl --fail --silent --show-error --max-time 15 "${@:3}" "http://127.0.0.1:7400$2"; }
+
+# Whether the first public node counts a member at this address.
+has_member_at() { http public1 /v1/status | grep -F "\"$1\""; }
+
+# A value far too long for datagrams goes in through one node and comes out through another.
+carries_large_value() {
+    head -c 1048576 /dev/urandom >value
+    http "$1" /v1/keys/large -X PUT --data-binary @value && http "$2" /v1/keys/large | cmp - value
+}
+
+for network in internet lan; do
+    ip link add "$network" up type bridge
+done
+for number in 1 2 3; do
+    machine "public$number"
+    plug "public$number" eth internet "203.0.113.$number/24"
+done
+machine router
+plug router wan internet 203.0.113.100/24
+plug router lan lan 192.168.1.1/24
+on router sysctl -q net.ipv4.ip_forward=1
+# It gives every outgoing flow a random port, as the least friendly routers do.
+on router nft -f - <<'RULES'
+table inet filter {
+    chain miniupnpd {}
+    chain prerouting_miniupnpd {}
+    chain postrouting_miniupnpd {}
+    chain input { type filter hook input priority filter; iifname "wan" drop; }
+    chain prerouting { type nat hook prerouting priority dstnat; jump prerouting_miniupnpd; }
+    chain postrouting { type nat hook postrouting priority srcnat; oifname "wan" masquerade fully-random; }
+}
+RULES
+address=2
+for name in home gateway upnp; do
+    machine "$name"
+    plug "$name" eth lan "192.168.1.$((address++))/24"
+    ip -n "$name" route add default via 192.168.1.1
+done
+
+"$ringkeep" init --data public1 --replicas 3 >/dev/null
+"$ringkeep" invite --data public1 --out ring.invite >/dev/null
+seed=(--join 203.0.113.1:7402)
+start public1
+start public2 "${seed[@]}"
+start public3 "${seed[@]}"
+eventually "three public nodes that were told no address form a ring" on public1 "$ringkeep" check
+eventually "it takes a large value" carries_large_value public2 public3
+
+start home "${seed[@]}"
+eventually "a node behind the router says which port to forward" grep "forward UDP and TCP port 7402" home.log
+if has_member_at 203.0.113.100:7402; then fail "the unreachable node joined"; fi
+
+start gateway "${seed[@]}" --gateway
+eventually "a gateway behind the router writes a large value" carries_large_value gateway public1
+eventually "it reads one" carries_large_value public1 gateway
+
+on router nft add rule inet filter prerouting iifname wan meta l4proto '{ tcp, udp }' th dport 7402 dnat ip to 192.168.1.2
+eventually "with its port forwarded, the node joins at the router's address" has_member_at 203.0.113.100:7402
+eventually "the ring is whole" on public1 "$ringkeep" check
+eventually "the node carries a large value" carries_large_value home public2
+
+ip -n router address del 203.0.113.100/24 dev wan
+ip -n router address add 203.0.113.101/24 dev wan
+eventually "the node follows a change of the router's address" has_member_at 203.0.113.101:7402
+eventually "the ring is whole again" on public1 "$ringkeep" check
+eventually "the gateway still reads" carries_large_value home gateway
+
+# The daemon won't serve a documentation address, so it is given another to report. No node uses that one.
+cat >upnp.conf <<'CONFIG'
+ext_ifname=wan
+listening_ip=lan
+ext_ip=192.0.1.1
+uuid=3d3cec3a-8cf0-11e0-98ee-001a6bd2d07b
+allow 1024-65535 192.168.1.0/24 1024-65535
+CONFIG
+on router miniupnpd -d -f upnp.conf >router.log 2>&1 &
+eventually "the router serves UPnP" grep "HTTP listening" router.log
+start upnp "${seed[@]}" --listen 0.0.0.0:7502 --map-port
+eventually "a node that asks the router for its port joins" has_member_at 203.0.113.101:7502
+
+rm ring.invite
+"$ringkeep" init --data six1 --replicas 3 >/dev/null
+"$ringkeep" invite --data six1 --out ring.invite >/dev/null
+for number in 1 2 3; do
+    machine "six$number"
+    plug "six$number" eth internet "2001:db8::6:$number/64"
+    start "six$number" --listen '[::]:7402' --join '[2001:db8::6:1]:7402'
+done
+eventually "three nodes with only IPv6 form a ring" on six1 "$ringkeep" check
+eventually "it takes a large value" carries_large_value six2 six3
