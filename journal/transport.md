@@ -1,0 +1,84 @@
+# The transport
+
+## The problem
+
+Each of 20,000 nodes sends a few requests a second to replicas all over the ring, so almost every
+message goes to a stranger. The target for a get's p99 is 350 ms against a floor of 293, which leaves
+no room for a handshake. A test ring of that size also puts about 1,200 first contacts a second on
+each core (an estimate), so their CPU and memory decide how large a ring can be run.
+
+## Sealed datagrams against QUIC
+
+Both carried a 600-byte request and reply between every pair of 100 nodes, on one thread over
+loopback. QUIC was quinn 0.11.12 with mutual TLS, Ed25519 certificates, no resumption and its
+unreliable datagrams. The figures sum both ends, and are medians of three alternating runs on a busy,
+shared AMD EPYC virtual machine, where CPU times varied by up to 60%.
+
+| | sealed datagrams | QUIC |
+| --- | --- | --- |
+| first contact: CPU | 287 µs | 1,630 µs |
+| first contact: datagrams, bytes | 2, 1,774 | 13, 7,475 |
+| memory kept for a pair | 1.0 KB | 87 KB |
+| warm: CPU | 30 µs | 108 µs |
+| warm: datagrams, bytes | 2, 1,290 | 3, 1,313 |
+| warm, 32 in flight: CPU | 3.1 µs | 10.6 µs |
+
+The last row flatters sealed datagrams, which may be 60,000 bytes on loopback while QUIC's were 1,400.
+QUIC also needs a round trip before a stranger's data; loopback does not show that. The comparison is
+commit `fbc0156`, removed in `dba8a08`.
+
+Sealed datagrams won. The price is no forward secrecy, and replays, addresses and fragments to get
+right ourselves (`docs/security.md`). Noise IK was not built: an earlier estimate put it at 500 µs for
+a first contact before certificates, and its first message can be replayed just the same.
+
+## Who is a member
+
+The first plan was a chain of signatures alone: authority, invitation, node. It can't keep two rules
+at once, that a revoked or expired invitation admits nobody new and that its members stay. The
+invitation's holder signs the node's key, so can put any date on it, and a stranger can't tell an old
+member from a new one.
+
+| option | why not, or why |
+| --- | --- |
+| The revocation lists the members so far | Needs a census, drops whoever is offline, and does nothing for expiry. |
+| The seed countersigns | Checking that needs the seed's chain, and its seed's, without end. |
+| A ring-wide secret alone, given at admission | Saves 168 bytes and a signature check, but any node's folder could make new nodes for ever, so no node could be shut out. |
+| **Both the chain and the secret** | Knowing the secret is the proof of having been admitted. Only the seed reads a clock, and only once. |
+
+The secret also gives a cheap filter: outsiders' datagrams fail an HMAC before any public-key work.
+
+Not checking the credential on a reply would save one of the two signature checks in a first contact.
+It was left in, because a shut-out node could then get back in by having a new key gossiped.
+
+## When the receiver has forgotten
+
+The obvious cure is for the sender to keep recent datagrams and send them again. That copies every
+datagram to serve a rare case. Instead the receiver keeps the one that it can't open, and asks for an
+introduction. The same exchange with a cookie proves a source address, so restarts, eviction, NATs and
+forged sources share one mechanism.
+
+Checking every stranger's address that way would have brought the round trip back. So an introduction
+names the sender's address, and a source that matches is taken at its word.
+
+## Smaller choices
+
+- **Hello goes over TCP.** Its reply carries every notice, and over UDP that would be an amplifier.
+- **Streams use the same sealing, not TLS.** One identity serves both paths, and data leaves a round
+  trip sooner.
+- **Copying has its own connection.** Priority within one would still leave a request behind whatever
+  the kernel had buffered.
+- **Shutting out is a second notice, not a timer after the first.** A timer could cut off a node that
+  was unable to leave, and take a range's quorum with it.
+- **igd-next, not portmapper.** A node needs the same outside port for UDP and TCP, and portmapper
+  falls back to any free one. The loss is NAT-PMP and PCP.
+
+## What was wrong at first
+
+These were found by reading the code, not by a failure.
+
+- Links were named by the peer's key. A peer behind a NAT has two addresses, its advertised one and
+  the source of its datagrams, and sending to each in turn would have thrown the queue away each time.
+- A founder learned its address from the one that a caller said it had dialled. Credentials are
+  public, so anyone could have said that. It now uses the connection's local address.
+- Accepted connections shared one limit, so idle strangers could have kept members out. The oldest
+  stranger now makes way.
