@@ -128,7 +128,7 @@ export function drawRing(scene) {
     ),
   );
   const outer = crowded ? "the nodes in each sector" : "each node's range, coloured by host";
-  show("ring-note", `Outer band: ${outer}. Inner band: the ranges held here.`);
+  show("ring-note", `Outside: ${outer}, as far as this node knows. Inside: the ranges held here.`);
   drawCloseUp(scene);
 }
 

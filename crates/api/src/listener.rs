@@ -1,6 +1,7 @@
 //! Accepts clients, and keeps their number bounded.
 //!
 //! A full port makes room by closing its idlest connection, so silent clients can't lock others out.
+//! When memory runs short, those that sit on it are closed likewise.
 
 use std::collections::HashMap;
 use std::io;
@@ -16,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 
+use crate::memory::Pool;
 use crate::metrics::PortMetrics;
 
 /// How long a client may take over one request's bytes, or go without taking any of its replies.
@@ -23,6 +25,9 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
 const HANDSHAKE_WAIT: Duration = Duration::from_secs(10);
 /// A connection that was used more recently is never closed to make room.
 const IDLE_MIN: Duration = Duration::from_secs(1);
+/// When memory is short, how long a client may take to finish a large request or to take a large reply.
+const HOARDING_MIN: Duration = Duration::from_millis(500);
+const HOARDER_SEARCH_INTERVAL: Duration = Duration::from_millis(100);
 const LINGER: Duration = Duration::from_secs(2);
 const FLUSH_WAIT: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
@@ -34,6 +39,8 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 pub(crate) struct Client {
     pub stream: Box<dyn Stream>,
     pub activity: Activity,
+    /// For bytes that wait on the client: requests half sent, and replies not yet taken.
+    pub pool: Pool,
     /// Changes when the node stops.
     pub stopping: watch::Receiver<()>,
 }
@@ -46,6 +53,15 @@ enum Use {
     Busy,
 }
 
+impl Use {
+    fn idle_since(self) -> Option<Instant> {
+        match self {
+            Use::NeverServed(since) | Use::Idle(since) => Some(since),
+            Use::Busy => None,
+        }
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct Activity(Arc<Mutex<Use>>);
 
@@ -56,20 +72,25 @@ impl Activity {
         *self.0.lock().unwrap_or_else(PoisonError::into_inner) = state;
     }
 
-    fn idleness(&self, now: Instant) -> Option<Use> {
-        let state = *self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        matches!(state, Use::NeverServed(since) | Use::Idle(since) if now - since >= IDLE_MIN)
-            .then_some(state)
+    fn get(&self) -> Use {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
 pub(crate) struct Listener {
     pub tls: Option<TlsAcceptor>,
     pub clients_max: usize,
+    pub pool: Pool,
     pub metrics: PortMetrics,
 }
 
-type Open = HashMap<task::Id, (Activity, AbortHandle)>;
+struct Connection {
+    activity: Activity,
+    pool: Pool,
+    task: AbortHandle,
+}
+
+type Open = HashMap<task::Id, Connection>;
 
 impl Listener {
     pub async fn run<S, F>(self, socket: std::net::TcpListener, serve: S, stop: impl Future<Output = ()>)
@@ -83,12 +104,21 @@ impl Listener {
         };
         let (announce_stop, stopping) = watch::channel(());
         let (mut tasks, mut open) = (JoinSet::new(), Open::new());
-        let mut stop = pin!(stop);
+        let next_strain = || async {
+            self.pool.strained().await;
+            sleep(HOARDER_SEARCH_INTERVAL).await;
+        };
+        let (mut stop, mut strain) = (pin!(stop), pin!(next_strain()));
         loop {
             self.metrics.open.set(open.len() as i64);
             let accepted = tokio::select! {
                 biased;
                 () = &mut stop => break,
+                () = &mut strain => {
+                    self.metrics.shed.inc_by(close_hoarders(&mut open, self.pool.excess()));
+                    strain.set(next_strain());
+                    continue;
+                }
                 Some(ended) = tasks.join_next_with_id() => {
                     open.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
                     continue;
@@ -109,14 +139,15 @@ impl Listener {
                 }
             }
             let activity = Activity(Arc::new(Mutex::new(Use::NeverServed(Instant::now()))));
-            let (tls, serve, stopping, own) =
-                (self.tls.clone(), serve.clone(), stopping.clone(), activity.clone());
+            let (pool, tls, serve) = (self.pool.for_new_borrower(), self.tls.clone(), serve.clone());
+            let parts = (activity.clone(), pool.clone(), stopping.clone());
             let task = tasks.spawn(async move {
+                let (activity, pool, stopping) = parts;
                 if let Ok(stream) = prepare(stream, tls).await {
-                    serve(Client { stream, activity: own, stopping }).await;
+                    serve(Client { stream, activity, pool, stopping }).await;
                 }
             });
-            open.insert(task.id(), (activity, task));
+            open.insert(task.id(), Connection { activity, pool, task });
         }
         drop(socket);
         announce_stop.send_replace(());
@@ -126,8 +157,32 @@ impl Listener {
 
 fn close_idlest(open: &mut Open) -> Option<()> {
     let now = Instant::now();
-    let (_, id) = open.iter().filter_map(|(id, (activity, _))| Some((activity.idleness(now)?, *id))).min()?;
-    open.remove(&id).map(|(_, task)| task.abort())
+    let idle = open.iter().map(|(id, connection)| (connection.activity.get(), *id));
+    let (_, id) =
+        idle.filter(|(state, _)| state.idle_since().is_some_and(|since| now - since >= IDLE_MIN)).min()?;
+    open.remove(&id).map(|connection| connection.task.abort())
+}
+
+/// Frees `excess` bytes from those that have longest kept memory waiting on themselves. Returns how many.
+fn close_hoarders(open: &mut Open, mut excess: usize) -> u64 {
+    let hoarding = |(id, connection): (&task::Id, &Connection)| {
+        let debt = *connection.pool.debt();
+        let since = debt.since?.max(connection.activity.get().idle_since()?);
+        (since.elapsed() >= HOARDING_MIN).then_some((since, *id, debt.bytes))
+    };
+    let mut hoarders: Vec<_> = open.iter().filter_map(hoarding).collect();
+    hoarders.sort_unstable();
+    let mut closed = 0;
+    for (_, id, bytes) in hoarders {
+        if excess > 0
+            && let Some(connection) = open.remove(&id)
+        {
+            connection.task.abort();
+            excess = excess.saturating_sub(bytes);
+            closed += 1;
+        }
+    }
+    closed
 }
 
 async fn prepare(stream: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<Box<dyn Stream>> {

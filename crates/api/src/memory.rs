@@ -1,30 +1,70 @@
 //! One budget for all the bytes that clients make this node hold.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use tokio::sync::Notify;
+use tokio::time::Instant;
 
 const POOL_BYTES: usize = 128 << 20;
+/// Past this, the listeners close connections that sit on memory, so that others still find some.
+const STRAINED_BYTES: usize = POOL_BYTES / 4 * 3;
 /// What a lease holds without drawing on the pool, so that small requests go on when it is empty.
 pub(crate) const ALLOWANCE: usize = 16 << 10;
 
+#[derive(Default)]
+struct Total {
+    lent: AtomicUsize,
+    strained: Notify,
+}
+
+/// What one borrower holds, and since when it has held anything.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Debt {
+    pub bytes: usize,
+    pub since: Option<Instant>,
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct Pool {
-    lent: Arc<AtomicUsize>,
+    total: Arc<Total>,
+    debt: Arc<Mutex<Debt>>,
 }
 
 impl Pool {
+    /// The same budget, with a debt of its own.
+    pub fn for_new_borrower(&self) -> Pool {
+        Pool { total: self.total.clone(), debt: Arc::default() }
+    }
+
     pub fn lease(&self) -> Lease {
         Lease { pool: self.clone(), borrowed: 0 }
     }
 
+    pub fn debt(&self) -> MutexGuard<'_, Debt> {
+        self.debt.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     pub fn lent(&self) -> usize {
-        self.lent.load(Relaxed)
+        self.total.lent.load(Relaxed)
     }
 
     /// Whether there is room to spare for clients that read slowly.
     pub fn is_roomy(&self) -> bool {
         self.lent() < POOL_BYTES / 2
+    }
+
+    /// How much must come back to end the strain.
+    pub fn excess(&self) -> usize {
+        self.lent().saturating_sub(STRAINED_BYTES)
+    }
+
+    pub async fn strained(&self) {
+        let notified = self.total.strained.notified();
+        if self.excess() == 0 {
+            notified.await;
+        }
     }
 }
 
@@ -37,13 +77,21 @@ impl Lease {
     /// Makes the lease cover `bytes` in all. If the pool can't afford that, nothing changes.
     pub fn resize(&mut self, bytes: usize) -> bool {
         let needed = bytes.saturating_sub(ALLOWANCE).next_multiple_of(ALLOWANCE);
-        let relend = |lent: usize| Some(lent - self.borrowed + needed).filter(|&lent| lent <= POOL_BYTES);
-        let covered =
-            needed == self.borrowed || self.pool.lent.fetch_update(Relaxed, Relaxed, relend).is_ok();
-        if covered {
-            self.borrowed = needed;
+        if needed == self.borrowed {
+            return true;
         }
-        covered
+        let relend = |lent: usize| Some(lent - self.borrowed + needed).filter(|&lent| lent <= POOL_BYTES);
+        if self.pool.total.lent.fetch_update(Relaxed, Relaxed, relend).is_err() {
+            return false;
+        }
+        let mut debt = self.pool.debt();
+        debt.bytes = debt.bytes - self.borrowed + needed;
+        debt.since = (debt.bytes > 0).then(|| debt.since.unwrap_or_else(Instant::now));
+        self.borrowed = needed;
+        if self.pool.excess() > 0 {
+            self.pool.total.strained.notify_waiters();
+        }
+        true
     }
 }
 

@@ -91,7 +91,7 @@ impl Metrics {
         let waits = HistogramOpts::from(opts("request_seconds", "How long client requests waited."));
         let waits = add(&registry, HistogramVec::new(waits.buckets(WAIT_BUCKETS.into()), &["op"]));
         let open = opts("client_connections", "Open client connections.");
-        let shed = opts("client_connections_shed_total", "Connections closed because the port was full.");
+        let shed = opts("client_connections_shed_total", "Connections closed for want of sockets or memory.");
         let denied = opts("client_denials_total", "Requests turned away for their token or origin.");
         Metrics {
             requests: OPERATIONS.map(|op| {

@@ -22,6 +22,8 @@ use tokio::time::{Instant, Sleep, sleep_until};
 use crate::metrics::Operation;
 use crate::service::{Service, value_bytes};
 
+/// About what one request costs to keep track of, here and in the node.
+pub(crate) const BOOKKEEPING_BYTES: usize = 768;
 const CALLS_MAX: usize = 1024;
 /// Fewer calls run at once when values are large, so that their answers come to about this much.
 const WINDOW_BYTES: usize = 8 << 20;

@@ -90,6 +90,7 @@ impl Server {
         let listener = |protocol| Listener {
             tls: self.tls.clone(),
             clients_max: self.args.max_clients as usize,
+            pool: service.pool.clone(),
             metrics: service.metrics.port(protocol),
         };
         let http = async {

@@ -146,10 +146,30 @@ async fn clients_that_never_read_hold_bounded_memory_and_stop_nobody() {
     }
     assert!((1 << 20..=128 << 20).contains(&buffered_bytes(&ports).await));
     assert_eq!(exchange(ports.resp, "SET k v\r\nGET k\r\n").await, "+OK\r\n$1\r\nv\r\n");
+    while buffered_bytes(&ports).await > 96 << 20 {
+        sleep(Duration::from_millis(20)).await;
+    }
+    assert!(http(&ports, "GET /v1/keys/big", "").await.starts_with("HTTP/1.1 200"));
     drop(hogs);
     while buffered_bytes(&ports).await > 0 {
         sleep(Duration::from_millis(20)).await;
     }
+}
+
+#[tokio::test]
+async fn stalled_uploads_lose_their_memory_to_a_client_that_needs_it() {
+    let (ports, value) = (start(&[]), "x".repeat(1 << 20));
+    let unfinished =
+        format!("PUT /v1/keys/k HTTP/1.1\r\nContent-Length: {}\r\n\r\n{}", value.len(), &value[1..]);
+    let mut stalled = Vec::new();
+    for _ in 0..140 {
+        let mut stream = TcpStream::connect(ports.http).await.unwrap();
+        let _ = stream.write_all(unfinished.as_bytes()).await;
+        stalled.push(stream);
+    }
+    sleep(Duration::from_secs(2)).await;
+    assert!((1 << 20..=96 << 20).contains(&buffered_bytes(&ports).await));
+    assert!(http(&ports, "PUT /v1/keys/k", &value).await.starts_with("HTTP/1.1 201"));
 }
 
 #[tokio::test]

@@ -15,7 +15,7 @@ use super::conditions::parse_version;
 use super::keys::{put_status, valid_key};
 use super::problem::parse_json;
 use crate::json::{BATCH_ITEMS_MAX, BatchGet, BatchPut, BatchReply, Blob, Outcome, Problem, Put};
-use crate::sequencer::{Action, Sequencer};
+use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer};
 use crate::service::{Service, expect, write};
 
 const REPLY_VALUE_BYTES_MAX: usize = 16 << 20;
@@ -80,6 +80,10 @@ async fn run(
     if actions.len() > BATCH_ITEMS_MAX {
         let detail = format!("a batch is at most {BATCH_ITEMS_MAX} items; split it up");
         return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", detail));
+    }
+    let mut lease = service.pool.lease();
+    if !lease.resize(actions.len() * BOOKKEEPING_BYTES) {
+        return Err(Failure::Overloaded.into());
     }
     let failed =
         |problem: Problem| Outcome { status: problem.status, problem: Some(problem), ..Outcome::default() };

@@ -27,20 +27,29 @@ const SAFE_HEADERS: [(&str, &str); 4] = [
     ("cache-control", "no-store"),
 ];
 
-pub(super) async fn handle(port: &Port, activity: &Activity, request: Request<Incoming>) -> Response {
-    let mut response = pass(port, activity, request).await.unwrap_or_else(Problem::into_response);
+pub(super) async fn handle(
+    port: &Port,
+    activity: &Activity,
+    lease: Lease,
+    request: Request<Incoming>,
+) -> Response {
+    let mut response = pass(port, activity, lease, request).await.unwrap_or_else(Problem::into_response);
     for (name, value) in SAFE_HEADERS {
         response.headers_mut().entry(name).or_insert(HeaderValue::from_static(value));
     }
     response
 }
 
-async fn pass(port: &Port, activity: &Activity, request: Request<Incoming>) -> Result<Response, Problem> {
+async fn pass(
+    port: &Port,
+    activity: &Activity,
+    mut lease: Lease,
+    request: Request<Incoming>,
+) -> Result<Response, Problem> {
     let (head, body) = request.into_parts();
     let needs = right_needed(&head.method, head.uri.path());
     admit(port, &head.headers, needs).inspect_err(|_| port.service.metrics.denied.inc())?;
 
-    let mut lease = port.service.pool.lease();
     let body = match head.method {
         _ if needs == Right::None || body.is_end_stream() => Bytes::new(),
         Method::POST => read_body(body, &head.headers, BATCH_BODY_MAX, &mut lease).await?,

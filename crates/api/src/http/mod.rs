@@ -78,8 +78,8 @@ impl Port {
     pub async fn serve(self: Arc<Port>, mut client: Client) {
         let mut stopping = client.stopping.clone();
         let handler = service_fn(|request| {
-            let (port, activity) = (self.clone(), client.activity.clone());
-            async move { Ok::<_, Infallible>(guard::handle(&port, &activity, request).await) }
+            let (port, activity, lease) = (self.clone(), client.activity.clone(), client.pool.lease());
+            async move { Ok::<_, Infallible>(guard::handle(&port, &activity, lease, request).await) }
         });
         {
             let connection = http1::Builder::new()

@@ -1,11 +1,11 @@
 //! What needs no token: the probes, the status page's files and the API's description.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
+use axum::Router;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::routing::get;
-use axum::{Json, Router};
 
 use super::{Shared, openapi};
 use crate::json::Problem;
@@ -14,6 +14,9 @@ use crate::service::Service;
 const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'";
+
+static DESCRIPTION: LazyLock<String> =
+    LazyLock::new(|| openapi::describe().to_json().expect("it has only string keys"));
 
 macro_rules! asset {
     ($path:expr, $file:expr, $type:expr) => {
@@ -41,10 +44,10 @@ pub(super) fn is_public(path: &str) -> bool {
 }
 
 pub(super) fn routes() -> Router<Arc<Service>> {
-    let probes = Router::new()
-        .route("/healthz", get(healthz))
-        .route("/readyz", get(readyz))
-        .route("/openapi.json", get(async || Json(openapi::describe())));
+    let probes = Router::new().route("/healthz", get(healthz)).route("/readyz", get(readyz)).route(
+        "/openapi.json",
+        get(async || ([(header::CONTENT_TYPE, "application/json")], DESCRIPTION.as_str())),
+    );
     ASSETS.iter().fold(probes, |router, &(path, media_type, text)| {
         let headers = [(header::CONTENT_TYPE, media_type), (header::CONTENT_SECURITY_POLICY, PAGE_POLICY)];
         router.route(path, get((headers, text)))

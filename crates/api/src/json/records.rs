@@ -1,6 +1,8 @@
 //! Many records at a time: listings and batches.
 
-use serde::{Deserialize, Serialize};
+use serde::de::SeqAccess;
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_untagged::UntaggedEnumVisitor;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{Blob, Problem, RingId};
@@ -52,6 +54,7 @@ pub struct Record {
 #[serde(deny_unknown_fields)]
 pub struct BatchGet {
     #[schema(max_items = 1000)]
+    #[serde(deserialize_with = "capped")]
     pub keys: Vec<Blob>,
 }
 
@@ -60,6 +63,7 @@ pub struct BatchGet {
 #[serde(deny_unknown_fields)]
 pub struct BatchPut {
     #[schema(max_items = 1000)]
+    #[serde(deserialize_with = "capped")]
     pub records: Vec<Put>,
 }
 
@@ -94,4 +98,19 @@ pub struct Outcome {
     /// Present if `status` is 400 or more.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub problem: Option<Problem>,
+}
+
+/// Keeps one item more than a batch may have: enough to refuse it, without holding millions of tiny items.
+fn capped<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<Vec<T>, D::Error> {
+    UntaggedEnumVisitor::new()
+        .seq(|mut list| {
+            let mut items = Vec::new();
+            while let Some(item) = list.next_element()? {
+                if items.len() <= BATCH_ITEMS_MAX {
+                    items.push(item);
+                }
+            }
+            Ok(items)
+        })
+        .deserialize(deserializer)
 }

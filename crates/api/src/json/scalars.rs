@@ -6,7 +6,8 @@ use std::str::FromStr;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use ringkeep_core::Id;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use serde_untagged::UntaggedEnumVisitor;
 use utoipa::openapi::{RefOr, Schema};
 use utoipa::{PartialSchema, ToSchema};
 
@@ -50,8 +51,7 @@ impl fmt::Display for RingId {
 }
 
 /// Any bytes: a string if they are UTF-8, and `{"base64": "..."}` if not. Input may use either form.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Deserialize)]
-#[serde(try_from = "BlobText")]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Blob(pub Bytes);
 
 impl ToSchema for Blob {}
@@ -63,29 +63,36 @@ impl PartialSchema for Blob {
 }
 
 /// Bytes, as UTF-8 text or in base64.
-#[derive(Serialize, Deserialize, ToSchema)]
-#[serde(untagged, deny_unknown_fields, expecting = r#"expected a string or {"base64": "..."}"#)]
-enum BlobText {
-    Utf8(String),
-    Binary { base64: String },
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+enum BlobText<'a> {
+    Utf8(&'a str),
+    Binary(#[schema(inline)] Binary),
 }
 
-impl TryFrom<BlobText> for Blob {
-    type Error = base64::DecodeError;
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Binary {
+    base64: String,
+}
 
-    fn try_from(text: BlobText) -> Result<Blob, Self::Error> {
-        match text {
-            BlobText::Utf8(text) => Ok(Blob(text.into())),
-            BlobText::Binary { base64 } => Ok(Blob(BASE64_STANDARD.decode(base64)?.into())),
-        }
+/// Not derived, since an untagged enum first copies whatever JSON stands in its place, however large.
+impl<'de> Deserialize<'de> for Blob {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Blob, D::Error> {
+        UntaggedEnumVisitor::new()
+            .expecting(r#"a string or {"base64": "..."}"#)
+            .string(|text| Ok(Blob(Bytes::copy_from_slice(text.as_bytes()))))
+            .map(|map| {
+                let Binary { base64 } = map.deserialize()?;
+                BASE64_STANDARD.decode(base64).map(|bytes| Blob(bytes.into())).map_err(de::Error::custom)
+            })
+            .deserialize(deserializer)
     }
 }
 
 impl Serialize for Blob {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match str::from_utf8(&self.0) {
-            Ok(text) => serializer.serialize_str(text),
-            Err(_) => BlobText::Binary { base64: BASE64_STANDARD.encode(&self.0) }.serialize(serializer),
-        }
+        let binary = |_| BlobText::Binary(Binary { base64: BASE64_STANDARD.encode(&self.0) });
+        str::from_utf8(&self.0).map_or_else(binary, BlobText::Utf8).serialize(serializer)
     }
 }

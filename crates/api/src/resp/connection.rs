@@ -27,26 +27,27 @@ const READ_MAX: usize = 64 << 10;
 /// Some clients send a whole pipeline before they read any of it, so unsent replies may pile up past
 /// this, but only while memory is plentiful.
 const BACKLOG_ASSURED: usize = 4 << 10;
-/// Rounds of work before other tasks get a turn.
-const ROUNDS_MAX: usize = 8;
+/// The most work before other connections get a turn, so that a flood on some delays the rest but little.
+const TURN_ROUNDS: usize = 4;
+const TURN_COMMANDS: usize = 256;
 
 pub(crate) async fn serve(service: Arc<Service>, client: Client) {
     let mut stopping = client.stopping.clone();
     let mut stopping = pin!(stopping.changed());
     let mut connection = Connection {
-        client,
         session: Session::new(service.clone()),
         pipeline: Pipeline::new(service.clone()),
         parser: Parser::default(),
         input: BytesMut::new(),
         output: BytesMut::new(),
-        input_lease: service.pool.lease(),
-        output_lease: service.pool.lease(),
+        input_lease: client.pool.lease(),
+        output_lease: client.pool.lease(),
         read_size: READ_MIN,
         output_peak: 0,
         needs_input: true,
         closing: false,
         stall: None,
+        client,
         service,
     };
     let served = poll_fn(|cx| {
@@ -81,9 +82,10 @@ struct Connection {
 
 impl Connection {
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        for _ in 0..ROUNDS_MAX {
+        let mut commands_left = TURN_COMMANDS;
+        for _ in 0..TURN_ROUNDS {
             let read = self.read(cx)?;
-            let parsed = self.parse();
+            let parsed = self.parse(&mut commands_left);
             let answered = self.pipeline.advance(cx, &mut self.output);
             let (wrote, flushed) = self.write(cx)?;
             if (parsed || answered) && self.session.right > Right::None {
@@ -91,6 +93,9 @@ impl Connection {
             }
             if self.closing && self.pipeline.is_empty() && flushed {
                 return Poll::Ready(Ok(()));
+            }
+            if commands_left == 0 {
+                break;
             }
             if !(read || parsed || answered || wrote) {
                 return self.poll_stall(cx).map(Err);
@@ -137,13 +142,13 @@ impl Connection {
         Ok(true)
     }
 
-    fn parse(&mut self) -> bool {
+    fn parse(&mut self, commands_left: &mut usize) -> bool {
         let backlog = self.output.len();
         if self.needs_input || backlog > BACKLOG_ASSURED && !self.may_pile_up() {
             return false;
         }
         let (arrived, mut parsed_any) = (Instant::now(), false);
-        while !self.closing && self.pipeline.has_room() {
+        while *commands_left > 0 && !self.closing && self.pipeline.has_room() {
             match self.parser.parse(&mut self.input) {
                 Ok(Some(parsed)) => {
                     let plan = self.session.plan(parsed);
@@ -155,6 +160,7 @@ impl Connection {
                 }
                 Err(error) => self.quit(format!("ERR Protocol error: {error}")),
             }
+            *commands_left -= 1;
             parsed_any = true;
         }
         parsed_any

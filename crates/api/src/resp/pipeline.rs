@@ -13,14 +13,12 @@ use tokio::time::Instant;
 use super::commands::Plan;
 use super::reply::{Dialect, Gathering, Reply, Shape};
 use crate::memory::Lease;
-use crate::sequencer::{Action, Sequencer};
+use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer};
 use crate::service::Service;
 
 /// How far replies may pile up behind one that is slow.
 const SLOTS_MAX: usize = 4096;
 const HELD_BYTES_MAX: usize = 16 << 20;
-/// What one key costs to keep track of, here and in the node.
-const BOOKKEEPING_BYTES: usize = 768;
 const SLOTS_KEPT: usize = 8;
 
 enum Progress {
