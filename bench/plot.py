@@ -20,10 +20,11 @@ COLOURS = {"gets": "#1f6fb2", "writes": "#d1701a"}
 
 
 def read_marks(paths: list[Path]) -> list[Mark]:
-    """Each line is a Unix time and a label."""
+    """Each line is a Unix time and a label. A machine getting ready is no fault."""
     lines = [line for path in paths for line in path.read_text().splitlines()]
     pairs = (line.partition(" ") for line in lines if line.strip())
-    return sorted((float(time), label) for time, _, label in pairs)
+    marks = ((float(time), label) for time, _, label in pairs)
+    return sorted(mark for mark in marks if not mark[1].startswith("ready "))
 
 
 def is_routine(label: str) -> bool:

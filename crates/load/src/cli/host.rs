@@ -23,7 +23,7 @@ pub struct Host {
     /// The ringkeep program [default: the one beside this one]
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
-    /// A new folder, for the nodes' data and logs, the node list (`nodes`) and what happened (`events`)
+    /// A new folder, for the nodes' data and logs, the node list (`nodes`), `events` and `pid`
     #[arg(long)]
     dir: PathBuf,
     /// Join the ring that this invitation is for. Without it, a ring is founded, and DIR/invitation written
@@ -32,7 +32,7 @@ pub struct Host {
     /// Peer addresses of seeds. Each node is given three of them at random
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = resolve)]
     join: Vec<SocketAddr>,
-    /// Found the ring from this folder, which `ringkeep init` made, as node 0
+    /// Run this folder, which `ringkeep init` made, as node 0
     #[arg(long, value_name = "DIR", requires = "invite")]
     founder: Option<PathBuf>,
     #[arg(long, default_value_t = 7, conflicts_with = "invite")]
@@ -54,9 +54,10 @@ pub struct Host {
     /// Spread the nodes' starts over this time
     #[arg(long, value_name = "SECONDS", default_value = "5", value_parser = values::seconds)]
     start_over: Duration,
-    /// none, steady or rough; with @TIME (Unix seconds or +SECONDS), from then on. May be repeated
+    /// A list of none, steady or rough. One with @TIME (Unix seconds or +SECONDS) starts then. Of the
+    /// others, the first starts at once, and SIGUSR2 steps to the next
     #[arg(long, value_name = "STYLE[@TIME]", value_delimiter = ',', value_parser = phase)]
-    churn: Vec<(Micros, Style)>,
+    churn: Vec<(Option<Micros>, Style)>,
     /// How many nodes join in a burst. SIGUSR1 starts one
     #[arg(long, value_name = "NODES", default_value_t = 0)]
     burst: usize,
@@ -77,9 +78,10 @@ fn resolve(text: &str) -> Result<SocketAddr> {
     text.to_socket_addrs()?.min().context("it has no address")
 }
 
-fn phase(text: &str) -> Result<(Micros, Style)> {
-    let (style, time) = text.split_once('@').unwrap_or((text, "0"));
-    Ok((values::time(time)?, clap::ValueEnum::from_str(style, true).map_err(anyhow::Error::msg)?))
+fn phase(text: &str) -> Result<(Option<Micros>, Style)> {
+    let (style, time) = text.split_once('@').unzip();
+    let style = clap::ValueEnum::from_str(style.unwrap_or(text), true).map_err(anyhow::Error::msg)?;
+    Ok((time.map(values::time).transpose()?, style))
 }
 
 /// When each of `count` nodes starts: once in each equal part of the time.
@@ -94,6 +96,8 @@ impl Host {
     pub fn run(mut self) -> Result<Value> {
         let (stops, bursts) =
             (super::count_stop_signals()?, super::count_signals(&[SignalKind::user_defined1()])?);
+        let steps = super::count_signals(&[SignalKind::user_defined2()])?;
+        steps.fetch_add(1, Relaxed);
         let mut ring = self.open()?;
         let mut events = File::create(self.dir.join("events"))?;
         let mut note = |event: &str| {
@@ -105,6 +109,7 @@ impl Host {
                 event.lines().next().unwrap_or_default()
             )
         };
+        std::fs::write(self.dir.join("pid"), format!("{}\n", std::process::id()))?;
         note("start")?;
         // Each with its own seed, if it is part of a burst.
         let mut starts: Vec<_> =
@@ -134,7 +139,10 @@ impl Host {
                 awaited = Some(Prober::start(&ring.targets(), None));
                 note("burst")?;
             }
-            for (_, style) in self.churn.extract_if(.., |(at, _)| *at <= now) {
+            for (at, _) in self.churn.iter_mut().filter(|(at, _)| at.is_none()).take(steps.swap(0, Relaxed)) {
+                *at = Some(now);
+            }
+            for (_, style) in self.churn.extract_if(.., |(at, _)| at.is_some_and(|at| at <= now)) {
                 churn.style = style;
                 if ring.options.emulation.as_ref().is_some_and(|emulation| emulation.watch) {
                     ring.emulate(|emulation| style.impair(emulation))?;
