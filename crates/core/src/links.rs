@@ -29,15 +29,15 @@ struct Estimate {
 }
 
 impl Estimate {
-    fn update(estimate: &mut Option<Estimate>, sample: u32) {
-        *estimate = Some(match *estimate {
+    fn update(estimate: &mut Option<Estimate>, sample: u32) -> Estimate {
+        *estimate.insert(match *estimate {
             None => Estimate { mean: sample, variation: sample / 8, least: sample },
             Some(old) => Estimate {
                 mean: (7 * old.mean + sample) / 8,
                 variation: (3 * old.variation + old.mean.abs_diff(sample)) / 4,
                 least: old.least.min(sample),
             },
-        });
+        })
     }
 
     fn timeout(self, variations: u32) -> Duration {
@@ -66,12 +66,19 @@ pub(crate) struct Links {
     links: Recent<Id, Link>,
     /// Over all peers, for strangers.
     overall: Option<Estimate>,
+    /// The mean of each peer's shortest round trip, which load does not move.
+    unloaded: Option<Estimate>,
     detours: FxHashMap<Id, (Contact, Time)>,
 }
 
 impl Default for Links {
     fn default() -> Links {
-        Links { links: Recent::new(GENERATION_LEN), overall: None, detours: FxHashMap::default() }
+        Links {
+            links: Recent::new(GENERATION_LEN),
+            overall: None,
+            unloaded: None,
+            detours: FxHashMap::default(),
+        }
     }
 }
 
@@ -129,7 +136,8 @@ impl Links {
     /// Give only round trips whose reply can belong to no other request.
     pub fn note_round_trip(&mut self, id: Id, took: Duration) {
         let sample = took.min(TIMEOUT_MAX).as_micros() as u32;
-        Estimate::update(&mut self.touch(id).estimate, sample);
+        let least = Estimate::update(&mut self.touch(id).estimate, sample).least;
+        Estimate::update(&mut self.unloaded, least);
         Estimate::update(&mut self.overall, sample);
     }
 
@@ -147,8 +155,12 @@ impl Links {
     pub fn is_near(&self, id: Id) -> bool {
         match self.get(id).estimate {
             Some(own) => Duration::from_micros(own.least.into()) < NEAR,
-            None => self.overall.is_some_and(|all| Duration::from_micros(all.mean.into()) < NEAR),
+            None => self.is_on_one_network(),
         }
+    }
+
+    pub fn is_on_one_network(&self) -> bool {
+        self.unloaded.is_some_and(|all| Duration::from_micros(all.mean.into()) < NEAR)
     }
 
     /// How long to wait for a node's reply before asking again.

@@ -231,7 +231,6 @@ impl Node {
         self.set_time(now);
         let me = Sender { contact: self.local.cx.me.contact, boot: self.local.cx.me.boot };
         while self.local.disk.fault().is_none() {
-            self.entry.note_sent();
             self.steward.follow_disturbances(&mut self.local, &mut self.owner);
             if let Some(message) = self.local.cx.loopback.pop_front() {
                 self.handle_message(&me, message);
@@ -241,7 +240,7 @@ impl Node {
                 continue;
             } else if self.steward.is_stirred {
                 self.steward.advance(&mut self.local, &mut self.owner);
-            } else {
+            } else if !self.entry.admit(&mut self.local) {
                 break;
             }
         }

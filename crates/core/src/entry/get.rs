@@ -17,6 +17,7 @@ use crate::time::{Time, secs};
 /// Far members all send a record up to this long, so that the nearest quorum is always enough.
 const SHORT_RECORD_MAX: u32 = 1100;
 const REPORTS_MAX: usize = 64;
+const SOURCE_CHANGES_MAX: u8 = 2;
 const RETRY_MAX: Duration = secs(1);
 
 pub(super) struct Get {
@@ -31,6 +32,8 @@ pub(super) struct Get {
     records: Vec<Record>,
     /// The member that has been asked for the record, however long it is.
     source: Option<Id>,
+    /// Duplicate replies must not each bring on another request for the record.
+    source_changes_left: u8,
     rounds: u32,
     round_began: Time,
     retry_at: Time,
@@ -56,6 +59,7 @@ impl Get {
             reporters: Vec::new(),
             records: Vec::new(),
             source: None,
+            source_changes_left: SOURCE_CHANGES_MAX,
             rounds: 0,
             round_began: local.cx.now,
             retry_at: local.wake_after(RETRY_MAX),
@@ -178,7 +182,8 @@ impl Get {
     fn ask_for_bytes(&mut self, local: &mut Local, content: Content, len: u32) {
         let is_source_awaited =
             self.search.nodes.iter().any(|node| node.is_awaited && Some(node.contact.id()) == self.source);
-        if !is_source_awaited {
+        if !is_source_awaited && self.source_changes_left > 0 {
+            self.source_changes_left -= 1;
             let holders =
                 self.reporters.iter().zip(&self.states).filter(|(_, state)| state.content == content);
             let Some(holder) =
@@ -198,6 +203,7 @@ impl Get {
     fn retry(&mut self, local: &mut Local) -> Progress {
         local.cx.counters.slow_gets += u64::from(self.rounds == 1);
         self.rounds += 1;
+        self.source_changes_left = SOURCE_CHANGES_MAX;
         self.retry_at = local.wake_after(RETRY_MAX);
         let silent: Vec<Contact> =
             self.search.nodes.iter().filter(|node| node.is_awaited).map(|node| node.contact).collect();

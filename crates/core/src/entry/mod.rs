@@ -1,5 +1,6 @@
 //! An entry node's side of the protocol: it sees each client request through, and answers by the deadline.
 
+mod admission;
 mod errand;
 mod get;
 mod inquiry;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
+use self::admission::{Admission, Verdict};
 use self::errand::Errand;
 use self::get::Get;
 use self::inquiry::{Inquiry, Recovery};
@@ -22,7 +24,8 @@ use crate::message::{Command, Outcome, Report, ToEntry};
 use crate::overlay::Neighbourhood;
 use crate::peer::Sender;
 use crate::request::{
-    Answer, Change, Failure, KEY_LEN_MAX, Record, Request, Response, Ticket, VALUE_LEN_MAX, Version, Written,
+    Answer, Change, Failure, KEY_LEN_MAX, Record, Request, Response, Ticket, VALUE_LEN_MAX, Version, Write,
+    Written,
 };
 use crate::time::{Time, ms};
 
@@ -44,6 +47,7 @@ enum Waiter {
 
 #[derive(Default)]
 pub(crate) struct Entry {
+    admission: Admission,
     gets: FxHashMap<u64, Get>,
     /// Gets whose reads have not left yet, which later gets of their keys may therefore share.
     unsent: FxHashMap<Id, u64>,
@@ -54,18 +58,23 @@ pub(crate) struct Entry {
     writes_len: usize,
 }
 
-fn validate(request: &Request) -> Result<(), Failure> {
-    let (key, value_len) = match request {
-        Request::Get { key } => (key, 0),
-        Request::Write(write) => {
-            (&write.key, if let Change::Put(value) = &write.change { value.len() } else { 0 })
-        }
-        _ => return Ok(()),
-    };
-    if !(1..=KEY_LEN_MAX).contains(&key.len()) {
-        return Err(Failure::KeyLength);
+fn value_len(request: &Request) -> usize {
+    match request {
+        Request::Write(Write { change: Change::Put(value), .. }) => value.len(),
+        _ => 0,
     }
-    if value_len > VALUE_LEN_MAX { Err(Failure::ValueLength) } else { Ok(()) }
+}
+
+fn validate(request: &Request) -> Result<(), Failure> {
+    match request {
+        Request::Get { key } | Request::Write(Write { key, .. })
+            if !(1..=KEY_LEN_MAX).contains(&key.len()) =>
+        {
+            Err(Failure::KeyLength)
+        }
+        _ if value_len(request) > VALUE_LEN_MAX => Err(Failure::ValueLength),
+        _ => Ok(()),
+    }
 }
 
 impl Entry {
@@ -84,7 +93,40 @@ impl Entry {
             return Err(Failure::Overloaded);
         }
         self.clients += 1;
-        let deadline = local.wake_after(local.cx.config.deadline.saturating_sub(DEADLINE_MARGIN));
+        self.writes_len += value_len(&request);
+        self.admission.enqueue(ticket, request, local.cx.now);
+        Ok(())
+    }
+
+    /// Starts the requests that there is room for. Returns whether there were any.
+    pub fn admit(&mut self, local: &mut Local) -> bool {
+        let mut has_started = false;
+        while let Some(verdict) = self.admission.poll(local) {
+            match verdict {
+                Verdict::Start(ticket, request, arrived) => {
+                    self.writes_len -= value_len(&request);
+                    self.start(
+                        local,
+                        ticket,
+                        request,
+                        arrived + local.cx.config.deadline.saturating_sub(DEADLINE_MARGIN),
+                    );
+                    has_started = true;
+                }
+                Verdict::Refuse(ticket, request) => {
+                    (self.clients, self.writes_len) =
+                        (self.clients - 1, self.writes_len - value_len(&request));
+                    local.cx.events.push_back(Event::Answer(ticket, Err(Failure::Overloaded)));
+                }
+            }
+        }
+        // From here on their reads may be handled, this node's own first.
+        self.unsent.clear();
+        has_started
+    }
+
+    fn start(&mut self, local: &mut Local, ticket: Ticket, request: Request, deadline: Time) {
+        local.is_due(deadline);
         let client = Waiter::Client(ticket);
         match request {
             Request::Get { key } => {
@@ -111,27 +153,20 @@ impl Entry {
                 self.start_inquiry(local, Inquiry::Recover(recovery), ticket, deadline);
             }
         }
-        Ok(())
-    }
-
-    /// Call before any read that has been sent can be handled, this node's own included.
-    pub fn note_sent(&mut self) {
-        self.unsent.clear();
     }
 
     fn answer(&mut self, local: &mut Local, ticket: Ticket, answer: Answer) {
         self.clients -= 1;
+        self.admission.note_finished(ticket);
         local.cx.events.push_back(Event::Answer(ticket, answer));
     }
 
     fn start_get(&mut self, local: &mut Local, id: Id, waiter: Waiter, deadline: Time) {
-        match self
-            .unsent
-            .get(&id)
-            .and_then(|tag| self.gets.get_mut(tag))
-            .filter(|get| get.deadline <= deadline)
-        {
-            Some(get) => get.waiters.push(waiter),
+        match self.unsent.get(&id).and_then(|tag| self.gets.get_mut(tag)) {
+            Some(get) => {
+                get.waiters.push(waiter);
+                get.deadline = get.deadline.min(deadline);
+            }
             None => {
                 let tag = local.cx.next_serial();
                 self.unsent.insert(id, tag);
@@ -215,6 +250,7 @@ impl Entry {
         } else if !std::mem::replace(&mut attempt.is_being_read_back, true) {
             let (id, deadline) = (errand.id, errand.deadline);
             self.start_get(local, id, Waiter::ReadBack(serial), deadline);
+            self.unsent.clear();
         }
     }
 

@@ -302,7 +302,7 @@ impl Owner {
     fn merge(&mut self, local: &mut Local, first: Id) {
         let mut pair = self.claims.range_mut(first..).map(|(_, claim)| claim);
         let (Some(left), Some(right)) = (pair.next(), pair.next()) else { return };
-        if !left.belongs_with(right) {
+        if !left.belongs_with(right, local.cx.now) {
             return;
         }
         let gone = right.span;

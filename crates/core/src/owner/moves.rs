@@ -38,6 +38,8 @@ pub(super) struct Bearings {
     handover_at: Time,
     /// The roster is the one that the ring calls for, in step, and this node its rightful owner.
     pub is_at_rest: bool,
+    /// Keeps two views of the ring from splitting and merging a claim at full speed.
+    merge_at: Time,
 }
 
 impl Bearings {
@@ -48,6 +50,7 @@ impl Bearings {
             neighbourhood: None,
             handover_at: now + ms(100),
             is_at_rest: false,
+            merge_at: now,
         }
     }
 
@@ -154,7 +157,12 @@ impl Claim {
     pub fn split(&self, local: &Local, around: &Neighbourhood) -> Option<Vec<Claim>> {
         let arc = Span::of_arc(around.predecessor, around.successors[0].id());
         let inner = arc.into_iter().find(|part| part.contains(self.span.middle()))?.overlap(self.span)?;
-        let parts = || self.span.without(inner).chain([inner]).map(|part| self.restricted(part)).collect();
+        let part = |span: Span| {
+            let mut part = self.restricted(span);
+            part.bearings.merge_at = local.cx.now + secs(1);
+            part
+        };
+        let parts = || self.span.without(inner).chain([inner]).map(part).collect();
         (inner != self.span && local.lineage().is_some()).then(parts)
     }
 
@@ -332,9 +340,10 @@ impl Claim {
     }
 
     /// Whether this claim and the next are parts of one node's range, with nothing else left to do.
-    pub fn belongs_with(&self, next: &Claim) -> bool {
+    pub fn belongs_with(&self, next: &Claim, now: Time) -> bool {
         let is_idle = |claim: &Claim| {
             claim.bearings.is_at_rest
+                && now >= claim.bearings.merge_at
                 && claim.takes_requests()
                 && claim.followers.iter().all(|member| member.sweeps.is_done())
         };
