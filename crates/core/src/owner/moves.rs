@@ -348,6 +348,7 @@ impl Claim {
                 && claim.followers.iter().all(|member| member.sweeps.is_done())
         };
         self.span.abuts(next.span)
+            && self.span.last != self.roster.anchor
             && self.roster.anchor == next.roster.anchor
             && self.roster.has_same_members(&next.roster)
             && is_idle(self)

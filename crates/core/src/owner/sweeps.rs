@@ -15,7 +15,7 @@ use crate::peer::Sender;
 use crate::request::Record;
 use crate::time::{Time, ms, secs};
 
-const IN_FLIGHT_MAX: usize = 8;
+const IN_FLIGHT_MAX: usize = 16;
 /// How long records may take to arrive, behind others on a slow uplink.
 const RECORDS_TIMEOUT: Duration = secs(5);
 /// How soon a pass follows a write, to remove tombstones and mend what was lost on the way.

@@ -27,15 +27,11 @@ const ANNOUNCE_INTERVAL: Duration = secs(1);
 const PURGE_DELAY: Duration = secs(30);
 const PURGE_STEP: usize = 512;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Heard {
-    at: Time,
-    settled: bool,
-}
-
 pub(crate) struct Steward {
     /// The latest sign of a working owner.
-    heard: RangeInclusiveMap<Id, Heard>,
+    heard: RangeInclusiveMap<Id, Time>,
+    /// Where the owner's latest beat said that nothing is left to do.
+    settled: RangeInclusiveSet<Id>,
     doubts: Vec<Doubt>,
     announce_at: Time,
     /// Spans to announce to whichever node a lookup finds.
@@ -48,6 +44,7 @@ impl Steward {
     pub fn new(now: Time) -> Steward {
         Steward {
             heard: RangeInclusiveMap::new(),
+            settled: RangeInclusiveSet::new(),
             doubts: Vec::new(),
             announce_at: now,
             lookups: VecDeque::new(),
@@ -57,8 +54,9 @@ impl Steward {
     }
 
     pub fn is_settled(&self, span: Span) -> bool {
-        self.heard.gaps(&span.range()).next().is_none()
-            && self.heard.overlapping(span.range()).all(|(_, heard)| heard.settled)
+        let is_vacant =
+            self.doubts.iter().any(|doubt| doubt.is_vacant && doubt.span().overlap(span).is_some());
+        self.settled.gaps(&span.range()).next().is_none() && !is_vacant
     }
 
     /// The members that a span has long been waiting for.
@@ -70,7 +68,12 @@ impl Steward {
     }
 
     fn note_heard(&mut self, span: Span, at: Time, settled: bool) {
-        self.heard.insert(span.range(), Heard { at, settled });
+        self.heard.insert(span.range(), at);
+        if settled {
+            self.settled.insert(span.range())
+        } else {
+            self.settled.remove(span.range())
+        }
         self.is_stirred |=
             self.doubts.extract_if(.., |doubt| doubt.span().overlap(span).is_some()).count() > 0;
     }
@@ -94,7 +97,7 @@ impl Steward {
         for (piece, holding) in pieces.into_iter().filter(|(piece, _)| piece.overlap(span).is_some()) {
             let recent = patience(local, holding.roster.owner(holding.promised).0) / 2;
             let heard =
-                self.heard.overlapping(piece.range()).filter(|(_, heard)| local.cx.now - heard.at > recent);
+                self.heard.overlapping(piece.range()).filter(|(_, heard)| local.cx.now - **heard > recent);
             for stale in heard.filter_map(|(range, _)| piece.overlap(range.into())).collect::<Vec<_>>() {
                 self.heard.remove(stale.range());
                 self.is_stirred = true;
@@ -203,9 +206,7 @@ impl Steward {
                 let dead_since = local.overlay.dead_since(promised.id());
                 for (range, heard) in self.heard.overlapping(piece.range()) {
                     let silence_max = if dead_since.is_some() { secs(1) } else { SILENCE_MAX };
-                    if dead_since.is_none_or(|since| heard.at > since)
-                        && !local.is_due(heard.at + silence_max)
-                    {
+                    if dead_since.is_none_or(|since| *heard > since) && !local.is_due(*heard + silence_max) {
                         tended.insert(range.clone());
                     }
                 }
