@@ -15,6 +15,7 @@ const SCRUB_BYTES_A_STEP: u64 = 4 << 20;
 const SCRUB_RATE: u64 = 100_000;
 const SCRUB_REST_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 const IDLE_MEMTABLE_BYTES: u64 = 64 << 10;
+const TRIM_INTERVAL: Duration = Duration::from_secs(15);
 const REMOVALS_MIN: u64 = 256;
 
 /// One is done at each step. A list ends with a flush, which frees what the chores before it made obsolete.
@@ -29,13 +30,22 @@ pub struct Upkeep {
     removals: Arc<AtomicU64>,
     scrub: Option<Scrub>,
     scrubbed_at: Option<Instant>,
+    trimmed_at: Instant,
     memtable_bytes: u64,
     chores: &'static [Chore],
 }
 
 impl Upkeep {
     pub fn new(engine: Engine, removals: Arc<AtomicU64>) -> Upkeep {
-        Upkeep { engine, removals, scrub: None, scrubbed_at: None, memtable_bytes: 0, chores: &[] }
+        Upkeep {
+            engine,
+            removals,
+            scrub: None,
+            scrubbed_at: None,
+            trimmed_at: Instant::now(),
+            memtable_bytes: 0,
+            chores: &[],
+        }
     }
 
     pub fn step(&mut self) -> Result<Space, Fault> {
@@ -47,6 +57,10 @@ impl Upkeep {
         let space = Space::measure(&self.engine.path.join(".."))?;
         self.scrub()?;
         self.tidy(space)?;
+        if !self.chores.is_empty() || self.trimmed_at.elapsed() >= TRIM_INTERVAL {
+            return_free_memory();
+            self.trimmed_at = Instant::now();
+        }
         Ok(space)
     }
 
@@ -83,5 +97,15 @@ impl Upkeep {
             }
         }
         Ok(())
+    }
+}
+
+/// glibc otherwise keeps what a burst of writes needed, for good.
+fn return_free_memory() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[expect(unsafe_code)]
+    // SAFETY: it takes no pointer, and may be called from any thread at any time.
+    unsafe {
+        libc::malloc_trim(0);
     }
 }
