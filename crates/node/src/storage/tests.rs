@@ -124,9 +124,9 @@ fn removed_rows_stop_taking_space() {
     writer.commit(records.keys().map(|row| (row, &None))).unwrap();
     let before = engine.rows.disk_space();
     let mut upkeep = Upkeep::new(engine.clone(), Arc::new(AtomicU64::new(10_000)));
-    for _ in 0..5 {
+    for _ in 0..8 {
         upkeep.step().unwrap();
-        while engine.rows.sealed_memtable_count() > 0 {
+        while engine.rows.sealed_memtable_count() > 0 || engine.db.active_compactions() > 0 {
             thread::yield_now();
         }
     }

@@ -14,7 +14,10 @@ const SCRUB_BYTES_A_STEP: u64 = 4 << 20;
 /// After a pass the scrub rests long enough to average this many bytes a second: a gigabyte in three hours.
 const SCRUB_RATE: u64 = 100_000;
 const SCRUB_REST_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
-const IDLE_MEMTABLE_BYTES: u64 = 64 << 10;
+/// A step in which more than this is written is part of a burst.
+const BUSY_BYTES: u64 = 16 << 10;
+/// The end of a burst this large is worth a flush. Flushing at every lull would rewrite a level every few minutes.
+const BURST_BYTES: u64 = 64 << 10;
 const TRIM_INTERVAL: Duration = Duration::from_secs(15);
 const REMOVALS_MIN: u64 = 256;
 
@@ -32,6 +35,7 @@ pub struct Upkeep {
     scrubbed_at: Option<Instant>,
     trimmed_at: Instant,
     memtable_bytes: u64,
+    burst_bytes: u64,
     chores: &'static [Chore],
 }
 
@@ -44,6 +48,7 @@ impl Upkeep {
             scrubbed_at: None,
             trimmed_at: Instant::now(),
             memtable_bytes: 0,
+            burst_bytes: 0,
             chores: &[],
         }
     }
@@ -81,15 +86,18 @@ impl Upkeep {
         let rows = &self.engine.rows;
         let before = std::mem::replace(&mut self.memtable_bytes, self.engine.memtable_bytes());
         if self.chores.is_empty() {
+            let change = before.abs_diff(self.memtable_bytes);
             let removals_max = (rows.approximate_len() as u64 / 4).max(REMOVALS_MIN);
             if self.removals.load(Ordering::Relaxed) > removals_max && space.free > rows.disk_space() {
                 self.removals.store(0, Ordering::Relaxed);
                 self.chores = &[Chore::Flush, Chore::Compact, Chore::Flush];
-            } else if before == self.memtable_bytes && before > IDLE_MEMTABLE_BYTES {
+            } else if change > BUSY_BYTES {
+                self.burst_bytes += change;
+            } else if std::mem::take(&mut self.burst_bytes) > BURST_BYTES {
                 self.chores = &[Chore::Flush, Chore::Flush];
             }
         }
-        if rows.sealed_memtable_count() == 0 {
+        if rows.sealed_memtable_count() == 0 && self.engine.db.active_compactions() == 0 {
             match self.chores.split_off_first() {
                 Some(Chore::Flush) => self.engine.flush()?,
                 Some(Chore::Compact) => rows.major_compact()?,
