@@ -12,6 +12,7 @@ use crate::error::Error;
 use crate::folder::Stage;
 use crate::handle::Handle;
 use crate::life::{Life, Link};
+use crate::placing::{Site, choose_site};
 use crate::seeds::{self, Backoff};
 use crate::storage::Disk;
 
@@ -43,7 +44,7 @@ impl Life {
         let ids: Vec<_> = candidates.iter().map(|candidate| candidate.key().id()).collect();
         let ((ring, mut inbox), (stop, stopped)) = (Handle::new(PATIENCE), watch::channel(false));
         let choosing = async {
-            let best = roomiest(&ring, &ids).await;
+            let best = survey(&ring, &ids).await;
             stop.send_replace(true);
             best
         };
@@ -68,8 +69,8 @@ impl Life {
     }
 }
 
-/// Which of `ids` lies farthest from any node, and so best splits a long range. `ring` is a gateway into it.
-async fn roomiest(ring: &Handle, ids: &[Id]) -> Option<usize> {
+/// Which of `ids` to take. `ring` is a gateway into it.
+async fn survey(ring: &Handle, ids: &[Id]) -> Option<usize> {
     let give_up = Instant::now() + PATIENCE;
     let locate = |id| ring.call(Request::Locate { id, by_fingers: false });
     // Not `is_ready`, which stays false in a ring that is still short of three hosts.
@@ -79,12 +80,13 @@ async fn roomiest(ring: &Handle, ids: &[Id]) -> Option<usize> {
         sleep(READY_POLL).await;
     }
     let lookups: Vec<_> = ids.iter().copied().map(locate).collect();
-    let mut best = None;
-    for (index, (&id, lookup)) in ids.iter().zip(lookups).enumerate() {
+    let mut sites = Vec::new();
+    for (&id, lookup) in ids.iter().zip(lookups) {
         if let Ok(Ok(Response::Located(range))) = timeout_at(give_up, lookup).await {
-            let room = range.predecessor.distance_to(id).min(id.distance_to(range.owner.id()));
-            best = best.max(Some((room, index)));
+            sites.push(Site { before: range.predecessor, id, after: range.owner.id() });
         }
     }
-    best.map(|(_, index)| index)
+    tracing::debug!("looked up {} of {} candidate IDs", sites.len(), ids.len());
+    let chosen = choose_site(&sites)?;
+    ids.iter().position(|&id| id == chosen)
 }

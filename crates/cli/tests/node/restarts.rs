@@ -77,12 +77,10 @@ fn a_gateway_serves_every_key_and_holds_none() {
 }
 
 #[test]
-fn a_new_node_takes_the_middle_of_the_longest_range() {
-    let place = Place::founded(1);
-    let _founder = place.ring(1);
-    let _second = place.spawn(&format!("{} --id-choices 512", place.node_line(1, 1)), "node1");
-    place.settle(0..2);
-    let [first, second] = [0, 1].map(|slot| place.status(slot).unwrap().id.0);
-    // That all 512 candidates miss this twentieth of the ring has a chance of 4 in 10^12.
-    assert!(first.distance_to(second).abs_diff(u128::MAX / 2) < u128::MAX / 40);
+fn a_new_node_looks_its_candidate_ids_up_even_before_the_ring_has_three_hosts() {
+    let place = Place::founded(3);
+    let _founder = place.node(0);
+    let _second = place.spawn(&format!("{} --log debug", place.node_line(1, 1)), "node1");
+    place.until("it has joined", || place.status(1).is_some_and(|status| !status.successors.is_empty()));
+    assert!(place.read("node1.log").contains("looked up 32 of 32"));
 }
