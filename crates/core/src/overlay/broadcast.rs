@@ -40,6 +40,7 @@ const GUESTS_MAX: usize = 32;
 struct Delivery {
     spread: Spread,
     span: Span,
+    to: Id,
     attempt: usize,
     sent: Time,
     due: Time,
@@ -174,7 +175,9 @@ impl Overlay {
         cx.send(&to, OverlayMessage::Spread(number, spread.clone()));
         if self.broadcast.deliveries.len() < DELIVERIES_MAX {
             let due = cx.now + cx.links.timeout(to.id()) * (1 + attempt as u32 / 2) + self.probes.lag();
-            self.broadcast.deliveries.insert(number, Delivery { spread, span, attempt, sent: cx.now, due });
+            self.broadcast
+                .deliveries
+                .insert(number, Delivery { spread, span, to: to.id(), attempt, sent: cx.now, due });
             self.wake = self.wake.min(due);
         }
     }
@@ -212,7 +215,10 @@ impl Overlay {
     pub(super) fn handle_broadcast_timer(&mut self, cx: &mut Context) {
         let overdue: Vec<_> = self.broadcast.deliveries.extract_if(|_, it| it.due <= cx.now).collect();
         for (_, delivery) in overdue {
-            self.deliver(cx, delivery.spread, delivery.span, delivery.attempt + 1);
+            // A pick that has since been found dead isn't counted, or a row of the dead would use up all tries.
+            let attempt = delivery.attempt
+                + usize::from(!self.members.graves.contains_key(&delivery.to) || delivery.spread.digits == 0);
+            self.deliver(cx, delivery.spread, delivery.span, attempt);
         }
         self.send_batch(cx, 0);
         self.send_batch(cx, 1);

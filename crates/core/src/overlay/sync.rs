@@ -70,6 +70,10 @@ pub(super) struct Sync {
     /// Nodes to be listed if they answer.
     pub vetting: FxHashSet<Id>,
     unlisted_ticks: u32,
+    /// Whether this round's partner, and the last round's, lack this node.
+    is_missed: [bool; 2],
+    /// A node that has turned out to have records that this one lacks.
+    next_partner: Option<Contact>,
 }
 
 impl Sync {
@@ -119,11 +123,13 @@ impl Overlay {
             sync.is_settled = true;
             sync.differing.retain(|shard| is_hasty || cx.now - self.table.changed(*shard) > QUIET);
         }
-        if (is_hasty || sync.round_ticks >= ROUND_TICKS) && sync.differing.is_empty() {
+        let is_due = is_hasty || sync.next_partner.is_some() || sync.round_ticks >= ROUND_TICKS;
+        if is_due && sync.is_settled && sync.differing.is_empty() {
             (sync.round_ticks, sync.doubts, sync.is_settled) = (0, 0, false);
             sync.hasty_rounds = sync.hasty_rounds.saturating_sub(1);
             sync.vetting = FxHashSet::default();
-            self.sync.partner = self.random_peer(cx);
+            sync.is_missed = [false, sync.is_missed[0]];
+            self.sync.partner = self.sync.next_partner.take().or_else(|| self.random_peer(cx));
             if let Some(partner) = self.sync.partner {
                 cx.send(&partner, OverlayMessage::Compare(self.group_sums().collect()));
             }
@@ -218,7 +224,11 @@ impl Overlay {
             let peers = part.iter().copied().cloned().collect();
             cx.send(&from.contact, OverlayMessage::Part { serial, records, peers });
         }
-        let unknown = theirs.into_iter().filter(|mark| Some(mark.to_be_bytes()[0]) <= last).collect();
+        let shard = |mark: &u32| mark.to_be_bytes()[0];
+        let unknown: Vec<u32> = theirs.into_iter().filter(|mark| Some(shard(mark)) <= last).collect();
+        if unknown.iter().any(|mark| cx.now - self.table.changed(shard(mark)) > QUIET) {
+            self.sync.next_partner = Some(from.contact);
+        }
         cx.send(&from.contact, OverlayMessage::Pulled(Pulled { serial, last, records, unknown }));
     }
 
@@ -284,6 +294,14 @@ impl Overlay {
     }
 
     fn doubt(&mut self, cx: &mut Context, shard: u8, serial: u32, unknown: &[u32]) {
+        if self.is_member() && shard == shard_of(cx.me.id()) && unknown.contains(&mark(&cx.me, serial)) {
+            self.sync.hasten();
+            self.sync.is_missed[0] = true;
+            if self.sync.is_missed[1] {
+                self.sync.is_missed = [false; 2];
+                self.announce(cx, News::Alive(cx.me.clone()));
+            }
+        }
         let doubted = self.table.shard(shard).iter().filter(|peer| unknown.contains(&mark(peer, serial)));
         let others = doubted.filter(|peer| peer.id() != cx.me.id());
         for peer in others.take(DOUBTS_PER_ROUND - self.sync.doubts).cloned().collect::<Vec<_>>() {
