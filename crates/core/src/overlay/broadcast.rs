@@ -1,8 +1,8 @@
 //! Spreads news to every table, down a tree of ID prefixes.
 //!
 //! The node that answers for a prefix picks one node for each of the 16 prefixes a digit longer, and picks
-//! another if that one doesn't acknowledge. The picks follow from the news itself, so the load moves around
-//! and copies meet and die. In a storm all news enters a one-digit prefix by one node, which batches it.
+//! another if that one doesn't acknowledge. All news enters a one-digit prefix by one node, its head, which
+//! batches it in a storm. Below that the picks follow from the news, so the load moves around and copies meet.
 
 use std::time::Duration;
 
@@ -23,7 +23,9 @@ const FANOUT: usize = 16;
 const DIGIT_BITS: u32 = FANOUT.ilog2();
 /// The length of a prefix that is a whole ID.
 const LEAF: u8 = (u128::BITS / DIGIT_BITS) as u8;
-const ATTEMPTS: usize = 5;
+const ATTEMPTS: usize = 6;
+/// How far along the ring the next pick lies: enough to get past a row of one host's nodes.
+const STRIDE_MAX: usize = 32;
 /// After so many refusals a node must pass news on even if its table is not whole.
 const REFUSALS: usize = 3;
 /// The least time between batches, at the origin and in a one-digit prefix.
@@ -156,14 +158,17 @@ impl Overlay {
 
     /// Hands a span to one of its nodes. The whole ring goes to a neighbour, when this node has no table yet.
     fn deliver(&mut self, cx: &mut Context, mut spread: Spread, span: Span, attempt: usize) {
-        let is_storm = spread.digits == 1 && self.broadcast.heard.iter().sum::<usize>() >= STORM;
         let (count, to) = if spread.digits == 0 {
             let successors = &self.ring.successors;
             (successors.len(), successors.get(attempt).or(successors.first()))
         } else {
             let count: usize = self.table.within(span).map(<[Peer]>::len).sum();
-            let first = if is_storm { 0 } else { spread.salt.rotate_right(spread.digits.into()) as usize };
-            let index = (first + attempt * (count / ATTEMPTS).max(1)) % count.max(1);
+            let first = if spread.digits == 1 {
+                self.head_index(span)
+            } else {
+                spread.salt.rotate_right(spread.digits.into()) as usize
+            };
+            let index = (first + attempt * (count / ATTEMPTS).clamp(1, STRIDE_MAX)) % count.max(1);
             (count, self.table.within(span).flatten().nth(index))
         };
         let Some(to) = to.map(|peer| peer.contact).filter(|_| attempt < ATTEMPTS) else { return };
@@ -180,6 +185,12 @@ impl Overlay {
                 .insert(number, Delivery { spread, span, to: to.id(), attempt, sent: cx.now, due });
             self.wake = self.wake.min(due);
         }
+    }
+
+    /// Tables agree on the head, and it moves whenever the first shard of its span changes.
+    fn head_index(&self, span: Span) -> usize {
+        let offset = (u128::from(self.table.sum(shard_of(span.first))) << 64) >> DIGIT_BITS;
+        self.table.within(Span::new(span.first, Id(span.first.0 | offset))).map(<[Peer]>::len).sum()
     }
 
     fn carry_on(&mut self, cx: &mut Context, spread: &Spread) {

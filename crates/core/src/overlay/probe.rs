@@ -25,7 +25,7 @@ const LONG_PATIENCE: Duration = secs(4);
 const PING_GAP_MIN: Duration = ms(125);
 const PING_GAP_MAX: Duration = ms(400);
 const WITNESS_GAP: Duration = ms(500);
-const WITNESSES: usize = 3;
+const WITNESSES: usize = 4;
 /// After an answer, or between pings of a dead node.
 const REST: Duration = ms(700);
 /// One in so many pings of a dead node is a whole probe, in case only the direct path is still cut.
@@ -54,6 +54,7 @@ struct Trial {
     /// The verdict is old news to others, so it is not announced.
     is_quiet: bool,
     next_ask: Time,
+    has_sought_witnesses: bool,
     asked: Vec<Peer>,
     /// The witnesses that heard nothing either.
     agreed: Vec<Peer>,
@@ -266,7 +267,13 @@ impl Overlay {
         if record.is_some() {
             trial.reached.get_or_insert((from.contact, cx.now + cx.links.timeout(id)));
         } else {
-            trial.agreed.extend(trial.asked.iter().find(|peer| peer.id() == from.id()).cloned());
+            trial.agreed.extend(
+                trial
+                    .asked
+                    .iter()
+                    .find(|peer| peer.id() == from.id() && !trial.agreed.contains(peer))
+                    .cloned(),
+            );
         }
     }
 
@@ -305,7 +312,8 @@ impl Overlay {
             }
             Some(Trial { reached: Some(_), .. }) => true,
             Some(trial) => {
-                let is_over = cx.now >= judge_at && self.judge(cx, &probe.peer, trial, probe.since);
+                let is_ripe = trial.has_sought_witnesses && cx.now >= judge_at;
+let is_over = is_ripe && self.judge(cx, &probe.peer, trial, probe.since);
                 if !is_over && cx.now >= trial.next_ask {
                     self.ask_witnesses(cx, &probe.peer, trial);
                 }
@@ -334,7 +342,9 @@ impl Overlay {
         // If most witnesses are silent too, this node may be on the small side of a cut that soon heals.
         let first_asked = &trial.asked[..trial.asked.len().min(WITNESSES)];
         let first_agreed = first_asked.iter().filter(|witness| trial.agreed.contains(witness)).count();
-        let is_clear = 2 * first_agreed >= first_asked.len() || cx.now - since > DOUBTFUL_PATIENCE;
+        let is_clear = 2 * first_agreed >= first_asked.len()
+            || trial.agreed.len() >= WITNESSES
+            || cx.now - since > DOUBTFUL_PATIENCE;
         let is_proven = !trial.agreed.is_empty() && (is_long || (is_sound && is_clear));
         if self.members.is_buried(peer) {
             return is_proven || is_long;
@@ -365,6 +375,7 @@ impl Overlay {
     }
 
     fn ask_witnesses(&mut self, cx: &mut Context, peer: &Peer, trial: &mut Trial) {
+        trial.has_sought_witnesses = true;
         trial.next_ask = cx.now + WITNESS_GAP + self.probes.lag;
         let answered = self.probes.answers.iter().filter_map(|(id, _)| self.peer(*id));
         let mut pool: Vec<&Peer> =
