@@ -62,24 +62,14 @@ struct Link {
     unanswered: Option<Time>,
 }
 
+#[derive(Default)]
 pub(crate) struct Links {
-    links: Recent<Id, Link>,
+    links: Recent<Id, Link, GENERATION_LEN>,
     /// Over all peers, for strangers.
     overall: Option<Estimate>,
     /// The mean of each peer's shortest round trip, which load does not move.
     unloaded: Option<Estimate>,
     detours: FxHashMap<Id, (Contact, Time)>,
-}
-
-impl Default for Links {
-    fn default() -> Links {
-        Links {
-            links: Recent::new(GENERATION_LEN),
-            overall: None,
-            unloaded: None,
-            detours: FxHashMap::default(),
-        }
-    }
 }
 
 impl Links {
@@ -99,6 +89,11 @@ impl Links {
 
     pub fn note_heard_directly(&mut self, from: &Sender, now: Time) {
         self.note_heard(from, now).heard_directly = Some(now);
+    }
+
+    /// When that run of a node was last heard, unless another has been since.
+    pub fn heard_at(&self, id: Id, boot: Boot) -> Option<Time> {
+        Some(self.get(id)).filter(|link| link.boot == boot)?.heard
     }
 
     /// The run of a node that was heard last, if that was within `age_max`.

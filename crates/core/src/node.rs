@@ -26,6 +26,8 @@ use crate::{member, ranges};
 /// The roles look over their work this often, and sooner when one of them has set the alarm.
 const TICK_MAX: Duration = ms(500);
 const TICK_MIN: Duration = ms(5);
+/// A timer this late means that the process was not running, for long enough to have been replaced.
+const PAUSE_MIN: Duration = ms(120);
 const TIDY_INTERVAL: Duration = secs(15);
 /// A sync that takes longer than this makes the node give up its ranges.
 const SYNC_TIME_MAX: Duration = secs(8);
@@ -81,6 +83,9 @@ impl Node {
     }
 
     fn set_time(&mut self, now: Time) {
+        if now > self.local.cx.now.max(self.next_tick()) + PAUSE_MIN {
+            self.owner.note_pause();
+        }
         self.local.cx.now = self.local.cx.now.max(now);
     }
 

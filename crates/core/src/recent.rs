@@ -5,25 +5,26 @@ use std::hash::Hash;
 use rustc_hash::FxHashMap;
 
 /// Two generations: when the newer has spent the budget, the older is dropped whole.
-pub(crate) struct Recent<K, V> {
+pub(crate) struct Recent<K, V, const BUDGET: usize> {
     newer: FxHashMap<K, V>,
     older: FxHashMap<K, V>,
     spent: usize,
-    budget: usize,
 }
 
-impl<K: Hash + Eq, V> Recent<K, V> {
-    pub fn new(budget: usize) -> Self {
-        Recent { newer: FxHashMap::default(), older: FxHashMap::default(), spent: 0, budget }
+impl<K, V, const BUDGET: usize> Default for Recent<K, V, BUDGET> {
+    fn default() -> Self {
+        Recent { newer: FxHashMap::default(), older: FxHashMap::default(), spent: 0 }
     }
+}
 
+impl<K: Hash + Eq, V, const BUDGET: usize> Recent<K, V, BUDGET> {
     pub fn peek(&self, key: &K) -> Option<&V> {
         self.newer.get(key).or_else(|| self.older.get(key))
     }
 
     /// The value under a key, made if need be, and kept for another generation at the `cost` that it has now.
     pub fn touch(&mut self, key: K, make: impl FnOnce() -> V, cost: impl FnOnce(&V) -> usize) -> &mut V {
-        if self.spent >= self.budget {
+        if self.spent >= BUDGET {
             self.older = std::mem::take(&mut self.newer);
             self.spent = 0;
         }

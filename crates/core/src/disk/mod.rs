@@ -70,7 +70,7 @@ pub(crate) struct Disk {
     buckets: Buckets,
     tombstones: BTreeMap<Id, Stamp>,
     generation: u32,
-    cache: Recent<Id, Option<(Stamp, Record)>>,
+    cache: Recent<Id, Option<(Stamp, Record)>, CACHE_BUDGET>,
     pub has_set_aside: bool,
 }
 
@@ -98,7 +98,7 @@ impl Disk {
             slots_barrier: Barrier::default(),
             buckets,
             tombstones: rows.load(Table::Tombstones),
-            cache: Recent::new(CACHE_BUDGET),
+            cache: Recent::default(),
             has_set_aside,
             rows,
         }

@@ -19,6 +19,7 @@ use crate::time::{Time, ms, secs};
 /// A node heard this lately is taken to be there still. On one network, checking costs nothing.
 const NEAR_TRUST: Duration = ms(50);
 const FAR_TRUST: Duration = secs(1);
+const OWNER_SILENCE_MAX: Duration = secs(3);
 const RETRY_MAX: Duration = ms(500);
 
 pub(super) struct Errand {
@@ -43,8 +44,7 @@ pub(super) struct Attempt {
     receipts: Votes,
     /// Whether the members have been seen to follow another owner.
     is_overtaken: bool,
-    /// Whether the owner itself has answered anything lately.
-    owner_heard_at: Time,
+    resent_at: Time,
     pub is_being_read_back: bool,
 }
 
@@ -166,7 +166,7 @@ impl Errand {
             sent_at: now,
             receipts,
             is_overtaken: false,
-            owner_heard_at: now,
+            resent_at: now,
             is_being_read_back: false,
         });
         (self.rounds, self.vouched) = (0, None);
@@ -174,7 +174,9 @@ impl Errand {
     }
 
     fn submit(&mut self, local: &mut Local, serial: u64, open_from: u64) {
-        let Some(Attempt { owner: Target { peer, boot }, .. }) = &self.attempt else { return };
+        let Some(attempt) = &mut self.attempt else { return };
+        attempt.resent_at = local.cx.now;
+        let Target { peer, boot } = &attempt.owner;
         let submit = ToOwner::Submit(Submit {
             serial,
             open_from,
@@ -252,9 +254,6 @@ impl Errand {
             }
             return self.choose_owner(local);
         };
-        if from.boot == attempt.owner.boot {
-            attempt.owner_heard_at = local.cx.now;
-        }
         attempt.is_overtaken |=
             route.is_some_and(|route| route.roster.owner(route.ballot).1 != attempt.owner.boot);
         Progress::Waiting
@@ -269,19 +268,23 @@ impl Errand {
             return self.seek(local, tag);
         };
         let (owner, now) = (attempt.owner.peer.clone(), local.cx.now);
-        let silence = now - attempt.owner_heard_at;
+        let heard_at =
+            local.cx.links.heard_at(owner.id(), attempt.owner.boot).unwrap_or_default().max(attempt.sent_at);
+        let silence = now - heard_at;
         if attempt.is_overtaken
             && self.rounds > 2
             && silence > ms(200) + 3 * local.cx.links.timeout(owner.id())
         {
-            self.retry_at = local.wake_after(RETRY_MAX);
-            return Progress::Abandoned;
+            // An owner that has only stalled will yet say what became of the write.
+            local.overlay.suspect(&mut local.cx, &owner);
+            let is_idempotent = !matches!(self.command, Command::Write(_));
+            if is_idempotent || silence > OWNER_SILENCE_MAX || local.overlay.dead_since(owner.id()).is_some()
+            {
+                self.retry_at = local.wake_after(RETRY_MAX);
+                return Progress::Abandoned;
+            }
         }
-        let is_silent = local
-            .cx
-            .links
-            .last_heard(owner.id())
-            .is_none_or(|at| at <= attempt.sent_at.max(attempt.owner_heard_at));
+        let is_silent = heard_at <= attempt.resent_at;
         if is_silent && !local.is_me(&owner) {
             local.cx.links.note_unanswered(owner.id(), now);
         }

@@ -24,6 +24,7 @@ pub(super) struct Get {
     pub id: Id,
     pub waiters: Vec<Waiter>,
     pub deadline: Time,
+    pub begin_at: Time,
     tag: u64,
     search: Search,
     /// Every report was made after the get began, so those of all rounds count together.
@@ -48,8 +49,8 @@ pub(super) enum Progress {
 }
 
 impl Get {
-    pub fn new(local: &mut Local, tag: u64, id: Id, waiter: Waiter, deadline: Time) -> Get {
-        let mut get = Get {
+    pub fn new(tag: u64, id: Id, waiter: Waiter, deadline: Time, begin_at: Time) -> Get {
+        Get {
             id,
             waiters: vec![waiter],
             deadline,
@@ -61,16 +62,27 @@ impl Get {
             source: None,
             source_changes_left: SOURCE_CHANGES_MAX,
             rounds: 0,
-            round_began: local.cx.now,
-            retry_at: local.wake_after(RETRY_MAX),
+            round_began: begin_at,
+            retry_at: Time::NEVER,
             has_asked_owner: false,
-        };
-        if get.search.recall(local, id) {
-            get.first_round(local);
-        } else {
-            get.search.look_up(local, tag, id);
+            begin_at,
         }
-        get
+    }
+
+    /// `cached` is a record that the key has had. If it still does, no member need send it.
+    pub fn begin(&mut self, local: &mut Local, cached: Option<Record>) {
+        self.records.extend(cached);
+        self.retry_at = local.wake_after(RETRY_MAX);
+        if self.search.recall(local, self.id) {
+            self.first_round(local);
+        } else {
+            self.search.look_up(local, self.tag, self.id);
+        }
+    }
+
+    /// Until then, later gets of the key may share this one: every read will be made after they arrived.
+    pub fn has_begun(&self) -> bool {
+        self.retry_at != Time::NEVER
     }
 
     fn read(&self, len_max: u32) -> ToMember {

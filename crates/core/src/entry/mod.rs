@@ -23,6 +23,7 @@ use crate::local::Local;
 use crate::message::{Command, Outcome, Report, ToEntry};
 use crate::overlay::Neighbourhood;
 use crate::peer::Sender;
+use crate::recent::Recent;
 use crate::request::{
     Answer, Change, Failure, KEY_LEN_MAX, Record, Request, Response, Ticket, VALUE_LEN_MAX, Version, Write,
     Written,
@@ -33,6 +34,10 @@ use crate::time::{Time, ms};
 const DEADLINE_MARGIN: Duration = ms(100);
 /// The most bytes that writes in flight may hold.
 const WRITES_LEN_MAX: usize = 64 << 20;
+/// However many clients ask for one key, its members get about this many reads from this node in one timeout.
+const HOT_ROUNDS_PER_TIMEOUT: u32 = 8;
+const CACHE_BUDGET: usize = 256 << 10;
+const CACHE_ENTRY_COST: usize = 150;
 
 /// Who is waiting for a get or an errand.
 enum Waiter {
@@ -49,8 +54,10 @@ enum Waiter {
 pub(crate) struct Entry {
     admission: Admission,
     gets: FxHashMap<u64, Get>,
-    /// Gets whose reads have not left yet, which later gets of their keys may therefore share.
-    unsent: FxHashMap<Id, u64>,
+    latest_gets: FxHashMap<Id, u64>,
+    unbegun: Vec<u64>,
+    /// Records read lately. They spare bytes, never a round of reads.
+    cache: Recent<Id, Record, CACHE_BUDGET>,
     /// By the serial of the latest attempt.
     errands: BTreeMap<u64, Errand>,
     inquiries: BTreeMap<u64, (Inquiry, Ticket, Time, Time)>,
@@ -120,9 +127,7 @@ impl Entry {
                 }
             }
         }
-        // From here on their reads may be handled, this node's own first.
-        self.unsent.clear();
-        has_started
+        self.begin_gets(local) || has_started
     }
 
     fn start(&mut self, local: &mut Local, ticket: Ticket, request: Request, deadline: Time) {
@@ -162,17 +167,33 @@ impl Entry {
     }
 
     fn start_get(&mut self, local: &mut Local, id: Id, waiter: Waiter, deadline: Time) {
-        match self.unsent.get(&id).and_then(|tag| self.gets.get_mut(tag)) {
-            Some(get) => {
+        let mut begin_at = local.cx.now;
+        match self.latest_gets.get(&id).and_then(|tag| self.gets.get_mut(tag)) {
+            Some(get) if !get.has_begun() => {
                 get.waiters.push(waiter);
                 get.deadline = get.deadline.min(deadline);
+                return;
             }
-            None => {
-                let tag = local.cx.next_serial();
-                self.unsent.insert(id, tag);
-                self.gets.insert(tag, Get::new(local, tag, id, waiter, deadline));
-            }
+            Some(_) if local.cx.links.is_on_one_network() => {}
+            Some(get) => begin_at = get.begin_at + local.cx.links.stranger_timeout() / HOT_ROUNDS_PER_TIMEOUT,
+            None => {}
         }
+        let tag = local.cx.next_serial();
+        self.latest_gets.insert(id, tag);
+        self.gets.insert(tag, Get::new(tag, id, waiter, deadline, begin_at));
+        self.unbegun.push(tag);
+    }
+
+    fn begin_gets(&mut self, local: &mut Local) -> bool {
+        let count = self.unbegun.len();
+        self.unbegun.retain(|tag| {
+            let Some(get) = self.gets.get_mut(tag) else { return false };
+            if local.is_due(get.begin_at) {
+                get.begin(local, self.cache.peek(&get.id).cloned());
+            }
+            !get.has_begun()
+        });
+        self.unbegun.len() < count
     }
 
     fn advance_get(&mut self, local: &mut Local, tag: u64, progress: get::Progress) {
@@ -188,7 +209,18 @@ impl Entry {
     }
 
     fn finish_get(&mut self, local: &mut Local, tag: u64, result: Result<Option<Record>, Failure>) {
-        for waiter in self.gets.remove(&tag).into_iter().flat_map(|get| get.waiters) {
+        let Some(get) = self.gets.remove(&tag) else { return };
+        if self.latest_gets.get(&get.id) == Some(&tag) {
+            self.latest_gets.remove(&get.id);
+        }
+        if let Ok(Some(record)) = &result
+            && !local.cx.links.is_on_one_network()
+            && record.len() < CACHE_BUDGET / 8
+        {
+            *self.cache.touch(get.id, || record.clone(), |record| record.len() + CACHE_ENTRY_COST) =
+                record.clone();
+        }
+        for waiter in get.waiters {
             match waiter {
                 Waiter::Reader(ticket, key) => {
                     let answer = result
@@ -250,7 +282,6 @@ impl Entry {
         } else if !std::mem::replace(&mut attempt.is_being_read_back, true) {
             let (id, deadline) = (errand.id, errand.deadline);
             self.start_get(local, id, Waiter::ReadBack(serial), deadline);
-            self.unsent.clear();
         }
     }
 

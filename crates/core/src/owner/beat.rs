@@ -27,12 +27,19 @@ pub(super) struct Beat {
     pub confirmed: u64,
     /// What members were last told.
     settled: bool,
+    /// Whether this round began after a pause of this process, in which it may have been deposed.
+    follows_pause: bool,
 }
 
 impl Beat {
     /// Starts the next round as soon as this one has its quorum.
     pub fn hurry(&mut self) {
         self.next_at = Time::default();
+    }
+
+    pub fn note_pause(&mut self) {
+        // No round counts until a new one is confirmed.
+        (self.tag, self.follows_pause, self.next_at) = (self.confirmed, true, Time::default());
     }
 
     fn is_confirmed(&self) -> bool {
@@ -53,6 +60,7 @@ impl Claim {
                 next_at: now + local.cx.jitter(BEAT_INTERVAL),
                 confirmed: self.beat.confirmed,
                 settled,
+                follows_pause: self.beat.follows_pause,
                 ..Beat::default()
             };
         }
@@ -99,7 +107,9 @@ impl Claim {
 
     /// Whether the members have been silent for so long that a new write would likely end in doubt.
     pub fn is_out_of_touch(&self, local: &Local) -> bool {
-        !self.beat.is_confirmed() && local.cx.now - self.beat.started > ms(300) + 3 * self.timeout(local)
+        self.beat.follows_pause
+            || !self.beat.is_confirmed()
+                && local.cx.now - self.beat.started > ms(300) + 3 * self.timeout(local)
     }
 
     pub fn handle_alive(
@@ -110,7 +120,8 @@ impl Claim {
         vote: Vote,
         peer: Option<Peer>,
     ) {
-        let (span, is_current) = (self.span, tag == self.beat.tag);
+        let (span, is_current) =
+            (self.span, tag == self.beat.tag && !(self.beat.follows_pause && self.beat.is_confirmed()));
         let Some(follower) = self.follower_mut(from.id()).filter(|_| is_current) else { return };
         if follower.is_silent(local) {
             follower.fall_out_of_step(span);
@@ -125,7 +136,7 @@ impl Claim {
         }
         self.beat.votes.add(vote);
         if self.has_written(self.beat.votes) {
-            self.beat.confirmed = tag;
+            (self.beat.confirmed, self.beat.follows_pause) = (tag, false);
         }
     }
 }

@@ -229,6 +229,12 @@ impl Owner {
         self.release(local, Span::ALL);
     }
 
+    /// Holds new writes back until a quorum has been heard again, so that they can still be refused.
+    pub fn note_pause(&mut self) {
+        self.claims.values_mut().for_each(|claim| claim.beat.note_pause());
+        self.stirred.extend(self.claims.keys());
+    }
+
     pub fn tidy(&mut self, local: &mut Local) {
         self.requests.sessions.tidy(local);
         self.candidates.tidy(local.cx.now);

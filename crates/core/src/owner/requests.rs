@@ -16,7 +16,7 @@ use crate::message::{Accept, Command, Outcome, ReceiptOrder, Submit, ToEntry, To
 use crate::peer::Sender;
 use crate::request::{Change, Page, Record, Version, Written};
 use crate::roster::{Ballot, Roster, Vote, Votes};
-use crate::time::{Time, ms, secs};
+use crate::time::{Time, secs};
 
 /// A request that has waited this long is refused, while that can still be said.
 const WAIT_MAX: Duration = secs(2);
@@ -232,7 +232,7 @@ impl Requests {
     pub fn note_deposed(&mut self, local: &mut Local, span: Span) {
         for proposal in self.proposals.values_mut().filter(|proposal| span.contains(proposal.accept.id)) {
             proposal.give_up_at =
-                proposal.give_up_at.min(local.wake_after(ms(200) + 2 * local.cx.links.stranger_timeout()));
+                proposal.give_up_at.min(local.wake_after(secs(1) + 2 * local.cx.links.stranger_timeout()));
         }
         let void: Vec<_> =
             self.snapshots.extract_if(.., |snapshot| snapshot.span.overlap(span).is_some()).collect();
