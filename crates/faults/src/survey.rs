@@ -73,12 +73,19 @@ pub fn short(id: &str) -> &str {
 pub struct Survey {
     pub nodes: Vec<Status>,
     replicas: usize,
+    passed_over: Option<Id>,
 }
 
 impl Survey {
     pub fn new(mut nodes: Vec<Status>, replicas: usize) -> Survey {
         nodes.sort_by(|a, b| a.id.cmp(&b.id));
-        Survey { nodes, replicas }
+        Survey { nodes, replicas, passed_over: None }
+    }
+
+    /// Adds a node whose disk has failed. It still bounds a range, but is to hold none.
+    pub fn with_passed_over(mut self, id: Id) -> Survey {
+        self.nodes.push(Status { id: id.clone(), ..Status::default() });
+        Survey { passed_over: Some(id), ..Survey::new(self.nodes, self.replicas) }
     }
 
     fn at(&self, position: usize) -> &Status {
@@ -95,7 +102,8 @@ impl Survey {
         let first = self.nodes.partition_point(|node| *node.id < *id);
         let mut hosts = BTreeSet::new();
         let successors = (first..first + self.nodes.len()).map(|position| self.at(position));
-        successors.filter(|node| hosts.insert(&node.host)).take(self.replicas).collect()
+        let able = successors.filter(|node| Some(&node.id) != self.passed_over.as_ref());
+        able.filter(|node| hosts.insert(&node.host)).take(self.replicas).collect()
     }
 
     pub fn check_one_ring(&self) -> Result<()> {

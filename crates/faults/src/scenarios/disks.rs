@@ -158,18 +158,24 @@ fn with_volume(trial: &mut Trial, fault: fn(&mut Trial, usize, &Volume) -> Resul
 
 /// The node must say what is wrong and answer in time, and the others must do without it.
 fn carry_on_without(trial: &mut Trial, node: usize, complaint: &[&str]) -> Result<()> {
+    let id = trial.status(node)?.id;
     let (others, keys) = (trial.all_but(&[node]), trial.new_keys("", "", 20_000));
     trial.put_all(&others, &keys)?;
     trial.await_complaint(node, HEALING, complaint)?;
     let mut pending = trial.force(node, &keys[..32], || Action::Get)?;
     pending.extend(trial.force(node, &keys[32..64], || Action::Put(rand::random()))?);
     trial.collect(pending);
-    trial.await_placement(&others, HEALING)
+    // It may stay on the ring, or drop off it.
+    trial.within(HEALING, "every range on the other nodes (promise 8)", |trial| {
+        let survey = trial.survey_of(&others)?;
+        survey.check_placement().or_else(|_| survey.with_passed_over(id.clone()).check_placement())
+    })
 }
 
 pub fn full(trial: &mut Trial) -> Result<()> {
     with_volume(trial, |trial, node, volume| {
         volume.fill()?;
+        trial.fault("the disk is full");
         carry_on_without(trial, node, &["full", "No space"])?;
         volume.free()
     })

@@ -74,7 +74,7 @@ impl Trial {
         what: &str,
         mut test: impl FnMut(&mut Trial) -> Result<T>,
     ) -> Result<T> {
-        let start = Instant::now();
+        let (start, mut last_obstacle) = (Instant::now(), String::new());
         loop {
             self.ring.ensure_no_crash()?;
             let is_last_try = start.elapsed() > limit;
@@ -86,7 +86,14 @@ impl Trial {
                 Err(error) if is_last_try => {
                     return Err(error.context(format!("not within {limit:?}: {what}")));
                 }
-                Err(_) => std::thread::sleep(POLL_EVERY),
+                Err(error) => {
+                    let obstacle = error.to_string();
+                    if obstacle != last_obstacle {
+                        self.note(format!("  waiting: {obstacle:.120}"));
+                    }
+                    last_obstacle = obstacle;
+                    std::thread::sleep(POLL_EVERY);
+                }
             }
         }
     }
