@@ -4,14 +4,15 @@ use std::time::{Duration, Instant};
 
 const RECORDS_FIRST: usize = 512;
 const RECORDS_MIN: usize = 16;
-/// Half of what a node accepts from all its clients.
-const RECORDS_MAX_A_NODE: usize = 8192;
+/// Three quarters of what a node accepts from all its clients.
+const RECORDS_MAX_A_NODE: usize = 12_288;
 /// How much longer than twice the best a batch may take before it counts as having queued.
 const QUEUE_ALLOWANCE: Duration = Duration::from_millis(100);
 
 pub struct Window {
     records: usize,
     records_max: usize,
+    wait: Option<Duration>,
     best: Duration,
     /// Batches sent before this say nothing about the window as it is now.
     shrunk: Option<Instant>,
@@ -22,6 +23,7 @@ impl Window {
         Window {
             records: RECORDS_FIRST,
             records_max: RECORDS_MAX_A_NODE * nodes,
+            wait: None,
             best: Duration::MAX,
             shrunk: None,
         }
@@ -32,7 +34,11 @@ impl Window {
     }
 
     pub fn handle_stored(&mut self, records: usize, sent: Instant, now: Instant) {
-        let wait = now - sent;
+        // Averaged over a window's worth, so that one small or lucky batch doesn't set the standard.
+        let weight = (records as f64 / self.records as f64).min(1.0);
+        let wait =
+            self.wait.map_or(now - sent, |wait| wait.mul_f64(1.0 - weight) + (now - sent).mul_f64(weight));
+        self.wait = Some(wait);
         self.best = self.best.min(wait);
         if wait <= 2 * self.best + QUEUE_ALLOWANCE {
             // Double each round trip at first, and add a quarter once the limit has been felt.
@@ -41,7 +47,8 @@ impl Window {
         } else if self.records > RECORDS_FIRST {
             self.shrink(self.records * 7 / 8, sent, now);
         } else {
-            self.records += 1;
+            // So few records make no queue: the path itself has become slower.
+            self.best = wait;
         }
     }
 
@@ -62,8 +69,8 @@ mod tests {
     use super::*;
 
     /// The window after 100 round trips to a ring that stores `rate` records a second.
-    fn settled(round_trip: Duration, rate: f64) -> usize {
-        let (mut window, mut now) = (Window::new(1), Instant::now());
+    fn settle(mut window: Window, round_trip: Duration, rate: f64) -> usize {
+        let mut now = Instant::now();
         for _ in 0..100 {
             let (sent, records) = (now, window.records());
             now += round_trip.max(Duration::from_secs_f64(records as f64 / rate));
@@ -74,12 +81,19 @@ mod tests {
 
     #[test]
     fn it_fills_a_long_path() {
-        assert!(settled(Duration::from_millis(300), 20_000.0) >= 6000);
+        assert!(settle(Window::new(1), Duration::from_millis(300), 20_000.0) >= 6000);
     }
 
     #[test]
     fn it_keeps_the_queue_of_a_slow_ring_short() {
-        assert!(settled(Duration::from_millis(1), 5000.0) < 2500);
+        assert!(settle(Window::new(1), Duration::from_millis(1), 5000.0) < 2500);
+    }
+
+    #[test]
+    fn one_quick_batch_does_not_keep_it_shut() {
+        let (mut window, now) = (Window::new(1), Instant::now());
+        window.handle_stored(1, now, now);
+        assert!(settle(window, Duration::from_millis(300), 20_000.0) >= 6000);
     }
 
     #[test]
