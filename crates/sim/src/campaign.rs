@@ -1,5 +1,6 @@
 //! Many seeds on many threads.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
@@ -8,6 +9,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::run::PANIC_PLACE;
 use crate::{Options, Totals, run, seconds};
+
+thread_local! {
+ static SEED: Cell<u64> = const { Cell::new(0) };
+}
 
 #[derive(Default)]
 pub struct Summary {
@@ -22,7 +27,7 @@ pub fn catch_panics() {
     std::panic::set_hook(Box::new(|info| {
         PANIC_PLACE.set(info.location().map(|place| format!("at {place}")).unwrap_or_default());
         if cfg!(panic = "abort") {
-            eprintln!("{info}\nThis build can't catch a panic. To find its seed, build with --profile sim.");
+            eprintln!("seed {} {info}\nTo go on past a panic, build with --profile sim.", SEED.get());
         }
     }));
 }
@@ -34,6 +39,7 @@ pub fn campaign(seeds: Range<u64>, threads: usize, stops_early: bool, options: &
     let work = || {
         let draws = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
         for seed in draws.take_while(|seed| seeds.contains(seed)) {
+            SEED.set(seed);
             let outcome = run(seed, options);
             let mut summary = summary.lock().expect("runs catch their own panics");
             summary.seeds += 1;

@@ -7,7 +7,8 @@ use crate::queue::Queue;
 use crate::world::trace;
 use crate::{Checked, Cut, Fate, FaultKind, MS, Machine, Micros, Plan, Ring, Rows, log_uniform, pick};
 
-const NODES_MAX: usize = 24;
+/// How far joins may grow a ring.
+const GROWTH_MAX: usize = 6;
 
 enum Undo {
     Cut(Cut),
@@ -225,7 +226,7 @@ impl<'a> Faults<'a> {
     }
 
     fn join(&mut self, seed: usize, count: usize) {
-        for _ in 0..count.min(NODES_MAX.saturating_sub(self.ring.present().len())) {
+        for _ in 0..count.min((self.plan.nodes + GROWTH_MAX).saturating_sub(self.ring.present().len())) {
             let (id, host) = draw_place(self.ring, self.plan);
             let world = &mut self.ring.world;
             let m = world.add(id, host);

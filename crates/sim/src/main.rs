@@ -24,6 +24,9 @@ enum Command {
         /// Start the trace at this simulated time
         #[arg(long, value_name = "SECONDS")]
         from: Option<f64>,
+        /// On a failure, also print every node's internal state
+        #[arg(long)]
+        dump: bool,
         #[command(flatten)]
         mix: Mix,
     },
@@ -82,9 +85,12 @@ fn all_cores() -> NonZeroUsize {
 
 fn main() -> ExitCode {
     let passed = match Command::parse() {
-        Command::Run { seed, trace, from, mix } => {
+        Command::Run { seed, trace, from, dump, mix } => {
             let trace_from = from.or(trace.then_some(0.0)).map(|from| (from * SECOND as f64) as u64);
-            let outcome = ringkeep_sim::run(seed, &Options { trace_from, describes: true, ..mix.options() });
+            let outcome = ringkeep_sim::run(
+                seed,
+                &Options { trace_from, describes: true, dumps: dump, ..mix.options() },
+            );
             println!("{}{:?}\n{}", outcome.nodes, outcome.plan, outcome.totals);
             match &outcome.verdict {
                 Ok(()) => println!("seed {seed} passed"),

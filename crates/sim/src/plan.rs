@@ -124,24 +124,25 @@ impl Plan {
         };
         kinds.retain(|kind| !kind.is_noise());
         let least = if settings.replicas == 1 { 1 } else { 3 };
-        let most = pick(rng, &[4, 6, 8, 8, 12, 20]);
+        let most = pick(rng, &[3, 4, 5, 6, 8, 8, 12, 20]);
         let mut plan = Plan {
             settings,
             nodes: rng.usize(least.max(most / 2)..=most),
             row_percent: pick(rng, &[0, 0, 30, 60]),
             workload: Workload {
-                keys: rng.usize(8..=64),
+                keys: rng.usize(6..=40),
                 hot_keys: rng.usize(1..=4),
-                gap: pick(rng, &[30, 80, 200]) * MS,
+                gap: pick(rng, &[40, 100, 250]) * MS,
                 burst_max: rng.usize(1..=4),
                 write_percent: pick(rng, &[25, 50, 75]),
+                open_max: pick(rng, &[4, 8, 8, 24]),
             },
             value_len_max: if rng.u8(..16) == 0 { 40_000 } else { 0 },
             noise,
             faults: kinds.into_iter().flat_map(|kind| vec![kind; rng.usize(1..=3)]).collect(),
             fault_gap: log_uniform(rng, 400 * MS, 6 * SECOND),
             fault_len_max: pick(rng, &[1, 4, 10, 25]) * SECOND,
-            length: rng.u64(15..=40) * SECOND,
+            length: rng.u64(10..=30) * SECOND,
             rough_start: rng.u8(..8) == 0,
             lingers: rng.u8(..8) == 0,
         };

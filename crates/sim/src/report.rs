@@ -39,6 +39,13 @@ pub(crate) fn describe_nodes(world: &mut World) -> String {
     text
 }
 
+/// What each running node has in hand, in the core's own words.
+pub(crate) fn describe_internals(world: &World) -> String {
+    let processes =
+        world.machines.iter().filter_map(|machine| Some((machine.id(), machine.process.as_ref()?)));
+    processes.map(|(id, process)| format!("== {id:?}\n{}\n", process.node.describe())).collect()
+}
+
 fn describe_range(audit: &Audit, range: &RangeStatus) -> String {
     let seat = |member: &Peer| format!("{:?}{}", member.id(), if audit.is_fresh(member) { "" } else { "'" });
     let seats = |members: &[Peer]| members.iter().map(seat).collect::<Vec<_>>().join(" ");

@@ -7,7 +7,7 @@ use std::panic::{self, AssertUnwindSafe};
 use ringkeep_core::Counters;
 
 use crate::faults::{Faults, draw_place};
-use crate::report::describe_nodes;
+use crate::report::{describe_internals, describe_nodes};
 use crate::{Checked, FaultKind, MS, Micros, Plan, Ring, SECOND, Violation, pick};
 
 #[derive(Clone, Debug)]
@@ -17,11 +17,13 @@ pub struct Options {
     pub trace_from: Option<Micros>,
     /// Whether a failure comes with the state of every node.
     pub describes: bool,
+    /// Whether that includes their claims and doubts.
+    pub dumps: bool,
 }
 
 impl Default for Options {
     fn default() -> Options {
-        Options { faults: FaultKind::all().to_vec(), trace_from: None, describes: false }
+        Options { faults: FaultKind::all().to_vec(), trace_from: None, describes: false, dumps: false }
     }
 }
 
@@ -92,7 +94,11 @@ pub fn run(seed: u64, options: &Options) -> Outcome {
     let finished = panic::catch_unwind(AssertUnwindSafe(|| {
         let verdict = tell(&mut ring, &plan);
         let describes = verdict.is_err() && options.describes;
-        let nodes = if describes { describe_nodes(&mut ring.world) } else { String::new() };
+        let mut nodes =
+            if describes && options.dumps { describe_internals(&ring.world) } else { String::new() };
+        if describes {
+            nodes += &describe_nodes(&mut ring.world);
+        }
         (verdict, ring.world.totals(), nodes)
     }));
     let (verdict, totals, nodes) = finished.unwrap_or_else(|payload| {

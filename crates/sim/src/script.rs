@@ -20,8 +20,14 @@ impl Ring {
 
     /// Starts about 50 random requests a second, on the keys `k0`, `k1` and so on.
     pub fn start_clients(&mut self, keys: usize) {
-        self.workload =
-            Some(Workload { keys, hot_keys: keys.min(2), gap: 40 * MS, burst_max: 3, write_percent: 50 });
+        self.workload = Some(Workload {
+            keys,
+            hot_keys: keys.min(2),
+            gap: 40 * MS,
+            burst_max: 3,
+            write_percent: 50,
+            open_max: 64,
+        });
     }
 
     /// Writes the keys `k0`, `k1` and so on, all at once.

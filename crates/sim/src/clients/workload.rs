@@ -20,13 +20,15 @@ pub struct Workload {
     /// The most requests in a burst, which all go to one key.
     pub burst_max: usize,
     pub write_percent: u8,
+    /// No burst starts while this many requests are open.
+    pub open_max: usize,
 }
 
 impl Clients {
     pub fn burst(&mut self, world: &mut World, workload: &Workload) {
         let only_ready = self.must_succeed || world.rng.u8(..8) > 0;
         let entries = world.select(if only_ready { Machine::is_ready } else { Machine::is_running });
-        if entries.is_empty() {
+        if entries.is_empty() || self.open >= workload.open_max {
             return;
         }
         if self.scans_open == 0 && world.rng.u8(..25) == 0 {

@@ -1,7 +1,62 @@
+//! Starts a large ring as it would be long after forming: converged, with its records in place.
+
+use rayon::prelude::*;
+use ringkeep_core::{
+    Boot, Config, Id, Lineage, Peer, PlacedRange, Record, Span, Version, found_ranges, place,
+};
+use ringkeep_load::Dataset;
+use ringkeep_load::dataset::PRELOADED;
+
 use super::Options;
 use super::fleet::Fleet;
 
+const LINEAGE: Lineage = Lineage(1);
+
 pub(super) fn converged(options: &Options) -> Fleet {
-    let _fleet = Fleet::new(options);
-    todo!("the core can't yet start with its ranges placed")
+    let mut fleet = Fleet::new(options);
+    let mut configs: Vec<Vec<Config>> = vec![Vec::new(); fleet.shards.len()];
+    for _ in 0..options.nodes {
+        let place = fleet.add();
+        fleet.world(place).lineage = Some(LINEAGE);
+        configs[place.shard].push(fleet.world(place).config(place.machine));
+    }
+    let mut peers: Vec<Peer> = configs.iter().flatten().map(|config| Peer::new(config.me.clone())).collect();
+    peers.sort_by_key(|peer| peer.id());
+    let (ids, records): (Vec<Id>, Vec<Record>) = preloaded(fleet.dataset).into_iter().unzip();
+    let (count, replicas) = (peers.len(), usize::from(options.replicas));
+    let roster = |owner: usize| {
+        let successors = (owner..owner + count).map(|n| &peers[n % count]);
+        (peers[(owner - 1) % count].id(), place(successors, replicas, |_| true))
+    };
+    fleet.shards.par_iter_mut().zip(configs).for_each(|(shard, configs)| {
+        for (m, config) in configs.into_iter().enumerate() {
+            let me = count + peers.partition_point(|peer| peer.id() < config.me.id());
+            // Every node has a host of its own, so it holds its range and those of the nodes just before it.
+            let rosters: Vec<(Id, Vec<Peer>)> = (me + 1 - replicas..=me).map(roster).collect();
+            let ranges = rosters.iter().flat_map(|(start, members)| {
+                let placed = |span: Span| {
+                    let held = ids.partition_point(|id| *id < span.first)
+                        ..ids.partition_point(|id| *id <= span.last);
+                    PlacedRange { span, members, records: &records[held] }
+                };
+                Span::of_arc(*start, members[0].id()).into_iter().map(placed)
+            });
+            let rows = found_ranges(&config, Some(LINEAGE), &ranges.collect::<Vec<_>>());
+            shard.world.machines[m].disk.apply(&rows);
+            shard.world.start_with(m, config);
+        }
+    });
+    fleet
+}
+
+/// In ID order.
+fn preloaded(dataset: Dataset) -> Vec<(Id, Record)> {
+    let record = |key| {
+        let (name, value) = (dataset.name(key), dataset.value(key, PRELOADED));
+        let (id, version) = (Id::of_key(name.as_bytes()), Version { boot: Boot(1), serial: key });
+        (id, Record { key: name.into(), value: value.into(), version })
+    };
+    let mut records: Vec<_> = (0..dataset.keys).into_par_iter().map(record).collect();
+    records.par_sort_unstable_by_key(|(id, _)| *id);
+    records
 }

@@ -1,6 +1,6 @@
 //! A packet's way from one node to another.
 
-use ringkeep_core::{Contact, Packet, Sender, Transmit};
+use ringkeep_core::{Contact, Lineage, Message, Packet, Sender, Transmit, codec};
 
 use super::drive::Happening;
 use super::{World, trace};
@@ -114,8 +114,19 @@ impl World {
         if self.now >= self.trace_from {
             let (from, to, sent) = (flight.from.id(), flight.to.id(), seconds(flight.sent));
             for message in &flight.packet.messages {
-                trace!(self, "{from:?} > {to:?} (sent {sent:.4}) {fate}{message:?}");
+                trace!(self, "{from:?} > {to:?} (sent {sent:.4}) {fate}{}", describe(message));
             }
         }
     }
+}
+
+/// Opens up what is being relayed.
+fn describe(message: &Message) -> String {
+    let (heading, inner) = match message {
+        Message::Relay { to, message } => (format!("Relay to {:?}", to.id()), message),
+        Message::Relayed { from, message } => (format!("Relayed from {:?}", from.id()), message),
+        _ => return format!("{message:?}"),
+    };
+    let packet = Packet::decode(&[&codec::encode(&None::<Lineage>), &inner[..]].concat());
+    format!("{heading} {:?}", packet.map(|packet| packet.messages).unwrap_or_default())
 }
