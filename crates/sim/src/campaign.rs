@@ -45,6 +45,7 @@ pub fn campaign(seeds: Range<u64>, threads: usize, stops_early: bool, options: &
             summary.seeds += 1;
             summary.totals = summary.totals + outcome.totals;
             if let Err(violation) = outcome.verdict {
+                eprintln!("seed {seed} failed: {}", violation.kind);
                 summary.failures.entry(violation.kind).or_default().insert(seed, violation.detail);
                 if stops_early {
                     next.store(seeds.end, Ordering::Relaxed);

@@ -75,7 +75,14 @@ impl Ring {
     /// Stops the clients, reads and writes every key, and judges every history.
     pub fn read_back(&mut self) -> Checked {
         self.workload = None;
+        let give_up = self.world.now + HEAL;
         while self.clients.open > 0 {
+            demand!(
+                self.world.now < give_up,
+                "a script waits on a paused node",
+                "{} requests",
+                self.clients.open
+            );
             self.run_for(LOOK_EVERY)?;
         }
         for writes in [false, true] {

@@ -9,8 +9,6 @@ use crate::{Checked, Fate, MS, Machine, Micros, Rows, SECOND, Settings, World, p
 
 const TICK: Micros = 500 * MS;
 const SEED_RETRY_TICKS: u64 = 6;
-/// Far more than a node needs in a tick, even at loopback speed.
-const TICK_EVENTS_PER_NODE_MAX: u64 = 50_000;
 
 pub struct Ring {
     pub world: World,
@@ -23,7 +21,6 @@ pub struct Ring {
     awaited: FxHashMap<u64, Option<Answer>>,
     next_burst: Micros,
     ticks: u64,
-    events_at_tick: u64,
 }
 
 impl Ring {
@@ -38,7 +35,6 @@ impl Ring {
             awaited: FxHashMap::default(),
             next_burst: 0,
             ticks: 0,
-            events_at_tick: 0,
         }
     }
 
@@ -104,10 +100,6 @@ impl Ring {
 
     fn tick(&mut self) -> Checked {
         self.ticks += 1;
-        let events = self.world.totals.events - self.events_at_tick;
-        self.events_at_tick = self.world.totals.events;
-        let events_max = TICK_EVENTS_PER_NODE_MAX * self.world.machines.len() as u64;
-        demand!(events <= events_max, "messages feed on themselves", "{events} events in half a second");
         if self.ticks.is_multiple_of(SEED_RETRY_TICKS) {
             // Whoever starts a node tries another seed if the first doesn't answer.
             for m in self.world.select(|m| m.is_running() && !m.is_ready() && !m.is_leaving()) {
@@ -120,7 +112,7 @@ impl Ring {
     /// Runs until these requests, which were all made at this instant, have been answered.
     pub(crate) fn wait_for(&mut self, tags: &[u64]) -> Checked<Vec<Answer>> {
         self.awaited.extend(tags.iter().map(|&tag| (tag, None)));
-        let give_up = self.world.now + 600 * SECOND;
+        let give_up = self.world.now + 60 * SECOND;
         let mut answers = Vec::with_capacity(tags.len());
         for tag in tags {
             while self.awaited[tag].is_none() {

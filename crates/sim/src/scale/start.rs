@@ -2,7 +2,7 @@
 
 use rayon::prelude::*;
 use ringkeep_core::{
-    Boot, Config, Id, Lineage, Peer, PlacedRange, Record, Span, Version, found_ranges, place,
+    Boot, Config, Id, Lineage, Peer, PlacedRange, Record, SharedRing, Span, Version, found_ranges, place,
 };
 use ringkeep_load::Dataset;
 use ringkeep_load::dataset::PRELOADED;
@@ -23,12 +23,14 @@ pub(super) fn converged(options: &Options) -> Fleet {
     let mut peers: Vec<Peer> = configs.iter().flatten().map(|config| Peer::new(config.me.clone())).collect();
     peers.sort_by_key(|peer| peer.id());
     let (ids, records): (Vec<Id>, Vec<Record>) = preloaded(fleet.dataset).into_iter().unzip();
+    let shared = SharedRing::new(peers.clone());
     let (count, replicas) = (peers.len(), usize::from(options.replicas));
     let roster = |owner: usize| {
         let successors = (owner..owner + count).map(|n| &peers[n % count]);
         (peers[(owner - 1) % count].id(), place(successors, replicas, |_| true))
     };
     fleet.shards.par_iter_mut().zip(configs).for_each(|(shard, configs)| {
+        shard.world.shared_ring = Some(shared.clone());
         for (m, config) in configs.into_iter().enumerate() {
             let me = count + peers.partition_point(|peer| peer.id() < config.me.id());
             // Every node has a host of its own, so it holds its range and those of the nodes just before it.
@@ -43,7 +45,7 @@ pub(super) fn converged(options: &Options) -> Fleet {
             });
             let rows = found_ranges(&config, Some(LINEAGE), &ranges.collect::<Vec<_>>());
             shard.world.machines[m].disk.apply(&rows);
-            shard.world.start_with(m, config);
+            shard.world.start_with(m, Config { shared_ring: Some(shared.clone()), ..config });
         }
     });
     fleet

@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
-use ringkeep_core::{Answer, Boot, Event, Notice, Sender, Stop, Table};
+use ringkeep_core::{Answer, Boot, Event, Failure, Notice, Sender, Stop, Table};
 
 use super::{Flight, World, trace};
 use crate::machine::Input;
 use crate::violation::demand;
-use crate::{Checked, Fate, Micros};
+use crate::{Checked, Fate, Micros, SECOND};
 
 /// How late an answer may be, by the node's own clock. It covers the wait for a flush.
 const LATENESS_MAX: Duration = Duration::from_millis(50);
+/// Far more than a node needs, even at loopback speed.
+const EVENTS_PER_NODE_S_MAX: u64 = 50_000;
 const SPINS_MAX: u32 = 2_000;
 const LATE: &str = "promise 4: a request was not answered by its deadline";
 
@@ -36,9 +38,18 @@ impl World {
                 return Ok(None);
             };
             self.now = at;
-            self.totals.events += 1;
+            self.count_event()?;
             self.happen(happening);
         }
+    }
+
+    fn count_event(&mut self) -> Checked {
+        self.totals.events += 1;
+        let (second, events) = &mut self.events_this_second;
+        *events = if std::mem::replace(second, self.now / SECOND) == *second { *events + 1 } else { 0 };
+        let events_max = EVENTS_PER_NODE_S_MAX * self.machines.len() as u64;
+        demand!(*events <= events_max, "messages feed on themselves", "{events} events in second {second}");
+        Ok(())
     }
 
     /// Finds the requests that will never be answered.
@@ -85,9 +96,16 @@ impl World {
         }
     }
 
+    /// An input that no process will ever see.
+    pub(super) fn discard(&mut self, input: Input) {
+        if let Input::Request(tag, _) = input {
+            self.answers.push_back((tag, Err(Failure::Stopping)));
+        }
+    }
+
     pub(super) fn give(&mut self, m: usize, input: Input) {
         let machine = &mut self.machines[m];
-        let Some(process) = &mut machine.process else { return };
+        let Some(process) = &mut machine.process else { return self.discard(input) };
         if let Some(waiting) = &mut process.paused {
             return waiting.push(input);
         }

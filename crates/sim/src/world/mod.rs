@@ -8,7 +8,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ringkeep_core::{
-    Answer, Boot, Config, Contact, Failure, Id, Intake, Lineage, Node, NodeKey, PeerInfo, Request, Time,
+    Answer, Boot, Config, Contact, Failure, Id, Intake, Lineage, Node, NodeKey, PeerInfo, Request,
+    SharedRing, Time,
 };
 use rustc_hash::FxHashMap;
 
@@ -72,6 +73,7 @@ pub struct World {
     /// Once it is known, every invitation carries it.
     pub lineage: Option<Lineage>,
     pub trace_from: Micros,
+    pub(crate) shared_ring: Option<SharedRing>,
     /// Stops the clock once this many more batches have changed a roster, promise or floor.
     pub(crate) tripwire: Option<u32>,
     /// The machine that wrote the last of those batches.
@@ -86,6 +88,7 @@ pub struct World {
     pub(crate) outbound: Vec<(Micros, Flight)>,
     addresses: FxHashMap<SocketAddr, usize>,
     addresses_drawn: u32,
+    events_this_second: (u64, u64),
     queue: Queue<Happening>,
     answers: VecDeque<(u64, Answer)>,
     violation: Option<Violation>,
@@ -102,6 +105,7 @@ impl World {
             machines: Vec::new(),
             lineage: None,
             trace_from: Micros::MAX,
+            shared_ring: None,
             tripwire: None,
             tripped: None,
             totals: Totals::default(),
@@ -111,6 +115,7 @@ impl World {
             outbound: Vec::new(),
             addresses: FxHashMap::default(),
             addresses_drawn: 0,
+            events_this_second: (0, 0),
             queue: Queue::new(),
             answers: VecDeque::new(),
             violation: None,
@@ -150,6 +155,7 @@ impl World {
         };
         Config {
             lineage: self.lineage,
+            shared_ring: self.shared_ring.clone(),
             gateway: machine.gateway,
             copy_rate: settings.copy_rate,
             table_capacity: settings.table_capacity,
@@ -213,11 +219,7 @@ impl World {
         self.machines[m].disk.end_sync(kept);
         self.totals.count(&process.node.status().counters);
         self.answers.extend(process.open.values().map(|(tag, _)| (*tag, Err(Failure::OutcomeUnknown))));
-        for input in process.paused.into_iter().flatten() {
-            if let Input::Request(tag, _) = input {
-                self.answers.push_back((tag, Err(Failure::Stopping)));
-            }
-        }
+        process.paused.into_iter().flatten().for_each(|input| self.discard(input));
     }
 
     pub fn destroy(&mut self, m: usize) {
@@ -304,10 +306,7 @@ impl World {
     /// [`World::next_answer`] gives the answer with the same tag, even if the node dies first.
     pub fn request(&mut self, m: usize, tag: u64, request: Request) {
         self.totals.requests += 1;
-        match self.machines[m].process {
-            Some(_) => self.give(m, Input::Request(tag, request)),
-            None => self.answers.push_back((tag, Err(Failure::Stopping))),
-        }
+        self.give(m, Input::Request(tag, request));
     }
 
     /// Includes what the running nodes have counted so far.
