@@ -194,7 +194,7 @@ impl Overlay {
     }
 
     fn carry_on(&mut self, cx: &mut Context, spread: &Spread) {
-        if usize::from(spread.digits) < BATCH_GAPS.len() {
+        if spread.digits == 1 {
             self.broadcast(cx, spread.digits, spread.news.iter().cloned());
             self.send_batch(cx, spread.digits);
         } else if self.broadcast.seen.is_new((spread.salt, spread.digits)) {

@@ -8,8 +8,10 @@ use std::time::Duration;
 
 use super::lookup::Purpose;
 use super::message::{News, OverlayMessage};
+use super::ring::is_between;
 use super::{Neighbourhood, Overlay};
 use crate::context::Context;
+use crate::id::Id;
 use crate::peer::{Contact, Peer, Sender};
 use crate::time::{Time, secs};
 
@@ -78,6 +80,14 @@ impl Overlay {
         if let Some(stray) = self.merge.strays.iter().find(|stray| stray.key == from.contact.key) {
             self.locate(cx, Contact { addr: from.contact.addr, ..*stray });
         }
+    }
+
+    /// Whether a node that has answered a ping may be asked to be the successor. To a node with no ring
+    /// any would do, and it would then walk back from there to its place: a lookup is far quicker.
+    pub(super) fn is_worth_asking(&self, cx: &Context, id: Id) -> bool {
+        let is_nearest = !self.merge.strays.iter().any(|stray| is_between(stray.id(), cx.me.id(), id));
+        let is_settling = cx.now < self.ring.settled_at;
+        self.ring.successor().is_some() || (self.is_member() && is_settling && is_nearest)
     }
 
     pub(super) fn locate(&mut self, cx: &mut Context, through: Contact) {

@@ -224,7 +224,9 @@ impl Overlay {
                     if self.sync.vetting.remove(&peer.id()) {
                         self.mend(cx, &peer);
                     }
-                    self.consider(cx, &peer);
+                    if self.is_worth_asking(cx, peer.id()) {
+                        self.consider(cx, &peer);
+                    }
                 }
             }
         }
@@ -313,7 +315,7 @@ impl Overlay {
             Some(Trial { reached: Some(_), .. }) => true,
             Some(trial) => {
                 let is_ripe = trial.has_sought_witnesses && cx.now >= judge_at;
-let is_over = is_ripe && self.judge(cx, &probe.peer, trial, probe.since);
+                let is_over = is_ripe && self.judge(cx, &probe.peer, trial, probe.since);
                 if !is_over && cx.now >= trial.next_ask {
                     self.ask_witnesses(cx, &probe.peer, trial);
                 }
