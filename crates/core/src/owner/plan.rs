@@ -67,7 +67,7 @@ impl Situation<'_> {
         let mut seats = current.clone();
         for volunteer in volunteers {
             let rival = surplus.iter().position(|member| member.peer.shares_host(volunteer));
-            let victim = rival.or((seats.len() >= self.replicas.into() && !surplus.is_empty()).then_some(0));
+            let victim = rival.or((!surplus.is_empty()).then_some(0));
             let mut trial = victim.map_or_else(|| seats.clone(), |index| without(&seats, surplus[index]));
             let fits =
                 trial.len() < self.replicas.into() && !trial.iter().any(|seat| seat.shares_host(volunteer));
@@ -149,6 +149,17 @@ mod tests {
     fn a_lone_member_grows_before_it_gives_way() {
         assert_eq!(step(1, &[peer(10, "a")], &[peer(1, "x")]).as_deref(), Some("a10 x1"));
         assert_eq!(step(1, &[peer(1, "x"), peer(10, "a")], &[]).as_deref(), Some("x1"));
+    }
+
+    #[test]
+    fn a_lost_member_is_replaced_before_a_short_roster_grows() {
+        let member = |peer: Peer, is_lost: bool| Member { peer, is_ready: !is_lost, is_lost };
+        let members =
+            [member(peer(10, "a"), false), member(peer(20, "b"), false), member(peer(30, "c"), true)];
+        let situation = Situation { me: members[0].peer.id(), members: &members, replicas: 7, serving: true };
+        let newcomer = [peer(40, "d")];
+        let seats = situation.next_seats(&situation.wanted(Id::MIN, &newcomer, |_| false), &newcomer);
+        assert_eq!(seats, Some(vec![peer(10, "a"), peer(20, "b"), peer(40, "d")]));
     }
 
     #[test]
