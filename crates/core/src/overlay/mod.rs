@@ -176,7 +176,7 @@ impl Overlay {
             OverlayMessage::Spread(number, spread) => self.handle_spread(cx, from, number, spread),
             OverlayMessage::Spreading(number, is_taken) => self.handle_spreading(cx, from, number, is_taken),
             OverlayMessage::Compare(sums) => self.handle_compare(cx, from, &sums),
-            OverlayMessage::Sums(group, sums) => self.handle_sums(from, group, &sums),
+            OverlayMessage::Sums(group, sums) => self.handle_sums(cx, from, group, &sums),
             OverlayMessage::Pull(pull) => self.handle_pull(cx, from, pull),
             OverlayMessage::Part { serial, records, peers } => self.handle_part(cx, serial, records, &peers),
             OverlayMessage::Pulled(pulled) => self.handle_pulled(cx, pulled),

@@ -29,6 +29,7 @@ const PULL_MARKS_MAX: usize = 200;
 const PART_RECORDS: usize = 9;
 /// With more missing than this, the table is far behind, and takes records on trust.
 const VETTED_MAX: u32 = 6;
+const VETTING_MAX: usize = 1024;
 const DOUBTS_PER_ROUND: usize = 64;
 /// Ticks from comparing sums to pulling, in which news that was on its way arrives.
 const SETTLE_TICKS: u32 = 2;
@@ -127,7 +128,9 @@ impl Overlay {
         if is_due && sync.is_settled && sync.differing.is_empty() {
             (sync.round_ticks, sync.doubts, sync.is_settled) = (0, 0, false);
             sync.hasty_rounds = sync.hasty_rounds.saturating_sub(1);
-            sync.vetting = FxHashSet::default();
+            if !is_hasty || sync.vetting.len() > VETTING_MAX {
+                sync.vetting = FxHashSet::default();
+            }
             sync.is_missed = [false, sync.is_missed[0]];
             self.sync.partner = self.sync.next_partner.take().or_else(|| self.random_peer(cx));
             if let Some(partner) = self.sync.partner {
@@ -157,7 +160,7 @@ impl Overlay {
         }
     }
 
-    pub(super) fn handle_sums(&mut self, from: &Sender, group: u8, theirs: &[u32]) {
+    pub(super) fn handle_sums(&mut self, cx: &mut Context, from: &Sender, group: u8, theirs: &[u32]) {
         let is_awaited = self.sync.partner.is_some_and(|partner| partner.key == from.contact.key);
         if !is_awaited || self.sync.is_settled || group > u8::MAX / GROUP_LEN {
             return;
@@ -168,10 +171,12 @@ impl Overlay {
                 self.sync.differing.push(shard);
             }
         }
+        self.start_pulls(cx);
     }
 
     /// Starts a pull in each idle lane that has shards to fill or mend.
     pub(super) fn start_pulls(&mut self, cx: &mut Context) {
+        let may_mend = self.sync.is_settled || self.sync.hasty_rounds > 0;
         for lane in 0..LANES {
             if self.sync.lanes[lane].due.is_some_and(|due| due > cx.now) {
                 continue;
@@ -182,7 +187,7 @@ impl Overlay {
                 // The partner may be dead. The next round finds these again.
                 self.sync.differing.retain(|shard| !own.contains(shard));
             }
-            let differs = |shard: &u8| self.sync.is_settled && self.sync.differing.contains(shard);
+            let differs = |shard: &u8| may_mend && self.sync.differing.contains(shard);
             let (source, first) = match own.clone().find(|shard| self.table.is_filling(*shard)) {
                 Some(first) => (self.random_peer(cx), Some(first)),
                 None => (self.sync.partner, own.clone().find(differs)),

@@ -214,6 +214,7 @@ impl Net {
             match parcel.and_then(|parcel| self.parcels.remove(&parcel)) {
                 Some((from, key, messages)) if node.is_up && key == node.cx.me.contact.key => {
                     self.with(index, |overlay, cx| {
+                        cx.links.note_heard_directly(&from, cx.now);
                         messages.into_iter().for_each(|message| deliver(overlay, cx, &from, message));
                     });
                 }
@@ -337,15 +338,13 @@ pub fn truth(ring: &[Peer], id: Id) -> Neighbourhood {
 
 /// What a node does with a message before its overlay sees it.
 fn deliver(overlay: &mut Overlay, cx: &mut Context, from: &Sender, message: Message) {
-    cx.links.note_heard_directly(&from, cx.now);
     match message {
         Message::Overlay(message) => overlay.handle_message(cx, from, message),
         Message::Relay { to, message } => cx.send_direct(&to, Message::Relayed { from: *from, message }),
         Message::Relayed { from: origin, message } => {
-            cx.links.set_detour(origin.id(), from.contact, cx.now);
+            cx.links.note_relayed(&origin, from.contact, cx.now);
             deliver(overlay, cx, &origin, minicbor::decode(&message).expect("a message"));
         }
-        #[allow(unreachable_patterns)]
         _ => unreachable!("only the overlay runs here"),
     }
 }
