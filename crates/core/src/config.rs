@@ -40,7 +40,7 @@ impl Config {
             lineage: None,
             gateway: false,
             copy_rate: Some(1_000_000),
-            table_capacity: 0,
+            table_capacity: 32_768,
             shared_ring: None,
             deadline: Duration::from_secs(10),
             requests_max: 16_384,

@@ -10,6 +10,7 @@ mod disk;
 mod entry;
 mod event;
 mod founding;
+mod heat;
 mod id;
 mod links;
 mod local;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::disk::{Barrier, Disk, Meta};
 use crate::event::{Event, Notice};
+use crate::heat::Heat;
 use crate::id::Id;
 use crate::message::Route;
 use crate::overlay::Overlay;
@@ -22,6 +23,7 @@ pub(crate) struct Local {
     pub overlay: Overlay,
     pub announced: Routes,
     pub mentioned: Routes,
+    pub heat: Heat,
     /// With the batch that stores it. Until that is synced, nobody is told.
     lineage: Option<(Lineage, Barrier)>,
     /// Replies that show state which is not yet synced.
@@ -43,6 +45,7 @@ impl Local {
             overlay,
             announced: Routes::default(),
             mentioned: Routes::default(),
+            heat: Heat::default(),
             lineage,
             withheld: Vec::new(),
         };

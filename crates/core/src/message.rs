@@ -63,6 +63,18 @@ pub enum ToEntry {
     #[n(2)] Outcome { #[n(0)] serial: u64, #[n(1)] outcome: Outcome },
     #[n(3)] Inspect { #[n(0)] tag: u64 },
     #[n(4)] Inspected { #[n(0)] tag: u64, #[n(1)] status: Box<Status> },
+    /// Asks a hub to get a key. `have` spares the bytes of a record that the asker holds.
+    #[n(5)] Ask { #[n(0)] tag: u64, #[n(1)] id: Id, #[n(2)] have: Option<Version> },
+    #[n(6)] Told { #[n(0)] tag: u64, #[n(1)] told: Told, #[n(2)] is_hot: bool },
+    #[n(7)] Hail { #[n(0)] tag: u64 },
+    #[n(8)] Hailed { #[n(0)] tag: u64 },
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub enum Told {
+    #[n(0)] Unchanged,
+    #[n(1)] Value(#[n(0)] Option<Record>),
 }
 
 /// What an owner's request is about, under which ballot, and how replies name it.
@@ -117,6 +129,8 @@ pub struct Report {
     #[n(1)] pub state: Option<KeyState>,
     #[n(2)] pub record: Option<Record>,
     #[n(3)] pub route: Option<Route>,
+    /// Asks the reader to go through a hub from now on.
+    #[n(4)] pub is_hot: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]

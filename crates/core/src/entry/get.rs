@@ -7,7 +7,7 @@ use super::{Waiter, tally};
 use crate::id::Id;
 use crate::links::{Links, backoff};
 use crate::local::Local;
-use crate::message::{Content, KeyState, Read, Report, ToMember};
+use crate::message::{Content, KeyState, Read, Report, ToEntry, ToMember, Told};
 use crate::overlay::Neighbourhood;
 use crate::peer::{Contact, Sender};
 use crate::request::Record;
@@ -39,6 +39,8 @@ pub(super) struct Get {
     round_began: Time,
     retry_at: Time,
     has_asked_owner: bool,
+    hub: Option<Id>,
+    pub is_hot: bool,
 }
 
 pub(super) enum Progress {
@@ -65,13 +67,22 @@ impl Get {
             round_began: begin_at,
             retry_at: Time::NEVER,
             has_asked_owner: false,
+            hub: None,
+            is_hot: false,
             begin_at,
         }
     }
 
     /// `cached` is a record that the key has had. If it still does, no member need send it.
-    pub fn begin(&mut self, local: &mut Local, cached: Option<Record>) {
+    pub fn begin(&mut self, local: &mut Local, cached: Option<Record>, hub: Option<Contact>) {
+        let have = cached.as_ref().map(|record| record.version);
         self.records.extend(cached);
+        if let Some(hub) = hub {
+            self.hub = Some(hub.id());
+            local.cx.send(&hub, ToEntry::Ask { tag: self.tag, id: self.id, have });
+            self.retry_at = local.wake_after(local.cx.links.stranger_timeout() * 3 / 2);
+            return;
+        }
         self.retry_at = local.wake_after(RETRY_MAX);
         if self.search.recall(local, self.id) {
             self.first_round(local);
@@ -153,6 +164,7 @@ impl Get {
         if self.search.note_answer(from.id()) && self.rounds == 1 {
             local.note_reply(from, self.round_began);
         }
+        self.is_hot |= report.is_hot;
         self.records.extend(
             report.record.filter(|record| self.records.iter().all(|had| had.version != record.version)),
         );
@@ -188,6 +200,17 @@ impl Get {
             return Progress::Waiting;
         }
         if self.rounds == 1 { self.retry(local) } else { Progress::Waiting }
+    }
+
+    pub fn handle_told(&mut self, told: Told, is_hot: bool) -> Progress {
+        self.is_hot = is_hot;
+        match told {
+            // The cached record, which came first.
+            Told::Unchanged => {
+                self.records.first().cloned().map_or(Progress::Waiting, |record| Progress::Done(Some(record)))
+            }
+            Told::Value(record) => Progress::Done(record),
+        }
     }
 
     /// The answer is known but its bytes have not come. The source gets time to send them, if it still may.
@@ -240,6 +263,12 @@ impl Get {
     }
 
     pub fn handle_timer(&mut self, local: &mut Local) -> Progress {
-        if local.is_due(self.retry_at) { self.retry(local) } else { Progress::Waiting }
+        if !local.is_due(self.retry_at) {
+            return Progress::Waiting;
+        }
+        let Some(hub) = self.hub.take() else { return self.retry(local) };
+        local.cx.links.note_unanswered(hub, local.cx.now);
+        self.begin(local, None, None);
+        Progress::Waiting
     }
 }

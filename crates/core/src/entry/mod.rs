@@ -3,6 +3,7 @@
 mod admission;
 mod errand;
 mod get;
+mod hubs;
 mod inquiry;
 mod search;
 mod tally;
@@ -16,13 +17,14 @@ use rustc_hash::FxHashMap;
 use self::admission::{Admission, Verdict};
 use self::errand::Errand;
 use self::get::Get;
+use self::hubs::Hubs;
 use self::inquiry::{Inquiry, Recovery};
 use crate::event::Event;
 use crate::id::Id;
 use crate::local::Local;
-use crate::message::{Command, Outcome, Report, ToEntry};
+use crate::message::{Command, Outcome, Report, ToEntry, Told};
 use crate::overlay::Neighbourhood;
-use crate::peer::Sender;
+use crate::peer::{Contact, Sender};
 use crate::recent::Recent;
 use crate::request::{
     Answer, Change, Failure, KEY_LEN_MAX, Record, Request, Response, Ticket, VALUE_LEN_MAX, Version, Write,
@@ -36,6 +38,7 @@ const DEADLINE_MARGIN: Duration = ms(100);
 const WRITES_LEN_MAX: usize = 64 << 20;
 /// However many clients ask for one key, its members get about this many reads from this node in one timeout.
 const HOT_ROUNDS_PER_TIMEOUT: u32 = 8;
+const ASKERS_MAX: usize = 4096;
 const CACHE_BUDGET: usize = 256 << 10;
 const CACHE_ENTRY_COST: usize = 150;
 
@@ -44,6 +47,8 @@ enum Waiter {
     Client(Ticket),
     /// With the key, to be sure that no other key has its ID.
     Reader(Ticket, Bytes),
+    /// Another node's get, by its tag, and the version that it holds.
+    Asker(Contact, u64, Option<Version>),
     /// A write whose owner fell silent, by its serial.
     ReadBack(u64),
     /// A get that has asked the owner, by its tag.
@@ -56,6 +61,9 @@ pub(crate) struct Entry {
     gets: FxHashMap<u64, Get>,
     latest_gets: FxHashMap<Id, u64>,
     unbegun: Vec<u64>,
+    hubs: Hubs,
+    /// Other nodes' gets that this one holds as their hub.
+    askers: usize,
     /// Records read lately. They spare bytes, never a round of reads.
     cache: Recent<Id, Record, CACHE_BUDGET>,
     /// By the serial of the latest attempt.
@@ -189,7 +197,9 @@ impl Entry {
         self.unbegun.retain(|tag| {
             let Some(get) = self.gets.get_mut(tag) else { return false };
             if local.is_due(get.begin_at) {
-                get.begin(local, self.cache.peek(&get.id).cloned());
+                let is_hub = get.waiters.iter().any(|waiter| matches!(waiter, Waiter::Asker(..)));
+                let hub = self.hubs.choose(local, get.id).filter(|_| !is_hub);
+                get.begin(local, self.cache.peek(&get.id).cloned(), hub);
             }
             !get.has_begun()
         });
@@ -220,8 +230,20 @@ impl Entry {
             *self.cache.touch(get.id, || record.clone(), |record| record.len() + CACHE_ENTRY_COST) =
                 record.clone();
         }
+        self.hubs.note_heat(local, get.id, get.is_hot);
+        // A key that is hot here stays so, though the combining hides that from its members.
+        let is_hot = get.is_hot || get.waiters.len() > 1;
         for waiter in get.waiters {
             match waiter {
+                Waiter::Asker(asker, tag, have) => {
+                    self.askers -= 1;
+                    let told = match &result {
+                        Ok(Some(record)) if Some(record.version) == have => Told::Unchanged,
+                        Ok(record) => Told::Value(record.clone()),
+                        Err(_) => continue,
+                    };
+                    local.cx.send(&asker, ToEntry::Told { tag, told, is_hot });
+                }
                 Waiter::Reader(ticket, key) => {
                     let answer = result
                         .clone()
@@ -333,7 +355,23 @@ impl Entry {
             ToEntry::Inspected { tag, status } => {
                 self.finish_inquiry(local, tag, Ok(Response::Status(status)))
             }
-            ToEntry::Inspect { .. } => {}
+            ToEntry::Ask { tag, id, have } if self.askers < ASKERS_MAX && local.overlay.is_joined() => {
+                self.askers += 1;
+                self.start_get(
+                    local,
+                    id,
+                    Waiter::Asker(from.contact, tag, have),
+                    local.cx.now + local.cx.config.deadline,
+                );
+            }
+            ToEntry::Told { tag, told, is_hot } => {
+                if let Some(progress) = self.gets.get_mut(&tag).map(|get| get.handle_told(told, is_hot)) {
+                    self.advance_get(local, tag, progress);
+                }
+            }
+            ToEntry::Hail { tag } => local.cx.send(&from.contact, ToEntry::Hailed { tag }),
+            ToEntry::Hailed { tag } => self.hubs.handle_hailed(local, &from.contact, tag),
+            ToEntry::Inspect { .. } | ToEntry::Ask { .. } => {}
         }
     }
 
