@@ -56,8 +56,7 @@ impl Ring {
     pub(crate) fn settle_with_operator(&mut self, may_be_strangers: bool) -> Checked {
         let mut began = self.world.now;
         if may_be_strangers && self.wait_until(began + PATIENCE, Ring::check_routing)?.is_err() {
-            let seed = self.world.select(Machine::is_staying)[0];
-            self.present().into_iter().filter(|&m| m != seed).for_each(|m| self.world.offer_seed(m, seed));
+            self.introduce_all();
             self.world.totals.introductions += 1;
             began = self.world.now;
         }
@@ -70,6 +69,17 @@ impl Ring {
         self.insist(deadline, placed)?;
         self.world.totals.healing += self.world.now - began;
         Ok(())
+    }
+
+    fn introduce_all(&mut self) {
+        let seeds = self.world.select(Machine::is_staying);
+        for m in self.present() {
+            // A copy of a node's own folder is no seed for it.
+            let is_other = |&&seed: &&usize| self.world.machines[seed].id() != self.world.machines[m].id();
+            if let Some(&seed) = seeds.iter().find(is_other) {
+                self.world.offer_seed(m, seed);
+            }
+        }
     }
 
     /// Stops the clients, reads and writes every key, and judges every history.
@@ -141,7 +151,7 @@ impl Ring {
             return Ok(Err(violation));
         }
         let (mut tags, mut lookups) = (Vec::new(), Vec::new());
-        for entry in self.world.select(|machine| machine.fate == Fate::Present && !machine.is_leaving()) {
+        for entry in self.world.select(|machine| machine.is_running() && !machine.is_leaving()) {
             let node = audit.successor(Id(self.world.rng.u128(..)));
             for id in [Id(self.world.rng.u128(..)), node, node.next()] {
                 tags.push(self.clients.ask(&mut self.world, entry, Request::Locate { id, by_fingers: true }));
