@@ -72,7 +72,19 @@ names the sender's address, and a source that matches is taken at its word.
 - **igd-next, not portmapper.** A node needs the same outside port for UDP and TCP, and portmapper
   falls back to any free one. The loss is NAT-PMP and PCP.
 
-## What was wrong at first
+## Following a router's address
+
+The first version waited for two peers to report a new source address on its datagrams. The NAT test
+passed once and then failed: the node still used the old address 90 s after the change. The router's
+connection table showed why. Linux drops the flows that it masqueraded when its address goes, but keeps
+those that peers had opened to a forwarded port, and the node's own traffic kept them alive at the old
+address. In two of four further runs, too few flows were fresh to give two witnesses within 12 s.
+
+Now a dissenting peer or 5 s of silence makes the node ask over TCP, where every connection is a new
+flow. After a move it has a few peers send to the new address, and for ten minutes sends along the
+flows that peers open. The test gained the worst case, with every flow stale, and passed six runs of six.
+
+## What else was wrong at first
 
 These were found by reading the code, not by a failure.
 

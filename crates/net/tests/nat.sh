@@ -55,6 +55,11 @@ start() {
     ip netns exec "$1" "$ringkeep" node --data "$1" --host "$1" --invite ring.invite "${@:2}" >>"$1.log" 2>&1 &
 }
 
+move_router() {
+    ip -n router address del "203.0.113.$1/24" dev wan
+    ip -n router address add "203.0.113.$2/24" dev wan
+}
+
 http() { on "$1" curl --fail --silent --show-error --max-time 15 "${@:3}" "http://127.0.0.1:7400$2"; }
 
 # Whether the first public node counts a member at this address.
@@ -117,11 +122,27 @@ eventually "with its port forwarded, the node joins at the router's address" has
 eventually "the ring is whole" on public1 "$ringkeep" check
 eventually "the node carries a large value" carries_large_value home public2
 
-ip -n router address del 203.0.113.100/24 dev wan
-ip -n router address add 203.0.113.101/24 dev wan
+move_router 100 101
 eventually "the node follows a change of the router's address" has_member_at 203.0.113.101:7402
 eventually "the ring is whole again" on public1 "$ringkeep" check
 eventually "the gateway still reads" carries_large_value home gateway
+
+# The worst case, which otherwise comes by chance: every flow of the node was opened from outside, so
+# the router keeps them all at its old address, and the provider drops what comes from there.
+on router nft -f - <<'RULES'
+table inet provider {
+    chain forward { type filter hook forward priority filter; ip saddr 192.168.1.2 meta l4proto udp ct direction original drop; }
+    chain egress { type filter hook postrouting priority 200; }
+}
+RULES
+move_router 101 102
+eventually "the node follows a change that only TCP can see" has_member_at 203.0.113.102:7402
+eventually "the ring is whole through flows that peers opened" on public1 "$ringkeep" check
+on router nft add rule inet provider egress ip saddr 203.0.113.102 drop
+move_router 102 103
+eventually "the node follows a change with all its flows stale" has_member_at 203.0.113.103:7402
+eventually "it still carries a large value" carries_large_value home public2
+on router nft delete table inet provider
 
 # The daemon won't serve a documentation address, so it is given another to report. No node uses that one.
 cat >upnp.conf <<'CONFIG'
@@ -134,7 +155,7 @@ CONFIG
 on router miniupnpd -d -f upnp.conf >router.log 2>&1 &
 eventually "the router serves UPnP" grep "HTTP listening" router.log
 start upnp "${seed[@]}" --listen 0.0.0.0:7502 --map-port
-eventually "a node that asks the router for its port joins" has_member_at 203.0.113.101:7502
+eventually "a node that asks the router for its port joins" has_member_at 203.0.113.103:7502
 
 rm ring.invite
 "$ringkeep" init --data six1 --replicas 3 >/dev/null

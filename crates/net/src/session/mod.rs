@@ -60,6 +60,7 @@ struct Inbound {
     boot: Boot,
     invitation: InvitationId,
     window: ReplayWindow,
+    listen_port: u16,
     /// Its IP address is one that the sender named itself, or proved.
     addr: AddrBytes,
 }
@@ -246,24 +247,31 @@ impl Sessions {
         Some((introduction, Cipher::new(&self.session_key(Purpose::Stream, &introduction, now)?)))
     }
 
-    /// Where this run of a peer's datagrams came from just now, which behind a NAT is not its own port.
-    pub fn source_of(&self, key: &NodeKey, boot: Boot, now: Tick) -> Option<SocketAddr> {
+    /// Where a peer's datagrams came from just now, which behind a NAT is not its own port.
+    pub fn source_of(&self, key: &NodeKey, now: Tick) -> Option<(SocketAddr, Boot)> {
         let (inbound, heard) = self.inbound.peek(self.known(key)?.inbound)?;
-        (inbound.boot == boot && heard + MAPPING_LIFE >= now).then(|| addr_from(inbound.addr))
+        (heard + MAPPING_LIFE >= now).then(|| (addr_from(inbound.addr), inbound.boot))
     }
 
     /// Other nodes that were heard lately, in random order.
     pub fn live_peers(&self, now: Tick) -> Vec<Contact> {
-        let mut peers: Vec<Contact> = (self.inbound.used_since(now.saturating_sub(MAPPING_LIFE)))
-            .filter(|inbound| inbound.from != self.me.key)
-            .map(|inbound| Contact { key: inbound.from, addr: addr_from(inbound.addr) })
-            .collect();
-        fastrand::shuffle(&mut peers);
-        peers
+        self.heard_since(now.saturating_sub(MAPPING_LIFE)).map(|(peer, _)| peer).collect()
     }
 
-    pub fn peer_count(&self) -> usize {
-        self.pairs.len()
+    /// The same from a given time on, at the ports that they listen on.
+    pub fn listeners_since(&self, since: Tick) -> impl Iterator<Item = Contact> {
+        self.heard_since(since)
+            .map(|(peer, port)| Contact { addr: SocketAddr::new(peer.addr.ip(), port), ..peer })
+    }
+
+    fn heard_since(&self, since: Tick) -> impl Iterator<Item = (Contact, u16)> {
+        let is_latest = |inbound: &&Inbound| {
+            let latest = self.known(&inbound.from).and_then(|pair| self.inbound.peek(pair.inbound));
+            inbound.from != self.me.key && latest.is_some_and(|(latest, _)| std::ptr::eq(latest, *inbound))
+        };
+        let mut heard: Vec<&Inbound> = self.inbound.used_since(since).filter(is_latest).collect();
+        fastrand::shuffle(&mut heard);
+        heard.into_iter().map(|it| (Contact { key: it.from, addr: addr_from(it.addr) }, it.listen_port))
     }
 
     /// Has every peer show its credential again.

@@ -108,6 +108,7 @@ impl Sessions {
             boot: introduction.boot,
             invitation: introduction.credential.invitation(),
             window: ReplayWindow::default(),
+            listen_port: introduction.addr.port(),
             addr: addr_bytes(introduction.addr),
         })
     }

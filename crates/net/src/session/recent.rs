@@ -25,10 +25,6 @@ impl<V> Recent<V> {
         Recent { index: FxHashMap::default(), entries: Vec::new(), capacity }
     }
 
-    pub fn len(&self) -> usize {
-        self.entries.len()
-    }
-
     /// The value, and when it was last touched.
     pub fn peek(&self, key: u64) -> Option<(&V, Tick)> {
         self.index.get(&key).map(|&at| &self.entries[at as usize]).map(|entry| (&entry.value, entry.used))

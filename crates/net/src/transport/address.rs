@@ -1,13 +1,26 @@
 //! Learns the node's public IP address from where peers see it.
+//!
+//! When a home router's address changes, the UDP flows that peers had opened to a forwarded port may
+//! keep the old one for as long as the node sends on them. So witnesses are also asked over TCP, and
+//! after a move the node prefers the flows that peers open anew.
 
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
-use ringkeep_core::NodeKey;
+use ringkeep_core::{Contact, NodeKey, codec};
 
-use super::{Incoming, State};
+use super::{Incoming, Shared, State};
 use crate::session::{TICKS_A_SECOND, Tick};
+use crate::wire::{Control, Lane, frame};
 
 const VOTE_LIFE: Tick = 60 * TICKS_A_SECOND;
+/// Sending for this long with no answer at all suggests that the address has changed.
+const SILENCE: Tick = 5 * TICKS_A_SECOND;
+const ASK_INTERVAL: Tick = 10 * TICKS_A_SECOND;
+/// Several times the two minutes for which a router keeps an unused flow.
+const STALE_FLOWS_LIFE: Tick = 600 * TICKS_A_SECOND;
+const WITNESSES: usize = 3;
+const TOLD_OF_MOVE: usize = 8;
 
 /// How much of the world can dial an address.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,11 +46,26 @@ fn scope(ip: IpAddr) -> Scope {
 pub struct AddressVotes {
     is_open: bool,
     last: Option<(NodeKey, IpAddr, Tick)>,
+    heard: Tick,
+    unanswered_since: Option<Tick>,
+    ask_due: Tick,
+    stale_flows_until: Tick,
 }
 
 impl AddressVotes {
     pub fn new(is_open: bool) -> AddressVotes {
-        AddressVotes { is_open, last: None }
+        AddressVotes {
+            is_open,
+            last: None,
+            heard: 0,
+            unanswered_since: None,
+            ask_due: 0,
+            stale_flows_until: 0,
+        }
+    }
+
+    pub fn note_heard(&mut self, now: Tick) {
+        (self.heard, self.unanswered_since) = (now, None);
     }
 
     /// Whether to move to `seen`. A wider address wins at once, an equal one needs a second witness if
@@ -58,13 +86,63 @@ impl AddressVotes {
     }
 }
 
-impl State {
-    pub fn note_seen(&mut self, witness: NodeKey, ip: IpAddr, now: Tick) {
-        let me = self.sessions.me;
-        if witness != me.key && self.votes.elects(me.addr.ip(), witness, ip, self.sessions.peer_count(), now)
-        {
-            self.move_to(SocketAddr::new(ip, me.addr.port()));
+impl Shared {
+    pub fn note_seen(self: &Arc<Self>, state: &mut State, witness: NodeKey, ip: IpAddr) {
+        let (old, now) = (state.sessions.me, self.now());
+        if !state.votes.is_open || witness == old.key || ip == old.addr.ip() {
+            return;
         }
+        let is_same_scope = scope(ip) == scope(old.addr.ip());
+        let peers = state.sessions.live_peers(now).len();
+        if !state.votes.elects(old.addr.ip(), witness, ip, peers, now) {
+            if is_same_scope {
+                self.ask_witnesses(state, now);
+            }
+            return;
+        }
+        state.move_to(SocketAddr::new(ip, old.addr.port()));
+        if is_same_scope {
+            state.votes.stale_flows_until = now + STALE_FLOWS_LIFE;
+            let request = codec::encode(&Control::PleaseProbe(state.sessions.me, 0));
+            for peer in state.last_heard(TOLD_OF_MOVE) {
+                self.enqueue(state, peer, Lane::Probe, frame::CONTROL, request.clone());
+            }
+        }
+    }
+
+    pub fn watch_for_silence(self: &Arc<Self>, state: &mut State, now: Tick) {
+        if *state.votes.unanswered_since.get_or_insert(now) + SILENCE <= now {
+            self.ask_witnesses(state, now);
+        }
+    }
+
+    fn ask_witnesses(self: &Arc<Self>, state: &mut State, now: Tick) {
+        if !state.votes.is_open || now < state.votes.ask_due {
+            return;
+        }
+        state.votes.ask_due = now + ASK_INTERVAL;
+        for peer in state.last_heard(WITNESSES) {
+            let shared = self.clone();
+            self.spawn(async move {
+                if let Err(error) = shared.hello(peer.addr, None).await {
+                    tracing::debug!(peer = %peer.addr, %error, "a peer did not say where it sees this node");
+                }
+            });
+        }
+    }
+}
+
+impl State {
+    /// Some of the peers from the last minute in which any was heard.
+    fn last_heard(&self, count: usize) -> Vec<Contact> {
+        self.sessions.listeners_since(self.votes.heard.saturating_sub(VOTE_LIFE)).take(count).collect()
+    }
+
+    /// The router shows a peer's new flow under another port, since a stale one holds the real port.
+    pub fn around_stale_flows(&self, to: Contact, now: Tick) -> Contact {
+        let source =
+            (now < self.votes.stale_flows_until).then(|| self.sessions.source_of(&to.key, now)).flatten();
+        source.filter(|(addr, _)| addr.ip() == to.addr.ip()).map_or(to, |(addr, _)| Contact { addr, ..to })
     }
 
     pub fn move_to(&mut self, addr: SocketAddr) {

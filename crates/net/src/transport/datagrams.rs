@@ -40,6 +40,8 @@ impl Shared {
         if !state.sessions.fits(&to, payload.len(), len_max, now) {
             return self.enqueue(state, to, Lane::Requests, kind, payload);
         }
+        self.watch_for_silence(state, now);
+        let to = state.around_stale_flows(to, now);
         state.meter.meet(to.addr, now);
         let emit = |datagram: &[u8]| self.emit(&mut state.meter, me, to.addr, datagram);
         if state.sessions.seal(&to, (kind, &payload), len_max, now, emit).is_none() {
@@ -107,7 +109,7 @@ impl Shared {
     }
 
     pub fn read_datagram(self: &Arc<Self>, state: &mut State) -> io::Result<()> {
-        let State { sessions, inbox, meter, buffer, .. } = state;
+        let State { sessions, inbox, meter, votes, buffer, .. } = state;
         let (len, source) = self.sockets.udp.get_ref().recv_from(buffer)?;
         let (source, now, me, own_digest) =
             (canonical(source), self.now(), sessions.me.addr, sessions.membership.digest());
@@ -119,6 +121,7 @@ impl Shared {
             Output::Datagram { to, bytes } => self.emit(meter, me, to, bytes),
             Output::Frame { from, kind, payload, digest } => {
                 meter.meet(source, now);
+                votes.note_heard(now);
                 if digest != own_digest {
                     differing = Some((from.contact, digest));
                 }
@@ -148,7 +151,7 @@ impl Shared {
             Control::Ping | Control::Probe(_) => {}
             // A peer may still hold notices that a retirement has dropped here.
             Control::Notices(notices) => self.learn(state, notices).unwrap_or_default(),
-            Control::Seen(ip) => state.note_seen(from.contact.key, ip, self.now()),
+            Control::Seen(ip) => self.note_seen(state, from.contact.key, ip),
             Control::DialMe(lane) => self.dial_back(state, from.contact, lane),
             Control::PleaseProbe(target, nonce) => self.probe(state, target, nonce),
         }

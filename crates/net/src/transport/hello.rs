@@ -128,7 +128,7 @@ impl Shared {
                 let welcome: Welcome = decode(plain.ok_or_else(|| invalid("the reply is not authentic"))?)?;
                 let seen = welcome.seen;
                 self.take_welcome(state, &credential, welcome)?;
-                state.note_seen(key, seen, self.now());
+                self.note_seen(state, key, seen);
                 let seen_as = SocketAddr::new(seen, state.sessions.me.addr.port());
                 Ok(Greeting { contact: Contact { key, addr: seed }, seen_as })
             }

@@ -159,8 +159,9 @@ impl Shared {
     /// TCP has proved the IP address. The port is the one that the peer's datagrams come from.
     fn sender_of(&self, Inlet { peer, ip, .. }: &Inlet) -> Sender {
         let key = peer.credential.node();
-        let source = self.state.lock().sessions.source_of(&key, peer.boot, self.now());
-        let addr = source.unwrap_or(SocketAddr::new(*ip, peer.addr.port()));
+        let source = self.state.lock().sessions.source_of(&key, self.now());
+        let source = source.filter(|(_, boot)| *boot == peer.boot);
+        let addr = source.map_or(SocketAddr::new(*ip, peer.addr.port()), |(addr, _)| addr);
         Sender { contact: Contact { key, addr }, boot: peer.boot }
     }
 
