@@ -135,6 +135,15 @@ impl Overlay {
         let may_go_on = tried.len() < TRIES_MAX && query.hops < HOPS_MAX;
         match self.next_hop(&query, &tried).filter(|_| may_go_on) {
             Some((next, past)) => self.send_hop(cx, query, next, past, tried),
+            // Restarted nodes may be waiting for each other. Any successor will do for a start.
+            None if query.want == Want::Place && self.is_member() => {
+                let successors = self.ring.placement.clone();
+                self.answer(
+                    cx,
+                    &query,
+                    Some(Neighbourhood { predecessor: cx.me.id().previous(), successors }),
+                );
+            }
             None => self.answer(cx, &query, None),
         }
     }

@@ -144,7 +144,7 @@ impl Overlay {
     pub(super) fn enter_ring(&mut self, cx: &mut Context) {
         self.has_joined = true;
         self.members.forget_unwitnessed();
-        self.merge.remember_after = cx.now;
+        self.remember();
         if self.table.is_enabled() {
             if self.ring.successors.iter().skip(1).any(|peer| self.table.get(peer.id()).is_none()) {
                 self.refill(cx);
@@ -183,7 +183,7 @@ impl Overlay {
 
     fn remember(&mut self) {
         let near = self.ring.successors.iter().take(REMEMBERED_SUCCESSORS).chain(&self.ring.predecessor);
-        let far = self.fingers.iter().chain(&self.ring.placement[1..]);
+        let far = self.fingers.iter().chain(self.ring.successors.iter().rev());
         let live = near.chain(far).map(|peer| peer.contact).take(STRAYS_MAX * 3 / 4);
         let mut contacts = Vec::new();
         for contact in live.chain(self.merge.strays.iter().copied()) {

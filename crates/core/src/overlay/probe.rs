@@ -220,6 +220,11 @@ impl Overlay {
             (Role::Gateway, Some(incarnation)) => self.bury(cx, from.id(), incarnation, Evidence::Departed),
             (Role::Gateway, None) => {}
             _ => {
+                // A node that has departed can be back in a later run.
+                if let Some(grave) = self.members.graves.get_mut(&from.id()) {
+                    grave.evidence = Evidence::Witnessed;
+                    self.correct(cx, from);
+                }
                 if let Some(peer) = self.absorb(cx, &peer).filter(|_| role == Role::Member) {
                     if self.sync.vetting.remove(&peer.id()) {
                         self.mend(cx, &peer);

@@ -191,6 +191,32 @@ fn a_restart_supersedes_a_higher_incarnation_and_shortens_no_list() {
 }
 
 #[test]
+fn an_emptied_node_rejoins_when_its_successor_has_restarted_too() {
+    on_rings(5, |net| {
+        let ring = net.members();
+        let mut config = net.config(ring[1]);
+        config.me.contact = net.peer(ring[1]).contact;
+        net.start(config, Vec::new(), false);
+        net.rerun(ring[2], ring[2]);
+        converges(net, secs(10));
+    });
+}
+
+#[test]
+fn a_departed_node_returns_whatever_incarnation_it_guesses() {
+    for incarnation in 0..4 {
+        on_rings(5, |net| {
+            net.with(2, |overlay, cx| overlay.depart(cx));
+            net.run(secs(1));
+            let mut config = net.config(2);
+            (config.me.contact, config.me.incarnation) = (net.peer(2).contact, incarnation);
+            net.start(config, net.nodes[2].remembered.clone(), true);
+            converges(net, secs(6));
+        });
+    }
+}
+
+#[test]
 fn broken_pairs_and_slow_nodes_are_not_deaths() {
     on_rings(100, |net| {
         let ring = net.members();
