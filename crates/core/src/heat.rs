@@ -8,8 +8,12 @@ use crate::id::Id;
 use crate::time::{Time, secs};
 
 const PERIOD: Duration = secs(1);
-/// Reads in a period. More than this would have a member meet over 2,000 strangers in half a minute.
-const HOT: u16 = 70;
+/// Reads in a period that would have a member meet 2,000 more strangers in half a minute, which fills a home
+/// router's table. That takes a ring with more nodes than the table has room for.
+const CROWD: u16 = 70;
+const CROWDED_RING_MIN: usize = 4000;
+/// Reads in a period whose replies would take a tenth of a home uplink.
+const FLOOD: u16 = 800;
 const KEYS_MAX: usize = 1024;
 
 #[derive(Default)]
@@ -21,16 +25,17 @@ pub(crate) struct Heat {
 
 impl Heat {
     /// Counts a read, and returns whether the key is hot.
-    pub fn note_read(&mut self, id: Id, now: Time) -> bool {
+    pub fn note_read(&mut self, id: Id, now: Time, ring_size: usize) -> bool {
+        let hot = if ring_size >= CROWDED_RING_MIN { CROWD } else { FLOOD };
         if now >= self.period_ends {
             self.period_ends = now + PERIOD;
-            self.was_hot = self.counts.drain().filter(|(_, count)| *count > HOT).map(|(id, _)| id).collect();
+            self.was_hot = self.counts.drain().filter(|(_, count)| *count > hot).map(|(id, _)| id).collect();
         }
         if self.counts.len() >= KEYS_MAX {
-            self.counts.retain(|_, count| *count > HOT / 8);
+            self.counts.retain(|_, count| *count > CROWD / 8);
         }
         let count = self.counts.entry(id).or_default();
         *count = count.saturating_add(1);
-        *count > HOT || self.was_hot.contains(&id)
+        *count > hot || self.was_hot.contains(&id)
     }
 }

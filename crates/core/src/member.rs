@@ -46,7 +46,8 @@ fn record_unless_had(cell: Cell, content: Content, have: Option<Version>) -> Opt
 }
 
 fn read(local: &mut Local, from: &Contact, read: Read) {
-    let is_hot = !local.cx.links.is_on_one_network() && local.heat.note_read(read.id, local.cx.now);
+    let is_hot = !local.cx.links.is_on_one_network()
+        && local.heat.note_read(read.id, local.cx.now, local.overlay.known_peer_count());
     let mut report = Report { tag: read.tag, state: None, record: None, route: None, is_hot };
     let mut is_assumed_right = false;
     if let Some((_, holding)) = local.disk.slots.holding(read.id)

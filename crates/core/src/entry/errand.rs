@@ -170,6 +170,7 @@ impl Errand {
             is_being_read_back: false,
         });
         (self.rounds, self.vouched) = (0, None);
+        self.search.forget_lookup();
         self.submit(local, serial, open_from);
     }
 

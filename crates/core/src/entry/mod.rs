@@ -232,7 +232,7 @@ impl Entry {
         }
         self.hubs.note_heat(local, get.id, get.is_hot);
         // A key that is hot here stays so, though the combining hides that from its members.
-        let is_hot = get.is_hot || get.waiters.len() > 1;
+        let is_hot = get.is_hot || get.waiters.len() > 2;
         for waiter in get.waiters {
             match waiter {
                 Waiter::Asker(asker, tag, have) => {

@@ -75,6 +75,11 @@ impl Search {
         }
     }
 
+    /// For a request whose tag has changed, so that the result would not find it.
+    pub fn forget_lookup(&mut self) {
+        self.is_looking_up = false;
+    }
+
     /// Returns whether the node was awaited.
     pub fn note_answer(&mut self, from: Id) -> bool {
         let mut was_awaited = false;
