@@ -74,9 +74,8 @@ impl Churn {
     }
 
     /// Does what is due, and says what that was.
-    pub fn tick(&mut self, ring: &mut Ring) -> Result<Vec<String>> {
-        let now = clock::now();
-        let hours = clock::seconds(now - std::mem::replace(&mut self.ticked, now)) / 3600.0;
+    pub fn tick(&mut self, ring: &mut Ring, now: Micros) -> Result<Vec<String>> {
+        let hours = clock::seconds(now.saturating_sub(std::mem::replace(&mut self.ticked, now))) / 3600.0;
         self.countdown -= hours * self.style.share_per_hour() * ring.members().len() as f64;
         let mut events = Vec::new();
         while self.countdown < 0.0 {
@@ -97,9 +96,9 @@ impl Churn {
         Ok(events)
     }
 
-    /// Kills a node now, and plans its return or its replacement.
+    /// Kills a node as of the last tick, and plans its return or its replacement.
     pub fn depart(&mut self, ring: &mut Ring) -> Option<String> {
-        let (now, rough) = (clock::now(), self.style == Style::Rough);
+        let (now, rough) = (self.ticked, self.style == Style::Rough);
         let members = ring.members();
         members.iter().for_each(|node| _ = self.up_since.entry(*node).or_insert(now));
         let risk = |node: &usize| {

@@ -14,7 +14,6 @@ use crate::summary::Figures;
 use crate::{Key, LoadOptions, Record, Workload, ring};
 
 const PROBE_KEYS: usize = 50;
-const PROBE_RATE: f64 = 200.0;
 const BEFORE_KILL: Duration = Duration::from_secs(4);
 
 #[derive(Args)]
@@ -24,6 +23,10 @@ pub struct Failover {
     wan: bool,
     #[arg(long, default_value = "5", value_parser = values::count)]
     kills: usize,
+    /// Gets a second on the owner's keys, and as many writes [default: 200, or 25 with --wan, where 200
+    /// would fill the owner's uplink]
+    #[arg(long, value_parser = values::rate)]
+    probe_rate: Option<f64>,
     #[command(flatten)]
     setup: Setup,
 }
@@ -34,12 +37,15 @@ impl Failover {
             true => Shape { emulation: Some(ring::wan()), seconds: 12, ..Shape::default() },
             false => Shape { nodes: 16, rate: Some(10_000.0), seconds: 8, ..Shape::default() },
         };
+        let probe_rate = self.probe_rate.unwrap_or(if self.wan { 25.0 } else { 200.0 });
         self.setup.run(shape, |trial| {
-            let kills = (0..self.kills).map(|_| kill_an_owner(trial)).collect::<Result<Vec<_>>>()?;
+            let kills =
+                (0..self.kills).map(|_| kill_an_owner(trial, probe_rate)).collect::<Result<Vec<_>>>()?;
             let over_kills =
                 |name: &str| spread(kills.iter().map(|kill| kill[name].as_f64().unwrap_or(f64::INFINITY)));
             Ok(json!({
                 "wan": self.wan,
+            "probe_rate": probe_rate,
                 "writes_resumed_ms": over_kills("writes_resumed_ms"),
                 "get_wait_max_ms": over_kills("get_wait_max_ms"),
                 "get_wait_max_before_ms": over_kills("get_wait_max_before_ms"),
@@ -50,18 +56,12 @@ impl Failover {
 }
 
 /// Some of the owner's keys are only read, and others only written.
-fn kill_an_owner(trial: &mut Trial) -> Result<Value> {
+fn kill_an_owner(trial: &mut Trial, rate: f64) -> Result<Value> {
     let victim = trial.ring.any_member()?;
     let keys = trial.fill(&trial.range_of(victim)?, 2 * PROBE_KEYS)?;
     let probe = |keys: &[Key], write_share, generator| {
         let workload = Workload { write_share, ranking: Some(keys.into()), ..Workload::uniform() };
-        trial.start(LoadOptions {
-            workload,
-            rate: PROBE_RATE,
-            threads: 1,
-            generator,
-            ..trial.options.clone()
-        })
+        trial.start(LoadOptions { workload, rate, threads: 1, generator, ..trial.options.clone() })
     };
     let (gets, writes) = (probe(&keys[..PROBE_KEYS], 0.0, 1), probe(&keys[PROBE_KEYS..], 1.0, 2));
     let background = trial.start(trial.options.clone());

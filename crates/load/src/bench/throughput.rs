@@ -18,6 +18,8 @@ const CORES: usize = 6;
 /// The search ends when the best rate and the lowest failed one are this close.
 const PRECISION: f64 = 1.1;
 const RATE_MIN: f64 = 5.0;
+const RESTING_CORES: f64 = 0.3;
+const REST_SECONDS_MAX: usize = 30;
 
 /// `--rate` is where the search begins.
 #[derive(Args)]
@@ -91,9 +93,7 @@ impl Throughput {
 
     /// A second of warm-up, then the measured time.
     fn step(&self, trial: &mut Trial, rate: f64) -> Result<(Value, Figures)> {
-        let cpu = |trial: &Trial| {
-            anyhow::Ok(trial.ring.usage()?.iter().map(|usage| usage.cpu_seconds).sum::<f64>())
-        };
+        rest(trial)?;
         let duration = trial.seconds + Duration::from_secs(1);
         let options = LoadOptions {
             workload: self.workload.into(),
@@ -120,4 +120,21 @@ impl Throughput {
         });
         Ok((step, waits))
     }
+}
+
+/// Seconds, over all nodes.
+fn cpu(trial: &Trial) -> Result<f64> {
+    Ok(trial.ring.usage()?.iter().map(|usage| usage.cpu_seconds).sum())
+}
+
+/// Lets the last step's backlog drain, so that it isn't charged to the next.
+fn rest(trial: &Trial) -> Result<()> {
+    for _ in 0..REST_SECONDS_MAX {
+        let before = cpu(trial)?;
+        std::thread::sleep(Duration::from_secs(1));
+        if cpu(trial)? - before < RESTING_CORES {
+            break;
+        }
+    }
+    Ok(())
 }

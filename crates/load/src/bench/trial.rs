@@ -238,7 +238,8 @@ impl Trial {
             while clock::now() < end {
                 std::thread::sleep(clock::until(end).min(churn::TICK));
                 trial.ring.ensure_no_crash()?;
-                let events = churn.as_mut().map(|churn| churn.tick(&mut trial.ring)).transpose()?;
+                let events =
+                    churn.as_mut().map(|churn| churn.tick(&mut trial.ring, clock::now())).transpose()?;
                 events.iter().flatten().for_each(|event| _ = trial.note(event));
             }
             Ok(())

@@ -149,7 +149,7 @@ impl Host {
                 }
                 note(&format!("churn {style:?}").to_lowercase())?;
             }
-            churn.tick(&mut ring)?.iter().try_for_each(|event| note(event))?;
+            churn.tick(&mut ring, now)?.iter().try_for_each(|event| note(event))?;
             if let Err(error) = ring.ensure_no_crash() {
                 crashes += 1;
                 note(&format!("crash {error}"))?;
