@@ -242,7 +242,7 @@ impl Errand {
     }
 
     pub fn handle_report(&mut self, local: &mut Local, tag: u64, from: &Sender, report: Report) -> Progress {
-        self.search.note_answer(from.id());
+        self.search.note_answer(local, from);
         let route = report.route.filter(|route| route.roster.is_well_formed());
         if let Some(route) = &route {
             self.search.add_route(local, route);

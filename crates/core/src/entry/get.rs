@@ -137,6 +137,7 @@ impl Get {
                 let len_max = if self.source == Some(node.contact.id()) { u32::MAX } else { len_max };
                 local.cx.send(&node.contact, self.read(len_max));
                 self.search.nodes[index].is_awaited = true;
+                self.search.nodes[index].first_asked_at.get_or_insert(local.cx.now);
                 has_asked = true;
             }
         }
@@ -161,9 +162,7 @@ impl Get {
     }
 
     pub fn handle_report(&mut self, local: &mut Local, from: &Sender, report: Report) -> Progress {
-        if self.search.note_answer(from.id()) && self.rounds == 1 {
-            local.note_reply(from, self.round_began);
-        }
+        self.search.note_answer(local, from);
         self.is_hot |= report.is_hot;
         self.records.extend(
             report.record.filter(|record| self.records.iter().all(|had| had.version != record.version)),

@@ -6,8 +6,9 @@ use crate::id::Id;
 use crate::local::Local;
 use crate::message::Route;
 use crate::overlay::Neighbourhood;
-use crate::peer::{Contact, Intake, Peer, place};
+use crate::peer::{Contact, Intake, Peer, Sender, place};
 use crate::roster::fingerprint;
+use crate::time::Time;
 
 /// More nodes than this are never asked for one key, whatever they say of each other.
 const ASKED_MAX: usize = 48;
@@ -18,6 +19,7 @@ pub(super) struct Asked {
     /// In the current round.
     pub is_awaited: bool,
     pub has_answered: bool,
+    pub first_asked_at: Option<Time>,
 }
 
 /// The nodes that one request has reason to ask about its key.
@@ -38,7 +40,12 @@ impl Search {
         self.assumed = fingerprint(members.clone().map(|contact| contact.id()));
         for contact in members {
             if self.nodes.len() < ASKED_MAX && !self.nodes.iter().any(|node| node.contact == contact) {
-                self.nodes.push(Asked { contact, is_awaited: false, has_answered: false });
+                self.nodes.push(Asked {
+                    contact,
+                    is_awaited: false,
+                    has_answered: false,
+                    first_asked_at: None,
+                });
             }
         }
     }
@@ -80,14 +87,14 @@ impl Search {
         self.is_looking_up = false;
     }
 
-    /// Returns whether the node was awaited.
-    pub fn note_answer(&mut self, from: Id) -> bool {
-        let mut was_awaited = false;
-        for node in self.nodes.iter_mut().filter(|node| node.contact.id() == from) {
-            was_awaited |= std::mem::take(&mut node.is_awaited);
-            node.has_answered = true;
+    /// A node's first answer also measures the round trip to it.
+    pub fn note_answer(&mut self, local: &mut Local, from: &Sender) {
+        for node in self.nodes.iter_mut().filter(|node| node.contact.key == from.contact.key) {
+            if let Some(asked_at) = node.first_asked_at.filter(|_| !node.has_answered) {
+                local.note_reply(from, asked_at);
+            }
+            (node.is_awaited, node.has_answered) = (false, true);
         }
-        was_awaited
     }
 
     /// A node that has answered, to pass messages on to one that has not.

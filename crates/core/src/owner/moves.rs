@@ -244,7 +244,10 @@ impl Claim {
         let is_able = |follower: &&Follower| {
             Claim::assess(follower, local).is_ready
                 && self.roster.vote_of(&follower.peer).is_some_and(|vote| vote.fresh)
-                && local.overlay.dead_since(follower.peer.id()).is_none()
+                && local
+                    .overlay
+                    .dead_since(follower.peer.id())
+                    .is_none_or(|since| local.cx.now - since > GRACE)
         };
         let follower_of =
             |heir: &Peer| self.followers.iter().find(|follower| follower.peer.id() == heir.id());
