@@ -26,7 +26,7 @@ fn use_wan(net: &mut Net) {
 fn percentiles<T: Ord + Copy + std::fmt::Debug>(mut values: Vec<T>) -> String {
     values.sort();
     let at = |percent: usize| values[(values.len() - 1) * percent / 100];
-    format!("p50 {:.0?}, p99 {:.0?}, most {:.0?}", at(50), at(99), at(100))
+    format!("p50 {:.3?}, p99 {:.3?}, most {:.3?}", at(50), at(99), at(100))
 }
 
 /// Calls `each_step` every 100 ms, and prints what the nodes sent meanwhile.
@@ -68,6 +68,18 @@ fn lookups_on_the_wan() {
             println!("{count} nodes, {label}: {:.2} hops, {waits}", mean_hops(&lookups));
         }
     }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn fingers_after_a_full_refresh() {
+    let mut net = Net::settled(1, 0, NODES);
+    use_wan(&mut net);
+    net.run(secs(70));
+    print_upkeep(&mut net, "no table", 30, |_, _| {});
+    let lookups = net.look_up(&net.members(), true);
+    let waits = percentiles(lookups.iter().map(|(_, wait)| *wait).collect());
+    println!("{:.2} hops, {waits}", mean_hops(&lookups));
 }
 
 #[test]
