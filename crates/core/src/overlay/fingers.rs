@@ -17,7 +17,7 @@ const FINGERS_MAX: u32 = 32;
 #[derive(Default)]
 pub(super) struct Fingers {
     /// By the power of two.
-    pub entries: BTreeMap<u8, Peer>,
+    entries: BTreeMap<u8, Peer>,
     last_refreshed: u8,
     rest_ticks: u32,
 }
@@ -48,15 +48,6 @@ impl Fingers {
 }
 
 impl Overlay {
-    /// Any node from one power of two to the next will do as a finger, so the nearest is taken.
-    pub(super) fn prefer_if_nearer(&mut self, cx: &Context, peer: &Peer) {
-        let power = cx.me.id().distance_to(peer.id()).ilog2() as u8;
-        let trip = |peer: &Peer| cx.links.round_trip(peer.id()).unwrap_or(std::time::Duration::MAX);
-        if let Some(finger) = self.fingers.entries.get_mut(&power).filter(|it| trip(peer) < trip(it)) {
-            *finger = peer.clone();
-        }
-    }
-
     /// The powers whose points lie beyond the successor list, and before this node's own range.
     pub(super) fn finger_powers(&self) -> std::ops::Range<u8> {
         let me = self.me.id();
@@ -80,7 +71,8 @@ impl Overlay {
         }
         for power in due {
             if !self.lookups.has(Purpose::Finger(power)) {
-                self.start_lookup(cx, Purpose::Finger(power), finger_target(cx.me.id(), power), None);
+                let present = self.fingers.entries.get(&power).map(|peer| peer.contact);
+                self.start_lookup(cx, Purpose::Finger(power), finger_target(cx.me.id(), power), present);
             }
         }
     }

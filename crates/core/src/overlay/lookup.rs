@@ -104,8 +104,8 @@ impl Overlay {
         let (purpose, target, attempt) = (lookup.purpose, lookup.target, lookup.attempts);
         let is_retry = attempt > 1;
         let want = match purpose {
-            Purpose::Caller { .. } | Purpose::Finger(_) => Want::Neighbourhood,
-            Purpose::Record => Want::Owner,
+            Purpose::Caller { .. } => Want::Neighbourhood,
+            Purpose::Finger(_) | Purpose::Record => Want::Owner,
             Purpose::Place(_) => Want::Place,
         };
         let by_table =
@@ -250,12 +250,7 @@ impl Overlay {
             (Purpose::Caller { tag, .. }, _, result) => {
                 self.events.push_back(OverlayEvent::Found { tag, result, hops });
             }
-            (Purpose::Finger(power), Some(owner), Some(found)) => {
-                self.fingers.entries.entry(power).or_insert(owner);
-                for peer in &found.successors {
-                    self.ping(cx, &peer.contact);
-                }
-            }
+            (Purpose::Finger(power), Some(owner), _) => self.fingers.set(power, owner),
             (Purpose::Place(through), Some(owner), Some(found)) => {
                 if self.ring.floor.is_none() && is_between(cx.me.id(), found.predecessor, owner.id()) {
                     self.ring.floor = Some(found.predecessor);

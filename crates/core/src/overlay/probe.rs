@@ -229,7 +229,6 @@ impl Overlay {
                     if self.sync.vetting.remove(&peer.id()) {
                         self.mend(cx, &peer);
                     }
-                    self.prefer_if_nearer(cx, &peer);
                     if self.is_worth_asking(cx, peer.id()) {
                         self.consider(cx, &peer);
                     }
