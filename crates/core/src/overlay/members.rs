@@ -33,6 +33,7 @@ pub(super) struct Grave {
     pub since: Time,
     pub until: Time,
     pub evidence: Evidence,
+    pub pings: u8,
 }
 
 #[derive(Default)]
@@ -130,7 +131,7 @@ impl Overlay {
             return;
         }
         if self.members.graves.len() < GRAVES_MAX || self.members.records.contains_key(&id) {
-            let grave = Grave { incarnation, since: cx.now, until: cx.now + GRAVE_LIFE, evidence };
+            let grave = Grave { incarnation, since: cx.now, until: cx.now + GRAVE_LIFE, evidence, pings: 0 };
             self.members.graves.insert(id, grave);
         }
         self.events.push_back(OverlayEvent::Lost(id));

@@ -15,6 +15,7 @@ mod sync;
 mod table;
 #[cfg(test)]
 mod tests;
+mod trial;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -26,15 +27,14 @@ pub use self::message::OverlayMessage;
 pub use self::table::SharedRing;
 
 use self::broadcast::Broadcast;
-use self::fingers::{Fingers, finger_target};
+use self::fingers::Fingers;
 use self::identity::Identity;
 use self::lookup::{Lookups, Purpose};
 use self::members::Members;
 use self::merge::Merge;
 use self::message::{News, Stamp};
-use self::placement::Selection;
 use self::probe::Probes;
-use self::ring::{Ring, SETTLING, UNBROKEN};
+use self::ring::{Ring, SETTLING};
 use self::sync::Sync;
 use self::table::Table;
 use crate::context::Context;
@@ -331,41 +331,9 @@ impl Overlay {
         peers
     }
 
-    /// Starts as if this node had long been on the shared ring, if it is listed there.
-    fn assume_shared_ring(&mut self, cx: &mut Context) {
-        let me = cx.me.id();
-        let table = cx.config.shared_ring.as_ref().map(|shared| Table::of_shared(me, shared));
-        let Some(mut table) = table.filter(|table| table.get(me) == Some(&cx.me)) else { return };
-        self.has_joined = true;
-        self.ring.successors = Selection::of(cx.config.replicas, UNBROKEN, table.clockwise(me).skip(1)).peers;
-        if let Some(predecessor) = table.before(me).filter(|peer| peer.id() != me) {
-            self.set_predecessor(cx, predecessor.clone());
-        }
-        for power in self.finger_powers() {
-            if let Some(finger) = table.clockwise(finger_target(me, power)).next() {
-                self.fingers.set(power, finger.clone());
-            }
-        }
-        self.merge.rest(cx);
-        table.set_capacity(cx.config.table_capacity);
-        self.table = table;
-    }
-
     fn random_contact(&self, cx: &mut Context) -> Option<Peer> {
         let count = self.contacts().count();
         self.contacts().nth(cx.rng.usize(..count.max(1))).cloned()
-    }
-
-    /// Works if the successor list goes all the way round without gaps.
-    fn guess_in_small_ring(&self, cx: &Context, id: Id) -> Option<Neighbourhood> {
-        let list = &self.ring.successors;
-        if list.len() >= UNBROKEN || list.last()? != self.ring.predecessor.as_ref()? {
-            return None;
-        }
-        let owner = list.iter().position(|peer| id.is_within(cx.me.id(), peer.id()))?;
-        let clockwise = list[owner..].iter().chain([&cx.me]).chain(&list[..owner]);
-        let predecessor = list[..owner].last().unwrap_or(&cx.me).id();
-        Some(Neighbourhood { predecessor, successors: Selection::of(cx.config.replicas, 0, clockwise).peers })
     }
 
     /// Makes known a change that this node has seen first-hand.

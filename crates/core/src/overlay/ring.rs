@@ -90,6 +90,18 @@ impl Overlay {
         id.is_within(predecessor, me).then(|| Neighbourhood { predecessor, successors: successors() })
     }
 
+    /// Works if the successor list goes all the way round without gaps.
+    pub(super) fn guess_in_small_ring(&self, cx: &Context, id: Id) -> Option<Neighbourhood> {
+        let list = &self.ring.successors;
+        if list.len() >= UNBROKEN || list.last()? != self.ring.predecessor.as_ref()? {
+            return None;
+        }
+        let owner = list.iter().position(|peer| id.is_within(cx.me.id(), peer.id()))?;
+        let clockwise = list[owner..].iter().chain([&cx.me]).chain(&list[..owner]);
+        let predecessor = list[..owner].last().unwrap_or(&cx.me).id();
+        Some(Neighbourhood { predecessor, successors: Selection::of(cx.config.replicas, 0, clockwise).peers })
+    }
+
     /// Asks a node to be the successor, if it is closer than the present one.
     pub(super) fn consider(&mut self, cx: &mut Context, peer: &Peer) {
         let (me, id) = (cx.me.id(), peer.id());
@@ -170,7 +182,7 @@ impl Overlay {
                 if rival.is_none_or(|(rival, _)| !is_between(rival.id(), id, me)) {
                     self.ring.pretender = Some((peer, cx.now));
                 }
-                self.check_predecessor(cx);
+                self.probe(cx, &old, cx.now);
             }
             old => {
                 if self.ring.successors.is_empty() {

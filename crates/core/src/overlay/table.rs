@@ -6,8 +6,11 @@ use std::sync::{Arc, Mutex, Weak};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::Neighbourhood;
+use super::fingers::finger_target;
 use super::placement::Selection;
+use super::ring::UNBROKEN;
+use super::{Neighbourhood, Overlay};
+use crate::context::Context;
 use crate::id::{Id, Span};
 use crate::peer::Peer;
 use crate::time::Time;
@@ -251,5 +254,27 @@ impl Table {
 
     pub fn random(&self, rng: &mut fastrand::Rng) -> Option<&Peer> {
         self.within(Span::ALL).flatten().nth(rng.usize(..self.len.max(1)))
+    }
+}
+
+impl Overlay {
+    /// Starts as if this node had long been on the shared ring, if it is listed there.
+    pub(super) fn assume_shared_ring(&mut self, cx: &mut Context) {
+        let me = cx.me.id();
+        let table = cx.config.shared_ring.as_ref().map(|shared| Table::of_shared(me, shared));
+        let Some(mut table) = table.filter(|table| table.get(me) == Some(&cx.me)) else { return };
+        self.has_joined = true;
+        self.ring.successors = Selection::of(cx.config.replicas, UNBROKEN, table.clockwise(me).skip(1)).peers;
+        if let Some(predecessor) = table.before(me).filter(|peer| peer.id() != me) {
+            self.set_predecessor(cx, predecessor.clone());
+        }
+        for power in self.finger_powers() {
+            if let Some(finger) = table.clockwise(finger_target(me, power)).next() {
+                self.fingers.set(power, finger.clone());
+            }
+        }
+        self.merge.rest(cx);
+        table.set_capacity(cx.config.table_capacity);
+        self.table = table;
     }
 }
