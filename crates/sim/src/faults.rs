@@ -1,6 +1,6 @@
 //! Draws faults one at a time, and undoes each when its time is up.
 
-use ringkeep_core::{Id, Intake};
+use ringkeep_core::{Id, Intake, REPLICAS_DEFAULT};
 
 use crate::limits::Limits;
 use crate::queue::Queue;
@@ -17,6 +17,8 @@ enum Undo {
     SlowDisk(usize),
     FullDisk(usize),
     Clock(usize),
+    /// A node has yet to hear of a new replica count.
+    Unaware(usize),
 }
 
 pub(crate) struct Faults<'a> {
@@ -83,6 +85,7 @@ impl<'a> Faults<'a> {
                 (world.machines[m].stalled_until, world.machines[m].sync_extra) = (0, 0);
             }
             Undo::FullDisk(m) => world.set_intake(m, Intake::Open),
+            Undo::Unaware(m) => world.tell_replicas(m),
             Undo::Clock(m) => world.set_clock_rate(m, 100),
         }
     }
@@ -137,6 +140,7 @@ impl<'a> Faults<'a> {
                 self.join(m, count);
             }
             FaultKind::Leave => self.leave(m),
+            FaultKind::Raise => self.raise_replicas(),
             FaultKind::Destroy => self.destroy(m),
             FaultKind::OldDisk
             | FaultKind::Wipe
@@ -233,6 +237,14 @@ impl<'a> Faults<'a> {
             world.machines[m].gateway = world.rng.u8(..12) == 0;
             world.start(m);
             world.offer_seed(m, seed);
+        }
+    }
+
+    fn raise_replicas(&mut self) {
+        let world = &mut self.ring.world;
+        if world.settings.replicas < REPLICAS_DEFAULT && self.limits.is_formed(world) && world.rng.bool() {
+            world.settings.replicas += 2;
+            self.ring.present().into_iter().for_each(|m| self.later(Undo::Unaware(m)));
         }
     }
 

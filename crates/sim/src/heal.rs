@@ -27,6 +27,7 @@ impl Ring {
             machine.disk.set_damaged(false);
             self.world.set_clock_rate(m, 100);
             self.world.resume(m);
+            self.world.tell_replicas(m);
             if self.world.machines[m].status().is_some_and(|status| status.me.intake == Intake::Full) {
                 self.world.set_intake(m, Intake::Open);
             }

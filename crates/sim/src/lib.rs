@@ -18,6 +18,7 @@ mod queue;
 mod report;
 mod ring;
 mod run;
+#[cfg(feature = "scale")]
 pub mod scale;
 mod script;
 mod uplink;

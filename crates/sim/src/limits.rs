@@ -50,7 +50,7 @@ impl Limits {
     pub fn admit_old_disk(&mut self, world: &mut World, host: usize) -> bool {
         self.refresh(world);
         let admitted = self.formed
-            && world.settings.replicas >= 3
+            && world.first_replicas >= 3
             && self.old_disks.is_none_or(|other| other == host)
             && self.losses.is_empty();
         if admitted {

@@ -84,6 +84,7 @@ pub(crate) enum Input {
     Leave,
     ShutDown,
     Intake(Intake),
+    Replicas,
     Moved,
 }
 

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Args, Parser};
-use ringkeep_sim::{FaultKind, Options, SECOND, campaign, scale};
+use ringkeep_sim::{FaultKind, Options, SECOND, campaign};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -45,7 +45,8 @@ enum Command {
         mix: Mix,
     },
     /// Measure a large ring under load and churn, and print JSON
-    Scale(scale::Options),
+    #[cfg(feature = "scale")]
+    Scale(ringkeep_sim::scale::Options),
 }
 
 /// A seed replays only with the same mix.
@@ -105,7 +106,8 @@ fn main() -> ExitCode {
             println!("{summary}; took {:.1?} on {threads} threads", began.elapsed());
             summary.failures.is_empty()
         }
-        Command::Scale(options) => match scale::measure(&options) {
+        #[cfg(feature = "scale")]
+        Command::Scale(options) => match ringkeep_sim::scale::measure(&options) {
             Ok(report) => {
                 println!("{}", serde_json::to_string_pretty(&report).expect("a report is plain data"));
                 report.faults.is_empty()

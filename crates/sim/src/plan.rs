@@ -59,6 +59,8 @@ pub enum FaultKind {
     Twin,
     /// The founder restarts from the disk that it was founded with
     FirstDay,
+    /// The replica count is raised by two, and nodes hear of it one by one
+    Raise,
 }
 
 impl FaultKind {

@@ -170,7 +170,7 @@ impl Clients {
         hosts.sort_unstable();
         hosts.dedup();
         // Under faults, a roster may shrink to three.
-        let smallest = usize::from(world.settings.replicas).min(3);
+        let smallest = usize::from(world.first_replicas).min(3);
         demand!(
             hosts.len() > smallest / 2,
             "promise 2: an acknowledged write is on too few disks",

@@ -128,6 +128,7 @@ impl World {
                 node.shut_down(now);
             }
             Input::Intake(intake) => node.set_intake(now, intake),
+            Input::Replicas => node.set_replicas(now, self.settings.replicas),
             Input::Moved => node.set_address(now, machine.contact.addr),
         }
         if self.settings.gather == 0 {
@@ -179,9 +180,10 @@ impl World {
         let machine = &mut self.machines[m];
         let Some(process) = &mut machine.process else { return };
         let wanted = machine.clock.when(process.node.next_timer());
-        process.spins = if wanted <= self.now { process.spins + 1 } else { 0 };
+
         let at = wanted.max(self.now + 1);
         if at < process.timer_at {
+            process.spins = if wanted <= self.now { process.spins + 1 } else { 0 };
             process.timer_at = at;
             self.queue.push(at, Happening::Timer(m, process.boot));
         }

@@ -67,6 +67,8 @@ pub struct World {
     pub now: Micros,
     pub rng: fastrand::Rng,
     pub settings: Settings,
+    /// The count that the ring was founded with. It may have been raised since.
+    pub(crate) first_replicas: u8,
     pub noise: Noise,
     pub cuts: Vec<Cut>,
     pub machines: Vec<Machine>,
@@ -99,6 +101,7 @@ impl World {
         World {
             now: 0,
             rng: fastrand::Rng::with_seed(seed),
+            first_replicas: settings.replicas,
             settings,
             noise: Noise::default(),
             cuts: Vec::new(),
@@ -301,6 +304,12 @@ impl World {
     pub fn set_intake(&mut self, m: usize, intake: Intake) {
         trace!(self, "{:?} INTAKE {intake:?}", self.machines[m].id());
         self.give(m, Input::Intake(intake));
+    }
+
+    /// Tells a running node of the count in the settings, which nodes also read when they start.
+    pub fn tell_replicas(&mut self, m: usize) {
+        trace!(self, "{:?} REPLICAS {}", self.machines[m].id(), self.settings.replicas);
+        self.give(m, Input::Replicas);
     }
 
     /// [`World::next_answer`] gives the answer with the same tag, even if the node dies first.

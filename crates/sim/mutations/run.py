@@ -1,0 +1,117 @@
+#!/usr/bin/env python3
+"""Removes the protocol's clauses from a copy of the core, one at a time, and reports how soon each is caught."""
+
+import argparse
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from queue import SimpleQueue
+
+HERE = Path(__file__).resolve().parent
+ROOT = HERE.parents[2]
+CORE = Path("crates/core/src")
+
+
+@dataclass(frozen=True)
+class Clause:
+    name: str
+    rule: int
+    file: str
+    find: str
+    replace: str
+
+    def remove_from(self, source: str) -> str:
+        """Matches whatever the layout, so that reformatting the core breaks nothing here."""
+        pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", self.find)))
+        mutant, count = re.subn(pattern, lambda _: self.replace, source)
+        if count != 1:
+            sys.exit(f"{self.name}: its text occurs {count} times in {self.file}; update clauses.toml")
+        return mutant
+
+
+def first_failure(tree: Path, seeds: int, threads: int | None) -> tuple[int, str] | None:
+    """The smallest seed that fails, and how."""
+    build = [
+        "cargo",
+        "build",
+        "--profile",
+        "sim",
+        "-p",
+        "ringkeep-sim",
+        "--no-default-features",
+        "--target-dir",
+        "target",
+    ]
+    built = subprocess.run(build, cwd=tree, capture_output=True, text=True, check=False)
+    if built.returncode != 0:
+        sys.exit(built.stderr)
+    command = [str(tree / "target/sim/ringkeep-sim"), "campaign", "--fail-fast", f"--seeds=0..{seeds}"]
+    command += [f"--threads={threads}"] if threads else []
+    ran = subprocess.run(command, capture_output=True, text=True, check=False)
+    failures = re.findall(r"^FAILED \d+ x (.*)\n +seeds \[(\d+)", ran.stdout, re.MULTILINE)
+    if ran.returncode != 0 and not failures:
+        sys.exit(f"the simulator ended with status {ran.returncode}: {ran.stderr}")
+    return min(((int(seed), kind) for kind, seed in failures), default=None)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="the clauses to remove (default: all)")
+    parser.add_argument("--seeds", type=int, default=20_000, help="how many to try for each")
+    parser.add_argument("--jobs", type=int, default=1, help="how many clauses to try at once")
+    parser.add_argument("--threads", type=int, help="for each job (default: one for each core)")
+    parser.add_argument(
+        "--check", action="store_true", help="only check that each clause is still in the core"
+    )
+    args = parser.parse_args()
+
+    clauses = [
+        Clause(name, **fields) for name, fields in tomllib.loads((HERE / "clauses.toml").read_text()).items()
+    ]
+    if unknown := set(args.names) - {clause.name for clause in clauses}:
+        parser.error(f"not in clauses.toml: {', '.join(sorted(unknown))}")
+    clauses = [clause for clause in clauses if not args.names or clause.name in args.names]
+    mutants = [clause.remove_from((ROOT / CORE / clause.file).read_text()) for clause in clauses]
+    if args.check:
+        return 0
+
+    trees: SimpleQueue[Path] = SimpleQueue()
+
+    def try_mutant(clause: Clause, mutant: str) -> tuple[int, str] | None:
+        tree = trees.get()
+        path = tree / CORE / clause.file
+        intact = path.read_text()
+        try:
+            path.write_text(mutant)
+            return first_failure(tree, args.seeds, args.threads)
+        finally:
+            path.write_text(intact)
+            trees.put(tree)
+
+    missed = 0
+    with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(args.jobs) as pool:
+        original = Path(scratch, "original")
+        shutil.copytree(ROOT / "crates", original / "crates")
+        for name in ("Cargo.toml", "Cargo.lock"):
+            shutil.copy(ROOT / name, original)
+        # A seed that fails anyway would pass for a catch.
+        if failure := first_failure(original, args.seeds, args.threads and args.threads * args.jobs):
+            sys.exit(f"the intact core fails seed {failure[0]}: {failure[1]}")
+        for job in range(args.jobs):
+            trees.put(shutil.copytree(original, Path(scratch, str(job))))
+        print("| clause | rule | seeds until caught | by |\n| --- | --- | --- | --- |")
+        for clause, failure in zip(clauses, pool.map(try_mutant, clauses, mutants), strict=True):
+            missed += failure is None
+            result = f"{failure[0] + 1:,} | {failure[1]}" if failure else f"not in {args.seeds:,} |"
+            print(f"| `{clause.name}` | {clause.rule} | {result} |", flush=True)
+    return 1 if missed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
