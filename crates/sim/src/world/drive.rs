@@ -147,12 +147,16 @@ impl World {
         for transmit in process.node.poll_transmits() {
             self.transmit(m, from, transmit);
         }
+        let mut stop = None;
         while let Some(event) = self.machines[m].process.as_mut().and_then(|p| p.node.poll_event()) {
             match event {
                 Event::Answer(ticket, answer) => self.take_answer(m, ticket, answer),
                 Event::Notice(notice) => self.take_notice(m, notice),
-                Event::Stop(stop) => self.take_stop(m, stop),
+                Event::Stop(reason) => stop = Some(reason),
             }
+        }
+        if let Some(reason) = stop {
+            return self.take_stop(m, reason);
         }
         self.begin_sync(m);
         self.set_timer(m);
