@@ -136,6 +136,7 @@ fn tls_needs_the_right_certificate_and_skips_the_proxy_on_loopback() {
 
     let mut check = shell.command("check --wait 60 --ca-file cert --token-file token".split(' '));
     Ran::of(check.env("HTTPS_PROXY", format!("http://{}", free_address()))).exits(0);
+    shell.run(&format!("put k v --node http://{http}")).exits(2).says("https://");
     shell.run("status --ca-file cert").exits(2).says("--token-file");
     shell.run("status --ca-file other --token-file token").exits(2).says("--ca-file");
 }

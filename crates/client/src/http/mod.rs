@@ -49,13 +49,17 @@ pub enum HttpError {
     Silent { node: String, cause: String, is_write: bool },
     #[error("{}{}", problem.detail, if problem.status == 401 { " (pass --token-file, or set RINGKEEP_TOKEN)" } else { "" })]
     Refused { problem: Problem, is_write: bool },
-    #[error("{node} does not answer as a Ringkeep node ({what}); is --node its HTTP address?")]
+    #[error(
+        "{node} does not answer as a Ringkeep node ({what}); is --node its HTTP address, with https:// if it has TLS?"
+    )]
     Foreign { node: String, what: String },
 }
 
 fn cure(cause: &str) -> &'static str {
     if cause.contains("certificate") {
         "Pass the certificate that signed the node's with --ca-file"
+    } else if cause.contains("corrupt message") {
+        "It does not speak TLS; try http://"
     } else {
         "Is it running? Name another with --node"
     }
@@ -224,6 +228,7 @@ impl Client {
         let exchange = async {
             let response = to.transport.send(message).await.map_err(|error| match root_cause(&error) {
                 cause if error.is_connect() => HttpError::Unreachable { node: node(), cause },
+                what if is_not_http(&error) => HttpError::Foreign { node: node(), what },
                 cause => silent(cause),
             })?;
             let (head, body) = response.into_parts();
@@ -245,6 +250,10 @@ impl Client {
             Err(_) => HttpError::Foreign { node: node(), what: format!("HTTP {}", head.status) },
         })
     }
+}
+
+fn is_not_http(error: &dyn Error) -> bool {
+    error.source().and_then(|source| source.downcast_ref()).is_some_and(hyper::Error::is_parse)
 }
 
 fn root_cause(error: &(dyn Error + 'static)) -> String {
