@@ -109,12 +109,15 @@ fn recover_rebuilds_what_check_says_has_no_quorum() {
         let keys: u64 = lost.iter().filter_map(|range| range["survivors"][0]["keys"].as_u64()).sum();
         check["nodes"] == 3 && keys == 200
     });
-    shell.run("check").exits(4).says("has no quorum").says("waits for").says("on host n1");
-    shell.run("export --retry-for 0").exits(2).says("not complete");
-
-    shell.run("recover --data n0").exits(2).says("are lost").says("nothing was changed");
     shell.run("init --data stranger").exits(0);
-    shell.run("recover --data stranger --yes").exits(2).says("authority");
+    // Each of these waits on the dead nodes, and none changes the ring.
+    thread::scope(|scope| {
+        scope
+            .spawn(|| shell.run("check").exits(4).says("has no quorum").says("waits for").says("on host n1"));
+        scope.spawn(|| shell.run("export --retry-for 0").exits(2).says("not complete"));
+        scope.spawn(|| shell.run("recover --data n0").exits(2).says("are lost").says("nothing was changed"));
+        scope.spawn(|| shell.run("recover --data stranger --yes").exits(2).says("authority"));
+    });
     shell.run("recover --data n0 --yes").exits(0).says("Recovered");
     ring.settle();
     assert_eq!(sorted(&shell.run("export").exits(0).text()), sorted(&input));
