@@ -1,0 +1,53 @@
+# Import and export
+
+## Reading tables
+
+The requirement is that a bad line is named and nothing is dropped silently. The `csv` crate is lenient by design: an
+unclosed quote takes the following rows into one cell, without bound, and `"a"b` reads as `ab`. So rows are split by
+about 100 lines of our own (`input/cells.rs`), which call that row bad and go on from the next line. This was decided
+from the crate's documented behaviour; it was not built both ways.
+
+The delimiter is not guessed from counts of characters. It is whichever one makes the header contain the wanted column,
+which can't be fooled by decimal commas. With no header there is no such test, so an ambiguous first line is an error.
+
+Six sample files were saved again in 250 ways (line endings, encodings, quoting, titles, and so on). That found one wrong
+guess: a catalog dump was recognised by its raw tabs, so the same dump was refused once a spreadsheet had quoted its JSON
+column. Dumps now go through the cell splitter too. A `Total` row is stored as a record; nothing tells it from one.
+
+## The last line wins
+
+Batches overlap and single records are retried, so two lines with one key could land in either order. Options:
+
+- Hold a batch until every earlier batch that shares a key is done. One key repeated often then makes the whole import
+  one batch a round trip.
+- Make every write conditional. That alone fences a write that got no answer and lands late, but it costs a read and a second
+  write for each key that exists, which is every key of a repeated import.
+- **Chosen:** one write in flight for each key. Later lines wait, and replace each other while they do. After a write with no
+  answer the key rests for 15 s. Files without repeats pay nothing. The rest is a margin past the deadline and no proof,
+  which the manual says.
+
+## Resuming an import
+
+A byte offset doesn't work for gzip or a pipe. The checkpoint is a count of records and a hash of them, and a resumed
+import parses the input again from the top. It also names the ring, since a stale checkpoint that skipped records for a new ring would
+spoil a restore silently. Parsing runs at about 350,000 dump lines of 550 bytes a second on one core, so resuming near the
+end of 2 billion records would take about an hour and a half (an estimate). Files that large are better split.
+
+## Export in order
+
+Independent lanes, each with a cursor, are the simple way to be parallel, but their output differs from run to run.
+Instead the span is cut into slices just ahead of the writer, each about two pages wide, and 16 are read at once. The output is in ID
+order, so a restore is verified with `cmp`, and one cursor is enough to resume. The price is that neighbouring slices
+mostly have one owner, so one export runs at the speed of one node's link. `--part` is what spreads the load.
+
+## How much to keep in flight
+
+A fixed number is either too small for 300 ms round trips or fills a nearby node's queue, which other clients then wait in.
+The window grows while batches return within twice the best wait plus 100 ms, shrinks by an eighth when they don't, and halves on a refusal.
+
+The first version took the best wait from single batches and capped the window at 8,192. With emulated 300 ms round trips to the node
+and between peers it stored 5,600 records a second. The guess was that the window had collapsed. Reading the code did show
+a way: one small batch to a near owner sets a best that no full batch can match. Commit `3ae1cba` averages the wait over a window, and raises the
+cap to 12,288. That gave 6,500, on a machine too busy for the difference to mean much, and a trace showed that the guess was not the main limit: the window stayed between 5,000 and the cap, and each batch
+took 1.1 s or more. The rate over a long path is the cap divided by that wait, and the cap stays below a node's 16,384 requests so that
+an import can't lock other clients out. More entry nodes are the way past it.
