@@ -99,6 +99,7 @@ def test_the_page_follows_a_busy_ring(page: Page, tmp_path: Path) -> None:
         node = ring.nodes[0]
         page.goto(node.url)
         expect(page.locator("#state")).to_have_text("Ready")
+        expect(page.locator("#ring")).to_contain_text("12known nodes on 12 hosts")
         expect(page.locator("#close-up li")).to_have_count(10)
         picture = os.environ.get("SCREENSHOT")
         for _ in range(100 if picture else 3):
