@@ -23,6 +23,7 @@ const COMMANDS_A_ROUND: usize = 512;
 /// After a round this busy, the transport's streams get a turn.
 const BUSY_ROUND: usize = 32;
 const STATUS_INTERVAL: Duration = Duration::from_secs(10);
+const STRANGER_MEMORY: Duration = Duration::from_secs(600);
 const SHUT_DOWN_WAIT: Duration = Duration::from_secs(3);
 const SLEEP_MAX: Duration = Duration::from_secs(3600);
 
@@ -43,6 +44,7 @@ pub struct Driver<'a> {
     replies: HashMap<Ticket, oneshot::Sender<Answer>>,
     intake: Intake,
     is_revoked: bool,
+    stranger_met_at: Time,
     next_status: Time,
     stop_by: Time,
 }
@@ -57,6 +59,7 @@ impl<'a> Driver<'a> {
             replies: HashMap::new(),
             intake,
             is_revoked: false,
+            stranger_met_at: Time(0),
             next_status: Time(0),
             stop_by: Time::NEVER,
         })
@@ -95,6 +98,7 @@ impl<'a> Driver<'a> {
             // Waking too early costs one empty round, which is less than moving the timer in every round.
             if wake < timer.deadline() || timer.is_elapsed() {
                 timer.as_mut().reset(wake);
+                self.around.inbox.board.expect_driver(Some(wake.max(Instant::now()).into_std()));
             }
             if inputs >= BUSY_ROUND {
                 tokio::task::yield_now().await;
@@ -205,7 +209,10 @@ impl<'a> Driver<'a> {
                 board.clear(Topic::Stall);
                 tracing::info!("{notice}");
             }
-            Notice::OtherArchive { .. } => board.raise(Topic::OtherArchive, notice.to_string()),
+            Notice::OtherArchive { .. } => {
+                board.raise(Topic::OtherArchive, notice.to_string());
+                self.stranger_met_at = self.now();
+            }
             Notice::LineageKnown(lineage) => self.remember(|state| state.lineage = Some(lineage.0)),
             Notice::Joined => tracing::info!("{notice}"),
             _ => tracing::warn!("{notice}"),
@@ -264,6 +271,9 @@ impl<'a> Driver<'a> {
         }
         if let Some(problem) = self.around.policy.problem(space) {
             board.raise(Topic::Space, problem);
+        }
+        if now - self.stranger_met_at > STRANGER_MEMORY {
+            board.clear(Topic::OtherArchive);
         }
         let status = (now >= self.next_status).then(|| self.core.status());
         if status.is_some() {

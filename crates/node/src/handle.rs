@@ -186,3 +186,49 @@ impl Future for Call {
         Poll::Ready(Err(self.unanswered))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ringkeep_core::{Change, Write};
+
+    use super::*;
+
+    const DEADLINE: Duration = Duration::from_secs(10);
+
+    fn delete() -> Request {
+        Request::Write(Write {
+            key: "k".into(),
+            change: Change::Delete,
+            conditions: vec![],
+            wants_previous: false,
+        })
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stuck_driver_leaves_writes_unknown_and_gets_unavailable_at_the_deadline() {
+        let ((handle, _inbox), began) = (Handle::new(DEADLINE), Instant::now());
+        let (write, get) = (handle.call(delete()), handle.call(Request::Get { key: "k".into() }));
+        assert_eq!((write.await, get.await), (Err(Failure::OutcomeUnknown), Err(Failure::Unavailable)));
+        assert_eq!(began.elapsed(), DEADLINE);
+    }
+
+    #[tokio::test]
+    async fn only_a_write_that_was_queued_can_have_an_unknown_outcome() {
+        let (handle, inbox) = Handle::new(DEADLINE);
+        let mut queued: Vec<_> = (0..QUEUED_MAX).map(|_| handle.call(delete())).collect();
+        assert_eq!(handle.call(delete()).await, Err(Failure::Overloaded));
+        drop(inbox);
+        assert_eq!(queued.remove(0).await, Err(Failure::OutcomeUnknown));
+        assert_eq!(handle.call(delete()).await, Err(Failure::Stopping));
+    }
+
+    #[test]
+    fn a_driver_that_is_long_overdue_is_not_ready() {
+        let (handle, inbox) = Handle::new(DEADLINE);
+        inbox.set_ready(true);
+        assert!(handle.is_ready());
+        inbox.board.expect_driver(Some(std::time::Instant::now()));
+        std::thread::sleep(Duration::from_millis(3100));
+        assert!(!handle.is_ready() && handle.report().problems[0].contains("stuck"));
+    }
+}

@@ -134,6 +134,7 @@ impl Life {
                     Ok(driver) => driver.run(findings, stop).await,
                     Err(fault) => Stop::Disk(fault.into()),
                 };
+                inbox.board.expect_driver(None);
                 tasks.shutdown().await;
                 (ended, Some(disk))
             }
@@ -197,8 +198,8 @@ impl Life {
         (tasks, findings)
     }
 
-    /// Says what is wrong, and readies the folder for another try.
-    pub async fn mend(&self, fault: &Fault, disk: Option<Disk>, backoff: &mut Backoff) {
+    /// Says what is wrong, and readies the folder and a transport for another try.
+    pub async fn mend(&self, fault: &Fault, disk: Option<Disk>, backoff: &mut Backoff) -> Link {
         let store = self.folder.store_path();
         let is_damaged = matches!(fault, Fault::Damaged(_));
         if is_damaged {
@@ -216,7 +217,13 @@ impl Life {
         if let Err(fault) = closing.await.expect("closing the store panicked") {
             self.board.raise(Topic::Disk, format!("cannot set the damaged store aside: {fault}"));
         }
-        backoff.wait().await;
+        loop {
+            backoff.wait().await;
+            match self.link().await {
+                Ok(link) => return link,
+                Err(error) => self.board.raise(Topic::Disk, format!("cannot start again yet: {error}")),
+            }
+        }
     }
 
     pub fn mark_left(&mut self) -> Result<(), Error> {

@@ -1,11 +1,14 @@
 //! What the process knows about itself, apart from the protocol's state.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use ringkeep_core::{Boot, Status};
+
+/// How late the driver may be before it counts as stuck.
+const LATENESS_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Debug, Default)]
 pub struct Report {
@@ -78,17 +81,35 @@ pub(crate) enum Topic {
 pub(crate) struct Board {
     ready: AtomicBool,
     started: Instant,
+    /// When the driver means to wake next, in milliseconds from `started`.
+    due: AtomicU64,
     posted: Mutex<(Report, BTreeMap<Topic, String>)>,
 }
 
 impl Board {
     pub fn new() -> Board {
         let report = Report { version: env!("CARGO_PKG_VERSION"), ..Report::default() };
-        Board { ready: false.into(), started: Instant::now(), posted: Mutex::new((report, BTreeMap::new())) }
+        Board {
+            ready: false.into(),
+            started: Instant::now(),
+            due: u64::MAX.into(),
+            posted: Mutex::new((report, BTreeMap::new())),
+        }
     }
 
     pub fn is_ready(&self) -> bool {
-        self.ready.load(Ordering::Relaxed)
+        self.ready.load(Ordering::Relaxed) && !self.is_stuck()
+    }
+
+    /// `None` while no driver runs.
+    pub fn expect_driver(&self, at: Option<Instant>) {
+        let due = at.map_or(u64::MAX, |at| (at - self.started).as_millis() as u64);
+        self.due.store(due, Ordering::Relaxed);
+    }
+
+    fn is_stuck(&self) -> bool {
+        let due = Duration::from_millis(self.due.load(Ordering::Relaxed));
+        self.started.elapsed().saturating_sub(due) > LATENESS_MAX
     }
 
     pub fn set_ready(&self, ready: bool) {
@@ -98,6 +119,9 @@ impl Board {
     pub fn report(&self) -> Report {
         let posted = self.lock();
         let mut report = Report { uptime: self.started.elapsed(), ..posted.0.clone() };
+        if self.is_stuck() {
+            report.problems.push("the node is stuck, most likely on a disk that does not answer".into());
+        }
         report.problems.extend(posted.1.values().cloned());
         report
     }

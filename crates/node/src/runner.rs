@@ -1,7 +1,7 @@
 //! A node's life: joining, then one boot after another until it stops or leaves.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ringkeep_core::{Failure, Request, Response, Status, Stop};
 use ringkeep_net::{Identity, Invitation};
@@ -16,6 +16,8 @@ use crate::life::{DEADLINE_MARGIN, Life, while_down};
 use crate::seeds::Backoff;
 use crate::storage::{Fault, IntakePolicy};
 
+/// After a boot this long, the next fault is a new one.
+const HEALTHY_BOOT: Duration = Duration::from_secs(60);
 const FAREWELL: Duration = Duration::from_secs(1);
 
 pub struct Runner {
@@ -73,6 +75,7 @@ impl Runner {
         };
         let (mut link, mut fault, mut backoff) = (link?, None, Backoff::new());
         loop {
+            let began = Instant::now();
             let (ended, disk) = life.boot(link, fault.is_some(), inbox, stop.clone()).await;
             inbox.set_ready(false);
             let cause = match ended {
@@ -85,14 +88,14 @@ impl Runner {
                 Stop::Duplicate(_) => return Err(Error::Stopped(ended)),
                 Stop::Disk(error) => fault.insert(Fault::from(error)),
             };
-            let mending = async {
-                life.mend(cause, disk, &mut backoff).await;
-                life.link().await
-            };
+            if began.elapsed() > HEALTHY_BOOT {
+                backoff = Backoff::new();
+            }
+            let mending = life.mend(cause, disk, &mut backoff);
             let Some(mended) = while_down(inbox, &mut stop, Failure::Unavailable, mending).await else {
                 return Ok(());
             };
-            link = mended?;
+            link = mended;
         }
     }
 }
