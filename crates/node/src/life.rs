@@ -169,7 +169,7 @@ impl Life {
                 state.stage = Stage::Member;
             }
         });
-        let disk = saved.and_then(|()| Disk::start(engine.clone(), writer));
+        let disk = saved.and_then(|()| Disk::start(engine.clone(), writer, self.args.max_disk));
         Ok((engine, disk.map_err(|error| Fault::Failed(error.to_string()))?))
     }
 

@@ -16,6 +16,7 @@ use std::sync::{Arc, mpsc as std_mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use fjall::AbstractTree;
 use ringkeep_core::{Batch, StoreError};
 use tokio::sync::mpsc;
 
@@ -97,12 +98,12 @@ pub struct Disk {
 }
 
 impl Disk {
-    pub fn start(engine: Engine, writer: Writer) -> io::Result<Disk> {
+    pub fn start(engine: Engine, writer: Writer, cap: u64) -> io::Result<Disk> {
         let (report, events) = mpsc::channel(4);
         let (batches, queued) = std_mpsc::sync_channel(1);
         let (stop, stopped) = std_mpsc::channel();
-        let removals = Arc::new(AtomicU64::new(0));
-        let (upkeep, report_upkeep) = (Upkeep::new(engine, Arc::clone(&removals)), report.clone());
+        let removals = Arc::new(AtomicU64::new(engine.rows.tree.tombstone_count()));
+        let (upkeep, report_upkeep) = (Upkeep::new(engine, Arc::clone(&removals), cap), report.clone());
         let spawn = |name: &str| thread::Builder::new().name(name.into());
         let threads = [
             spawn("sync").spawn(move || write_batches(writer, &queued, &removals, &report))?,

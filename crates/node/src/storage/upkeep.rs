@@ -31,6 +31,8 @@ pub struct Upkeep {
     engine: Engine,
     /// Rows that the writer has removed since the last compaction.
     removals: Arc<AtomicU64>,
+    removals_seen: u64,
+    cap: u64,
     scrub: Option<Scrub>,
     scrubbed_at: Option<Instant>,
     trimmed_at: Instant,
@@ -40,10 +42,12 @@ pub struct Upkeep {
 }
 
 impl Upkeep {
-    pub fn new(engine: Engine, removals: Arc<AtomicU64>) -> Upkeep {
+    pub fn new(engine: Engine, removals: Arc<AtomicU64>, cap: u64) -> Upkeep {
         Upkeep {
             engine,
             removals,
+            removals_seen: 0,
+            cap,
             scrub: None,
             scrubbed_at: None,
             trimmed_at: Instant::now(),
@@ -82,13 +86,25 @@ impl Upkeep {
         Ok(())
     }
 
+    /// A compaction writes all that remains before it frees anything. So it waits until a run of removals has
+    /// ended, and until there is room for what remains.
+    fn is_compaction_due(&mut self, space: Space) -> bool {
+        let removals = self.removals.load(Ordering::Relaxed);
+        let has_paused =
+            removals.abs_diff(std::mem::replace(&mut self.removals_seen, removals)) < REMOVALS_MIN;
+        // The count takes in each removal, and the row that it hides.
+        let rows = (self.engine.rows.approximate_len() as u64).saturating_sub(removals).max(1);
+        let share = rows.saturating_sub(removals) as f64 / rows as f64;
+        let remaining = (self.engine.rows.disk_space() as f64 * share) as u64;
+        let room = space.free.min(self.cap.saturating_sub(space.used).max(self.cap / 20));
+        has_paused && removals > (rows / 4).max(REMOVALS_MIN) && remaining < room
+    }
+
     fn tidy(&mut self, space: Space) -> Result<(), Fault> {
-        let rows = &self.engine.rows;
         let before = std::mem::replace(&mut self.memtable_bytes, self.engine.memtable_bytes());
         if self.chores.is_empty() {
             let change = before.abs_diff(self.memtable_bytes);
-            let removals_max = (rows.approximate_len() as u64 / 4).max(REMOVALS_MIN);
-            if self.removals.load(Ordering::Relaxed) > removals_max && space.free > rows.disk_space() {
+            if self.is_compaction_due(space) {
                 self.removals.store(0, Ordering::Relaxed);
                 self.chores = &[Chore::Flush, Chore::Compact, Chore::Flush];
             } else if change > BUSY_BYTES {
@@ -97,10 +113,16 @@ impl Upkeep {
                 self.chores = &[Chore::Flush, Chore::Flush];
             }
         }
+        let rows = &self.engine.rows;
         if rows.sealed_memtable_count() == 0 && self.engine.db.active_compactions() == 0 {
             match self.chores.split_off_first() {
                 Some(Chore::Flush) => self.engine.flush()?,
-                Some(Chore::Compact) => rows.major_compact()?,
+                Some(Chore::Compact) => {
+                    // It only saves room, so a lack of room for it is no reason to stop the node.
+                    if let Err(fault @ Fault::Damaged(_)) = rows.major_compact().map_err(Fault::from) {
+                        return Err(fault);
+                    }
+                }
                 None => {}
             }
         }
