@@ -108,8 +108,9 @@ impl Overlay {
             Purpose::Finger(_) | Purpose::Record => Want::Owner,
             Purpose::Place(_) => Want::Place,
         };
+        // The table may be what is wrong, so the third try does without it.
         let by_table =
-            !is_retry && !matches!(purpose, Purpose::Caller { by_fingers: true, .. } | Purpose::Place(_));
+            attempt != 3 && !matches!(purpose, Purpose::Caller { by_fingers: true, .. } | Purpose::Place(_));
         let mut query =
             Query { serial, target, want, hops: 0, past: false, asker: None, via: None, attempt, by_table };
         if let Purpose::Place(through) = purpose {
@@ -215,6 +216,10 @@ impl Overlay {
     fn reroute(&mut self, cx: &mut Context, mut hop: Hop) {
         if hop.query.want == Want::Place && hop.query.asker.is_none() {
             return self.answer(cx, &hop.query, None);
+        }
+        if hop.query.asker.is_none() && hop.query.via.is_none() {
+            // The silent node may be the owner, with no direct path for its answer either.
+            hop.query.via = self.random_contact(cx).map(|peer| peer.contact);
         }
         hop.tried.push(hop.to.id());
         self.route(cx, hop.query, hop.tried);

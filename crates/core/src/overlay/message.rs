@@ -86,7 +86,7 @@ pub struct Query {
     /// Left out on the first hop, where it is the sender.
     #[n(5)]
     pub asker: Option<Contact>,
-    /// Set on retries: the answer also goes through this node, in case the direct path is cut.
+    /// Set after a silence: the answer also goes through this node, in case the direct path is cut.
     #[n(6)]
     pub via: Option<Contact>,
     #[n(7)]
@@ -159,6 +159,9 @@ pub struct Pulled {
     /// The marks that match no record here.
     #[n(3)]
     pub unknown: Vec<u32>,
+    /// The first shard lies beyond the sender's cap.
+    #[n(4)]
+    pub is_beyond: bool,
 }
 
 /// Between two processes that have one key.

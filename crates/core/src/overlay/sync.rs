@@ -23,6 +23,8 @@ const PULL_GAP: Duration = ms(60);
 const REFUSAL_PAUSE: Duration = ms(250);
 /// After so many refusals in a row no table is likely to be whole, as when the whole ring has restarted.
 const REFUSALS_MAX: u32 = 10;
+const MISSES_MAX: u32 = 40;
+const CAPPED_DRAWS: usize = 8;
 /// A reply goes on to the next shard while it has fewer records than this.
 const PULL_RECORDS: usize = 64;
 const PULL_MARKS_MAX: usize = 200;
@@ -46,6 +48,8 @@ struct Lane {
     /// When the pull in flight is given up, or the next may start.
     due: Option<Time>,
     refusals: u32,
+    /// Sources in a row whose capped tables don't hold the shard.
+    misses: u32,
 }
 
 struct Flight {
@@ -71,6 +75,8 @@ pub(super) struct Sync {
     /// Nodes to be listed if they answer.
     pub vetting: FxHashSet<Id>,
     unlisted_ticks: u32,
+    /// Others' tables are capped, so a shard has to be pulled from a node near it.
+    has_met_cap: bool,
     /// Whether this round's partner, and the last round's, lack this node.
     is_missed: [bool; 2],
     /// A node that has turned out to have records that this one lacks.
@@ -113,6 +119,12 @@ impl Overlay {
         let is_useful = self.table.len() > 1 && cx.rng.u8(..8) > 0;
         let listed = self.table.random(&mut cx.rng).filter(|peer| is_useful && peer.id() != cx.me.id());
         listed.cloned().or_else(|| self.random_contact(cx)).map(|peer| peer.contact)
+    }
+
+    fn source_of(&self, cx: &mut Context, shard: u8) -> Option<Contact> {
+        let draws = if self.sync.has_met_cap { CAPPED_DRAWS } else { 1 };
+        let gap = |peer: &Contact| (shard_of(peer.id()).wrapping_sub(shard) as i8).unsigned_abs();
+        (0..draws).filter_map(|_| self.random_peer(cx)).min_by_key(gap)
     }
 
     pub(super) fn tick_sync(&mut self, cx: &mut Context) {
@@ -188,8 +200,11 @@ impl Overlay {
                 self.sync.differing.retain(|shard| !own.contains(shard));
             }
             let differs = |shard: &u8| may_mend && self.sync.differing.contains(shard);
-            let (source, first) = match own.clone().find(|shard| self.table.is_filling(*shard)) {
-                Some(first) => (self.random_peer(cx), Some(first)),
+            let filling = own.clone().filter(|shard| self.table.is_filling(*shard));
+            let next = filling.min_by_key(|shard| self.sync.has_met_cap.then(|| self.table.distance(*shard)));
+            let is_desperate = next.is_some() && self.sync.lanes[lane].refusals >= REFUSALS_MAX;
+            let (source, first) = match next {
+                Some(first) => (self.source_of(cx, first), Some(first)),
                 None => (self.sync.partner, own.clone().find(differs)),
             };
             let (Some(source), Some(first)) = (source, first) else { continue };
@@ -205,7 +220,9 @@ impl Overlay {
                 last = shard;
             }
             let lane = &mut self.sync.lanes[lane];
-            let is_desperate = lane.refusals >= REFUSALS_MAX;
+            if next.is_none() {
+                lane.refusals = 0;
+            }
             cx.send(&source, OverlayMessage::Pull(Pull { serial, first, last, is_desperate, marks }));
             lane.flight = Some(Flight { serial, shards: first..=last, sent: cx.now, received: 0, end: None });
             lane.due = Some(cx.now + 2 * cx.links.timeout(source.id()) + self.probes.lag());
@@ -234,7 +251,8 @@ impl Overlay {
         if unknown.iter().any(|mark| cx.now - self.table.changed(shard(mark)) > QUIET) {
             self.sync.next_partner = Some(from.contact);
         }
-        cx.send(&from.contact, OverlayMessage::Pulled(Pulled { serial, last, records, unknown }));
+        let is_beyond = last.is_none() && !self.table.is_filling(pull.first);
+        cx.send(&from.contact, OverlayMessage::Pulled(Pulled { serial, last, records, unknown, is_beyond }));
     }
 
     pub(super) fn handle_part(&mut self, cx: &mut Context, serial: u32, records: u32, peers: &[Peer]) {
@@ -270,11 +288,14 @@ impl Overlay {
         let is_over =
             |flight: &mut Flight| flight.end.as_ref().is_some_and(|end| flight.received >= end.records);
         let Some(Flight { shards, sent, end: Some(end), .. }) = lane.flight.take_if(is_over) else { return };
-        let due = if end.last.is_some() { cx.now.max(sent + PULL_GAP) } else { cx.now + REFUSAL_PAUSE };
+        lane.misses = if end.is_beyond { MISSES_MAX.min(lane.misses + 1) } else { 0 };
+        self.sync.has_met_cap |= end.is_beyond;
+        let pause = REFUSAL_PAUSE * (1 + lane.misses / 2);
+        let due = if end.last.is_some() { cx.now.max(sent + PULL_GAP) } else { cx.now + pause };
         lane.due = Some(due);
         self.wake = self.wake.min(due);
         let Some(last) = end.last else {
-            lane.refusals += 1;
+            lane.refusals += u32::from(!end.is_beyond);
             return self.sync.differing.retain(|shard| !shards.contains(shard));
         };
         if lane.refusals < REFUSALS_MAX {

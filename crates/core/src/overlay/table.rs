@@ -133,7 +133,7 @@ impl Table {
         self.len
     }
 
-    fn distance(&self, shard: u8) -> usize {
+    pub fn distance(&self, shard: u8) -> usize {
         shard.wrapping_sub(self.home).min(self.home.wrapping_sub(shard)).into()
     }
 
