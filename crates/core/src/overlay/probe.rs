@@ -287,7 +287,8 @@ impl Overlay {
     fn advance(&mut self, cx: &mut Context, probe: &mut Probe) -> bool {
         let id = probe.peer.id();
         let timeout = cx.links.timeout(id);
-        let is_sending = cx.links.last_heard(id).is_some_and(|heard| heard > probe.since);
+        // What was on its way when the node died doesn't count.
+        let is_sending = cx.links.last_heard(id).is_some_and(|heard| heard > probe.since + timeout);
         let allowance = 4 * self.probes.lag + if is_sending { LONG_PATIENCE } else { Duration::ZERO };
         let testify_at = probe.since + WITNESS_PATIENCE.max(timeout * 3 / 2) + allowance;
         let judge_at = probe.since + (PATIENCE + timeout).max(timeout * 5 / 2) + allowance;
