@@ -47,3 +47,9 @@ Streaming records to collectors is not enough: a destroyed machine has sent writ
 them, which looks like a value that nobody wrote. Announcing each write first would add a round trip to the load. A generator's schedule
 follows from its seed instead, so the checker replays it and counts the unrecorded writes near its end as unknown. In a rehearsal on one
 machine with nine generators, one of them killed at 200 requests a second, that added 231 writes.
+
+## On real histories
+
+Against one Valkey 9.1 server on the same busy VM, six generator threads offered 500,000 requests a second for 5 s on 1.4 cores, at
+most 11 ms behind schedule. Those 2.5 million operations were checked in 1.4 s. A `conditional` run of 250,000 operations, nearly all on
+five keys, took 0.5 s.

@@ -17,7 +17,7 @@ use crate::{LoadOptions, Protocol};
 const CORES: usize = 6;
 /// The search ends when the best rate and the lowest failed one are this close.
 const PRECISION: f64 = 1.1;
-const RATE_MIN: f64 = 5.0;
+const RATE_MIN: f64 = 1.0;
 const RESTING_CORES: f64 = 0.3;
 const REST_SECONDS_MAX: usize = 30;
 

@@ -139,11 +139,14 @@ impl Setup {
     ) -> Result<Value> {
         let nodes = self.nodes.unwrap_or(shape.nodes);
         let hosts = self.hosts.or(shape.hosts).unwrap_or(nodes).min(nodes);
+        let dataset = Dataset::new(self.seed.unwrap_or(rand::random::<u32>().into()), shape.keys);
+        let usual = shape.value_len.map_or(dataset, |len| dataset.with_value_len(len));
+        let dataset = self.value_len.map_or(usual, |len| len.apply(usual));
+        // The default counts would fill the disk with large values, so they shrink to as many bytes.
+        let scale = (usual.value_len_max as f64 / dataset.value_len_max as f64).min(1.0);
         let dataset =
-            Dataset::new(self.seed.unwrap_or(rand::random::<u32>().into()), self.keys.unwrap_or(shape.keys));
-        let dataset = shape.value_len.map_or(dataset, |len| dataset.with_value_len(len));
-        let dataset = self.value_len.map_or(dataset, |len| len.apply(dataset));
-        let rate = self.rate.or(shape.rate).unwrap_or(RATE_PER_NODE * nodes as f64);
+            Dataset { keys: self.keys.unwrap_or((shape.keys as f64 * scale).ceil() as u64), ..dataset };
+        let rate = self.rate.unwrap_or(scale * shape.rate.unwrap_or(RATE_PER_NODE * nodes as f64));
         let options = LoadOptions {
             protocol: self.protocol.unwrap_or(shape.protocol),
             threads: 2,
