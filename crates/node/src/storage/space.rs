@@ -75,6 +75,9 @@ impl IntakePolicy {
         if intake == Intake::Closed && self.intake != Intake::Closed {
             let is_relapse = self.closed_until.is_some_and(|until| now < until + HOLD_MAX);
             self.hold = if is_relapse { (self.hold * 4).min(HOLD_MAX) } else { HOLD_MIN };
+        }
+        // The hold runs from when there is room again, since making room can take longer than the hold.
+        if intake == Intake::Closed && is_past(70, 2) {
             self.closed_until = Some(now + self.hold);
         }
         self.intake = intake;
