@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -20,9 +20,9 @@ const RESTART_WAIT_MAX: Duration = Duration::from_secs(60);
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Examples:
   ringkeep host --dir /srv/ringkeep --nodes 16 --invite ring.invite --join seed.example.org:7402
-  ringkeep host --dir /srv/ringkeep --nodes 16 -- --max-disk 50GB --max-upload 2
+  ringkeep host --dir /srv/ringkeep --nodes 16 --join seed.example.org:7402 -- --max-disk 50GB
   ringkeep init --data ring/node0 && ringkeep invite --data ring/node0 --out ring.invite &&
-    ringkeep host --dir ring --nodes 16 --invite ring.invite     # the first host of a new ring
+    ringkeep host --dir ring --nodes 16 --invite ring.invite --advertise-ip 192.0.2.7   # a new ring
 
 Node i keeps its data in DIR/nodeI and its log in DIR/nodeI.log. It serves HTTP on port P+3i, the Redis
 protocol on P+3i+1 and peers on P+3i+2. DIR/nodes.json lists every node's addresses and process ID.
@@ -89,19 +89,17 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 fn members(args: &Args) -> anyhow::Result<Vec<Member>> {
     let Args { base_port, client_ip, listen_ip, advertise_ip, .. } = *args;
     let layout = Layout { dir: args.dir.clone(), base_port, client_ip, listen_ip, advertise_ip };
-    let mut first = layout.member(0)?;
+    let first = layout.member(0)?;
     ensure!(
         first.data.exists() || !args.join.is_empty(),
         "give --invite and --join, or found a ring with `ringkeep init --data {}`",
         first.data.display()
     );
-    if first.peer.ip().is_unspecified() {
-        first.peer.set_ip(if first.peer.is_ipv4() {
-            Ipv4Addr::LOCALHOST.into()
-        } else {
-            Ipv6Addr::LOCALHOST.into()
-        });
-    }
+    // Nodes that met over loopback would give other hosts their loopback addresses.
+    ensure!(
+        !args.join.is_empty() || !first.peer.ip().is_unspecified(),
+        "with no --join, nobody can tell these nodes their address; give --advertise-ip or --listen-ip"
+    );
     let mut members = Vec::new();
     for index in 0..args.nodes {
         let mut member = layout.member(index)?;

@@ -45,6 +45,7 @@ fn host_runs_its_nodes_as_one_host_and_restarts_those_that_crash() {
     let place = Place::new();
     place.ok("init --data ring/node0 --replicas 1");
     place.ok("invite --data ring/node0 --out invite");
+    place.fails("host --dir ring --nodes 3 --invite invite", "give --advertise-ip");
     let line = format!(
         "host --dir ring --nodes 3 --invite invite --listen-ip 127.0.0.1 --base-port {}",
         place.base_port
