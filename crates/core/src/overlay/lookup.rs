@@ -17,6 +17,8 @@ use crate::peer::{Contact, Peer, Sender};
 use crate::time::{Time, ms, secs};
 
 const LOOKUP_LIFE: Duration = secs(5);
+const RETRY_WAIT_MIN: Duration = ms(250);
+const RETRY_WAIT_MAX: Duration = ms(1500);
 const DEAD_END_PAUSE: Duration = ms(200);
 const LOOKUPS_MAX: usize = 1 << 15;
 const HOPS_MAX: u32 = 128;
@@ -98,8 +100,10 @@ impl Overlay {
     fn attempt(&mut self, cx: &mut Context, serial: u32, owner: Option<Contact>) {
         let Some(lookup) = self.lookups.own.get_mut(&serial) else { return };
         lookup.attempts += 1;
-        let wait = (4 * cx.links.stranger_timeout()).max(ms(250) * lookup.attempts);
-        lookup.retry_at = lookup.deadline.min(cx.now + wait.min(secs(2)));
+        // A newcomer has measured only its seed, which tells little of the ring.
+        let least = if self.has_joined { RETRY_WAIT_MIN } else { 4 * RETRY_WAIT_MIN };
+        let wait = (4 * cx.links.stranger_timeout()).max(least * lookup.attempts);
+        lookup.retry_at = lookup.deadline.min(cx.now + wait.min(RETRY_WAIT_MAX));
         self.wake = self.wake.min(lookup.retry_at);
         let (purpose, target, attempt) = (lookup.purpose, lookup.target, lookup.attempts);
         let is_retry = attempt > 1;
@@ -109,8 +113,13 @@ impl Overlay {
             Purpose::Place(_) => Want::Place,
         };
         // The table may be what is wrong, so the third try does without it.
-        let by_table =
-            attempt != 3 && !matches!(purpose, Purpose::Caller { by_fingers: true, .. } | Purpose::Place(_));
+        let by_table = attempt != 3
+            && match purpose {
+                Purpose::Caller { by_fingers, .. } => !by_fingers,
+                // A node that has a place is checking the ring itself.
+                Purpose::Place(_) => self.ring.successors.is_empty(),
+                Purpose::Finger(_) | Purpose::Record => true,
+            };
         let mut query =
             Query { serial, target, want, hops: 0, past: false, asker: None, via: None, attempt, by_table };
         if let Purpose::Place(through) = purpose {
