@@ -34,9 +34,11 @@ pub(super) struct Ring {
     pub is_changed: bool,
     pub settled_at: Time,
     version: u32,
+    /// The replica count that the lists were cut for.
+    replicas: u8,
     /// Of the successor's state that the list was made from.
     copied: Option<(Boot, u32)>,
-    /// Whether nodes held dead here are missing from that copy. They may return, so it is fetched again.
+    /// Whether that copy is to be fetched again: nodes left out of it may have returned, or be wanted now.
     has_gaps: bool,
     /// Whether the successor has this node as its predecessor.
     is_accepted: bool,
@@ -341,6 +343,8 @@ impl Overlay {
         }
         let placement = Selection::of(cx.config.replicas, 0, once(&cx.me).chain(&self.ring.successors));
         (self.ring.placement, self.ring.open_hosts) = (placement.peers, placement.open_hosts);
+        self.ring.has_gaps |=
+            std::mem::replace(&mut self.ring.replicas, cx.config.replicas) < cx.config.replicas;
         self.ring.version += 1;
         self.events.push_back(OverlayEvent::NeighboursChanged);
         if let Some(predecessor) = self.ring.predecessor.as_ref().filter(|peer| Some(peer.id()) != answering)
@@ -350,6 +354,7 @@ impl Overlay {
     }
 
     pub(super) fn tick_ring(&mut self, cx: &mut Context) {
+        self.ring.is_changed |= self.ring.replicas != cx.config.replicas;
         self.send_heartbeat(cx);
         self.check_predecessor(cx);
     }

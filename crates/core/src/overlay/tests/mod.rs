@@ -294,6 +294,14 @@ fn a_change_of_intake_reaches_the_lists() {
 }
 
 #[test]
+fn lists_grow_with_the_replica_count() {
+    on_rings(30, |net| {
+        net.nodes.iter_mut().for_each(|node| node.cx.config.replicas = 11);
+        net.run_until(secs(4), |net| net.nodes.iter().all(|node| node.overlay.ring.placement.len() == 13));
+    });
+}
+
+#[test]
 fn of_two_processes_with_one_key_the_later_stops() {
     on_rings(20, |net| {
         for original in 0..6 {
