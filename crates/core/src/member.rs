@@ -124,10 +124,10 @@ fn prepare(local: &mut Local, from: &Contact, order: Order, roster: &Roster) {
 }
 
 pub(crate) fn accept(local: &mut Local, from: &Contact, accept: Accept) {
-    let Accept { order, id, record, receipt } = accept;
+    let Accept { order, id, record, receipts } = accept;
     let Some((vote, size)) = store_cell(local, from, order, id, record) else { return };
     let barrier = local.disk.key_barrier(id);
-    if let Some(asked) = receipt {
+    for asked in receipts {
         let receipt = ToEntry::Receipt { serial: asked.serial, size, vote, written: asked.written };
         local.send_synced(barrier, &asked.entry, receipt);
     }

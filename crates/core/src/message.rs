@@ -205,7 +205,8 @@ pub struct Accept {
     #[n(1)] pub id: Id,
     /// `None` is a tombstone.
     #[n(2)] pub record: Option<Record>,
-    #[n(3)] pub receipt: Option<ReceiptOrder>,
+    /// One for each write that led to this state and whose entry node counts for itself.
+    #[n(3)] pub receipts: Vec<ReceiptOrder>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

@@ -186,7 +186,9 @@ pub enum Failure {
     ValueLength,
     #[error("this node has not joined the ring yet; try again, or use another node")]
     NotJoined,
-    #[error("the ring has never had three hosts; add nodes on other hosts, or found it with --replicas 1")]
+    #[error(
+        "the ring takes no requests until its records are on three hosts; add nodes on other hosts, or found it with --replicas 1"
+    )]
     TooFewHosts,
     #[error("too many requests are in flight; slow down and try again")]
     Overloaded,

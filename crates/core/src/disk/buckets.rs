@@ -171,6 +171,14 @@ impl Buckets {
         self.buckets.range(span.range()).map(|(_, summary)| *summary).fold(Summary::default(), Summary::plus)
     }
 
+    /// Skips leading buckets with no records. Scanning them is slow where many were just deleted.
+    pub fn occupied(&self, span: Span) -> Option<Span> {
+        let mut buckets = self.buckets.range(self.holding(span.first).0..=span.last);
+        buckets
+            .find(|(_, summary)| summary.count > 0)
+            .map(|(first, _)| Span::new(span.first.max(*first), span.last))
+    }
+
     /// Joins small neighbours, so that the index follows the data and not its history.
     pub fn tidy(&mut self, is_bound: impl Fn(Id) -> bool) {
         let mut joins = Vec::new();

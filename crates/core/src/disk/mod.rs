@@ -156,6 +156,7 @@ impl Disk {
     /// A span's records in order, until `limit` of them or a little over `len_max` bytes.
     pub fn records_up_to(&mut self, span: Span, limit: usize, len_max: usize) -> Vec<(Id, Stamp, Record)> {
         let (mut records, mut len) = (Vec::new(), 0);
+        let Some(span) = self.buckets.occupied(span) else { return records };
         self.rows.scan(Table::Records, span, |id, stored: Stored| {
             let (stamp, record) = stored.open(self.generation);
             len += record.len();

@@ -39,6 +39,9 @@ const WRITES_LEN_MAX: usize = 64 << 20;
 /// However many clients ask for one key, its members get about this many reads from this node in one timeout.
 const HOT_ROUNDS_PER_TIMEOUT: u32 = 8;
 const ASKERS_MAX: usize = 4096;
+/// A key that keeps changing gets one round in this time for each of its bytes, within a limit.
+const CHANGING_GAP_PER_BYTE: Duration = Duration::from_micros(200);
+const CHANGING_GAP_MAX: Duration = ms(150);
 const CACHE_BUDGET: usize = 256 << 10;
 const CACHE_ENTRY_COST: usize = 150;
 
@@ -55,6 +58,12 @@ enum Waiter {
     Get(u64),
 }
 
+struct Cached {
+    record: Record,
+    /// Whether the last get found it changed, so that the next will likely have every member send it too.
+    has_changed: bool,
+}
+
 #[derive(Default)]
 pub(crate) struct Entry {
     admission: Admission,
@@ -65,7 +74,7 @@ pub(crate) struct Entry {
     /// Other nodes' gets that this one holds as their hub.
     askers: usize,
     /// Records read lately. They spare bytes, never a round of reads.
-    cache: Recent<Id, Record, CACHE_BUDGET>,
+    cache: Recent<Id, Cached, CACHE_BUDGET>,
     /// By the serial of the latest attempt.
     errands: BTreeMap<u64, Errand>,
     inquiries: BTreeMap<u64, (Inquiry, Ticket, Time, Time)>,
@@ -90,6 +99,11 @@ fn validate(request: &Request) -> Result<(), Failure> {
         _ if value_len(request) > VALUE_LEN_MAX => Err(Failure::ValueLength),
         _ => Ok(()),
     }
+}
+
+fn why_unavailable(local: &Local, id: Id) -> Failure {
+    let is_short = local.likely_route(id).is_some_and(|route| !route.roster.serving);
+    if is_short { Failure::TooFewHosts } else { Failure::Unavailable }
 }
 
 impl Entry {
@@ -183,7 +197,15 @@ impl Entry {
                 return;
             }
             Some(_) if local.cx.links.is_on_one_network() => {}
-            Some(get) => begin_at = get.begin_at + local.cx.links.stranger_timeout() / HOT_ROUNDS_PER_TIMEOUT,
+            Some(get) => {
+                let changing_len = self
+                    .cache
+                    .peek(&id)
+                    .filter(|cached| cached.has_changed)
+                    .map_or(0, |cached| cached.record.len());
+                let gap = (CHANGING_GAP_PER_BYTE * changing_len as u32).min(CHANGING_GAP_MAX);
+                begin_at = get.begin_at + gap.max(local.cx.links.stranger_timeout() / HOT_ROUNDS_PER_TIMEOUT);
+            }
             None => {}
         }
         let tag = local.cx.next_serial();
@@ -199,7 +221,7 @@ impl Entry {
             if local.is_due(get.begin_at) {
                 let is_hub = get.waiters.iter().any(|waiter| matches!(waiter, Waiter::Asker(..)));
                 let hub = self.hubs.choose(local, get.id).filter(|_| !is_hub);
-                get.begin(local, self.cache.peek(&get.id).cloned(), hub);
+                get.begin(local, self.cache.peek(&get.id).map(|cached| cached.record.clone()), hub);
             }
             !get.has_begun()
         });
@@ -227,8 +249,9 @@ impl Entry {
             && !local.cx.links.is_on_one_network()
             && record.len() < CACHE_BUDGET / 8
         {
-            *self.cache.touch(get.id, || record.clone(), |record| record.len() + CACHE_ENTRY_COST) =
-                record.clone();
+            let new = || Cached { record: record.clone(), has_changed: false };
+            let cached = self.cache.touch(get.id, new, |cached| cached.record.len() + CACHE_ENTRY_COST);
+            *cached = Cached { record: record.clone(), has_changed: cached.record.version != record.version };
         }
         self.hubs.note_heat(local, get.id, get.is_hot);
         // A key that is hot here stays so, though the combining hides that from its members.
@@ -426,7 +449,8 @@ impl Entry {
         for tag in self.gets.keys().copied().collect::<Vec<_>>() {
             let Some(get) = self.gets.get_mut(&tag) else { continue };
             if local.is_due(get.deadline) {
-                self.finish_get(local, tag, Err(Failure::Unavailable));
+                let failure = why_unavailable(local, get.id);
+                self.finish_get(local, tag, Err(failure));
             } else {
                 let progress = get.handle_timer(local);
                 self.advance_get(local, tag, progress);
@@ -438,11 +462,9 @@ impl Entry {
             let is_unwanted = matches!(errand.waiter, Waiter::Get(get) if !self.gets.contains_key(&get));
             if is_unwanted || local.is_due(errand.deadline) {
                 let is_in_doubt = errand.attempt.is_some() && matches!(errand.command, Command::Write(_));
-                self.finish_errand(
-                    local,
-                    tag,
-                    Err(if is_in_doubt { Failure::OutcomeUnknown } else { Failure::Unavailable }),
-                );
+                let failure =
+                    if is_in_doubt { Failure::OutcomeUnknown } else { why_unavailable(local, errand.id) };
+                self.finish_errand(local, tag, Err(failure));
             } else {
                 let progress = errand.handle_timer(local, tag, open_from);
                 self.advance_errand(local, tag, progress);

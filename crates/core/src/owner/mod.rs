@@ -8,6 +8,7 @@ mod catch_up;
 mod claim;
 mod moves;
 mod plan;
+mod proposals;
 mod requests;
 mod sessions;
 mod sweeps;
@@ -20,6 +21,7 @@ pub(crate) use self::claim::Electorate;
 use self::claim::{Claim, Phase};
 use self::moves::Candidates;
 pub(crate) use self::moves::recovered;
+use self::proposals::Trouble;
 use self::requests::{Job, Requests};
 use self::sweeps::Pacer;
 use crate::event::Notice;
@@ -214,7 +216,7 @@ impl Owner {
     }
 
     pub fn handle_timer(&mut self, local: &mut Local) {
-        for (id, ballot, is_given_up) in self.requests.pursue(local) {
+        for Trouble { id, ballot, is_given_up } in self.requests.pursue(local) {
             match claim_at(&mut self.claims, id).filter(|claim| claim.ballot == ballot) {
                 // The tip can be neither taken back nor relied on, so a new ballot must settle it.
                 Some(claim) if is_given_up => {

@@ -6,32 +6,28 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::claim::Claim;
+use super::proposals::{Proposals, Trouble};
 use super::sessions::{Arrival, Sessions};
 use super::sweeps::PASS_AFTER_WRITE;
 use crate::id::{Id, Span};
-use crate::links::{Links, backoff};
 use crate::local::Local;
-use crate::member;
-use crate::message::{Accept, Command, Outcome, ReceiptOrder, Submit, ToEntry, ToMember};
+use crate::message::{Accept, Command, Outcome, ReceiptOrder, Submit, ToEntry};
 use crate::peer::Sender;
 use crate::request::{Change, Page, Record, Version, Written};
-use crate::roster::{Ballot, Roster, Vote, Votes};
+use crate::roster::{Ballot, Vote};
 use crate::time::{Time, secs};
 
 /// A request that has waited this long is refused, while that can still be said.
 const WAIT_MAX: Duration = secs(2);
-const WRITE_TIME_MAX: Duration = secs(12);
-/// Once a write has its quorum, the other members get this many copies in all. A pass mends the rest.
-const TRIES_FOR_ALL: u32 = 3;
 /// The bytes that requests may hold here, each counted with an overhead.
 const HELD_LEN_MAX: usize = 48 << 20;
-const OVERHEAD: usize = 1024;
+pub(super) const OVERHEAD: usize = 1024;
 const PAGE_RECORDS_MAX: u32 = 4096;
 const PAGE_LEN_MAX: usize = 512 << 10;
 
 /// Whom to answer.
 #[derive(Clone, Copy)]
-struct Client {
+pub(super) struct Client {
     sender: Sender,
     serial: u64,
 }
@@ -42,20 +38,6 @@ pub(super) struct Job {
     command: Command,
     len: usize,
     refuse_at: Time,
-}
-
-/// A write that some member has yet to acknowledge.
-struct Proposal {
-    accept: Accept,
-    roster: Roster,
-    votes: Votes,
-    /// Until there is a quorum.
-    answer: Option<(Client, Written)>,
-    len: usize,
-    sent_at: Time,
-    tries: u32,
-    resend_at: Time,
-    give_up_at: Time,
 }
 
 /// Tips that become an answer once they are chosen, and a quorum has confirmed the ballot since they were read.
@@ -72,7 +54,7 @@ struct Snapshot {
 pub(super) struct Requests {
     pub sessions: Sessions,
     waiting: BTreeMap<Id, Vec<Job>>,
-    proposals: BTreeMap<u64, Proposal>,
+    proposals: Proposals,
     snapshots: Vec<Snapshot>,
     held_len: usize,
 }
@@ -109,7 +91,7 @@ impl Requests {
     /// Runs a job under the claim on its key, or makes it wait for that claim, or refuses it.
     /// Returns false if the claim has more to do for it.
     pub fn dispatch(&mut self, local: &mut Local, claim: Option<&mut Claim>, job: Job) -> bool {
-        let has_room = self.held_len < HELD_LEN_MAX && !local.disk.is_congested();
+        let has_room = self.held_len + self.proposals.held_len < HELD_LEN_MAX && !local.disk.is_congested();
         let Some(claim) =
             claim.filter(|claim| claim.roster.serving && has_room && local.cx.now < job.refuse_at)
         else {
@@ -156,126 +138,48 @@ impl Requests {
         let wants_receipts = is_unique && written.previous.is_none() && !local.cx.links.is_near(entry.id());
         let receipt =
             wants_receipts.then(|| ReceiptOrder { entry, serial: client.serial, written: written.clone() });
-        let record_len = record.as_ref().map_or(0, Record::len);
-        let accept = Accept { order: claim.order(claim.span, local.cx.next_serial()), id, record, receipt };
-        for follower in &claim.followers {
-            if local.is_me(&follower.peer) {
-                // At once, as this makes it the tip.
-                member::accept(local, &follower.peer.contact, accept.clone());
-            } else {
-                local.cx.send(&follower.peer.contact, ToMember::Accept(accept.clone().into()));
-            }
+        let order = claim.order(claim.span, local.cx.next_serial());
+        self.proposals.add(
+            local,
+            claim,
+            Accept { order, id, record, receipts: receipt.into_iter().collect() },
+            (client, written),
+        );
+        claim.pass_at = claim.pass_at.min(local.cx.now + PASS_AFTER_WRITE);
+    }
+
+    fn send_outcomes(&mut self, local: &mut Local) {
+        while let Some((client, outcome)) = self.proposals.outcomes.pop() {
+            self.answer(local, client, outcome);
         }
-        let now = local.cx.now;
-        claim.pass_at = claim.pass_at.min(now + PASS_AFTER_WRITE);
-        let len = OVERHEAD + record_len;
-        self.held_len += len;
-        let proposal = Proposal {
-            accept,
-            roster: claim.roster.clone(),
-            votes: Votes::default(),
-            answer: Some((client, written)),
-            len,
-            sent_at: now,
-            tries: 1,
-            resend_at: local
-                .wake_after(claim.timeout(local) + Links::transfer_time(record_len * claim.followers.len())),
-            give_up_at: now + WRITE_TIME_MAX,
-        };
-        self.proposals.insert(proposal.accept.order.tag, proposal);
     }
 
     /// Returns the key, if this vote completes its quorum.
     pub fn handle_accepted(&mut self, local: &mut Local, from: &Sender, seq: u64, vote: Vote) -> Option<Id> {
-        let proposal = self
-            .proposals
-            .get_mut(&seq)
-            .filter(|proposal| proposal.roster.seat_of(from.id()) == Some(vote.seat))?;
-        if !proposal.votes.has(vote.seat) && proposal.len < 4 * OVERHEAD {
-            local.note_reply(from, proposal.sent_at);
-        }
-        proposal.votes.add(vote);
-        let (id, votes, size) = (proposal.accept.id, proposal.votes, proposal.roster.size());
-        let answer = proposal.answer.take_if(|_| votes.is_quorum(size));
-        if (0..size).all(|seat| votes.has(seat)) {
-            self.held_len -= self.proposals.remove(&seq)?.len;
-        }
-        let (client, written) = answer?;
-        self.answer(local, client, Outcome::Written(written));
-        Some(id)
-    }
-
-    fn unchosen(&self, span: Span) -> impl Iterator<Item = (&u64, &Proposal)> {
-        self.proposals
-            .iter()
-            .filter(move |(_, write)| write.answer.is_some() && span.contains(write.accept.id))
+        self.proposals.handle_accepted(local, from, seq, vote).inspect(|_| self.send_outcomes(local))
     }
 
     pub fn has_writes_in_flight(&self, span: Span) -> bool {
-        self.unchosen(span).next().is_some()
+        self.proposals.has_unchosen(span, u64::MAX)
     }
 
-    /// A chosen seal includes every write that came before it.
     pub fn note_sealed(&mut self, local: &mut Local, span: Span, ballot: Ballot) {
-        let is_covered =
-            |write: &mut Proposal| write.accept.order.ballot == ballot && span.contains(write.accept.id);
-        let covered: Vec<_> = self.proposals.extract_if(.., |_, write| is_covered(write)).collect();
-        for (_, proposal) in covered {
-            self.held_len -= proposal.len;
-            if let Some((client, written)) = proposal.answer {
-                self.answer(local, client, Outcome::Written(written));
-            }
-        }
+        self.proposals.note_sealed(span, ballot);
+        self.send_outcomes(local);
     }
 
-    /// Once the claim is gone, only acknowledgements that are on their way can still help.
     pub fn note_deposed(&mut self, local: &mut Local, span: Span) {
-        for proposal in self.proposals.values_mut().filter(|proposal| span.contains(proposal.accept.id)) {
-            proposal.give_up_at =
-                proposal.give_up_at.min(local.wake_after(secs(1) + 2 * local.cx.links.stranger_timeout()));
-        }
+        self.proposals.note_deposed(local, span);
         let void: Vec<_> =
             self.snapshots.extract_if(.., |snapshot| snapshot.span.overlap(span).is_some()).collect();
         void.into_iter().for_each(|snapshot| self.refuse(local, snapshot.client, snapshot.span.first));
     }
 
-    /// Sends writes again. Returns those that found no quorum, and whether each has been given up.
-    pub fn pursue(&mut self, local: &mut Local) -> Vec<(Id, Ballot, bool)> {
-        let mut troubled = Vec::new();
-        let mut over = Vec::new();
-        for (&seq, proposal) in &mut self.proposals {
-            if !local.is_due(proposal.resend_at.min(proposal.give_up_at)) {
-                continue;
-            }
-            let is_chosen = proposal.answer.is_none();
-            let is_over = local.cx.now >= proposal.give_up_at || is_chosen && proposal.tries >= TRIES_FOR_ALL;
-            if !is_chosen && (is_over || proposal.tries > 1) {
-                troubled.push((proposal.accept.id, proposal.accept.order.ballot, is_over));
-            }
-            if is_over {
-                over.push(seq);
-                continue;
-            }
-            let mut timeout = Duration::ZERO;
-            for (_, seat) in (0..).zip(&proposal.roster.seats).filter(|(seat, _)| !proposal.votes.has(*seat))
-            {
-                timeout = timeout.max(local.cx.links.timeout(seat.id()));
-                let to = local.latest(seat).contact;
-                local.cx.send(&to, ToMember::Accept(proposal.accept.clone().into()));
-            }
-            let transfer = Links::transfer_time(proposal.len * proposal.roster.seats.len());
-            proposal.resend_at = local.wake_after(backoff(timeout, proposal.tries - 1) + transfer);
-            proposal.tries += 1;
-        }
-        for seq in over {
-            let Some(proposal) = self.proposals.remove(&seq) else { continue };
-            self.held_len -= proposal.len;
-            if let Some((client, _)) = proposal.answer {
-                self.answer(local, client, Outcome::Lost);
-            }
-        }
+    pub fn pursue(&mut self, local: &mut Local) -> Vec<Trouble> {
+        let troubles = self.proposals.pursue(local);
+        self.send_outcomes(local);
         self.snapshots.retain(|snapshot| local.cx.now < snapshot.give_up_at);
-        troubled
+        troubles
     }
 
     fn snapshot(
@@ -313,7 +217,7 @@ impl Requests {
         while let Some(snapshot) = self.snapshots.get(index) {
             let is_mine = snapshot.ballot == claim.ballot && claim.span.covers(snapshot.span);
             let is_confirmed = claim.beat.confirmed > snapshot.seq;
-            if is_mine && is_confirmed && self.unchosen(snapshot.span).all(|(seq, _)| *seq > snapshot.seq) {
+            if is_mine && is_confirmed && !self.proposals.has_unchosen(snapshot.span, snapshot.seq) {
                 let Snapshot { client, page, .. } = self.snapshots.swap_remove(index);
                 self.answer(local, client, Outcome::Page(page));
             } else {
