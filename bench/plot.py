@@ -105,9 +105,7 @@ def main() -> None:
     args = parser.parse_args()
     try:
         series = [json.loads(line) for line in args.series.read_text().splitlines()]
-        series = [
-            second for second in series if args.start <= second["time"] < args.end
-        ]
+        series = [second for second in series if args.start <= second["time"] < args.end]
         if not series:
             sys.exit(f"error: {args.series} has no seconds in that time")
         plot(series, read_marks(args.events), args.title).savefig(args.out, dpi=110)
