@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Removes the protocol's clauses from a copy of the core, one at a time, and reports how soon each is caught."""
+"""Removes the protocol's clauses from a copy of the core, and reports how soon each is caught."""
 
 import argparse
 import re

@@ -85,6 +85,8 @@ fn all_cores() -> NonZeroUsize {
 }
 
 fn main() -> ExitCode {
+    // A trace is often piped into `head`.
+    sigpipe::reset();
     let passed = match Command::parse() {
         Command::Run { seed, trace, from, dump, mix } => {
             let trace_from = from.or(trace.then_some(0.0)).map(|from| (from * SECOND as f64) as u64);

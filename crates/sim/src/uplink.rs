@@ -23,6 +23,7 @@ pub(crate) struct Uplink {
     pub delay: Micros,
     pub bytes: u64,
     pub datagrams: u64,
+    pub overflows: u64,
     /// The addresses sent to or heard from since this was last cleared.
     pub met: FxHashSet<u32>,
     free_at: Micros,
@@ -46,6 +47,7 @@ impl Uplink {
         self.bytes += bytes;
         self.datagrams += datagrams as u64;
         if !bulk && self.free_at > now + BUFFER {
+            self.overflows += 1;
             return None;
         }
         let takes = bytes * 8 / self.mbit_s;

@@ -35,6 +35,8 @@ pub(super) struct Fleet {
     pub places: Vec<Place>,
     pub dataset: Dataset,
     stride: Micros,
+    shows_progress: bool,
+    shown: u64,
     uplink_mbit_s: u64,
     slow_share: f32,
 }
@@ -69,6 +71,8 @@ impl Fleet {
             places: Vec::new(),
             dataset,
             stride: stride.max(STRIDE_MIN),
+            shows_progress: options.progress,
+            shown: 0,
             uplink_mbit_s: options.uplink.unwrap_or(WAN.uplink_mbit_s),
             slow_share: troubled,
         }
@@ -132,8 +136,24 @@ impl Fleet {
             let verdicts: Vec<Checked> =
                 self.shards.par_iter_mut().map(|shard| shard.run_until(end)).collect();
             verdicts.into_iter().collect::<Checked>()?;
+            if self.shows_progress && end / SECOND > self.shown {
+                self.show_progress();
+            }
         }
         Ok(())
+    }
+
+    fn show_progress(&mut self) {
+        self.shown = self.now() / SECOND;
+        let open: usize = self.shards.iter().map(Shard::open_requests).sum();
+        let packets: u64 = self.shards.iter().map(|shard| shard.world.totals.packets).sum();
+        let machines = self.shards.iter().flat_map(|shard| &shard.world.machines);
+        let drops = machines.filter_map(|machine| Some((machine.uplink.as_ref()?.overflows, machine.id())));
+        let (most, id) = drops.max().unwrap_or_default();
+        eprintln!(
+            "{} s: {open} requests open, {packets} packets; the fullest uplink, {id:?}'s, has dropped {most}",
+            self.shown
+        );
     }
 
     fn pass_packets(&mut self) {
@@ -156,7 +176,7 @@ impl Fleet {
 
     /// Waits until every request has been answered.
     pub fn drain(&mut self) -> Checked {
-        while !self.shards.iter().all(Shard::is_idle) {
+        while self.shards.iter().any(|shard| shard.open_requests() > 0) {
             self.run_for(SECOND / 4)?;
             self.shards.iter().try_for_each(|shard| shard.world.check_deadlines())?;
         }

@@ -62,6 +62,10 @@ pub struct Options {
     pub storm: u32,
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
+    /// Print a line to stderr for each simulated second
+    #[arg(long)]
+    #[serde(skip)]
+    pub progress: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]

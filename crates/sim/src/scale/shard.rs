@@ -47,8 +47,8 @@ impl Shard {
         self.next_request = self.world.now.saturating_add(gap);
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.open.is_empty()
+    pub fn open_requests(&self) -> usize {
+        self.open.len()
     }
 
     pub fn run_until(&mut self, until: Micros) -> Checked {
