@@ -144,7 +144,7 @@ impl Churner {
             fleet.world(place).destroy(place.machine);
         }
         self.counts.vanished += count;
-        // The coldest keys, which the workload leaves alone.
+        // The coldest keys, which the workload seldom touches.
         for key in (0..fleet.dataset.keys).rev().take(20 * audit.nodes.len()) {
             let owner = audit.successor(Id::of_key(fleet.dataset.name(key).as_bytes()));
             dead.entry(owner).and_modify(|keys| keys.push(key));

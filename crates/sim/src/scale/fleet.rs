@@ -20,6 +20,8 @@ const SHARDS_MAX: u32 = 96;
 /// With less delay than this, shards would spend their time waiting for each other.
 const STRIDE_MIN: Micros = 5 * MS;
 const REQUESTS_PER_NODE_S: f64 = 3.4;
+/// Skew is drawn as if every range were this full, since with fewer keys the hottest would be hotter.
+const RANKS_PER_NODE: u64 = 100_000;
 const RECORDS_PER_NODE: u32 = 50;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +65,9 @@ impl Fleet {
             let mut world = World::new(rng.u64(..), settings.clone());
             (world.shard, world.shards) = (number, count);
             world.noise = Noise { loss, deaf_pairs: troubled, ..Noise::default() };
+            if let Some(prefix) = options.trace {
+                (world.trace_from, world.trace_only) = (0, Some(prefix));
+            }
             Shard::new(world, dataset)
         });
         Fleet {
@@ -113,7 +118,8 @@ impl Fleet {
         }
     }
 
-    pub fn set_load(&mut self, options: &Options) {
+    /// A `share` of the rate that the options ask for.
+    pub fn set_load(&mut self, options: &Options, share: f64) {
         let workload = match options.workload {
             Mix::Idle => None,
             Mix::Catalog => Some(Workload::catalog()),
@@ -121,9 +127,10 @@ impl Fleet {
             Mix::Flash => Some(Workload::flash()),
         };
         let rate = options.rate.map_or(REQUESTS_PER_NODE_S * f64::from(options.nodes), f64::from);
-        let rate = rate / self.shards.len() as f64;
+        let ranks = RANKS_PER_NODE * u64::from(options.nodes);
+        let rate = share * rate / self.shards.len() as f64;
         for shard in &mut self.shards {
-            let generator = |workload| Generator::new(workload, self.dataset.keys, self.rng.u64(..));
+            let generator = |workload| Generator::new(workload, ranks, self.rng.u64(..));
             shard.set_load(workload.clone().map(generator).map(|generator| (generator, rate)));
         }
     }

@@ -33,13 +33,16 @@ pub struct Options {
     /// How long the load runs before that
     #[arg(long, default_value_t = 10, value_parser = value_parser!(u64).range(..=86_400))]
     pub warm_up: u64,
+    /// How long the load takes to rise, before the warm-up
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u64).range(..=86_400))]
+    pub ramp: u64,
     #[arg(long, value_enum, default_value_t = Mix::Catalog)]
     pub workload: Mix,
     /// Requests a second, in all [default: 3.4 for each node]
     #[arg(long)]
     pub rate: Option<u32>,
     /// Records at the start [default: 50 for each node]
-    #[arg(long)]
+    #[arg(long, value_parser = value_parser!(u32).range(2..))]
     pub records: Option<u32>,
     #[arg(long, value_enum, default_value_t = Churn::Steady)]
     pub churn: Churn,
@@ -66,6 +69,10 @@ pub struct Options {
     #[arg(long)]
     #[serde(skip)]
     pub progress: bool,
+    /// Print the messages of the node whose ID starts with these eight digits
+    #[arg(long, value_name = "ID", value_parser = |hex: &str| u32::from_str_radix(hex, 16))]
+    #[serde(skip)]
+    pub trace: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
@@ -96,9 +103,14 @@ pub fn measure(options: &Options) -> Checked<Report> {
     demand!(options.kill < options.nodes / 2, "--kill is too large", "it must be under half of --nodes");
     let mut fleet = start::converged(options);
     fleet.run_for(3 * SECOND)?;
-    let (began, length) = (fleet.now() + options.warm_up * SECOND, options.seconds * SECOND);
+    let (began, length) = (fleet.now() + (options.ramp + options.warm_up) * SECOND, options.seconds * SECOND);
     let mut churner = Churner::new(options, &mut fleet, began);
-    fleet.set_load(options);
+    for second in 0..options.ramp {
+        fleet.set_load(options, (second + 1) as f64 / options.ramp as f64);
+        let until = fleet.now() + SECOND;
+        churner.run_until(&mut fleet, until)?;
+    }
+    fleet.set_load(options, 1.0);
     churner.run_until(&mut fleet, began)?;
     let before = fleet.totals();
     let mut windows = Vec::new();
@@ -109,7 +121,7 @@ pub fn measure(options: &Options) -> Checked<Report> {
         windows.push(window.close(&mut fleet));
     }
     let roster_changes = fleet.totals().roster_changes - before.roster_changes;
-    fleet.set_load(&Options { workload: Mix::Idle, ..options.clone() });
+    fleet.set_load(options, 0.0);
     let recovery = mend(&mut fleet)?;
     let hops = count_hops(&mut fleet)?;
     let history = fleet.finish()?;

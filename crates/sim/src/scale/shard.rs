@@ -9,6 +9,9 @@ use crate::{Checked, Micros, SECOND, World};
 /// Marks the records of probes, which stay out of the workload's figures.
 pub(super) const PROBE: u16 = 1;
 
+/// The generator numbers new and missing keys from here.
+const UNRANKED: Key = 1 << 40;
+
 enum Open {
     Recorded { machine: usize, record: Record },
     Other(Request),
@@ -65,9 +68,15 @@ impl Shard {
                 Intent::Delete => Action::Delete,
                 Intent::Put(write) | Intent::Create(write) | Intent::Swap(write) => Action::Put(write),
             };
-            self.send(request.key, action, 0);
+            self.send(self.fold(request.key), action, 0);
             self.plan_request();
         }
+    }
+
+    /// Maps the long tail of ranks onto the colder half of the records that there are.
+    fn fold(&self, key: Key) -> Key {
+        let half = self.dataset.keys / 2;
+        if (self.dataset.keys..UNRANKED).contains(&key) { half + key % half } else { key }
     }
 
     /// Sends a get, a put or a delete through any node here that is ready.

@@ -75,6 +75,8 @@ pub struct World {
     /// Once it is known, every invitation carries it.
     pub lineage: Option<Lineage>,
     pub trace_from: Micros,
+    /// The first 32 bits of the one node whose messages are traced.
+    pub(crate) trace_only: Option<u32>,
     pub(crate) shared_ring: Option<SharedRing>,
     /// Stops the clock once this many more batches have changed a roster, promise or floor.
     pub(crate) tripwire: Option<u32>,
@@ -108,6 +110,7 @@ impl World {
             machines: Vec::new(),
             lineage: None,
             trace_from: Micros::MAX,
+            trace_only: None,
             shared_ring: None,
             tripwire: None,
             tripped: None,

@@ -111,7 +111,9 @@ impl World {
     }
 
     fn trace_flight(&self, flight: &Flight, fate: &str) {
-        if self.now >= self.trace_from {
+        let is_chosen =
+            |prefix| [flight.from.id(), flight.to.id()].iter().any(|id| (id.0 >> 96) as u32 == prefix);
+        if self.now >= self.trace_from && self.trace_only.is_none_or(is_chosen) {
             let (from, to, sent) = (flight.from.id(), flight.to.id(), seconds(flight.sent));
             for message in &flight.packet.messages {
                 trace!(self, "{from:?} > {to:?} (sent {sent:.4}) {fate}{}", describe(message));
