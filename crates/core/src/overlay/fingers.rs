@@ -53,7 +53,7 @@ impl Overlay {
         let me = self.me.id();
         let Some(last) = self.ring.successors.iter().take(UNBROKEN).next_back() else { return 0..0 };
         let bits = |id| u128::BITS - me.distance_to(id).leading_zeros();
-        let end = self.ring.floor.map_or(u128::BITS, bits);
+        let end = self.ring.range_start().map_or(u128::BITS, bits);
         bits(last.id()).max(u128::BITS - FINGERS_MAX) as u8..end as u8
     }
 

@@ -25,7 +25,7 @@ pub(super) const SETTLING: Duration = secs(1);
 pub(super) struct Ring {
     pub successors: Vec<Peer>,
     pub predecessor: Option<Peer>,
-    /// Where this node's range starts. It outlasts a dead predecessor until the next one is known.
+    /// Where this node's range is taken to start while it has no predecessor.
     pub floor: Option<Id>,
     /// The successors and this node, as a lookup gives them.
     pub placement: Vec<Peer>,
@@ -54,6 +54,10 @@ pub(super) struct Ring {
 impl Ring {
     pub fn successor(&self) -> Option<&Peer> {
         self.successors.first()
+    }
+
+    pub fn range_start(&self) -> Option<Id> {
+        self.predecessor.as_ref().map(|peer| peer.id()).or(self.floor)
     }
 
     fn is_successor(&self, id: Id) -> bool {
@@ -87,7 +91,7 @@ impl Overlay {
         if !self.is_member() || (is_alone && cx.now < self.ring.settled_at) {
             return None;
         }
-        let predecessor = if is_alone { me } else { self.ring.floor? };
+        let predecessor = if is_alone { me } else { self.ring.range_start()? };
         let successors = || self.ring.placement.clone();
         id.is_within(predecessor, me).then(|| Neighbourhood { predecessor, successors: successors() })
     }
