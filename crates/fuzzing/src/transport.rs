@@ -33,7 +33,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         b"\x02RKNP\x01\x01",
         b"\x03\x01\x82\x00\x80",
         b"\x03\x01\x82\x01\x81\x80",
-        b"\x03\x02\x01\x00\x02piece",
+        b"\x03\x02\x00\x00\x02piece",
     ];
     overlays.chain(plain.map(Vec::from)).collect()
 }
@@ -42,6 +42,12 @@ pub fn seeds() -> Vec<Vec<u8>> {
 pub fn feed(input: &[u8]) {
     let Some((&choice, bytes)) = input.split_first() else { return };
     RIG.with(|rig| rig.runtime.block_on(rig.feed(usize::from(choice & 3), choice & 4 != 0, bytes)));
+}
+
+/// A request for a probe (control message 4) names an address to dial, which must not be left to chance.
+/// Fragments could add up to one, so they carry only packets.
+fn stays_here(frame: &[u8]) -> bool {
+    matches!(frame, [0 | 3.., ..] | [1, 0x82, 0..=3 | 5, ..] | [2, 0, ..])
 }
 
 fn relay(to: Contact, len: usize) -> Transmit {
@@ -82,7 +88,9 @@ impl Rig {
         match (kind, &bytes[..]) {
             (0, _) => drop(self.socket.send_to(&bytes, addr)),
             (1 | 2, _) => tokio::time::timeout(PATIENCE, converse(addr, &bytes)).await.expect("it hangs up"),
-            (_, [frame, payload @ ..]) => self.member.send_frame(&self.target.contact(), *frame, payload),
+            (_, sealed @ [frame, payload @ ..]) if stays_here(sealed) => {
+                self.member.send_frame(&self.target.contact(), *frame, payload)
+            }
             _ => {}
         }
         tokio::task::yield_now().await;
