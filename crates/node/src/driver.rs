@@ -160,7 +160,10 @@ impl<'a> Driver<'a> {
     fn handle_finding(&mut self, finding: Finding) {
         match finding {
             Finding::Seed(seed) => self.core.handle_seed(self.now(), seed),
-            Finding::Address(addr) => self.move_to(addr),
+            Finding::Address(addr) => {
+                self.around.transport.advertise(addr);
+                self.move_to(addr);
+            }
         }
     }
 
