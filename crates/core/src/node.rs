@@ -226,7 +226,6 @@ impl Node {
         if let Some(stop) =
             self.departure.as_mut().and_then(|going| going.advance(&mut self.local, &self.owner, has_clients))
         {
-            self.departure = None;
             self.local.cx.events.push_back(Event::Stop(stop));
         }
     }
