@@ -130,6 +130,12 @@ impl Span {
         before.into_iter().chain(after)
     }
 
+    /// The part of this span that lies, unbroken, around `id` within a node's range.
+    pub(crate) fn part_in(self, range: &crate::Neighbourhood, id: Id) -> Option<Span> {
+        let arc = Span::of_arc(range.predecessor, range.successors.first()?.id());
+        arc.into_iter().find(|part| part.contains(id))?.overlap(self)
+    }
+
     pub fn middle(self) -> Id {
         Id(self.first.0.midpoint(self.last.0))
     }

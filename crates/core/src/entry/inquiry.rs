@@ -14,7 +14,7 @@ use crate::time::{Time, ms, secs};
 const INSPECT_TRIES_MAX: u32 = 6;
 const RETRY: Duration = ms(400);
 /// How long a recovery looks for holders before it concludes that there are none.
-const HOLDER_SEARCH: Duration = secs(3);
+const HOLDER_SEARCH: Duration = secs(4);
 
 pub(super) enum Inquiry {
     Locate { id: Id, by_fingers: bool, is_looking_up: bool },
@@ -132,12 +132,9 @@ impl Inquiry {
             Inquiry::Recover(recovery) => {
                 recovery.search.add_found(local, found);
                 let around = found.as_ref()?;
+                recovery.search.add(around.successors.iter().map(|peer| peer.contact));
                 let successor = around.successors.first()?;
-                let arc = Span::of_arc(around.predecessor, successor.id());
-                let span = arc
-                    .into_iter()
-                    .find(|part| part.contains(recovery.rest.first))?
-                    .overlap(recovery.rest)?;
+                let span = recovery.rest.part_in(around, recovery.rest.first)?;
                 recovery.successor = Some((successor.contact, span));
                 None
             }

@@ -36,7 +36,7 @@ pub(super) fn likely_members(local: &Local, around: &Neighbourhood) -> Vec<Peer>
 }
 
 impl Search {
-    fn add(&mut self, members: impl Iterator<Item = Contact> + Clone) {
+    pub fn add(&mut self, members: impl Iterator<Item = Contact> + Clone) {
         self.assumed = fingerprint(members.clone().map(|contact| contact.id()));
         for contact in members {
             if self.nodes.len() < ASKED_MAX && !self.nodes.iter().any(|node| node.contact == contact) {

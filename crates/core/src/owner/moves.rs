@@ -40,6 +40,8 @@ pub(super) struct Bearings {
     pub is_at_rest: bool,
     /// Keeps two views of the ring from splitting and merging a claim at full speed.
     merge_at: Time,
+    /// Keeps rosters from following one another with no time between.
+    steer_at: Time,
 }
 
 impl Bearings {
@@ -51,6 +53,7 @@ impl Bearings {
             handover_at: now + ms(100),
             is_at_rest: false,
             merge_at: now,
+            steer_at: now + ms(5),
         }
     }
 
@@ -155,8 +158,7 @@ impl Claim {
 
     /// The claim's parts, if it reaches over more than one node's range.
     pub fn split(&self, local: &Local, around: &Neighbourhood) -> Option<Vec<Claim>> {
-        let arc = Span::of_arc(around.predecessor, around.successors[0].id());
-        let inner = arc.into_iter().find(|part| part.contains(self.span.middle()))?.overlap(self.span)?;
+        let inner = self.span.part_in(around, self.span.middle())?;
         let part = |span: Span| {
             let mut part = self.restricted(span);
             part.bearings.merge_at = local.cx.now + secs(1);
@@ -179,6 +181,9 @@ impl Claim {
 
     /// Takes the next step, if any, toward the roster and the owner that the ring calls for.
     pub fn steer(&mut self, local: &mut Local, candidates: &mut Candidates, around: &Neighbourhood) {
+        if !local.is_due(self.bearings.steer_at) {
+            return;
+        }
         let now = local.cx.now;
         for news in &around.successors {
             let is_older = |known: &&mut Follower| {

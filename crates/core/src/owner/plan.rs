@@ -88,7 +88,9 @@ impl Situation<'_> {
         }
         for member in surplus {
             let trial = without(&seats, member);
-            if trial.len() >= wanted.len().max(hosts_min(self.replicas)) && self.is_safe(&trial) {
+            let keeps_hosts = trial.len() >= hosts_min(self.replicas)
+                || trial.iter().any(|seat| seat.shares_host(&member.peer));
+            if trial.len() >= wanted.len() && keeps_hosts && self.is_safe(&trial) {
                 seats = trial;
             }
         }
@@ -160,6 +162,11 @@ mod tests {
         let newcomer = [peer(40, "d")];
         let seats = situation.next_seats(&situation.wanted(Id::MIN, &newcomer, |_| false), &newcomer);
         assert_eq!(seats, Some(vec![peer(10, "a"), peer(20, "b"), peer(40, "d")]));
+    }
+
+    #[test]
+    fn a_second_member_on_one_host_is_dropped() {
+        assert_eq!(step(2, &[peer(1, "a"), peer(10, "a")], &[]).as_deref(), Some("a1"));
     }
 
     #[test]

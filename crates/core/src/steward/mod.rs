@@ -25,6 +25,7 @@ const SILENCE_MAX: Duration = BEAT_INTERVAL.saturating_mul(2);
 const ANNOUNCE_INTERVAL: Duration = secs(1);
 /// How long the records of a dropped span are kept, in case it comes back.
 const PURGE_DELAY: Duration = secs(30);
+const LOOKUPS_MAX: usize = 256;
 const PURGE_STEP: usize = 512;
 
 pub(crate) struct Steward {
@@ -35,7 +36,7 @@ pub(crate) struct Steward {
     doubts: Vec<Doubt>,
     announce_at: Time,
     /// Spans to announce to whichever node a lookup finds.
-    lookups: VecDeque<(u64, Span)>,
+    lookups: Vec<(u64, Span)>,
     purges: VecDeque<(Span, Time)>,
     pub is_stirred: bool,
 }
@@ -47,7 +48,7 @@ impl Steward {
             settled: RangeInclusiveSet::new(),
             doubts: Vec::new(),
             announce_at: now,
-            lookups: VecDeque::new(),
+            lookups: Vec::new(),
             purges: [(Span::ALL, now + PURGE_DELAY)].into(),
             is_stirred: true,
         }
@@ -258,26 +259,31 @@ impl Steward {
                 unsettled.push(span);
             }
         }
-        for span in unsettled.into_iter().filter(|_| local.overlay.is_joined()).collect::<Vec<_>>() {
-            let (tag, at) = (local.cx.next_serial(), Id(local.cx.rng.u128(span.first.0..=span.last.0)));
-            self.lookups.push_back((tag, span));
-            local.overlay.lookup(&mut local.cx, tag, at, false);
+        unsettled.into_iter().for_each(|span| self.find_successors(local, span));
+    }
+
+    fn find_successors(&mut self, local: &mut Local, span: Span) {
+        if local.overlay.is_joined() && self.lookups.len() < LOOKUPS_MAX {
+            let tag = local.cx.next_serial();
+            self.lookups.push((tag, span));
+            local.overlay.lookup(&mut local.cx, tag, span.middle(), false);
         }
     }
 
+    /// Every node whose range the span reaches into is told, or a recovery there would find no holder.
     pub fn handle_found(&mut self, local: &mut Local, tag: u64, found: &Option<Neighbourhood>) {
-        let Some(index) = self.lookups.iter().position(|(asked, _)| *asked == tag) else { return };
-        let (Some((_, span)), Some(successor)) =
-            (self.lookups.remove(index), found.as_ref().and_then(|found| found.successors.first()))
+        let Some((_, span)) = self.lookups.extract_if(.., |(asked, _)| *asked == tag).next() else { return };
+        let Some((successor, told)) = found
+            .as_ref()
+            .and_then(|around| Some((around.successors.first()?, span.part_in(around, span.middle())?)))
         else {
             return;
         };
         for (piece, holding) in local.disk.slots.pieces(span) {
-            local.cx.send(
-                &successor.contact,
-                ToSteward::Announce { route: holding.route(piece), held_epoch: holding.roster.epoch },
-            );
+            let (route, held_epoch) = (holding.route(piece), holding.roster.epoch);
+            local.cx.send(&successor.contact, ToSteward::Announce { route, held_epoch });
         }
+        span.without(told).for_each(|rest| self.find_successors(local, rest));
     }
 
     /// Deletes, a little at a time, the records of spans that this node no longer holds.
