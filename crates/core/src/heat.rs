@@ -19,23 +19,35 @@ const KEYS_MAX: usize = 1024;
 #[derive(Default)]
 pub(crate) struct Heat {
     counts: FxHashMap<Id, u16>,
-    was_hot: Vec<Id>,
+    /// The last period's counts, of the keys that were hot.
+    earlier: FxHashMap<Id, u16>,
     period_ends: Time,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Level {
+    Calm,
+    /// Readers should go through hubs.
+    Hot,
+    /// Until they do, replies must be short, or none would get through to say so.
+    Flooded,
+}
+
 impl Heat {
-    /// Counts a read, and returns whether the key is hot.
-    pub fn note_read(&mut self, id: Id, now: Time, ring_size: usize) -> bool {
-        let hot = if ring_size >= CROWDED_RING_MIN { CROWD } else { FLOOD };
+    pub fn note_read(&mut self, id: Id, now: Time, ring_size: usize) -> Level {
         if now >= self.period_ends {
             self.period_ends = now + PERIOD;
-            self.was_hot = self.counts.drain().filter(|(_, count)| *count > hot).map(|(id, _)| id).collect();
+            self.earlier = self.counts.drain().filter(|(_, count)| *count > CROWD).collect();
         }
         if self.counts.len() >= KEYS_MAX {
             self.counts.retain(|_, count| *count > CROWD / 8);
         }
         let count = self.counts.entry(id).or_default();
         *count = count.saturating_add(1);
-        *count > hot || self.was_hot.contains(&id)
+        match self.earlier.get(&id).map_or(*count, |earlier| *earlier.max(count)) {
+            count if count > FLOOD => Level::Flooded,
+            count if count > CROWD && ring_size >= CROWDED_RING_MIN => Level::Hot,
+            _ => Level::Calm,
+        }
     }
 }

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use crate::disk::{Cell, Holding, Slot};
 use crate::event::Notice;
+use crate::heat::Level;
 use crate::id::{Id, Span};
 use crate::local::Local;
 use crate::message::{
@@ -46,8 +47,13 @@ fn record_unless_had(cell: Cell, content: Content, have: Option<Version>) -> Opt
 }
 
 fn read(local: &mut Local, from: &Contact, read: Read) {
-    let is_hot = !local.cx.links.is_on_one_network()
-        && local.heat.note_read(read.id, local.cx.now, local.overlay.known_peer_count());
+    let heat = match local.cx.links.is_on_one_network() {
+        true => Level::Calm,
+        false => local.heat.note_read(read.id, local.cx.now, local.overlay.known_peer_count()),
+    };
+    let is_hot = heat >= Level::Hot;
+    // Each reader asks one member for the record whatever its length, and that is enough.
+    let len_max = if heat == Level::Flooded && read.len_max < u32::MAX { 0 } else { read.len_max as usize };
     let mut report = Report { tag: read.tag, state: None, record: None, route: None, is_hot };
     let mut is_assumed_right = false;
     if let Some((_, holding)) = local.disk.slots.holding(read.id)
@@ -61,8 +67,7 @@ fn read(local: &mut Local, from: &Contact, read: Read) {
         let cell = local.disk.cell(read.id);
         let (stamp, content) = state_of(&cell, floor, hollow);
         report.state = Some(KeyState { size, vote, stamp, content });
-        report.record = record_unless_had(cell, content, read.have)
-            .filter(|record| record.len() <= read.len_max as usize);
+        report.record = record_unless_had(cell, content, read.have).filter(|record| record.len() <= len_max);
     }
     if !is_assumed_right {
         report.route = local.known_route(read.id);

@@ -39,7 +39,9 @@ pub(super) struct Get {
     round_began: Time,
     retry_at: Time,
     has_asked_owner: bool,
+    /// The hub that has been asked, and one that may yet be.
     hub: Option<Id>,
+    spare_hub: Option<Contact>,
     pub is_hot: bool,
 }
 
@@ -68,21 +70,32 @@ impl Get {
             retry_at: Time::NEVER,
             has_asked_owner: false,
             hub: None,
+            spare_hub: None,
             is_hot: false,
             begin_at,
         }
     }
 
     /// `cached` is a record that the key has had. If it still does, no member need send it.
-    pub fn begin(&mut self, local: &mut Local, cached: Option<Record>, hub: Option<Contact>) {
-        let have = cached.as_ref().map(|record| record.version);
+    /// The hub is asked at once if the key is known to be hot, and otherwise only if the members seem swamped.
+    pub fn begin(&mut self, local: &mut Local, cached: Option<Record>, hub: Option<Contact>, is_hot: bool) {
         self.records.extend(cached);
-        if let Some(hub) = hub {
-            self.hub = Some(hub.id());
-            local.cx.send(&hub, ToEntry::Ask { tag: self.tag, id: self.id, have });
-            self.retry_at = local.wake_after(local.cx.links.stranger_timeout() * 3 / 2);
-            return;
+        self.spare_hub = hub;
+        if !(is_hot && self.ask_hub(local)) {
+            self.ask_members(local);
         }
+    }
+
+    fn ask_hub(&mut self, local: &mut Local) -> bool {
+        let Some(hub) = self.spare_hub.take() else { return false };
+        self.hub = Some(hub.id());
+        let have = self.records.first().map(|record| record.version);
+        local.cx.send(&hub, ToEntry::Ask { tag: self.tag, id: self.id, have });
+        self.retry_at = local.wake_after(local.cx.links.stranger_timeout() * 3 / 2);
+        true
+    }
+
+    fn ask_members(&mut self, local: &mut Local) {
         self.retry_at = local.wake_after(RETRY_MAX);
         if self.search.recall(local, self.id) {
             self.first_round(local);
@@ -265,9 +278,16 @@ impl Get {
         if !local.is_due(self.retry_at) {
             return Progress::Waiting;
         }
-        let Some(hub) = self.hub.take() else { return self.retry(local) };
-        local.cx.links.note_unanswered(hub, local.cx.now);
-        self.begin(local, None, None);
-        Progress::Waiting
+        if let Some(hub) = self.hub.take() {
+            local.cx.links.note_unanswered(hub, local.cx.now);
+            if self.rounds == 0 {
+                self.ask_members(local);
+                return Progress::Waiting;
+            }
+        }
+        // Asking swamped members again would keep them so, and a hub's one read serves many.
+        let answered = self.search.nodes.iter().filter(|node| node.has_answered).count();
+        let seems_swamped = self.is_hot || self.rounds > 0 && 2 * answered < self.search.nodes.len();
+        if seems_swamped && self.ask_hub(local) { Progress::Waiting } else { self.retry(local) }
     }
 }

@@ -26,28 +26,38 @@ const HOT_LIFE: Duration = secs(900);
 pub(super) struct Hubs {
     /// When each key was last said to be hot.
     hot: Recent<Id, Time, 256>,
-    nearest: Option<Contact>,
+    pub nearest: Option<Contact>,
+    /// How many hubs there were to choose from.
+    count: usize,
     hail: Option<u64>,
     hail_at: Time,
 }
 
 impl Hubs {
-    pub fn note_heat(&mut self, local: &mut Local, id: Id, is_hot: bool) {
-        if !is_hot {
-            return self.hot.remove(&id);
+    pub fn note_heat(&mut self, id: Id, is_hot: bool, now: Time) {
+        if is_hot {
+            *self.hot.touch(id, Time::default, |_| 1) = now;
+        } else {
+            self.hot.remove(&id);
         }
-        *self.hot.touch(id, Time::default, |_| 1) = local.cx.now;
+    }
+
+    /// Chooses a hub now and then, before it is needed: a flash crowd leaves no time.
+    pub fn handle_timer(&mut self, local: &mut Local) {
+        if self.nearest.take_if(|hub| local.cx.links.is_unresponsive(hub.id(), local.cx.now)).is_some() {
+            self.hail_at = local.cx.now;
+        }
         let ring_size = local.overlay.known_peer_count();
-        if local.cx.now >= self.hail_at && ring_size >= RING_SIZE_MIN {
-            let tag = local.cx.next_serial();
-            (self.hail, self.hail_at) = (Some(tag), local.cx.now + HAIL_INTERVAL);
-            let count = (ring_size / NODES_PER_HUB).max(HUBS_MIN).next_power_of_two();
-            for index in local.cx.rng.choose_multiple(0..count as u128, HAILS) {
-                if let Some(around) =
-                    local.overlay.guess(&local.cx, Id(index << (u128::BITS - count.ilog2())))
-                {
-                    local.cx.send(&around.successors[0].contact, ToEntry::Hail { tag });
-                }
+        let count = (ring_size / NODES_PER_HUB).max(HUBS_MIN).next_power_of_two();
+        let is_due = local.cx.now >= self.hail_at || count > self.count;
+        if !is_due || ring_size < RING_SIZE_MIN || local.cx.links.is_on_one_network() {
+            return;
+        }
+        let tag = local.cx.next_serial();
+        (self.hail, self.hail_at, self.count) = (Some(tag), local.cx.now + HAIL_INTERVAL, count);
+        for index in local.cx.rng.choose_multiple(0..count as u128, HAILS) {
+            if let Some(around) = local.overlay.guess(&local.cx, Id(index << (u128::BITS - count.ilog2()))) {
+                local.cx.send(&around.successors[0].contact, ToEntry::Hail { tag });
             }
         }
     }
@@ -59,12 +69,7 @@ impl Hubs {
         }
     }
 
-    /// The hub to ask for a key, if the key is hot.
-    pub fn choose(&mut self, local: &Local, id: Id) -> Option<Contact> {
-        self.hot.peek(&id).filter(|at| local.cx.now - **at < HOT_LIFE)?;
-        if self.nearest.take_if(|hub| local.cx.links.is_unresponsive(hub.id(), local.cx.now)).is_some() {
-            self.hail_at = local.cx.now;
-        }
-        self.nearest
+    pub fn is_hot(&self, id: Id, now: Time) -> bool {
+        self.hot.peek(&id).is_some_and(|at| now - *at < HOT_LIFE)
     }
 }

@@ -220,8 +220,13 @@ impl Entry {
             let Some(get) = self.gets.get_mut(tag) else { return false };
             if local.is_due(get.begin_at) {
                 let is_hub = get.waiters.iter().any(|waiter| matches!(waiter, Waiter::Asker(..)));
-                let hub = self.hubs.choose(local, get.id).filter(|_| !is_hub);
-                get.begin(local, self.cache.peek(&get.id).map(|cached| cached.record.clone()), hub);
+                let cached = self.cache.peek(&get.id).map(|cached| cached.record.clone());
+                get.begin(
+                    local,
+                    cached,
+                    self.hubs.nearest.filter(|_| !is_hub),
+                    self.hubs.is_hot(get.id, local.cx.now),
+                );
             }
             !get.has_begun()
         });
@@ -253,7 +258,7 @@ impl Entry {
             let cached = self.cache.touch(get.id, new, |cached| cached.record.len() + CACHE_ENTRY_COST);
             *cached = Cached { record: record.clone(), has_changed: cached.record.version != record.version };
         }
-        self.hubs.note_heat(local, get.id, get.is_hot);
+        self.hubs.note_heat(get.id, get.is_hot, local.cx.now);
         // A key that is hot here stays so, though the combining hides that from its members.
         let is_hot = get.is_hot || get.waiters.len() > 2;
         for waiter in get.waiters {
@@ -446,6 +451,7 @@ impl Entry {
     }
 
     pub fn handle_timer(&mut self, local: &mut Local) {
+        self.hubs.handle_timer(local);
         for tag in self.gets.keys().copied().collect::<Vec<_>>() {
             let Some(get) = self.gets.get_mut(&tag) else { continue };
             if local.is_due(get.deadline) {
