@@ -18,6 +18,7 @@ use crate::time::{Time, secs};
 const SHORT_RECORD_MAX: u32 = 1100;
 const REPORTS_MAX: usize = 64;
 const SOURCE_CHANGES_MAX: u8 = 2;
+const HUB_TRIES_MAX: u8 = 8;
 const RETRY_MAX: Duration = secs(1);
 
 pub(super) struct Get {
@@ -39,9 +40,9 @@ pub(super) struct Get {
     round_began: Time,
     retry_at: Time,
     has_asked_owner: bool,
-    /// The hub that has been asked, and one that may yet be.
-    hub: Option<Id>,
-    spare_hub: Option<Contact>,
+    /// A hub that may be asked.
+    hub: Option<Contact>,
+    hub_tries: u8,
     pub is_hot: bool,
 }
 
@@ -70,7 +71,7 @@ impl Get {
             retry_at: Time::NEVER,
             has_asked_owner: false,
             hub: None,
-            spare_hub: None,
+            hub_tries: 0,
             is_hot: false,
             begin_at,
         }
@@ -80,18 +81,31 @@ impl Get {
     /// The hub is asked at once if the key is known to be hot, and otherwise only if the members seem swamped.
     pub fn begin(&mut self, local: &mut Local, cached: Option<Record>, hub: Option<Contact>, is_hot: bool) {
         self.records.extend(cached);
-        self.spare_hub = hub;
+        self.hub = hub;
         if !(is_hot && self.ask_hub(local)) {
             self.ask_members(local);
         }
     }
 
+    /// Asks the hub, unless it has twice been silent. One that is alive but slow is waiting for swamped
+    /// members, and going round it would keep them so.
     fn ask_hub(&mut self, local: &mut Local) -> bool {
-        let Some(hub) = self.spare_hub.take() else { return false };
-        self.hub = Some(hub.id());
+        let Some(hub) = self.hub else { return false };
+        let is_alive = local.cx.links.last_heard(hub.id()).is_some_and(|at| at > self.round_began);
+        if self.hub_tries >= HUB_TRIES_MAX || self.hub_tries >= 2 && !is_alive {
+            if !is_alive {
+                local.cx.links.note_unanswered(hub.id(), local.cx.now);
+            }
+            self.hub = None;
+            return false;
+        }
+        if self.hub_tries > 0 {
+            local.cx.send(&hub, ToEntry::Hail { tag: self.tag });
+        }
         let have = self.records.first().map(|record| record.version);
         local.cx.send(&hub, ToEntry::Ask { tag: self.tag, id: self.id, have });
-        self.retry_at = local.wake_after(local.cx.links.stranger_timeout() * 3 / 2);
+        (self.hub_tries, self.round_began) = (self.hub_tries + 1, local.cx.now);
+        self.retry_at = local.wake_after(local.cx.links.stranger_timeout() * 5 / 4);
         true
     }
 
@@ -278,16 +292,16 @@ impl Get {
         if !local.is_due(self.retry_at) {
             return Progress::Waiting;
         }
-        if let Some(hub) = self.hub.take() {
-            local.cx.links.note_unanswered(hub, local.cx.now);
-            if self.rounds == 0 {
-                self.ask_members(local);
-                return Progress::Waiting;
-            }
-        }
         // Asking swamped members again would keep them so, and a hub's one read serves many.
         let answered = self.search.nodes.iter().filter(|node| node.has_answered).count();
         let seems_swamped = self.is_hot || self.rounds > 0 && 2 * answered < self.search.nodes.len();
-        if seems_swamped && self.ask_hub(local) { Progress::Waiting } else { self.retry(local) }
+        if (seems_swamped || self.hub_tries > 0) && self.ask_hub(local) {
+            return Progress::Waiting;
+        }
+        if self.rounds == 0 && std::mem::take(&mut self.hub_tries) > 0 {
+            self.ask_members(local);
+            return Progress::Waiting;
+        }
+        self.retry(local)
     }
 }
