@@ -24,8 +24,10 @@ pub(crate) struct Local {
     pub announced: Routes,
     pub mentioned: Routes,
     pub heat: Heat,
-    /// With the batch that stores it. Until that is synced, nobody is told.
+    /// With the batch that stores it.
     lineage: Option<(Lineage, Barrier)>,
+    /// Whether this run drew the lineage, as its founder.
+    is_founding: bool,
     /// Replies that show state which is not yet synced.
     withheld: Vec<(Barrier, Contact, Message)>,
     /// The earliest time for which a role has asked to be woken.
@@ -47,6 +49,7 @@ impl Local {
             mentioned: Routes::default(),
             heat: Heat::default(),
             lineage,
+            is_founding: false,
             withheld: Vec::new(),
         };
         match (stored, local.cx.config.lineage) {
@@ -65,11 +68,23 @@ impl Local {
         self.lineage.map(|(lineage, _)| lineage)
     }
 
-    pub fn synced_lineage(&self) -> Option<Lineage> {
+    fn synced_lineage(&self) -> Option<Lineage> {
         self.lineage.filter(|(_, barrier)| self.disk.is_synced(*barrier)).map(|(lineage, _)| lineage)
     }
 
-    pub fn set_lineage(&mut self, lineage: Lineage) {
+    /// What packets carry. A founder that told others of a lineage and then lost it would give way to its
+    /// own archive. Any other node must say at once, or a restored founder would take it for a recruit.
+    pub fn shown_lineage(&self) -> Option<Lineage> {
+        if self.is_founding { self.synced_lineage() } else { self.lineage() }
+    }
+
+    pub fn found_archive(&mut self) {
+        let lineage = Lineage(self.cx.rng.u64(..));
+        self.set_lineage(lineage);
+        self.is_founding = true;
+    }
+
+    fn set_lineage(&mut self, lineage: Lineage) {
         self.disk.set_meta(Meta::Lineage, &lineage);
         self.lineage = Some((lineage, self.disk.full_barrier()));
     }

@@ -265,7 +265,7 @@ impl Node {
 
     pub fn poll_transmits(&mut self) -> Vec<Transmit> {
         // After a failed read, whatever was prepared may rest on a row that only seemed missing.
-        let (lineage, is_sound) = (self.local.synced_lineage(), self.local.disk.fault().is_none());
+        let (lineage, is_sound) = (self.local.shown_lineage(), self.local.disk.fault().is_none());
         let transmit = |((to, bulk), messages)| Transmit { to, bulk, packet: Packet { lineage, messages } };
         self.local.cx.outbox.drain().filter(|_| is_sound).map(transmit).collect()
     }

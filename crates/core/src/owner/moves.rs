@@ -12,7 +12,7 @@ use crate::local::Local;
 use crate::member;
 use crate::message::{ToMember, ToSteward};
 use crate::overlay::Neighbourhood;
-use crate::peer::{Intake, Lineage, Peer};
+use crate::peer::{Intake, Peer};
 use crate::roster::{Roster, RosterInfo, hosts_min, majority};
 use crate::time::{Time, ms, secs};
 
@@ -229,8 +229,7 @@ impl Claim {
             Some(seats) if local.lineage().is_none() && seats.len() < hosts_min(replicas) => {}
             Some(mut seats) => {
                 if local.lineage().is_none() {
-                    let lineage = Lineage(local.cx.rng.u64(..));
-                    local.set_lineage(lineage);
+                    local.found_archive();
                 }
                 seats.sort_by_key(|seat| self.span.first.distance_to(seat.id()));
                 let next = RosterInfo { anchor, serving: may_serve, ..self.draw_up(local, seats) };
