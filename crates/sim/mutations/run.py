@@ -18,6 +18,10 @@ ROOT = HERE.parents[2]
 CORE = Path("crates/core/src")
 
 
+class Broken(Exception):
+    """The simulator did not build or did not finish, which says nothing about the clause."""
+
+
 @dataclass(frozen=True)
 class Clause:
     name: str
@@ -90,6 +94,9 @@ def main() -> int:
         try:
             path.write_text(mutant)
             return first_failure(tree, args.seeds, args.threads)
+        except Broken as error:
+            print(f"{clause.name} was not tried: {error}", file=sys.stderr)
+            return None
         finally:
             path.write_text(intact)
             trees.put(tree)
@@ -108,7 +115,7 @@ def main() -> int:
         print("| clause | rule | seeds until caught | by |\n| --- | --- | --- | --- |")
         for clause, failure in zip(clauses, pool.map(try_mutant, clauses, mutants), strict=True):
             missed += failure is None
-            result = f"{failure[0] + 1:,} | {failure[1]}" if failure else f"not in {args.seeds:,} |"
+            result = f"{failure[0] + 1:,} | {failure[1]}" if failure else "not caught |"
             print(f"| `{clause.name}` | {clause.rule} | {result} |", flush=True)
     return 1 if missed else 0
 

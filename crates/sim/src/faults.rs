@@ -287,7 +287,7 @@ impl<'a> Faults<'a> {
         let (m, rows) = match kind {
             FaultKind::OldDisk if self.backups.is_empty() => return,
             FaultKind::OldDisk => pick(&mut world.rng, &self.backups),
-            FaultKind::FirstDay => (0, self.ring.first_day.clone()),
+            FaultKind::FirstDay => (0, Rows::new()),
             FaultKind::Wipe if world.rng.bool() => (m, world.machines[m].disk.salvage()),
             _ => (m, Rows::new()),
         };
@@ -315,12 +315,7 @@ impl<'a> Faults<'a> {
                     self.add_cut(cut);
                 }
             }
-            FaultKind::FirstDay => {
-                world.replace_disk(m, rows);
-                // The founder never had an invitation to name its archive.
-                let config = ringkeep_core::Config { lineage: None, ..world.config(m) };
-                world.start_with(m, config);
-            }
+            FaultKind::FirstDay => self.ring.restore_founder(),
             _ => {
                 world.replace_disk(m, rows);
                 self.later(Undo::Stop(m));

@@ -1,6 +1,6 @@
 //! A world with clients in it. Scripts and random runs both drive this, and every answer is checked.
 
-use ringkeep_core::{Answer, Id, Request};
+use ringkeep_core::{Answer, Config, Id, Request};
 use rustc_hash::FxHashMap;
 
 use crate::clients::{Clients, Workload};
@@ -16,7 +16,7 @@ pub struct Ring {
     pub workload: Option<Workload>,
     pub(crate) clients: Clients,
     /// The disk that machine 0 was founded with.
-    pub(crate) first_day: Rows,
+    first_day: Rows,
     pub(crate) hosts: usize,
     awaited: FxHashMap<u64, Option<Answer>>,
     next_burst: Micros,
@@ -55,6 +55,13 @@ impl Ring {
     pub fn join(&mut self) -> usize {
         let id = Id(self.world.rng.u128(..));
         self.join_at(id, self.hosts)
+    }
+
+    /// Restarts machine 0 from the disk that it was founded with. It has no invitation to name its archive.
+    pub fn restore_founder(&mut self) {
+        self.world.replace_disk(0, self.first_day.clone());
+        let config = Config { lineage: None, ..self.world.config(0) };
+        self.world.start_with(0, config);
     }
 
     /// Gives a node the address of another, as an invitation would.
