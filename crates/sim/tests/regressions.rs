@@ -1,0 +1,96 @@
+//! Bugs that random seeds found. A seed's story changes with the code, so each is told here as a script.
+//! Those that hang on a race run under several seeds.
+
+use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings};
+
+#[test]
+fn a_roster_short_of_its_count_replaces_a_dead_member_before_it_grows() -> Checked {
+    let mut ring = Ring::formed(1, Settings { replicas: 7, ..Settings::default() }, 0..3)?;
+    ring.fill(20)?;
+    ring.world.destroy(1);
+    ring.join();
+    ring.finish()
+}
+
+#[test]
+fn a_write_that_meets_several_newcomers_in_turn_looks_its_key_up_again() -> Checked {
+    for seed in 0..100 {
+        let settings = Settings { replicas: 1, latency: Latency::Flat(80 * MS), ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..6)?;
+        ring.start_clients(40);
+        ring.forbid_failures(true);
+        for _ in 0..12 {
+            ring.join();
+            ring.run_for(100 * MS)?;
+        }
+        ring.run_for(SECOND)?;
+        ring.read_back()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn news_of_a_power_cut_does_not_circle_among_nodes_that_have_no_table_yet() -> Checked {
+    for seed in 0..20 {
+        let settings = Settings { table_capacity: 100, datagram_len: Some(1), ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..4)?;
+        ring.run_for(2 * SECOND)?;
+        (0..4).for_each(|m| ring.world.crash(m));
+        (0..4).for_each(|m| ring.world.start(m));
+        let before = ring.world.totals().packets;
+        ring.run_for(10 * SECOND)?;
+        assert!(ring.world.totals().packets - before < 10_000);
+        ring.settle()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_that_restarts_just_after_joining_remembers_the_ring() -> Checked {
+    for seed in 0..40 {
+        let latency = Latency::Flat(100);
+        let settings = Settings { replicas: 1, table_capacity: 100, latency, ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..12)?;
+        let newcomer = ring.join();
+        ring.run_for((1 + seed % 8) * MS)?;
+        ring.world.shut_down(newcomer);
+        ring.run_for(2 * SECOND)?;
+        ring.stop_faults();
+        ring.settle()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn ranges_at_rest_grow_when_the_replica_count_is_raised() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..12)?;
+    ring.fill(20)?;
+    ring.run_for(10 * SECOND)?;
+    ring.world.settings.replicas = 7;
+    ring.running().into_iter().for_each(|m| ring.world.tell_replicas(m));
+    ring.finish()
+}
+
+#[test]
+fn a_lone_node_keeps_one_settled_range() -> Checked {
+    let mut ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, [0])?;
+    ring.start_clients(20);
+    ring.forbid_failures(true);
+    ring.run_for(10 * SECOND)?;
+    ring.finish()?;
+    let changes = ring.world.totals().roster_changes;
+    ring.run_for(10 * SECOND)?;
+    assert_eq!(ring.world.totals().roster_changes, changes);
+    Ok(())
+}
+
+#[test]
+fn a_node_that_has_left_takes_no_request_before_its_driver_stops_it() -> Checked {
+    let mut ring = Ring::formed(1, Settings { gather: 3 * MS, ..Settings::default() }, 0..4)?;
+    ring.world.leave(3);
+    while ring.world.machines[3].is_running() {
+        assert!(!ring.world.machines[3].is_ready() && ring.world.now < 60 * SECOND);
+        ring.run_for(10)?;
+    }
+    ring.finish()
+}
