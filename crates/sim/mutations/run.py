@@ -101,7 +101,7 @@ def main() -> int:
             path.write_text(intact)
             trees.put(tree)
 
-    missed = 0
+    missed, wanted = 0, args.seeds
     with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(args.jobs) as pool:
         original = Path(scratch, "original")
         shutil.copytree(ROOT / "crates", original / "crates")
@@ -109,7 +109,8 @@ def main() -> int:
             shutil.copy(ROOT / name, original)
         # A seed that fails anyway would pass for a catch.
         if failure := first_failure(original, args.seeds, args.threads and args.threads * args.jobs):
-            sys.exit(f"the intact core fails seed {failure[0]}: {failure[1]}")
+            print(f"The intact core fails seed {failure[0]}, so only those below it are tried: {failure[1]}")
+            args.seeds = failure[0]
         for job in range(args.jobs):
             trees.put(shutil.copytree(original, Path(scratch, str(job))))
         print("| clause | rule | seeds until caught | by |\n| --- | --- | --- | --- |")
@@ -117,7 +118,7 @@ def main() -> int:
             missed += failure is None
             result = f"{failure[0] + 1:,} | {failure[1]}" if failure else "not caught |"
             print(f"| `{clause.name}` | {clause.rule} | {result} |", flush=True)
-    return 1 if missed else 0
+    return 1 if missed or args.seeds < wanted else 0
 
 
 if __name__ == "__main__":

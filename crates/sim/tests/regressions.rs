@@ -1,7 +1,8 @@
 //! Bugs that random seeds found. A seed's story changes with the code, so each is told here as a script.
 //! Those that hang on a race run under several seeds.
 
-use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings};
+use ringkeep_core::Id;
+use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings};
 
 #[test]
 fn a_roster_short_of_its_count_replaces_a_dead_member_before_it_grows() -> Checked {
@@ -92,5 +93,22 @@ fn a_node_that_has_left_takes_no_request_before_its_driver_stops_it() -> Checked
         assert!(!ring.world.machines[3].is_ready() && ring.world.now < 60 * SECOND);
         ring.run_for(10)?;
     }
+    ring.finish()
+}
+
+#[test]
+fn newcomers_with_slow_disks_do_not_help_a_first_day_founder_to_a_second_archive() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
+    ring.fill(10)?;
+    ring.world.cuts.push(Cut::Apart(vec![1, 2]));
+    ring.restore_founder();
+    ring.run_for(5 * SECOND)?;
+    for host in 3..6 {
+        let newcomer = ring.world.add(Id(host << 100), host as usize);
+        ring.world.machines[newcomer].stalled_until = ring.world.now + 2 * SECOND;
+        ring.world.start(newcomer);
+        ring.world.offer_seed(newcomer, 0);
+    }
+    ring.run_for(5 * SECOND)?;
     ring.finish()
 }
