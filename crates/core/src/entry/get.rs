@@ -141,7 +141,7 @@ impl Get {
         let (me, links) = (local.cx.me.id(), &local.cx.links);
         let is_near =
             self.search.nodes.iter().all(|node| node.contact.id() == me || links.is_near(node.contact.id()));
-        let count = majority(self.search.nodes.len());
+        let count = if is_near { majority(self.search.nodes.len()) } else { self.search.nodes.len() };
         let spread = self.id.0 as u32;
         self.search.nodes.sort_by_cached_key(|node| {
             let id = node.contact.id();
