@@ -135,7 +135,7 @@ impl Requests {
         let (record, written) = apply(command, client, local.disk.cell(id).record);
         let entry = client.sender.contact;
         // Receipts save half a round trip, which is not worth their cost on one network.
-        let wants_receipts = is_unique && written.previous.is_none() && local.cx.me.contact == entry;
+        let wants_receipts = is_unique && written.previous.is_none() && !local.cx.links.is_near(entry.id());
         let receipt =
             wants_receipts.then(|| ReceiptOrder { entry, serial: client.serial, written: written.clone() });
         let order = claim.order(claim.span, local.cx.next_serial());
