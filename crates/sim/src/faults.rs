@@ -173,11 +173,6 @@ impl<'a> Faults<'a> {
         row
     }
 
-    fn has_twin(&self, m: usize) -> bool {
-        let id = self.ring.world.machines[m].id();
-        self.ring.world.select(|other| other.id() == id && other.fate == Fate::Present).len() > 1
-    }
-
     fn crash(&mut self, m: usize) {
         self.ring.world.crash(m);
         self.later(Undo::Stop(m));
@@ -253,7 +248,7 @@ impl<'a> Faults<'a> {
         for m in self.row_from(first).into_iter().take(count) {
             let id = self.ring.world.machines[m].id();
             let stays = |other: &Machine| other.is_staying() && other.is_ready() && other.id() != id;
-            if self.ring.count_hosts(stays) >= self.ring.hosts_needed() && !self.has_twin(m) {
+            if self.ring.count_hosts(stays) >= self.ring.hosts_needed() && !self.ring.world.has_twin(m) {
                 self.may_be_strangers |= !self.plan.is_graceful();
                 self.ring.world.leave(m);
             }
@@ -292,7 +287,7 @@ impl<'a> Faults<'a> {
             _ => (m, Rows::new()),
         };
         let host = world.machines[m].host;
-        if !world.machines[m].is_staying() || self.has_twin(m) {
+        if !world.machines[m].is_staying() || self.ring.world.has_twin(m) {
             return;
         }
         let world = &mut self.ring.world;

@@ -72,14 +72,11 @@ impl Ring {
         Ok(())
     }
 
+    /// The seed has no twin, since one of a pair is about to stop.
     fn introduce_all(&mut self) {
         let seeds = self.world.select(Machine::is_staying);
-        for m in self.present() {
-            // A copy of a node's own folder is no seed for it.
-            let is_other = |&&seed: &&usize| self.world.machines[seed].id() != self.world.machines[m].id();
-            if let Some(&seed) = seeds.iter().find(is_other) {
-                self.world.offer_seed(m, seed);
-            }
+        if let Some(seed) = seeds.into_iter().find(|&seed| !self.world.has_twin(seed)) {
+            self.present().into_iter().filter(|&m| m != seed).for_each(|m| self.world.offer_seed(m, seed));
         }
     }
 

@@ -224,13 +224,13 @@ impl World {
     fn take_stop(&mut self, m: usize, stop: Stop) {
         let id = self.machines[m].id();
         trace!(self, "{id:?} STOP {stop}");
-        let copies = self.select(|other| other.id() == id && other.fate == Fate::Present).len();
+        let has_twin = self.has_twin(m);
         let machine = &mut self.machines[m];
         let process = machine.process.as_ref().expect("only a running node stops");
         match stop {
             Stop::Left if process.leaving => machine.fate = Fate::Left,
             Stop::ShutDown if process.shutting_down => {}
-            Stop::Duplicate(_) if copies > 1 => machine.fate = Fate::Duplicate,
+            Stop::Duplicate(_) if has_twin => machine.fate = Fate::Duplicate,
             Stop::Disk(_) if machine.disk.is_damaged() => {
                 self.crash(m);
                 self.replace_disk(m, self.machines[m].disk.salvage());

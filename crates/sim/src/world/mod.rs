@@ -133,6 +133,11 @@ impl World {
         (0..self.machines.len()).filter(|&m| test(&self.machines[m])).collect()
     }
 
+    /// Whether a copy of its folder is about.
+    pub fn has_twin(&self, m: usize) -> bool {
+        self.select(|other| other.id() == self.machines[m].id() && other.fate == Fate::Present).len() > 1
+    }
+
     pub fn new_address(&mut self) -> SocketAddr {
         self.addresses_drawn += 1;
         draw_address(&mut self.rng, self.addresses_drawn * self.shards + self.shard)
