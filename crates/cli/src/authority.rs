@@ -33,9 +33,18 @@ impl Signer {
         Ok(Signer { authority: load_authority(&args.data)?, client: Client::new(&args.connect)? })
     }
 
+    async fn notices(&self) -> anyhow::Result<Vec<Notice>> {
+        Ok(self.client.send(&Request::get("/v1/notices")).await?.json()?)
+    }
+
+    /// Whether the key founded the ring, or was added to it.
+    async fn knows(&self, id: AuthorityId) -> anyhow::Result<bool> {
+        let is_added = |notice: &Notice| notice.decree() == Some(Decree::AddAuthority(id));
+        Ok(id == self.authority.ring().founder() || self.notices().await?.iter().any(is_added))
+    }
+
     pub async fn decree(&self, decree: Decree) -> anyhow::Result<()> {
-        let known: Vec<Notice> = self.client.send(&Request::get("/v1/notices")).await?.json()?;
-        let notice = serde_json::to_vec(&self.authority.sign_decree(decree, &known))?;
+        let notice = serde_json::to_vec(&self.authority.sign_decree(decree, &self.notices().await?))?;
         self.client.send(&Request::post("/v1/announce", &Order { order: Blob(notice.into()) })).await?;
         Ok(())
     }
@@ -124,6 +133,10 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
                 id != signer.authority.id(),
                 "a key cannot retire itself, or the ring might be left with none; \
                  make another with `ringkeep authority add`, and pass its folder as --data"
+            );
+            ensure!(
+                signer.knows(id).await?,
+                "{id} is no key of this ring; `ringkeep authority id` prints a key's ID"
             );
             signer.decree(Decree::RetireAuthority(id)).await?;
             say!("The ring no longer trusts key {id}.");

@@ -7,9 +7,12 @@ use std::path::PathBuf;
 use ringkeep_api::json::Blob;
 use ringkeep_node::Folder;
 
+use crate::process::say;
+
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Example, with the node stopped:
   ringkeep set-aside --data ./node > set-aside.jsonl
+  ringkeep set-aside --data ./node --discard       # once that file is safe
 
 These are the node's records of ranges that `ringkeep recover` rebuilt while it was away. They may be newer
 or older than the ring's, so compare before you `ringkeep import` any.")]
@@ -17,6 +20,9 @@ pub struct Args {
     /// The data folder of a node that is not running
     #[arg(long, env = "RINGKEEP_DATA", value_name = "DIR")]
     data: PathBuf,
+    /// Delete the records instead, which clears the warning in `ringkeep status`
+    #[arg(long)]
+    discard: bool,
 }
 
 #[derive(serde::Serialize)]
@@ -26,8 +32,13 @@ struct Line {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
+    let folder = Folder::open(&args.data)?;
+    if args.discard {
+        say!("Deleted {} set-aside records.", folder.discard_set_aside()?);
+        return Ok(());
+    }
     let (mut out, mut written) = (BufWriter::new(io::stdout().lock()), Ok(()));
-    let read = Folder::open(&args.data)?.read_set_aside(|record| {
+    let read = folder.read_set_aside(|record| {
         let line = Line { key: Blob(record.key), value: Blob(record.value) };
         written =
             serde_json::to_writer(&mut out, &line).map_err(io::Error::from).and_then(|()| writeln!(out));

@@ -17,6 +17,7 @@ mod words;
 use std::io;
 use std::process::ExitCode;
 
+pub use check::walk;
 pub use http::{Client, ConnectOptions, HttpError, Reply, Request};
 pub use input::{Format, InputOptions, Pair, Parsed, Reader};
 

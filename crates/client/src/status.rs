@@ -38,8 +38,10 @@ pub fn holdings<'a>(ranges: impl IntoIterator<Item = &'a Range>) -> String {
 }
 
 fn describe(status: &Status) -> Vec<String> {
+    let is_gateway = status.process.as_ref().is_some_and(|process| process.gateway);
     let state = match (status.leaving, status.ready) {
         (true, _) => "is leaving the ring",
+        (false, true) if is_gateway => "is a gateway and takes requests",
         (false, true) => "is in the ring and takes requests",
         (false, false) => "takes no requests yet",
     };
@@ -59,7 +61,7 @@ fn describe(status: &Status) -> Vec<String> {
     ] {
         let ranges: Vec<&Range> = status.ranges.iter().filter(|range| range.phase == phase).collect();
         if !ranges.is_empty() {
-            lines.push(format!("{activity}: {}. This needs no help.", holdings(ranges)));
+            lines.push(format!("{activity}: {}.", holdings(ranges)));
         }
     }
     if status.problems.is_empty() {

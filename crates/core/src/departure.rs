@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::event::Stop;
 use crate::local::Local;
 use crate::owner::Owner;
-use crate::peer::{Intake, place};
+use crate::peer::place;
 use crate::roster::hosts_min;
 use crate::routes::ROUTE_LIFE;
 use crate::time::{Time, ms, secs};
@@ -32,7 +32,7 @@ impl Departure {
     pub fn leave(local: &Local) -> Result<Departure, CannotLeave> {
         let hosts_needed = hosts_min(local.cx.config.replicas);
         let others = place(&local.overlay.successors(), hosts_needed, |peer| {
-            peer.intake != Intake::Closed && !local.is_me(peer)
+            !peer.intake.is_closed() && !local.is_me(peer)
         });
         let is_needed = others.len() < hosts_needed && local.disk.slots.holds_any();
         if is_needed { Err(CannotLeave { hosts_needed }) } else { Ok(Departure::Leaving) }

@@ -45,6 +45,7 @@ pub use request::{
     Answer, Change, Condition, Failure, KEY_LEN_MAX, Located, Page, Record, Request, Response, Ticket,
     VALUE_LEN_MAX, Version, Write, Written,
 };
+pub use roster::hosts_min;
 pub use status::{Counters, RangePhase, RangeStatus, Status};
 pub use store::{Batch, Row, Store, StoreError, Table};
 pub use time::Time;

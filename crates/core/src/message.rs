@@ -195,6 +195,8 @@ pub enum Outcome {
     #[n(2)] Refused(#[n(0)] Option<Route>),
     /// This node can't tell, and never will.
     #[n(3)] Lost,
+    /// Refused, and no other node would take it either: a member is at its disk cap.
+    #[n(4)] NoRoom,
 }
 
 /// One key's new state. The order's span is the claim, which the owner has found unsealed.

@@ -360,8 +360,8 @@ impl Node {
         let local = &mut self.local;
         let is_leaving = self.departure.as_ref().map(Departure::is_leave);
         self.owner.is_resigning = self.is_disk_stalled || is_leaving == Some(false);
-        let intake =
-            if self.is_disk_stalled || is_leaving == Some(true) { Intake::Closed } else { self.intake };
+        let is_closing = self.is_disk_stalled || is_leaving == Some(true);
+        let intake = if is_closing { self.intake.max(Intake::Closed) } else { self.intake };
         let addr = local.cx.me.contact.addr;
         if intake != local.cx.me.intake {
             local.overlay.republish(&mut local.cx, addr, intake);

@@ -72,8 +72,8 @@ impl Sender {
     }
 }
 
-/// Whether a node takes ranges.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
+/// Whether a node takes ranges, from the most willing to the least.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 #[cbor(index_only)]
 pub enum Intake {
     #[default]
@@ -85,6 +85,15 @@ pub enum Intake {
     /// Wants none: it is leaving, or its disk is in trouble.
     #[n(2)]
     Closed,
+    /// Closed, and at its disk cap. A range that can't do without it takes no puts.
+    #[n(3)]
+    Spent,
+}
+
+impl Intake {
+    pub fn is_closed(self) -> bool {
+        self >= Intake::Closed
+    }
 }
 
 /// What a node says about itself.

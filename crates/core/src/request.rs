@@ -196,6 +196,10 @@ pub enum Failure {
         "too few of the key's replicas answered in time; try again, and if it lasts run `ringkeep check`"
     )]
     Unavailable,
+    #[error(
+        "a node that holds this key is at its disk cap, and no other has room; add a node, or raise --max-disk"
+    )]
+    NoRoom,
     #[error("this node is stopping; use another node")]
     Stopping,
     #[error(

@@ -7,16 +7,17 @@ use std::ops::ControlFlow;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use ringkeep_core::{Lineage, Record, Span, Store, StoreError, Table, decode_set_aside};
+use ringkeep_core::{Lineage, Record, Row, Span, Store, StoreError, Table, decode_set_aside};
 use ringkeep_net::{Authority, Identity};
 use serde::{Deserialize, Serialize};
 
 use crate::error::Error;
-use crate::storage::Engine;
+use crate::storage::{self, Engine};
 
 const FORMAT: u32 = 1;
 const STATE_FILE: &str = "state.json";
 const STATE_DRAFT: &str = "state.json.new";
+const REMOVALS_A_BATCH: usize = 10_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -111,6 +112,23 @@ impl Folder {
             })
         })?;
         decoded
+    }
+
+    /// Deletes those records, and counts them.
+    pub fn discard_set_aside(&self) -> Result<usize, StoreError> {
+        if !self.store_path().exists() {
+            return Ok(0);
+        }
+        let (engine, mut writer) = storage::open(&self.store_path(), false)?;
+        let mut rows = Vec::new();
+        engine.scan(Table::SetAside, Span::ALL, &mut |id, _| {
+            rows.push(Row { table: Table::SetAside, id });
+            ControlFlow::Continue(())
+        })?;
+        for batch in rows.chunks(REMOVALS_A_BATCH) {
+            writer.commit(batch.iter().map(|row| (row, &None)))?;
+        }
+        Ok(rows.len())
     }
 
     pub(crate) fn path(&self) -> &Path {

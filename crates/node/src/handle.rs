@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use ringkeep_core::{Answer, CannotLeave, Failure, Peer, Request, Span};
+use ringkeep_core::{Answer, CannotLeave, Failure, Id, Peer, Request, Span};
 use ringkeep_net::Notice;
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot};
@@ -26,6 +26,7 @@ pub enum Command {
     /// Checks the authority's signature on an order to recover a span.
     CheckRecovery(Span, Vec<u8>, oneshot::Sender<Result<(), OrderError>>),
     Notices(oneshot::Sender<Vec<Notice>>),
+    RevokedNodes(oneshot::Sender<Vec<Id>>),
     /// A notice that the authority signed, as JSON, to apply and pass on.
     Announce(Vec<u8>, oneshot::Sender<Result<(), OrderError>>),
 }
@@ -78,7 +79,7 @@ impl Command {
             Command::CheckRecovery(.., reply) | Command::Announce(_, reply) => {
                 drop(reply.send(Err(failure.into())));
             }
-            Command::KnownPeers(_) | Command::Leave(_) | Command::Notices(_) => {}
+            Command::KnownPeers(_) | Command::Leave(_) | Command::Notices(_) | Command::RevokedNodes(_) => {}
         }
     }
 }
@@ -144,6 +145,11 @@ impl Handle {
     /// The authority's notices that have reached this node.
     pub async fn notices(&self) -> Result<Vec<Notice>, Failure> {
         self.ask(Command::Notices, LOCAL_DEADLINE).await.ok_or(Failure::Unavailable)
+    }
+
+    /// This node and those that it has met, as far as a notice tells them to leave.
+    pub async fn revoked_nodes(&self) -> Result<Vec<Id>, Failure> {
+        self.ask(Command::RevokedNodes, self.deadline).await.ok_or(Failure::Unavailable)
     }
 
     /// Applies a notice that the authority signed, such as a revocation, and spreads it through the ring.

@@ -32,6 +32,8 @@ impl<'a> Replica<'a> {
 struct Judge<'a> {
     walk: &'a Walk,
     check: Check,
+    /// The IDs that have no quorum.
+    lost: RangeInclusiveSet<Id>,
 }
 
 pub(super) fn judge(walk: &Walk) -> Check {
@@ -49,10 +51,13 @@ pub(super) fn judge(walk: &Walk) -> Check {
         hosts: ring.iter().map(|peer| &peer.host).collect::<HashSet<_>>().len() as u64,
         replicas: walk.seen.values().map(|seen| seen.status.replicas).max().unwrap_or(0),
         unreachable: json::Peer::list(silent),
+        revoked: json::Peer::list(walk.revoked.iter().filter_map(|id| walk.named.get(id))),
         ..Check::default()
     };
-    let mut judge = Judge { walk, check };
+    let mut judge = Judge { walk, check, lost: RangeInclusiveSet::new() };
     judge.find_lost(&held);
+    let lost = judge.check.no_quorum.iter().flat_map(|range| Span::of_arc(range.start.0, range.end.0));
+    judge.lost = lost.map(Span::range).collect();
     for (at, seen) in walk.seen.values().enumerate() {
         let (before, after) = (ring[(at + ring.len() - 1) % ring.len()], ring[(at + 1) % ring.len()]);
         judge.judge_node(seen, before, after);
@@ -64,6 +69,9 @@ pub(super) fn judge(walk: &Walk) -> Check {
         let holders: Vec<_> = replicas.iter().map(Replica::node).collect();
         let detail = format!("is not the range of any one live node, but is held by {}", names(&holders));
         judge.report(FindingKind::StrayCopy, Some(bounds), detail, &holders);
+        if judge.is_lost(bounds) {
+            judge.count_records(&replicas);
+        }
     }
     let mut check = judge.check;
     check.problems.sort_by_key(|found| found.kind);
@@ -73,7 +81,15 @@ pub(super) fn judge(walk: &Walk) -> Check {
 }
 
 impl Judge<'_> {
+    fn is_lost(&self, (start, end): Bounds) -> bool {
+        Span::of_arc(start, end).into_iter().any(|span| self.lost.overlaps(&span.range()))
+    }
+
     fn report(&mut self, kind: FindingKind, bounds: Option<Bounds>, detail: String, nodes: &[&Peer]) {
+        // A range can't move without a quorum, so where it should be is beside the point.
+        if kind != FindingKind::NoQuorum && bounds.is_some_and(|bounds| self.is_lost(bounds)) {
+            return;
+        }
         self.check.problems.push(Finding {
             kind,
             detail: match bounds {
@@ -109,6 +125,7 @@ impl Judge<'_> {
         let trouble = [
             (status.disk_stalled, "has a stalled disk"),
             (status.leaving, "is still leaving"),
+            (self.walk.revoked.contains(&me.id()), "was revoked, and has not left"),
             (!status.ready, "takes no requests"),
             (status.replicas != self.check.replicas, "has not heard that the count of replicas was raised"),
         ];
@@ -128,7 +145,7 @@ impl Judge<'_> {
         let rightful = place(clockwise, self.check.replicas.into(), |peer| match peer.intake {
             Intake::Open => true,
             Intake::Full => holds(peer),
-            Intake::Closed => false,
+            Intake::Closed | Intake::Spent => false,
         });
         let is_rightful = |peer: &Peer| rightful.iter().any(|other| other.id() == peer.id());
         let at_rest = |range: &RangeStatus| {
@@ -154,8 +171,12 @@ impl Judge<'_> {
         } else if let Some(detail) = disagreement(replicas) {
             self.report(FindingKind::OutOfStep, Some(bounds), detail, &holders);
         }
-        self.check.healthy_ranges +=
-            u64::from(!replicas.is_empty() && self.check.problems.len() == problems_before);
+        let is_sound = self.check.problems.len() == problems_before && !self.is_lost(bounds);
+        self.check.healthy_ranges += u64::from(!replicas.is_empty() && is_sound);
+        self.count_records(replicas);
+    }
+
+    fn count_records(&mut self, replicas: &[Replica]) {
         if let Some(fullest) = replicas.iter().max_by_key(|copy| copy.range.keys) {
             self.check.keys += fullest.range.keys;
             self.check.bytes += fullest.range.bytes;

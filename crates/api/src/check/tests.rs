@@ -108,9 +108,13 @@ async fn check_while(ring: Ring, live: fn(&mut Status, Duration)) -> Check {
     };
     tokio::spawn(async move {
         while let Some(command) = inbox.commands.recv().await {
-            if let Command::Call(request, reply) = command {
-                let answer = answer(request);
-                tokio::spawn(async move { reply.send(answer.await) });
+            match command {
+                Command::Call(request, reply) => {
+                    let answer = answer(request);
+                    tokio::spawn(async move { reply.send(answer.await) });
+                }
+                Command::RevokedNodes(reply) => drop(reply.send(Vec::new())),
+                _ => {}
             }
         }
     });

@@ -3,7 +3,7 @@
 //! Each answer names more nodes to ask. One chain of successor lists would take minutes on a large ring,
 //! so the walk starts from every known peer, and from lookups spread round the ring if those are few.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::time::Duration;
 
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
@@ -33,6 +33,8 @@ pub(super) struct Walk {
     /// Every node that anyone spoke of. Statuses share these, which keeps a large ring's picture small.
     pub named: HashMap<Id, Peer>,
     pub seen: BTreeMap<Id, Seen>,
+    /// The nodes that this one has met and knows to be revoked, whether or not they are still in the ring.
+    pub revoked: BTreeSet<Id>,
     to_ask: VecDeque<Id>,
 }
 
@@ -47,6 +49,7 @@ impl Walk {
             own_id: own.me.id(),
             named: HashMap::new(),
             seen: BTreeMap::new(),
+            revoked: BTreeSet::new(),
             to_ask: VecDeque::new(),
         };
         let peers = [&own.me].into_iter().chain(&own.successors).chain(&starts).chain(&known);
@@ -54,6 +57,8 @@ impl Walk {
             walk.note(&mut peer.clone());
         }
         walk.ask_all().await;
+        // Each answer came with its sender's credential.
+        walk.revoked.extend(walk.node.revoked_nodes().await?);
         Ok(walk)
     }
 

@@ -53,6 +53,7 @@ impl From<Failure> for Problem {
             Failure::TooFewHosts => (not_applied, "too_few_hosts"),
             Failure::Overloaded => (not_applied, "overloaded"),
             Failure::Unavailable => (not_applied, "unavailable"),
+            Failure::NoRoom => (not_applied, "no_room"),
             Failure::Stopping => (not_applied, "stopping"),
             Failure::OutcomeUnknown => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown"),
         };

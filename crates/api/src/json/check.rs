@@ -26,6 +26,8 @@ pub struct Check {
     pub no_quorum: Vec<LostRange>,
     /// Nodes that others spoke of, and that didn't answer.
     pub unreachable: Vec<Peer>,
+    /// Revoked nodes that are still in the ring, or in some range's roster.
+    pub revoked: Vec<Peer>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -217,6 +217,8 @@ impl From<&core::RangeStatus> for Range {
 fn problems(status: &core::Status) -> Vec<String> {
     let in_phase = |phase| status.ranges.iter().any(|range| range.phase == phase);
     let founding = in_phase(RangePhase::Founding);
+    let hosts_needed = core::hosts_min(status.replicas);
+    let open_hosts = core::place(&status.successors, hosts_needed, |peer| !peer.intake.is_closed());
     [
         (founding, "The ring takes no writes until it has three hosts. Add nodes on other hosts."),
         (
@@ -227,8 +229,11 @@ fn problems(status: &core::Status) -> Vec<String> {
             in_phase(RangePhase::NoQuorum),
             "Some ranges have no quorum. `ringkeep check` names the nodes that they wait for.",
         ),
+        (
+            status.leaving && !status.ranges.is_empty() && open_hosts.len() < hosts_needed,
+            "This node can't finish leaving, as too few other hosts take ranges. Add nodes on other hosts.",
+        ),
         (status.disk_stalled, "The disk has stopped answering. Check it."),
-        (status.me.intake == Intake::Full, "This node is full, and declines new ranges. Give it more space."),
         (status.has_set_aside, "A recovery set some of this node's records aside. Tell the ring's operator."),
     ]
     .into_iter()

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::net::{TcpListener, UdpSocket};
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Output, Stdio};
 use std::time::{Duration, Instant};
@@ -139,6 +140,22 @@ impl Place {
         self.ok(&format!("import records.jsonl {}", self.at(slot)));
         lines.sort();
         lines
+    }
+
+    /// Damages a table of a running node, and waits until the node has noticed.
+    pub fn flip_a_stored_byte(&self, index: u16) {
+        self.until("a table is written", || {
+            let tables = fs::read_dir(self.path(&format!("node{index}/store/keyspaces/1/tables"))).unwrap();
+            let mut large =
+                tables.flatten().filter(|table| table.metadata().is_ok_and(|it| it.len() > 100_000));
+            large.any(|table| {
+                File::options()
+                    .write(true)
+                    .open(table.path())
+                    .is_ok_and(|it| it.write_at(b"?", 50_000).is_ok())
+            })
+        });
+        self.until("the store is set aside", || self.path(&format!("node{index}/store.damaged")).exists());
     }
 
     pub fn records(&self, slot: u16) -> Vec<String> {

@@ -4,4 +4,6 @@ mod authority;
 mod fleets;
 mod folders;
 mod harness;
+mod recovery;
 mod restarts;
+mod space;

@@ -1,5 +1,4 @@
 use std::fs;
-use std::os::unix::fs::FileExt;
 
 use crate::harness::Place;
 
@@ -36,16 +35,7 @@ fn the_scrub_finds_a_flipped_byte_and_the_founder_repairs_itself() {
     let _ring = place.ring(3);
     let records = place.load(1, 1000);
     let before = place.status(0).unwrap();
-    place.until("a table is written", || {
-        let tables = fs::read_dir(place.path("node0/store/keyspaces/1/tables")).unwrap().flatten();
-        let mut large = tables.filter(|table| table.metadata().is_ok_and(|file| file.len() > 100_000));
-        large.any(|table| {
-            fs::File::options().write(true).open(table.path()).unwrap().write_at(b"?", 50_000).is_ok()
-        })
-    });
-    place.until("the node has a new store", || {
-        place.path("node0/store.damaged").exists() && place.status(0).is_some_and(|status| status.ready)
-    });
+    place.flip_a_stored_byte(0);
     place.settle(0..3);
     let after = place.status(0).unwrap();
     assert!(after.problems.iter().any(|problem| problem.contains("damaged")), "{:?}", after.problems);

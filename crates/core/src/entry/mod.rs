@@ -114,6 +114,9 @@ impl Entry {
     pub fn submit(&mut self, local: &mut Local, ticket: Ticket, request: Request) -> Result<(), Failure> {
         validate(&request)?;
         let needs_archive = matches!(request, Request::Get { .. } | Request::Write(_) | Request::Scan { .. });
+        if let Request::Recover(_) = request {
+            local.overlay.stand_alone_if_only_node(&mut local.cx);
+        }
         if !local.overlay.is_joined() {
             return Err(Failure::NotJoined);
         } else if needs_archive && local.lineage().is_none() {
@@ -429,6 +432,7 @@ impl Entry {
             Outcome::Written(written) => self.finish_errand(local, serial, Ok(Response::Written(written))),
             Outcome::Page(page) => self.finish_errand(local, serial, Ok(Response::Page(page))),
             Outcome::Lost => self.abandon(local, serial),
+            Outcome::NoRoom => self.finish_errand(local, serial, Err(Failure::NoRoom)),
             Outcome::Refused(route) => {
                 route.iter().for_each(|route| local.mentioned.learn(route, local.cx.now));
                 let progress = errand.handle_refusal(local, serial);

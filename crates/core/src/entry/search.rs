@@ -6,7 +6,7 @@ use crate::id::Id;
 use crate::local::Local;
 use crate::message::Route;
 use crate::overlay::Neighbourhood;
-use crate::peer::{Contact, Intake, Peer, Sender, place};
+use crate::peer::{Contact, Peer, Sender, place};
 use crate::roster::fingerprint;
 use crate::time::Time;
 
@@ -32,7 +32,7 @@ pub(super) struct Search {
 }
 
 pub(super) fn likely_members(local: &Local, around: &Neighbourhood) -> Vec<Peer> {
-    place(&around.successors, local.cx.config.replicas.into(), |peer| peer.intake != Intake::Closed)
+    place(&around.successors, local.cx.config.replicas.into(), |peer| !peer.intake.is_closed())
 }
 
 impl Search {

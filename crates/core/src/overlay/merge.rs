@@ -69,6 +69,19 @@ impl Merge {
 }
 
 impl Overlay {
+    /// The only node of a ring that has lost its store has nobody to join, so it could never be recovered.
+    pub fn stand_alone_if_only_node(&mut self, cx: &mut Context) {
+        if !self.has_joined && !self.is_gateway && cx.config.replicas == 1 && self.merge.strays.is_empty() {
+            self.has_joined = true;
+            self.list_only_self(cx);
+        }
+    }
+
+    pub(super) fn list_only_self(&mut self, cx: &Context) {
+        self.table.insert(&cx.me, cx.now);
+        (0..=u8::MAX).for_each(|shard| self.table.set_whole(shard, true));
+    }
+
     pub(super) fn greet(&mut self, cx: &mut Context, contact: Contact) {
         if contact.key != cx.me.contact.key {
             self.merge.add_stray(cx, contact);

@@ -122,8 +122,7 @@ impl Overlay {
         if !remembered.is_empty() {
             overlay.ring.settled_at = cx.now + SETTLING;
         } else if overlay.is_member() {
-            overlay.table.insert(&cx.me, cx.now);
-            (0..=u8::MAX).for_each(|shard| overlay.table.set_whole(shard, true));
+            overlay.list_only_self(cx);
         }
         overlay.assume_shared_ring(cx);
         for contact in remembered {

@@ -30,7 +30,7 @@ use crate::local::Local;
 use crate::member;
 use crate::message::{Refusal, Reply, Route, ToMember, ToOwner};
 use crate::overlay::Neighbourhood;
-use crate::peer::{Contact, Intake, Peer, Sender};
+use crate::peer::{Contact, Peer, Sender};
 use crate::roster::{Roster, RosterInfo};
 
 const WITNESSES_MAX: usize = 16;
@@ -274,7 +274,7 @@ impl Owner {
             if claim.takes_requests() && self.is_resigning {
                 let others = claim.followers.iter().map(|follower| follower.peer.clone());
                 let heirs: Vec<Peer> =
-                    others.filter(|peer| !local.is_me(peer) && peer.intake != Intake::Closed).collect();
+                    others.filter(|peer| !local.is_me(peer) && !peer.intake.is_closed()).collect();
                 claim.offer_to(local, &heirs);
             } else if claim.takes_requests()
                 && let Some(around) = claim.neighbourhood(local)

@@ -168,6 +168,13 @@ impl Claim {
         (inner != self.span && local.lineage().is_some()).then(parts)
     }
 
+    /// A closed member loses its seat in one step, so this lasts only while no other node can take its place.
+    pub fn lacks_room(&self, local: &Local) -> bool {
+        self.followers
+            .iter()
+            .any(|follower| follower.peer.intake == Intake::Spent && !follower.is_silent(local))
+    }
+
     fn assess(follower: &Follower, local: &Local) -> Member {
         let is_silent = follower.is_silent(local);
         let dead_since = local.overlay.dead_since(follower.peer.id());

@@ -30,8 +30,7 @@ impl Situation<'_> {
     /// The nodes that should hold a span that starts at `first`, in ring order. A member counts until it is
     /// lost, whatever the ring says, so neither a restart nor a poor view of the ring costs a copy.
     pub fn wanted(&self, first: Id, successors: &[Peer], is_shunned: impl Fn(&Peer) -> bool) -> Vec<Peer> {
-        let members =
-            self.members.iter().filter(|member| !member.is_lost && member.peer.intake != Intake::Closed);
+        let members = self.members.iter().filter(|member| !member.is_lost && !member.peer.intake.is_closed());
         let is_candidate =
             |peer: &&Peer| self.member(peer).is_none() && peer.intake == Intake::Open && !is_shunned(peer);
         let mut nodes: Vec<&Peer> =

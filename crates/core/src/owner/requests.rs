@@ -13,7 +13,7 @@ use crate::id::{Id, Span};
 use crate::local::Local;
 use crate::message::{Accept, Command, Outcome, ReceiptOrder, Submit, ToEntry};
 use crate::peer::Sender;
-use crate::request::{Change, Page, Record, Version, Written};
+use crate::request::{Change, Page, Record, Version, Write, Written};
 use crate::roster::{Ballot, Vote};
 use crate::time::{Time, secs};
 
@@ -102,6 +102,10 @@ impl Requests {
         match job.command {
             Command::Scan { span, limit, keys_only } if is_open && claim.is_in_step() => {
                 self.snapshot(local, claim, job.client, span, limit, keys_only);
+            }
+            Command::Write(Write { change: Change::Put(_), .. }) if is_open && claim.lacks_room(local) => {
+                self.answer(local, job.client, Outcome::NoRoom);
+                return true;
             }
             Command::Write(_) | Command::Get(_) if is_open && claim.catch_up.knows(job.id) => {
                 self.propose(local, claim, job);

@@ -7,7 +7,7 @@ use crate::links::backoff;
 use crate::local::Local;
 use crate::message::{Order, Route, ToSteward};
 use crate::owner::Electorate;
-use crate::peer::{Intake, Peer, Sender};
+use crate::peer::{Peer, Sender};
 use crate::roster::{Vote, Votes};
 use crate::time::{Time, ms, secs};
 
@@ -159,7 +159,7 @@ impl Doubt {
         let is_rival = |(seat, peer): &(u8, &Peer)| {
             local.overlay.dead_since(peer.id()).is_none() && (present.has(*seat) || peer.id() != owner)
         };
-        let is_ill_suited = self.is_hollow || local.cx.me.intake == Intake::Closed;
+        let is_ill_suited = self.is_hollow || local.cx.me.intake.is_closed();
         earlier.filter(is_rival).count() as u32 + if is_ill_suited { u32::from(roster.size()) } else { 0 }
     }
 }

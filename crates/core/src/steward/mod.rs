@@ -17,7 +17,7 @@ use crate::member;
 use crate::message::{Order, Reply, Route, ToMember, ToSteward};
 use crate::overlay::Neighbourhood;
 use crate::owner::{BEAT_INTERVAL, Electorate, Owner, recovered};
-use crate::peer::{Intake, Peer, Sender};
+use crate::peer::{Peer, Sender};
 use crate::roster::{Roster, RosterInfo};
 use crate::time::{Time, ms, secs};
 
@@ -149,7 +149,7 @@ impl Steward {
             }
             ToSteward::Handover { span, ballot } => {
                 for (piece, holding) in local.disk.slots.pieces(span) {
-                    if holding.route(piece).ballot == ballot && local.cx.me.intake != Intake::Closed {
+                    if holding.route(piece).ballot == ballot && !local.cx.me.intake.is_closed() {
                         owner.claim(local, holding.route(piece), Electorate::AnyQuorum);
                     }
                 }

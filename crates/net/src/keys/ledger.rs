@@ -40,7 +40,7 @@ impl Ledger {
             notices: Vec::new(),
             ids: FxHashSet::default(),
             decrees: FxHashSet::default(),
-            authorities: vec![AuthorityId(ring.0)],
+            authorities: vec![ring.founder()],
             retired: FxHashMap::default(),
             replicas: 0,
             digest: 0,

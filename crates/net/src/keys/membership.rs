@@ -117,6 +117,10 @@ impl Membership {
         }
     }
 
+    pub fn is_revoked(&self, node: &NodeKey, invitation: InvitationId) -> bool {
+        self.identity.ledger.is_unwanted(node.id(), invitation)
+    }
+
     /// Whether a node that says hello may come in.
     pub fn judge(
         &mut self,

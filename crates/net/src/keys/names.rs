@@ -55,3 +55,9 @@ name!(
     InvitationId,
     8
 );
+
+impl RingId {
+    pub fn founder(self) -> AuthorityId {
+        AuthorityId(self.0)
+    }
+}

@@ -19,7 +19,7 @@ use holding::{FRAGMENT_HEADER_LEN, FRAGMENTS_MAX, Fragments, Parked};
 pub use open::Output;
 pub use recent::{Recent, TICKS_A_SECOND, Tick};
 use replay::ReplayWindow;
-use ringkeep_core::{Boot, Contact, NodeKey};
+use ringkeep_core::{Boot, Contact, Id, NodeKey};
 
 use crate::crypto::{Cipher, MAC_LEN, Mac, MacKey, Purpose, Secret, prefix, random};
 use crate::keys::{InvitationId, Membership};
@@ -272,6 +272,13 @@ impl Sessions {
         let mut heard: Vec<&Inbound> = self.inbound.used_since(since).filter(is_latest).collect();
         fastrand::shuffle(&mut heard);
         heard.into_iter().map(|it| (Contact { key: it.from, addr: addr_from(it.addr) }, it.listen_port))
+    }
+
+    pub fn revoked_nodes(&self) -> Vec<Id> {
+        let met = self.pairs.used_since(0).filter_map(|pair| Some((pair.key, pair.invitation?)));
+        let nodes = met.chain([(self.me.key, self.membership.credential().invitation())]);
+        let revoked = nodes.filter(|(key, invitation)| self.membership.is_revoked(key, *invitation));
+        revoked.map(|(key, _)| key.id()).collect()
     }
 
     /// Has every peer show its credential again.

@@ -28,7 +28,7 @@ use inbox::Inbox;
 use links::Links;
 use parking_lot::Mutex;
 pub use reach::Reachability;
-use ringkeep_core::{Boot, Contact, Packet, Sender, Transmit};
+use ringkeep_core::{Boot, Contact, Id, Packet, Sender, Transmit};
 use sockets::Sockets;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -246,6 +246,11 @@ impl Transport {
     /// Puts a notice in force here, from where it spreads to every node.
     pub fn publish(&self, notice: Notice) -> Result<(), Unauthorized> {
         self.shared.learn(&mut self.shared.state.lock(), vec![notice])
+    }
+
+    /// This node and those that it has met, as far as a notice tells them to leave.
+    pub fn revoked_nodes(&self) -> Vec<Id> {
+        self.shared.state.lock().sessions.revoked_nodes()
     }
 
     pub fn notices(&self) -> Vec<Notice> {

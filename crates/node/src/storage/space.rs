@@ -66,18 +66,20 @@ impl IntakePolicy {
         };
         let is_held = self.closed_until.is_some_and(|until| now < until);
         let intake = match self.intake {
+            _ if is_past(95, 0) => Intake::Spent,
+            Intake::Spent if is_past(90, 0) => Intake::Spent,
             _ if is_past(90, 1) => Intake::Closed,
-            Intake::Closed if is_held || is_past(70, 2) => Intake::Closed,
+            Intake::Closed | Intake::Spent if is_held || is_past(70, 2) => Intake::Closed,
             _ if is_past(70, 2) => Intake::Full,
             Intake::Full if is_past(60, 3) => Intake::Full,
             _ => Intake::Open,
         };
-        if intake == Intake::Closed && self.intake != Intake::Closed {
+        if intake.is_closed() && !self.intake.is_closed() {
             let is_relapse = self.closed_until.is_some_and(|until| now < until + HOLD_MAX);
             self.hold = if is_relapse { (self.hold * 4).min(HOLD_MAX) } else { HOLD_MIN };
         }
         // The hold runs from when there is room again, since making room can take longer than the hold.
-        if intake == Intake::Closed && is_past(70, 2) {
+        if intake.is_closed() && is_past(70, 2) {
             self.closed_until = Some(now + self.hold);
         }
         self.intake = intake;
@@ -89,6 +91,7 @@ impl IntakePolicy {
             Intake::Open => return None,
             Intake::Full => "takes no new ranges",
             Intake::Closed => "is handing its ranges to others",
+            Intake::Spent => "refuses puts to the ranges that no other node has room for",
         };
         let [used, cap, free] =
             [space.used, self.cap, space.free].map(|bytes| ByteSize(bytes).display().si());
@@ -114,6 +117,13 @@ mod tests {
         let (mut policy, now) = (IntakePolicy::new(GB), Instant::now());
         let decisions = [65, 71, 69, 61, 59].map(|percent| policy.decide(now, using(percent)));
         assert_eq!(decisions, [Intake::Open, Intake::Full, Intake::Full, Intake::Full, Intake::Open]);
+    }
+
+    #[test]
+    fn a_node_at_its_cap_stops_growing_until_it_has_shed_some() {
+        let (mut policy, now) = (IntakePolicy::new(GB), Instant::now());
+        let decisions = [94, 96, 91, 89].map(|percent| policy.decide(now, using(percent)));
+        assert_eq!(decisions, [Intake::Closed, Intake::Spent, Intake::Spent, Intake::Closed]);
     }
 
     #[test]

@@ -1,0 +1,58 @@
+use ringkeep_api::json::Check;
+
+use crate::harness::Place;
+
+fn check(place: &Place) -> Option<Check> {
+    serde_json::from_slice(&place.run(&format!("check --json {}", place.at(0))).stdout).ok()
+}
+
+#[test]
+fn a_node_that_missed_a_recovery_sets_its_records_aside_until_they_are_discarded() {
+    let place = Place::founded(2);
+    let mut ring = place.ring(2);
+    let (records, at) = (place.load(0, 100), place.at(0));
+    ring.pop();
+    let _newcomer = place.node(2);
+    place.until("both ranges have lost their quorum", || {
+        check(&place).is_some_and(|check| check.nodes == 2 && check.keys == 100 && check.no_quorum.len() == 2)
+    });
+    place.fails(&format!("recover --data node0 --range 00000000..00000001 --yes {at}"), "is not among");
+
+    let lost = check(&place).unwrap().no_quorum;
+    place.ok(&format!("recover --data node0 --range {}..{} --yes {at}", lost[0].start, lost[0].end));
+    assert_eq!(check(&place).unwrap().no_quorum, lost[1..]);
+    place.ok(&format!("recover --data node0 --yes {at}"));
+    place.settle([0, 2]);
+    place.ok(&format!("delete key7 {at}"));
+
+    let mut missed = place.node(1);
+    place.settle(0..3);
+    assert_eq!(place.run(&format!("get key7 {}", place.at(1))).status.code(), Some(1));
+    assert!(place.status(1).unwrap().problems.concat().contains("aside"));
+    assert!(missed.terminate().success());
+    let set_aside = place.ok("set-aside --data node1");
+    let mut set_aside: Vec<_> = set_aside.lines().collect();
+    set_aside.sort();
+    assert_eq!(set_aside, records);
+
+    place.ok("set-aside --data node1 --discard");
+    let _missed = place.node(1);
+    place.settle(0..3);
+    assert!(!place.status(1).unwrap().problems.concat().contains("aside"));
+    assert_eq!(place.records(1).len(), 99);
+}
+
+#[test]
+fn the_only_node_of_a_ring_is_recovered_from_what_its_damaged_store_still_yields() {
+    let place = Place::founded(1);
+    let _ring = place.ring(1);
+    let records = place.load(0, 1000);
+    place.flip_a_stored_byte(0);
+    place.until("its range is lost", || check(&place).is_some_and(|check| !check.no_quorum.is_empty()));
+    assert_eq!(place.run(&format!("get key1 {}", place.at(0))).status.code(), Some(2));
+
+    place.ok(&format!("recover --data node0 --yes {}", place.at(0)));
+    place.settle([0]);
+    let salvaged = place.records(0);
+    assert!(salvaged.len() > 900 && salvaged.iter().all(|record| records.contains(record)));
+}
