@@ -3,13 +3,17 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-const POOL_BYTES: usize = 128 << 20;
+const POOL_BYTES: usize = 96 << 20;
 /// Past this, the listeners close connections that sit on memory, so that others still find some.
 const STRAINED_BYTES: usize = POOL_BYTES / 4 * 3;
+/// A borrower that asks again this soon after a refusal gets nothing past the strain. Otherwise pipelines
+/// that nobody reads would take back each byte as it was freed.
+const BACKOFF: Duration = Duration::from_millis(500);
 /// What a lease holds without drawing on the pool, so that small requests go on when it is empty.
 pub(crate) const ALLOWANCE: usize = 16 << 10;
 
@@ -24,6 +28,7 @@ struct Total {
 pub(crate) struct Debt {
     pub bytes: usize,
     pub since: Option<Instant>,
+    refused_at: Option<Instant>,
 }
 
 #[derive(Clone, Default)]
@@ -80,11 +85,14 @@ impl Lease {
         if needed == self.borrowed {
             return true;
         }
-        let relend = |lent: usize| Some(lent - self.borrowed + needed).filter(|&lent| lent <= POOL_BYTES);
+        let mut debt = self.pool.debt();
+        let is_insisting = needed > self.borrowed && debt.refused_at.is_some_and(|at| at.elapsed() < BACKOFF);
+        let lent_max = if is_insisting { STRAINED_BYTES } else { POOL_BYTES };
+        let relend = |lent: usize| Some(lent - self.borrowed + needed).filter(|&lent| lent <= lent_max);
         if self.pool.total.lent.fetch_update(Relaxed, Relaxed, relend).is_err() {
+            debt.refused_at = Some(Instant::now());
             return false;
         }
-        let mut debt = self.pool.debt();
         debt.bytes = debt.bytes - self.borrowed + needed;
         debt.since = (debt.bytes > 0).then(|| debt.since.unwrap_or_else(Instant::now));
         self.borrowed = needed;
