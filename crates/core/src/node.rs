@@ -257,9 +257,7 @@ impl Node {
                 self.owner.handle_found(&mut self.local, tag, &result);
                 self.steward.handle_found(&mut self.local, tag, &result);
             }
-            OverlayEvent::Lost(_) | OverlayEvent::NeighboursChanged => {
-                _ = self.local.wake_after(Duration::ZERO)
-            }
+            OverlayEvent::Lost | OverlayEvent::NeighboursChanged => _ = self.local.wake_after(Duration::ZERO),
         }
     }
 

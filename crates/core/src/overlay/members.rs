@@ -112,7 +112,7 @@ impl Overlay {
 
     fn supersede(&mut self, cx: &mut Context, old: &Peer, new: &Peer) {
         if old.boot != new.boot {
-            self.events.push_back(OverlayEvent::Lost(new.id()));
+            self.events.push_back(OverlayEvent::Lost);
         }
         self.probes.cancel(new.id());
         self.fingers.update(new);
@@ -134,7 +134,7 @@ impl Overlay {
             let grave = Grave { incarnation, since: cx.now, until: cx.now + GRAVE_LIFE, evidence, pings: 0 };
             self.members.graves.insert(id, grave);
         }
-        self.events.push_back(OverlayEvent::Lost(id));
+        self.events.push_back(OverlayEvent::Lost);
         self.probes.cancel(id);
         cx.links.clear_detour(id);
         self.fingers.remove(id);

@@ -65,7 +65,7 @@ pub(crate) enum OverlayEvent {
     /// The end of [`Overlay::lookup`]: the successor's own word, or `None` after a few seconds of failure.
     Found { tag: u64, result: Option<Neighbourhood>, hops: u32 },
     /// A watched node has been found dead, or has restarted.
-    Lost(Id),
+    Lost,
     /// This node's own neighbourhood has changed.
     NeighboursChanged,
 }

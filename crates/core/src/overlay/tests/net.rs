@@ -174,7 +174,7 @@ impl Net {
                 OverlayEvent::Found { tag, result, hops } => {
                     assert!(self.found.insert(tag, (result, hops, self.now)).is_none(), "one answer each");
                 }
-                OverlayEvent::Lost(_) => node.losses += 1,
+                OverlayEvent::Lost => node.losses += 1,
                 OverlayEvent::NeighboursChanged => {}
             }
         }
