@@ -308,14 +308,22 @@ impl Owner {
 
     /// Joins two claims on one node's range. If their rosters or ballots differ, both first move to one roster.
     fn merge(&mut self, local: &mut Local, first: Id) {
+        // A claim that went on to a third roster would leave its partner behind, and the three would never meet.
+        let around: Vec<&Claim> = self.claims.range(first..).take(3).map(|(_, claim)| claim).collect();
+        let before = self.claims.range(..first).next_back().map(|(_, claim)| claim);
+        let is_spoken_for = before.zip(around.first()).is_some_and(|(before, left)| before.is_joining(left))
+            || matches!(around[..], [_, right, after] if right.is_joining(after));
         let mut pair = self.claims.range_mut(first..).map(|(_, claim)| claim);
         let (Some(left), Some(right)) = (pair.next(), pair.next()) else { return };
         if !left.belongs_with(right, local.cx.now) {
             return;
         }
-        let gone = right.span;
+        let (gone, is_alike) = (right.span, (left.ballot, &left.roster) == (right.ballot, &right.roster));
+        if is_spoken_for && !is_alike {
+            return;
+        }
         self.stirred.extend([left.span.first, gone.first]);
-        if (left.ballot, &left.roster) == (right.ballot, &right.roster) {
+        if is_alike {
             *left = left.restricted(Span::new(left.span.first, gone.last));
             left.catch_up = CatchUp::done(left.span);
             left.pass_at = local.cx.now;

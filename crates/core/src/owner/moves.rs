@@ -13,7 +13,7 @@ use crate::member;
 use crate::message::{ToMember, ToSteward};
 use crate::overlay::Neighbourhood;
 use crate::peer::{Intake, Peer};
-use crate::roster::{Roster, RosterInfo, hosts_min, majority};
+use crate::roster::{Ballot, Roster, RosterInfo, hosts_min, majority};
 use crate::time::{Time, ms, secs};
 
 /// How long a dead member keeps its seat. A restart within this costs no copy.
@@ -351,6 +351,17 @@ impl Claim {
         }
         claim.bearings.neighbourhood = self.bearings.neighbourhood;
         Some(claim)
+    }
+
+    /// Whether this claim and the next are, or are about to be, under one ballot, so that they need only join.
+    pub fn is_joining(&self, next: &Claim) -> bool {
+        let bound_for = |claim: &Claim| match &claim.seal {
+            Some(seal) => (seal.next.nonce, Ballot::first(seal.next.epoch)),
+            None => (claim.roster.nonce, claim.ballot),
+        };
+        self.span.abuts(next.span)
+            && self.span.last != self.roster.anchor
+            && bound_for(self) == bound_for(next)
     }
 
     /// Whether this claim and the next are parts of one node's range, with nothing else left to do.
