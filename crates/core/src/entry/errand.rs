@@ -12,7 +12,7 @@ use crate::links::{Links, backoff};
 use crate::local::Local;
 use crate::message::{Command, Read, Report, Route, Submit, ToMember, ToOwner};
 use crate::overlay::Neighbourhood;
-use crate::peer::{Boot, Peer, Sender};
+use crate::peer::{Boot, Contact, Peer, Sender};
 use crate::roster::{Vote, Votes};
 use crate::time::{Time, ms, secs};
 
@@ -30,7 +30,7 @@ pub(super) struct Errand {
     search: Search,
     pub attempt: Option<Attempt>,
     /// The run that has last answered in person, or been named by a lookup.
-    vouched: Option<(Id, Boot)>,
+    vouched: Option<Sender>,
     /// The run that refused the last attempt. It is not asked again before the next round.
     refuser: Option<Id>,
     rounds: u32,
@@ -53,16 +53,26 @@ pub(super) struct Attempt {
 pub(super) struct Target {
     peer: Peer,
     boot: Boot,
+    /// Where that run was last known to be. The record may be another run's, or from before a move.
+    contact: Contact,
 }
 
 impl Target {
     fn of(peer: &Peer) -> Target {
-        Target { peer: peer.clone(), boot: peer.boot }
+        Target { peer: peer.clone(), boot: peer.boot, contact: peer.contact }
     }
 
     fn owner_of(local: &Local, route: &Route) -> Target {
         let (seat, boot) = route.roster.owner(route.ballot);
-        Target { peer: local.latest(seat), boot }
+        let latest = local.latest(seat);
+        Target { boot, ..Target::of(if latest.boot != boot && seat.boot == boot { seat } else { &latest }) }
+    }
+
+    /// The run's own word on where it is outweighs any record.
+    fn follow(&mut self, sender: &Sender) {
+        if self.is(sender) && self.boot == sender.boot {
+            self.contact = sender.contact;
+        }
     }
 
     pub fn is(&self, sender: &Sender) -> bool {
@@ -112,7 +122,7 @@ impl Errand {
             false
         } else if local.is_me(&target.peer) {
             target.boot == local.cx.me.boot
-        } else if self.vouched == Some((id, target.boot)) {
+        } else if self.vouched.is_some_and(|run| (run.id(), run.boot) == (id, target.boot)) {
             true
         } else if listed == Some(false)
             || links.is_unresponsive(id, now)
@@ -158,7 +168,8 @@ impl Errand {
         }
     }
 
-    pub fn send(&mut self, local: &mut Local, owner: Target, serial: u64, open_from: u64) {
+    pub fn send(&mut self, local: &mut Local, mut owner: Target, serial: u64, open_from: u64) {
+        self.vouched.iter().for_each(|run| owner.follow(run));
         let now = local.cx.now;
         let receipts = Votes::default();
         self.attempt = Some(Attempt {
@@ -177,7 +188,7 @@ impl Errand {
     fn submit(&mut self, local: &mut Local, serial: u64, open_from: u64) {
         let Some(attempt) = &mut self.attempt else { return };
         attempt.resent_at = local.cx.now;
-        let Target { peer, boot } = &attempt.owner;
+        let Target { peer, boot, contact } = &attempt.owner;
         let submit = ToOwner::Submit(Submit {
             serial,
             open_from,
@@ -187,9 +198,9 @@ impl Errand {
         if self.rounds > 0
             && let Some(relay) = self.search.relay(local, peer.id()).filter(|_| !local.is_me(peer))
         {
-            local.cx.send_via(&relay, &peer.contact, submit.clone());
+            local.cx.send_via(&relay, contact, submit.clone());
         }
-        local.cx.send(&peer.contact, submit);
+        local.cx.send(contact, submit);
         let timeout = local.cx.links.timeout(peer.id()).max(local.cx.links.stranger_timeout());
         let transfer = Links::transfer_time(self.command.len()) * u32::from(local.cx.config.replicas);
         self.retry_at =
@@ -220,7 +231,7 @@ impl Errand {
             if let Some(owner) = self.likely_owner(local).filter(|_| self.rounds > 0)
                 && let Some(relay) = self.search.relay(local, owner.peer.id())
             {
-                local.cx.send_via(&relay, &owner.peer.contact, self.read(tag, false));
+                local.cx.send_via(&relay, &owner.contact, self.read(tag, false));
             }
             self.rounds += 1;
         }
@@ -251,10 +262,11 @@ impl Errand {
         let likely = self.likely_owner(local);
         let Some(attempt) = &mut self.attempt else {
             if likely.is_some_and(|owner| owner.is(from)) {
-                self.vouched = Some((from.id(), from.boot));
+                self.vouched = Some(*from);
             }
             return self.choose_owner(local);
         };
+        attempt.owner.follow(from);
         attempt.is_overtaken |=
             route.is_some_and(|route| route.roster.owner(route.ballot).1 != attempt.owner.boot);
         Progress::Waiting
