@@ -41,10 +41,8 @@ impl Recovery {
         let id = self.rest.first;
         self.search.recall(local, id);
         self.search.look_up(local, tag, id);
-        for node in &self.search.nodes {
-            let read = Read { tag, id, assumed: 0, len_max: 0, owner_silent: true, have: None };
-            local.cx.send(&node.contact, ToMember::Read(read));
-        }
+        self.search.nodes.iter_mut().for_each(|node| node.is_awaited = false);
+        self.ask_the_rest(local, tag);
         let waited = local.cx.now - self.began;
         let holder = self
             .holders
@@ -59,8 +57,18 @@ impl Recovery {
         }
     }
 
+    /// Asks each node that this round has yet to ask.
+    fn ask_the_rest(&mut self, local: &mut Local, tag: u64) {
+        let read = Read { tag, id: self.rest.first, assumed: 0, len_max: 0, owner_silent: true, have: None };
+        for node in self.search.nodes.iter_mut().filter(|node| !node.is_awaited) {
+            node.is_awaited = true;
+            local.cx.send(&node.contact, ToMember::Read(read));
+        }
+    }
+
     /// Returns whether the whole span is done.
     fn handle_report(&mut self, local: &mut Local, from: &Sender, report: Report) -> bool {
+        let tag = report.tag;
         let Some(route) = report
             .route
             .filter(|route| route.roster.is_well_formed() && route.span.contains(self.rest.first))
@@ -68,6 +76,7 @@ impl Recovery {
             return false;
         };
         self.search.add_route(local, &route);
+        self.ask_the_rest(local, tag);
         self.holders.retain(|(holder, _)| holder.id() != from.id());
         if route.roster.seat_of(from.id()).is_none() {
             return false;
@@ -89,6 +98,8 @@ impl Recovery {
                 return true;
             }
             *self = Recovery::new(Span::new(route.span.last.next(), self.rest.last), local.cx.now);
+            // At once: a recovered range may have split into more parts than the deadline has retries.
+            self.pursue(local, tag);
         }
         false
     }
@@ -119,6 +130,7 @@ impl Inquiry {
     pub fn handle_found(
         &mut self,
         local: &mut Local,
+        tag: u64,
         found: &Option<Neighbourhood>,
         hops: u32,
     ) -> Option<Response> {
@@ -133,6 +145,7 @@ impl Inquiry {
                 recovery.search.add_found(local, found);
                 let around = found.as_ref()?;
                 recovery.search.add(around.successors.iter().map(|peer| peer.contact));
+                recovery.ask_the_rest(local, tag);
                 let successor = around.successors.first()?;
                 let span = recovery.rest.part_in(around, recovery.rest.first)?;
                 recovery.successor = Some((successor.contact, span));

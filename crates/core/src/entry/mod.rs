@@ -448,7 +448,7 @@ impl Entry {
             let progress = errand.handle_found(local, tag, found);
             self.advance_errand(local, tag, progress);
         } else if let Some((inquiry, ..)) = self.inquiries.get_mut(&tag)
-            && let Some(response) = inquiry.handle_found(local, found, hops)
+            && let Some(response) = inquiry.handle_found(local, tag, found, hops)
         {
             self.finish_inquiry(local, tag, Ok(response));
         }
