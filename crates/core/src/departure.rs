@@ -2,16 +2,23 @@
 
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
+
 use crate::event::Stop;
+use crate::id::Id;
 use crate::local::Local;
 use crate::owner::Owner;
-use crate::peer::place;
+use crate::peer::{Intake, place};
 use crate::roster::hosts_min;
 use crate::routes::ROUTE_LIFE;
 use crate::time::{Time, ms, secs};
 
 /// How long a node that is shutting down waits for others to take its claims, and then for its clients.
 const SHUTDOWN_PATIENCE: Duration = ms(1500);
+/// How long a leave waits for a seat that this node has agreed to take.
+const OFFER_LIFE: Duration = secs(20);
+const REMINDER_LIFE: Duration = secs(3);
+const OFFERS_MAX: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
@@ -19,6 +26,37 @@ const SHUTDOWN_PATIENCE: Duration = ms(1500);
 )]
 pub struct CannotLeave {
     pub hosts_needed: usize,
+}
+
+/// The seats that may be on their way to this node. A seal can't be undone, so a roster that names a node
+/// which has left starts a member short.
+#[derive(Default)]
+pub(crate) struct Offers(FxHashMap<Id, Time>);
+
+impl Offers {
+    /// A node that takes no ranges is invited only by stale news, or by a member whose seal names it.
+    pub fn note_invite(&mut self, from: Id, intake: Intake, now: Time) {
+        let life = if intake == Intake::Open { OFFER_LIFE } else { REMINDER_LIFE };
+        self.0.retain(|_, until| *until > now);
+        if self.0.len() < OFFERS_MAX {
+            let until = self.0.entry(from).or_insert(now);
+            *until = (now + life).max(*until);
+        }
+    }
+
+    pub fn note_installed(&mut self, by: Id) {
+        self.0.remove(&by);
+    }
+
+    /// A node that is cut off can't be told of a seat, so that time doesn't count.
+    fn prolong(&mut self, now: Time) {
+        let open = self.0.values_mut().filter(|until| **until > now);
+        open.for_each(|until| *until = (now + OFFER_LIFE / 2).max(*until));
+    }
+
+    fn are_open(&self, now: Time) -> bool {
+        self.0.values().any(|until| *until > now)
+    }
 }
 
 pub(crate) enum Departure {
@@ -54,8 +92,12 @@ impl Departure {
 
     /// Returns the reason to stop, once it is time.
     pub fn advance(&mut self, local: &mut Local, owner: &Owner, has_clients: bool) -> Option<Stop> {
+        if local.overlay.successors().is_empty() {
+            local.offers.prolong(local.cx.now);
+        }
+        let has_seats = local.disk.slots.holds_any() || local.offers.are_open(local.cx.now);
         match self {
-            Departure::Leaving if local.disk.slots.holds_any() => None,
+            Departure::Leaving if has_seats => None,
             Departure::Leaving => {
                 local.overlay.depart(&mut local.cx);
                 let until = local.wake_after(ROUTE_LIFE + secs(1));
@@ -66,10 +108,11 @@ impl Departure {
                 };
                 None
             }
+            // A seat has arrived since: one that was offered just before the leave, or that a wiped disk forgot.
+            // Its roster may have no quorum without this node, however long the handover takes.
+            Departure::Lingering { stop: Stop::Left, .. } if has_seats => None,
             Departure::Lingering { until, give_up_at, stop } => {
-                // A seat that was offered just before the leave may have arrived since.
-                let is_needed =
-                    has_clients || !owner.is_idle() || *stop == Stop::Left && local.disk.slots.holds_any();
+                let is_needed = has_clients || !owner.is_idle();
                 local.wake_after(ms(50));
                 (local.is_due(*until) && !is_needed || local.is_due(*give_up_at)).then(|| stop.clone())
             }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use crate::context::Context;
+use crate::departure::Offers;
 use crate::disk::{Barrier, Disk, Meta};
 use crate::event::{Event, Notice};
 use crate::heat::Heat;
-use crate::id::Id;
+use crate::id::{Id, Span};
 use crate::message::Route;
 use crate::overlay::Overlay;
 use crate::packet::Message;
@@ -24,6 +25,7 @@ pub(crate) struct Local {
     pub announced: Routes,
     pub mentioned: Routes,
     pub heat: Heat,
+    pub offers: Offers,
     /// With the batch that stores it.
     lineage: Option<(Lineage, Barrier)>,
     /// Whether this run drew the lineage, as its founder.
@@ -48,6 +50,7 @@ impl Local {
             announced: Routes::default(),
             mentioned: Routes::default(),
             heat: Heat::default(),
+            offers: Offers::default(),
             lineage,
             is_founding: false,
             withheld: Vec::new(),
@@ -57,7 +60,20 @@ impl Local {
             (None, Some(lineage)) => local.join_archive(lineage),
             (None, None) => {}
         }
+        local.outrank_own_seats(Span::ALL);
         local
+    }
+
+    /// Rises above the earlier runs that rosters name. Others would take such a seat, with its old address,
+    /// for the newer record.
+    pub fn outrank_own_seats(&mut self, span: Span) {
+        let seats = self.disk.slots.held(span).flat_map(|(_, holding)| &holding.roster.seats);
+        let rivals = seats.filter(|seat| self.is_me(seat) && seat.incarnation >= self.cx.me.incarnation);
+        if let Some(seat) =
+            rivals.max_by_key(|seat| (seat.incarnation, seat.boot != self.cx.me.boot)).cloned()
+        {
+            self.overlay.learn(&mut self.cx, &seat);
+        }
     }
 
     pub fn notify(&mut self, notice: Notice) {

@@ -17,18 +17,29 @@ use crate::peer::Contact;
 use crate::request::{Record, Version};
 use crate::roster::{Ballot, Roster, Stamp, Vote, fingerprint};
 
+/// How many full buckets of records are set aside in one step.
+const SET_ASIDE_BUCKETS: usize = 32;
+
 pub(crate) fn handle(local: &mut Local, from: &Contact, message: ToMember) {
     match message {
         ToMember::Read(request) => read(local, from, request),
         ToMember::Accept(_) | ToMember::Sweep(_) if local.disk.is_congested() => {}
         ToMember::Accept(request) => accept(local, from, *request),
         ToMember::Sweep(request) => sweep(local, from, request),
-        ToMember::Installed { span, roster } => learn_roster(local, span, &roster),
+        ToMember::Installed { span, roster } => {
+            if roster.seat_of(local.cx.me.id()).is_some() {
+                local.offers.note_installed(from.id());
+            }
+            learn_roster(local, span, &roster);
+        }
         ToMember::Prepare { order, roster } => prepare(local, from, order, &roster),
         ToMember::Fetch { order, nonce, have } => fetch(local, from, order, nonce, have),
         ToMember::Survey { order, nonce, list } => survey(local, from, order, nonce, list),
         ToMember::Retire { span, roster } => retire(local, span, &roster),
-        ToMember::Invite => local.cx.send(from, ToOwner::Volunteer(local.cx.me.clone())),
+        ToMember::Invite => {
+            local.offers.note_invite(from.id(), local.cx.me.intake, local.cx.now);
+            local.cx.send(from, ToOwner::Volunteer(local.cx.me.clone()));
+        }
     }
 }
 
@@ -315,14 +326,14 @@ pub(crate) fn learn_roster(local: &mut Local, span: Span, roster: &Roster) {
         });
     }
     for (part, slot) in local.disk.slots.parts(span) {
-        let hollow = match slot {
+        let (part, hollow) = match slot {
             Some(Slot::Fence(epoch)) if epoch >= roster.epoch => continue,
             Some(Slot::Held(old)) if old.route(part).roster.epoch >= roster.epoch => continue,
             Some(Slot::Held(old)) => {
-                set_aside_if_passed_over(local, part, &old, roster);
-                !old.is_sealed_into(roster.nonce)
+                let Some(part) = vacate(local, part, &old, roster) else { continue };
+                (part, !old.is_sealed_into(roster.nonce))
             }
-            _ => true,
+            _ => (part, true),
         };
         local.disk.slots.set(part, Slot::Held(Holding::new(roster.clone(), hollow)));
     }
@@ -335,18 +346,28 @@ fn retire(local: &mut Local, span: Span, roster: &Roster) {
     for (part, slot) in local.disk.slots.parts(span) {
         if let Some(Slot::Held(old)) = slot
             && old.roster.epoch < roster.epoch
+            && let Some(part) = vacate(local, part, &old, roster)
         {
-            set_aside_if_passed_over(local, part, &old, roster);
             local.disk.slots.set(part, Slot::Fence(roster.epoch));
         }
     }
 }
 
-/// A recovery that went ahead without this node may have lost writes that only this node has.
-fn set_aside_if_passed_over(local: &mut Local, span: Span, old: &Holding, new: &Roster) {
+/// The part of a span that may pass to a new roster now. A recovery that went ahead without this node may
+/// have lost writes that only this node has, so the records are first set aside, a batch's worth at a time.
+/// The rest stays as it was, and its roster is sent again.
+fn vacate(local: &mut Local, span: Span, old: &Holding, new: &Roster) -> Option<Span> {
     let took_part =
         old.verdict.seal.iter().chain([&old.roster]).any(|known| known.recovered_at == new.recovered_at);
-    if !took_part && let records @ 1.. = local.disk.set_aside(span) {
+    if took_part {
+        return Some(span);
+    } else if local.disk.is_congested() {
+        return None;
+    }
+    let limit = SET_ASIDE_BUCKETS * local.cx.config.bucket_records_max as usize;
+    let (span, records) = local.disk.set_aside(span, limit);
+    if records > 0 {
         local.notify(Notice::SetAside { span, records });
     }
+    Some(span)
 }

@@ -26,6 +26,7 @@ const CACHE_BUDGET: usize = 3 << 20;
 const CACHE_ENTRY_COST: usize = 200;
 /// With this much waiting for the disk, the node takes no more writes.
 const BACKLOG_MAX: usize = 32 << 20;
+const SET_ASIDE_LEN_MAX: usize = 8 << 20;
 
 /// A row of [`Table::Records`] or [`Table::SetAside`].
 #[derive(Clone, Encode, Decode)]
@@ -189,17 +190,20 @@ impl Disk {
         self.buckets.summary(&mut self.rows, span)
     }
 
-    /// Copies a span's records to where only an operator reads them, and counts them.
-    pub fn set_aside(&mut self, span: Span) -> u64 {
-        let records = self.records(span);
+    /// Copies a span's first records, up to `limit`, to where only an operator reads them. Returns the part
+    /// of the span that is done, and how many records that has.
+    pub fn set_aside(&mut self, span: Span, limit: usize) -> (Span, u64) {
+        let records = self.records_up_to(span, limit, SET_ASIDE_LEN_MAX);
         let count = records.len() as u64;
+        let last =
+            records.last().filter(|_| count < self.summary(span).count).map_or(span.last, |(id, ..)| *id);
         for (id, stamp, record) in records {
             // Mixed with the version, so that a later recovery can't overwrite what an earlier one kept.
             let row = Id(id.0 ^ record.version.bits());
             self.rows.put(Table::SetAside, row, &Stored { record, stamp, generation: self.generation });
             self.has_set_aside = true;
         }
-        count
+        (Span::new(span.first, last), count)
     }
 
     pub fn tidy(&mut self) {

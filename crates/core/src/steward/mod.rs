@@ -17,7 +17,7 @@ use crate::member;
 use crate::message::{Order, Reply, Route, ToMember, ToSteward};
 use crate::overlay::Neighbourhood;
 use crate::owner::{BEAT_INTERVAL, Electorate, Owner, recovered};
-use crate::peer::{Peer, Sender};
+use crate::peer::{Contact, Peer, Sender};
 use crate::roster::{Roster, RosterInfo};
 use crate::time::{Time, ms, secs};
 
@@ -38,6 +38,8 @@ pub(crate) struct Steward {
     /// Spans to announce to whichever node a lookup finds.
     lookups: Vec<(u64, Span)>,
     purges: VecDeque<(Span, Time)>,
+    /// The newcomers that seals named at the last announcement.
+    awaited: Vec<Contact>,
     pub is_stirred: bool,
 }
 
@@ -50,6 +52,7 @@ impl Steward {
             announce_at: now,
             lookups: Vec::new(),
             purges: [(Span::ALL, now + PURGE_DELAY)].into(),
+            awaited: Vec::new(),
             is_stirred: true,
         }
     }
@@ -161,6 +164,7 @@ impl Steward {
     /// Lets both roles see what has changed on the disk, before either acts on the old state.
     pub fn follow_disturbances(&mut self, local: &mut Local, owner: &mut Owner) {
         while let Some(span) = local.disk.slots.disturbed.pop() {
+            local.outrank_own_seats(span);
             owner.follow_disk(local, span);
             self.follow_disk(local, span);
         }
@@ -234,6 +238,7 @@ impl Steward {
         if local.cx.now >= self.announce_at {
             self.announce_at = local.cx.now + ANNOUNCE_INTERVAL;
             self.announce(local);
+            self.remind_newcomers(local);
         }
         self.purge(local);
     }
@@ -260,6 +265,22 @@ impl Steward {
             }
         }
         unsettled.into_iter().for_each(|span| self.find_successors(local, span));
+    }
+
+    /// Keeps the newcomers that a seal names from leaving before it is installed.
+    fn remind_newcomers(&mut self, local: &mut Local) {
+        let mut awaited = Vec::new();
+        for (_, holding) in local.disk.slots.held(Span::ALL).filter(|(_, held)| held.superseded.is_none()) {
+            let seats = holding.verdict.seal.iter().flat_map(|next| &next.seats);
+            let newcomers = seats.filter(|seat| holding.roster.seat_of(seat.id()).is_none());
+            awaited.extend(newcomers.map(|seat| local.latest_contact(seat)));
+        }
+        // Most seals are installed within a round trip, and need no reminder.
+        for newcomer in std::mem::replace(&mut self.awaited, awaited) {
+            if self.awaited.contains(&newcomer) {
+                local.cx.send(&newcomer, ToMember::Invite);
+            }
+        }
     }
 
     fn find_successors(&mut self, local: &mut Local, span: Span) {

@@ -1,0 +1,109 @@
+//! Bugs that took thousands of seeds to find, each told as a script that finds it at once.
+
+use ringkeep_core::{Id, RangePhase, Request, Span, Table};
+use ringkeep_sim::{Checked, Cut, Fate, Latency, MS, Ring, Rows, SECOND, Settings};
+
+#[test]
+fn three_pieces_of_one_range_do_not_chase_each_other_from_roster_to_roster() -> Checked {
+    for seed in 0..SEEDS {
+        let settings = Settings { replicas: 7, latency: Latency::Wan, ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..12)?;
+        (3..7).for_each(|m| ring.world.leave(m));
+        ring.settle()?;
+        ring.run_for(10 * SECOND)?;
+        let changes = ring.world.totals().roster_changes;
+        ring.run_for(5 * SECOND)?;
+        assert_eq!(ring.world.totals().roster_changes, changes, "seed {seed}");
+    }
+    Ok(())
+}
+const SEEDS: u64 = 40;
+
+#[test]
+fn a_node_that_restarts_elsewhere_outranks_its_old_seats() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
+    let key = ring.keys_of(1).next().unwrap();
+    (0..3).for_each(|m| ring.world.crash(m));
+    let addr = ring.world.new_address();
+    ring.world.move_to(1, addr);
+    ring.world.start(1);
+    let me = ring.world.machines[1].status().unwrap().me;
+    let seats = ring.range_at(1, &key).unwrap().members;
+    assert!(seats.iter().any(|seat| seat.id() == me.id() && seat.incarnation < me.incarnation));
+    ring.finish()
+}
+
+#[test]
+fn a_wiped_node_that_hears_of_its_seats_while_leaving_stays_until_they_are_handed_over() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..5)?;
+    ring.fill(20)?;
+    ring.world.crash(2);
+    ring.world.replace_disk(1, Rows::new());
+    ring.world.start(1);
+    ring.world.offer_seed(1, 0);
+    ring.world.leave(1);
+    ring.run_for(25 * SECOND)?;
+    ring.finish()?;
+    assert_eq!(ring.world.machines[1].fate, Fate::Left);
+    Ok(())
+}
+
+#[test]
+fn a_newcomer_does_not_leave_while_a_seal_that_names_it_waits_for_a_quorum() -> Checked {
+    for delay in (0..200).step_by(10) {
+        let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
+        let newcomer = ring.join();
+        ring.run_for(delay * MS)?;
+        (1..3).for_each(|m| ring.world.crash(m));
+        ring.world.leave(newcomer);
+        ring.run_for(40 * SECOND)?;
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn records_that_a_recovery_passed_over_are_all_set_aside_a_few_at_a_time() -> Checked {
+    let mut ring = Ring::formed(1, Settings { bucket_records_max: 2, ..Settings::default() }, 0..6)?;
+    ring.fill(1_000)?;
+    let key = ring.keys_of(1).next().unwrap();
+    ring.world.cuts = vec![Cut::Apart(vec![1, 2])];
+    ring.run_for(20 * SECOND)?;
+    let lost = ring.range_at(3, &key).unwrap();
+    assert_eq!(lost.phase, RangePhase::NoQuorum);
+    ring.allow_loss();
+    assert!(ring.ask(0, Request::Recover(Span::new(lost.start.next(), lost.end)))?.is_ok());
+    ring.stop_faults();
+    let set_aside = |ring: &Ring, m: usize| ring.world.machines[m].disk.ids(Table::SetAside).len() as u64;
+    while set_aside(&ring, 1) == 0 {
+        assert!(ring.world.now < 120 * SECOND);
+        ring.run_for(100)?;
+    }
+    assert!(set_aside(&ring, 1) < lost.keys);
+    ring.finish()?;
+    assert_eq!(set_aside(&ring, 1), lost.keys);
+    Ok(())
+}
+
+#[test]
+fn a_recovery_finds_the_survivors_of_a_range_that_newcomers_have_since_divided() -> Checked {
+    for seed in 0..5 {
+        let mut ring = Ring::formed(seed, Settings { replicas: 5, ..Settings::default() }, 0..8)?;
+        ring.fill(200)?;
+        let key = ring.keys_of(1).next().unwrap();
+        let range = ring.range_at(1, &key).unwrap();
+        let before: Vec<String> = ring.keys_of(1).take(12).collect();
+        ring.run_for(SECOND)?;
+        (1..4).for_each(|m| ring.world.destroy(m));
+        let step = range.start.distance_to(range.end) / 24;
+        for n in 1..24 {
+            ring.join_at(Id(range.start.0 + step * n), 8 + n as usize);
+        }
+        ring.run_for(15 * SECOND)?;
+        assert!(ring.ask(0, Request::Recover(Span::new(range.start.next(), range.end)))?.is_ok());
+        for key in before {
+            assert!(ring.version(0, &key)?.is_some(), "seed {seed} lost {key}");
+        }
+    }
+    Ok(())
+}
