@@ -39,8 +39,8 @@ class Clause:
         return mutant
 
 
-def first_failure(tree: Path, seeds: int, threads: int | None) -> tuple[int, str] | None:
-    """The smallest seed that fails, and how."""
+def failures(tree: Path, flags: list[str], threads: int | None) -> list[tuple[int, str]]:
+    """The seeds that fail, in order, and how."""
     build = [
         "cargo",
         "build",
@@ -55,13 +55,13 @@ def first_failure(tree: Path, seeds: int, threads: int | None) -> tuple[int, str
     built = subprocess.run(build, cwd=tree, capture_output=True, text=True, check=False)
     if built.returncode != 0:
         sys.exit(built.stderr)
-    command = [str(tree / "target/sim/ringkeep-sim"), "campaign", "--fail-fast", f"--seeds=0..{seeds}"]
+    command = [str(tree / "target/sim/ringkeep-sim"), "campaign", *flags]
     command += [f"--threads={threads}"] if threads else []
     ran = subprocess.run(command, capture_output=True, text=True, check=False)
-    failures = re.findall(r"^FAILED \d+ x (.*)\n +seeds \[(\d+)", ran.stdout, re.MULTILINE)
-    if ran.returncode != 0 and not failures:
-        sys.exit(f"the simulator ended with status {ran.returncode}: {ran.stderr}")
-    return min(((int(seed), kind) for kind, seed in failures), default=None)
+    failed = re.findall(r"^seed (\d+) failed: (.*)", ran.stderr, re.MULTILINE)
+    if ran.returncode != 0 and not failed:
+        raise Broken(f"the simulator ended with status {ran.returncode}: {ran.stderr}")
+    return sorted((int(seed), kind) for seed, kind in failed)
 
 
 def main() -> int:
@@ -86,6 +86,7 @@ def main() -> int:
         return 0
 
     trees: SimpleQueue[Path] = SimpleQueue()
+    flags = [f"--seeds=0..{args.seeds}"]
 
     def try_mutant(clause: Clause, mutant: str) -> tuple[int, str] | None:
         tree = trees.get()
@@ -93,7 +94,7 @@ def main() -> int:
         intact = path.read_text()
         try:
             path.write_text(mutant)
-            return first_failure(tree, args.seeds, args.threads)
+            return min(failures(tree, [*flags, "--fail-fast"], args.threads), default=None)
         except Broken as error:
             print(f"{clause.name} was not tried: {error}", file=sys.stderr)
             return None
@@ -101,16 +102,17 @@ def main() -> int:
             path.write_text(intact)
             trees.put(tree)
 
-    missed, wanted = 0, args.seeds
+    missed = 0
     with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(args.jobs) as pool:
         original = Path(scratch, "original")
         shutil.copytree(ROOT / "crates", original / "crates")
         for name in ("Cargo.toml", "Cargo.lock"):
             shutil.copy(ROOT / name, original)
         # A seed that fails anyway would pass for a catch.
-        if failure := first_failure(original, args.seeds, args.threads and args.threads * args.jobs):
-            print(f"The intact core fails seed {failure[0]}, so only those below it are tried: {failure[1]}")
-            args.seeds = failure[0]
+        unsound = failures(original, flags, args.threads and args.threads * args.jobs)
+        for seed, kind in unsound:
+            print(f"The intact core fails seed {seed}, which is left out: {kind}")
+            flags.append(f"--skip={seed}")
         for job in range(args.jobs):
             trees.put(shutil.copytree(original, Path(scratch, str(job))))
         print("| clause | rule | seeds until caught | by |\n| --- | --- | --- | --- |")
@@ -118,7 +120,7 @@ def main() -> int:
             missed += failure is None
             result = f"{failure[0] + 1:,} | {failure[1]}" if failure else "not caught |"
             print(f"| `{clause.name}` | {clause.rule} | {result} |", flush=True)
-    return 1 if missed or args.seeds < wanted else 0
+    return 1 if missed or unsound else 0
 
 
 if __name__ == "__main__":

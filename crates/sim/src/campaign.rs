@@ -33,12 +33,18 @@ pub fn catch_panics() {
 }
 
 /// Seeds start in order, so even a campaign that `stops_early` finds the smallest one that fails.
-pub fn campaign(seeds: Range<u64>, threads: usize, stops_early: bool, options: &Options) -> Summary {
+pub fn campaign(
+    seeds: Range<u64>,
+    skipped: &[u64],
+    threads: usize,
+    stops_early: bool,
+    options: &Options,
+) -> Summary {
     let next = AtomicU64::new(seeds.start);
     let summary = Mutex::new(Summary::default());
     let work = || {
         let draws = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
-        for seed in draws.take_while(|seed| seeds.contains(seed)) {
+        for seed in draws.take_while(|seed| seeds.contains(seed)).filter(|seed| !skipped.contains(seed)) {
             SEED.set(seed);
             let outcome = run(seed, options);
             let mut summary = summary.lock().expect("runs catch their own panics");

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use bytes::Bytes;
@@ -14,6 +15,8 @@ struct Platter {
     rows: Rows,
     /// Makes every read of a record fail its checksum.
     damaged: bool,
+    /// Whether a read has failed, which the node may act on after the damage has gone.
+    has_failed: AtomicBool,
 }
 
 impl Platter {
@@ -41,6 +44,7 @@ impl Reader {
     fn checked(&self, table: Table) -> Result<RwLockReadGuard<'_, Platter>, StoreError> {
         let platter = self.read();
         if platter.damaged && table == Table::Records {
+            platter.has_failed.store(true, Ordering::Relaxed);
             return Err(StoreError::Damaged("a simulated bad checksum".into()));
         }
         Ok(platter)
@@ -79,7 +83,10 @@ pub struct Disk {
 
 impl Disk {
     pub fn holding(rows: Rows) -> Disk {
-        Disk { reader: Reader(Arc::new(RwLock::new(Platter { rows, damaged: false }))), in_flight: None }
+        Disk {
+            reader: Reader(Arc::new(RwLock::new(Platter { rows, ..Platter::default() }))),
+            in_flight: None,
+        }
     }
 
     pub(crate) fn store(&self) -> Box<dyn Store> {
@@ -118,6 +125,10 @@ impl Disk {
 
     pub fn set_damaged(&mut self, damaged: bool) {
         self.reader.write().damaged = damaged;
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.reader.read().has_failed.load(Ordering::Relaxed)
     }
 
     pub fn is_damaged(&self) -> bool {

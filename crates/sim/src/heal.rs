@@ -28,9 +28,7 @@ impl Ring {
             self.world.set_clock_rate(m, 100);
             self.world.resume(m);
             self.world.tell_replicas(m);
-            if self.world.machines[m].status().is_some_and(|status| status.me.intake == Intake::Full) {
-                self.world.set_intake(m, Intake::Open);
-            }
+            self.world.set_intake(m, Intake::Open);
             self.restart_if_stopped(m);
         }
         while self.count_hosts(Machine::is_staying) < self.hosts_needed() {

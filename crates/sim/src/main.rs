@@ -41,6 +41,9 @@ enum Command {
         /// Stop at the first failure
         #[arg(long)]
         fail_fast: bool,
+        /// Leave out these seeds
+        #[arg(long, value_delimiter = ',', value_name = "SEEDS")]
+        skip: Vec<u64>,
         #[command(flatten)]
         mix: Mix,
     },
@@ -101,10 +104,10 @@ fn main() -> ExitCode {
             }
             outcome.verdict.is_ok()
         }
-        Command::Campaign { seeds, threads, fail_fast, mix } => {
+        Command::Campaign { seeds, threads, fail_fast, skip, mix } => {
             campaign::catch_panics();
             let (began, threads) = (Instant::now(), threads.unwrap_or_else(all_cores).get());
-            let summary = campaign::campaign(seeds, threads, fail_fast, &mix.options());
+            let summary = campaign::campaign(seeds, &skip, threads, fail_fast, &mix.options());
             println!("{summary}; took {:.1?} on {threads} threads", began.elapsed());
             summary.failures.is_empty()
         }

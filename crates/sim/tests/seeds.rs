@@ -5,7 +5,7 @@ use ringkeep_sim::{Options, run};
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    let summary = campaign(0..300, 2, false, &Options::default());
+    let summary = campaign(0..300, &[], 2, false, &Options::default());
     assert!(summary.failures.is_empty(), "{summary}");
     let totals = summary.totals;
     assert!(

@@ -231,7 +231,7 @@ impl World {
             Stop::Left if process.leaving => machine.fate = Fate::Left,
             Stop::ShutDown if process.shutting_down => {}
             Stop::Duplicate(_) if has_twin => machine.fate = Fate::Duplicate,
-            Stop::Disk(_) if machine.disk.is_damaged() => {
+            Stop::Disk(_) if machine.disk.has_failed() => {
                 self.crash(m);
                 self.replace_disk(m, self.machines[m].disk.salvage());
             }
