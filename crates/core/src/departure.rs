@@ -30,32 +30,44 @@ pub struct CannotLeave {
 
 /// The seats that may be on their way to this node. A seal can't be undone, so a roster that names a node
 /// which has left starts a member short.
-#[derive(Default)]
-pub(crate) struct Offers(FxHashMap<Id, Time>);
+pub(crate) struct Offers {
+    /// Until when each inviter's is waited for.
+    open: FxHashMap<Id, Time>,
+    /// A disk that starts with no seats may have lost some, whose rosters need time to find this run.
+    unsure_until: Time,
+}
 
 impl Offers {
+    pub fn new(has_seats: bool, now: Time) -> Offers {
+        Offers {
+            open: FxHashMap::default(),
+            unsure_until: if has_seats { now } else { now + OFFER_LIFE / 2 },
+        }
+    }
+
     /// A node that takes no ranges is invited only by stale news, or by a member whose seal names it.
     pub fn note_invite(&mut self, from: Id, intake: Intake, now: Time) {
         let life = if intake == Intake::Open { OFFER_LIFE } else { REMINDER_LIFE };
-        self.0.retain(|_, until| *until > now);
-        if self.0.len() < OFFERS_MAX {
-            let until = self.0.entry(from).or_insert(now);
+        self.open.retain(|_, until| *until > now);
+        if self.open.len() < OFFERS_MAX {
+            let until = self.open.entry(from).or_insert(now);
             *until = (now + life).max(*until);
         }
     }
 
     pub fn note_installed(&mut self, by: Id) {
-        self.0.remove(&by);
+        self.open.remove(&by);
+        self.unsure_until = Time(0);
     }
 
     /// A node that is cut off can't be told of a seat, so that time doesn't count.
     fn prolong(&mut self, now: Time) {
-        let open = self.0.values_mut().filter(|until| **until > now);
+        let open = self.open.values_mut().filter(|until| **until > now);
         open.for_each(|until| *until = (now + OFFER_LIFE / 2).max(*until));
     }
 
     fn are_open(&self, now: Time) -> bool {
-        self.0.values().any(|until| *until > now)
+        self.unsure_until > now || self.open.values().any(|until| *until > now)
     }
 }
 

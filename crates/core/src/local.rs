@@ -44,13 +44,13 @@ impl Local {
         let lineage = stored.map(|lineage| (lineage, Barrier::default()));
         let mut local = Local {
             alarm: cx.now,
+            offers: Offers::new(cx.config.gateway || disk.slots.holds_any(), cx.now),
             cx,
             disk,
             overlay,
             announced: Routes::default(),
             mentioned: Routes::default(),
             heat: Heat::default(),
-            offers: Offers::default(),
             lineage,
             is_founding: false,
             withheld: Vec::new(),

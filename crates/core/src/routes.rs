@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rangemap::RangeInclusiveMap;
 
-use crate::id::Id;
+use crate::id::{Id, Span};
 use crate::message::Route;
 use crate::roster::{Ballot, Roster};
 use crate::time::{Time, secs};
@@ -46,6 +46,11 @@ impl Routes {
     pub fn get(&self, id: Id, now: Time) -> Option<Route> {
         let (range, heard) = self.0.get_key_value(&id).filter(|(_, heard)| now - heard.at < ROUTE_LIFE)?;
         Some(Route { span: range.into(), roster: heard.roster.clone(), ballot: heard.ballot })
+    }
+
+    pub fn within(&self, span: Span, now: Time) -> impl Iterator<Item = (Span, &Roster)> {
+        let lately = self.0.overlapping(span.range()).filter(move |(_, heard)| now - heard.at < ROUTE_LIFE);
+        lately.filter_map(move |(range, heard)| Some((span.overlap(range.into())?, &heard.roster)))
     }
 
     pub fn tidy(&mut self, now: Time) {

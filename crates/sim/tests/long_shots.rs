@@ -1,14 +1,22 @@
 //! Bugs that took thousands of seeds to find, each told as a script that finds it at once.
 
-use ringkeep_core::{Id, RangePhase, Request, Span, Table};
+use ringkeep_core::{Id, Intake, RangePhase, Request, Span, Table};
 use ringkeep_sim::{Checked, Cut, Fate, Latency, MS, Ring, Rows, SECOND, Settings};
 
 #[test]
 fn three_pieces_of_one_range_do_not_chase_each_other_from_roster_to_roster() -> Checked {
-    for seed in 0..SEEDS {
-        let settings = Settings { replicas: 7, latency: Latency::Wan, ..Settings::default() };
+    for seed in 0..100 {
+        let settings = Settings {
+            replicas: 7,
+            latency: Latency::Flat(80 * MS),
+            datagram_len: Some(1_200),
+            ..Settings::default()
+        };
         let mut ring = Ring::formed(seed, settings, 0..12)?;
-        (3..7).for_each(|m| ring.world.leave(m));
+        for m in 3..5 {
+            ring.world.leave(m);
+            ring.run_for(seed * 7 * MS)?;
+        }
         ring.settle()?;
         ring.run_for(10 * SECOND)?;
         let changes = ring.world.totals().roster_changes;
@@ -17,20 +25,75 @@ fn three_pieces_of_one_range_do_not_chase_each_other_from_roster_to_roster() -> 
     }
     Ok(())
 }
-const SEEDS: u64 = 40;
 
 #[test]
-fn a_node_that_restarts_elsewhere_outranks_its_old_seats() -> Checked {
+fn a_node_that_restarts_with_a_low_incarnation_outranks_its_old_seats() -> Checked {
     let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
     let key = ring.keys_of(1).next().unwrap();
-    (0..3).for_each(|m| ring.world.crash(m));
+    for intake in [Intake::Full, Intake::Open].repeat(10) {
+        ring.world.set_intake(1, intake);
+    }
     let addr = ring.world.new_address();
     ring.world.move_to(1, addr);
+    ring.run_for(10 * SECOND)?;
+    (0..3).for_each(|m| ring.world.crash(m));
     ring.world.start(1);
     let me = ring.world.machines[1].status().unwrap().me;
     let seats = ring.range_at(1, &key).unwrap().members;
     assert!(seats.iter().any(|seat| seat.id() == me.id() && seat.incarnation < me.incarnation));
     ring.finish()
+}
+
+#[test]
+fn a_node_that_moves_loses_its_disk_and_leaves_at_once_is_first_found_by_its_rosters() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..5)?;
+    ring.fill(20)?;
+    (1..3).for_each(|m| ring.world.crash(m));
+    ring.world.start(2);
+    ring.world.replace_disk(1, Rows::new());
+    let addr = ring.world.new_address();
+    ring.world.move_to(1, addr);
+    ring.world.start(1);
+    ring.world.leave(1);
+    ring.run_for(SECOND)?;
+    ring.world.offer_seed(1, 0);
+    ring.finish()
+}
+
+#[test]
+fn a_holder_that_slept_through_two_moves_is_told_by_a_successor_that_is_no_member() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..9)?;
+    let key = ring.keys_of(1).next().unwrap();
+    ring.world.crash(3);
+    (1..3).for_each(|m| ring.world.set_intake(m, Intake::Closed));
+    ring.run_for(20 * SECOND)?;
+    ring.world.start(3);
+    ring.world.set_intake(3, Intake::Full);
+    ring.run_for(20 * SECOND)?;
+    assert!(ring.range_at(3, &key).is_none());
+    (1..3).for_each(|m| ring.world.set_intake(m, Intake::Open));
+    ring.finish()
+}
+
+#[test]
+fn a_write_does_not_go_on_the_word_of_a_late_report_to_an_owner_that_has_left() -> Checked {
+    for delay in (1_000..1_600).step_by(60) {
+        let settings = Settings { latency: Latency::Flat(80 * MS), ..Settings::default() };
+        let mut ring = Ring::formed(1, settings, 0..20)?;
+        let key = ring.keys_of(13).next().unwrap();
+        assert!(ring.put(0, &key)?.is_ok());
+        ring.world.pause(13);
+        ring.begin_write(0, &key, true);
+        ring.run_for(delay * MS)?;
+        ring.world.pause(0);
+        ring.world.resume(13);
+        ring.world.leave(13);
+        ring.run_for(30 * SECOND)?;
+        ring.world.resume(0);
+        ring.run_for(1_500 * MS)?;
+        assert!(ring.put(0, &key)?.is_ok(), "after {delay} ms");
+    }
+    Ok(())
 }
 
 #[test]

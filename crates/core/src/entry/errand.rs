@@ -132,7 +132,7 @@ impl Errand {
         } else if links.is_near(id) {
             heard_within(NEAR_TRUST) == Some(true)
         } else {
-            heard_within(FAR_TRUST).or(listed) == Some(true)
+            heard_within(FAR_TRUST).or(listed.filter(|_| local.overlay.is_watching(id))) == Some(true)
         }
     }
 

@@ -270,6 +270,13 @@ impl Overlay {
         self.record(id).filter(|_| !self.members.graves.contains_key(&id))
     }
 
+    /// Whether news of a node's death would reach this one. A record that was only met in passing can outlive its node.
+    pub fn is_watching(&self, id: Id) -> bool {
+        let mut neighbours = self.ring.successors.iter().chain(&self.ring.predecessor);
+        self.table.clockwise(id).next().is_some_and(|peer| peer.id() == id)
+            || neighbours.any(|peer| peer.id() == id)
+    }
+
     /// Takes in a record heard of elsewhere, or met first-hand. The higher incarnation wins.
     pub fn learn(&mut self, cx: &mut Context, peer: &Peer) {
         self.absorb(cx, peer);

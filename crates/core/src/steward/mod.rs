@@ -138,8 +138,13 @@ impl Steward {
                 local.announced.learn(&route, local.cx.now);
                 member::learn_roster(local, route.span, &route.roster);
                 self.follow_disturbances(local, owner);
-                for (span, holding) in local.disk.slots.pieces(route.span) {
-                    let roster = holding.route(span).roster;
+                // A ring successor that is no member may be the only node that a forgotten holder still talks to.
+                let held = local.disk.slots.pieces(route.span).into_iter();
+                let mut known: Vec<_> =
+                    held.map(|(span, holding)| (span, holding.route(span).roster)).collect();
+                let announced = local.announced.within(route.span, local.cx.now);
+                known.extend(announced.map(|(span, roster)| (span, roster.clone())));
+                for (span, roster) in known {
                     if roster.epoch > route.roster.epoch {
                         local.send_synced(
                             local.disk.slots_barrier(),
