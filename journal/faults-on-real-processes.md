@@ -52,13 +52,12 @@ These runs shared 32 cores with other work, at load averages of 40 to 240, which
 
 ## Still failing
 
-As of `4c8bc61`:
-
-- **A full uplink does not recover.** `hot-key` fails as before. In `overload-network` the ring served 17,334
+- **A full uplink does not recover.** At `4c8bc61`, `hot-key` fails as before. In `overload-network` the ring served 17,334
   requests of a flood, and 10 to 25 s after it ended, writes still ran into the deadline. By our reading nothing
   slows a node's resends, relays and canvasses when its uplink drops packets.
 - In one run of `handoff-kill-receiver`, 2 of 302,446 requests got 504 eight seconds after the last fault. Both
-  entered through the node that was receiving the range. The cause is unknown.
+  entered through the node that was receiving the range. One run of `cut-half`, on two busy cores, had 2 such
+  writes in 9,213 requests, 8.6 s after the cut. All four ended after 2 to 2.4 s. The cause is unknown.
 
 ## Fuzzing
 
