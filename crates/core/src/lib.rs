@@ -30,6 +30,8 @@ mod status;
 mod steward;
 mod store;
 mod time;
+#[cfg(test)]
+mod wire_tests;
 
 pub use config::{Config, REPLICAS_DEFAULT, REPLICAS_MAX};
 pub use departure::CannotLeave;

@@ -3,6 +3,7 @@
 mod authority;
 mod fleets;
 mod folders;
+mod formats;
 mod harness;
 mod recovery;
 mod restarts;

@@ -251,3 +251,15 @@ fn full_tables_hold_six_megabytes() {
     let entry = |value: usize| value + size_of::<(u64, Tick)>();
     assert!(PAIRS_MAX * entry(size_of::<Pair>()) + INBOUND_MAX * entry(size_of::<Inbound>()) < 6_000_000);
 }
+
+/// Pins the layout and the key derivation. The key in the fixture was made for this test alone.
+#[test]
+fn a_first_datagram_of_wire_version_1_still_opens() {
+    let fixtures = std::path::Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures"));
+    let identity = Identity::load(&fixtures.join("test-only-node.key")).unwrap();
+    let mut receiver = Sessions::new(Membership::new(identity), Boot(1), ELSEWHERE);
+    let datagram = std::fs::read_to_string(fixtures.join("first-datagram.hex")).unwrap();
+    let heard = receiver.hear(([192, 0, 2, 1], 7402).into(), &hex::decode(datagram.trim()).unwrap());
+    assert_eq!(heard.payloads(), [b"frozen"]);
+    assert_eq!(heard.packets[0].0.boot, Boot(5));
+}

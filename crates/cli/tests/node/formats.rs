@@ -1,0 +1,27 @@
+//! Data folders that earlier versions left. `fixtures/make-folder.sh` made them; their keys are for tests only.
+
+use std::process::Command;
+
+use crate::harness::Place;
+
+#[test]
+fn a_folder_of_disk_format_1_keeps_its_records_versions_and_notices() {
+    let place = Place::new();
+    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1.tar.gz");
+    assert!(
+        Command::new("tar").args(["-xzf", fixture]).current_dir(place.path("")).status().unwrap().success()
+    );
+    let _founder = place.ring(1);
+    let (at, export) = (place.at(0), place.read("export.jsonl"));
+    assert_eq!(export.lines().count(), 301);
+    assert_eq!(place.ok(&format!("export {at}")), export);
+    assert_eq!(place.ok(&format!("get --json key2 {at}")), place.read("key2.json"));
+    assert_eq!(place.run(&format!("get key1 {at}")).status.code(), Some(1));
+    assert_eq!(place.status(0).unwrap().problems, [""; 0]);
+
+    place.fails(&place.node_line(1, 1).replace("--invite invite", "--invite revoked"), "revoked");
+    let _newcomer = place.node(1);
+    place.ok(&format!("raise-replicas 2 --data node0 {at}"));
+    place.settle(0..2);
+    assert_eq!(place.ok(&format!("export {}", place.at(1))), export);
+}
