@@ -24,7 +24,7 @@ const RESTART_WAIT_MAX: Duration = Duration::from_secs(60);
   ringkeep init --data ring/node0 && ringkeep invite --data ring/node0 --out ring.invite &&
     ringkeep host --dir ring --nodes 16 --invite ring.invite --advertise-ip 192.0.2.7   # a new ring
 
-Node i keeps its data in DIR/nodeI and its log in DIR/nodeI.log. It serves HTTP on port P+3i, the Redis
+Node i keeps its data in DIR/nodeI and its log in DIR/nodeI.log. It serves HTTP on port P+3i, the Redis \
 protocol on P+3i+1 and peers on P+3i+2. DIR/nodes.json lists every node's addresses and process ID.
 Caps such as --max-disk apply to each node.")]
 pub struct Args {

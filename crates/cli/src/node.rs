@@ -21,7 +21,7 @@ const STOP_WAIT: Duration = Duration::from_secs(5);
   ringkeep node --data ./node --invite ring.invite --join seed.example.org:7402
   ringkeep node --config /etc/ringkeep/node.toml
 
-The same command restarts the node. SIGTERM or Ctrl-C stops it and keeps its data; to go for good, use
+The same command restarts the node. SIGTERM or Ctrl-C stops it and keeps its data; to go for good, use \
 `ringkeep leave`.")]
 pub struct Args {
     #[command(flatten)]

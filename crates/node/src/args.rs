@@ -44,7 +44,7 @@ pub struct Args {
     #[arg(long, env = "RINGKEEP_MAX_UPLOAD", value_name = "MBIT", value_parser = megabits)]
     pub max_upload: Option<u64>,
 
-    /// The most that DIR may hold, such as 500MB or 2TB. Near it the node declines ranges, then sheds them
+    /// The most that DIR may hold, such as 500MB or 2TB. Near it the node declines ranges, then sheds them, and last refuses puts
     #[arg(long, env = "RINGKEEP_MAX_DISK", value_name = "SIZE", default_value = "20GB", value_parser = disk_cap)]
     pub max_disk: u64,
 

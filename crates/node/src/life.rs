@@ -238,7 +238,10 @@ async fn discard_once_repaired(damaged: PathBuf, board: Arc<Board>) {
     loop {
         sleep(DAMAGE_REVIEW).await;
         let Some(status) = board.report().last_status else { continue };
-        if !status.ranges.is_empty()
+        // The damaged store counts against the disk cap, and so may be why the node is given no ranges.
+        let is_passed_over =
+            status.me.intake != Intake::Open && status.replicas >= 3 && status.successors.len() >= 3;
+        if (is_passed_over || !status.ranges.is_empty())
             && status.ranges.iter().all(|range| range.settled && range.members.len() >= 3)
         {
             let _ = spawn_blocking(move || storage::remove_if_present(&damaged)).await;

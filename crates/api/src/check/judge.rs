@@ -126,6 +126,7 @@ impl Judge<'_> {
             (status.disk_stalled, "has a stalled disk"),
             (status.leaving, "is still leaving"),
             (self.walk.revoked.contains(&me.id()), "was revoked, and has not left"),
+            (me.intake.is_closed(), "is short of disk space, and needs other nodes to take its ranges"),
             (!status.ready, "takes no requests"),
             (status.replicas != self.check.replicas, "has not heard that the count of replicas was raised"),
         ];

@@ -8,10 +8,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::retry::backoff;
 
 const HELD_BYTES_MAX: usize = 32 << 20;
+const UNANSWERED_MAX: usize = 500_000;
 /// How far reading may run ahead of the oldest record that is not stored.
 const LEAD_MAX: u64 = 100_000;
 /// How long a write that got no answer is given to land, before a later line may overwrite it.
@@ -66,6 +68,10 @@ pub struct Ledger {
     newest: u64,
     /// Records before this number may have writes in flight from an earlier run, until this time.
     inherited_doubt: Option<(u64, Instant)>,
+    /// By the hash of its key, each record with a write that got no answer.
+    unanswered: HashMap<u64, u64>,
+    /// The first line that such a write could undo, by landing very late.
+    pub line_at_risk: Option<u64>,
 }
 
 impl Ledger {
@@ -127,6 +133,12 @@ impl Ledger {
 
     pub fn handle_stored(&mut self, entry: Entry, now: Instant) {
         self.forget(&entry);
+        let is_earlier = |&record: &u64| record < entry.mark.records;
+        if self.unanswered.get(&xxh3_64(&entry.key)).is_some_and(is_earlier)
+            || self.unanswered.len() == UNANSWERED_MAX
+        {
+            self.line_at_risk.get_or_insert(entry.line);
+        }
         match entry.trouble.doubt.filter(|&until| now < until) {
             Some(until) => drop(self.timers.insert((until, entry.mark.records), Timer::Release(entry.key))),
             None => self.release(entry.key),
@@ -141,6 +153,9 @@ impl Ledger {
         trouble.failures += 1;
         if may_have_applied {
             trouble.doubt = Some(now + DOUBT_TIME);
+            if self.unanswered.len() < UNANSWERED_MAX {
+                self.unanswered.entry(xxh3_64(&entry.key)).or_insert(entry.mark.records);
+            }
         }
         self.timers.insert((due, entry.mark.records), Timer::Retry(Box::new(entry)));
         now - since
@@ -212,7 +227,10 @@ mod tests {
         ledger.handle_time(start + DOUBT_TIME / 2);
         assert_eq!(ledger.ready(), 0);
         ledger.handle_time(start + DOUBT_TIME);
-        assert_eq!(lines(&ledger.take(10, 100)), [1]);
+        assert_eq!(ledger.line_at_risk, None);
+        let later = ledger.take(10, 100).remove(0);
+        ledger.handle_stored(later, start + DOUBT_TIME);
+        assert_eq!(ledger.line_at_risk, Some(1));
     }
 
     #[test]

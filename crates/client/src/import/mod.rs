@@ -193,6 +193,13 @@ impl Import {
 
     fn report(&self, json: bool) -> io::Result<()> {
         let (records, seconds) = (self.read.records, self.began.elapsed().as_secs_f64());
+        let line_at_risk = self.pump.ledger.line_at_risk;
+        if let Some(line) = line_at_risk {
+            words::note(&format!(
+                "Writes that got no answer may still land, and undo later lines for their keys, from line {line} on. \
+                 Import the file again once `ringkeep check` passes."
+            ));
+        }
         if !json {
             let rate = self.rate(records);
             return print_lines(&[format!(
@@ -205,6 +212,7 @@ impl Import {
             "resumed_after": self.start.records,
             "bad_lines": self.tally.bad_lines.load(Relaxed),
             "skipped_lines": self.tally.skipped_lines.load(Relaxed),
+            "line_at_risk": line_at_risk,
             "seconds": seconds,
         }))
     }

@@ -1,0 +1,55 @@
+# Release review
+
+A reading of the code and docs apart from their writing, and a trial of the operator's and volunteer's commands from the
+docs alone. All runs were real processes of a development build, on loopback or in network namespaces.
+
+## Faults found by running
+
+| what was done | what happened | now |
+| --- | --- | --- |
+| `revoke invitation --shut-out-nodes`, where 4 of 5 nodes had that invitation | They had nowhere to hand over to, were cut off all the same, and the survivor's ranges lost their quorum. Only a warning in `--help` stood in the way. | It drains, waits, and shuts nobody out until the ring is rid of them. `--now` is the override. |
+| Drained those nodes | They stayed for ever, and `status` said "This needs no help". | `status` and `check` say that the ring lacks hosts. |
+| Damaged the only node of a ring, then `recover` | "Has not joined", for ever: a node with no range waits for a ring to join. | A recovery order lets a node that remembers no peer stand alone, if R is 1. |
+| R = 2 on one host | `check` never passed. A roster grew by a second node of the same host, and could not shrink below "two hosts". | Dropping a seat that shares a host is always allowed. |
+| `check` with 4 of 6 nodes dead | "Holding 0 records", with all 300 on the survivors, and 8 findings that only restated the lost quorums. | It counts them, and reports a lost range once. |
+| `authority retire` with a mistyped ID | "No longer trusts", while the real key still governed. | Refused. |
+| `revoke node` | It wanted 32 digits "as `status` prints it", which prints 8. | It takes a prefix. |
+| `set-aside` | It worked, but nothing could end the warning. | `--discard`. |
+
+These worked as written: `recover --range`, the return of the missing nodes (all 300 records were set aside, and a key
+deleted meanwhile stayed deleted), raising R from 1, replacing the authority key, expired invitations, the NAT script with
+its advice to forward a port, and the Debian package through install, join, leave and purge. There was no systemd, so the
+unit's command ran by hand as its user, and its sandbox is untried.
+
+## The disk cap
+
+A node with nowhere to shed grew past `--max-disk` until the disk was full. Two cures were weighed; only the second was built.
+
+1. A member at its cap drops writes. But an owner never takes a write back, so one that a majority drops can be neither
+   chosen nor sealed, and the range could then never move to a node with room.
+2. The owner refuses puts while a member is at its cap. Members drop nothing. A closed member loses its seat in one step,
+   before any copying, so this bites only when no node has room. The price: one full member of the last three stops a range's puts.
+
+In one run, 600 MB was imported flat out into three nodes capped at 300 MB. Puts were refused after 172 MiB of records. Sampled each
+second, the largest folder peaked at 342 MB and came to rest at 277 MB. The overshoot is two seconds of writes, and compaction.
+
+## Faults found by reading
+
+- `store.damaged` counts against the cap, and was deleted only once the node held ranges, which a node near its cap is not given.
+- `import` knew when an unanswered write could undo a later line, and left the user to guess. It now names the line. It can't
+  prevent this, since nothing can fence a plain put that a frozen node has yet to read.
+
+## Outside code and standards
+
+| what | read against | result |
+| --- | --- | --- |
+| fjall 3.1.13 | Its source: batch commit, journal rotation, recovery | No mismatch. A commit syncs before it is visible, and any failure poisons the store. A new journal and its folder are synced. Recovery syncs the journal before replaying it, so nothing unsynced is read as durable. |
+| Keys, nonces and replay | `docs/security.md` | The code matches it. aws-lc-rs's own source was not read. |
+| HTTP conditions, Redis replies | RFC 9110 and Redis's commands, from memory | No mismatch. `tests/` runs stock clients. |
+
+## Left open
+
+- A thief who has an authority key and has once joined can make nodes after the key is retired, since the ring's secret never
+  changes and the key's members stay. The retirement would have to list its invitations. `docs/security.md` states it.
+- Deleting records seldom reopens a node at its cap: a compaction needs room to rewrite what remains.
+- The duplicate finder's first 40 matches were lists of constants, fields and imports, and one trait's signature. Nothing was merged.
