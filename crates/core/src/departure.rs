@@ -33,16 +33,13 @@ pub struct CannotLeave {
 pub(crate) struct Offers {
     /// Until when each inviter's is waited for.
     open: FxHashMap<Id, Time>,
-    /// A disk that starts with no seats may have lost some, whose rosters need time to find this run.
-    unsure_until: Time,
+    /// A run that has never had a seat may have lost some with its disk.
+    has_had_seat: bool,
 }
 
 impl Offers {
-    pub fn new(has_seats: bool, now: Time) -> Offers {
-        Offers {
-            open: FxHashMap::default(),
-            unsure_until: if has_seats { now } else { now + OFFER_LIFE / 2 },
-        }
+    pub fn new(has_had_seat: bool) -> Offers {
+        Offers { open: FxHashMap::default(), has_had_seat }
     }
 
     /// A node that takes no ranges is invited only by stale news, or by a member whose seal names it.
@@ -57,7 +54,7 @@ impl Offers {
 
     pub fn note_installed(&mut self, by: Id) {
         self.open.remove(&by);
-        self.unsure_until = Time(0);
+        self.has_had_seat = true;
     }
 
     /// A node that is cut off can't be told of a seat, so that time doesn't count.
@@ -67,13 +64,13 @@ impl Offers {
     }
 
     fn are_open(&self, now: Time) -> bool {
-        self.unsure_until > now || self.open.values().any(|until| *until > now)
+        self.open.values().any(|until| *until > now)
     }
 }
 
 pub(crate) enum Departure {
     /// Waits until every range has been taken off this node.
-    Leaving,
+    Leaving { since: Time },
     /// Off the ring, but still there to redirect writes that were routed before others heard.
     Lingering { until: Time, give_up_at: Time, stop: Stop },
 }
@@ -85,7 +82,11 @@ impl Departure {
             !peer.intake.is_closed() && !local.is_me(peer)
         });
         let is_needed = others.len() < hosts_needed && local.disk.slots.holds_any();
-        if is_needed { Err(CannotLeave { hosts_needed }) } else { Ok(Departure::Leaving) }
+        if is_needed {
+            Err(CannotLeave { hosts_needed })
+        } else {
+            Ok(Departure::Leaving { since: local.cx.now })
+        }
     }
 
     pub fn shut_down(local: &mut Local) -> Departure {
@@ -107,10 +108,13 @@ impl Departure {
         if local.overlay.successors().is_empty() {
             local.offers.prolong(local.cx.now);
         }
-        let has_seats = local.disk.slots.holds_any() || local.offers.are_open(local.cx.now);
+        let (now, has_seats) = (local.cx.now, local.disk.slots.holds_any());
+        local.offers.has_had_seat |= has_seats;
         match self {
-            Departure::Leaving if has_seats => None,
-            Departure::Leaving => {
+            Departure::Leaving { .. } if has_seats || local.offers.are_open(now) => None,
+            // Rosters that name an earlier run need time to find this one.
+            Departure::Leaving { since } if !local.offers.has_had_seat && now - *since < OFFER_LIFE => None,
+            Departure::Leaving { .. } => {
                 local.overlay.depart(&mut local.cx);
                 let until = local.wake_after(ROUTE_LIFE + secs(1));
                 *self = Departure::Lingering {
@@ -121,8 +125,13 @@ impl Departure {
                 None
             }
             // A seat has arrived since: one that was offered just before the leave, or that a wiped disk forgot.
-            // Its roster may have no quorum without this node, however long the handover takes.
-            Departure::Lingering { stop: Stop::Left, .. } if has_seats => None,
+            // Its roster may have no quorum without this node, and can follow its address only on the ring.
+            Departure::Lingering { stop: Stop::Left, .. } if has_seats => {
+                local.overlay.come_back(&mut local.cx);
+                *self = Departure::Leaving { since: now };
+                None
+            }
+            Departure::Lingering { stop: Stop::Left, .. } if local.offers.are_open(now) => None,
             Departure::Lingering { until, give_up_at, stop } => {
                 let is_needed = has_clients || !owner.is_idle();
                 local.wake_after(ms(50));

@@ -44,7 +44,7 @@ impl Local {
         let lineage = stored.map(|lineage| (lineage, Barrier::default()));
         let mut local = Local {
             alarm: cx.now,
-            offers: Offers::new(cx.config.gateway || disk.slots.holds_any(), cx.now),
+            offers: Offers::new(cx.config.gateway || disk.slots.holds_any()),
             cx,
             disk,
             overlay,

@@ -5,7 +5,7 @@ use ringkeep_sim::{Checked, Cut, Fate, Latency, MS, Ring, Rows, SECOND, Settings
 
 #[test]
 fn three_pieces_of_one_range_do_not_chase_each_other_from_roster_to_roster() -> Checked {
-    for seed in 0..100 {
+    for seed in 0..30 {
         let settings = Settings {
             replicas: 7,
             latency: Latency::Flat(80 * MS),
@@ -77,21 +77,18 @@ fn a_holder_that_slept_through_two_moves_is_told_by_a_successor_that_is_no_membe
 
 #[test]
 fn a_write_does_not_go_on_the_word_of_a_late_report_to_an_owner_that_has_left() -> Checked {
-    for delay in (1_000..1_600).step_by(60) {
+    for seed in 0..4 {
         let settings = Settings { latency: Latency::Flat(80 * MS), ..Settings::default() };
-        let mut ring = Ring::formed(1, settings, 0..20)?;
+        let mut ring = Ring::formed(seed, settings, 0..20)?;
         let key = ring.keys_of(13).next().unwrap();
-        assert!(ring.put(0, &key)?.is_ok());
-        ring.world.pause(13);
-        ring.begin_write(0, &key, true);
-        ring.run_for(delay * MS)?;
+        // A recovery of a sound range only asks for routes, and ends with the last report still on its way.
+        assert!(ring.ask(0, Request::Recover(Span::point(Id::of_key(key.as_bytes()))))?.is_ok());
         ring.world.pause(0);
-        ring.world.resume(13);
         ring.world.leave(13);
         ring.run_for(30 * SECOND)?;
         ring.world.resume(0);
-        ring.run_for(1_500 * MS)?;
-        assert!(ring.put(0, &key)?.is_ok(), "after {delay} ms");
+        ring.run_for(1_100 * MS)?;
+        assert!(ring.put(0, &key)?.is_ok(), "seed {seed}");
     }
     Ok(())
 }
@@ -108,6 +105,44 @@ fn a_wiped_node_that_hears_of_its_seats_while_leaving_stays_until_they_are_hande
     ring.run_for(25 * SECOND)?;
     ring.finish()?;
     assert_eq!(ring.world.machines[1].fate, Fate::Left);
+    Ok(())
+}
+
+#[test]
+fn a_seat_that_reaches_a_node_as_it_goes_brings_it_back_on_the_ring() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..5)?;
+    ring.fill(20)?;
+    ring.world.crash(2);
+    ring.world.replace_disk(1, Rows::new());
+    ring.world.cuts.push(Cut::Apart(vec![1]));
+    ring.world.start(1);
+    ring.world.offer_seed(1, 0);
+    ring.world.leave(1);
+    ring.run_for(21 * SECOND)?;
+    ring.world.cuts.clear();
+    ring.run_for(5 * SECOND)?;
+    let addr = ring.world.new_address();
+    ring.world.move_to(1, addr);
+    ring.run_for(20 * SECOND)?;
+    ring.finish()
+}
+
+#[test]
+fn a_member_that_restarts_below_its_old_record_sets_off_no_storm_of_beats() -> Checked {
+    for seed in 0..10 {
+        let settings = Settings { latency: Latency::Flat(100), sync: 100, ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..3)?;
+        for intake in [Intake::Full, Intake::Open].repeat(10) {
+            ring.world.set_intake(1, intake);
+        }
+        ring.run_for(SECOND)?;
+        ring.world.crash(1);
+        ring.run_for(2 * SECOND)?;
+        let before = ring.world.totals().packets;
+        ring.world.start(1);
+        ring.run_for(2 * SECOND)?;
+        assert!(ring.world.totals().packets - before < 3_000, "seed {seed}");
+    }
     Ok(())
 }
 

@@ -318,6 +318,12 @@ impl Overlay {
         self.flush_ring(cx, None);
     }
 
+    /// Undoes [`Overlay::depart`].
+    pub fn come_back(&mut self, cx: &mut Context) {
+        (self.is_gateway, self.ring.is_accepted) = (cx.config.gateway, false);
+        self.republish(cx, cx.me.contact.addr, cx.me.intake);
+    }
+
     fn is_member(&self) -> bool {
         self.has_joined && !self.is_gateway
     }

@@ -41,7 +41,7 @@ pub(super) struct Ring {
     /// Whether that copy is to be fetched again: nodes left out of it may have returned, or be wanted now.
     has_gaps: bool,
     /// Whether the successor has this node as its predecessor.
-    is_accepted: bool,
+    pub is_accepted: bool,
     /// When the heartbeat in flight was sent, and when it is overdue.
     heartbeat: Option<(Time, Time)>,
     /// A closer successor that has been asked, with the same two times.

@@ -13,6 +13,7 @@ use crate::time::{Time, ms, secs};
 pub(crate) const BEAT_INTERVAL: Duration = secs(4);
 /// An owner that has had no quorum for this long makes way for one that might.
 const QUORUM_WAIT_MAX: Duration = secs(4);
+const ROUND_GAP_MIN: Duration = ms(50);
 
 /// The latest round of beats.
 #[derive(Clone, Debug, Default)]
@@ -35,6 +36,12 @@ impl Beat {
     /// Starts the next round as soon as this one has its quorum.
     pub fn hurry(&mut self) {
         self.next_at = Time::default();
+    }
+
+    /// As [`Beat::hurry`], for a cause that the round itself may bring on again.
+    pub fn hasten(&mut self, local: &mut Local) {
+        self.next_at = self.next_at.min(self.started + ROUND_GAP_MIN);
+        local.is_due(self.next_at);
     }
 
     pub fn note_pause(&mut self) {
@@ -87,7 +94,10 @@ impl Claim {
         for follower in &mut self.followers {
             let latest = local.latest(&follower.peer);
             let is_newer = latest.incarnation > follower.peer.incarnation;
-            if is_newer && (latest.boot == follower.peer.boot || follower.unanswered_since.is_some()) {
+            // The run that answers is the right one, even while an earlier run's record outranks its own.
+            let patience = local.cx.links.timeout(latest.id());
+            let is_overdue = follower.unanswered_since.is_some_and(|since| local.cx.now - since > patience);
+            if is_newer && (latest.boot == follower.peer.boot || is_overdue) {
                 follower.update(latest, self.span);
             } else if follower.is_silent(local) {
                 local.overlay.suspect(&mut local.cx, &follower.peer);

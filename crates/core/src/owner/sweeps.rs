@@ -196,7 +196,7 @@ impl Claim {
     pub fn handle_swept(&mut self, local: &mut Local, from: &Sender, (at, tag): (Id, u64), reply: Reply) {
         let Some(follower) = self.follower_mut(from.id()) else { return };
         if follower.peer.boot != from.boot {
-            return self.beat.hurry();
+            return self.beat.hasten(local);
         }
         let sweeps = &mut follower.sweeps;
         let is_answered = |flight: &mut Flight| (flight.span.first, flight.tag) == (at, tag);
