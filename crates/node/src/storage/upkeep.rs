@@ -67,7 +67,7 @@ impl Upkeep {
         self.scrub()?;
         self.tidy(space)?;
         if !self.chores.is_empty() || self.trimmed_at.elapsed() >= TRIM_INTERVAL {
-            return_free_memory();
+            mimalloc::collect(true);
             self.trimmed_at = Instant::now();
         }
         Ok(space)
@@ -127,15 +127,5 @@ impl Upkeep {
             }
         }
         Ok(())
-    }
-}
-
-/// glibc otherwise keeps what a burst of writes needed, for good.
-fn return_free_memory() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    #[expect(unsafe_code)]
-    // SAFETY: it takes no pointer, and may be called from any thread at any time.
-    unsafe {
-        libc::malloc_trim(0);
     }
 }
