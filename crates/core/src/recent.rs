@@ -25,8 +25,7 @@ impl<K: Hash + Eq, V, const BUDGET: usize> Recent<K, V, BUDGET> {
     /// The value under a key, made if need be, and kept for another generation at the `cost` that it has now.
     pub fn touch(&mut self, key: K, make: impl FnOnce() -> V, cost: impl FnOnce(&V) -> usize) -> &mut V {
         if self.spent >= BUDGET {
-            self.older = std::mem::take(&mut self.newer);
-            self.spent = 0;
+            self.age();
         }
         self.newer.entry(key).or_insert_with_key(|key| {
             let value = self.older.remove(key).unwrap_or_else(make);
@@ -35,8 +34,17 @@ impl<K: Hash + Eq, V, const BUDGET: usize> Recent<K, V, BUDGET> {
         })
     }
 
-    pub fn remove(&mut self, key: &K) {
-        self.newer.remove(key);
-        self.older.remove(key);
+    /// Drops what has not been used since the last call.
+    pub fn age(&mut self) {
+        self.older = std::mem::take(&mut self.newer);
+        self.spent = 0;
+    }
+
+    /// Gives back the `cost` that [`Recent::touch`] took.
+    pub fn remove(&mut self, key: &K, cost: impl FnOnce(&V) -> usize) {
+        match self.newer.remove(key) {
+            Some(value) => self.spent -= cost(&value),
+            None => drop(self.older.remove(key)),
+        }
     }
 }

@@ -21,9 +21,9 @@ use crate::request::Record;
 use crate::roster::Stamp;
 use crate::store::{Batch, Store, StoreError, Table};
 
-/// Bytes in each of the record cache's two generations.
-const CACHE_BUDGET: usize = 3 << 20;
-const CACHE_ENTRY_COST: usize = 200;
+/// Bytes in each of the record cache's two generations. Each tidy also ends one, so only a busy node fills them.
+const CACHE_BUDGET: usize = 16 << 20;
+const CACHE_ENTRY_COST: usize = 300;
 /// With this much waiting for the disk, the node takes no more writes.
 const BACKLOG_MAX: usize = 32 << 20;
 const SET_ASIDE_LEN_MAX: usize = 8 << 20;
@@ -75,6 +75,10 @@ pub(crate) struct Disk {
     pub has_set_aside: bool,
 }
 
+fn cache_cost(stored: &Option<(Stamp, Record)>) -> usize {
+    CACHE_ENTRY_COST + stored.as_ref().map_or(0, |(_, record)| record.len())
+}
+
 /// Reads a row of [`Table::SetAside`].
 pub fn decode_set_aside(row: &[u8]) -> Result<Record, StoreError> {
     rows::decode(row).map(|stored: Stored| stored.record)
@@ -117,20 +121,21 @@ impl Disk {
         if let Some(&stamp) = self.tombstones.get(&id) {
             return Cell { stamp, record: None };
         }
-        let cost = |stored: &Option<(Stamp, Record)>| {
-            CACHE_ENTRY_COST + stored.as_ref().map_or(0, |(_, record)| record.len())
-        };
-        let stored = self
-            .cache
-            .touch(id, || Some(self.rows.get::<Stored>(Table::Records, id)?.open(self.generation)), cost)
-            .clone();
+        let read = || Some(self.rows.get::<Stored>(Table::Records, id)?.open(self.generation));
+        let stored = self.cache.touch(id, read, cache_cost).clone();
         stored.map_or_else(Cell::default, |(stamp, record)| Cell { stamp, record: Some(record) })
     }
 
     /// Stores a record or a tombstone. `old` is the record that the key has now.
     pub fn put_cell(&mut self, id: Id, old: Option<&Record>, cell: Cell) {
         match cell.record {
-            Some(record) => self.replace_record(id, old, Some((cell.stamp, record))),
+            Some(record) => {
+                self.replace_record(id, old, Some((cell.stamp, record)));
+                if old.is_some() {
+                    // An updated key stays cached. Its row is read back, as `record` may pin a client's buffer.
+                    self.cell(id);
+                }
+            }
             None => {
                 self.replace_record(id, old, None);
                 self.tombstones.insert(id, cell.stamp);
@@ -150,7 +155,7 @@ impl Disk {
             None if old.is_some() => self.rows.remove(Table::Records, id),
             None => {}
         }
-        self.cache.remove(&id);
+        self.cache.remove(&id, cache_cost);
         self.buckets.note_write(&mut self.rows, id, old, new.as_ref().map(|stored| &stored.record));
     }
 
@@ -207,6 +212,7 @@ impl Disk {
     }
 
     pub fn tidy(&mut self) {
+        self.cache.age();
         self.slots.tidy();
         self.buckets.tidy(|id| self.slots.is_bound(id));
     }

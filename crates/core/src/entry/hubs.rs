@@ -38,7 +38,7 @@ impl Hubs {
         if is_hot {
             *self.hot.touch(id, Time::default, |_| 1) = now;
         } else {
-            self.hot.remove(&id);
+            self.hot.remove(&id, |_| 1);
         }
     }
 
