@@ -6,6 +6,9 @@ use crate::message::{ToEntry, ToMember, ToOwner, ToSteward};
 use crate::overlay::OverlayMessage;
 use crate::peer::{Contact, Lineage, Sender};
 
+/// Room for this much a message spares most packets from being copied as they grow.
+const MESSAGE_LEN_USUAL: usize = 768;
+
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 pub enum Message {
     #[n(0)]
@@ -73,12 +76,19 @@ impl Packet {
     pub fn encode(&self, len_max: usize) -> Vec<Vec<u8>> {
         let header = crate::codec::encode(&self.lineage);
         let mut packets = Vec::new();
-        let mut current = header.clone();
+        let begin = |first: &[u8]| {
+            let mut packet =
+                Vec::with_capacity(len_max.min(self.messages.len() * MESSAGE_LEN_USUAL) + MESSAGE_LEN_USUAL);
+            packet.extend_from_slice(&header);
+            packet.extend_from_slice(first);
+            packet
+        };
+        let mut current = begin(&[]);
         for message in &self.messages {
             let start = current.len();
             minicbor::encode(message, &mut current).expect("writing to memory cannot fail");
             if current.len() > len_max && start > header.len() {
-                let next = [&header[..], &current[start..]].concat();
+                let next = begin(&current[start..]);
                 current.truncate(start);
                 packets.push(std::mem::replace(&mut current, next));
             }
