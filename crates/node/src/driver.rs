@@ -1,6 +1,5 @@
 //! Runs one boot of the protocol: feeds it packets, requests, syncs and time, and carries out what it asks.
 
-use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::pin::pin;
@@ -8,6 +7,7 @@ use std::time::Duration;
 
 use ringkeep_core::{Answer, Config, Event, Intake, Node, Notice, Span, Stop, Ticket, Time};
 use ringkeep_net::{Incoming, Transport};
+use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
@@ -18,7 +18,7 @@ use crate::seeds::Finding;
 use crate::storage::{Disk, DiskEvent, Engine, Fault, IntakePolicy, Space};
 
 /// The most that one round takes in, so that answers and timers keep flowing under a flood.
-const PACKETS_A_ROUND: usize = 256;
+const MESSAGES_A_ROUND: usize = 1024;
 const COMMANDS_A_ROUND: usize = 512;
 /// After a round this busy, the transport's streams get a turn.
 const BUSY_ROUND: usize = 32;
@@ -41,7 +41,7 @@ pub struct Driver<'a> {
     around: Surroundings<'a>,
     origin: Instant,
     /// Dropping a reply tells its caller that the outcome is unknown.
-    replies: HashMap<Ticket, oneshot::Sender<Answer>>,
+    replies: FxHashMap<Ticket, oneshot::Sender<Answer>>,
     intake: Intake,
     is_revoked: bool,
     stranger_met_at: Time,
@@ -56,7 +56,7 @@ impl<'a> Driver<'a> {
             core: Node::new(config, Box::new(engine), Time(0))?,
             around,
             origin: Instant::now(),
-            replies: HashMap::new(),
+            replies: FxHashMap::default(),
             intake,
             is_revoked: false,
             stranger_met_at: Time(0),
@@ -113,9 +113,12 @@ impl<'a> Driver<'a> {
     /// Peers come first: their packets finish requests, and clients only start more.
     fn drain_inputs(&mut self) -> usize {
         let (transport, now, mut count) = (self.around.transport, self.now(), 0);
-        for incoming in std::iter::from_fn(|| transport.try_recv()).take(PACKETS_A_ROUND) {
+        while count < MESSAGES_A_ROUND
+            && let Some(incoming) = transport.try_recv()
+        {
+            count +=
+                if let Incoming::Packet(_, packet) = &incoming { packet.messages.len().max(1) } else { 1 };
             self.handle_incoming(now, incoming);
-            count += 1;
         }
         let now = self.now();
         for _ in 0..COMMANDS_A_ROUND {
