@@ -11,11 +11,13 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
+use crate::courier::Courier;
 use crate::folder::{Folder, State};
 use crate::handle::{Command, Inbox, OrderError};
 use crate::report::Topic;
 use crate::seeds::Finding;
 use crate::storage::{Disk, DiskEvent, Engine, Fault, IntakePolicy, Space};
+use crate::trim;
 
 /// The most that one round takes in, so that answers and timers keep flowing under a flood.
 const MESSAGES_A_ROUND: usize = 1024;
@@ -31,6 +33,7 @@ const SLEEP_MAX: Duration = Duration::from_secs(3600);
 pub struct Surroundings<'a> {
     pub folder: &'a mut Folder,
     pub inbox: &'a mut Inbox,
+    pub courier: &'a Courier,
     pub policy: &'a mut IntakePolicy,
     pub transport: &'a Transport,
     pub disk: &'a mut Disk,
@@ -142,15 +145,17 @@ impl<'a> Driver<'a> {
             self.around.transport.send(transmit);
         }
         let mut outcome = if now < self.stop_by { Continue(()) } else { Break(Stop::ShutDown) };
+        let mut answers = Vec::new();
         while let Some(event) = self.core.poll_event() {
             match event {
                 Event::Answer(ticket, answer) => {
-                    drop(self.replies.remove(&ticket).map(|reply| reply.send(answer)))
+                    answers.extend(self.replies.remove(&ticket).map(|reply| (reply, answer)))
                 }
                 Event::Notice(notice) => self.handle_notice(notice),
                 Event::Stop(stop) => outcome = Break(stop),
             }
         }
+        self.around.courier.send(answers);
         self.around.inbox.set_ready(self.core.is_ready());
         outcome
     }
@@ -294,6 +299,7 @@ impl<'a> Driver<'a> {
         if self.is_revoked {
             self.leave_as_revoked();
         }
+        trim::now_and_then();
     }
 }
 

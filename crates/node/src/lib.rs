@@ -5,6 +5,7 @@
 //! running through a [`Handle`].
 
 mod args;
+mod courier;
 mod driver;
 mod error;
 mod folder;
@@ -17,6 +18,7 @@ mod report;
 mod runner;
 mod seeds;
 mod storage;
+mod trim;
 
 pub use args::Args;
 pub use error::Error;

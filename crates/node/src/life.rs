@@ -12,6 +12,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
 use crate::args::Args;
+use crate::courier::Courier;
 use crate::driver::{Driver, Surroundings};
 use crate::error::Error;
 use crate::folder::{Folder, Stage};
@@ -44,6 +45,7 @@ pub struct Life {
     pub args: Args,
     pub folder: Folder,
     pub board: Arc<Board>,
+    pub courier: Courier,
     pub policy: IntakePolicy,
 }
 
@@ -127,9 +129,15 @@ impl Life {
                     (report.boot, report.upload_cap) = (config.me.boot, link.upload_cap)
                 });
                 let (mut tasks, findings) = self.start_tasks(&link, &inbox.board);
-                let Life { folder, policy, .. } = self;
-                let around =
-                    Surroundings { folder, inbox, policy, transport: &link.transport, disk: &mut disk };
+                let Life { folder, policy, courier, .. } = self;
+                let around = Surroundings {
+                    folder,
+                    inbox,
+                    courier,
+                    policy,
+                    transport: &link.transport,
+                    disk: &mut disk,
+                };
                 let ended = match Driver::new(config, engine, around) {
                     Ok(driver) => driver.run(findings, stop).await,
                     Err(fault) => Stop::Disk(fault.into()),

@@ -9,6 +9,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::args::Args;
+use crate::courier::Courier;
 use crate::error::Error;
 use crate::folder::{Folder, Stage};
 use crate::handle::{Command, Handle, Inbox};
@@ -26,7 +27,7 @@ pub struct Runner {
 }
 
 impl Runner {
-    /// Locks the data folder and checks the flags against it.
+    /// Locks the data folder and checks the flags against it. Call it on the runtime that will use the handle.
     pub fn new(args: Args) -> Result<(Runner, Handle), Error> {
         let can_join = args.invite.is_some() && !args.join.is_empty();
         let folder = if can_join { Folder::open_or_create(&args.data)? } else { Folder::open(&args.data)? };
@@ -53,7 +54,7 @@ impl Runner {
         let (handle, inbox) = Handle::new(args.deadline - DEADLINE_MARGIN);
         inbox.update_report(|report| (report.gateway, report.disk_cap) = (args.gateway, Some(args.max_disk)));
         let (policy, board) = (IntakePolicy::new(args.max_disk), Arc::clone(&inbox.board));
-        Ok((Runner { life: Life { args, folder, policy, board }, inbox }, handle))
+        Ok((Runner { life: Life { args, folder, policy, board, courier: Courier::spawn() }, inbox }, handle))
     }
 
     /// Runs until the node has left, or `stop` turns true. It reads the disk as it goes, so it should have a

@@ -26,6 +26,8 @@ use scrub::Scrub;
 pub use space::{DISK_CAP_MIN, IntakePolicy, Space};
 use upkeep::Upkeep;
 
+use crate::trim;
+
 /// With less than this, a reopened store would fail again at its first flush.
 const FREE_BYTES_MIN: u64 = 4 << 20;
 
@@ -141,6 +143,7 @@ fn write_batches(
         }
         let _ = report.blocking_send(DiskEvent::Synced(started.elapsed()));
         removals.fetch_add(batch.values().filter(|value| value.is_none()).count() as u64, Ordering::Relaxed);
+        trim::now_and_then();
     }
 }
 

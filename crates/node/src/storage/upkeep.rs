@@ -8,6 +8,7 @@ use super::Fault;
 use super::engine::Engine;
 use super::scrub::Scrub;
 use super::space::Space;
+use crate::trim;
 
 pub const INTERVAL: Duration = Duration::from_secs(2);
 const SCRUB_BYTES_A_STEP: u64 = 4 << 20;
@@ -18,7 +19,6 @@ const SCRUB_REST_MAX: Duration = Duration::from_secs(7 * 24 * 3600);
 const BUSY_BYTES: u64 = 16 << 10;
 /// The end of a burst this large is worth a flush. Flushing at every lull would rewrite a level every few minutes.
 const BURST_BYTES: u64 = 64 << 10;
-const TRIM_INTERVAL: Duration = Duration::from_secs(15);
 const REMOVALS_MIN: u64 = 256;
 
 /// One is done at each step. A list ends with a flush, which frees what the chores before it made obsolete.
@@ -35,7 +35,6 @@ pub struct Upkeep {
     cap: u64,
     scrub: Option<Scrub>,
     scrubbed_at: Option<Instant>,
-    trimmed_at: Instant,
     memtable_bytes: u64,
     burst_bytes: u64,
     chores: &'static [Chore],
@@ -50,7 +49,6 @@ impl Upkeep {
             cap,
             scrub: None,
             scrubbed_at: None,
-            trimmed_at: Instant::now(),
             memtable_bytes: 0,
             burst_bytes: 0,
             chores: &[],
@@ -66,9 +64,10 @@ impl Upkeep {
         let space = Space::measure(&self.engine.path.join(".."))?;
         self.scrub()?;
         self.tidy(space)?;
-        if !self.chores.is_empty() || self.trimmed_at.elapsed() >= TRIM_INTERVAL {
-            mimalloc::collect(true);
-            self.trimmed_at = Instant::now();
+        if self.chores.is_empty() {
+            trim::now_and_then();
+        } else {
+            trim::now();
         }
         Ok(space)
     }
