@@ -24,6 +24,7 @@ mod peer;
 mod ranges;
 mod recent;
 mod request;
+mod resends;
 mod roster;
 mod routes;
 mod status;

@@ -12,6 +12,7 @@ use crate::message::Route;
 use crate::overlay::Overlay;
 use crate::packet::Message;
 use crate::peer::{Contact, Lineage, Peer, Sender};
+use crate::resends::Resends;
 use crate::routes::Routes;
 use crate::time::Time;
 
@@ -26,6 +27,7 @@ pub(crate) struct Local {
     pub mentioned: Routes,
     pub heat: Heat,
     pub offers: Offers,
+    pub resends: Resends,
     /// With the batch that stores it.
     lineage: Option<(Lineage, Barrier)>,
     /// Whether this run drew the lineage, as its founder.
@@ -51,6 +53,8 @@ impl Local {
             announced: Routes::default(),
             mentioned: Routes::default(),
             heat: Heat::default(),
+            offers: Offers::default(),
+            resends: Resends::default(),
             lineage,
             is_founding: false,
             withheld: Vec::new(),
@@ -152,6 +156,16 @@ impl Local {
         if from.contact.key != self.cx.me.contact.key {
             self.cx.links.note_reply(from.id(), self.cx.now - asked_at);
         }
+    }
+
+    /// Whether there is room to send something again. If not, `retry_at` is put off.
+    pub fn may_resend(&mut self, retry_at: &mut Time, copies: usize, len: usize) -> bool {
+        let is_permitted = self.resends.permit(self.cx.now, copies, len);
+        if !is_permitted {
+            let wait = self.cx.jitter(self.cx.links.stranger_timeout());
+            *retry_at = self.wake_after(wait);
+        }
+        is_permitted
     }
 
     pub fn is_me(&self, peer: &Peer) -> bool {

@@ -10,28 +10,49 @@ use crate::local::Local;
 use crate::request::{Request, Ticket};
 use crate::time::{Time, ms, secs};
 
-/// This many may always be in flight.
-const WINDOW_MIN: usize = 256;
-/// On one network, and across the internet: how long a period is, and what part of it may be in flight.
-const NEAR: (Duration, usize) = (ms(250), 4);
-const FAR: (Duration, usize) = (secs(1), 1);
-const WAIT_MAX: Duration = secs(1);
+const WINDOW_INITIAL: usize = 256;
+const WINDOW_MIN: usize = 32;
+/// On one network the processor is the limit, and the window is this part of what a period finishes.
+const NEAR_PERIOD: Duration = ms(250);
+const NEAR_PARTS: usize = 4;
+const NEAR_WAIT_MAX: Duration = secs(1);
+const FAR_PERIOD_MIN: Duration = ms(100);
+const FAR_WAIT_MAX: Duration = secs(3);
 
 #[derive(Clone, Copy, Default)]
 struct Period {
     first_ticket: u64,
     in_flight: usize,
+    started: usize,
     finished: usize,
+    /// Whether a request had to wait.
+    was_full: bool,
 }
 
 /// A request counts against the window for two periods at most, so a range that is stuck blocks no other.
-#[derive(Default)]
 pub(super) struct Admission {
     queue: VecDeque<(Ticket, Request, Time)>,
     previous: Period,
     current: Period,
     period_ends: Time,
     next_ticket: u64,
+    /// Across the internet an uplink is the limit, and timeouts show where it lies.
+    far_window: usize,
+    late_requests_seen: u64,
+}
+
+impl Default for Admission {
+    fn default() -> Admission {
+        Admission {
+            queue: VecDeque::new(),
+            previous: Period::default(),
+            current: Period::default(),
+            period_ends: Time(0),
+            next_ticket: 0,
+            far_window: WINDOW_INITIAL,
+            late_requests_seen: 0,
+        }
+    }
 }
 
 pub(super) enum Verdict {
@@ -45,25 +66,40 @@ impl Admission {
         self.queue.push_back((ticket, request, now));
     }
 
+    fn begin_period(&mut self, local: &Local, is_near: bool) {
+        let late = (local.resends.late_requests - self.late_requests_seen) as usize;
+        self.late_requests_seen = local.resends.late_requests;
+        if !is_near && late >= WINDOW_MIN / 4 && late > self.current.started / 8 {
+            self.far_window = (self.far_window / 2).max(WINDOW_MIN);
+        } else if self.current.was_full {
+            self.far_window += self.far_window / if late > self.current.started / 50 { 16 } else { 2 };
+        }
+        self.far_window = self.far_window.min(local.cx.config.requests_max);
+        self.period_ends = local.cx.now
+            + if is_near { NEAR_PERIOD } else { local.cx.links.stranger_timeout().max(FAR_PERIOD_MIN) };
+        let next = Period { first_ticket: self.next_ticket, ..Period::default() };
+        self.previous = std::mem::replace(&mut self.current, next);
+    }
+
     pub fn poll(&mut self, local: &mut Local) -> Option<Verdict> {
         let arrived = self.queue.front()?.2;
-        let (period, divisor) = if local.cx.links.is_on_one_network() { NEAR } else { FAR };
+        let is_near = local.cx.links.is_on_one_network();
         if local.cx.now >= self.period_ends {
-            self.period_ends = local.cx.now + period;
-            self.previous = std::mem::replace(
-                &mut self.current,
-                Period { first_ticket: self.next_ticket, ..Period::default() },
-            );
+            self.begin_period(local, is_near);
         }
-        let window = WINDOW_MIN + self.previous.finished.max(self.current.finished) / divisor;
+        let near_window = WINDOW_INITIAL + self.previous.finished.max(self.current.finished) / NEAR_PARTS;
+        let (window, wait_max) =
+            if is_near { (near_window, NEAR_WAIT_MAX) } else { (self.far_window, FAR_WAIT_MAX) };
         if self.previous.in_flight + self.current.in_flight < window {
             let (ticket, request, arrived) = self.queue.pop_front()?;
-            (self.current.in_flight, self.next_ticket) = (self.current.in_flight + 1, ticket.0 + 1);
+            self.current.in_flight += 1;
+            self.current.started += 1;
+            self.next_ticket = ticket.0 + 1;
             return Some(Verdict::Start(ticket, request, arrived));
         }
+        self.current.was_full = !is_near;
         local.is_due(self.period_ends);
-        let (ticket, request, _) =
-            self.queue.pop_front_if(|_| local.is_due(arrived + WAIT_MAX.max(3 * period)))?;
+        let (ticket, request, _) = self.queue.pop_front_if(|_| local.is_due(arrived + wait_max))?;
         Some(Verdict::Refuse(ticket, request))
     }
 

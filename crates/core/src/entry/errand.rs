@@ -20,6 +20,7 @@ use crate::time::{Time, ms, secs};
 const NEAR_TRUST: Duration = ms(50);
 const FAR_TRUST: Duration = secs(1);
 const OWNER_SILENCE_MAX: Duration = secs(3);
+const CANVASS_LEN: usize = 300;
 const RETRY_MAX: Duration = ms(500);
 
 pub(super) struct Errand {
@@ -35,6 +36,7 @@ pub(super) struct Errand {
     refuser: Option<Id>,
     rounds: u32,
     canvasses: u32,
+    is_late: bool,
     retry_at: Time,
 }
 
@@ -102,6 +104,7 @@ impl Errand {
             refuser: None,
             rounds: 0,
             canvasses: 0,
+            is_late: false,
             retry_at: Time(0),
         }
     }
@@ -275,6 +278,14 @@ impl Errand {
     pub fn handle_timer(&mut self, local: &mut Local, tag: u64, open_from: u64) -> Progress {
         if !local.is_due(self.retry_at) {
             return Progress::Waiting;
+        }
+        if self.retry_at != Time(0) {
+            local.resends.late_requests += u64::from(!std::mem::replace(&mut self.is_late, true));
+            // A canvass brings back a roster from each member.
+            let len = self.command.len() + CANVASS_LEN * usize::from(local.cx.config.replicas);
+            if !local.may_resend(&mut self.retry_at, 1, len) {
+                return Progress::Waiting;
+            }
         }
         let Some(attempt) = &self.attempt else {
             self.refuser = self.refuser.filter(|_| self.rounds == 0);

@@ -43,6 +43,7 @@ pub(super) struct Get {
     /// A hub that may be asked.
     hub: Option<Contact>,
     hub_tries: u8,
+    is_late: bool,
     pub is_hot: bool,
 }
 
@@ -72,6 +73,7 @@ impl Get {
             has_asked_owner: false,
             hub: None,
             hub_tries: 0,
+            is_late: false,
             is_hot: false,
             begin_at,
         }
@@ -290,6 +292,14 @@ impl Get {
 
     pub fn handle_timer(&mut self, local: &mut Local) -> Progress {
         if !local.is_due(self.retry_at) {
+            return Progress::Waiting;
+        }
+        local.resends.late_requests += u64::from(!std::mem::replace(&mut self.is_late, true));
+        if !local.may_resend(
+            &mut self.retry_at,
+            self.search.nodes.len().max(1),
+            SHORT_RECORD_MAX as usize / 2,
+        ) {
             return Progress::Waiting;
         }
         // Asking swamped members again would keep them so, and a hub's one read serves many.

@@ -188,6 +188,9 @@ impl Entry {
     fn answer(&mut self, local: &mut Local, ticket: Ticket, answer: Answer) {
         self.clients -= 1;
         self.admission.note_finished(ticket);
+        if answer.is_ok() {
+            local.resends.note_success();
+        }
         local.cx.events.push_back(Event::Answer(ticket, answer));
     }
 

@@ -20,6 +20,7 @@ use crate::time::{Time, secs};
 const WRITE_TIME_MAX: Duration = secs(12);
 /// Once a write has its quorum, the other members get this many copies in all. A pass mends the rest.
 const TRIES_FOR_ALL: u32 = 3;
+const CHOSEN_TIME_MAX: Duration = secs(3);
 /// One key's writes take at most one part in this many of a home uplink.
 const UPLINK_PARTS: u32 = 8;
 const COMBINE_TIME_MAX: Duration = Duration::from_millis(100);
@@ -152,6 +153,7 @@ impl Proposals {
         let (votes, size) = (proposal.votes, proposal.roster.size());
         let chosen = (!proposal.is_chosen() && votes.is_quorum(size)).then_some(proposal.accept.id);
         if chosen.is_some() {
+            local.resends.note_success();
             proposal.finish(Outcome::Written, &mut self.outcomes);
         }
         if (0..size).all(|seat| votes.has(seat)) {
@@ -198,7 +200,7 @@ impl Proposals {
             if !local.is_due(write.resend_at.min(write.give_up_at)) {
                 continue;
             }
-            if write.is_chosen() && write.tries >= TRIES_FOR_ALL {
+            if write.is_chosen() && (write.tries >= TRIES_FOR_ALL || now - write.sent_at > CHOSEN_TIME_MAX) {
                 write.give_up_at = now;
             }
             let is_given_up = now >= write.give_up_at;
@@ -209,7 +211,8 @@ impl Proposals {
                     is_given_up,
                 });
             }
-            if !is_given_up {
+            let (copies, len) = (write.roster.seats.len() / 2, write.len - OVERHEAD);
+            if !is_given_up && (write.tries == 0 || local.may_resend(&mut write.resend_at, copies, len)) {
                 write.send(local);
             }
         }
