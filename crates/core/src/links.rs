@@ -17,6 +17,7 @@ const UNRESPONSIVE_LIFE: Duration = secs(10);
 const TIMEOUT_MIN: Duration = ms(25);
 const TIMEOUT_MAX: Duration = secs(2);
 const TIMEOUT_UNMEASURED: Duration = ms(400);
+const LEAST_PERIOD: Duration = ms(400);
 /// Below this, an extra round trip costs a user nothing.
 const NEAR: Duration = ms(8);
 
@@ -25,24 +26,45 @@ const NEAR: Duration = ms(8);
 struct Estimate {
     mean: u32,
     variation: u32,
-    least: u32,
 }
 
 impl Estimate {
-    fn update(estimate: &mut Option<Estimate>, sample: u32) -> Estimate {
-        *estimate.insert(match *estimate {
-            None => Estimate { mean: sample, variation: sample / 8, least: sample },
+    fn update(estimate: &mut Option<Estimate>, sample: u32) {
+        *estimate = Some(match *estimate {
+            None => Estimate { mean: sample, variation: sample / 8 },
             Some(old) => Estimate {
                 mean: (7 * old.mean + sample) / 8,
                 variation: (3 * old.variation + old.mean.abs_diff(sample)) / 4,
-                least: old.least.min(sample),
             },
-        })
+        });
     }
 
     fn timeout(self, variations: u32) -> Duration {
         (Duration::from_micros((self.mean + variations * self.variation).into()) + TIMEOUT_MIN)
             .min(TIMEOUT_MAX)
+    }
+}
+
+/// The shortest round trip of late, in microseconds. Queues hardly move it, and a new path soon does.
+#[derive(Clone, Copy)]
+struct Least {
+    current: u32,
+    previous: u32,
+    since: Time,
+}
+
+impl Least {
+    fn update(least: &mut Option<Least>, sample: u32, now: Time) -> u32 {
+        let least = least.get_or_insert(Least { current: sample, previous: sample, since: now });
+        if now - least.since > LEAST_PERIOD {
+            *least = Least { current: sample, previous: least.current, since: now };
+        }
+        least.current = least.current.min(sample);
+        least.get()
+    }
+
+    fn get(self) -> u32 {
+        self.current.min(self.previous)
     }
 }
 
@@ -54,6 +76,7 @@ pub(crate) fn backoff(timeout: Duration, tries: u32) -> Duration {
 #[derive(Clone, Copy, Default)]
 struct Link {
     estimate: Option<Estimate>,
+    least: Option<Least>,
     heard: Option<Time>,
     /// The run that was heard last.
     boot: Boot,
@@ -131,7 +154,10 @@ impl Links {
     /// Give only round trips whose reply can belong to no other request.
     pub fn note_round_trip(&mut self, id: Id, took: Duration) {
         let sample = took.min(TIMEOUT_MAX).as_micros() as u32;
-        let least = Estimate::update(&mut self.touch(id).estimate, sample).least;
+        let link = self.touch(id);
+        Estimate::update(&mut link.estimate, sample);
+        // The reply has just been heard.
+        let least = Least::update(&mut link.least, sample, link.heard.unwrap_or_default());
         Estimate::update(&mut self.unloaded, least);
         Estimate::update(&mut self.overall, sample);
     }
@@ -148,8 +174,8 @@ impl Links {
 
     /// Whether the node is on this one's own network, as far as can be told.
     pub fn is_near(&self, id: Id) -> bool {
-        match self.get(id).estimate {
-            Some(own) => Duration::from_micros(own.least.into()) < NEAR,
+        match self.get(id).least {
+            Some(own) => Duration::from_micros(own.get().into()) < NEAR,
             None => self.is_on_one_network(),
         }
     }
