@@ -168,10 +168,6 @@ impl Links {
         self.note_round_trip(id, since_first_copy.min(2 * self.timeout(id)));
     }
 
-    pub fn round_trip(&self, id: Id) -> Option<Duration> {
-        self.get(id).estimate.map(|estimate| Duration::from_micros(estimate.mean.into()))
-    }
-
     /// Whether the node is on this one's own network, as far as can be told.
     pub fn is_near(&self, id: Id) -> bool {
         match self.get(id).least {
