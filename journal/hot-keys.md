@@ -1,0 +1,41 @@
+# Hot keys
+
+## The problem
+
+At Zipf 0.99 the hottest key takes 2,400 gets a second, and at Zipf 1.2 about 11,000. Each goes to the same seven home
+servers, with 10 Mbit/s uplinks. Every one of 20,000 nodes asks for it only once in a few seconds, so combining at the
+entry node saves nothing, and those seven meet the whole ring in half a minute. Leases and stale answers are ruled out.
+
+## What was built
+
+- **Stamps instead of values.** A get names the version that its entry node last saw, and members leave the bytes out.
+- **Hubs.** Members tell readers that a key is hot. Readers then ask a nearby hub, which makes one round of reads for all
+  the gets that arrived before it began. Hubs are the successors of 64 evenly spaced IDs (one for about 400 nodes). Each
+  node hails 16 of them every ten minutes, and keeps the first to answer.
+- **Combined writes.** The owner applies each write at once, but sends one key's state at most once in eight times its
+  transfer time.
+
+We had meant to combine along the finger tree. Its 6.7 hops to random regions would cost about 450 ms one way, against
+about 30 ms there and back to a nearby hub, so it was not built.
+
+## What went wrong, in order
+
+All figures are simulated, on `wan.json` with uplinks capped.
+
+1. **One threshold for all rings.** At 70 reads a second, a 1,000-node ring sent most gets through hubs: p50 went from
+   143 to 161 ms, and flat-80 ms p99 from 85 to 167. The low threshold exists only to spare home routers' tables, which a
+   ring that small can't fill. Under 4,000 nodes it is now 800 a second.
+2. **"Hot" could not get through.** With `catalog` switched on at once at 20,000 nodes, the top key's replies of 900
+   bytes overflowed the uplink, and 70 to 80% were dropped, the hot flag with them. Readers retried, relayed, looked the
+   key up and reported the members dead. It had not recovered after 11 s. A flooded member now sends the bytes only when
+   it is the one asked for them, and a reader that hears from under half the members tries its hub before anything else.
+   The same start now gives p50 134 ms and p99 300.
+3. **Falling back made it worse.** With `flash`, hubs were slow because members were swamped, so readers gave up on hubs
+   and swamped the members. Open requests grew by 10,000 a second without end. A reader now stays with a hub that is
+   alive. The crowd clears about 4 s after it begins.
+
+## What is left
+
+Hubs are chosen by distance and not by load. With 6,000 nodes carrying all 68,000 requests a second, which is over three
+times Tidewell's rate for each node, the most popular of 16 hubs overflowed its own uplink: `flash` p99 was 6.1 s and
+`contended` 1.3 s. Cold keys were untouched (296 ms).

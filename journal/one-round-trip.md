@@ -1,0 +1,48 @@
+# Gets in one round trip, writes in one and a half
+
+## The problem
+
+With the peer table a request goes straight to a key's members. What remains is whom to ask, and who answers. At
+20,000 nodes nearly every member is a stranger, whose distance the entry node doesn't know.
+
+All figures are simulated: `ringkeep-sim scale --nodes 2000 --seconds 20 --warm-up 8`, on `wan.json` with `catalog`
+and `steady` churn, one seed, about 120,000 gets and 16,000 writes.
+
+## Whom a get asks
+
+| design | get p50 | p99 | over 1 s or failed | bytes a second, median node | addresses met |
+| --- | --- | --- | --- | --- | --- |
+| A majority, and the rest on a timeout (`4ff345c`) | 227 ms | 697 ms | 0.043% | 13,700 | 490 |
+| All seven | 133 ms | 296 ms | 0 | 20,700 | 710 |
+
+Asking four means waiting for the slowest of four, and one lost packet in eight (4% of gets) costs a timeout. Asking
+seven waits for the fourth fastest, and hides three losses. It costs 7 KB/s. Despite that commit's title, its four are
+picked by the key's hash and not by distance. A node remembers round trips to 2,000 peers at most, a tenth of the ring,
+so sorting by them would seldom have helped; we did not measure that.
+
+On one network the trade reverses: a timeout is 25 ms and the processor is the limit. There a get asks a majority,
+itself first.
+
+## Who acknowledges a write
+
+| design | write p50 | p99 | bytes a second, median node |
+| --- | --- | --- | --- |
+| Through the owner (`2ad45c9`) | 264 ms | 552 ms | 21,500 |
+| Members tell the entry node too | 196 ms | 374 ms | 20,700 |
+
+Receipts save half a round trip. They also make fewer requests time out and be resent, which pays for their bytes.
+They are left out on one network.
+
+## Wrong guesses
+
+**That telling "one network" from "the internet" was trivial.** It went wrong twice.
+
+- A get timed replies from its latest message, so asking one more member made the others look 1 ms away. They then
+  passed for near, and writes to them were probed first. After 5% of nodes died, write p99 stayed at 210 ms instead of
+  130 (simulated, flat 80 ms). Each member is now timed from when it was first asked.
+- The shortest round trip ever seen was never forgotten. A ring that formed on a fast network and then had 20 ms added
+  stayed in its one-network mode, combined nothing, and collapsed under a hot key. The minimum now covers under a second.
+
+**That giving up early on a silent owner helps the client.** It only turned half-second stalls into "outcome unknown".
+An owner that was merely slow will say what became of the write, so the entry node waits until the ring calls it dead,
+or for 3 s.

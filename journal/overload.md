@@ -1,0 +1,27 @@
+# Overload
+
+## The problem
+
+Every timer in the protocol resends, and the shortest is 25 ms. The fault suite offered five times a ring's capacity.
+
+| limit | capacity | served under five times that | afterwards |
+| --- | --- | --- | --- |
+| One core for five nodes | 6,503 a second | about 1,070 a second; answers took 12 s | recovered |
+| 10 Mbit/s uplinks, 20 ms | 5,171 a second | about 790 a second | still timing out 25 s later, at 300 requests a second |
+
+The first design had only a cap of 16,384 requests in flight. That is many seconds of work, all of it with timers running.
+
+## What was tried
+
+1. **A window of what was lately finished.** Requests beyond it wait at the entry node, where they cost nothing and can
+   be refused honestly. This cured the processor's case. It did not cure the uplink's: a second's worth of requests is
+   far more than a router's queue holds, so packets were still dropped and resent.
+2. **Across the internet, halve the window when an eighth of requests time out**, as TCP would, and grow it by half when
+   almost none do.
+3. **One budget for every resend**: 200 short messages a second, plus one for each success. A node whose requests all
+   fail then resends about a twentieth of a home uplink, however many are open.
+
+With all three, the uplink case sheds load and is healed 0.6 s after the flood ends.
+
+A request counts against the window for two periods at most. Otherwise one range with no quorum, whose requests each
+wait 10 s, would fill the window and take every other key down.
