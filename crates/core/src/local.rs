@@ -53,7 +53,6 @@ impl Local {
             announced: Routes::default(),
             mentioned: Routes::default(),
             heat: Heat::default(),
-            offers: Offers::default(),
             resends: Resends::default(),
             lineage,
             is_founding: false,
