@@ -64,7 +64,11 @@ fn read(local: &mut Local, from: &Contact, read: Read) {
     };
     let is_hot = heat >= Level::Hot;
     // Each reader asks one member for the record whatever its length, and that is enough.
-    let len_max = if heat == Level::Flooded && read.len_max < u32::MAX { 0 } else { read.len_max as usize };
+    let len_max = if heat == Level::Flooded && read.has_hub && read.len_max < u32::MAX {
+        0
+    } else {
+        read.len_max as usize
+    };
     let mut report = Report { tag: read.tag, state: None, record: None, route: None, is_hot };
     let mut is_assumed_right = false;
     if let Some((_, holding)) = local.disk.slots.holding(read.id)

@@ -119,6 +119,8 @@ pub struct Read {
     #[n(4)] pub owner_silent: bool,
     /// A version whose bytes the asker holds.
     #[n(5)] pub have: Option<Version>,
+    /// The asker could go through a hub instead, so a flooded member may leave the record out.
+    #[n(6)] pub has_hub: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

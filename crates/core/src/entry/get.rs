@@ -134,6 +134,7 @@ impl Get {
             len_max,
             owner_silent: false,
             have,
+            has_hub: self.hub.is_some(),
         })
     }
 
@@ -213,7 +214,12 @@ impl Get {
             }
         }
         if let Some((content, len)) = lacking {
-            self.ask_for_bytes(local, content, len);
+            if !self.is_hot || self.hub.is_none() {
+                self.ask_for_bytes(local, content, len);
+            } else if self.hub_tries == 0 {
+                // By the time that a member was asked again, a hot key might have changed again.
+                self.ask_hub(local);
+            }
             return Progress::Waiting;
         }
         if let Some(route) = report.route.filter(|route| route.roster.is_well_formed()) {

@@ -59,7 +59,15 @@ impl Recovery {
 
     /// Asks each node that this round has yet to ask.
     fn ask_the_rest(&mut self, local: &mut Local, tag: u64) {
-        let read = Read { tag, id: self.rest.first, assumed: 0, len_max: 0, owner_silent: true, have: None };
+        let read = Read {
+            tag,
+            id: self.rest.first,
+            assumed: 0,
+            len_max: 0,
+            owner_silent: true,
+            have: None,
+            has_hub: false,
+        };
         for node in self.search.nodes.iter_mut().filter(|node| !node.is_awaited) {
             node.is_awaited = true;
             local.cx.send(&node.contact, ToMember::Read(read));

@@ -41,6 +41,7 @@ const HOT_ROUNDS_PER_TIMEOUT: u32 = 8;
 const ASKERS_MAX: usize = 4096;
 /// A key that keeps changing gets one round in this time for each of its bytes, within a limit.
 const CHANGING_GAP_PER_BYTE: Duration = Duration::from_micros(200);
+const CHANGING_LIFE: Duration = ms(2000);
 const CHANGING_GAP_MAX: Duration = ms(150);
 const CACHE_BUDGET: usize = 256 << 10;
 const CACHE_ENTRY_COST: usize = 150;
@@ -60,8 +61,8 @@ enum Waiter {
 
 struct Cached {
     record: Record,
-    /// Whether the last get found it changed, so that the next will likely have every member send it too.
-    has_changed: bool,
+    /// When a get last found it changed. Soon after that, the next will likely have every member send it too.
+    changed_at: Option<Time>,
 }
 
 #[derive(Default)]
@@ -207,7 +208,7 @@ impl Entry {
                 let changing_len = self
                     .cache
                     .peek(&id)
-                    .filter(|cached| cached.has_changed)
+                    .filter(|cached| cached.changed_at.is_some_and(|at| local.cx.now - at < CHANGING_LIFE))
                     .map_or(0, |cached| cached.record.len());
                 let gap = (CHANGING_GAP_PER_BYTE * changing_len as u32).min(CHANGING_GAP_MAX);
                 begin_at = get.begin_at + gap.max(local.cx.links.stranger_timeout() / HOT_ROUNDS_PER_TIMEOUT);
@@ -260,9 +261,11 @@ impl Entry {
             && !local.cx.links.is_on_one_network()
             && record.len() < CACHE_BUDGET / 8
         {
-            let new = || Cached { record: record.clone(), has_changed: false };
+            let new = || Cached { record: record.clone(), changed_at: None };
             let cached = self.cache.touch(get.id, new, |cached| cached.record.len() + CACHE_ENTRY_COST);
-            *cached = Cached { record: record.clone(), has_changed: cached.record.version != record.version };
+            if cached.record.version != record.version {
+                *cached = Cached { record: record.clone(), changed_at: Some(local.cx.now) };
+            }
         }
         self.hubs.note_heat(get.id, get.is_hot, local.cx.now);
         // A key that is hot here stays so, though the combining hides that from its members.

@@ -17,7 +17,7 @@ use crate::member;
 use crate::message::{Order, Reply, Route, ToMember, ToSteward};
 use crate::overlay::Neighbourhood;
 use crate::owner::{BEAT_INTERVAL, Electorate, Owner, recovered};
-use crate::peer::{Contact, Peer, Sender};
+use crate::peer::{Contact, Intake, Peer, Sender};
 use crate::roster::{Roster, RosterInfo};
 use crate::time::{Time, ms, secs};
 
@@ -316,7 +316,9 @@ impl Steward {
     fn purge(&mut self, local: &mut Local) {
         let Some(&(span, _)) = self.purges.front().filter(|(_, at)| *at <= local.cx.now) else { return };
         // Records under no slot at all were salvaged, and may be the only copy until other ranges arrive.
-        let has_spares = local.cx.config.replicas > 1 && local.disk.slots.holds_any();
+        // None will arrive at a node that they have filled.
+        let is_crowded = local.cx.me.intake != Intake::Open && local.overlay.successors().len() >= 3;
+        let has_spares = local.cx.config.replicas > 1 && (local.disk.slots.holds_any() || is_crowded);
         for (part, slot) in local.disk.slots.parts(span) {
             if matches!(slot, Some(Slot::Fence(_))) || slot.is_none() && has_spares {
                 local.disk.remove_tombstones(part, |_| true);
