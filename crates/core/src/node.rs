@@ -101,6 +101,10 @@ impl Node {
             return;
         }
         self.local.cx.links.note_heard_directly(&from, self.local.cx.now);
+        if from.contact.key == self.local.cx.me.contact.key && from.boot != self.local.cx.me.boot {
+            // A copy of this node may have taken its claims, and what it told its members never came here.
+            self.owner.note_pause();
+        }
         for message in packet.messages {
             match message {
                 Message::Relay { to, message } if to.key != self.local.cx.me.contact.key => {

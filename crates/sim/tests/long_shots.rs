@@ -129,19 +129,44 @@ fn a_seat_that_reaches_a_node_as_it_goes_brings_it_back_on_the_ring() -> Checked
 
 #[test]
 fn a_member_that_restarts_below_its_old_record_sets_off_no_storm_of_beats() -> Checked {
-    for seed in 0..10 {
-        let settings = Settings { latency: Latency::Flat(100), sync: 100, ..Settings::default() };
-        let mut ring = Ring::formed(seed, settings, 0..3)?;
+    for seed in 0..20 {
+        let settings =
+            Settings { replicas: 5, latency: Latency::Flat(100), sync: 100, ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..5)?;
         for intake in [Intake::Full, Intake::Open].repeat(10) {
             ring.world.set_intake(1, intake);
         }
         ring.run_for(SECOND)?;
+        // Its answers take a detour, and so come after a quorum's.
+        ring.world.cuts.push(Cut::Pair(1, 3));
+        ring.run_for(6 * SECOND)?;
         ring.world.crash(1);
-        ring.run_for(2 * SECOND)?;
         let before = ring.world.totals().packets;
         ring.world.start(1);
-        ring.run_for(2 * SECOND)?;
-        assert!(ring.world.totals().packets - before < 3_000, "seed {seed}");
+        ring.run_for(5 * SECOND)?;
+        let packets = ring.world.totals().packets - before;
+        assert!(packets < 5_000, "seed {seed}: {packets}");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_owner_that_meets_its_copy_checks_its_claims_before_it_writes_again() -> Checked {
+    for seed in 0..10 {
+        let mut ring =
+            Ring::formed(seed, Settings { latency: Latency::Flat(100), ..Settings::default() }, 0..3)?;
+        let key = ring.keys_of(1).next().unwrap();
+        ring.run_for(SECOND)?;
+        let twin = ring.world.copy_folder(1);
+        ring.world.cuts.push(Cut::Pair(1, twin));
+        ring.world.start(twin);
+        ring.run_for(200 * MS)?;
+        ring.world.cuts.clear();
+        while ring.world.machines[twin].is_running() {
+            assert!(ring.world.now < 60 * SECOND);
+            ring.run_for(MS)?;
+        }
+        assert!(ring.put(1, &key)?.is_ok(), "seed {seed}");
     }
     Ok(())
 }
