@@ -230,3 +230,17 @@ fn a_recovery_finds_the_survivors_of_a_range_that_newcomers_have_since_divided()
     }
     Ok(())
 }
+
+#[test]
+fn a_recovery_of_several_ranges_that_nobody_holds_ends_by_its_deadline() -> Checked {
+    let mut ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..4)?;
+    let (start, end) = (ring.world.machines[0].id(), ring.world.machines[1].id());
+    ring.world.destroy(1);
+    for n in 1..6 {
+        ring.join_at(Id(start.0 + start.distance_to(end) / 6 * n), 4 + n as usize);
+    }
+    ring.run_for(15 * SECOND)?;
+    ring.allow_loss();
+    assert!(ring.ask(0, Request::Recover(Span::new(start.next(), end)))?.is_ok());
+    ring.finish()
+}

@@ -5,6 +5,7 @@ mod errand;
 mod get;
 mod hubs;
 mod inquiry;
+mod recovery;
 mod search;
 mod tally;
 
@@ -18,7 +19,8 @@ use self::admission::{Admission, Verdict};
 use self::errand::Errand;
 use self::get::Get;
 use self::hubs::Hubs;
-use self::inquiry::{Inquiry, Recovery};
+use self::inquiry::Inquiry;
+use self::recovery::Recovery;
 use crate::event::Event;
 use crate::id::Id;
 use crate::local::Local;
@@ -180,7 +182,7 @@ impl Entry {
                 self.start_inquiry(local, Inquiry::Inspect { contact, tries: 0 }, ticket, deadline);
             }
             Request::Recover(span) => {
-                let recovery = Box::new(Recovery::new(span, local.cx.now));
+                let recovery = Recovery::new(span, local.cx.now);
                 self.start_inquiry(local, Inquiry::Recover(recovery), ticket, deadline);
             }
         }
