@@ -124,14 +124,15 @@ impl Departure {
                 };
                 None
             }
-            // A seat has arrived since: one that was offered just before the leave, or that a wiped disk forgot.
+            // A seat has come, or is still coming: one that was offered just before the leave, or that a wiped disk forgot.
             // Its roster may have no quorum without this node, and can follow its address only on the ring.
-            Departure::Lingering { stop: Stop::Left, .. } if has_seats => {
+            Departure::Lingering { stop: Stop::Left, until, .. }
+                if has_seats || now >= *until && local.offers.are_open(now) =>
+            {
                 local.overlay.come_back(&mut local.cx);
                 *self = Departure::Leaving { since: now };
                 None
             }
-            Departure::Lingering { stop: Stop::Left, .. } if local.offers.are_open(now) => None,
             Departure::Lingering { until, give_up_at, stop } => {
                 let is_needed = has_clients || !owner.is_idle();
                 local.wake_after(ms(50));

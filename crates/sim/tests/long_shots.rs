@@ -186,6 +186,30 @@ fn a_newcomer_does_not_leave_while_a_seal_that_names_it_waits_for_a_quorum() -> 
 }
 
 #[test]
+fn a_leaver_that_a_stuck_seal_holds_back_waits_on_the_ring() -> Checked {
+    let mut held_back = 0;
+    for delay in (0..200).step_by(10) {
+        let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
+        let bystander = ring.join();
+        ring.world.set_intake(bystander, Intake::Full);
+        ring.run_for(5 * SECOND)?;
+        let newcomer = ring.join();
+        ring.run_for(delay * MS)?;
+        (0..3).for_each(|m| ring.world.crash(m));
+        ring.world.leave(newcomer);
+        ring.run_for(21 * SECOND)?;
+        ring.world.start(0);
+        ring.run_for(20 * SECOND)?;
+        if let Some(status) = ring.world.machines[newcomer].status() {
+            held_back += usize::from(status.ranges.is_empty());
+            assert!(status.predecessor.is_some(), "after {delay} ms");
+        }
+    }
+    assert!(held_back > 0);
+    Ok(())
+}
+
+#[test]
 fn records_that_a_recovery_passed_over_are_all_set_aside_a_few_at_a_time() -> Checked {
     let mut ring = Ring::formed(1, Settings { bucket_records_max: 2, ..Settings::default() }, 0..6)?;
     ring.fill(1_000)?;
