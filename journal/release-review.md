@@ -21,6 +21,21 @@ deleted meanwhile stayed deleted), raising R from 1, replacing the authority key
 its advice to forward a port, and the Debian package through install, join, leave and purge. There was no systemd, so the
 unit's command ran by hand as its user, and its sandbox is untried.
 
+## The volunteer's day, with a million records
+
+Two runs, with records of about 90 bytes, R = 3, four nodes and `--max-upload 8`, on a machine whose load average was near 100.
+
+| step | first run | second run |
+| --- | --- | --- |
+| Records that the new node took | 657,142 | 970,190 |
+| From its start until `check` passed | 55 s | 62 s |
+| Its peak memory | 48 MiB | 41 MiB |
+| From a restart until `check` passed | 2 s | 2 s |
+| `leave` | 26 s | 44 s |
+
+In the first run the leaving node's successor list seems to have been short for a moment, and afterwards `check` had one
+problem for over 30 s, whose text was not kept. Neither came back in the second run, or in one with 300,000 records.
+
 ## The disk cap
 
 A node with nowhere to shed grew past `--max-disk` until the disk was full. Two cures were weighed; only the second was built.
@@ -44,11 +59,13 @@ second, the largest folder peaked at 342 MB and came to rest at 277 MB. The over
 | what | read against | result |
 | --- | --- | --- |
 | fjall 3.1.13 | Its source: batch commit, journal rotation, recovery | No mismatch. A commit syncs before it is visible, and any failure poisons the store. A new journal and its folder are synced. Recovery syncs the journal before replaying it, so nothing unsynced is read as durable. |
-| Keys, nonces and replay | `docs/security.md` | The code matches it. aws-lc-rs's own source was not read. |
-| HTTP conditions, Redis replies | RFC 9110 and Redis's commands, from memory | No mismatch. `tests/` runs stock clients. |
+| aws-lc-rs 1.20 | Its notes on `LessSafeKey`, `Prk::new_less_safe` and `from_seed_unchecked`, and `docs/security.md` | No mismatch. No key and counter repeat, and only seeds are given as seeds. This is no audit. |
+| HTTP conditions | RFC 9110, 13.2, as quoted by others | No mismatch: a 404 ignores conditions, `If-Match` comes first, and weak tags match only in `If-None-Match`. |
+| Redis replies | Excerpts on `SET`; the rest from memory | No mismatch. `tests/test_redis.py` compares replies with a real server's. |
 
 ## Left open
 
+- The simulator never draws a node at its cap. One process test covers it.
 - A thief who has an authority key and has once joined can make nodes after the key is retired, since the ring's secret never
   changes and the key's members stay. The retirement would have to list its invitations. `docs/security.md` states it.
 - Deleting records seldom reopens a node at its cap: a compaction needs room to rewrite what remains.

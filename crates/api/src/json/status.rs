@@ -219,6 +219,9 @@ fn problems(status: &core::Status) -> Vec<String> {
     let founding = in_phase(RangePhase::Founding);
     let hosts_needed = core::hosts_min(status.replicas);
     let open_hosts = core::place(&status.successors, hosts_needed, |peer| !peer.intake.is_closed());
+    // A list that is merely short may be one that is being mended.
+    let is_stuck =
+        open_hosts.len() < hosts_needed && status.successors.iter().any(|peer| peer.intake.is_closed());
     [
         (founding, "The ring takes no writes until it has three hosts. Add nodes on other hosts."),
         (
@@ -230,7 +233,7 @@ fn problems(status: &core::Status) -> Vec<String> {
             "Some ranges have no quorum. `ringkeep check` names the nodes that they wait for.",
         ),
         (
-            status.leaving && !status.ranges.is_empty() && open_hosts.len() < hosts_needed,
+            status.leaving && !status.ranges.is_empty() && is_stuck,
             "This node can't finish leaving, as too few other hosts take ranges. Add nodes on other hosts.",
         ),
         (status.disk_stalled, "The disk has stopped answering. Check it."),
