@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 use crate::event::Stop;
 use crate::id::Id;
 use crate::local::Local;
+use crate::overlay::Overlay;
 use crate::owner::Owner;
 use crate::peer::{Intake, place};
 use crate::roster::hosts_min;
@@ -33,13 +34,18 @@ pub struct CannotLeave {
 pub(crate) struct Offers {
     /// Until when each inviter's is waited for.
     open: FxHashMap<Id, Time>,
-    /// A run that has never had a seat may have lost some with its disk.
+    began_empty: bool,
     has_had_seat: bool,
 }
 
 impl Offers {
     pub fn new(has_had_seat: bool) -> Offers {
-        Offers { open: FxHashMap::default(), has_had_seat }
+        Offers { open: FxHashMap::default(), began_empty: !has_had_seat, has_had_seat }
+    }
+
+    /// Whether seats may have been lost with the disk. Only a first run that has been seated knows that none were.
+    fn may_be_forgotten(&self, overlay: &Overlay) -> bool {
+        self.began_empty && (!self.has_had_seat || overlay.has_heard_of_another_run())
     }
 
     /// A node that takes no ranges is invited only by stale news, or by a member whose seal names it.
@@ -113,7 +119,11 @@ impl Departure {
         match self {
             Departure::Leaving { .. } if has_seats || local.offers.are_open(now) => None,
             // Rosters that name an earlier run need time to find this one.
-            Departure::Leaving { since } if !local.offers.has_had_seat && now - *since < OFFER_LIFE => None,
+            Departure::Leaving { since }
+                if local.offers.may_be_forgotten(&local.overlay) && now - *since < OFFER_LIFE =>
+            {
+                None
+            }
             Departure::Leaving { .. } => {
                 local.overlay.depart(&mut local.cx);
                 let until = local.wake_after(ROUTE_LIFE + secs(1));

@@ -68,6 +68,10 @@ impl Ring {
     pub fn introduce(&mut self, m: usize) {
         let id = self.world.machines[m].id();
         let mut seeds = self.world.select(|seed| seed.is_ready() && seed.is_staying() && seed.id() != id);
+        if seeds.is_empty() {
+            // A disaster's only survivor may be on its way out, and needs newcomers to hand over to.
+            seeds = self.world.select(|seed| seed.is_leaving() && seed.id() != id);
+        }
         if seeds.is_empty() && m != 0 {
             seeds.push(0);
         }

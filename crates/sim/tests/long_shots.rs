@@ -210,6 +210,20 @@ fn a_leaver_that_a_stuck_seal_holds_back_waits_on_the_ring() -> Checked {
 }
 
 #[test]
+fn a_wiped_node_that_has_met_some_of_its_rosters_waits_for_those_behind_a_cut() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..8)?;
+    ring.world.cuts.push(Cut::Apart(vec![1, 2, 4, 5]));
+    ring.world.replace_disk(3, Rows::new());
+    ring.world.crash(5);
+    [3, 5].into_iter().for_each(|m| ring.world.start(m));
+    ring.world.offer_seed(3, 0);
+    ring.run_for(15 * SECOND)?;
+    ring.world.leave(3);
+    ring.run_for(10 * SECOND)?;
+    ring.finish()
+}
+
+#[test]
 fn records_that_a_recovery_passed_over_are_all_set_aside_a_few_at_a_time() -> Checked {
     let mut ring = Ring::formed(1, Settings { bucket_records_max: 2, ..Settings::default() }, 0..6)?;
     ring.fill(1_000)?;

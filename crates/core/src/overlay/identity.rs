@@ -23,6 +23,7 @@ pub(super) struct Identity {
     /// The run that this one has ruled must stop. A ruling is never changed, so only one of the two stops.
     ousted: Option<Boot>,
     is_stopped: bool,
+    has_heard_of_another_run: bool,
 }
 
 struct Twin {
@@ -88,10 +89,15 @@ impl Identity {
 }
 
 impl Overlay {
+    pub fn has_heard_of_another_run(&self) -> bool {
+        self.identity.has_heard_of_another_run
+    }
+
     pub(super) fn see_own_record(&mut self, cx: &mut Context, record: &Peer) {
         if record.boot == cx.me.boot {
             return;
         }
+        self.identity.has_heard_of_another_run = true;
         if record.contact != cx.me.contact {
             self.identity.challenge(cx, record.contact);
         }
