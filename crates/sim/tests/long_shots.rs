@@ -282,3 +282,14 @@ fn a_recovery_of_several_ranges_that_nobody_holds_ends_by_its_deadline() -> Chec
     assert!(ring.ask(0, Request::Recover(Span::new(start.next(), end)))?.is_ok());
     ring.finish()
 }
+
+#[test]
+fn a_roll_call_does_not_count_a_member_that_answered_before_it_began() -> Checked {
+    let mut ring = Ring::formed(1, Settings { replicas: 5, ..Settings::default() }, 0..8)?;
+    let key = ring.keys_of(1).next().unwrap();
+    (1..4).for_each(|m| ring.world.destroy(m));
+    ring.run_for(10 * SECOND)?;
+    ring.world.destroy(5);
+    assert!(ring.ask(0, Request::Recover(Span::point(Id::of_key(key.as_bytes()))))?.is_ok());
+    Ok(())
+}

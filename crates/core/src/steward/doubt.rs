@@ -84,6 +84,9 @@ impl Doubt {
     pub fn begin_recovery(&mut self, local: &mut Local) {
         if self.recover_at.is_none() {
             self.recover_at = Some(local.wake_after(ROLL_CALL));
+            // A late answer from a member that has since died would be waited for as a survivor's.
+            self.tag = local.cx.next_serial();
+            self.opinions.fill(None);
             self.turn_vacant(local);
         }
     }

@@ -1,0 +1,91 @@
+# Bugs that the simulator found
+
+One gave a wrong answer. The rest cost time, failed a request, or left a range waiting for an operator.
+
+A seed's story changes with any change to the code, so a seed that stops failing proves nothing. Each failure was
+therefore read from its trace with the binary that produced it, and retold as a script in `crates/sim/tests/`.
+Each script in `long_shots.rs` was run on the code from before its fix, and failed there. The seed numbers below no
+longer replay.
+
+## The wrong answer
+
+**A recovery started a span empty although two members survived** (seed 9467, fixed in `d1272c9`). Newcomers had divided
+the stuck span among themselves, and its holders announced it to one random successor a second. The recovery asked a
+successor that had not been told. Holders now tell every node whose range the span reaches.
+
+## Leaving
+
+This was the commonest kind, and it took six fixes. In each case a node left while a roster still named it. That is
+harmless until another member restarts, and then a roster of three has no quorum. A seal can't be taken back, and a node
+can't list the seats that it doesn't know of, so each fix makes it wait for one more kind of evidence.
+
+| seed | what happened | fix |
+| --- | --- | --- |
+| 10080 | Seats reached a node that was already going. It stopped at its deadline with them in hand. | A leave has no deadline while the node holds anything. |
+| 18822 | A node agreed to take a seat and left. The seal that named it was chosen after it had gone. | An invitation holds a leave for 20 s, or until that owner installs a roster. Members remind the newcomers in a stuck seal every second. |
+| 110968, 28193 | A node restarted with no seats on its disk, at a new address, and left before its rosters had found it. | A run that has never had a seat stays on the ring for 20 s. |
+| 87389 | A wiped node met one of its rosters, and took it for all of them. Another was behind a cut. | So does one that began empty and has heard of an earlier run. |
+| 31832 | A node got a seat after going off the ring, and moved. Off the ring it could not spread its address. | A seat brings it back on the ring. |
+| 64186 | Reminders held a node back for ever, but off the ring. The reminders themselves caused this one. | It waits on the ring. |
+
+Two first guesses were too weak: 10 s counted from the start of the process, and ending the wait at the first seat.
+
+What remains: a node that lost its disk, and then leaves while a cut of over 20 s hides one of its rosters, counts as
+destroyed for that roster. So does a newcomer whose inviter and all its members are out of reach for as long. Waiting
+for ever would close both, but then a leave could hang on a node that will never return.
+
+## Ranges that never settled
+
+- **Three pieces chased each other** (seed 14479). Two pieces of a range merge by being sealed into one roster. The
+  middle one of three came to rest first, and was sealed onward with its other neighbour before it had joined its
+  partner. The range had reached epoch 96 when the run ended. A piece now finishes one merge before it starts another.
+- **A forgotten holder was never told** (seed 20348). Its fellow members had all dropped the range, and the ring
+  successor, which knew the new roster from announcements, answered only from its own disk. It now answers from both.
+- **A short roster could not grow** (`450df91`). With R = 7, three members and one of them dead, adding a newcomer was
+  tried first and was never safe. Replacing now comes first.
+- **A lone node split and merged its claim for ever** (`685196f`). Its one range crosses zero, so it is two spans, and
+  they also abut at the node's own ID. They are no longer merged there.
+
+## Failed requests
+
+- **A write went to an old address for its whole deadline** (seed 6972). The owner had moved, and restarted with a lower
+  incarnation than its seat had, so the seat looked like the newer record. A node now rises above the runs that its rosters
+  name, and a write follows the address that its owner answers from.
+- **A write went to a node that had left** (seed 9732). A report that was seconds late named the old owner, and a record
+  met in passing made it look alive. Only the table and the neighbour lists, which hear of deaths, now vouch for a node.
+- **An owner wrote under a roster that its copy had replaced** (seed 58137). What the copy sent to that seat went to
+  itself. Any packet from a copy now makes the owner confirm its claims before it writes.
+- **A stale route kept itself alive** (`a78f2b0`). A node repeated it to itself, and so never looked the key up. Only
+  routes that a holder has announced are passed on.
+- **A lookup's result was lost** (`aae472e`) when the write that wanted it changed its serial. The write now looks again.
+- **A stopped node looked ready for an instant** (`7ba1cc2`), and took a request that it could not finish.
+
+## Recoveries that missed their deadline
+
+- **Parts were recovered one after another** (seed 61026). A part that nobody holds takes a 4 s search, so three missed
+  the 10 s deadline. They now go on side by side. A shorter search would also have done it, but that search is what
+  stands between an operator and the wrong answer above.
+- **Each sound part cost a retry.** The script for the wrong answer found this one: the recovered range split into 24
+  parts, and confirming them took 400 ms each. New candidates are now asked at once.
+- **A dead member answered the roll call** (seed 101392), with a packet that had been delayed since before its death. The
+  recovery then waited for its promise. A roll call now has its own tag.
+
+## Storms
+
+- **Duplicate replies each brought on another request for the record** (`9e7d651`). A get now changes its source at most
+  twice in a round.
+- **Table news went round in circles** (`e6017dd`) over detours, among nodes that had no table yet.
+- **An owner flipped between two runs of a member** (seed 29355), with a round of beats for each flip: 300,000 events in
+  under half a second. The old run's record still outranked the new one's, and the member's answers came after the
+  quorum's. The run that answers now wins until it is overdue, and such rounds are 50 ms apart.
+
+## Where the simulator was wrong
+
+No check was loosened. In three cases its operator did too little, and in one it misread a stop.
+
+| seed | verdict | cause |
+| --- | --- | --- |
+| 9949 | wrong neighbours | The common seed was a copied node, which stopped a millisecond later. |
+| 32077 | not on a rightful holder | A stalled disk hid that a node was full, so it was never reopened. |
+| 87658 | a node is not ready | A disaster's only survivor was leaving, and newcomers were given a dead seed instead. |
+| 23075 | a node stopped for no reason | An audit read the damaged disk just before the damage was lifted. |
