@@ -191,7 +191,14 @@ impl Local {
     /// passed on: hearsay would keep itself alive.
     pub fn known_route(&self, id: Id) -> Option<Route> {
         let held = self.disk.slots.holding(id).map(|(span, holding)| holding.route(span));
-        self.announced.get(id, self.cx.now).into_iter().chain(held).max_by_key(|route| route.ballot)
+        // One that seats this node, which holds nothing there, is what it announced before it let go.
+        let is_current = |route: &Route| held.is_some() || route.roster.seat_of(self.cx.me.id()).is_none();
+        self.announced
+            .get(id, self.cx.now)
+            .filter(is_current)
+            .into_iter()
+            .chain(held)
+            .max_by_key(|route| route.ballot)
     }
 
     /// As [`Local::known_route`], or a newer one that a reply has mentioned.

@@ -293,3 +293,36 @@ fn a_roll_call_does_not_count_a_member_that_answered_before_it_began() -> Checke
     assert!(ring.ask(0, Request::Recover(Span::point(Id::of_key(key.as_bytes()))))?.is_ok());
     Ok(())
 }
+
+#[test]
+fn a_node_that_slept_through_a_leave_does_not_write_on_the_word_of_its_table() -> Checked {
+    let settings = Settings { latency: Latency::Flat(80 * MS), table_capacity: 100, ..Settings::default() };
+    let mut ring = Ring::formed(1, settings, 0..20)?;
+    let key = ring.keys_of(13).next().unwrap();
+    ring.run_for(20 * SECOND)?;
+    ring.world.pause(0);
+    ring.run_for(10 * SECOND)?;
+    ring.world.leave(13);
+    ring.run_for(15 * SECOND)?;
+    ring.world.resume(0);
+    ring.run_for(1_100 * MS)?;
+    assert!(ring.put(0, &key)?.is_ok());
+    ring.finish()
+}
+
+#[test]
+fn a_write_does_not_circle_between_a_former_owner_and_its_stale_route() -> Checked {
+    for seed in 100..120 {
+        let settings = Settings { replicas: 1, latency: Latency::Wan, ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..3)?;
+        ring.start_clients(10);
+        ring.forbid_failures(true);
+        (1..3).for_each(|m| ring.world.leave(m));
+        for _ in 0..6 {
+            ring.join();
+        }
+        ring.run_for(10 * SECOND)?;
+        ring.read_back()?;
+    }
+    Ok(())
+}

@@ -135,7 +135,7 @@ impl Errand {
         } else if links.is_near(id) {
             heard_within(NEAR_TRUST) == Some(true)
         } else {
-            heard_within(FAR_TRUST).or(listed.filter(|_| local.overlay.is_watching(id))) == Some(true)
+            heard_within(FAR_TRUST).or(listed.filter(|_| local.overlay.is_watching(id, now))) == Some(true)
         }
     }
 
@@ -192,7 +192,6 @@ impl Errand {
             is_being_read_back: false,
         });
         (self.rounds, self.vouched) = (0, None);
-        self.search.forget_lookup();
         self.submit(local, serial, open_from);
     }
 
@@ -247,6 +246,11 @@ impl Errand {
             self.rounds += 1;
         }
         progress
+    }
+
+    /// Each attempt has a new serial, and a lookup may outlast several.
+    pub fn awaits_lookup(&self, tag: u64) -> bool {
+        self.search.lookup == Some(tag)
     }
 
     pub fn handle_found(&mut self, local: &mut Local, tag: u64, found: &Option<Neighbourhood>) -> Progress {

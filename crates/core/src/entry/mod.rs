@@ -452,9 +452,11 @@ impl Entry {
     pub fn handle_found(&mut self, local: &mut Local, tag: u64, found: &Option<Neighbourhood>, hops: u32) {
         if let Some(get) = self.gets.get_mut(&tag) {
             get.handle_found(local, found);
-        } else if let Some(errand) = self.errands.get_mut(&tag) {
-            let progress = errand.handle_found(local, tag, found);
-            self.advance_errand(local, tag, progress);
+        } else if let Some((&serial, errand)) =
+            self.errands.range_mut(tag..).find(|(_, errand)| errand.awaits_lookup(tag))
+        {
+            let progress = errand.handle_found(local, serial, found);
+            self.advance_errand(local, serial, progress);
         } else if let Some((inquiry, ..)) = self.inquiries.get_mut(&tag)
             && let Some(response) = inquiry.handle_found(local, tag, found, hops)
         {

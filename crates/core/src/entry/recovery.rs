@@ -40,7 +40,7 @@ impl Recovery {
 
     pub fn handle_found(&mut self, local: &mut Local, tag: u64, found: &Option<Neighbourhood>) {
         let Some(around) = found else {
-            return self.0.iter_mut().for_each(|part| part.search.forget_lookup());
+            return self.0.iter_mut().for_each(|part| part.search.lookup = None);
         };
         for index in 0..self.0.len() {
             let has_room = self.0.len() < PARTS_MAX;

@@ -28,7 +28,8 @@ pub(super) struct Search {
     pub nodes: Vec<Asked>,
     /// The fingerprint of the latest likely roster.
     pub assumed: u32,
-    is_looking_up: bool,
+    /// The tag of the lookup under way.
+    pub lookup: Option<u64>,
 }
 
 pub(super) fn likely_members(local: &Local, around: &Neighbourhood) -> Vec<Peer> {
@@ -55,7 +56,7 @@ impl Search {
     }
 
     pub fn add_found(&mut self, local: &Local, found: &Option<Neighbourhood>) {
-        self.is_looking_up = false;
+        self.lookup = None;
         if let Some(around) = found {
             // The successor is asked even if it holds nothing, as the holders announce themselves to it.
             self.add(around.successors.iter().take(1).map(|peer| peer.contact));
@@ -76,15 +77,11 @@ impl Search {
     }
 
     pub fn look_up(&mut self, local: &mut Local, tag: u64, id: Id) {
-        if !std::mem::replace(&mut self.is_looking_up, true) {
+        if self.lookup.is_none() {
+            self.lookup = Some(tag);
             local.cx.counters.finger_lookups += 1;
             local.overlay.lookup(&mut local.cx, tag, id, false);
         }
-    }
-
-    /// For a request whose tag has changed, so that the result would not find it.
-    pub fn forget_lookup(&mut self) {
-        self.is_looking_up = false;
     }
 
     /// A node's first answer also measures the round trip to it.

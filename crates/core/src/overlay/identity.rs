@@ -7,10 +7,11 @@ use super::{Overlay, OverlayEvent};
 use crate::context::Context;
 use crate::event::{Event, Stop};
 use crate::peer::{Boot, Contact, Peer, PeerInfo, Sender};
-use crate::time::{Time, ms};
+use crate::time::{Time, ms, secs};
 
 /// Keeps two copies that can't reach each other from outbidding each other at the speed of the network.
 const REFUTE_GAP: Duration = ms(500);
+const MENDING_TIME: Duration = secs(20);
 const CHALLENGES: u8 = 4;
 
 #[derive(Default)]
@@ -116,6 +117,7 @@ impl Overlay {
         self.identity.refute_after = cx.now + REFUTE_GAP;
         // No news is sent to the dead.
         self.sync.hasten();
+        self.table_is_stale_until = cx.now + MENDING_TIME;
         self.publish(cx, PeerInfo { incarnation: incarnation.saturating_add(1), ..(*cx.me).clone() });
     }
 

@@ -84,6 +84,8 @@ pub(crate) struct Overlay {
     lookups: Lookups,
     merge: Merge,
     table: Table,
+    /// It may list nodes that died while this one was held dead.
+    table_is_stale_until: Time,
     broadcast: Broadcast,
     sync: Sync,
     events: VecDeque<OverlayEvent>,
@@ -111,6 +113,7 @@ impl Overlay {
             lookups: Lookups::default(),
             merge: Merge::default(),
             table: Table::new(cx.me.id(), cx.config.table_capacity, cx.config.shared_ring.clone()),
+            table_is_stale_until: cx.now,
             broadcast: Broadcast::default(),
             sync: Sync::default(),
             events: VecDeque::new(),
@@ -271,9 +274,10 @@ impl Overlay {
     }
 
     /// Whether news of a node's death would reach this one. A record that was only met in passing can outlive its node.
-    pub fn is_watching(&self, id: Id) -> bool {
+    pub fn is_watching(&self, id: Id, now: Time) -> bool {
         let mut neighbours = self.ring.successors.iter().chain(&self.ring.predecessor);
-        self.table.clockwise(id).next().is_some_and(|peer| peer.id() == id)
+        now >= self.table_is_stale_until
+            && self.table.clockwise(id).next().is_some_and(|peer| peer.id() == id)
             || neighbours.any(|peer| peer.id() == id)
     }
 
