@@ -159,7 +159,8 @@ impl Local {
 
     /// Whether there is room to send something again. If not, `retry_at` is put off.
     pub fn may_resend(&mut self, retry_at: &mut Time, copies: usize, len: usize) -> bool {
-        let is_permitted = self.resends.permit(self.cx.now, copies, len);
+        // A few go regardless, so that one key's resends can't starve another's until its deadline.
+        let is_permitted = self.resends.permit(self.cx.now, copies, len) || self.cx.rng.u8(..16) == 0;
         if !is_permitted {
             let wait = self.cx.jitter(self.cx.links.stranger_timeout());
             *retry_at = self.wake_after(wait);

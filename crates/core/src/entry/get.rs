@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::search::Search;
+use super::search::{Asked, Search};
 use super::{Waiter, tally};
 use crate::id::Id;
 use crate::links::{Links, backoff};
@@ -226,10 +226,13 @@ impl Get {
             self.search.add_route(local, &route);
             self.ask_the_rest(local);
         }
-        if self.search.nodes.iter().any(|node| node.is_awaited) {
+        let is_expected = |node: &Asked| {
+            node.is_awaited && !local.cx.links.is_unresponsive(node.contact.id(), local.cx.now)
+        };
+        if self.search.nodes.iter().any(is_expected) {
             return Progress::Waiting;
         }
-        if self.search.nodes.iter().any(|node| !node.has_answered) {
+        if self.search.nodes.iter().any(|node| !node.has_answered && !node.is_awaited) {
             self.ask_the_rest(local);
             return Progress::Waiting;
         }
@@ -282,14 +285,15 @@ impl Get {
                 local.cx.send_via(&relay, &contact, self.read(SHORT_RECORD_MAX));
             }
         }
-        if !self.search.recall(local, self.id) && self.states.is_empty() || self.rounds > 2 {
+        if !self.search.recall(local, self.id) && self.states.is_empty() || self.rounds > 3 {
             self.search.look_up(local, self.tag, self.id);
         }
         self.source = local.cx.rng.choice(&self.reporters).map(Contact::id);
         self.ask(local, SHORT_RECORD_MAX, |_, _| true);
         let is_contested =
             self.states.first().is_some_and(|state| self.states.len() >= majority(state.size.into()));
-        if is_contested && !std::mem::replace(&mut self.has_asked_owner, true) {
+        // A second round nearly always settles it, as its reports are all at or above the first round's.
+        if is_contested && self.rounds > 2 && !std::mem::replace(&mut self.has_asked_owner, true) {
             Progress::NeedsOwner
         } else {
             Progress::Waiting
