@@ -6,6 +6,7 @@ mod get;
 mod hubs;
 mod inquiry;
 mod recovery;
+mod rounds;
 mod search;
 mod tally;
 
@@ -21,16 +22,16 @@ use self::get::Get;
 use self::hubs::Hubs;
 use self::inquiry::Inquiry;
 use self::recovery::Recovery;
+use self::rounds::{CACHE_BUDGET, Cached};
 use crate::event::Event;
 use crate::id::Id;
 use crate::local::Local;
-use crate::message::{Command, Outcome, Report, ToEntry, Told};
+use crate::message::{Command, Outcome, Report, ToEntry};
 use crate::overlay::Neighbourhood;
 use crate::peer::{Contact, Sender};
 use crate::recent::Recent;
 use crate::request::{
-    Answer, Change, Failure, KEY_LEN_MAX, Record, Request, Response, Ticket, VALUE_LEN_MAX, Version, Write,
-    Written,
+    Answer, Change, Failure, KEY_LEN_MAX, Request, Response, Ticket, VALUE_LEN_MAX, Version, Write,
 };
 use crate::time::{Time, ms};
 
@@ -38,33 +39,21 @@ use crate::time::{Time, ms};
 const DEADLINE_MARGIN: Duration = ms(100);
 /// The most bytes that writes in flight may hold.
 const WRITES_LEN_MAX: usize = 64 << 20;
-/// However many clients ask for one key, its members get about this many reads from this node in one timeout.
-const HOT_ROUNDS_PER_TIMEOUT: u32 = 8;
 const ASKERS_MAX: usize = 4096;
-/// A key that keeps changing gets one round in this time for each of its bytes, within a limit.
-const CHANGING_GAP_PER_BYTE: Duration = Duration::from_micros(200);
-const CHANGING_LIFE: Duration = ms(2000);
-const CHANGING_GAP_MAX: Duration = ms(150);
-const CACHE_BUDGET: usize = 256 << 10;
-const CACHE_ENTRY_COST: usize = 150;
 
 /// Who is waiting for a get or an errand.
 enum Waiter {
     Client(Ticket),
     /// With the key, to be sure that no other key has its ID.
     Reader(Ticket, Bytes),
+    /// A reader that came while its key was being read, and so needed no admission.
+    Rider(Ticket, Bytes),
     /// Another node's get, by its tag, and the version that it holds.
     Asker(Contact, u64, Option<Version>),
     /// A write whose owner fell silent, by its serial.
     ReadBack(u64),
     /// A get that has asked the owner, by its tag.
     Get(u64),
-}
-
-struct Cached {
-    record: Record,
-    /// When a get last found it changed. Soon after that, the next will likely have every member send it too.
-    changed_at: Option<Time>,
 }
 
 #[derive(Default)]
@@ -128,8 +117,17 @@ impl Entry {
             return Err(Failure::Overloaded);
         }
         self.clients += 1;
-        self.writes_len += value_len(&request);
-        self.admission.enqueue(ticket, request, local.cx.now);
+        match request {
+            // It costs the ring nothing, and must not take the place of a request for another key.
+            Request::Get { key } if self.is_being_read(local, &key) => {
+                let deadline = local.cx.now + local.cx.config.deadline.saturating_sub(DEADLINE_MARGIN);
+                self.start_get(local, Id::of_key(&key), Waiter::Rider(ticket, key), deadline);
+            }
+            request => {
+                self.writes_len += value_len(&request);
+                self.admission.enqueue(ticket, request, local.cx.now);
+            }
+        }
         Ok(())
     }
 
@@ -195,115 +193,6 @@ impl Entry {
             local.resends.note_success();
         }
         local.cx.events.push_back(Event::Answer(ticket, answer));
-    }
-
-    fn start_get(&mut self, local: &mut Local, id: Id, waiter: Waiter, deadline: Time) {
-        let mut begin_at = local.cx.now;
-        match self.latest_gets.get(&id).and_then(|tag| self.gets.get_mut(tag)) {
-            Some(get) if !get.has_begun() => {
-                get.waiters.push(waiter);
-                get.deadline = get.deadline.min(deadline);
-                return;
-            }
-            Some(_) if local.cx.links.is_on_one_network() => {}
-            Some(get) => {
-                let changing_len = self
-                    .cache
-                    .peek(&id)
-                    .filter(|cached| cached.changed_at.is_some_and(|at| local.cx.now - at < CHANGING_LIFE))
-                    .map_or(0, |cached| cached.record.len());
-                let gap = (CHANGING_GAP_PER_BYTE * changing_len as u32).min(CHANGING_GAP_MAX);
-                begin_at = get.begin_at + gap.max(local.cx.links.stranger_timeout() / HOT_ROUNDS_PER_TIMEOUT);
-            }
-            None => {}
-        }
-        let tag = local.cx.next_serial();
-        self.latest_gets.insert(id, tag);
-        self.gets.insert(tag, Get::new(tag, id, waiter, deadline, begin_at));
-        self.unbegun.push(tag);
-    }
-
-    fn begin_gets(&mut self, local: &mut Local) -> bool {
-        let count = self.unbegun.len();
-        self.unbegun.retain(|tag| {
-            let Some(get) = self.gets.get_mut(tag) else { return false };
-            if local.is_due(get.begin_at) {
-                let is_hub = get.waiters.iter().any(|waiter| matches!(waiter, Waiter::Asker(..)));
-                let cached = self.cache.peek(&get.id).map(|cached| cached.record.clone());
-                get.begin(
-                    local,
-                    cached,
-                    self.hubs.nearest.filter(|_| !is_hub),
-                    self.hubs.is_hot(get.id, local.cx.now),
-                );
-            }
-            !get.has_begun()
-        });
-        self.unbegun.len() < count
-    }
-
-    fn advance_get(&mut self, local: &mut Local, tag: u64, progress: get::Progress) {
-        match progress {
-            get::Progress::Waiting => {}
-            get::Progress::Done(record) => self.finish_get(local, tag, Ok(record)),
-            get::Progress::NeedsOwner => {
-                if let Some(&Get { id, deadline, .. }) = self.gets.get(&tag) {
-                    self.start_errand(local, Command::Get(id), Waiter::Get(tag), deadline);
-                }
-            }
-        }
-    }
-
-    fn finish_get(&mut self, local: &mut Local, tag: u64, result: Result<Option<Record>, Failure>) {
-        let Some(get) = self.gets.remove(&tag) else { return };
-        if self.latest_gets.get(&get.id) == Some(&tag) {
-            self.latest_gets.remove(&get.id);
-        }
-        if let Ok(Some(record)) = &result
-            && !local.cx.links.is_on_one_network()
-            && record.len() < CACHE_BUDGET / 8
-        {
-            let new = || Cached { record: record.clone(), changed_at: None };
-            let cached = self.cache.touch(get.id, new, |cached| cached.record.len() + CACHE_ENTRY_COST);
-            if cached.record.version != record.version {
-                *cached = Cached { record: record.clone(), changed_at: Some(local.cx.now) };
-            }
-        }
-        self.hubs.note_heat(get.id, get.is_hot, local.cx.now);
-        // A key that is hot here stays so, though the combining hides that from its members.
-        let is_hot = get.is_hot || get.waiters.len() > 2;
-        for waiter in get.waiters {
-            match waiter {
-                Waiter::Asker(asker, tag, have) => {
-                    self.askers -= 1;
-                    let told = match &result {
-                        Ok(Some(record)) if Some(record.version) == have => Told::Unchanged,
-                        Ok(record) => Told::Value(record.clone()),
-                        Err(_) => continue,
-                    };
-                    local.cx.send(&asker, ToEntry::Told { tag, told, is_hot });
-                }
-                Waiter::Reader(ticket, key) => {
-                    let answer = result
-                        .clone()
-                        .map(|record| Response::Value(record.filter(|record| record.key == key)));
-                    self.answer(local, ticket, answer);
-                }
-                Waiter::ReadBack(serial) => {
-                    let version = Some(Version { boot: local.cx.me.boot, serial });
-                    let is_there = result
-                        .as_ref()
-                        .is_ok_and(|record| record.as_ref().map(|record| record.version) == version);
-                    let written = Written { applied: true, version, existed: None, previous: None };
-                    self.finish_errand(
-                        local,
-                        serial,
-                        if is_there { Ok(Response::Written(written)) } else { Err(Failure::OutcomeUnknown) },
-                    );
-                }
-                Waiter::Client(_) | Waiter::Get(_) => unreachable!("they wait for errands"),
-            }
-        }
     }
 
     fn start_errand(&mut self, local: &mut Local, command: Command, waiter: Waiter, deadline: Time) {
