@@ -53,11 +53,17 @@ for ever would close both, but then a leave could hang on a node that will never
   name, and a write follows the address that its owner answers from.
 - **A write went to a node that had left** (seed 9732). A report that was seconds late named the old owner, and a record
   met in passing made it look alive. Only the table and the neighbour lists, which hear of deaths, now vouch for a node.
+- **The same, three more ways.** A node that had been held dead trusted a table that had missed the departure (seed
+  422436); its table now vouches for nobody for 20 s. A node that was about to stop had just been heard (447455); its last
+  packets now all say that it has left. And a write circled between a former owner and that owner's stale route
+  (419883), losing its lookup at each new attempt; a lookup now outlasts attempts, and a node doesn't pass on a route that
+  seats it where it holds nothing.
 - **An owner wrote under a roster that its copy had replaced** (seed 58137). What the copy sent to that seat went to
   itself. Any packet from a copy now makes the owner confirm its claims before it writes.
 - **A stale route kept itself alive** (`a78f2b0`). A node repeated it to itself, and so never looked the key up. Only
   routes that a holder has announced are passed on.
-- **A lookup's result was lost** (`aae472e`) when the write that wanted it changed its serial. The write now looks again.
+- **A lookup's result was lost** (`aae472e`) when the write that wanted it changed its serial. The write then
+  looked again, which was only half a cure: see seed 419883 above.
 - **A stopped node looked ready for an instant** (`7ba1cc2`), and took a request that it could not finish.
 
 ## Recoveries that missed their deadline

@@ -266,6 +266,11 @@ impl Node {
     }
 
     pub fn poll_transmits(&mut self) -> Vec<Transmit> {
+        if let Some(Departure::Lingering { stop: Stop::Left, .. }) = self.departure {
+            // Whoever hears from this node would otherwise trust it with a write just after it has stopped.
+            let farewell = Message::Overlay(self.local.overlay.farewell());
+            self.local.cx.outbox.values_mut().for_each(|messages| messages.push(farewell.clone()));
+        }
         // After a failed read, whatever was prepared may rest on a row that only seemed missing.
         let (lineage, is_sound) = (self.local.shown_lineage(), self.local.disk.fault().is_none());
         let transmit = |((to, bulk), messages)| Transmit { to, bulk, packet: Packet { lineage, messages } };

@@ -326,3 +326,24 @@ fn a_write_does_not_circle_between_a_former_owner_and_its_stale_route() -> Check
     }
     Ok(())
 }
+
+#[test]
+fn the_last_words_of_a_node_that_leaves_do_not_make_it_look_like_a_live_owner() -> Checked {
+    let settings = Settings { latency: Latency::Flat(80 * MS), ..Settings::default() };
+    let mut ring = Ring::formed(1, settings, 0..20)?;
+    let key = ring.keys_of(13).next().unwrap();
+    // As above, a late report names the old owner. So that it is heard too, it answers a question as it goes.
+    assert!(ring.ask(0, Request::Recover(Span::point(Id::of_key(key.as_bytes()))))?.is_ok());
+    ring.world.pause(0);
+    ring.world.leave(13);
+    while ring.world.machines[13].status().unwrap().predecessor.is_some() {
+        ring.run_for(10 * MS)?;
+    }
+    ring.run_for(3_600 * MS)?;
+    ring.world.resume(0);
+    assert!(ring.ask(0, Request::Inspect(Some(ring.world.machines[13].contact)))?.is_ok());
+    ring.run_for(500 * MS)?;
+    assert_eq!(ring.world.machines[13].fate, Fate::Left);
+    assert!(ring.put(0, &key)?.is_ok());
+    Ok(())
+}

@@ -314,12 +314,21 @@ impl Overlay {
     /// Tells the ring that this node is gone. From here on it acts as a gateway.
     pub fn depart(&mut self, cx: &mut Context) {
         if self.is_member() {
-            self.announce(cx, News::Dead { id: cx.me.id(), incarnation: cx.me.incarnation, departed: true });
+            self.announce(cx, self.own_departure());
         }
         self.is_gateway = true;
         (self.ring.predecessor, self.ring.floor) = (None, None);
         self.ring.is_changed = true;
         self.flush_ring(cx, None);
+    }
+
+    /// The news of [`Overlay::depart`], for a node that may have missed it.
+    pub fn farewell(&self) -> OverlayMessage {
+        OverlayMessage::Tell(self.own_departure())
+    }
+
+    fn own_departure(&self) -> News {
+        News::Dead { id: self.me.id(), incarnation: self.me.incarnation, departed: true }
     }
 
     /// Undoes [`Overlay::depart`].
