@@ -48,3 +48,30 @@ impl<K: Hash + Eq, V, const BUDGET: usize> Recent<K, V, BUDGET> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replacing_one_key_again_and_again_evicts_no_other() {
+        let mut cache = Recent::<u8, (), 4>::default();
+        cache.touch(0, || (), |()| 1);
+        for _ in 0..20 {
+            cache.touch(1, || (), |()| 1);
+            cache.remove(&1, |()| 1);
+        }
+        assert_eq!((cache.peek(&0), cache.peek(&1)), (Some(&()), None));
+    }
+
+    #[test]
+    fn what_goes_unused_for_a_whole_generation_is_dropped() {
+        let mut cache = Recent::<u8, (), 4>::default();
+        cache.touch(0, || (), |()| 1);
+        cache.touch(1, || (), |()| 1);
+        cache.age();
+        cache.touch(1, || unreachable!("it is cached"), |()| 1);
+        cache.age();
+        assert_eq!((cache.peek(&0), cache.peek(&1)), (None, Some(&())));
+    }
+}
