@@ -46,7 +46,7 @@ One node, just after importing 700,000 records flat out and again at rest. One r
 | the same, with one arena | 14 | 61 | 43 |
 
 About 13 MiB of each is the program's own pages, which a host's nodes share. One arena was smallest, but its threads switched about ten
-times as often and the import took twice as long.
+times as often and the import took twice as long. The node has since moved to mimalloc, for speed: see [throughput.md](throughput.md).
 
 ## Wrong guesses
 
