@@ -31,8 +31,9 @@ can't list the seats that it doesn't know of, so each fix makes it wait for one 
 Two first guesses were too weak: 10 s counted from the start of the process, and ending the wait at the first seat.
 
 What remains: a node that lost its disk, and then leaves while a cut of over 20 s hides one of its rosters, counts as
-destroyed for that roster. So does a newcomer whose inviter and all its members are out of reach for as long. Waiting
-for ever would close both, but then a leave could hang on a node that will never return.
+destroyed for that roster. So does a newcomer whose inviter and all its members are out of reach for as long, which
+happened once in 100,000 seeds (493158). The range then needs `ringkeep recover` if another member restarts. Waiting for
+ever would close both, but then a leave could hang on a node that will never return.
 
 ## Ranges that never settled
 

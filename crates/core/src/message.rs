@@ -120,7 +120,7 @@ pub struct Read {
     /// A version whose bytes the asker holds.
     #[n(5)] pub have: Option<Version>,
     /// The asker could go through a hub instead, so a flooded member may leave the record out.
-    #[n(6)] pub has_hub: bool,
+    #[n(6)] #[cbor(default)] pub has_hub: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

@@ -35,7 +35,15 @@ fn assert_means(frozen: &[&str], messages: Vec<Message>) {
 
 #[test]
 fn a_get() {
-    let read = Read { tag: 1, id: ID, assumed: 2, len_max: 3, owner_silent: true, have: Some(VERSION) };
+    let read = Read {
+        tag: 1,
+        id: ID,
+        assumed: 2,
+        len_max: 3,
+        owner_silent: true,
+        have: Some(VERSION),
+        has_hub: false,
+    };
     let content = Content::Present { version: VERSION, len: 5 };
     let state = Some(KeyState { size: 7, vote: VOTE, stamp: order().stamp(), content });
     let report = Report { tag: 1, state, record: Some(record()), route: None, is_hot: false };
