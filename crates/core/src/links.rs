@@ -126,14 +126,15 @@ impl Links {
     }
 
     /// Replies to a relayed message go back the same way. If the sender can be heard directly too, the
-    /// detour is brief, or two nodes would keep each other's alive for ever.
+    /// detour is brief and a rest follows it, or two nodes would keep each other's alive for ever.
     pub fn note_relayed(&mut self, from: &Sender, via: Contact, now: Time) {
         let id = from.id();
         let is_heard_directly =
             self.note_heard(from, now).heard_directly.is_some_and(|at| now - at < DETOUR_LIFE);
+        let has_rested = self.detours.get(&id).is_none_or(|(_, until)| now >= *until + 2 * self.timeout(id));
         if !is_heard_directly {
             self.set_detour(id, via, now);
-        } else if self.detour(id, now).is_none() && self.detours.len() < GENERATION_LEN {
+        } else if has_rested && self.detours.len() < GENERATION_LEN {
             self.detours.insert(id, (via, now + REPLY_DETOUR_LIFE));
         }
     }
