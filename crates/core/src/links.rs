@@ -186,6 +186,13 @@ impl Links {
         self.get(id).estimate.map_or_else(|| self.stranger_timeout(), |own| own.timeout(4))
     }
 
+    /// A write takes up to two round trips and a sync, however steady each round trip is.
+    pub fn write_timeout(&self, owner: Id) -> Duration {
+        let two_round_trips =
+            self.overall.map_or(Duration::ZERO, |all| 2 * Duration::from_micros(all.mean.into()));
+        (two_round_trips + 2 * TIMEOUT_MIN).max(self.timeout(owner)).max(self.stranger_timeout())
+    }
+
     pub fn stranger_timeout(&self) -> Duration {
         self.overall.map_or(TIMEOUT_UNMEASURED, |all| all.timeout(3))
     }

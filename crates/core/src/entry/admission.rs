@@ -56,9 +56,8 @@ impl Default for Admission {
 }
 
 pub(super) enum Verdict {
-    /// With when it arrived.
-    Start(Ticket, Request, Time),
-    Refuse(Ticket, Request),
+    Start,
+    Refuse,
 }
 
 impl Admission {
@@ -81,7 +80,18 @@ impl Admission {
         self.previous = std::mem::replace(&mut self.current, next);
     }
 
-    pub fn poll(&mut self, local: &mut Local) -> Option<Verdict> {
+    pub fn peek(&self) -> Option<&Request> {
+        self.queue.front().map(|(_, request, _)| request)
+    }
+
+    /// Decides the oldest request, if it can be, and says when it arrived. One that `is_free` is not counted.
+    pub fn poll(&mut self, local: &mut Local, is_free: bool) -> Option<(Verdict, Ticket, Request, Time)> {
+        if is_free {
+            return self
+                .queue
+                .pop_front()
+                .map(|(ticket, request, arrived)| (Verdict::Start, ticket, request, arrived));
+        }
         let arrived = self.queue.front()?.2;
         let is_near = local.cx.links.is_on_one_network();
         if local.cx.now >= self.period_ends {
@@ -95,12 +105,12 @@ impl Admission {
             self.current.in_flight += 1;
             self.current.started += 1;
             self.next_ticket = ticket.0 + 1;
-            return Some(Verdict::Start(ticket, request, arrived));
+            return Some((Verdict::Start, ticket, request, arrived));
         }
         self.current.was_full = !is_near;
         local.is_due(self.period_ends);
         let (ticket, request, _) = self.queue.pop_front_if(|_| local.is_due(arrived + wait_max))?;
-        Some(Verdict::Refuse(ticket, request))
+        Some((Verdict::Refuse, ticket, request, arrived))
     }
 
     pub fn note_finished(&mut self, ticket: Ticket) {

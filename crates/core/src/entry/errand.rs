@@ -211,7 +211,7 @@ impl Errand {
             local.cx.send_via(&relay, contact, submit.clone());
         }
         local.cx.send(contact, submit);
-        let timeout = local.cx.links.timeout(peer.id()).max(local.cx.links.stranger_timeout());
+        let timeout = local.cx.links.write_timeout(peer.id());
         let transfer = Links::transfer_time(self.command.len()) * u32::from(local.cx.config.replicas);
         self.retry_at =
             local.wake_after(backoff(timeout, self.rounds / 3).min(RETRY_MAX.max(timeout)) + transfer);

@@ -117,38 +117,38 @@ impl Entry {
             return Err(Failure::Overloaded);
         }
         self.clients += 1;
-        match request {
-            // It costs the ring nothing, and must not take the place of a request for another key.
-            Request::Get { key } if self.is_being_read(local, &key) => {
-                let deadline = local.cx.now + local.cx.config.deadline.saturating_sub(DEADLINE_MARGIN);
-                self.start_get(local, Id::of_key(&key), Waiter::Rider(ticket, key), deadline);
-            }
-            request => {
-                self.writes_len += value_len(&request);
-                self.admission.enqueue(ticket, request, local.cx.now);
-            }
-        }
+        self.writes_len += value_len(&request);
+        self.admission.enqueue(ticket, request, local.cx.now);
         Ok(())
     }
 
     /// Starts the requests that there is room for. Returns whether there were any.
     pub fn admit(&mut self, local: &mut Local) -> bool {
         let mut has_started = false;
-        while let Some(verdict) = self.admission.poll(local) {
-            match verdict {
-                Verdict::Start(ticket, request, arrived) => {
-                    self.writes_len -= value_len(&request);
-                    self.start(
+        let time_allowed = local.cx.config.deadline.saturating_sub(DEADLINE_MARGIN);
+        loop {
+            // It costs the ring nothing, and must not take the place of a request for another key.
+            let is_rider =
+                matches!(self.admission.peek(), Some(Request::Get { key }) if self.is_being_read(local, key));
+            let Some((verdict, ticket, request, arrived)) = self.admission.poll(local, is_rider) else {
+                break;
+            };
+            self.writes_len -= value_len(&request);
+            match (verdict, request) {
+                (Verdict::Start, Request::Get { key }) if is_rider => {
+                    self.start_get(
                         local,
-                        ticket,
-                        request,
-                        arrived + local.cx.config.deadline.saturating_sub(DEADLINE_MARGIN),
+                        Id::of_key(&key),
+                        Waiter::Rider(ticket, key),
+                        arrived + time_allowed,
                     );
+                }
+                (Verdict::Start, request) => {
+                    self.start(local, ticket, request, arrived + time_allowed);
                     has_started = true;
                 }
-                Verdict::Refuse(ticket, request) => {
-                    (self.clients, self.writes_len) =
-                        (self.clients - 1, self.writes_len - value_len(&request));
+                (Verdict::Refuse, _) => {
+                    self.clients -= 1;
                     local.cx.events.push_back(Event::Answer(ticket, Err(Failure::Overloaded)));
                 }
             }
