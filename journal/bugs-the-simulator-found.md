@@ -67,6 +67,12 @@ ever would close both, but then a leave could hang on a node that will never ret
   looked again, which was only half a cure: see seed 419883 above.
 - **A stopped node looked ready for an instant** (`7ba1cc2`), and took a request that it could not finish.
 
+## Copies of a node
+
+- **Both copies stopped** (seed 20201). The original ruled that the copy must stop, restarted, and as the younger run
+  stopped itself. Then its delayed ruling arrived. Heeding only the run heard last was not enough, as its challenges are
+  delayed too. A node now doesn't stop for one run within 20 s of first meeting another.
+
 ## Recoveries that missed their deadline
 
 - **Parts were recovered one after another** (seed 61026). A part that nobody holds takes a 4 s search, so three missed

@@ -347,3 +347,19 @@ fn the_last_words_of_a_node_that_leaves_do_not_make_it_look_like_a_live_owner() 
     assert!(ring.put(0, &key)?.is_ok());
     Ok(())
 }
+
+#[test]
+fn a_ruling_from_before_a_restart_does_not_stop_the_last_copy_of_a_node() -> Checked {
+    for seed in 0..40 {
+        let mut ring = Ring::formed(seed, Settings::default(), 0..3)?;
+        let twin = ring.world.copy_folder(1);
+        ring.world.noise.long_delay = 0.5;
+        ring.world.start(twin);
+        ring.run_for(500 * MS)?;
+        ring.world.noise.long_delay = 0.0;
+        ring.world.crash(1);
+        ring.world.start(1);
+        ring.run_for(21 * SECOND)?;
+    }
+    Ok(())
+}

@@ -1,5 +1,6 @@
 //! This node's own record: raising it above rumours and earlier runs, and finding a copy that runs too.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::message::{News, OverlayMessage, TwinMessage};
@@ -13,6 +14,9 @@ use crate::time::{Time, ms, secs};
 const REFUTE_GAP: Duration = ms(500);
 const MENDING_TIME: Duration = secs(20);
 const CHALLENGES: u8 = 4;
+const RIVALS_MAX: usize = 8;
+/// How long a ruling may be on its way.
+const RULING_LIFE: Duration = secs(20);
 
 #[derive(Default)]
 pub(super) struct Identity {
@@ -23,6 +27,8 @@ pub(super) struct Identity {
     twin: Option<Twin>,
     /// The run that this one has ruled must stop. A ruling is never changed, so only one of the two stops.
     ousted: Option<Boot>,
+    /// The other runs heard from, and when each was first.
+    rivals: VecDeque<(Boot, Time)>,
     is_stopped: bool,
     has_heard_of_another_run: bool,
 }
@@ -38,9 +44,12 @@ impl Identity {
         Identity { started: now, ..Identity::default() }
     }
 
-    fn stop(&mut self, cx: &mut Context, other: Contact) {
-        if !std::mem::replace(&mut self.is_stopped, true) {
-            cx.events.push_back(Event::Stop(Stop::Duplicate(other)));
+    /// Stops, unless the winner may have restarted since it spoke, and its next run given way to this one.
+    fn give_way(&mut self, cx: &mut Context, to: &Sender) {
+        let is_in_doubt =
+            self.rivals.iter().any(|(boot, met)| *boot != to.boot && cx.now - *met < RULING_LIFE);
+        if !is_in_doubt && !std::mem::replace(&mut self.is_stopped, true) {
+            cx.events.push_back(Event::Stop(Stop::Duplicate(to.contact)));
         }
     }
 
@@ -64,6 +73,10 @@ impl Identity {
         if from.boot == cx.me.boot || self.is_stopped {
             return;
         }
+        if self.rivals.iter().all(|(boot, _)| *boot != from.boot) {
+            self.rivals.truncate(RIVALS_MAX - 1);
+            self.rivals.push_front((from.boot, cx.now));
+        }
         let is_judge = cx.me.boot < from.boot;
         let uptime = (cx.now - self.started).as_millis() as u64;
         match message {
@@ -76,13 +89,13 @@ impl Identity {
                     return;
                 }
                 if uptime_ms > uptime && self.ousted != Some(from.boot) {
-                    return self.stop(cx, from.contact);
+                    return self.give_way(cx, from);
                 }
                 self.ousted = Some(from.boot);
                 cx.send_direct(&from.contact, OverlayMessage::Twin(TwinMessage::Yield(from.boot)));
             }
             OverlayMessage::Twin(TwinMessage::Yield(boot)) if boot == cx.me.boot => {
-                self.stop(cx, from.contact);
+                self.give_way(cx, from);
             }
             _ => self.challenge(cx, from.contact),
         }
