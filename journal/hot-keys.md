@@ -34,6 +34,15 @@ All figures are simulated, on `wan.json` with uplinks capped.
    and swamped the members. Open requests grew by 10,000 a second without end. A reader now stays with a hub that is
    alive. The crowd clears about 4 s after it begins.
 
+4. **Chasing a moving value.** With `contended`, a hub had the proof of a version but not its bytes, since flooded
+   members left them out. It asked a member that had it, which by then had a newer one, and so on. Every get of that key
+   piled up. Members now leave bytes out only for readers that have a hub to turn to. At 20,000 nodes `contended` gives
+   get p99 452 ms, cold keys 296 and writes 379.
+5. **On real processes** (8 nodes, 20 ms, 20,000 gets a second of one key) the key's readers filled the admission
+   window, and other keys were refused. A get that can share a round already under way now takes no place in the window.
+   Our first try checked that on arrival, and failed: clients send in bursts, and a whole burst arrived between two rounds.
+   It is now checked as each leaves the queue.
+
 ## What is left
 
 Hubs are chosen by distance and not by load. With 6,000 nodes carrying all 68,000 requests a second, which is over three

@@ -43,6 +43,9 @@ They are left out on one network.
 - The shortest round trip ever seen was never forgotten. A ring that formed on a fast network and then had 20 ms added
   stayed in its one-network mode, combined nothing, and collapsed under a hot key. The minimum now covers under a second.
 
+**That a write could use a round trip's timeout.** Where round trips hardly vary, that is shorter than the write's one and
+a half, so every write was sent twice and canvassed its members. A write now gets two mean round trips.
+
 **That giving up early on a silent owner helps the client.** It only turned half-second stalls into "outcome unknown".
 An owner that was merely slow will say what became of the write, so the entry node waits until the ring calls it dead,
 or for 3 s.

@@ -2,8 +2,9 @@
 
 ## The problem
 
-The brief speaks of three replicas. A linearizable range is lost not when every copy dies but when a majority does
-before the first is replaced, and Tidewell loses 1,000 nodes an hour.
+Three replicas is the usual choice. A linearizable range is lost not when every copy dies but when a majority does
+before the first is replaced, and Tidewell, the volunteer archive that Ringkeep is built for, loses 1,000 of its
+20,000 nodes an hour.
 
 ## Numbers
 

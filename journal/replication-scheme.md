@@ -2,7 +2,7 @@
 
 ## The problem
 
-Tidewell wants linearizable answers in one internet round trip, on 20,000 home servers of which one dies every 3.6 s.
+Tidewell, a volunteer archive, wants linearizable answers in one internet round trip, on 20,000 home servers of which one dies every 3.6 s.
 Ranges split at every join and merge at every departure, and each move copies about 50 MB over a 10 Mbit/s uplink.
 
 ## Options
