@@ -59,6 +59,8 @@ ever would close both, but then a leave could hang on a node that will never ret
   packets now all say that it has left. And a write circled between a former owner and that owner's stale route
   (419883), losing its lookup at each new attempt; a lookup now outlasts attempts, and a node doesn't pass on a route that
   seats it where it holds nothing.
+- **And once more** (seed 9885): the departed owner's own delayed report, meant for the entry node's earlier run, gave both
+  the route and a sign of life. A report that no request awaits now teaches no route.
 - **An owner wrote under a roster that its copy had replaced** (seed 58137). What the copy sent to that seat went to
   itself. Any packet from a copy now makes the owner confirm its claims before it writes.
 - **A stale route kept itself alive** (`a78f2b0`). A node repeated it to itself, and so never looked the key up. Only

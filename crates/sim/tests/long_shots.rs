@@ -363,3 +363,19 @@ fn a_ruling_from_before_a_restart_does_not_stop_the_last_copy_of_a_node() -> Che
     }
     Ok(())
 }
+
+#[test]
+fn a_report_that_nobody_awaits_teaches_no_route() -> Checked {
+    for seed in 0..8 {
+        let settings = Settings { latency: Latency::Flat(80 * MS), ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..20)?;
+        let key = ring.keys_of(13).next().unwrap();
+        assert!(ring.ask(0, Request::Recover(Span::point(Id::of_key(key.as_bytes()))))?.is_ok());
+        ring.world.pause(0);
+        ring.world.leave(13);
+        ring.run_for(30 * SECOND)?;
+        ring.world.resume(0);
+        assert!(ring.put(0, &key)?.is_ok(), "seed {seed}");
+    }
+    Ok(())
+}

@@ -305,7 +305,11 @@ impl Entry {
 
     fn handle_report(&mut self, local: &mut Local, from: &Sender, report: Report) {
         let tag = report.tag;
-        if let Some(route) = &report.route {
+        // One that nobody awaits may be very late, or meant for an earlier run.
+        let is_awaited = self.gets.contains_key(&tag)
+            || self.errands.contains_key(&tag)
+            || self.inquiries.contains_key(&tag);
+        if let Some(route) = report.route.as_ref().filter(|_| is_awaited) {
             local.mentioned.learn(route, local.cx.now);
         }
         if let Some(get) = self.gets.get_mut(&tag) {
