@@ -112,6 +112,7 @@ impl Local {
     /// has moved on from that, so it must go before it can grow into a second one.
     pub fn join_archive(&mut self, lineage: Lineage) {
         self.disk.slots.clear();
+        self.offers = Offers::new(self.cx.config.gateway);
         self.set_lineage(lineage);
     }
 

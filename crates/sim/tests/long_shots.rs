@@ -379,3 +379,17 @@ fn a_report_that_nobody_awaits_teaches_no_route() -> Checked {
     }
     Ok(())
 }
+
+#[test]
+fn a_founder_restored_from_its_first_day_waits_for_its_rosters_before_it_leaves() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..8)?;
+    ring.world.cuts.push(Cut::Apart(vec![6, 7, 1, 2]));
+    ring.world.crash(2);
+    ring.world.start(2);
+    ring.restore_founder();
+    ring.world.offer_seed(0, 4);
+    ring.run_for(SECOND)?;
+    ring.world.leave(0);
+    ring.run_for(10 * SECOND)?;
+    ring.finish()
+}
