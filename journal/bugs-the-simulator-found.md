@@ -15,7 +15,7 @@ successor that had not been told. Holders now tell every node whose range the sp
 
 ## Leaving
 
-This was the commonest kind, and it took seven fixes. In each case a node left while a roster still named it. That is
+This was the commonest kind, and it took eight fixes. In each case a node left while a roster still named it. That is
 harmless until another member restarts, and then a roster of three has no quorum. A seal can't be taken back, and a node
 can't list the seats that it doesn't know of, so each fix makes it wait for one more kind of evidence.
 
@@ -26,6 +26,7 @@ can't list the seats that it doesn't know of, so each fix makes it wait for one 
 | 110968, 28193 | A node restarted with no seats on its disk, at a new address, and left before its rosters had found it. | A run that has never had a seat stays on the ring for 20 s. |
 | 87389 | A wiped node met one of its rosters, and took it for all of them. Another was behind a cut. | So does one that began empty and has heard of an earlier run. |
 | 47063 | A founder restored from its first day counted that day's roster as a seat. | Dropping that roster makes it a run that began empty. |
+| 69687 | A node moved and went off the ring. Being off it, it was sought at the old address in its seat. | Probes and reminders go to the last address known, on the ring or not. |
 | 31832 | A node got a seat after going off the ring, and moved. Off the ring it could not spread its address. | A seat brings it back on the ring. |
 | 64186 | Reminders held a node back for ever, but off the ring. The reminders themselves caused this one. | It waits on the ring. |
 

@@ -185,8 +185,10 @@ impl Local {
         self.newest(seat).clone()
     }
 
+    /// Even of a node that is off the ring: one that is leaving can still be told of a seat.
     pub fn latest_contact(&self, seat: &Peer) -> Contact {
-        self.newest(seat).contact
+        let known = self.overlay.record(seat.id()).filter(|known| known.incarnation > seat.incarnation);
+        known.filter(|_| !self.is_me(seat)).unwrap_or_else(|| self.newest(seat)).contact
     }
 
     /// The newest roster for an ID that this node holds, or that a holder has announced to it. Only this is

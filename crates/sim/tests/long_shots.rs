@@ -224,6 +224,30 @@ fn a_wiped_node_that_has_met_some_of_its_rosters_waits_for_those_behind_a_cut() 
 }
 
 #[test]
+fn a_reminder_follows_a_newcomer_that_has_moved_and_gone_off_the_ring() -> Checked {
+    for delay in (100..160).step_by(2) {
+        let mut ring = Ring::formed(delay, Settings::default(), 0..3)?;
+        let bystander = ring.join();
+        ring.world.set_intake(bystander, Intake::Full);
+        ring.run_for(5 * SECOND)?;
+        let newcomer = ring.join();
+        ring.run_for(delay * MS)?;
+        (1..3).for_each(|m| ring.world.crash(m));
+        let addr = ring.world.new_address();
+        ring.world.move_to(newcomer, addr);
+        ring.run_for(300 * MS)?;
+        ring.world.leave(newcomer);
+        ring.run_for(200 * MS)?;
+        ring.world.pause(0);
+        ring.run_for(22 * SECOND)?;
+        ring.world.resume(0);
+        ring.run_for(10 * SECOND)?;
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn records_that_a_recovery_passed_over_are_all_set_aside_a_few_at_a_time() -> Checked {
     let mut ring = Ring::formed(1, Settings { bucket_records_max: 2, ..Settings::default() }, 0..6)?;
     ring.fill(1_000)?;

@@ -72,7 +72,7 @@ impl Members {
 
 impl Overlay {
     /// The newest record of another node, dead or alive.
-    pub(super) fn record(&self, id: Id) -> Option<&Peer> {
+    pub fn record(&self, id: Id) -> Option<&Peer> {
         let met = self.members.records.get(&id).map(|(peer, _)| peer);
         met.or_else(|| self.table.get(id)).or_else(|| self.contacts().find(|peer| peer.id() == id))
     }

@@ -150,7 +150,7 @@ impl Doubt {
             if opinion.is_none() && self.probes > OWNER_PROBES {
                 local.overlay.suspect(&mut local.cx, &member);
             }
-            local.cx.send(&member.contact, probe.clone());
+            local.cx.send(&local.latest_contact(seat), probe.clone());
         }
     }
 
