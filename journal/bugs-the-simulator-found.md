@@ -106,3 +106,21 @@ No check was loosened. In three cases its operator did too little, and in one it
 | 32077 | not on a rightful holder | A stalled disk hid that a node was full, so it was never reopened. |
 | 87658 | a node is not ready | A disaster's only survivor was leaving, and newcomers were given a dead seed instead. |
 | 23075 | a node stopped for no reason | An audit read the damaged disk just before the damage was lifted. |
+
+## Campaigns
+
+| commit | seeds | failed |
+| --- | --- | --- |
+| `12df5f3` | 15,000 | 4 |
+| `1c71855` | 100,000 | 6 |
+| `3cae250` | 100,000 | 2 |
+| `7e6ea19` | 100,000 | 3 |
+
+None of these failures was a wrong answer or a lost write.
+
+## Still open
+
+- **Seed 89424 at `c5492a7`**: a write ends in doubt 3 s after faults stop. Its owner had moved and restarted. The members
+  still held an earlier run's record, probed the old address, and unseated it.
+- **Seed 80898 at `a0ab5dc`**: a node that moved twice while leaving stopped while two rosters named it. The seed passes at
+  `c5492a7`, whose fix is for a case like it, but its cause was not traced to the end.
