@@ -115,6 +115,7 @@ No check was loosened. In three cases its operator did too little, and in one it
 | `1c71855` | 100,000 | 6 |
 | `3cae250` | 100,000 | 2 |
 | `7e6ea19` | 100,000 | 3 |
+| `c5492a7` | 100,000 | 1 |
 
 None of these failures was a wrong answer or a lost write.
 
