@@ -47,17 +47,30 @@ These runs shared 32 cores with other work, at load averages of 40 to 240, which
 | `marathon-*`, `replace-all` | A range at rest kept showing `moving`, on its owner alone. | Any slow write made the members doubt the owner. The owner doubted itself too, until its next beat. | A range stays settled through a passing doubt. |
 | `marathon-crowded` | 28 writes got 504 with nothing but joins and leaves, about 1 s after they were sent. | An owner that stalled was overtaken, and the entry node gave up on it although it was about to answer. | A write is given up only once its owner is dead, or silent for 3 s. |
 | `slow-clients` | 200 stalled connections made a good client's 1 MiB get fail. | They held the whole memory pool, and the newcomer was the one refused. | Memory is taken back from clients that sit on it. |
-| `hot-key` | 20,000 gets and 200 writes a second on one key failed 14,181 requests for other keys. | Members' uplinks filled with the value, and then with resends. | Reads are paced and writes combined, but that was not enough: see below. |
+| `hot-key` | 20,000 gets and 200 writes a second on one key failed 14,181 requests for other keys. | Members' uplinks filled with the value, and then with resends. | Reads are paced and writes combined. That was not enough until resends had a budget, and gets that share a round left the admission window: see [hot keys](hot-keys.md). |
+| `overload-network` | At `4c8bc61` the ring served 17,334 requests of a flood, and 10 to 25 s after it ended, writes still ran into the deadline. | Nothing slowed a node's resends when its uplink dropped packets. | The window halves on timeouts, and all resends share one budget: see [overload](overload.md). |
 | `slow-clients`, 800 connections | The same again, and in one run 265 MiB of memory. | Pipelines that nobody read took back each byte as it was freed. | A client that asks again right after a refusal gets none of the last quarter. The pool went from 128 to 96 MiB. |
+
+## The full run at `c5492a7`
+
+It was run once, ten scenarios at a time, at load averages of 34 to 77: 45 of 46 passed, in 378 s. Both cases of a full
+uplink now pass.
+
+| Scenario | Requests | Failed | Healed in |
+| --- | --- | --- | --- |
+| `hot-key` | 397,449 | 265 | 8.6 s, after a kill |
+| `overload-network` | 344,144 | 219,242, under five times its capacity | 0.5 s |
 
 ## Still failing
 
-- **A full uplink does not recover.** At `4c8bc61`, `hot-key` fails as before. In `overload-network` the ring served 17,334
-  requests of a flood, and 10 to 25 s after it ended, writes still ran into the deadline. By our reading nothing
-  slows a node's resends, relays and canvasses when its uplink drops packets.
+- **Large records keep their room.** In `deletes-free-space`, 120 s after 300 values of 1 MiB were deleted, the three
+  folders took 305, 292 and 62 MiB for under 1 MB of records. Compaction is set off by the share of rows removed, not of
+  bytes, and the scenario's background deletes reach that share only by luck. On an idle ring with 10,000 small records,
+  the same deletes left every folder at about 400 MiB for the 120 s that we watched.
 - In one run of `handoff-kill-receiver`, 2 of 302,446 requests got 504 eight seconds after the last fault. Both
   entered through the node that was receiving the range. One run of `cut-half`, on two busy cores, had 2 such
-  writes in 9,213 requests, 8.6 s after the cut. All four ended after 2 to 2.4 s. The cause is unknown.
+  writes in 9,213 requests, 8.6 s after the cut. All four ended after 2 to 2.4 s. The cause is unknown, and neither
+  recurred at `c5492a7`.
 
 ## Fuzzing
 
