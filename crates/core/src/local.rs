@@ -173,11 +173,18 @@ impl Local {
         peer.contact.key == self.cx.me.contact.key
     }
 
+    /// A run may start below an earlier one's incarnation. The one that was heard last is the one that is there.
+    fn is_of_a_past_run(&self, known: &Peer, seat: &Peer) -> bool {
+        known.boot != seat.boot && self.cx.links.heard_at(seat.id(), seat.boot).is_some()
+    }
+
     fn newest<'a>(&'a self, seat: &'a Peer) -> &'a Peer {
         if self.is_me(seat) {
             return &self.cx.me;
         }
-        self.overlay.peer(seat.id()).filter(|known| known.incarnation >= seat.incarnation).unwrap_or(seat)
+        let is_newer =
+            |known: &&Peer| known.incarnation >= seat.incarnation && !self.is_of_a_past_run(known, seat);
+        self.overlay.peer(seat.id()).filter(is_newer).unwrap_or(seat)
     }
 
     /// The newest record of a node that a roster names.
