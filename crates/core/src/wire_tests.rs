@@ -48,7 +48,7 @@ fn a_get() {
     let state = Some(KeyState { size: 7, vote: VOTE, stamp: order().stamp(), content });
     let report = Report { tag: 1, state, record: Some(record()), route: None, is_hot: false };
     let frozen = [
-        "078203818200818701500102030405060708090a0b0c0d0e0f100203f5821b112233445566778809f48206818200818501",
+        "078203818200818601500102030405060708090a0b0c0d0e0f100203f5821b1122334455667788098206818200818501",
         "84078202f582840304010506820182821b1122334455667788090583436b657942ff00821b112233445566778809f6f4",
     ];
     assert_means(&frozen, vec![ToMember::Read(read).into(), ToEntry::Report(report).into()]);
