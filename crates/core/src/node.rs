@@ -333,6 +333,11 @@ impl Node {
         slots + &self.owner.describe() + &self.steward.describe()
     }
 
+    /// The keys and values of all the records on the disk, so that a driver can tell when room is to be had.
+    pub fn record_bytes(&self) -> u64 {
+        self.local.disk.record_bytes()
+    }
+
     /// Every live peer that this node knows of, in ID order. With a full table, that is the ring.
     pub fn known_peers(&self) -> Vec<Peer> {
         self.local.overlay.known_peers()

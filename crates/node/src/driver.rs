@@ -184,7 +184,10 @@ impl<'a> Driver<'a> {
                     report.sync_time += took;
                 });
             }
-            DiskEvent::Measured(space) => self.review(space),
+            DiskEvent::Measured(space) => {
+                self.disk.note_record_bytes(self.core.record_bytes());
+                self.review(space);
+            }
             DiskEvent::Fault(fault) => return Break(Stop::Disk(fault.into())),
         }
         Continue(())

@@ -171,6 +171,10 @@ impl Buckets {
         self.buckets.range(span.range()).map(|(_, summary)| *summary).fold(Summary::default(), Summary::plus)
     }
 
+    pub fn total(&self) -> Summary {
+        self.buckets.values().copied().fold(Summary::default(), Summary::plus)
+    }
+
     /// Skips leading buckets with no records. Scanning them is slow where many were just deleted.
     pub fn occupied(&self, span: Span) -> Option<Span> {
         let mut buckets = self.buckets.range(self.holding(span.first).0..=span.last);

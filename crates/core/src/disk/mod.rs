@@ -191,6 +191,10 @@ impl Disk {
         }
     }
 
+    pub fn record_bytes(&self) -> u64 {
+        self.buckets.total().bytes
+    }
+
     pub fn summary(&mut self, span: Span) -> Summary {
         self.buckets.summary(&mut self.rows, span)
     }

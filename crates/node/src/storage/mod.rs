@@ -24,7 +24,7 @@ pub use engine::{Engine, Writer};
 pub use salvage::{damaged_path, remove_if_present, set_aside};
 use scrub::Scrub;
 pub use space::{DISK_CAP_MIN, IntakePolicy, Space};
-use upkeep::Upkeep;
+use upkeep::{Gauges, Upkeep};
 
 use crate::trim;
 
@@ -97,6 +97,7 @@ pub struct Disk {
     /// Dropping this stops the upkeep.
     stop: std_mpsc::Sender<()>,
     threads: [JoinHandle<()>; 2],
+    gauges: Arc<Gauges>,
 }
 
 impl Disk {
@@ -104,14 +105,20 @@ impl Disk {
         let (report, events) = mpsc::channel(4);
         let (batches, queued) = std_mpsc::sync_channel(1);
         let (stop, stopped) = std_mpsc::channel();
-        let removals = Arc::new(AtomicU64::new(engine.rows.tree.tombstone_count()));
-        let (upkeep, report_upkeep) = (Upkeep::new(engine, Arc::clone(&removals), cap), report.clone());
+        let removals = AtomicU64::new(engine.rows.tree.tombstone_count());
+        let gauges = Arc::new(Gauges { removals, record_bytes: AtomicU64::new(u64::MAX) });
+        let writer_gauges = Arc::clone(&gauges);
+        let (upkeep, report_upkeep) = (Upkeep::new(engine, Arc::clone(&gauges), cap), report.clone());
         let spawn = |name: &str| thread::Builder::new().name(name.into());
         let threads = [
-            spawn("sync").spawn(move || write_batches(writer, &queued, &removals, &report))?,
+            spawn("sync").spawn(move || write_batches(writer, &queued, &writer_gauges.removals, &report))?,
             spawn("upkeep").spawn(move || keep_up(upkeep, &stopped, &report_upkeep))?,
         ];
-        Ok(Disk { events, batches, stop, threads })
+        Ok(Disk { events, batches, stop, threads, gauges })
+    }
+
+    pub fn note_record_bytes(&self, bytes: u64) {
+        self.gauges.record_bytes.store(bytes, Ordering::Relaxed);
     }
 
     /// One batch at a time: the next may follow its [`DiskEvent::Synced`].

@@ -123,7 +123,8 @@ fn removed_rows_stop_taking_space() {
     engine.rows.rotate_memtable_and_wait().unwrap();
     writer.commit(records.keys().map(|row| (row, &None))).unwrap();
     let before = engine.rows.disk_space();
-    let mut upkeep = Upkeep::new(engine.clone(), Arc::new(AtomicU64::new(10_000)), DISK_CAP_MIN);
+    let gauges = Gauges { removals: AtomicU64::new(10_000), record_bytes: AtomicU64::new(u64::MAX) };
+    let mut upkeep = Upkeep::new(engine.clone(), Arc::new(gauges), DISK_CAP_MIN);
     for _ in 0..8 {
         upkeep.step().unwrap();
         while engine.rows.sealed_memtable_count() > 0 || engine.db.active_compactions() > 0 {

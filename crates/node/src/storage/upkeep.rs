@@ -20,6 +20,15 @@ const BUSY_BYTES: u64 = 16 << 10;
 /// The end of a burst this large is worth a flush. Flushing at every lull would rewrite a level every few minutes.
 const BURST_BYTES: u64 = 64 << 10;
 const REMOVALS_MIN: u64 = 256;
+const REMOVED_BYTES_MIN: u64 = 16 << 20;
+
+/// What other threads tell the upkeep.
+pub struct Gauges {
+    /// Rows that the writer has removed since the last compaction.
+    pub removals: AtomicU64,
+    /// What the records take now. `u64::MAX` until the core has said.
+    pub record_bytes: AtomicU64,
+}
 
 /// One is done at each step. A list ends with a flush, which frees what the chores before it made obsolete.
 enum Chore {
@@ -29,8 +38,9 @@ enum Chore {
 
 pub struct Upkeep {
     engine: Engine,
-    /// Rows that the writer has removed since the last compaction.
-    removals: Arc<AtomicU64>,
+    gauges: Arc<Gauges>,
+    /// The most that the records have taken since the last compaction.
+    record_bytes_peak: u64,
     removals_seen: u64,
     cap: u64,
     scrub: Option<Scrub>,
@@ -41,10 +51,12 @@ pub struct Upkeep {
 }
 
 impl Upkeep {
-    pub fn new(engine: Engine, removals: Arc<AtomicU64>, cap: u64) -> Upkeep {
+    pub fn new(engine: Engine, gauges: Arc<Gauges>, cap: u64) -> Upkeep {
         Upkeep {
+            // An earlier run may have stopped before it compacted.
+            record_bytes_peak: engine.rows.disk_space() / 2,
             engine,
-            removals,
+            gauges,
             removals_seen: 0,
             cap,
             scrub: None,
@@ -88,7 +100,7 @@ impl Upkeep {
     /// A compaction writes all that remains before it frees anything. So it waits until a run of removals has
     /// ended, and until there is room for what remains.
     fn is_compaction_due(&mut self, space: Space) -> bool {
-        let removals = self.removals.load(Ordering::Relaxed);
+        let removals = self.gauges.removals.load(Ordering::Relaxed);
         let has_paused =
             removals.abs_diff(std::mem::replace(&mut self.removals_seen, removals)) < REMOVALS_MIN;
         // The count takes in each removal, and the row that it hides.
@@ -96,7 +108,16 @@ impl Upkeep {
         let share = rows.saturating_sub(removals) as f64 / rows as f64;
         let remaining = (self.engine.rows.disk_space() as f64 * share) as u64;
         let room = space.free.min(self.cap.saturating_sub(space.used).max(self.cap / 20));
-        has_paused && removals > (rows / 4).max(REMOVALS_MIN) && remaining < room
+        let has_lost_rows = removals > (rows / 4).max(REMOVALS_MIN) && remaining < room;
+        // A few long records can be most of the bytes.
+        let bytes = self.gauges.record_bytes.load(Ordering::Relaxed);
+        if bytes != u64::MAX {
+            self.record_bytes_peak = self.record_bytes_peak.max(bytes);
+        }
+        let has_lost_bytes = self.record_bytes_peak.saturating_sub(bytes)
+            > (bytes / 3).max(REMOVED_BYTES_MIN)
+            && bytes < room / 2;
+        has_paused && (has_lost_rows || has_lost_bytes)
     }
 
     fn tidy(&mut self, space: Space) -> Result<(), Fault> {
@@ -104,7 +125,8 @@ impl Upkeep {
         if self.chores.is_empty() {
             let change = before.abs_diff(self.memtable_bytes);
             if self.is_compaction_due(space) {
-                self.removals.store(0, Ordering::Relaxed);
+                self.gauges.removals.store(0, Ordering::Relaxed);
+                self.record_bytes_peak = 0;
                 self.chores = &[Chore::Flush, Chore::Compact, Chore::Flush];
             } else if change > BUSY_BYTES {
                 self.burst_bytes += change;
