@@ -185,7 +185,7 @@ impl<'a> Driver<'a> {
                 });
             }
             DiskEvent::Measured(space) => {
-                self.disk.note_record_bytes(self.core.record_bytes());
+                self.around.disk.note_record_bytes(self.core.record_bytes());
                 self.review(space);
             }
             DiskEvent::Fault(fault) => return Break(Stop::Disk(fault.into())),
