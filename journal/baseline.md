@@ -23,10 +23,11 @@ commands and today's figures. T1, T2 and the second T4 row use the emulated inte
 | T2: writes, p50 and p99 | 575 and 1,116 ms | 581 and 1,127 ms |
 | T4 on loopback: writes resume; longest get | 326 ms; 1,166 ms | 349 ms; 1,321 ms |
 | T4 on the internet: writes resume; longest get | 1,631 ms; 2,356 ms | 2,165 ms; 3,044 ms |
+| T7: requests a second, 6 CPUs, R = 3 | 73,000 | 67,000 |
 | T8: the median idle node of 500 | 720 B/s, 0.12% of a core, 14.0 MiB | 741 B/s, 0.12%, 14.0 MiB |
 
-T1 and T2 rest on two runs, and their "median" is the mean of the two. The third run reached the 150 s allowed for it before it
-printed its figures. Its history was linearizable.
+T1 and T2 rest on two runs, and their "median" is the mean of the two. The other run reached the 150 s allowed for it before it
+printed its figures. Its history was linearizable. T7's best run was 95,000; etcd 3.5.16 reached 37,000, 54,000 and 62,000 in the same sitting.
 
 ## What went wrong in measuring it
 
