@@ -2,6 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -40,12 +41,8 @@ pub fn exchange(addr: SocketAddr, method: &str, key: &str, value: &[u8]) -> Resu
     read_reply(&mut stream).map(|(status, body)| (status, String::from_utf8_lossy(&body).into_owned()))
 }
 
-/// A get, a put or a delete that has been sent.
-pub struct Pending {
-    record: Record,
-    stream: TcpStream,
-    dataset: Dataset,
-}
+/// A get, a put or a delete that has been sent. Its reply is timed as it arrives, however late it is collected.
+pub struct Pending(JoinHandle<Record>);
 
 impl Pending {
     pub fn send(addr: SocketAddr, dataset: Dataset, key: Key, action: Action) -> Result<Pending> {
@@ -68,29 +65,25 @@ impl Pending {
         };
         let mut stream = TcpStream::connect(addr)?;
         stream.write_all(&key_request(addr, method, &dataset.name(key), &value))?;
-        Ok(Pending { record, stream, dataset })
+        Ok(Pending(thread::spawn(move || await_reply(record, stream, dataset))))
     }
 
-    pub fn finish(mut self) -> Record {
-        let Record { key, action, sent, .. } = self.record;
-        if let Ok((status, body)) = read_reply(&mut self.stream) {
-            self.record.outcome = match (status, action) {
-                (200, Action::Get) => {
-                    self.dataset.identify(key, &body).map_or(Outcome::Garbled, Outcome::Found)
-                }
-                (404, Action::Get) => Outcome::Absent,
-                (200 | 201 | 204, Action::Put(_) | Action::Delete) => Outcome::Applied,
-                (503, _) => Outcome::Failed(Failure::Refused),
-                (504, _) => Outcome::Failed(Failure::Unknown),
-                _ => Outcome::Failed(Failure::Unexpected),
-            };
-        }
-        Record { took: (clock::now() + 1 - sent) as u32, ..self.record }
+    pub fn finish(self) -> Record {
+        self.0.join().expect("reading a reply does not panic")
     }
 }
 
-/// Waits for them all at once, so that each gets its own time.
-pub fn finish_all(pending: Vec<Pending>) -> Vec<Record> {
-    let waiters: Vec<_> = pending.into_iter().map(|one| std::thread::spawn(|| one.finish())).collect();
-    waiters.into_iter().map(|waiter| waiter.join().expect("reading a reply does not panic")).collect()
+fn await_reply(mut record: Record, mut stream: TcpStream, dataset: Dataset) -> Record {
+    let Record { key, action, sent, .. } = record;
+    if let Ok((status, body)) = read_reply(&mut stream) {
+        record.outcome = match (status, action) {
+            (200, Action::Get) => dataset.identify(key, &body).map_or(Outcome::Garbled, Outcome::Found),
+            (404, Action::Get) => Outcome::Absent,
+            (200 | 201 | 204, Action::Put(_) | Action::Delete) => Outcome::Applied,
+            (503, _) => Outcome::Failed(Failure::Refused),
+            (504, _) => Outcome::Failed(Failure::Unknown),
+            _ => Outcome::Failed(Failure::Unexpected),
+        };
+    }
+    Record { took: (clock::now() + 1 - sent) as u32, ..record }
 }

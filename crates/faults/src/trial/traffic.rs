@@ -10,7 +10,7 @@ use ringkeep_load::{
 
 use super::{HEALING, Trial};
 use crate::survey::{id_of_key, is_within};
-use crate::wire::{Pending, finish_all};
+use crate::wire::Pending;
 
 /// Few enough that requests race for them.
 const HOT_KEYS: Key = 48;
@@ -102,7 +102,7 @@ impl Trial {
     }
 
     pub fn collect(&mut self, pending: Vec<Pending>) -> Vec<Record> {
-        let records = finish_all(pending);
+        let records: Vec<_> = pending.into_iter().map(Pending::finish).collect();
         self.history.records.extend(&records);
         records
     }
