@@ -36,11 +36,12 @@ pub(crate) struct Offers {
     open: FxHashMap<Id, Time>,
     began_empty: bool,
     has_had_seat: bool,
+    has_run_before: bool,
 }
 
 impl Offers {
-    pub fn new(has_had_seat: bool) -> Offers {
-        Offers { open: FxHashMap::default(), began_empty: !has_had_seat, has_had_seat }
+    pub fn new(has_had_seat: bool, has_run_before: bool) -> Offers {
+        Offers { open: FxHashMap::default(), began_empty: !has_had_seat, has_had_seat, has_run_before }
     }
 
     /// Whether seats may have been lost with the disk. Only a first run that has been seated knows that none were.
@@ -113,6 +114,12 @@ impl Departure {
     pub fn advance(&mut self, local: &mut Local, owner: &Owner, has_clients: bool) -> Option<Stop> {
         if local.overlay.successors().is_empty() {
             local.offers.prolong(local.cx.now);
+            // Nor can rosters that name an earlier run find it meanwhile.
+            if let Departure::Leaving { since } = self
+                && (local.offers.has_run_before || local.overlay.has_heard_of_another_run())
+            {
+                *since = local.cx.now;
+            }
         }
         let (now, has_seats) = (local.cx.now, local.disk.slots.holds_any());
         local.offers.has_had_seat |= has_seats;

@@ -46,7 +46,7 @@ impl Local {
         let lineage = stored.map(|lineage| (lineage, Barrier::default()));
         let mut local = Local {
             alarm: cx.now,
-            offers: Offers::new(cx.config.gateway || disk.slots.holds_any()),
+            offers: Offers::new(cx.config.gateway || disk.slots.holds_any(), stored.is_some()),
             cx,
             disk,
             overlay,
@@ -112,7 +112,7 @@ impl Local {
     /// has moved on from that, so it must go before it can grow into a second one.
     pub fn join_archive(&mut self, lineage: Lineage) {
         self.disk.slots.clear();
-        self.offers = Offers::new(self.cx.config.gateway);
+        self.offers = Offers::new(self.cx.config.gateway, false);
         self.set_lineage(lineage);
     }
 

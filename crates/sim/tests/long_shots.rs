@@ -417,3 +417,17 @@ fn a_founder_restored_from_its_first_day_waits_for_its_rosters_before_it_leaves(
     ring.run_for(10 * SECOND)?;
     ring.finish()
 }
+
+#[test]
+fn time_alone_does_not_count_toward_a_forgetful_nodes_leave() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..8)?;
+    ring.world.cuts.push(Cut::Apart(vec![6, 7, 1, 2]));
+    ring.restore_founder();
+    ring.world.offer_seed(0, 4);
+    ring.run_for(SECOND)?;
+    ring.world.leave(0);
+    ring.world.cuts.push(Cut::Apart(vec![0]));
+    ring.run_for(60 * SECOND)?;
+    assert!(ring.world.machines[0].is_running());
+    ring.finish()
+}
