@@ -5,7 +5,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use crate::event::Stop;
-use crate::id::Id;
+use crate::id::{Id, Span};
 use crate::local::Local;
 use crate::overlay::Overlay;
 use crate::owner::Owner;
@@ -19,6 +19,8 @@ const SHUTDOWN_PATIENCE: Duration = ms(1500);
 /// How long a leave waits for a seat that this node has agreed to take.
 const OFFER_LIFE: Duration = secs(20);
 const REMINDER_LIFE: Duration = secs(3);
+/// A fellow member that was heard this lately counts as a host that could stay.
+const HEARD_LIFE: Duration = secs(15);
 const OFFERS_MAX: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -85,9 +87,13 @@ pub(crate) enum Departure {
 impl Departure {
     pub fn leave(local: &Local) -> Result<Departure, CannotLeave> {
         let hosts_needed = hosts_min(local.cx.config.replicas);
-        let others = place(&local.overlay.successors(), hosts_needed, |peer| {
-            !peer.intake.is_closed() && !local.is_me(peer)
-        });
+        // Just after a cut mends, the successor list may be short of hosts that the rosters know of.
+        let mut known = local.overlay.successors();
+        let seats = local.disk.slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats);
+        let alive =
+            seats.filter(|seat| local.cx.links.heard_within(seat.id(), local.cx.now, HEARD_LIFE).is_some());
+        known.extend(alive.map(|seat| local.latest(seat)));
+        let others = place(&known, hosts_needed, |peer| !peer.intake.is_closed() && !local.is_me(peer));
         let is_needed = others.len() < hosts_needed && local.disk.slots.holds_any();
         if is_needed {
             Err(CannotLeave { hosts_needed })
