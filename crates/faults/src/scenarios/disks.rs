@@ -114,6 +114,8 @@ pub fn flip_in_table(trial: &mut Trial) -> Result<()> {
     trial.expect_available_except_through(&[1]);
     trial.start_and_question(1, &keys[..16])?;
     trial.await_complaint(1, SCRUB_PASS, &["damaged"])?;
+    // A node that is not ready is sent nothing, and these gets must reach it.
+    trial.ring.wait_ready(HEALING)?;
     trial.get_all(&[1], &keys)
 }
 
