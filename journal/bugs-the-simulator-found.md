@@ -116,12 +116,23 @@ No check was loosened. In three cases its operator did too little, and in one it
 | `3cae250` | 100,000 | 2 |
 | `7e6ea19` | 100,000 | 3 |
 | `c5492a7` | 100,000 | 1 |
+| `6c6ebf4` | 100,000 | 1 |
+| `8dafa42` | 100,000 | 0 |
+| `55b3df3` | 100,000 | 0 |
 
 None of these failures was a wrong answer or a lost write.
 
+## The last two
+
+- **Seed 89424 at `c5492a7`**: a write ended in doubt 3 s after faults stopped. Its owner had moved and restarted. The members
+  still held an earlier run's record with a higher incarnation, probed the old address, and unseated it. The run that was
+  heard last now wins. This has no scenario of its own.
+- **Seed 8401 at `6c6ebf4`**: a founder restored from its first day was told to leave while it could reach nobody. It waited
+  its 20 s for forgotten rosters, heard of none, and left two of them without a quorum. Time alone no longer counts. The first
+  fix applied that to every node, and nine of about 55,000 seeds then failed: a newcomer that never joined could never leave. It now
+  takes some sign of an earlier run.
+
 ## Still open
 
-- **Seed 89424 at `c5492a7`**: a write ends in doubt 3 s after faults stop. Its owner had moved and restarted. The members
-  still held an earlier run's record, probed the old address, and unseated it.
 - **Seed 80898 at `a0ab5dc`**: a node that moved twice while leaving stopped while two rosters named it. The seed passes at
   `c5492a7`, whose fix is for a case like it, but its cause was not traced to the end.
