@@ -51,26 +51,36 @@ These runs shared 32 cores with other work, at load averages of 40 to 240, which
 | `overload-network` | At `4c8bc61` the ring served 17,334 requests of a flood, and 10 to 25 s after it ended, writes still ran into the deadline. | Nothing slowed a node's resends when its uplink dropped packets. | The window halves on timeouts, and all resends share one budget: see [overload](overload.md). |
 | `slow-clients`, 800 connections | The same again, and in one run 265 MiB of memory. | Pipelines that nobody read took back each byte as it was freed. | A client that asks again right after a refusal gets none of the last quarter. The pool went from 128 to 96 MiB. |
 
-## The full run at `c5492a7`
+## Four full runs
 
-It was run once, ten scenarios at a time, at load averages of 34 to 77: 45 of 46 passed, in 378 s. Both cases of a full
-uplink now pass.
+Each commit was run once, ten scenarios at a time, on 32 shared cores. None gave a wrong answer or lost an acknowledged
+write, and none passed all 46. Requests and moves are those of the scenarios that passed.
 
-| Scenario | Requests | Failed | Healed in |
+| Commit | Passed | Time | Requests | Range moves | Failed |
+| --- | --- | --- | --- | --- | --- |
+| `c5492a7` | 45 | 378 s | 4,178,321 | 13,459 | `deletes-free-space` |
+| `0f242dc` | 44 | 309 s | 3,553,508 | 12,080 | `owner-paused`, `marathon-rough` |
+| `f8ce989` | 45 | 410 s | 3,763,975 | 13,527 | `disk-flip-table` |
+| `55b3df3` | 45 | 392 s | 3,928,125 | 13,512 | `cut-neighbours` |
+
+`hot-key` and `overload-network` passed in all four. The latter was healed 0.4 to 0.6 s after its script ended.
+
+| Scenario | What was seen | Why | Cure |
 | --- | --- | --- | --- |
-| `hot-key` | 397,449 | 265 | 8.6 s, after a kill |
-| `overload-network` | 344,144 | 219,242, under five times its capacity | 0.5 s |
+| `deletes-free-space` | 120 s after 300 values of 1 MiB were deleted, the folders took 305, 292 and 62 MiB. | Compaction counted rows removed, not bytes. | It counts both (`c6eda48`). On an idle ring, folders that had stayed at 400 MiB fell to 46 in 30 s. |
+| `owner-paused` | 20 writes seemed to take 12 s. | The suite timed replies when the script collected them, after the ring had healed. | They are timed on arrival (`f8ce989`). In a further run, they took at most 2.3 s. |
+| `marathon-rough` | Just after a cut mended, a node in a ring of 17 hosts refused to leave, for want of three. | It counted only its successor list at that instant. | Fellow members count too (`c19c467`). The case is rare, so one pass since is weak evidence. |
+| `disk-flip-table` | 1,000 gets failed through no node. | The script read through a node that was salvaging its store, so they were never sent. | It waits until the node is ready (`55b3df3`). |
 
 ## Still failing
 
-- **Large records keep their room.** In `deletes-free-space`, 120 s after 300 values of 1 MiB were deleted, the three
-  folders took 305, 292 and 62 MiB for under 1 MB of records. Compaction is set off by the share of rows removed, not of
-  bytes, and the scenario's background deletes reach that share only by luck. On an idle ring with 10,000 small records,
-  the same deletes left every folder at about 400 MiB for the 120 s that we watched.
+- **Writes across a single cut link.** In `cut-neighbours` at `55b3df3`, 7 writes sent 8.6 to 11.5 s into the cut waited
+  9.7 s and ended unknown. Each entered through one neighbour, for the other's range. The three earlier runs passed.
+  One untested guess: for 20 s after a peer was last heard directly, replies use a relay only in spells of 500 ms.
 - In one run of `handoff-kill-receiver`, 2 of 302,446 requests got 504 eight seconds after the last fault. Both
   entered through the node that was receiving the range. One run of `cut-half`, on two busy cores, had 2 such
   writes in 9,213 requests, 8.6 s after the cut. All four ended after 2 to 2.4 s. The cause is unknown, and neither
-  recurred at `c5492a7`.
+  recurred in the four full runs.
 
 ## Fuzzing
 
