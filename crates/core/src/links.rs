@@ -129,9 +129,13 @@ impl Links {
     /// detour is brief and a rest follows it, or two nodes would keep each other's alive for ever.
     pub fn note_relayed(&mut self, from: &Sender, via: Contact, now: Time) {
         let id = from.id();
-        let is_heard_directly =
-            self.note_heard(from, now).heard_directly.is_some_and(|at| now - at < DETOUR_LIFE);
-        let has_rested = self.detours.get(&id).is_none_or(|(_, until)| now >= *until + 2 * self.timeout(id));
+        let direct_silence = self.note_heard(from, now).heard_directly.map(|at| now - at);
+        let is_heard_directly = direct_silence.is_some_and(|silence| silence < DETOUR_LIFE);
+        // Replies sent during a rest are lost if the direct path is in fact cut.
+        let is_direct_path_busy = direct_silence.is_some_and(|silence| silence < REPLY_DETOUR_LIFE);
+        let rest =
+            if is_direct_path_busy { (2 * self.timeout(id)).min(REPLY_DETOUR_LIFE) } else { Duration::ZERO };
+        let has_rested = self.detours.get(&id).is_none_or(|(_, until)| now >= *until + rest);
         if !is_heard_directly {
             self.set_detour(id, via, now);
         } else if has_rested && self.detours.len() < GENERATION_LEN {
