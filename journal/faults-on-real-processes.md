@@ -71,12 +71,10 @@ write, and none passed all 46. Requests and moves are those of the scenarios tha
 | `owner-paused` | 20 writes seemed to take 12 s. | The suite timed replies when the script collected them, after the ring had healed. | They are timed on arrival (`f8ce989`). In a further run, they took at most 2.3 s. |
 | `marathon-rough` | Just after a cut mended, a node in a ring of 17 hosts refused to leave, for want of three. | It counted only its successor list at that instant. | Fellow members count too (`c19c467`). The case is rare, so one pass since is weak evidence. |
 | `disk-flip-table` | 1,000 gets failed through no node. | The script read through a node that was salvaging its store, so they were never sent. | It waits until the node is ready (`55b3df3`). |
+| `cut-neighbours` | 7 writes through one neighbour, for the other's range, ran to their deadline. | By reading: a rest between reply detours, added to stop relays feeding each other under load, also applied while the direct path was cut. | It rests only while the direct path carries traffic (`556b8cd`). Eight runs then passed, which is weak evidence for a fault seen once in four. |
 
 ## Still failing
 
-- **Writes across a single cut link.** In `cut-neighbours` at `55b3df3`, 7 writes sent 8.6 to 11.5 s into the cut waited
-  9.7 s and ended unknown. Each entered through one neighbour, for the other's range. The three earlier runs passed.
-  One untested guess: for 20 s after a peer was last heard directly, replies use a relay only in spells of 500 ms.
 - In one run of `handoff-kill-receiver`, 2 of 302,446 requests got 504 eight seconds after the last fault. Both
   entered through the node that was receiving the range. One run of `cut-half`, on two busy cores, had 2 such
   writes in 9,213 requests, 8.6 s after the cut. All four ended after 2 to 2.4 s. The cause is unknown, and neither
