@@ -87,8 +87,9 @@ pub(crate) enum Departure {
 impl Departure {
     pub fn leave(local: &Local) -> Result<Departure, CannotLeave> {
         let hosts_needed = hosts_min(local.cx.config.replicas);
-        // Just after a cut mends, the successor list may be short of hosts that the rosters know of.
-        let mut known = local.overlay.successors();
+        // Just after a join or a cut, the successor list alone may be short of hosts.
+        let mut known = local.overlay.known_peers();
+        known.extend(local.overlay.successors());
         let seats = local.disk.slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats);
         let alive =
             seats.filter(|seat| local.cx.links.heard_within(seat.id(), local.cx.now, HEARD_LIFE).is_some());
