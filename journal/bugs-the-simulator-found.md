@@ -119,6 +119,8 @@ No check was loosened. In three cases its operator did too little, and in one it
 | `6c6ebf4` | 100,000 | 1 |
 | `8dafa42` | 100,000 | 0 |
 | `55b3df3` | 100,000 | 0 |
+| `556b8cd` | 100,000 | 0 |
+| `45004f9` | 100,000 | 0 |
 
 None of these failures was a wrong answer or a lost write.
 

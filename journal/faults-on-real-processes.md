@@ -72,9 +72,11 @@ write, and none passed all 46. Requests and moves are those of the scenarios tha
 | `marathon-rough` | Just after a cut mended, a node in a ring of 17 hosts refused to leave, for want of three. | It counted only its successor list at that instant. | Fellow members count too (`c19c467`). The case is rare, so one pass since is weak evidence. |
 | `disk-flip-table` | 1,000 gets failed through no node. | The script read through a node that was salvaging its store, so they were never sent. | It waits until the node is ready (`55b3df3`). |
 | `cut-neighbours` | 7 writes through one neighbour, for the other's range, ran to their deadline. | By reading: a rest between reply detours, added to stop relays feeding each other under load, also applied while the direct path was cut. | It rests only while the direct path carries traffic (`556b8cd`). Eight runs then passed, which is weak evidence for a fault seen once in four. |
+| `marathon-crowded` | At `556b8cd`, with five nodes leaving at once on four hosts, one was refused for want of three. | It counted only its successors and fellow members. | It counts every peer that it knows (`45004f9`). |
 
 ## Still failing
 
+- In `slow-clients` at `45004f9`, on a busy machine, a well-behaved client got 503. It is not diagnosed.
 - In one run of `handoff-kill-receiver`, 2 of 302,446 requests got 504 eight seconds after the last fault. Both
   entered through the node that was receiving the range. One run of `cut-half`, on two busy cores, had 2 such
   writes in 9,213 requests, 8.6 s after the cut. All four ended after 2 to 2.4 s. The cause is unknown, and neither
