@@ -4,7 +4,7 @@ One gave a wrong answer. The rest cost time, failed a request, or left a range w
 
 A seed's story changes with any change to the code, so a seed that stops failing proves nothing. Each failure was
 therefore read from its trace with the binary that produced it, and retold as a script in `crates/sim/tests/`.
-Each script in `long_shots.rs` was run on the code from before its fix, and failed there. The seed numbers below no
+Each script in `long_shots/` was run on the code from before its fix, and failed there. The seed numbers below no
 longer replay.
 
 ## The wrong answer

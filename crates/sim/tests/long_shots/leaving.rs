@@ -1,0 +1,158 @@
+//! A node must not leave while a roster names it.
+
+use ringkeep_core::Intake;
+use ringkeep_sim::{Checked, Cut, Fate, MS, Ring, Rows, SECOND, Settings};
+
+#[test]
+fn a_node_that_moves_loses_its_disk_and_leaves_at_once_is_first_found_by_its_rosters() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..5)?;
+    ring.fill(20)?;
+    (1..3).for_each(|m| ring.world.crash(m));
+    ring.world.start(2);
+    ring.world.replace_disk(1, Rows::new());
+    let addr = ring.world.new_address();
+    ring.world.move_to(1, addr);
+    ring.world.start(1);
+    ring.world.leave(1);
+    ring.run_for(SECOND)?;
+    ring.world.offer_seed(1, 0);
+    ring.finish()
+}
+
+#[test]
+fn a_wiped_node_that_hears_of_its_seats_while_leaving_stays_until_they_are_handed_over() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..5)?;
+    ring.fill(20)?;
+    ring.world.crash(2);
+    ring.world.replace_disk(1, Rows::new());
+    ring.world.start(1);
+    ring.world.offer_seed(1, 0);
+    ring.world.leave(1);
+    ring.run_for(25 * SECOND)?;
+    ring.finish()?;
+    assert_eq!(ring.world.machines[1].fate, Fate::Left);
+    Ok(())
+}
+
+#[test]
+fn a_seat_that_reaches_a_node_as_it_goes_brings_it_back_on_the_ring() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..5)?;
+    ring.fill(20)?;
+    ring.world.crash(2);
+    ring.world.replace_disk(1, Rows::new());
+    ring.world.cuts.push(Cut::Apart(vec![1]));
+    ring.world.start(1);
+    ring.world.offer_seed(1, 0);
+    ring.world.leave(1);
+    ring.run_for(21 * SECOND)?;
+    ring.world.cuts.clear();
+    ring.run_for(5 * SECOND)?;
+    let addr = ring.world.new_address();
+    ring.world.move_to(1, addr);
+    ring.run_for(20 * SECOND)?;
+    ring.finish()
+}
+
+#[test]
+fn a_newcomer_does_not_leave_while_a_seal_that_names_it_waits_for_a_quorum() -> Checked {
+    for delay in (0..200).step_by(10) {
+        let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
+        let newcomer = ring.join();
+        ring.run_for(delay * MS)?;
+        (1..3).for_each(|m| ring.world.crash(m));
+        ring.world.leave(newcomer);
+        ring.run_for(40 * SECOND)?;
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leaver_that_a_stuck_seal_holds_back_waits_on_the_ring() -> Checked {
+    let mut held_back = 0;
+    for delay in (0..200).step_by(10) {
+        let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
+        let bystander = ring.join();
+        ring.world.set_intake(bystander, Intake::Full);
+        ring.run_for(5 * SECOND)?;
+        let newcomer = ring.join();
+        ring.run_for(delay * MS)?;
+        (0..3).for_each(|m| ring.world.crash(m));
+        ring.world.leave(newcomer);
+        ring.run_for(21 * SECOND)?;
+        ring.world.start(0);
+        ring.run_for(20 * SECOND)?;
+        if let Some(status) = ring.world.machines[newcomer].status() {
+            held_back += usize::from(status.ranges.is_empty());
+            assert!(status.predecessor.is_some(), "after {delay} ms");
+        }
+    }
+    assert!(held_back > 0);
+    Ok(())
+}
+
+#[test]
+fn a_wiped_node_that_has_met_some_of_its_rosters_waits_for_those_behind_a_cut() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..8)?;
+    ring.world.cuts.push(Cut::Apart(vec![1, 2, 4, 5]));
+    ring.world.replace_disk(3, Rows::new());
+    ring.world.crash(5);
+    [3, 5].into_iter().for_each(|m| ring.world.start(m));
+    ring.world.offer_seed(3, 0);
+    ring.run_for(15 * SECOND)?;
+    ring.world.leave(3);
+    ring.run_for(10 * SECOND)?;
+    ring.finish()
+}
+
+#[test]
+fn a_reminder_follows_a_newcomer_that_has_moved_and_gone_off_the_ring() -> Checked {
+    for delay in (100..160).step_by(2) {
+        let mut ring = Ring::formed(delay, Settings::default(), 0..3)?;
+        let bystander = ring.join();
+        ring.world.set_intake(bystander, Intake::Full);
+        ring.run_for(5 * SECOND)?;
+        let newcomer = ring.join();
+        ring.run_for(delay * MS)?;
+        (1..3).for_each(|m| ring.world.crash(m));
+        let addr = ring.world.new_address();
+        ring.world.move_to(newcomer, addr);
+        ring.run_for(300 * MS)?;
+        ring.world.leave(newcomer);
+        ring.run_for(200 * MS)?;
+        ring.world.pause(0);
+        ring.run_for(22 * SECOND)?;
+        ring.world.resume(0);
+        ring.run_for(10 * SECOND)?;
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_founder_restored_from_its_first_day_waits_for_its_rosters_before_it_leaves() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..8)?;
+    ring.world.cuts.push(Cut::Apart(vec![6, 7, 1, 2]));
+    ring.world.crash(2);
+    ring.world.start(2);
+    ring.restore_founder();
+    ring.world.offer_seed(0, 4);
+    ring.run_for(SECOND)?;
+    ring.world.leave(0);
+    ring.run_for(10 * SECOND)?;
+    ring.finish()
+}
+
+#[test]
+fn time_alone_does_not_count_toward_a_forgetful_nodes_leave() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..8)?;
+    ring.world.cuts.push(Cut::Apart(vec![6, 7, 1, 2]));
+    ring.restore_founder();
+    ring.world.offer_seed(0, 4);
+    ring.run_for(SECOND)?;
+    ring.world.leave(0);
+    ring.world.cuts.push(Cut::Apart(vec![0]));
+    ring.run_for(60 * SECOND)?;
+    assert!(ring.world.machines[0].is_running());
+    ring.finish()
+}

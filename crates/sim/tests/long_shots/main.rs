@@ -1,0 +1,7 @@
+//! Bugs that took thousands of seeds to find, each told as a script that finds it at once.
+
+mod leaving;
+mod recovery;
+mod restarts;
+mod routes;
+mod settling;

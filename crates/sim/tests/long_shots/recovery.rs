@@ -1,0 +1,75 @@
+//! A recovery must find every survivor, and end by its deadline.
+
+use ringkeep_core::{Id, RangePhase, Request, Span, Table};
+use ringkeep_sim::{Checked, Cut, Ring, SECOND, Settings};
+
+#[test]
+fn records_that_a_recovery_passed_over_are_all_set_aside_a_few_at_a_time() -> Checked {
+    let mut ring = Ring::formed(1, Settings { bucket_records_max: 2, ..Settings::default() }, 0..6)?;
+    ring.fill(1_000)?;
+    let key = ring.keys_of(1).next().unwrap();
+    ring.world.cuts = vec![Cut::Apart(vec![1, 2])];
+    ring.run_for(20 * SECOND)?;
+    let lost = ring.range_at(3, &key).unwrap();
+    assert_eq!(lost.phase, RangePhase::NoQuorum);
+    ring.allow_loss();
+    assert!(ring.ask(0, Request::Recover(Span::new(lost.start.next(), lost.end)))?.is_ok());
+    ring.stop_faults();
+    let set_aside = |ring: &Ring, m: usize| ring.world.machines[m].disk.ids(Table::SetAside).len() as u64;
+    while set_aside(&ring, 1) == 0 {
+        assert!(ring.world.now < 120 * SECOND);
+        ring.run_for(100)?;
+    }
+    assert!(set_aside(&ring, 1) < lost.keys);
+    ring.finish()?;
+    assert_eq!(set_aside(&ring, 1), lost.keys);
+    Ok(())
+}
+
+#[test]
+fn a_recovery_finds_the_survivors_of_a_range_that_newcomers_have_since_divided() -> Checked {
+    for seed in 0..5 {
+        let mut ring = Ring::formed(seed, Settings { replicas: 5, ..Settings::default() }, 0..8)?;
+        ring.fill(200)?;
+        let key = ring.keys_of(1).next().unwrap();
+        let range = ring.range_at(1, &key).unwrap();
+        let before: Vec<String> = ring.keys_of(1).take(12).collect();
+        ring.run_for(SECOND)?;
+        (1..4).for_each(|m| ring.world.destroy(m));
+        let step = range.start.distance_to(range.end) / 24;
+        for n in 1..24 {
+            ring.join_at(Id(range.start.0 + step * n), 8 + n as usize);
+        }
+        ring.run_for(15 * SECOND)?;
+        assert!(ring.ask(0, Request::Recover(Span::new(range.start.next(), range.end)))?.is_ok());
+        for key in before {
+            assert!(ring.version(0, &key)?.is_some(), "seed {seed} lost {key}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_recovery_of_several_ranges_that_nobody_holds_ends_by_its_deadline() -> Checked {
+    let mut ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..4)?;
+    let (start, end) = (ring.world.machines[0].id(), ring.world.machines[1].id());
+    ring.world.destroy(1);
+    for n in 1..6 {
+        ring.join_at(Id(start.0 + start.distance_to(end) / 6 * n), 4 + n as usize);
+    }
+    ring.run_for(15 * SECOND)?;
+    ring.allow_loss();
+    assert!(ring.ask(0, Request::Recover(Span::new(start.next(), end)))?.is_ok());
+    ring.finish()
+}
+
+#[test]
+fn a_roll_call_does_not_count_a_member_that_answered_before_it_began() -> Checked {
+    let mut ring = Ring::formed(1, Settings { replicas: 5, ..Settings::default() }, 0..8)?;
+    let key = ring.keys_of(1).next().unwrap();
+    (1..4).for_each(|m| ring.world.destroy(m));
+    ring.run_for(10 * SECOND)?;
+    ring.world.destroy(5);
+    assert!(ring.ask(0, Request::Recover(Span::point(Id::of_key(key.as_bytes()))))?.is_ok());
+    Ok(())
+}

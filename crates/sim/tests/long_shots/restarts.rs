@@ -1,0 +1,82 @@
+//! Two runs of one node, one after the other or side by side, must be told apart.
+
+use ringkeep_core::Intake;
+use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings};
+
+#[test]
+fn a_node_that_restarts_with_a_low_incarnation_outranks_its_old_seats() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
+    let key = ring.keys_of(1).next().unwrap();
+    for intake in [Intake::Full, Intake::Open].repeat(10) {
+        ring.world.set_intake(1, intake);
+    }
+    let addr = ring.world.new_address();
+    ring.world.move_to(1, addr);
+    ring.run_for(10 * SECOND)?;
+    (0..3).for_each(|m| ring.world.crash(m));
+    ring.world.start(1);
+    let me = ring.world.machines[1].status().unwrap().me;
+    let seats = ring.range_at(1, &key).unwrap().members;
+    assert!(seats.iter().any(|seat| seat.id() == me.id() && seat.incarnation < me.incarnation));
+    ring.finish()
+}
+
+#[test]
+fn a_member_that_restarts_below_its_old_record_sets_off_no_storm_of_beats() -> Checked {
+    for seed in 0..20 {
+        let settings =
+            Settings { replicas: 5, latency: Latency::Flat(100), sync: 100, ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..5)?;
+        for intake in [Intake::Full, Intake::Open].repeat(10) {
+            ring.world.set_intake(1, intake);
+        }
+        ring.run_for(SECOND)?;
+        // Its answers take a detour, and so come after a quorum's.
+        ring.world.cuts.push(Cut::Pair(1, 3));
+        ring.run_for(6 * SECOND)?;
+        ring.world.crash(1);
+        let before = ring.world.totals().packets;
+        ring.world.start(1);
+        ring.run_for(5 * SECOND)?;
+        let packets = ring.world.totals().packets - before;
+        assert!(packets < 5_000, "seed {seed}: {packets}");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_owner_that_meets_its_copy_checks_its_claims_before_it_writes_again() -> Checked {
+    for seed in 0..10 {
+        let mut ring =
+            Ring::formed(seed, Settings { latency: Latency::Flat(100), ..Settings::default() }, 0..3)?;
+        let key = ring.keys_of(1).next().unwrap();
+        ring.run_for(SECOND)?;
+        let twin = ring.world.copy_folder(1);
+        ring.world.cuts.push(Cut::Pair(1, twin));
+        ring.world.start(twin);
+        ring.run_for(200 * MS)?;
+        ring.world.cuts.clear();
+        while ring.world.machines[twin].is_running() {
+            assert!(ring.world.now < 60 * SECOND);
+            ring.run_for(MS)?;
+        }
+        assert!(ring.put(1, &key)?.is_ok(), "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_ruling_from_before_a_restart_does_not_stop_the_last_copy_of_a_node() -> Checked {
+    for seed in 0..40 {
+        let mut ring = Ring::formed(seed, Settings::default(), 0..3)?;
+        let twin = ring.world.copy_folder(1);
+        ring.world.noise.long_delay = 0.5;
+        ring.world.start(twin);
+        ring.run_for(500 * MS)?;
+        ring.world.noise.long_delay = 0.0;
+        ring.world.crash(1);
+        ring.world.start(1);
+        ring.run_for(21 * SECOND)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,93 @@
+//! A write must not go to an owner that has gone.
+
+use ringkeep_core::{Id, Request, Span};
+use ringkeep_sim::{Checked, Fate, Latency, MS, Micros, Ring, SECOND, Settings};
+
+const SLEEPER: usize = 0;
+const LEAVER: usize = 13;
+
+/// A key's owner begins to leave, while a report that names it waits for a paused node.
+fn leave_behind_a_late_report(seed: u64) -> Checked<(Ring, String)> {
+    let settings = Settings { latency: Latency::Flat(80 * MS), ..Settings::default() };
+    let mut ring = Ring::formed(seed, settings, 0..20)?;
+    let key = ring.keys_of(LEAVER).next().unwrap();
+    // A recovery of a sound range only asks for routes, and ends with the last report still on its way.
+    assert!(ring.ask(SLEEPER, Request::Recover(Span::point(Id::of_key(key.as_bytes()))))?.is_ok());
+    ring.world.pause(SLEEPER);
+    ring.world.leave(LEAVER);
+    Ok((ring, key))
+}
+
+/// Whether a put succeeds that is sent `delay` after the late report has arrived.
+fn put_survives_a_late_report(seed: u64, delay: Micros) -> Checked<bool> {
+    let (mut ring, key) = leave_behind_a_late_report(seed)?;
+    ring.run_for(30 * SECOND)?;
+    ring.world.resume(SLEEPER);
+    ring.run_for(delay)?;
+    Ok(ring.put(SLEEPER, &key)?.is_ok())
+}
+
+#[test]
+fn a_write_does_not_go_on_the_word_of_a_late_report_to_an_owner_that_has_left() -> Checked {
+    for seed in 0..4 {
+        assert!(put_survives_a_late_report(seed, 1_100 * MS)?, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_report_that_nobody_awaits_teaches_no_route() -> Checked {
+    for seed in 0..8 {
+        assert!(put_survives_a_late_report(seed, 0)?, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_that_slept_through_a_leave_does_not_write_on_the_word_of_its_table() -> Checked {
+    let settings = Settings { latency: Latency::Flat(80 * MS), table_capacity: 100, ..Settings::default() };
+    let mut ring = Ring::formed(1, settings, 0..20)?;
+    let key = ring.keys_of(13).next().unwrap();
+    ring.run_for(20 * SECOND)?;
+    ring.world.pause(0);
+    ring.run_for(10 * SECOND)?;
+    ring.world.leave(13);
+    ring.run_for(15 * SECOND)?;
+    ring.world.resume(0);
+    ring.run_for(1_100 * MS)?;
+    assert!(ring.put(0, &key)?.is_ok());
+    ring.finish()
+}
+
+#[test]
+fn a_write_does_not_circle_between_a_former_owner_and_its_stale_route() -> Checked {
+    for seed in 100..120 {
+        let settings = Settings { replicas: 1, latency: Latency::Wan, ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..3)?;
+        ring.start_clients(10);
+        ring.forbid_failures(true);
+        (1..3).for_each(|m| ring.world.leave(m));
+        for _ in 0..6 {
+            ring.join();
+        }
+        ring.run_for(10 * SECOND)?;
+        ring.read_back()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_last_words_of_a_node_that_leaves_do_not_make_it_look_like_a_live_owner() -> Checked {
+    let (mut ring, key) = leave_behind_a_late_report(1)?;
+    while ring.world.machines[LEAVER].status().unwrap().predecessor.is_some() {
+        ring.run_for(10 * MS)?;
+    }
+    ring.run_for(3_600 * MS)?;
+    ring.world.resume(SLEEPER);
+    // So that the old owner is heard too, it answers a question as it goes.
+    assert!(ring.ask(SLEEPER, Request::Inspect(Some(ring.world.machines[LEAVER].contact)))?.is_ok());
+    ring.run_for(500 * MS)?;
+    assert_eq!(ring.world.machines[LEAVER].fate, Fate::Left);
+    assert!(ring.put(SLEEPER, &key)?.is_ok());
+    Ok(())
+}

@@ -1,0 +1,42 @@
+//! Every range must come to rest on its rightful holders.
+
+use ringkeep_core::Intake;
+use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings};
+
+#[test]
+fn three_pieces_of_one_range_do_not_chase_each_other_from_roster_to_roster() -> Checked {
+    for seed in 0..30 {
+        let settings = Settings {
+            replicas: 7,
+            latency: Latency::Flat(80 * MS),
+            datagram_len: Some(1_200),
+            ..Settings::default()
+        };
+        let mut ring = Ring::formed(seed, settings, 0..12)?;
+        for m in 3..5 {
+            ring.world.leave(m);
+            ring.run_for(seed * 7 * MS)?;
+        }
+        ring.settle()?;
+        ring.run_for(10 * SECOND)?;
+        let changes = ring.world.totals().roster_changes;
+        ring.run_for(5 * SECOND)?;
+        assert_eq!(ring.world.totals().roster_changes, changes, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_holder_that_slept_through_two_moves_is_told_by_a_successor_that_is_no_member() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..9)?;
+    let key = ring.keys_of(1).next().unwrap();
+    ring.world.crash(3);
+    (1..3).for_each(|m| ring.world.set_intake(m, Intake::Closed));
+    ring.run_for(20 * SECOND)?;
+    ring.world.start(3);
+    ring.world.set_intake(3, Intake::Full);
+    ring.run_for(20 * SECOND)?;
+    assert!(ring.range_at(3, &key).is_none());
+    (1..3).for_each(|m| ring.world.set_intake(m, Intake::Open));
+    ring.finish()
+}
