@@ -51,6 +51,9 @@ pub struct Host {
     /// Emulate the delays, loss and uplinks of an internet of eight regions
     #[arg(long)]
     wan: bool,
+    /// Pass emulated datagrams between machines in bundles, on this UDP port. Give every machine the same
+    #[arg(long, value_name = "PORT", requires = "wan", value_parser = clap::value_parser!(u16).range(1..))]
+    bundle_port: Option<u16>,
     /// Spread the nodes' starts over this time
     #[arg(long, value_name = "SECONDS", default_value = "5", value_parser = values::seconds)]
     start_over: Duration,
@@ -171,6 +174,7 @@ impl Host {
             ip: self.ip,
             base_port: self.base_port,
             emulation: network.map(|network| Emulation { watch, ..network }),
+            bundle_port: self.bundle_port,
             args: self.node_args.clone(),
             node_list: Some(self.dir.join("nodes")),
             ..RingOptions::new(values::binary(&self.binary)?, &self.dir)

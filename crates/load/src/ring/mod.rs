@@ -13,13 +13,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rand::seq::IndexedRandom;
-use ringkeep_net::{EMULATE_ENV, Ports};
+use ringkeep_net::{DELAY_LINE_ENV, DelayLine, EMULATE_ENV, Ports};
 pub use ringkeep_net::{Emulation, Wan};
 
 use crate::targets::{Endpoint, Targets};
 pub use process::{NodeSpec, Process, Signal};
 pub use usage::Usage;
 
+const DELAY_LINE_PIPE: &str = "delay-line";
 const SEEDS: usize = 3;
 const JOIN_LIMIT: Duration = Duration::from_secs(120);
 const JOIN_WAVE_MAX: usize = 64;
@@ -44,6 +45,8 @@ pub struct RingOptions {
     pub base_port: u16,
     /// Set `watch` in it if it is to change, as it does for [`Ring::cut`].
     pub emulation: Option<Emulation>,
+    /// Where the [`DelayLine`] of each machine takes bundles from the others.
+    pub bundle_port: Option<u16>,
     pub args: Vec<String>,
     pub env: Vec<(String, String)>,
     /// Lists for `taskset -c`, given to the nodes in turn.
@@ -62,6 +65,7 @@ impl RingOptions {
             client_ip: None,
             base_port: 15000,
             emulation: None,
+            bundle_port: None,
             args: Vec::new(),
             env: Vec::new(),
             cpus: Vec::new(),
@@ -88,6 +92,7 @@ pub struct Ring {
     targets: Targets,
     next_port: u16,
     errands: Vec<Process>,
+    delay_line: Option<DelayLine>,
 }
 
 impl Ring {
@@ -126,8 +131,21 @@ impl Ring {
         ensure!(binary.is_file(), "{} does not exist; run `cargo build --release`", binary.display());
         std::fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let (next_port, targets) = (*base_port, Targets::default());
-        let ring =
-            Ring { options, nodes: Vec::new(), invitation, seeds, targets, next_port, errands: Vec::new() };
+        let is_wan = options.emulation.as_ref().is_some_and(|emulation| emulation.wan.is_some());
+        let delay_line =
+            is_wan.then(|| DelayLine::start(&dir.join(DELAY_LINE_PIPE), options.ip, options.bundle_port));
+        let delay_line =
+            delay_line.transpose().with_context(|| format!("cannot start a delay line on {}", options.ip))?;
+        let ring = Ring {
+            options,
+            nodes: Vec::new(),
+            invitation,
+            seeds,
+            targets,
+            next_port,
+            errands: Vec::new(),
+            delay_line,
+        };
         ring.write_emulation()?;
         Ok(ring)
     }
@@ -155,6 +173,10 @@ impl Ring {
         let RingOptions { binary, dir, args, env, cpus, emulation, .. } = &self.options;
         let emulate =
             emulation.as_ref().map(|_| (EMULATE_ENV.into(), self.emulation_path().display().to_string()));
+        let line = self
+            .delay_line
+            .as_ref()
+            .map(|_| (DELAY_LINE_ENV.into(), dir.join(DELAY_LINE_PIPE).display().to_string()));
         let spec = NodeSpec {
             binary: binary.clone(),
             data: dir.join(format!("node{index}")),
@@ -165,7 +187,7 @@ impl Ring {
             invite: Some(self.invitation.clone()),
             join: join.sample(&mut rand::rng(), SEEDS).copied().collect(),
             args: args.clone(),
-            env: env.iter().cloned().chain(emulate).collect(),
+            env: env.iter().cloned().chain(emulate).chain(line).collect(),
             cpus: cpus.iter().cycle().nth(index).cloned(),
         };
         self.nodes.push(Node { spec, process: None, dismissed: false });

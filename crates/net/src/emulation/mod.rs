@@ -1,5 +1,6 @@
 //! An emulated network for tests and benchmarks. Each node delays or drops what it sends.
 
+mod line;
 mod plan;
 
 use std::collections::BTreeMap;
@@ -9,6 +10,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use line::Inlet;
+pub use line::{DELAY_LINE_ENV, DelayLine, unlabel};
 use parking_lot::{Mutex, MutexGuard};
 pub use plan::{EMULATE_ENV, Emulation, Ports, RegionBy, Wan};
 use tokio::sync::Notify;
@@ -25,6 +28,7 @@ const HEADERS_LEN: usize = 28;
 pub struct Emulator {
     state: Mutex<State>,
     sooner: Notify,
+    line: Option<Inlet>,
 }
 
 struct State {
@@ -40,6 +44,10 @@ struct State {
 fn stamp(path: &Path) -> io::Result<(u64, SystemTime)> {
     let metadata = path.metadata()?;
     Ok((metadata.ino(), metadata.modified()?))
+}
+
+fn blame(variable: &str, path: &Path) -> impl Fn(io::Error) -> io::Error + Copy {
+    move |error| io::Error::new(error.kind(), format!("{variable} names {path:?}: {error}"))
 }
 
 impl State {
@@ -76,14 +84,15 @@ impl State {
 }
 
 impl Emulator {
-    pub fn load(path: PathBuf) -> io::Result<Emulator> {
-        let named =
-            |error: io::Error| io::Error::new(error.kind(), format!("{EMULATE_ENV} names {path:?}: {error}"));
+    pub fn load(path: PathBuf, delay_line: Option<&Path>) -> io::Result<Emulator> {
+        let line =
+            delay_line.map(|pipe| Inlet::open(pipe).map_err(blame(DELAY_LINE_ENV, pipe))).transpose()?;
+        let named = blame(EMULATE_ENV, &path);
         let (stamp, plan) = (stamp(&path).map_err(named)?, Emulation::read(&path).map_err(named)?);
         let now = Instant::now();
         let state =
             State { path, plan, stamp, checked: now, uplink_free: now, delayed: BTreeMap::new(), serial: 0 };
-        Ok(Emulator { state: Mutex::new(state), sooner: Notify::new() })
+        Ok(Emulator { state: Mutex::new(state), sooner: Notify::new(), line })
     }
 
     fn current(&self) -> MutexGuard<'_, State> {
@@ -111,7 +120,7 @@ impl Emulator {
         if state.is_lost() || state.delayed.len() >= DELAYED_MAX {
             return false;
         }
-        if due > now {
+        if due > now && !self.line.as_ref().is_some_and(|line| line.post(from, to, due - now, datagram)) {
             if state.delayed.first_key_value().is_none_or(|((first, _), _)| due < *first) {
                 self.sooner.notify_one();
             }

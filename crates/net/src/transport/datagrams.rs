@@ -9,6 +9,7 @@ use ringkeep_core::{Contact, Packet, Sender, Transmit, codec};
 
 use super::traffic::Meter;
 use super::{Incoming, Shared, State};
+use crate::emulation::unlabel;
 use crate::session::{DATAGRAM_LEN_MAX, Output};
 use crate::wire::{Control, Lane, canonical, frame};
 
@@ -111,13 +112,16 @@ impl Shared {
     pub fn read_datagram(self: &Arc<Self>, state: &mut State) -> io::Result<()> {
         let State { sessions, inbox, meter, votes, buffer, .. } = state;
         let (len, source) = self.sockets.udp.get_ref().recv_from(buffer)?;
+        let datagram = &mut buffer[..len];
+        let (source, datagram) =
+            if self.emulator.is_some() { unlabel(source, datagram) } else { (source, datagram) };
         let (source, now, me, own_digest) =
             (canonical(source), self.now(), sessions.me.addr, sessions.membership.digest());
         meter.counts.datagrams_received += 1;
-        meter.counts.bytes_received += len as u64;
+        meter.counts.bytes_received += datagram.len() as u64;
 
         let (mut controls, mut differing) = (Vec::new(), None);
-        let opened = sessions.open(source, &mut buffer[..len], now, &mut |output| match output {
+        let opened = sessions.open(source, datagram, now, &mut |output| match output {
             Output::Datagram { to, bytes } => self.emit(meter, me, to, bytes),
             Output::Frame { from, kind, payload, digest } => {
                 meter.meet(source, now);

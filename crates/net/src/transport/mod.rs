@@ -38,7 +38,7 @@ use traffic::Meter;
 pub use traffic::Traffic;
 
 use crate::crypto::random;
-use crate::emulation::{EMULATE_ENV, Emulator};
+use crate::emulation::{DELAY_LINE_ENV, EMULATE_ENV, Emulator};
 use crate::keys::{Identity, Membership, Notice, Unauthorized};
 use crate::session::{Recent, Sessions, TICKS_A_SECOND, Tick};
 
@@ -55,14 +55,25 @@ pub struct TransportConfig {
     pub map_port: bool,
     /// The file of an [`Emulation`](crate::Emulation).
     pub emulate: Option<PathBuf>,
+    /// The pipe of a [`DelayLine`](crate::DelayLine), for that emulation to use.
+    pub delay_line: Option<PathBuf>,
 }
 
 impl TransportConfig {
-    /// Draws a boot, and takes `emulate` from [`EMULATE_ENV`].
+    /// Draws a boot, and reads [`EMULATE_ENV`] and [`DELAY_LINE_ENV`].
     pub fn new(identity: Identity, listen: SocketAddr) -> TransportConfig {
         let boot = Boot(u64::from_ne_bytes(random()).max(1));
-        let emulate = std::env::var_os(EMULATE_ENV).filter(|path| !path.is_empty()).map(PathBuf::from);
-        TransportConfig { identity, boot, listen, advertise: None, bulk_rate: None, map_port: false, emulate }
+        let path_in = |name| std::env::var_os(name).filter(|path| !path.is_empty()).map(PathBuf::from);
+        TransportConfig {
+            identity,
+            boot,
+            listen,
+            advertise: None,
+            bulk_rate: None,
+            map_port: false,
+            emulate: path_in(EMULATE_ENV),
+            delay_line: path_in(DELAY_LINE_ENV),
+        }
     }
 }
 
@@ -137,7 +148,8 @@ impl Shared {
 impl Transport {
     /// Must be called inside a tokio runtime.
     pub fn bind(config: TransportConfig) -> io::Result<Transport> {
-        let emulator = config.emulate.map(Emulator::load).transpose()?;
+        let emulator =
+            config.emulate.map(|path| Emulator::load(path, config.delay_line.as_deref())).transpose()?;
         let (sockets, listener) = Sockets::bind(config.listen)?;
         let mut inbox = Inbox::default();
         if config.identity.is_revoked() {

@@ -1,7 +1,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use ringkeep_net::{Emulation, HelloError, Ports, RegionBy, Wan};
+use ringkeep_net::{DelayLine, Emulation, HelloError, Ports, RegionBy, Wan};
 use tokio::time::sleep;
 
 use crate::ring::{Node, Ring, packet};
@@ -30,6 +30,22 @@ async fn datagrams_fragments_and_streams_are_delayed_and_capped() {
         assert!(start.elapsed() >= Duration::from_millis(least_ms), "{len} bytes took {:?}", start.elapsed());
         assert_eq!(node.traffic().datagrams_sent - before, datagrams);
     }
+}
+
+#[tokio::test]
+async fn a_delay_line_delivers_in_its_senders_name_even_after_the_sender_has_gone() {
+    let folder = tempfile::tempdir().unwrap();
+    let (plan, pipe) = (folder.path().join("net.json"), folder.path().join("line"));
+    Emulation { wan: flat(400.0, 0.0), ..Emulation::default() }.write(&plan).unwrap();
+    let _line = DelayLine::start(&pipe, [127, 0, 0, 1].into(), None).unwrap();
+    let ring = Ring::found_with(|config| config.emulate = Some(plan.clone()));
+    let node = ring.join_with(|config| (config.emulate, config.delay_line) = (Some(plan), Some(pipe))).await;
+    let (start, sender, sent) = (Instant::now(), node.contact(), packet(5000));
+    node.tell(ring.founder.contact(), &sent);
+    node.transport.close().await;
+    let (from, arrived) = ring.founder.next_packet().await;
+    assert_eq!((from.contact, arrived), (sender, sent));
+    assert!(start.elapsed() >= Duration::from_millis(199));
 }
 
 #[tokio::test]

@@ -1,0 +1,262 @@
+//! Holds the delayed datagrams of all a machine's nodes, so that no node has to wake up to send one.
+//!
+//! Nodes write into a named pipe, which wakes nobody. One thread empties it at every tick and sends what is
+//! due from its own socket, behind a label that names the sender. If lines on several machines share a port
+//! number, they pass datagrams to each other in bundles, and the receiver's line holds them for the rest of
+//! their delay.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::path::Path;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use rustix::fs::{Mode, OFlags};
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::wire::{AddrBytes, addr_bytes, addr_from, take};
+
+/// Names the pipe of a [`DelayLine`]. Without it, a node holds its delayed datagrams itself.
+pub const DELAY_LINE_ENV: &str = "RINGKEEP_DELAY_LINE";
+
+type Micros = u64;
+
+const TICK: Micros = 1000;
+const PIPE_LEN: usize = 1 << 20;
+const SOCKET_BUFFER_LEN: usize = 4 << 20;
+const HELD_BYTES_MAX: usize = 256 << 20;
+/// A bundle leaves once it is this long.
+const BUNDLE_LEN: usize = 8 << 10;
+const BUNDLES_A_TICK: usize = 4096;
+/// Begins a label. No wire version begins a datagram with it.
+const LABEL: u8 = 0;
+const LABEL_LEN: usize = 1 + size_of::<AddrBytes>();
+
+/// On a clock that all of a machine's processes share.
+fn now() -> Micros {
+    let time = clock_gettime(ClockId::Monotonic);
+    time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000
+}
+
+/// The true source and the bytes of a datagram, if it came by a delay line.
+pub fn unlabel(source: SocketAddr, bytes: &mut [u8]) -> (SocketAddr, &mut [u8]) {
+    match bytes.first_chunk::<LABEL_LEN>() {
+        Some(&[LABEL, ref from @ ..]) => (addr_from(*from), &mut bytes[LABEL_LEN..]),
+        _ => (source, bytes),
+    }
+}
+
+struct Letter {
+    due: Micros,
+    to: SocketAddr,
+    labelled: Vec<u8>,
+}
+
+impl Letter {
+    /// Its time is written as counted from `origin`.
+    fn write(&self, origin: Micros, out: &mut Vec<u8>) {
+        out.extend(self.due.saturating_sub(origin).to_be_bytes());
+        out.extend(addr_bytes(self.to));
+        out.extend((self.labelled.len() as u16).to_be_bytes());
+        out.extend_from_slice(&self.labelled);
+    }
+
+    /// Takes nothing from `bytes` unless they hold a whole letter.
+    fn read(origin: Micros, bytes: &mut &[u8]) -> Option<Letter> {
+        let mut rest = *bytes;
+        let due = origin.saturating_add(u64::from_be_bytes(take(&mut rest)?));
+        let (to, len) = (addr_from(take(&mut rest)?), u16::from_be_bytes(take(&mut rest)?));
+        let labelled = rest.split_off(..usize::from(len))?.to_vec();
+        *bytes = rest;
+        Some(Letter { due, to, labelled })
+    }
+}
+
+/// A node's end of the pipe.
+pub struct Inlet(File);
+
+impl Inlet {
+    pub fn open(path: &Path) -> io::Result<Inlet> {
+        let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        Ok(Inlet(rustix::fs::open(path, flags, Mode::empty())?.into()))
+    }
+
+    /// False if the line has no room for it.
+    pub fn post(&self, from: SocketAddr, to: SocketAddr, delay: Duration, datagram: &[u8]) -> bool {
+        let labelled = [&[LABEL][..], &addr_bytes(from), datagram].concat();
+        let mut bytes = Vec::with_capacity(rustix::pipe::PIPE_BUF);
+        Letter { due: now() + delay.as_micros() as u64, to, labelled }.write(0, &mut bytes);
+        // A longer write could be split, and mix with another node's.
+        bytes.len() <= rustix::pipe::PIPE_BUF && (&self.0).write(&bytes).is_ok()
+    }
+}
+
+/// Runs until it is dropped. Only a node that emulates a network can read what it sends.
+pub struct DelayLine {
+    _stop: mpsc::Sender<()>,
+}
+
+impl DelayLine {
+    /// Makes a pipe at `path`, for the nodes whose peer ports are on `ip`. With a `bundle_port`, every other
+    /// machine must have a line on that port too.
+    pub fn start(path: &Path, ip: IpAddr, bundle_port: Option<u16>) -> io::Result<DelayLine> {
+        let socket = UdpSocket::bind((ip, bundle_port.unwrap_or(0)))?;
+        socket.set_nonblocking(true)?;
+        socket2::SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_LEN)?;
+        socket2::SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_LEN)?;
+        rustix::fs::mkfifoat(rustix::fs::CWD, path, Mode::RUSR | Mode::WUSR)?;
+        let pipe = rustix::fs::open(path, OFlags::RDWR | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?;
+        // With a shorter pipe, nodes only hold more datagrams themselves.
+        let _ = rustix::pipe::fcntl_setpipe_size(&pipe, PIPE_LEN);
+        let mut line = Line { socket, ip, bundle_port, held: Held::default(), bundles: FxHashMap::default() };
+        let (stop, stopped) = mpsc::channel();
+        std::thread::Builder::new().name("delay line".into()).spawn(move || {
+            // A network does not wait its turn behind busy nodes. This takes privilege.
+            let _ = rustix::process::nice(-20);
+            let (pipe, mut unread, mut buffer) = (File::from(pipe), Vec::new(), vec![0; 1 << 16]);
+            while stopped.recv_timeout(Duration::from_micros(TICK)) == Err(RecvTimeoutError::Timeout) {
+                if line.held.bytes < HELD_BYTES_MAX {
+                    line.read_pipe(&pipe, &mut unread);
+                    line.read_bundles(&mut buffer);
+                }
+                line.send_due();
+            }
+        })?;
+        Ok(DelayLine { _stop: stop })
+    }
+}
+
+#[derive(Default)]
+struct Held {
+    letters: BTreeMap<(Micros, u64), Letter>,
+    bytes: usize,
+    serial: u64,
+}
+
+impl Held {
+    fn push(&mut self, letter: Letter) {
+        (self.serial, self.bytes) =
+            (self.serial + 1, self.bytes + size_of::<Letter>() + letter.labelled.len());
+        self.letters.insert((letter.due, self.serial), letter);
+    }
+
+    fn pop_due(&mut self, horizon: Micros) -> Option<Letter> {
+        let letter = self.letters.first_entry().filter(|first| first.key().0 <= horizon)?.remove();
+        self.bytes -= size_of::<Letter>() + letter.labelled.len();
+        Some(letter)
+    }
+}
+
+/// What waits to go to one other machine.
+struct Bundle {
+    letters: Vec<Letter>,
+    first_due: Micros,
+    len: usize,
+}
+
+struct Line {
+    socket: UdpSocket,
+    ip: IpAddr,
+    bundle_port: Option<u16>,
+    held: Held,
+    bundles: FxHashMap<SocketAddr, Bundle>,
+}
+
+impl Line {
+    fn read_pipe(&mut self, pipe: &File, unread: &mut Vec<u8>) {
+        // An empty pipe ends this with an error, and what was read stays.
+        let _ = pipe.take(PIPE_LEN as u64).read_to_end(unread);
+        let mut rest = &unread[..];
+        while let Some(letter) = Letter::read(0, &mut rest) {
+            match self.bundle_port.filter(|_| letter.to.ip() != self.ip) {
+                Some(port) => self.bundle(SocketAddr::new(letter.to.ip(), port), letter),
+                None => self.held.push(letter),
+            }
+        }
+        unread.drain(..unread.len() - rest.len());
+    }
+
+    fn bundle(&mut self, line: SocketAddr, letter: Letter) {
+        let bundle =
+            self.bundles.entry(line).or_insert(Bundle { letters: Vec::new(), first_due: letter.due, len: 0 });
+        (bundle.first_due, bundle.len) =
+            (bundle.first_due.min(letter.due), bundle.len + letter.labelled.len());
+        bundle.letters.push(letter);
+        if bundle.len >= BUNDLE_LEN {
+            send_bundle(&self.socket, line, bundle);
+            self.bundles.remove(&line);
+        }
+    }
+
+    fn read_bundles(&mut self, buffer: &mut [u8]) {
+        for _ in 0..BUNDLES_A_TICK {
+            let Some(Ok(len)) = self.bundle_port.map(|_| self.socket.recv(buffer)) else { return };
+            // On average it has waited half a tick to be read.
+            let (arrived, mut rest) = (now() - TICK / 2, &buffer[..len]);
+            while let Some(letter) = Letter::read(arrived, &mut rest).filter(|it| it.to.ip() == self.ip) {
+                self.held.push(letter);
+            }
+        }
+    }
+
+    /// A letter leaves at the tick nearest to its time, and a bundle a tick before its first letter would.
+    fn send_due(&mut self) {
+        let horizon = now() + TICK / 2;
+        for (line, bundle) in self.bundles.extract_if(|_, bundle| bundle.first_due <= horizon + TICK) {
+            send_bundle(&self.socket, line, &bundle);
+        }
+        while let Some(letter) = self.held.pop_due(horizon) {
+            send(&self.socket, letter.to, &letter.labelled);
+        }
+    }
+}
+
+fn send_bundle(socket: &UdpSocket, line: SocketAddr, bundle: &Bundle) {
+    let (now, mut bytes) = (now(), Vec::with_capacity(2 * bundle.len));
+    bundle.letters.iter().for_each(|letter| letter.write(now, &mut bytes));
+    send(socket, line, &bytes);
+}
+
+fn send(socket: &UdpSocket, to: SocketAddr, bytes: &[u8]) {
+    if let Err(error) = socket.send_to(bytes, to) {
+        tracing::debug!(%to, %error, "a delayed datagram was not sent");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+
+    #[test]
+    fn bundled_datagrams_keep_their_senders_and_their_own_delays() {
+        let folder = tempfile::tempdir().unwrap();
+        let [near, far] = [1, 2].map(|last| IpAddr::from([127, 200, fastrand::u8(..), last]));
+        let receiver = UdpSocket::bind((far, 0)).unwrap();
+        receiver.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+        let (to, port) = (receiver.local_addr().unwrap(), Some(7000));
+        let _near = DelayLine::start(&folder.path().join("near"), near, port).unwrap();
+        let _far = DelayLine::start(&folder.path().join("far"), far, port).unwrap();
+        let (inlet, start) = (Inlet::open(&folder.path().join("near")).unwrap(), Instant::now());
+        // Enough to fill a bundle, and to begin another. A sender's port is its delay.
+        let delays = (1..=12).map(|step| step * 30);
+        for ms in delays.clone().rev() {
+            assert!(inlet.post((near, ms).into(), to, Duration::from_millis(ms.into()), &[ms as u8; 1000]));
+        }
+        assert!(!inlet.post((near, 1).into(), to, Duration::ZERO, &[0; 5000]));
+        let (mut buffer, mut senders) = ([0; 2000], Vec::new());
+        for _ in delays.clone() {
+            let (len, line) = receiver.recv_from(&mut buffer).unwrap();
+            let (from, datagram) = unlabel(line, &mut buffer[..len]);
+            assert_eq!((line.ip(), from.ip(), &*datagram), (far, near, &[from.port() as u8; 1000][..]));
+            assert!(start.elapsed().as_millis() + 1 >= from.port().into(), "{from} came early");
+            senders.push(from.port());
+        }
+        senders.sort_unstable();
+        assert_eq!(senders, delays.collect::<Vec<_>>());
+    }
+}
