@@ -168,7 +168,7 @@ fn close_hoarders(open: &mut Open, mut excess: usize) -> u64 {
     let hoarding = |(id, connection): (&task::Id, &Connection)| {
         let debt = *connection.pool.debt();
         let since = debt.since?.max(connection.activity.get().idle_since()?);
-        (since.elapsed() >= HOARDING_MIN).then_some((since, *id, debt.bytes))
+        (!debt.is_waiting && since.elapsed() >= HOARDING_MIN).then_some((since, *id, debt.bytes))
     };
     let mut hoarders: Vec<_> = open.iter().filter_map(hoarding).collect();
     hoarders.sort_unstable();

@@ -1,19 +1,22 @@
 //! One budget for all the bytes that clients make this node hold.
+//!
+//! A good client can't be told from one that never reads until it has been given its turn. So when memory is short,
+//! a large request waits in line, while the listeners close the connections that sit on theirs.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
 
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+/// Past this, the listeners close connections that sit on memory.
+const STRAINED_BYTES: usize = 64 << 20;
+/// Past this, memory goes only to the head of the line.
+const SPARE_BYTES: usize = 72 << 20;
+/// The rest is for bytes that pass from one lease to another.
+const LINE_BYTES: usize = 88 << 20;
 const POOL_BYTES: usize = 96 << 20;
-/// Past this, the listeners close connections that sit on memory, so that others still find some.
-const STRAINED_BYTES: usize = POOL_BYTES / 4 * 3;
-/// A borrower that asks again this soon after a refusal gets nothing past the strain. Otherwise pipelines
-/// that nobody reads would take back each byte as it was freed.
-const BACKOFF: Duration = Duration::from_millis(500);
 /// What a lease holds without drawing on the pool, so that small requests go on when it is empty.
 pub(crate) const ALLOWANCE: usize = 16 << 10;
 
@@ -21,6 +24,9 @@ pub(crate) const ALLOWANCE: usize = 16 << 10;
 struct Total {
     lent: AtomicUsize,
     strained: Notify,
+    /// Tokio's mutex is fair, so this is first come, first served.
+    line: tokio::sync::Mutex<()>,
+    freed: Notify,
 }
 
 /// What one borrower holds, and since when it has held anything.
@@ -28,7 +34,7 @@ struct Total {
 pub(crate) struct Debt {
     pub bytes: usize,
     pub since: Option<Instant>,
-    refused_at: Option<Instant>,
+    pub is_waiting: bool,
 }
 
 #[derive(Clone, Default)]
@@ -79,20 +85,52 @@ pub(crate) struct Lease {
 }
 
 impl Lease {
-    /// Makes the lease cover `bytes` in all. If the pool can't afford that, nothing changes.
+    /// Makes the lease cover `bytes` in all. If the pool can't spare that, nothing changes.
     pub fn resize(&mut self, bytes: usize) -> bool {
+        self.resize_within(bytes, SPARE_BYTES)
+    }
+
+    /// Like [`Lease::resize`], for bytes that another lease has covered until now.
+    pub fn take_over(&mut self, bytes: usize) -> bool {
+        self.resize_within(bytes, POOL_BYTES)
+    }
+
+    /// Like [`Lease::resize_in_turn`], if that needs no wait.
+    pub fn resize_if_next(&mut self, bytes: usize) -> bool {
+        let total = self.pool.total.clone();
+        self.resize(bytes) || total.line.try_lock().is_ok_and(|_turn| self.resize_within(bytes, LINE_BYTES))
+    }
+
+    /// Waits in line for `bytes` in all. Ask for all that the request will need: if those who have had their turn
+    /// could wait again, they might hold the whole pool and wait for each other.
+    pub async fn resize_in_turn(&mut self, bytes: usize, give_up_at: Instant) -> bool {
+        // Closing hoarders frees no more than this.
+        if bytes > LINE_BYTES - STRAINED_BYTES {
+            return self.resize_if_next(bytes);
+        }
+        let pool = self.pool.clone();
+        let _waiting = Waiting::begin(&pool);
+        let granted = async {
+            let _turn = pool.total.line.lock().await;
+            while !self.resize_within(bytes, LINE_BYTES) {
+                pool.total.freed.notified().await;
+            }
+        };
+        tokio::time::timeout_at(give_up_at, granted).await.is_ok()
+    }
+
+    fn resize_within(&mut self, bytes: usize, lent_max: usize) -> bool {
         let needed = bytes.saturating_sub(ALLOWANCE).next_multiple_of(ALLOWANCE);
         if needed == self.borrowed {
             return true;
         }
-        let mut debt = self.pool.debt();
-        let is_insisting = needed > self.borrowed && debt.refused_at.is_some_and(|at| at.elapsed() < BACKOFF);
-        let lent_max = if is_insisting { STRAINED_BYTES } else { POOL_BYTES };
-        let relend = |lent: usize| Some(lent - self.borrowed + needed).filter(|&lent| lent <= lent_max);
-        if self.pool.total.lent.fetch_update(Relaxed, Relaxed, relend).is_err() {
-            debt.refused_at = Some(Instant::now());
-            return false;
+        let (total, shrinks) = (&self.pool.total, needed < self.borrowed);
+        let relend = |lent| Some(lent - self.borrowed + needed).filter(|&lent| shrinks || lent <= lent_max);
+        let Ok(lent_before) = total.lent.fetch_update(Relaxed, Relaxed, relend) else { return false };
+        if shrinks && lent_before > STRAINED_BYTES {
+            total.freed.notify_one();
         }
+        let mut debt = self.pool.debt();
         debt.bytes = debt.bytes - self.borrowed + needed;
         debt.since = (debt.bytes > 0).then(|| debt.since.unwrap_or_else(Instant::now));
         self.borrowed = needed;
@@ -109,19 +147,55 @@ impl Drop for Lease {
     }
 }
 
+/// Time in line is the node's doing, and is not held against the client.
+struct Waiting<'a>(&'a Pool);
+
+impl Waiting<'_> {
+    fn begin(pool: &Pool) -> Waiting<'_> {
+        pool.debt().is_waiting = true;
+        Waiting(pool)
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        let mut debt = self.0.debt();
+        (debt.is_waiting, debt.since) = (false, debt.since.map(|_| Instant::now()));
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use std::pin::pin;
+    use std::time::Duration;
+
+    use futures_util::FutureExt;
+
     use super::*;
+
+    const MIB: usize = 1 << 20;
 
     #[test]
     fn an_empty_pool_refuses_only_large_leases_and_refills() {
         let pool = Pool::default();
         let (mut hog, mut other) = (pool.lease(), pool.lease());
-        assert!(hog.resize(POOL_BYTES + ALLOWANCE));
+        assert!(hog.take_over(POOL_BYTES + ALLOWANCE));
         assert!(other.resize(ALLOWANCE));
-        assert!(!other.resize(ALLOWANCE + 1));
+        assert!(!other.take_over(ALLOWANCE + 1));
         drop(hog);
         assert_eq!(pool.lent(), 0);
         assert!(other.resize(ALLOWANCE + 1));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn freed_memory_goes_to_the_head_of_the_line_and_not_to_whoever_asks_next() {
+        let (pool, give_up_at) = (Pool::default(), Instant::now() + Duration::from_secs(1));
+        let [mut hog, mut first, mut second] = [(); 3].map(|()| pool.for_new_borrower().lease());
+        assert!(hog.take_over(LINE_BYTES));
+        let mut first = pin!(first.resize_in_turn(MIB, give_up_at));
+        assert_eq!(first.as_mut().now_or_never(), None);
+        assert!(hog.resize(LINE_BYTES - MIB));
+        assert!(!hog.resize_if_next(LINE_BYTES));
+        assert_eq!(tokio::join!(second.resize_in_turn(MIB, give_up_at), first), (false, true));
     }
 }

@@ -40,7 +40,7 @@ pub(crate) enum Action {
 }
 
 impl Action {
-    fn key(&self) -> &Bytes {
+    pub fn key(&self) -> &Bytes {
         match self {
             Action::Get(key) | Action::Write(Write { key, .. }) => key,
         }

@@ -173,6 +173,32 @@ async fn stalled_uploads_lose_their_memory_to_a_client_that_needs_it() {
 }
 
 #[tokio::test]
+async fn large_requests_wait_their_turn_in_a_crowd_that_never_reads() {
+    let (ports, value) = (start(&[]), "x".repeat(1 << 20));
+    ports.archive.lock().unwrap().put("big", value.clone());
+    let mut crowd = Vec::new();
+    for _ in 0..200 {
+        let mut hog = TcpStream::connect(ports.http).await.unwrap();
+        hog.write_all("GET /v1/keys/big HTTP/1.1\r\n\r\n".repeat(100).as_bytes()).await.unwrap();
+        crowd.push(hog);
+    }
+    while buffered_bytes(&ports).await < 86 << 20 {
+        sleep(Duration::from_millis(5)).await;
+    }
+    let (http_get, http_put, redis_get, redis_set) = tokio::join!(
+        http(&ports, "GET /v1/keys/big", ""),
+        http(&ports, "PUT /v1/keys/new", &value),
+        exchange(ports.resp, "GET big\r\n"),
+        exchange(ports.resp, format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1048576\r\n{value}\r\n")),
+    );
+    assert!(http_get.ends_with(&value), "{http_get}");
+    assert!(http_put.starts_with("HTTP/1.1 201"), "{http_put}");
+    assert!(redis_get.starts_with("$1048576\r\n"), "{redis_get}");
+    assert_eq!(redis_set, "+OK\r\n");
+    assert!(buffered_bytes(&ports).await <= 96 << 20);
+}
+
+#[tokio::test]
 async fn a_full_port_closes_a_silent_client_before_one_in_use() {
     let ports = start(&["--max-clients", "2"]);
     let mut regular = BufReader::new(TcpStream::connect(ports.resp).await.unwrap());

@@ -82,7 +82,7 @@ async fn run(
         return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", detail));
     }
     let mut lease = service.pool.lease();
-    if !lease.resize(actions.len() * BOOKKEEPING_BYTES) {
+    if !lease.resize_if_next(actions.len() * BOOKKEEPING_BYTES) {
         return Err(Failure::Overloaded.into());
     }
     let failed =

@@ -1,6 +1,7 @@
 //! What every request must pass: its origin, its token, and the bounds on its body and its reply.
 
 use std::net::IpAddr;
+use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::http::uri::Authority;
@@ -11,7 +12,7 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::service::Service as _;
 use ringkeep_core::{Failure, VALUE_LEN_MAX};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Port, site};
 use crate::access::Right;
@@ -50,24 +51,46 @@ async fn pass(
     let needs = right_needed(&head.method, head.uri.path());
     admit(port, &head.headers, needs).inspect_err(|_| port.service.metrics.denied.inc())?;
 
+    let deadline = port.service.node.deadline();
     let body = match head.method {
         _ if needs == Right::None || body.is_end_stream() => Bytes::new(),
-        Method::POST => read_body(body, &head.headers, BATCH_BODY_MAX, &mut lease).await?,
-        _ => read_body(body, &head.headers, VALUE_LEN_MAX, &mut lease).await?,
+        Method::POST => read_body(body, &head.headers, BATCH_BODY_MAX, &mut lease, deadline).await?,
+        _ => read_body(body, &head.headers, VALUE_LEN_MAX, &mut lease, deadline).await?,
     };
 
     let mark_busy = |busy| (needs > Right::None).then(|| activity.set_busy(busy));
     mark_busy(true);
-    let Ok(response) = port.router.call(Request::from_parts(head, Body::from(body))).await;
-    mark_busy(false);
-
+    let request = Request::from_parts(head, body);
     // The replies to writes are small, and must not be turned into "not applied".
-    let size = response.body().size_hint().lower() as usize;
-    if size <= ALLOWANCE || needs != Right::Read {
+    let response = match needs {
+        Right::Read => read(port, request, lease).await,
+        _ => Ok(route(port, request).await),
+    };
+    mark_busy(false);
+    response
+}
+
+async fn route(port: &Port, request: Request<Bytes>) -> Response {
+    let Ok(response) = port.router.call(request.map(Body::from)).await;
+    response
+}
+
+/// A reply that finds no memory can't be kept while it waits for some, so it is dropped and read again.
+async fn read(port: &Port, request: Request<Bytes>, mut lease: Lease) -> Result<Response, Problem> {
+    let size = |response: &Response| response.body().size_hint().lower() as usize;
+    let expiry = Instant::now() + port.service.node.deadline();
+    let mut response = route(port, request.clone()).await;
+    if size(&response) <= ALLOWANCE {
         return Ok(response);
     }
-    if !lease.resize(size) {
-        return Err(Failure::Overloaded.into());
+    while !lease.resize_if_next(size(&response)) {
+        let wanted = size(&response);
+        drop(response);
+        lease.resize(request.body().len().min(wanted));
+        if !lease.resize_in_turn(wanted, expiry).await {
+            return Err(Failure::Overloaded.into());
+        }
+        response = timeout_at(expiry, route(port, request.clone())).await.map_err(|_| Failure::Overloaded)?;
     }
     let (head, body) = response.into_parts();
     let bytes = body.collect().await.map_err(|_| Failure::Unavailable)?.to_bytes();
@@ -135,12 +158,14 @@ fn is_foreign(headers: &HeaderMap, own_name: &str, needs: Right) -> bool {
             && headers.get("sec-fetch-site").is_some_and(|site| site != "same-origin" && site != "none")
 }
 
-/// Takes memory only as bytes arrive, so that announcing a large body reserves nothing.
+/// Takes memory as bytes arrive, so that announcing a large body reserves nothing. With none to spare, it waits for
+/// enough to finish.
 async fn read_body(
     mut body: Incoming,
     headers: &HeaderMap,
     max: usize,
     lease: &mut Lease,
+    wait_max: Duration,
 ) -> Result<Bytes, Problem> {
     let too_large = || {
         Problem::new(
@@ -157,7 +182,8 @@ async fn read_body(
         return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "bad_encoding", detail));
     }
     let read = async {
-        let mut bytes = Vec::new();
+        let whole = body.size_hint().exact().map_or(max, |length| length as usize);
+        let (mut bytes, mut has_waited) = (Vec::new(), false);
         while let Some(frame) = body.frame().await {
             let frame =
                 frame.map_err(|error| Problem::bad_request(format!("the body broke off: {error}")))?;
@@ -165,8 +191,11 @@ async fn read_body(
             if bytes.len() + data.len() > max {
                 return Err(too_large());
             }
-            if !lease.resize(bytes.len() + data.len()) {
-                return Err(Failure::Overloaded.into());
+            if !has_waited && !lease.resize(bytes.len() + data.len()) {
+                has_waited = true;
+                if !lease.resize_in_turn(whole, Instant::now() + wait_max).await {
+                    return Err(Failure::Overloaded.into());
+                }
             }
             bytes.extend_from_slice(data);
         }

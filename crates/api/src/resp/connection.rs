@@ -4,11 +4,12 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BytesMut};
 use futures_util::FutureExt;
-use ringkeep_core::Failure;
+use futures_util::future::BoxFuture;
+use ringkeep_core::{Failure, VALUE_LEN_MAX};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::time::{Instant, Sleep, sleep};
 
@@ -36,12 +37,13 @@ pub(crate) async fn serve(service: Arc<Service>, client: Client) {
     let mut stopping = pin!(stopping.changed());
     let mut connection = Connection {
         session: Session::new(service.clone()),
-        pipeline: Pipeline::new(service.clone()),
+        pipeline: Pipeline::new(service.clone(), client.pool.clone()),
         parser: Parser::default(),
         input: BytesMut::new(),
         output: BytesMut::new(),
         input_lease: client.pool.lease(),
         output_lease: client.pool.lease(),
+        turn: Turn::Unused,
         read_size: READ_MIN,
         output_peak: 0,
         needs_input: true,
@@ -59,6 +61,16 @@ pub(crate) async fn serve(service: Arc<Service>, client: Client) {
     }
 }
 
+/// A command that finds no memory to spare gets one turn in the pool's line.
+enum Turn {
+    Unused,
+    /// The future has the input's lease, and gives it back with the number of bytes granted.
+    Awaited(BoxFuture<'static, (Lease, usize)>),
+    Taken {
+        bytes: usize,
+    },
+}
+
 struct Connection {
     service: Arc<Service>,
     client: Client,
@@ -69,6 +81,7 @@ struct Connection {
     output: BytesMut,
     input_lease: Lease,
     output_lease: Lease,
+    turn: Turn,
     read_size: usize,
     /// The most that `output` has held since it was allocated.
     output_peak: usize,
@@ -114,24 +127,24 @@ impl Connection {
             self.quit("NOAUTH Authentication required.".into());
             return Ok(true);
         }
-        if !self.input_lease.resize(held + self.read_size) {
-            self.read_size = READ_MIN;
-            if !self.input_lease.resize(held + READ_MIN) {
-                if self.parser.abandon() {
-                    self.needs_input = false;
-                    self.push(Plan::Reply(Failure::Overloaded.into()), Instant::now());
-                } else {
-                    self.quit(format!("TRYAGAIN {}", Failure::Overloaded));
-                }
-                return Ok(true);
+        let Poll::Ready(has_memory) = self.poll_input_memory(cx, held) else { return Ok(false) };
+        if !has_memory {
+            if self.parser.abandon() {
+                self.needs_input = false;
+                self.push(Plan::Reply(Failure::Overloaded.into()), Instant::now());
+            } else {
+                self.quit(format!("TRYAGAIN {}", Failure::Overloaded));
             }
+            return Ok(true);
         }
         self.input.reserve(self.read_size);
         let Poll::Ready(count) = pin!(self.client.stream.read_buf(&mut self.input)).poll(cx)? else {
             if self.input.is_empty() && self.pipeline.is_empty() {
                 self.input = BytesMut::new();
                 self.read_size = READ_MIN;
-                self.input_lease.resize(held);
+                if matches!(self.turn, Turn::Unused) {
+                    self.input_lease.resize(held);
+                }
             }
             return Ok(false);
         };
@@ -140,6 +153,34 @@ impl Connection {
         }
         (self.needs_input, self.closing) = (false, count == 0);
         Ok(true)
+    }
+
+    /// Whether there is memory for another read.
+    fn poll_input_memory(&mut self, cx: &mut Context<'_>, held: usize) -> Poll<bool> {
+        match &mut self.turn {
+            Turn::Awaited(turn) => {
+                let (lease, bytes) = ready!(turn.poll_unpin(cx));
+                (self.input_lease, self.turn) = (lease, Turn::Taken { bytes });
+                return self.poll_input_memory(cx, held);
+            }
+            Turn::Taken { bytes } if held + self.read_size <= *bytes => return Poll::Ready(true),
+            _ => {}
+        }
+        if !self.input_lease.resize(held + self.read_size) {
+            self.read_size = READ_MIN;
+        }
+        let has_memory = self.input_lease.resize(held + self.read_size);
+        if has_memory || !matches!(self.turn, Turn::Unused) {
+            return Poll::Ready(has_memory);
+        }
+        let mut lease = std::mem::replace(&mut self.input_lease, self.client.pool.lease());
+        let (bytes, give_up_at) =
+            (held + VALUE_LEN_MAX + READ_MAX, Instant::now() + self.service.node.deadline());
+        self.turn = Turn::Awaited(Box::pin(async move {
+            let is_granted = lease.resize_in_turn(bytes, give_up_at).await;
+            (lease, if is_granted { bytes } else { 0 })
+        }));
+        self.poll_input_memory(cx, held)
     }
 
     fn parse(&mut self, commands_left: &mut usize) -> bool {
@@ -172,6 +213,7 @@ impl Connection {
 
     fn push(&mut self, plan: Plan, arrived: Instant) {
         self.closing |= matches!(plan, Plan::Quit(_));
+        self.turn = Turn::Unused;
         if self.session.right > Right::None {
             self.stall = None;
         }
@@ -199,7 +241,7 @@ impl Connection {
             (self.output, self.output_peak) = (BytesMut::new(), 0);
         }
         // The pipeline has just given these bytes back, so only a pool that others have emptied refuses.
-        if !self.output_lease.resize(self.output.len()) {
+        if !self.output_lease.take_over(self.output.len()) {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
         Ok((wrote, self.output.is_empty() && stream.poll_flush(cx)?.is_ready()))

@@ -4,15 +4,15 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use ringkeep_core::{Change, Condition, Failure};
-use tokio::time::Instant;
+use ringkeep_core::{Change, Condition, Failure, Request, VALUE_LEN_MAX};
+use tokio::time::{Instant, timeout_at};
 
 use super::commands::Plan;
 use super::reply::{Dialect, Gathering, Reply, Shape};
-use crate::memory::Lease;
+use crate::memory::{Lease, Pool};
 use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer};
 use crate::service::Service;
 
@@ -23,7 +23,8 @@ const SLOTS_KEPT: usize = 8;
 
 enum Progress {
     Gathering(Gathering),
-    Scanning(BoxFuture<'static, Reply>),
+    /// It runs once the commands before it have ended, and holds up those after.
+    Alone(BoxFuture<'static, Reply>),
     Done(Reply),
 }
 
@@ -40,38 +41,55 @@ pub(super) struct Pipeline {
     /// The number of the command in the first slot.
     first: u64,
     held_bytes: usize,
+    pool: Pool,
     lease: Lease,
+    /// The key and arrival of a `GET` that has the pipeline to itself, and so may be read again.
+    lone_get: Option<(Bytes, Instant)>,
 }
 
 impl Pipeline {
-    pub fn new(service: Arc<Service>) -> Pipeline {
-        let (sequencer, lease) = (Sequencer::new(service.clone()), service.pool.lease());
-        Pipeline { service, sequencer, slots: VecDeque::new(), first: 0, held_bytes: 0, lease }
+    pub fn new(service: Arc<Service>, pool: Pool) -> Pipeline {
+        let (sequencer, lease) = (Sequencer::new(service.clone()), pool.lease());
+        Pipeline {
+            service,
+            sequencer,
+            slots: VecDeque::new(),
+            first: 0,
+            held_bytes: 0,
+            pool,
+            lease,
+            lone_get: None,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
         self.slots.is_empty()
     }
 
-    /// A scan touches every key, so it waits for the commands before it and holds up those after.
     pub fn has_room(&mut self) -> bool {
         self.slots.len() < SLOTS_MAX
             && self.held_bytes < HELD_BYTES_MAX
             && self.sequencer.has_room()
-            && !self.slots.back().is_some_and(|slot| matches!(slot.progress, Progress::Scanning(_)))
+            && !self.slots.back().is_some_and(|slot| matches!(slot.progress, Progress::Alone(_)))
             && self.lease.resize(self.held_bytes + 4 * BOOKKEEPING_BYTES)
     }
 
     pub fn push(&mut self, plan: Plan, dialect: Dialect, arrived: Instant) {
+        self.lone_get = match &plan {
+            Plan::Keys(Shape::Value, actions) if self.is_empty() => Some((actions[0].key().clone(), arrived)),
+            _ => None,
+        };
         let (progress, bytes) = match plan {
             Plan::Reply(reply) | Plan::Quit(reply) => {
                 let bytes = reply.size();
                 (Progress::Done(reply), bytes)
             }
-            Plan::Scan(scan) => (Progress::Scanning(scan.run(self.service.clone()).boxed()), 0),
+            Plan::Scan(scan) => (Progress::Alone(scan.run(self.service.clone()).boxed()), 0),
             Plan::Keys(shape, actions) => {
                 let bytes = actions.iter().map(cost).sum();
-                if !self.lease.resize(self.held_bytes + bytes) {
+                // With one key, nearly all of that has been leased as input.
+                let lease = if actions.len() == 1 { Lease::take_over } else { Lease::resize };
+                if !lease(&mut self.lease, self.held_bytes + bytes) {
                     return self.push(Plan::Reply(Failure::Overloaded.into()), dialect, arrived);
                 }
                 let gathering = Gathering::new(shape, actions.len());
@@ -95,11 +113,17 @@ impl Pipeline {
             let Progress::Gathering(gathering) = &mut slot.progress else { continue };
             let mut part = gathering.shape.part(answer);
             if let Ok(Reply::Bulk(value)) = &part {
-                if self.lease.resize(self.held_bytes + value.len()) {
+                // A write's reply can't be read again, and must not be lost lightly.
+                let wrote = gathering.shape == Shape::Previous;
+                let lease = if wrote { Lease::take_over } else { Lease::resize };
+                if lease(&mut self.lease, self.held_bytes + value.len()) {
                     self.held_bytes += value.len();
                     slot.bytes += value.len();
+                } else if let Some((key, arrived)) = self.lone_get.take() {
+                    let get = get_in_turn(self.service.clone(), self.pool.lease(), key, arrived);
+                    slot.progress = Progress::Alone(get.boxed());
+                    continue;
                 } else {
-                    let wrote = gathering.shape == Shape::Previous;
                     part = Err(if wrote { Failure::OutcomeUnknown } else { Failure::Overloaded });
                 }
             }
@@ -110,7 +134,7 @@ impl Pipeline {
         while let Some(slot) = self.slots.front_mut() {
             match &mut slot.progress {
                 Progress::Done(reply) => reply.encode(slot.dialect, out),
-                Progress::Scanning(scan) => match scan.poll_unpin(cx) {
+                Progress::Alone(command) => match command.poll_unpin(cx) {
                     Poll::Ready(reply) => reply.encode(slot.dialect, out),
                     Poll::Pending => break,
                 },
@@ -122,12 +146,23 @@ impl Pipeline {
             self.slots.pop_front();
         }
         if moved && self.slots.is_empty() {
+            self.lone_get = None;
             self.slots.shrink_to(SLOTS_KEPT);
             self.sequencer.shrink(SLOTS_KEPT);
         }
         self.lease.resize(self.held_bytes);
         moved
     }
+}
+
+async fn get_in_turn(service: Arc<Service>, mut lease: Lease, key: Bytes, arrived: Instant) -> Reply {
+    let expiry = arrived + service.node.deadline();
+    if lease.resize_in_turn(VALUE_LEN_MAX, expiry).await
+        && let Ok(answer) = timeout_at(expiry, service.node.call(Request::Get { key })).await
+    {
+        return Shape::Value.part(answer).unwrap_or_else(Reply::from);
+    }
+    Failure::Overloaded.into()
 }
 
 fn cost(action: &Action) -> usize {
