@@ -8,6 +8,7 @@ pub mod json;
 mod listener;
 mod memory;
 mod metrics;
+mod readiness;
 pub mod resp;
 mod sequencer;
 mod server;

@@ -12,6 +12,7 @@ use crate::access::Tokens;
 use crate::check::Checker;
 use crate::memory::Pool;
 use crate::metrics::{Metrics, Operation};
+use crate::readiness::Readiness;
 
 pub(crate) struct Service {
     pub node: Handle,
@@ -19,11 +20,19 @@ pub(crate) struct Service {
     pub pool: Pool,
     pub metrics: Metrics,
     pub checker: Checker,
+    pub readiness: Readiness,
 }
 
 impl Service {
     pub fn new(node: Handle, tokens: Tokens) -> Service {
-        Service { node, tokens, pool: Pool::default(), metrics: Metrics::new(), checker: Checker::default() }
+        Service {
+            node,
+            tokens,
+            pool: Pool::default(),
+            metrics: Metrics::new(),
+            checker: Checker::default(),
+            readiness: Readiness::default(),
+        }
     }
 
     /// Makes a request for a client, and counts it.

@@ -56,8 +56,11 @@ async fn fetch(addr: SocketAddr, path: &str, token: Option<&str>, wait: Duration
     tokio::time::timeout(wait, fetch).await?
 }
 
+/// A node that is cut off still counts, so that a run with faults sees what its clients would.
 pub(crate) async fn probe(addr: SocketAddr, token: Option<&str>) -> bool {
-    fetch(addr, "/readyz", token, PROBE_TIMEOUT).await.is_ok_and(|reply| reply.status() == StatusCode::OK)
+    fetch(addr, "/readyz?local=true", token, PROBE_TIMEOUT)
+        .await
+        .is_ok_and(|reply| reply.status() == StatusCode::OK)
 }
 
 pub(crate) fn runtime() -> tokio::runtime::Runtime {

@@ -3,9 +3,12 @@
 use std::sync::{Arc, LazyLock};
 
 use axum::Router;
-use axum::extract::State;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
 use axum::http::{StatusCode, header};
 use axum::routing::get;
+use serde::Deserialize;
+use utoipa::IntoParams;
 
 use super::{Shared, openapi};
 use crate::json::Problem;
@@ -61,11 +64,28 @@ pub(super) async fn healthz() -> &'static str {
     "alive\n"
 }
 
-/// See that the node takes requests for any key
-#[utoipa::path(get, path = "/readyz", tag = "operations", security(()),
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct ReadyQuery {
+    /// Ask only whether the node has joined and is running, and send nothing to the ring.
+    #[serde(default)]
+    local: bool,
+}
+
+/// See that the node takes requests, and reaches a quorum
+#[utoipa::path(get, path = "/readyz", tag = "operations", security(()), params(ReadyQuery),
     responses((status = 200, description = "It does.", content_type = "text/plain", body = String)))]
-pub(super) async fn readyz(State(service): Shared) -> Result<&'static str, Problem> {
-    let detail = "this node takes no requests now; `ringkeep status` says why";
-    let not_ready = || Problem::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", detail);
-    service.node.is_ready().then_some("ready\n").ok_or_else(not_ready)
+pub(super) async fn readyz(
+    State(service): Shared,
+    query: Result<Query<ReadyQuery>, QueryRejection>,
+) -> Result<&'static str, Problem> {
+    let is_local = query?.local;
+    let detail = if !service.node.is_ready() {
+        "this node takes no requests now; `ringkeep status` says why"
+    } else if !is_local && !service.readiness.reaches_a_quorum(&service.node).await {
+        "this node reaches no range's quorum; check its network, and run `ringkeep check` on another node"
+    } else {
+        return Ok("ready\n");
+    };
+    Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", detail))
 }

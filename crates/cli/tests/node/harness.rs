@@ -1,6 +1,7 @@
 //! Real `ringkeep` processes in a scratch folder.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::net::{TcpListener, UdpSocket};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -106,6 +107,12 @@ impl Place {
     /// The flag that sends a client command to a slot.
     pub fn at(&self, slot: u16) -> String {
         format!("--node http://127.0.0.1:{}", self.base_port + 3 * slot)
+    }
+
+    pub fn http_status(&self, slot: u16, path: &str) -> u16 {
+        let mut stream = std::net::TcpStream::connect(("127.0.0.1", self.base_port + 3 * slot)).unwrap();
+        write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+        std::io::read_to_string(stream).unwrap().split(' ').nth(1).unwrap().parse().unwrap()
     }
 
     pub fn status(&self, slot: u16) -> Option<Status> {

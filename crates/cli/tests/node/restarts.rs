@@ -74,3 +74,15 @@ fn a_new_node_looks_its_candidate_ids_up_even_before_the_ring_has_three_hosts() 
     place.until("it has joined", || place.status(1).is_some_and(|status| !status.successors.is_empty()));
     assert!(place.read("node1.log").contains("looked up 32 of 32"));
 }
+
+#[test]
+fn a_node_that_reaches_no_quorum_is_not_ready() {
+    let place = Place::founded(3);
+    let ring = place.ring(3);
+    assert_eq!(place.http_status(0, "/readyz"), 200);
+    ring[1..].iter().for_each(|node| signal(node.pid(), Signal::STOP));
+    place.until("it is not ready", || place.http_status(0, "/readyz") == 503);
+    assert_eq!(place.http_status(0, "/readyz?local=true"), 200);
+    signal(ring[1].pid(), Signal::CONT);
+    place.until("it is ready", || place.http_status(0, "/readyz") == 200);
+}
