@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use ringkeep_client::Client;
 use ringkeep_core::REPLICAS_DEFAULT;
 use ringkeep_net::Identity;
 use ringkeep_node::Folder;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::fleet::{Fleet, Layout, Member};
@@ -34,7 +36,7 @@ pub struct Args {
     /// How many nodes, each a process [default: 8]. Those already in DIR always start
     #[arg(long, env = "RINGKEEP_NODES", value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     nodes: Option<u16>,
-    /// How many host labels to spread them over [default: one each]
+    /// How many host labels to spread them over [default: as last time in DIR, or one each]
     #[arg(long, env = "RINGKEEP_HOSTS", value_name = "H", value_parser = clap::value_parser!(u16).range(1..))]
     hosts: Option<u16>,
     /// Copies of each record [default: 7]
@@ -52,6 +54,35 @@ pub struct Args {
     node_flags: Vec<OsString>,
 }
 
+/// The flags that the nodes' own folders don't remember.
+#[derive(Serialize, Deserialize)]
+struct Settings {
+    format: u32,
+    hosts: Option<NonZero<u16>>,
+}
+
+impl Settings {
+    const FILE: &str = "dev.json";
+    const FORMAT: u32 = 1;
+
+    fn load(args: &Args) -> anyhow::Result<Settings> {
+        let path = args.dir.join(Settings::FILE);
+        if args.hosts.is_some() || !path.exists() {
+            return Ok(Settings { format: Settings::FORMAT, hosts: args.hosts.and_then(NonZero::new) });
+        }
+        let saved = std::fs::read(&path).ok().and_then(|json| serde_json::from_slice::<Settings>(&json).ok());
+        saved
+            .filter(|saved| saved.format == Settings::FORMAT)
+            .with_context(|| format!("cannot read {}; give --hosts, which replaces it", path.display()))
+    }
+
+    fn save(&self, dir: &Path) -> anyhow::Result<()> {
+        let path = dir.join(Settings::FILE);
+        std::fs::write(&path, serde_json::to_vec(self)?)
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let interruption = interruption()?;
     let ip = Ipv4Addr::LOCALHOST.into();
@@ -64,9 +95,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     let (founder, invitation) = (Layout::data(&args.dir, 0), args.dir.join("ring.invite"));
     let nodes = count_nodes(&args);
-    let hosts = args.hosts.unwrap_or(nodes).min(nodes);
+    let settings = Settings::load(&args)?;
+    let hosts = settings.hosts.map_or(nodes, NonZero::get).min(nodes);
     let replicas = choose_replicas(&args, hosts, &invitation)?;
     let mut fleet = Fleet::new(&args.dir, members(&args, &layout, nodes, hosts, &invitation)?)?;
+    settings.save(&args.dir)?;
     if !invitation.exists() {
         if !founder.exists() {
             Folder::init(&founder, replicas)?;

@@ -7,8 +7,8 @@ fn pid(place: &Place, index: usize) -> Option<u32> {
     list[index]["pid"].as_u64().map(|pid| pid as u32)
 }
 
-fn dev(place: &Place) -> Process {
-    let dev = place.spawn(&format!("dev --nodes 4 --dir ring --base-port {}", place.base_port), "dev");
+fn dev(place: &Place, flags: &str) -> Process {
+    let dev = place.spawn(&format!("dev --dir ring --base-port {}{flags}", place.base_port), "dev");
     place.until("dev is ready", || place.read("dev.log").lines().any(|line| line.starts_with("ready")));
     dev
 }
@@ -16,7 +16,7 @@ fn dev(place: &Place) -> Process {
 #[test]
 fn dev_outlives_a_node_keeps_its_data_and_takes_its_nodes_with_it() {
     let place = Place::new();
-    let mut first = dev(&place);
+    let mut first = dev(&place, " --nodes 4 --hosts 3");
     place.ok(&format!("check {}", place.at(0)));
     place.ok(&format!("put greeting hello {}", place.at(3)));
     signal(pid(&place, 3).unwrap(), Signal::KILL);
@@ -25,7 +25,8 @@ fn dev_outlives_a_node_keeps_its_data_and_takes_its_nodes_with_it() {
     assert!(first.terminate().success());
     assert!((0..4).all(|slot| place.status(slot).is_none()));
 
-    let second = dev(&place);
+    let second = dev(&place, "");
+    assert_eq!(place.status(3).unwrap().host, "host0");
     assert_eq!(place.ok(&format!("get greeting {}", place.at(3))), "hello");
     drop(second);
     place.until("the orphans have stopped", || (0..4).all(|slot| place.status(slot).is_none()));
