@@ -7,10 +7,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use ringkeep_api::json::{Blob, Order};
 use ringkeep_client::{Client, ConnectOptions, Request};
-use ringkeep_net::{Authority, AuthorityId, Decree, Notice};
+use ringkeep_net::{Authority, Decree, Notice};
 use ringkeep_node::Folder;
 
 use crate::process::say;
+use crate::retire;
 use crate::ring::{load_authority, replicas_parser};
 
 #[derive(Debug, clap::Args)]
@@ -33,18 +34,16 @@ impl Signer {
         Ok(Signer { authority: load_authority(&args.data)?, client: Client::new(&args.connect)? })
     }
 
-    async fn notices(&self) -> anyhow::Result<Vec<Notice>> {
+    pub async fn notices(&self) -> anyhow::Result<Vec<Notice>> {
         Ok(self.client.send(&Request::get("/v1/notices")).await?.json()?)
     }
 
-    /// Whether the key founded the ring, or was added to it.
-    async fn knows(&self, id: AuthorityId) -> anyhow::Result<bool> {
-        let is_added = |notice: &Notice| notice.decree() == Some(Decree::AddAuthority(id));
-        Ok(id == self.authority.ring().founder() || self.notices().await?.iter().any(is_added))
+    pub async fn decree(&self, decree: Decree) -> anyhow::Result<()> {
+        self.announce(&self.authority.sign_decree(decree)).await
     }
 
-    pub async fn decree(&self, decree: Decree) -> anyhow::Result<()> {
-        let notice = serde_json::to_vec(&self.authority.sign_decree(decree, &self.notices().await?))?;
+    pub async fn announce(&self, notice: &Notice) -> anyhow::Result<()> {
+        let notice = serde_json::to_vec(notice)?;
         self.client.send(&Request::post("/v1/announce", &Order { order: Blob(notice.into()) })).await?;
         Ok(())
     }
@@ -102,13 +101,8 @@ pub enum Command {
         #[command(flatten)]
         signer: SignerArgs,
     },
-    /// Tell the ring to stop trusting a key
-    Retire {
-        /// As `ringkeep authority id` prints it
-        id: AuthorityId,
-        #[command(flatten)]
-        signer: SignerArgs,
-    },
+    /// Tell the ring to stop trusting a key, and those of its invitations that no ring node uses
+    Retire(retire::Args),
 }
 
 pub async fn run(command: Command) -> anyhow::Result<()> {
@@ -127,20 +121,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             told.with_context(|| format!("the ring has not confirmed the key in {}", out.display()))?;
             say!("The ring now also trusts key {}, in {}.", added.id(), out.display());
         }
-        Command::Retire { id, signer } => {
-            let signer = Signer::new(&signer)?;
-            ensure!(
-                id != signer.authority.id(),
-                "a key cannot retire itself, or the ring might be left with none; \
-                 make another with `ringkeep authority add`, and pass its folder as --data"
-            );
-            ensure!(
-                signer.knows(id).await?,
-                "{id} is no key of this ring; `ringkeep authority id` prints a key's ID"
-            );
-            signer.decree(Decree::RetireAuthority(id)).await?;
-            say!("The ring no longer trusts key {id}.");
-        }
+        Command::Retire(args) => retire::run(args).await?,
     }
     Ok(())
 }

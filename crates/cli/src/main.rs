@@ -7,6 +7,7 @@ mod fleet;
 mod host;
 mod node;
 mod process;
+mod retire;
 mod revoke;
 mod ring;
 mod set_aside;

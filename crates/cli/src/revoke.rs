@@ -127,7 +127,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn invitation_id(file_or_id: &str, signer: &Signer) -> anyhow::Result<InvitationId> {
+pub fn invitation_id(file_or_id: &str, signer: &Signer) -> anyhow::Result<InvitationId> {
     if !Path::new(file_or_id).exists() {
         return file_or_id.parse().ok().with_context(|| format!("{file_or_id} is neither a file nor an ID"));
     }

@@ -12,8 +12,8 @@ mod wire;
 
 pub use emulation::{DELAY_LINE_ENV, DelayLine, EMULATE_ENV, Emulation, Ports, RegionBy, Wan};
 pub use keys::{
-    Authority, AuthorityId, Candidate, Decree, Identity, Invitation, InvitationId, KeyFileError, Notice,
-    Refusal, RingId, Subject, Terms, Unauthorized,
+    Acquaintance, Authority, AuthorityId, Candidate, Decree, Identity, Invitation, InvitationId,
+    KeyFileError, Notice, Refusal, RingId, Subject, Terms, Unauthorized,
 };
 pub use transport::{Greeting, HelloError, Incoming, Reachability, Traffic, Transport, TransportConfig};
 pub use wire::{PACKET_LEN_MAX, WIRE_VERSION};

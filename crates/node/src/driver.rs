@@ -211,7 +211,7 @@ impl<'a> Driver<'a> {
             Command::Leave(reply) => drop(reply.send(self.core.leave(now).map_err(Into::into))),
             Command::CheckRecovery(span, order, reply) => drop(reply.send(self.check_recovery(span, &order))),
             Command::Notices(reply) => drop(reply.send(self.around.transport.notices())),
-            Command::RevokedNodes(reply) => drop(reply.send(self.around.transport.revoked_nodes())),
+            Command::Acquaintances(reply) => drop(reply.send(self.around.transport.acquaintances())),
             Command::Announce(notice, reply) => drop(reply.send(self.announce(&notice))),
         }
     }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use ringkeep_core::{Answer, CannotLeave, Failure, Id, Peer, Request, Span};
-use ringkeep_net::Notice;
+use ringkeep_core::{Answer, CannotLeave, Failure, Peer, Request, Span};
+use ringkeep_net::{Acquaintance, Notice};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, Sleep, sleep_until, timeout};
@@ -26,7 +26,7 @@ pub enum Command {
     /// Checks the authority's signature on an order to recover a span.
     CheckRecovery(Span, Vec<u8>, oneshot::Sender<Result<(), OrderError>>),
     Notices(oneshot::Sender<Vec<Notice>>),
-    RevokedNodes(oneshot::Sender<Vec<Id>>),
+    Acquaintances(oneshot::Sender<Vec<Acquaintance>>),
     /// A notice that the authority signed, as JSON, to apply and pass on.
     Announce(Vec<u8>, oneshot::Sender<Result<(), OrderError>>),
 }
@@ -79,7 +79,7 @@ impl Command {
             Command::CheckRecovery(.., reply) | Command::Announce(_, reply) => {
                 drop(reply.send(Err(failure.into())));
             }
-            Command::KnownPeers(_) | Command::Leave(_) | Command::Notices(_) | Command::RevokedNodes(_) => {}
+            Command::KnownPeers(_) | Command::Leave(_) | Command::Notices(_) | Command::Acquaintances(_) => {}
         }
     }
 }
@@ -147,9 +147,9 @@ impl Handle {
         self.ask(Command::Notices, LOCAL_DEADLINE).await.ok_or(Failure::Unavailable)
     }
 
-    /// This node and those that it has met, as far as a notice tells them to leave.
-    pub async fn revoked_nodes(&self) -> Result<Vec<Id>, Failure> {
-        self.ask(Command::RevokedNodes, self.deadline).await.ok_or(Failure::Unavailable)
+    /// This node and those that it has met.
+    pub async fn acquaintances(&self) -> Result<Vec<Acquaintance>, Failure> {
+        self.ask(Command::Acquaintances, self.deadline).await.ok_or(Failure::Unavailable)
     }
 
     /// Applies a notice that the authority signed, such as a revocation, and spreads it through the ring.

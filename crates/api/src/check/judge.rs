@@ -6,7 +6,7 @@ use rangemap::RangeInclusiveSet;
 use ringkeep_core::{Id, Intake, Peer, RangePhase, RangeStatus, Span, place};
 
 use super::walk::{Seen, Walk};
-use crate::json::{self, Check, Finding, FindingKind, LostRange, RingId, Survivor};
+use crate::json::{self, Check, Finding, FindingKind, InvitationUse, LostRange, RingId, Survivor};
 
 /// The IDs after the first, up to and including the second.
 type Bounds = (Id, Id);
@@ -36,6 +36,15 @@ struct Judge<'a> {
     lost: RangeInclusiveSet<Id>,
 }
 
+fn count_invitations(walk: &Walk) -> Vec<InvitationUse> {
+    let mut uses: BTreeMap<Option<&String>, u64> = BTreeMap::new();
+    let gateway = Some(&walk.own_id).filter(|id| !walk.named.contains_key(id));
+    for id in walk.named.keys().chain(gateway) {
+        *uses.entry(walk.invitations.get(id)).or_default() += 1;
+    }
+    uses.into_iter().map(|(id, nodes)| InvitationUse { id: id.cloned(), nodes }).collect()
+}
+
 pub(super) fn judge(walk: &Walk) -> Check {
     let ring: Vec<&Peer> = walk.seen.values().map(|seen| &seen.status.me).collect();
     let mut held: BTreeMap<Bounds, Vec<Replica>> = BTreeMap::new();
@@ -52,6 +61,7 @@ pub(super) fn judge(walk: &Walk) -> Check {
         replicas: walk.seen.values().map(|seen| seen.status.replicas).max().unwrap_or(0),
         unreachable: json::Peer::list(silent),
         revoked: json::Peer::list(walk.revoked.iter().filter_map(|id| walk.named.get(id))),
+        invitations: count_invitations(walk),
         ..Check::default()
     };
     let mut judge = Judge { walk, check, lost: RangeInclusiveSet::new() };

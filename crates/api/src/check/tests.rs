@@ -113,7 +113,7 @@ async fn check_while(ring: Ring, live: fn(&mut Status, Duration)) -> Check {
                     let answer = answer(request);
                     tokio::spawn(async move { reply.send(answer.await) });
                 }
-                Command::RevokedNodes(reply) => drop(reply.send(Vec::new())),
+                Command::Acquaintances(reply) => drop(reply.send(Vec::new())),
                 _ => {}
             }
         }

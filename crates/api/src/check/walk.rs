@@ -29,12 +29,14 @@ pub(super) struct Seen {
 
 pub(super) struct Walk {
     node: Handle,
-    own_id: Id,
+    pub own_id: Id,
     /// Every node that anyone spoke of. Statuses share these, which keeps a large ring's picture small.
     pub named: HashMap<Id, Peer>,
     pub seen: BTreeMap<Id, Seen>,
     /// The nodes that this one has met and knows to be revoked, whether or not they are still in the ring.
     pub revoked: BTreeSet<Id>,
+    /// The ID of the invitation that each node joined with, for those that this one has met.
+    pub invitations: HashMap<Id, String>,
     to_ask: VecDeque<Id>,
 }
 
@@ -50,6 +52,7 @@ impl Walk {
             named: HashMap::new(),
             seen: BTreeMap::new(),
             revoked: BTreeSet::new(),
+            invitations: HashMap::new(),
             to_ask: VecDeque::new(),
         };
         let peers = [&own.me].into_iter().chain(&own.successors).chain(&starts).chain(&known);
@@ -58,7 +61,10 @@ impl Walk {
         }
         walk.ask_all().await;
         // Each answer came with its sender's credential.
-        walk.revoked.extend(walk.node.revoked_nodes().await?);
+        for met in walk.node.acquaintances().await? {
+            walk.revoked.extend(met.is_revoked.then_some(met.id));
+            walk.invitations.insert(met.id, met.invitation.to_string());
+        }
         Ok(walk)
     }
 

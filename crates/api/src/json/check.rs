@@ -28,6 +28,16 @@ pub struct Check {
     pub unreachable: Vec<Peer>,
     /// Revoked nodes that are still in the ring, or in some range's roster.
     pub revoked: Vec<Peer>,
+    /// The invitations that the ring's nodes joined with.
+    #[serde(default)]
+    pub invitations: Vec<InvitationUse>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct InvitationUse {
+    /// As `ringkeep invite` printed it. Null for the nodes that this one has not heard from directly.
+    pub id: Option<String>,
+    pub nodes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -25,7 +25,7 @@ mod status;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-pub use check::{Check, Finding, FindingKind, LostRange, Survivor};
+pub use check::{Check, Finding, FindingKind, InvitationUse, LostRange, Survivor};
 pub use records::{
     BATCH_BODY_MAX, BATCH_ITEMS_MAX, BatchGet, BatchPut, BatchReply, LIST_LIMIT_MAX, ListQuery, Listing,
     Outcome, Put, Record,

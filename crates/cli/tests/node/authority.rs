@@ -76,7 +76,20 @@ fn a_replacement_key_governs_the_ring_and_the_retired_one_does_not() {
     let old = place.ok("authority id --data node0");
     place.fails(&format!("authority retire {old} --data node0 {at}"), "cannot retire itself");
     place.fails(&format!("authority retire {} --data second {at}", "ab".repeat(32)), "no key of this ring");
-    place.ok(&format!("authority retire {old} --data second {at}"));
+    place.ok("invite --data node0 --out unused");
+    let gateway =
+        format!("{} --gateway", place.node_line(4, 4).replace("--invite invite", "--invite unused"));
+    let mut outsider = place.spawn(&gateway, "node4");
+    place.until("the gateway has joined", || place.status(4).is_some_and(|status| status.ready));
+    assert!(outsider.terminate().success());
+    let told = place.ok(&format!("authority retire {old} --data second {at}"));
+    assert!(told.contains("  2 in the ring") && told.contains("  1 in the ring"), "{told}");
+    let lapsed = place.spawn(&gateway, "lapsed");
+    place.until("the gateway is refused", || place.read("lapsed.log").contains("this node was revoked"));
+    drop(lapsed);
+    place.ok(&format!("authority retire {old} --keep unused --data second {at}"));
+    let _outsider = place.spawn(&gateway, "node4");
+    place.until("the gateway is back", || place.run(&format!("put k v {}", place.at(4))).status.success());
     place.fails(&format!("raise-replicas 4 --data backup {at}"), "authority");
     place.fails(&place.node_line(3, 3), "revoked");
 

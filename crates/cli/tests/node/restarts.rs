@@ -1,6 +1,8 @@
 use std::fs;
 
-use crate::harness::Place;
+use rustix::process::Signal;
+
+use crate::harness::{Place, signal};
 
 #[test]
 fn killing_every_node_loses_nothing() {

@@ -5,7 +5,7 @@ use std::path::Path;
 use ringkeep_core::Boot;
 use serde::{Deserialize, Serialize};
 
-use super::{AuthorityId, Decree, Invitation, KeyFileError, Notice, RingId, Terms, file};
+use super::{AuthorityId, Decree, Invitation, InvitationId, KeyFileError, Notice, RingId, Terms, file};
 use crate::crypto::{Purpose, Secret, random};
 
 const KIND: &str = "authority key";
@@ -65,9 +65,19 @@ impl Authority {
         [&signature[..], &body].concat()
     }
 
-    /// For [`Transport::publish`](crate::Transport::publish) on any node. `known` is that node's
-    /// notices: when an authority is retired, those that it signed stay in force, and no others.
-    pub fn sign_decree(&self, decree: Decree, known: &[Notice]) -> Notice {
-        Notice::new(self, decree, known)
+    /// For [`Transport::publish`](crate::Transport::publish) on any node. A retirement belongs in
+    /// [`Authority::sign_retirement`].
+    pub fn sign_decree(&self, decree: Decree) -> Notice {
+        Notice::new(self, decree, &[], None)
+    }
+
+    /// Of what `key` signed, only the `known` notices and the members of these invitations stay.
+    pub fn sign_retirement(
+        &self,
+        key: AuthorityId,
+        known: &[Notice],
+        invitations: Vec<InvitationId>,
+    ) -> Notice {
+        Notice::new(self, Decree::RetireAuthority(key), known, Some(invitations))
     }
 }

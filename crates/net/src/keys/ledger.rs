@@ -29,6 +29,8 @@ pub struct Ledger {
     /// The retired ones too, since their members stay.
     authorities: Vec<AuthorityId>,
     retired: FxHashMap<AuthorityId, FxHashSet<NoticeId>>,
+    /// The invitations of each retired key whose members stay. A later retirement may list more.
+    kept_invitations: FxHashMap<AuthorityId, FxHashSet<InvitationId>>,
     replicas: u8,
     digest: u32,
 }
@@ -42,6 +44,7 @@ impl Ledger {
             decrees: FxHashSet::default(),
             authorities: vec![ring.founder()],
             retired: FxHashMap::default(),
+            kept_invitations: FxHashMap::default(),
             replicas: 0,
             digest: 0,
         }
@@ -92,6 +95,9 @@ impl Ledger {
             Some(Decree::RetireAuthority(key)) => {
                 let kept: FxHashSet<NoticeId> = notice.kept().collect();
                 self.retired.entry(key).and_modify(|old| old.retain(|id| kept.contains(id))).or_insert(kept);
+                if let Some(invitations) = notice.kept_invitations() {
+                    self.kept_invitations.entry(key).or_default().extend(invitations);
+                }
             }
             _ => {}
         }
@@ -125,6 +131,11 @@ impl Ledger {
 
     pub fn current_authorities(&self) -> impl Iterator<Item = &AuthorityId> {
         self.authorities.iter().filter(|key| !self.retired.contains_key(key))
+    }
+
+    /// Whether the retirement of its signer left the invitation out. A thief of that key may have made it.
+    pub fn has_lapsed(&self, signer: AuthorityId, invitation: InvitationId) -> bool {
+        self.kept_invitations.get(&signer).is_some_and(|kept| !kept.contains(&invitation))
     }
 
     pub fn holds(&self, decree: Decree) -> bool {

@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use minicbor::{Decode, Encode};
-use ringkeep_core::{Boot, NodeKey};
+use ringkeep_core::{Boot, Id, NodeKey};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::invitation::Grant;
@@ -43,6 +43,15 @@ pub enum Refusal {
         #[n(1)]
         theirs: u8,
     },
+}
+
+/// A node whose credential has been seen.
+#[derive(Clone, Copy, Debug)]
+pub struct Acquaintance {
+    pub id: Id,
+    pub invitation: InvitationId,
+    /// Whether a notice tells it to leave.
+    pub is_revoked: bool,
 }
 
 pub struct Membership {
@@ -96,8 +105,13 @@ impl Membership {
         self.key.pair_secret(peer, &self.identity.ring().0)
     }
 
-    /// The authority at the root of the credential, if its signatures hold.
+    /// The authority at the root of the credential, if its signatures hold and still count.
     pub fn verify(&mut self, credential: &Credential) -> Option<AuthorityId> {
+        self.signer_of(credential)
+            .filter(|&signer| !self.identity.ledger.has_lapsed(signer, credential.invitation()))
+    }
+
+    fn signer_of(&mut self, credential: &Credential) -> Option<AuthorityId> {
         let (ledger, grant) = (&self.identity.ledger, credential.grant);
         let cached = self.grants.get(&grant).filter(|signer| ledger.authorities().contains(signer));
         let signer = *cached
@@ -128,11 +142,12 @@ impl Membership {
         is_member: bool,
         now: SystemTime,
     ) -> Result<(), Refusal> {
-        let signer = self.verify(credential).ok_or(Refusal::NotInvited)?;
+        let signer = self.signer_of(credential).ok_or(Refusal::NotInvited)?;
         let (ledger, node, invitation) =
             (&self.identity.ledger, credential.node().id(), credential.invitation());
         if is_member {
-            return if ledger.is_shut_out(node, invitation) { Err(Refusal::NodeRevoked) } else { Ok(()) };
+            let is_out = ledger.is_shut_out(node, invitation) || ledger.has_lapsed(signer, invitation);
+            return if is_out { Err(Refusal::NodeRevoked) } else { Ok(()) };
         }
         if ledger.holds(Decree::RevokeInvitation(invitation))
             || ledger.holds(Decree::RetireAuthority(signer))

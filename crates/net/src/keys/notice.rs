@@ -34,7 +34,8 @@ pub enum Decree {
     RaiseReplicas(#[n(0)] u8),
     #[n(4)]
     AddAuthority(#[n(0)] AuthorityId),
-    /// The key signs nothing more, and its invitations admit nobody new. Its members stay.
+    /// The key signs nothing more, and its invitations admit nobody new. Only the members of those that
+    /// the notice lists stay.
     #[n(5)]
     RetireAuthority(#[n(0)] AuthorityId),
 }
@@ -64,6 +65,9 @@ struct Body {
     /// The notices of a retired authority that stay in force.
     #[n(1)]
     kept: Vec<ByteArray<16>>,
+    /// The invitations whose members stay. `None`, from an earlier version, means all.
+    #[n(2)]
+    kept_invitations: Option<Vec<InvitationId>>,
 }
 
 /// A signed decree, which spreads from node to node. One from a later version is passed on unread.
@@ -80,9 +84,18 @@ pub struct Notice {
 }
 
 impl Notice {
-    pub(super) fn new(authority: &Authority, decree: Decree, known: &[Notice]) -> Notice {
+    pub(super) fn new(
+        authority: &Authority,
+        decree: Decree,
+        known: &[Notice],
+        kept_invitations: Option<Vec<InvitationId>>,
+    ) -> Notice {
         let kept = known.iter().filter(|notice| decree == Decree::RetireAuthority(notice.signer));
-        let body = codec::encode(&Body { decree, kept: kept.map(|notice| notice.id().into()).collect() });
+        let body = codec::encode(&Body {
+            decree,
+            kept: kept.map(|notice| notice.id().into()).collect(),
+            kept_invitations,
+        });
         let signature = authority.secret.sign(Purpose::Notice, &[&authority.ring().0, &body]);
         Notice { signer: authority.id(), body, signature }
     }
@@ -102,6 +115,10 @@ impl Notice {
 
     pub(super) fn kept(&self) -> impl Iterator<Item = NoticeId> {
         self.body().into_iter().flat_map(|body| body.kept).map(|id| *id)
+    }
+
+    pub(super) fn kept_invitations(&self) -> Option<Vec<InvitationId>> {
+        self.body()?.kept_invitations
     }
 
     pub(super) fn id(&self) -> NoticeId {

@@ -19,10 +19,10 @@ use holding::{FRAGMENT_HEADER_LEN, FRAGMENTS_MAX, Fragments, Parked};
 pub use open::Output;
 pub use recent::{Recent, TICKS_A_SECOND, Tick};
 use replay::ReplayWindow;
-use ringkeep_core::{Boot, Contact, Id, NodeKey};
+use ringkeep_core::{Boot, Contact, NodeKey};
 
 use crate::crypto::{Cipher, MAC_LEN, Mac, MacKey, Purpose, Secret, prefix, random};
-use crate::keys::{InvitationId, Membership};
+use crate::keys::{Acquaintance, InvitationId, Membership};
 use crate::wire::{AddrBytes, Introduction, Salt, addr_bytes, addr_from, frame};
 
 /// Fits a 1,500-byte link under IPv6, with room for PPPoE or a tunnel.
@@ -274,11 +274,15 @@ impl Sessions {
         heard.into_iter().map(|it| (Contact { key: it.from, addr: addr_from(it.addr) }, it.listen_port))
     }
 
-    pub fn revoked_nodes(&self) -> Vec<Id> {
+    pub fn acquaintances(&self) -> Vec<Acquaintance> {
         let met = self.pairs.used_since(0).filter_map(|pair| Some((pair.key, pair.invitation?)));
         let nodes = met.chain([(self.me.key, self.membership.credential().invitation())]);
-        let revoked = nodes.filter(|(key, invitation)| self.membership.is_revoked(key, *invitation));
-        revoked.map(|(key, _)| key.id()).collect()
+        let describe = |(key, invitation): (NodeKey, _)| Acquaintance {
+            id: key.id(),
+            invitation,
+            is_revoked: self.membership.is_revoked(&key, invitation),
+        };
+        nodes.map(describe).collect()
     }
 
     /// Has every peer show its credential again.

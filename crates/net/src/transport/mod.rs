@@ -28,7 +28,7 @@ use inbox::Inbox;
 use links::Links;
 use parking_lot::Mutex;
 pub use reach::Reachability;
-use ringkeep_core::{Boot, Contact, Id, Packet, Sender, Transmit};
+use ringkeep_core::{Boot, Contact, Packet, Sender, Transmit};
 use sockets::Sockets;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -39,7 +39,7 @@ pub use traffic::Traffic;
 
 use crate::crypto::random;
 use crate::emulation::{DELAY_LINE_ENV, EMULATE_ENV, Emulator};
-use crate::keys::{Identity, Membership, Notice, Unauthorized};
+use crate::keys::{Acquaintance, Identity, Membership, Notice, Unauthorized};
 use crate::session::{Recent, Sessions, TICKS_A_SECOND, Tick};
 
 pub struct TransportConfig {
@@ -260,9 +260,9 @@ impl Transport {
         self.shared.learn(&mut self.shared.state.lock(), vec![notice])
     }
 
-    /// This node and those that it has met, as far as a notice tells them to leave.
-    pub fn revoked_nodes(&self) -> Vec<Id> {
-        self.shared.state.lock().sessions.revoked_nodes()
+    /// This node and those that it has met.
+    pub fn acquaintances(&self) -> Vec<Acquaintance> {
+        self.shared.state.lock().sessions.acquaintances()
     }
 
     pub fn notices(&self) -> Vec<Notice> {

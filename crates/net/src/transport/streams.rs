@@ -167,7 +167,7 @@ impl Shared {
 
     async fn read_stream(self: &Arc<Self>, mut inlet: Inlet, activity: Activity) -> io::Result<()> {
         let room = self.state.lock().inbox.room.clone();
-        let credential = inlet.peer.credential;
+        let (credential, mut verified_under) = (inlet.peer.credential, None);
         loop {
             let mut sealed = within(FRAME_TIMEOUT, read_frame(&mut inlet.half, SEALED_LEN_MAX)).await?;
             let len = sealed.len();
@@ -175,7 +175,12 @@ impl Shared {
             let (kind, payload) = inlet.cipher.open(&mut sealed)?;
             let held = room.clone().acquire_many_owned(len as u32).await.ok();
             let (from, state) = (self.sender_of(&inlet), &mut *self.state.lock());
-            if state.sessions.membership.is_shut_out(&credential.node(), Some(credential.invitation())) {
+            let membership = &mut state.sessions.membership;
+            // A retirement can undo a credential that held when the stream opened.
+            let has_news = verified_under.replace(membership.digest()) != Some(membership.digest());
+            if membership.is_shut_out(&credential.node(), Some(credential.invitation()))
+                || has_news && membership.verify(&credential).is_none()
+            {
                 return Err(invalid("the peer is shut out"));
             }
             state.meter.counts.bytes_received += 4 + len as u64;

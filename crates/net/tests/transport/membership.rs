@@ -2,8 +2,8 @@ use std::time::{Duration, SystemTime};
 
 use ringkeep_core::Boot;
 use ringkeep_net::{
-    Authority, Decree, Emulation, HelloError, Identity, Incoming, Invitation, Refusal, Subject, Terms,
-    Unauthorized, WIRE_VERSION,
+    Authority, Decree, Emulation, HelloError, Identity, Incoming, Invitation, InvitationId, Refusal, Subject,
+    Terms, Unauthorized, WIRE_VERSION,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -24,7 +24,11 @@ async fn admission(ring: &Ring, invitation: &Invitation) -> Option<Refusal> {
 }
 
 fn decree(authority: &Authority, at: &Node, decree: Decree) -> Result<(), Unauthorized> {
-    at.publish(authority.sign_decree(decree, &at.notices()))
+    at.publish(authority.sign_decree(decree))
+}
+
+fn retire(key: &Authority, by: &Authority, at: &Node, kept: &[InvitationId]) -> Result<(), Unauthorized> {
+    at.publish(by.sign_retirement(key.id(), &at.notices(), kept.to_vec()))
 }
 
 #[tokio::test]
@@ -141,11 +145,11 @@ async fn a_revoked_node_is_told_and_heard_until_it_is_shut_out() {
 async fn an_authority_key_is_replaced_and_its_members_stay() {
     let ring = Ring::found();
     let (old, new, member) = (&ring.authority, ring.authority.another(), ring.join().await);
-    let retire = Decree::RetireAuthority(old.id());
-    assert_eq!(decree(old, &ring.founder, retire), Err(Unauthorized::LastAuthority));
+    let kept = [ring.invitation.id(), Identity::load(&ring.founder.path).unwrap().invitation()];
+    assert_eq!(retire(old, old, &ring.founder, &kept), Err(Unauthorized::LastAuthority));
     assert_eq!(decree(&new, &ring.founder, Decree::AddAuthority(new.id())), Err(Unauthorized::Unsigned));
     decree(old, &ring.founder, Decree::AddAuthority(new.id())).unwrap();
-    decree(&new, &ring.founder, retire).unwrap();
+    retire(old, &new, &ring.founder, &kept).unwrap();
 
     assert_eq!(decree(old, &ring.founder, Decree::RaiseReplicas(9)), Err(Unauthorized::Retired));
     assert!(ring.founder.verify_order(&old.sign_order(ring.founder.boot(), b"x")).is_err());
@@ -164,11 +168,37 @@ async fn a_retirement_undoes_what_a_thief_signed_elsewhere() {
     decree(old, &misled, Decree::AddAuthority(thief.id())).unwrap();
     decree(&thief, &misled, Decree::RevokeInvitation(ring.invitation.id())).unwrap();
     decree(old, &ring.founder, Decree::AddAuthority(new.id())).unwrap();
-    decree(&new, &ring.founder, Decree::RetireAuthority(old.id())).unwrap();
+    let kept = [ring.invitation.id(), Identity::load(&ring.founder.path).unwrap().invitation()];
+    retire(old, &new, &ring.founder, &kept).unwrap();
     let rightful = ring.founder.notices();
     assert_eq!(refusal(&ring.founder, &misled).await, None);
     assert_eq!(refusal(&misled, &ring.founder).await, None);
     assert_eq!((misled.notices(), ring.founder.notices()), (rightful.clone(), rightful));
+}
+
+#[tokio::test]
+async fn a_retired_keys_unlisted_invitations_lapse_even_for_one_who_has_the_rings_secret() {
+    let ring = Ring::found();
+    let (old, new, unlisted) = (&ring.authority, ring.authority.another(), ring.authority.invite(FOR_EVER));
+    let insider = ring.newcomer(&unlisted, |_| {});
+    assert_eq!(refusal(&insider, &ring.founder).await, None);
+    insider.deliver(&ring.founder, &packet(100_000)).await;
+    decree(old, &ring.founder, Decree::AddAuthority(new.id())).unwrap();
+    retire(old, &new, &ring.founder, &[Identity::load(&ring.founder.path).unwrap().invitation()]).unwrap();
+
+    assert_eq!(refusal(&insider, &ring.founder).await, Some(Refusal::NodeRevoked));
+    // The second goes on the stream that is already open.
+    for len in [10, 100_000] {
+        let rejected = ring.founder.traffic().rejected;
+        insider.tell(ring.founder.contact(), &packet(len));
+        let got = run_until(&[&ring.founder, &insider], || ring.founder.traffic().rejected > rejected).await;
+        assert_eq!(got[0], []);
+    }
+
+    retire(old, &new, &ring.founder, &[unlisted.id()]).unwrap();
+    let insider = insider.restart().await;
+    assert_eq!(refusal(&insider, &ring.founder).await, None);
+    insider.deliver(&ring.founder, &packet(10)).await;
 }
 
 #[tokio::test]

@@ -1,0 +1,71 @@
+//! `ringkeep authority retire`.
+//!
+//! A thief can sign invitations with the key for ever, so the retirement names those that still count.
+
+use anyhow::ensure;
+use ringkeep_client::walk;
+use ringkeep_net::{AuthorityId, Decree, Notice};
+
+use crate::authority::{Signer, SignerArgs};
+use crate::process::say;
+use crate::revoke::invitation_id;
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// As `ringkeep authority id` prints it
+    id: AuthorityId,
+    /// Also keep the nodes of this invitation, a file or an ID: gateways, or nodes that are switched off.
+    /// Retiring the key again adds to the list
+    #[arg(long, value_name = "INVITATION")]
+    keep: Vec<String>,
+    /// Go on although some of the ring's nodes can't be asked. They may be shut out
+    #[arg(long)]
+    now: bool,
+    #[command(flatten)]
+    signer: SignerArgs,
+}
+
+pub async fn run(Args { id, keep, now, signer }: Args) -> anyhow::Result<()> {
+    let signer = Signer::new(&signer)?;
+    ensure!(
+        id != signer.authority.id(),
+        "a key cannot retire itself, or the ring might be left with none; \
+         make another with `ringkeep authority add`, and pass its folder as --data"
+    );
+    let notices = signer.notices().await?;
+    let added = notices.iter().filter_map(|notice| match notice.decree() {
+        Some(Decree::AddAuthority(key)) => Some(key),
+        _ => None,
+    });
+    let keys: Vec<_> = added.chain([signer.authority.ring().founder()]).collect();
+    ensure!(keys.contains(&id), "{id} is no key of this ring; `ringkeep authority id` prints a key's ID");
+
+    let check = walk(&signer.client).await?;
+    ensure!(!check.invitations.is_empty(), "the node at --node is too old to list invitations; upgrade it");
+    ensure!(
+        now || check.no_quorum.is_empty() && check.invitations.iter().all(|used| used.id.is_some()),
+        "some of the ring's nodes don't answer the node at --node, and might be shut out; \
+         see `ringkeep check`, then run this again, or with --now"
+    );
+    let in_use: Vec<_> =
+        check.invitations.iter().filter_map(|used| Some((used.id.as_ref()?, used.nodes))).collect();
+    let mut kept = in_use.iter().map(|(id, _)| id.parse()).collect::<Result<Vec<_>, _>>()?;
+    for file_or_id in &keep {
+        kept.push(invitation_id(file_or_id, &signer)?);
+    }
+    signer.announce(&signer.authority.sign_retirement(id, &notices, kept)).await?;
+
+    say!("The ring no longer trusts key {id}. The nodes of these invitations stay:");
+    for (invitation, nodes) in in_use {
+        say!("  {invitation}  {nodes} in the ring");
+    }
+    say!("These keys still govern it:");
+    let is_retired =
+        |key| notices.iter().map(Notice::decree).any(|it| it == Some(Decree::RetireAuthority(key)));
+    for key in keys.into_iter().filter(|&key| key != id && !is_retired(key)) {
+        say!("  {key}");
+    }
+    say!("If the key was stolen, retire any key that you don't know, and for any such invitation run");
+    say!("  ringkeep revoke invitation ID --shut-out-nodes");
+    Ok(())
+}
