@@ -74,9 +74,20 @@ write, and none passed all 46. Requests and moves are those of the scenarios tha
 | `cut-neighbours` | 7 writes through one neighbour, for the other's range, ran to their deadline. | By reading: a rest between reply detours, added to stop relays feeding each other under load, also applied while the direct path was cut. | It rests only while the direct path carries traffic (`556b8cd`). Eight runs then passed, which is weak evidence for a fault seen once in four. |
 | `marathon-crowded` | At `556b8cd`, with five nodes leaving at once on four hosts, one was refused for want of three. | It counted only its successors and fellow members. | It counts every peer that it knows (`45004f9`). |
 
+## The good client in a crowd
+
+`slow-clients` gave a well-behaved client 503 at `45004f9`, and again in 1 of 6 runs on two cores shared with 12 busy loops.
+The back-off was the suspect, but the flaw was refusing at all. Each slow client takes its megabyte with its *first* request, so no
+back-off applies, and it can be closed only after holding it for 0.5 s. Several hundred take seconds to work through, and a good
+client that asks meanwhile looks just like them. The scenario passed only when the node had finished within the first second.
+
+Large requests now wait in a line, which has the last part of the pool to itself, and the back-off is gone. A reply can't be kept while
+it waits, since that is the memory in question, so it is dropped and read again. An upload waits for all that it will need, or
+half-read uploads could fill the pool and wait for each other. A pipeline's gets are still refused: reading one again
+could show a later write of the same pipeline.
+
 ## Still failing
 
-- In `slow-clients` at `45004f9`, on a busy machine, a well-behaved client got 503. It is not diagnosed.
 - In one run of `handoff-kill-receiver`, 2 of 302,446 requests got 504 eight seconds after the last fault. Both
   entered through the node that was receiving the range. One run of `cut-half`, on two busy cores, had 2 such
   writes in 9,213 requests, 8.6 s after the cut. All four ended after 2 to 2.4 s. The cause is unknown, and neither

@@ -48,6 +48,24 @@ A node with nowhere to shed grew past `--max-disk` until the disk was full. Two 
 In one run, 600 MB was imported flat out into three nodes capped at 300 MB. Puts were refused after 172 MiB of records. Sampled each
 second, the largest folder peaked at 342 MB and came to rest at 277 MB. The overshoot is two seconds of writes, and compaction.
 
+That was first written off as brief. With faster imports it was not. Each row is one run of the same import, sampled every 20 ms or so.
+
+| policy | values | peak | at rest | records taken |
+| --- | --- | --- | --- | --- |
+| Measured every 2 s | 100 KB | 499 MB | 373 MB | 260 MB |
+| Also measured by bytes written, with room kept for a compaction | 100 KB | 252 MB | 219 MB | 146 MB |
+| The same | 1 KB | 212 MB | 174 MB | 107 MB |
+
+The room costs a small cap much of its capacity, and the default cap about 1%.
+
+## Caveats that stood in for faults
+
+| caveat | cure | not chosen |
+| --- | --- | --- |
+| `/readyz` was 200 on a node that reached no quorum. | It reads random keys, and any answer is enough. | Judging by the node's own ranges: a gateway has none, and one lost range would fail every survivor that holds it. |
+| A thief with an authority key and the ring's secret could sign invitations after the key was retired. | The retirement lists the invitations that count. A stream that is already open is checked again too. | Listing nodes: 320 KB in every key file at 20,000 nodes, and every node that was switched off would be expelled. |
+| `ringkeep dev` forgot `--hosts`, so a restart moved ranges. | It keeps the flag in `dev.json`. | |
+
 ## Faults found by reading
 
 - `store.damaged` counts against the cap, and was deleted only once the node held ranges, which a node near its cap is not given.
@@ -66,7 +84,5 @@ second, the largest folder peaked at 342 MB and came to rest at 277 MB. The over
 ## Left open
 
 - The simulator never draws a node at its cap. One process test covers it.
-- A thief who has an authority key and has once joined can make nodes after the key is retired, since the ring's secret never
-  changes and the key's members stay. The retirement would have to list its invitations. `docs/security.md` states it.
 - Deleting records seldom reopens a node at its cap: a compaction needs room to rewrite what remains.
 - The duplicate finder's first 40 matches were lists of constants, fields and imports, and one trait's signature. Nothing was merged.

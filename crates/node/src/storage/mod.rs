@@ -23,6 +23,7 @@ use tokio::sync::mpsc;
 pub use engine::{Engine, Writer};
 pub use salvage::{damaged_path, remove_if_present, set_aside};
 use scrub::Scrub;
+use space::Meter;
 pub use space::{DISK_CAP_MIN, IntakePolicy, Space};
 use upkeep::{Gauges, Upkeep};
 
@@ -108,10 +109,12 @@ impl Disk {
         let removals = AtomicU64::new(engine.rows.tree.tombstone_count());
         let gauges = Arc::new(Gauges { removals, record_bytes: AtomicU64::new(u64::MAX) });
         let writer_gauges = Arc::clone(&gauges);
+        let meter = Meter::new(engine.clone(), cap);
         let (upkeep, report_upkeep) = (Upkeep::new(engine, Arc::clone(&gauges), cap), report.clone());
         let spawn = |name: &str| thread::Builder::new().name(name.into());
         let threads = [
-            spawn("sync").spawn(move || write_batches(writer, &queued, &writer_gauges.removals, &report))?,
+            spawn("sync")
+                .spawn(move || write_batches(writer, meter, &queued, &writer_gauges.removals, &report))?,
             spawn("upkeep").spawn(move || keep_up(upkeep, &stopped, &report_upkeep))?,
         ];
         Ok(Disk { events, batches, stop, threads, gauges })
@@ -138,6 +141,7 @@ impl Disk {
 
 fn write_batches(
     mut writer: Writer,
+    mut meter: Meter,
     batches: &std_mpsc::Receiver<Batch>,
     removals: &AtomicU64,
     report: &mpsc::Sender<DiskEvent>,
@@ -149,6 +153,9 @@ fn write_batches(
             return;
         }
         let _ = report.blocking_send(DiskEvent::Synced(started.elapsed()));
+        if let Some(space) = meter.note(&batch) {
+            let _ = report.blocking_send(DiskEvent::Measured(space));
+        }
         removals.fetch_add(batch.values().filter(|value| value.is_none()).count() as u64, Ordering::Relaxed);
         trim::now_and_then();
     }

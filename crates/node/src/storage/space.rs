@@ -7,12 +7,18 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use ringkeep_core::Intake;
+use ringkeep_core::{Batch, Intake};
+
+use super::Engine;
 
 /// The journal alone can take half of this.
 pub const DISK_CAP_MIN: u64 = 256 << 20;
 /// The most that is left free for other programs and for compaction. A small disk keeps a twentieth.
 const RESERVE_MAX: u64 = 512 << 20;
+/// About the most that one compaction rewrites: a table of 16 MiB and those under it, or the whole first level.
+const REWRITE_MAX: u64 = 256 << 20;
+/// The folder is measured whenever this share of the cap has been written, so speed can't carry it past.
+const MEASUREMENTS_A_CAP: u64 = 256;
 const HOLD_MIN: Duration = Duration::from_secs(10);
 const HOLD_MAX: Duration = Duration::from_secs(24 * 3600);
 
@@ -20,6 +26,8 @@ const HOLD_MAX: Duration = Duration::from_secs(24 * 3600);
 pub struct Space {
     /// Blocks in use by the data folder. The journal is a sparse file, so lengths would mislead.
     pub used: u64,
+    /// What it may grow by with no further write, since a compaction frees old tables only after writing new ones.
+    pub reserved: u64,
     pub free: u64,
     pub total: u64,
 }
@@ -28,7 +36,38 @@ impl Space {
     pub fn measure(folder: &Path) -> io::Result<Space> {
         let disk = rustix::fs::statvfs(folder)?;
         let (free, total) = (disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize);
-        Ok(Space { used: blocks_used(folder), free, total })
+        Ok(Space { used: blocks_used(folder), reserved: 0, free, total })
+    }
+
+    /// The data folder of an open store.
+    pub(super) fn of_store(engine: &Engine) -> io::Result<Space> {
+        let live = engine.rows.disk_space();
+        let in_hand = blocks_used(engine.rows.path()).saturating_sub(live);
+        let reserved = live.min(REWRITE_MAX).saturating_sub(in_hand);
+        Ok(Space { reserved, ..Space::measure(&engine.path.join(".."))? })
+    }
+}
+
+/// Measures by bytes written. The upkeep measures by time, and not at all while it compacts.
+pub(super) struct Meter {
+    engine: Engine,
+    interval: u64,
+    written: u64,
+}
+
+impl Meter {
+    pub fn new(engine: Engine, cap: u64) -> Meter {
+        Meter { engine, interval: cap / MEASUREMENTS_A_CAP, written: 0 }
+    }
+
+    pub fn note(&mut self, batch: &Batch) -> Option<Space> {
+        self.written += batch.values().flatten().map(|value| value.len() as u64).sum::<u64>();
+        if self.written < self.interval {
+            return None;
+        }
+        self.written = 0;
+        // The upkeep reports a disk that can't be measured.
+        Space::of_store(&self.engine).ok()
     }
 }
 
@@ -62,7 +101,7 @@ impl IntakePolicy {
     pub fn decide(&mut self, now: Instant, space: Space) -> Intake {
         let reserve = (space.total / 20).min(RESERVE_MAX);
         let is_past = |percent: u64, reserves: u64| {
-            space.used > self.cap / 100 * percent || space.free < reserve * reserves
+            space.used + space.reserved > self.cap / 100 * percent || space.free < reserve * reserves
         };
         let is_held = self.closed_until.is_some_and(|until| now < until);
         let intake = match self.intake {
@@ -93,11 +132,11 @@ impl IntakePolicy {
             Intake::Closed => "is handing its ranges to others",
             Intake::Spent => "refuses puts to the ranges that no other node has room for",
         };
-        let [used, cap, free] =
-            [space.used, self.cap, space.free].map(|bytes| ByteSize(bytes).display().si());
+        let [used, reserved, cap, free] =
+            [space.used, space.reserved, self.cap, space.free].map(|bytes| ByteSize(bytes).display().si());
         Some(format!(
-            "disk space is low ({used} used of the {cap} allowed, {free} free), so this node {effect}; \
-             free some space or raise --max-disk"
+            "disk space is low ({used} used and {reserved} kept for compaction, of the {cap} allowed; {free} free), \
+             so this node {effect}; free some space or raise --max-disk"
         ))
     }
 }
@@ -109,7 +148,7 @@ mod tests {
     const GB: u64 = 1_000_000_000;
 
     fn using(percent: u64) -> Space {
-        Space { used: GB / 100 * percent, free: 100 * GB, total: 200 * GB }
+        Space { used: GB / 100 * percent, reserved: 0, free: 100 * GB, total: 200 * GB }
     }
 
     #[test]
@@ -124,6 +163,12 @@ mod tests {
         let (mut policy, now) = (IntakePolicy::new(GB), Instant::now());
         let decisions = [94, 96, 91, 89].map(|percent| policy.decide(now, using(percent)));
         assert_eq!(decisions, [Intake::Closed, Intake::Spent, Intake::Spent, Intake::Closed]);
+    }
+
+    #[test]
+    fn room_for_a_compaction_counts_against_the_cap() {
+        let space = Space { reserved: GB / 4, ..using(71) };
+        assert_eq!(IntakePolicy::new(GB).decide(Instant::now(), space), Intake::Spent);
     }
 
     #[test]

@@ -73,7 +73,7 @@ impl Upkeep {
             return Err(Fault::Damaged("the store's files were removed".into()));
         }
         self.engine.check_health()?;
-        let space = Space::measure(&self.engine.path.join(".."))?;
+        let space = Space::of_store(&self.engine)?;
         self.scrub()?;
         self.tidy(space)?;
         if self.chores.is_empty() {
