@@ -8,6 +8,7 @@ mod context;
 mod departure;
 mod disk;
 mod entry;
+mod estates;
 mod event;
 mod founding;
 mod heat;

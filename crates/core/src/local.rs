@@ -5,6 +5,7 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::departure::Offers;
 use crate::disk::{Barrier, Disk, Meta};
+use crate::estates::Estates;
 use crate::event::{Event, Notice};
 use crate::heat::Heat;
 use crate::id::{Id, Span};
@@ -25,6 +26,7 @@ pub(crate) struct Local {
     pub overlay: Overlay,
     pub announced: Routes,
     pub mentioned: Routes,
+    pub estates: Estates,
     pub heat: Heat,
     pub offers: Offers,
     pub resends: Resends,
@@ -52,6 +54,7 @@ impl Local {
             overlay,
             announced: Routes::default(),
             mentioned: Routes::default(),
+            estates: Estates::default(),
             heat: Heat::default(),
             resends: Resends::default(),
             lineage,

@@ -69,7 +69,8 @@ fn read(local: &mut Local, from: &Contact, read: Read) {
     } else {
         read.len_max as usize
     };
-    let mut report = Report { tag: read.tag, state: None, record: None, route: None, is_hot };
+    let estate = read.owner_silent.then(|| local.estates.latest(read.id)).flatten();
+    let mut report = Report { tag: read.tag, state: None, record: None, route: None, is_hot, estate };
     let mut is_assumed_right = false;
     if let Some((_, holding)) = local.disk.slots.holding(read.id)
         && holding.verdict.seal.is_none()
@@ -140,11 +141,13 @@ fn prepare(local: &mut Local, from: &Contact, order: Order, roster: &Roster) {
         .map(|(part, holding)| (part.range(), holding.verdict.clone()))
         .collect();
     let verdicts = verdicts.into_iter().map(|(part, verdict)| ((&part).into(), verdict)).collect();
-    local.send_synced(local.disk.slots_barrier(), from, order.answer(Reply::Promised { vote, verdicts }));
+    let testimony = local.estates.testify(&local.disk.slots, &local.cx.me, order.span);
+    let reply = Reply::Promised { vote, verdicts, testimony };
+    local.send_synced(local.disk.slots_barrier(), from, order.answer(reply));
 }
 
 pub(crate) fn accept(local: &mut Local, from: &Contact, accept: Accept) {
-    let Accept { order, id, record, receipts } = accept;
+    let Accept { order, id, record, receipts, .. } = accept;
     let Some((vote, size)) = store_cell(local, from, order, id, record) else { return };
     let barrier = local.disk.key_barrier(id);
     for asked in receipts {
@@ -180,7 +183,7 @@ pub(crate) fn store_cell(
 }
 
 pub(crate) fn sweep(local: &mut Local, from: &Contact, sweep: Sweep) {
-    let Sweep { order, contents, seal } = sweep;
+    let Sweep { order, contents, seal, .. } = sweep;
     if seal.as_ref().is_some_and(|roster| !roster.is_well_formed()) {
         return;
     }

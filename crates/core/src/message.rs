@@ -3,6 +3,7 @@
 use minicbor::{Decode, Encode};
 
 use crate::disk::Summary;
+use crate::estates::{Estate, Mark, Postmark, Testimony};
 use crate::id::{Id, Span};
 use crate::peer::{Boot, Contact, Peer};
 use crate::request::{Page, Record, Version, Write, Written};
@@ -31,7 +32,7 @@ pub enum ToMember {
 #[rustfmt::skip]
 pub enum ToSteward {
     /// The owner is at work. `knows` is the boot and incarnation that it has for the receiver.
-    #[n(0)] Beat { #[n(0)] order: Order, #[n(1)] settled: bool, #[n(2)] knows: (Boot, u64) },
+    #[n(0)] Beat { #[n(0)] order: Order, #[n(1)] settled: bool, #[n(2)] knows: (Boot, u64), #[n(3)] mark: Option<Mark> },
     /// Asks whether anyone owns a span. An owner answers with a beat. Only a `canvass` spreads the doubt.
     #[n(1)] Probe { #[n(0)] order: Order, #[n(1)] roster: Roster, #[n(2)] canvass: bool },
     #[n(2)] Opinion { #[n(0)] tag: u64, #[n(1)] vote: Vote, #[n(2)] vacant: bool },
@@ -133,6 +134,8 @@ pub struct Report {
     #[n(3)] pub route: Option<Route>,
     /// Asks the reader to go through a hub from now on.
     #[n(4)] pub is_hot: bool,
+    /// For an asker whose owner is silent, from the node that has taken over.
+    #[n(5)] pub estate: Option<Estate>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
@@ -163,6 +166,7 @@ pub struct Submit {
     /// The one run of the owner that may apply this, and an incarnation that it has had.
     #[n(2)] pub owner: (Boot, u64),
     #[n(3)] pub command: Command,
+    #[n(4)] pub postmark: Option<Postmark>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -211,6 +215,7 @@ pub struct Accept {
     #[n(2)] pub record: Option<Record>,
     /// One for each write that led to this state and whose entry node counts for itself.
     #[n(3)] pub receipts: Vec<ReceiptOrder>,
+    #[n(4)] pub mark: Option<Mark>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -229,6 +234,7 @@ pub struct Sweep {
     #[n(1)] pub contents: Contents,
     /// The next roster, after which nothing more is written under this one.
     #[n(2)] pub seal: Option<Roster>,
+    #[n(3)] pub mark: Option<Mark>,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -244,7 +250,11 @@ pub enum Contents {
 pub enum Reply {
     /// To a beat. `peer` is there if the owner's record of the member is out of date.
     #[n(0)] Alive { #[n(0)] vote: Vote, #[n(1)] peer: Option<Peer> },
-    #[n(1)] Promised { #[n(0)] vote: Vote, #[n(1)] verdicts: Vec<(Span, Verdict)> },
+    #[n(1)] Promised {
+        #[n(0)] vote: Vote,
+        #[n(1)] verdicts: Vec<(Span, Verdict)>,
+        #[n(2)] testimony: Option<Testimony>,
+    },
     /// A witness has no vote.
     #[n(2)] Fetched {
         #[n(0)] vote: Option<Vote>,

@@ -8,6 +8,7 @@ use crate::context::Context;
 use crate::departure::{CannotLeave, Departure};
 use crate::disk::{Disk, Meta};
 use crate::entry::Entry;
+use crate::estates::Mark;
 use crate::event::{Event, Notice, Stop};
 use crate::id::Span;
 use crate::local::Local;
@@ -89,6 +90,11 @@ impl Node {
         self.local.cx.now = self.local.cx.now.max(now);
     }
 
+    /// Gives the time since 1970. If it is wrong, more writes to a dying owner end as unknown; no answer is wrong.
+    pub fn set_wall_clock(&mut self, now: Time, since_1970: Duration) {
+        self.local.estates.set_wall_clock(now, Mark(since_1970.as_micros() as u64));
+    }
+
     /// Offers a node to join through. It may be offered again at any time, which also mends a split ring.
     pub fn handle_seed(&mut self, now: Time, seed: Contact) {
         self.set_time(now);
@@ -149,6 +155,7 @@ impl Node {
 
     fn handle_message(&mut self, from: &Sender, message: Message) {
         let local = &mut self.local;
+        message.mark().into_iter().for_each(|mark| local.estates.note_heard(from.boot, mark));
         match message {
             Message::Overlay(message) => local.overlay.handle_message(&mut local.cx, from, message),
             Message::Member(message) => {
@@ -211,6 +218,7 @@ impl Node {
         if now >= self.tidy_at {
             self.tidy_at = now + TIDY_INTERVAL;
             self.local.disk.tidy();
+            self.local.estates.tidy(&self.local.disk.slots, now);
             self.local.announced.tidy(now);
             self.local.mentioned.tidy(now);
             self.owner.tidy(&mut self.local);

@@ -2,6 +2,7 @@
 
 use minicbor::{Decode, Decoder, Encode};
 
+use crate::estates::Mark;
 use crate::message::{ToEntry, ToMember, ToOwner, ToSteward};
 use crate::overlay::OverlayMessage;
 use crate::peer::{Contact, Lineage, Sender};
@@ -36,6 +37,18 @@ pub enum Message {
     Owner(#[n(0)] ToOwner),
     #[n(6)]
     Entry(#[n(0)] ToEntry),
+}
+
+impl Message {
+    /// The mark of the owner that sent it.
+    pub(crate) fn mark(&self) -> Option<Mark> {
+        match self {
+            Message::Member(ToMember::Accept(accept)) => accept.mark,
+            Message::Member(ToMember::Sweep(sweep)) => sweep.mark,
+            Message::Steward(ToSteward::Beat { mark, .. }) => *mark,
+            _ => None,
+        }
+    }
 }
 
 macro_rules! message_from {

@@ -46,7 +46,7 @@ fn a_get() {
     };
     let content = Content::Present { version: VERSION, len: 5 };
     let state = Some(KeyState { size: 7, vote: VOTE, stamp: order().stamp(), content });
-    let report = Report { tag: 1, state, record: Some(record()), route: None, is_hot: false };
+    let report = Report { tag: 1, state, record: Some(record()), route: None, is_hot: false, estate: None };
     let frozen = [
         "078203818200818601500102030405060708090a0b0c0d0e0f100203f5821b1122334455667788098206818200818501",
         "84078202f582840304010506820182821b1122334455667788090583436b657942ff00821b112233445566778809f6f4",
@@ -60,8 +60,8 @@ fn a_put() {
     let conditions = vec![Condition::VersionIn(vec![VERSION])];
     let command =
         Command::Write(Write { key, change: Change::Put(value), conditions, wants_previous: false });
-    let submit = Submit { serial: 9, open_from: 8, owner: (Boot(5), 1), command };
-    let accept = Accept { order: order(), id: ID, record: Some(record()), receipts: Vec::new() };
+    let submit = Submit { serial: 9, open_from: 8, owner: (Boot(5), 1), command, postmark: None };
+    let accept = Accept { order: order(), id: ID, record: Some(record()), receipts: Vec::new(), mark: None };
     let written = Written { applied: true, version: Some(VERSION), existed: Some(false), previous: None };
     let messages = vec![
         ToOwner::Submit(submit).into(),
@@ -93,6 +93,7 @@ fn a_seal() {
         order: order(),
         contents: Contents::Digest(Summary::default()),
         seal: Some(Roster::new(next)),
+        mark: None,
     };
     let frozen = [
         "07820381820281838382500102030405060708090a0b0c0d0e0f1050ffffffffffffffffffffffffffffffff84030401",

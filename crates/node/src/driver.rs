@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::pin::pin;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use ringkeep_core::{Answer, Config, Event, Intake, Node, Notice, Span, Stop, Ticket, Time};
 use ringkeep_net::{Incoming, Transport};
@@ -75,6 +75,7 @@ impl<'a> Driver<'a> {
         mut findings: mpsc::Receiver<Finding>,
         mut stop: watch::Receiver<bool>,
     ) -> Stop {
+        self.read_wall_clock();
         let mut timer = pin!(sleep_until(self.origin));
         let mut stopped = pin!(stop.wait_for(|stop| *stop));
         loop {
@@ -107,6 +108,10 @@ impl<'a> Driver<'a> {
                 tokio::task::yield_now().await;
             }
         }
+    }
+
+    fn read_wall_clock(&mut self) {
+        self.core.set_wall_clock(self.now(), UNIX_EPOCH.elapsed().unwrap_or_default());
     }
 
     fn now(&self) -> Time {
@@ -277,6 +282,7 @@ impl<'a> Driver<'a> {
 
     /// The chores of every few seconds. They ride on the disk's measurements, to wake an idle node less.
     fn review(&mut self, space: Space) {
+        self.read_wall_clock();
         let now = self.now();
         let intake = self.around.policy.decide(std::time::Instant::now(), space);
         let board = &self.around.inbox.board;

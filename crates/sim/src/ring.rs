@@ -120,8 +120,8 @@ impl Ring {
         self.world.check_deadlines()
     }
 
-    /// Runs until these requests, which were all made at this instant, have been answered.
-    pub(crate) fn wait_for(&mut self, tags: &[u64]) -> Checked<Vec<Answer>> {
+    /// Runs until these requests, of which none has been answered yet, have been.
+    pub fn wait_for(&mut self, tags: &[u64]) -> Checked<Vec<Answer>> {
         self.awaited.extend(tags.iter().map(|&tag| (tag, None)));
         let give_up = self.world.now + 60 * SECOND;
         let mut answers = Vec::with_capacity(tags.len());

@@ -1,25 +1,28 @@
 //! A request that goes to the key's owner: a write, a page of a scan, or a get that reads could not settle.
 //!
 //! A write is applied at most once. Each attempt names one run of one node, and there is another attempt
-//! only after that run has refused it.
+//! only after that run has refused it, or its successor has shown the attempt void.
 
 use std::time::Duration;
 
 use super::Waiter;
 use super::search::{Search, likely_members};
+use crate::estates::Postmark;
 use crate::id::Id;
 use crate::links::{Links, backoff};
 use crate::local::Local;
 use crate::message::{Command, Read, Report, Route, Submit, ToMember, ToOwner};
 use crate::overlay::Neighbourhood;
 use crate::peer::{Boot, Contact, Peer, Sender};
-use crate::roster::{Vote, Votes};
+use crate::roster::{Ballot, Vote, Votes};
 use crate::time::{Time, ms, secs};
 
 /// A node heard this lately is taken to be there still. On one network, checking costs nothing.
 const NEAR_TRUST: Duration = ms(50);
 const FAR_TRUST: Duration = secs(1);
 const OWNER_SILENCE_MAX: Duration = secs(3);
+/// How many timeouts a new owner gets to say what became of the last one's writes.
+const ESTATE_TIMEOUTS: u32 = 10;
 const CANVASS_LEN: usize = 300;
 const RETRY_MAX: Duration = ms(500);
 
@@ -43,9 +46,12 @@ pub(super) struct Errand {
 pub(super) struct Attempt {
     pub owner: Target,
     sent_at: Time,
+    postmark: Postmark,
     receipts: Votes,
-    /// Whether the members have been seen to follow another owner.
-    is_overtaken: bool,
+    /// When the members were first seen to follow another owner.
+    overtaken_at: Option<Time>,
+    /// Whether that owner has spoken of this one's writes, and could not rule this one out.
+    may_be_inherited: bool,
     resent_at: Time,
     pub is_being_read_back: bool,
 }
@@ -57,17 +63,19 @@ pub(super) struct Target {
     boot: Boot,
     /// Where that run was last known to be. The record may be another run's, or from before a move.
     contact: Contact,
+    ballot: Option<Ballot>,
 }
 
 impl Target {
     fn of(peer: &Peer) -> Target {
-        Target { peer: peer.clone(), boot: peer.boot, contact: peer.contact }
+        Target { peer: peer.clone(), boot: peer.boot, contact: peer.contact, ballot: None }
     }
 
     fn owner_of(local: &Local, route: &Route) -> Target {
         let (seat, boot) = route.roster.owner(route.ballot);
         let latest = local.latest(seat);
-        Target { boot, ..Target::of(if latest.boot != boot && seat.boot == boot { seat } else { &latest }) }
+        let peer = if latest.boot != boot && seat.boot == boot { seat } else { &latest };
+        Target { boot, ballot: Some(route.ballot), ..Target::of(peer) }
     }
 
     /// The run's own word on where it is outweighs any record.
@@ -184,10 +192,12 @@ impl Errand {
         let now = local.cx.now;
         let receipts = Votes::default();
         self.attempt = Some(Attempt {
+            postmark: Postmark { mark: local.estates.clock(now), ballot: owner.ballot },
             owner,
             sent_at: now,
             receipts,
-            is_overtaken: false,
+            overtaken_at: None,
+            may_be_inherited: false,
             resent_at: now,
             is_being_read_back: false,
         });
@@ -198,12 +208,13 @@ impl Errand {
     fn submit(&mut self, local: &mut Local, serial: u64, open_from: u64) {
         let Some(attempt) = &mut self.attempt else { return };
         attempt.resent_at = local.cx.now;
-        let Target { peer, boot, contact } = &attempt.owner;
+        let Target { peer, boot, contact, .. } = &attempt.owner;
         let submit = ToOwner::Submit(Submit {
             serial,
             open_from,
             owner: (*boot, peer.incarnation),
             command: self.command.clone(),
+            postmark: Some(attempt.postmark),
         });
         if self.rounds > 0
             && let Some(relay) = self.search.relay(local, peer.id()).filter(|_| !local.is_me(peer))
@@ -227,7 +238,18 @@ impl Errand {
 
     pub fn handle_refusal(&mut self, local: &mut Local, tag: u64) -> Progress {
         local.cx.counters.redirected_writes += 1;
-        self.refuser = self.attempt.take().map(|attempt| attempt.owner.peer.id());
+        let likely = self.likely_owner(local);
+        // An owner that has won its span back wants its new ballot named, and may be asked again at once.
+        let has_new_ballot = |attempt: &Attempt| {
+            likely.as_ref().is_some_and(|owner| {
+                owner.boot == attempt.owner.boot && owner.ballot > attempt.postmark.ballot
+            })
+        };
+        self.refuser = self
+            .attempt
+            .take()
+            .filter(|attempt| !has_new_ballot(attempt))
+            .map(|attempt| attempt.owner.peer.id());
         self.rounds = 0;
         self.seek(local, tag)
     }
@@ -282,8 +304,16 @@ impl Errand {
             return self.choose_owner(local);
         };
         attempt.owner.follow(from);
-        attempt.is_overtaken |=
-            route.is_some_and(|route| route.roster.owner(route.ballot).1 != attempt.owner.boot);
+        if route.is_some_and(|route| route.roster.owner(route.ballot).1 != attempt.owner.boot) {
+            attempt.overtaken_at.get_or_insert(local.cx.now);
+        }
+        if let Some(estate) = report.estate.filter(|_| !attempt.is_being_read_back) {
+            if estate.voids(attempt.owner.boot, attempt.postmark) {
+                self.vouched = Some(*from);
+                return self.handle_refusal(local, tag);
+            }
+            attempt.may_be_inherited |= estate.testimony.owner == attempt.owner.boot;
+        }
         Progress::Waiting
     }
 
@@ -307,15 +337,17 @@ impl Errand {
         let heard_at =
             local.cx.links.heard_at(owner.id(), attempt.owner.boot).unwrap_or_default().max(attempt.sent_at);
         let silence = now - heard_at;
-        if attempt.is_overtaken
+        if let Some(overtaken_at) = attempt.overtaken_at
             && self.rounds > 2
             && silence > ms(200) + 3 * local.cx.links.timeout(owner.id())
         {
             // An owner that has only stalled will yet say what became of the write.
             local.overlay.suspect(&mut local.cx, &owner);
             let is_idempotent = !matches!(self.command, Command::Write(_));
-            if is_idempotent || silence > OWNER_SILENCE_MAX || local.overlay.dead_since(owner.id()).is_some()
-            {
+            let is_gone = silence > OWNER_SILENCE_MAX || local.overlay.dead_since(owner.id()).is_some();
+            let awaits_estate = !attempt.may_be_inherited
+                && now - overtaken_at < ESTATE_TIMEOUTS * local.cx.links.stranger_timeout();
+            if is_idempotent || is_gone && !awaits_estate {
                 self.retry_at = local.wake_after(RETRY_MAX);
                 return Progress::Abandoned;
             }

@@ -236,7 +236,11 @@ impl Claim {
             Some(seal) => {
                 let contents = Contents::Records { named: Vec::new(), full: record.into_iter().collect() };
                 let order = self.order(Span::point(id), tag);
-                member::sweep(local, &me, Sweep { order, contents, seal: Some(seal.next.clone()) });
+                member::sweep(
+                    local,
+                    &me,
+                    Sweep { order, contents, seal: Some(seal.next.clone()), mark: None },
+                );
             }
         }
     }

@@ -8,6 +8,7 @@ use super::beat::Beat;
 use super::catch_up::CatchUp;
 use super::moves::Bearings;
 use super::sweeps::Sweeps;
+use crate::estates::{Estate, Inquest};
 use crate::id::{Id, Span};
 use crate::local::Local;
 use crate::member;
@@ -33,6 +34,7 @@ pub(super) struct Claim {
     /// Former members that hold the roster's first state.
     pub witnesses: Vec<Contact>,
     pub catch_up: CatchUp,
+    inquest: Option<Inquest>,
     pub beat: Beat,
     pub bearings: Bearings,
     /// When to sweep the whole span again.
@@ -137,6 +139,7 @@ impl Claim {
             seal: None,
             witnesses: Vec::new(),
             catch_up,
+            inquest: None,
             beat: Beat::default(),
             bearings: Bearings::new(local.cx.now),
             pass_at: Time::NEVER,
@@ -157,15 +160,17 @@ impl Claim {
             Ballot { epoch: roster.epoch, round: above.round.checked_add(1)?, seat, boot: local.cx.me.boot };
         // Promised here first, so that this run never picks the round again.
         member::promise(local, span, ballot);
+        let tag = local.cx.next_serial();
         let phase = Phase::Preparing(Preparing {
-            tag: local.cx.next_serial(),
+            tag,
             votes: Votes::default(),
             verdicts: RangeInclusiveMap::new(),
             resend_at: local.cx.now,
             give_up_at: local.cx.now + PREPARE_TIME_MAX,
         });
         let catch_up = CatchUp::of(span, local.cx.now);
-        Some(Claim { electorate, ..Claim::new(local, span, roster, ballot, phase, catch_up) })
+        let inquest = Some(Inquest::new(tag, local.cx.me.boot));
+        Some(Claim { electorate, inquest, ..Claim::new(local, span, roster, ballot, phase, catch_up) })
     }
 
     /// Asks for the promises still missing. False once it is time to give up.
@@ -230,9 +235,26 @@ impl Claim {
     pub fn restricted(&self, span: Span) -> Claim {
         let mut part = Claim { span, beat: Beat::default(), ..self.clone() };
         part.catch_up.restrict(span);
+        part.inquest.take_if(|_| !self.span.covers(span));
         part.bearings.forget();
         part.followers.iter_mut().for_each(|follower| follower.sweeps.restrict(span));
         part
+    }
+
+    /// The inquest into the last owner, which is open until every key has been read.
+    pub fn open_inquest(&mut self) -> Option<&mut Inquest> {
+        self.inquest.as_mut().filter(|_| !self.catch_up.is_done())
+    }
+
+    /// Publishes what the inquest found, once nothing that the last owner did can be chosen any more.
+    pub fn settle_estate(&mut self, local: &mut Local) {
+        if self.inquest.is_some()
+            && self.electorate == Electorate::AnyQuorum
+            && self.is_in_step()
+            && let Some(testimony) = self.inquest.take().and_then(Inquest::conclude)
+        {
+            local.estates.settle(self.span, Estate { testimony, ballot: self.ballot }, local.cx.now);
+        }
     }
 
     pub fn order(&self, span: Span, tag: u64) -> Order {

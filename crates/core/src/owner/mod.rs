@@ -145,12 +145,18 @@ impl Owner {
     fn handle_reply(&mut self, local: &mut Local, from: &Sender, (at, tag): (Id, u64), reply: Reply) {
         let Some(claim) = claim_at(&mut self.claims, at) else { return };
         self.stirred.push(at);
+        match (claim.open_inquest(), &reply) {
+            (Some(inquest), Reply::Promised { testimony, .. }) => inquest.hear(from.boot, tag, *testimony),
+            (Some(inquest), Reply::Fetched { .. } | Reply::Surveyed(_)) => inquest.note_source(from.boot),
+            _ => {}
+        }
         match reply {
             Reply::Alive { vote, peer } => claim.handle_alive(local, from, tag, vote, peer),
-            Reply::Promised { vote, verdicts } => {
+            Reply::Promised { vote, verdicts, .. } => {
                 let first = claim.span.first;
                 if let Some(parts) = claim.handle_promise((from.boot, tag), vote, verdicts) {
                     local.cx.counters.claims += 1;
+                    local.estates.note_won(claim.span, local.cx.now);
                     self.claims.remove(&first);
                     parts.into_iter().for_each(|part| self.insert(part));
                 }
@@ -271,6 +277,8 @@ impl Owner {
         };
         let is_under_way = !matches!(claim.phase, Phase::Preparing(_));
         if is_alive && is_under_way && claim.catch_up.is_done() {
+            local.estates.note_owned(claim.span);
+            claim.settle_estate(local);
             if claim.takes_requests() && self.is_resigning {
                 let others = claim.followers.iter().map(|follower| follower.peer.clone());
                 let heirs: Vec<Peer> =

@@ -9,6 +9,7 @@ use super::claim::Claim;
 use super::proposals::{Proposals, Trouble};
 use super::sessions::{Arrival, Sessions};
 use super::sweeps::PASS_AFTER_WRITE;
+use crate::estates::Postmark;
 use crate::id::{Id, Span};
 use crate::local::Local;
 use crate::message::{Accept, Command, Outcome, ReceiptOrder, Submit, ToEntry};
@@ -36,6 +37,7 @@ pub(super) struct Job {
     client: Client,
     pub id: Id,
     command: Command,
+    postmark: Option<Postmark>,
     len: usize,
     refuse_at: Time,
 }
@@ -75,6 +77,7 @@ impl Requests {
             id: command.id(),
             len: OVERHEAD + command.len(),
             command,
+            postmark: submit.postmark,
             refuse_at: local.cx.now + WAIT_MAX,
         })
     }
@@ -102,6 +105,12 @@ impl Requests {
         match job.command {
             Command::Scan { span, limit, keys_only } if is_open && claim.is_in_step() => {
                 self.snapshot(local, claim, job.client, span, limit, keys_only);
+            }
+            Command::Write(_)
+                if is_open && job.postmark.is_some_and(|at| local.estates.bars(at, claim.ballot)) =>
+            {
+                self.refuse(local, job.client, job.id);
+                return true;
             }
             Command::Write(Write { change: Change::Put(_), .. }) if is_open && claim.lacks_room(local) => {
                 self.answer(local, job.client, Outcome::NoRoom);
@@ -133,7 +142,9 @@ impl Requests {
 
     /// Every answer is a write, even of an unchanged tip: only a quorum can say that the tip stands.
     fn propose(&mut self, local: &mut Local, claim: &mut Claim, job: Job) {
-        let Job { client, id, command, .. } = job;
+        let Job { client, id, command, postmark, .. } = job;
+        postmark.into_iter().for_each(|postmark| local.estates.note_applied(postmark));
+        let mark = Some(local.estates.own_mark(local.cx.now));
         // Only a write is proposed at most once, so only its receipts are all for one proposal.
         let is_unique = matches!(command, Command::Write(_));
         let (record, written) = apply(command, client, local.disk.cell(id).record);
@@ -146,7 +157,7 @@ impl Requests {
         self.proposals.add(
             local,
             claim,
-            Accept { order, id, record, receipts: receipt.into_iter().collect() },
+            Accept { order, id, record, receipts: receipt.into_iter().collect(), mark },
             (client, written),
         );
         claim.pass_at = claim.pass_at.min(local.cx.now + PASS_AFTER_WRITE);

@@ -161,7 +161,8 @@ impl Claim {
             while let Some((span, means, contents)) =
                 self.followers[index].sweeps.next(local, pacer, is_urgent)
             {
-                let sweep = Sweep { order: self.order(span, tag), contents, seal: seal.clone() };
+                let mark = Some(local.estates.own_mark(local.cx.now));
+                let sweep = Sweep { order: self.order(span, tag), contents, seal: seal.clone(), mark };
                 let follower = &mut self.followers[index];
                 let to = follower.peer.contact;
                 let mut timeout = backoff(local.cx.links.timeout(to.id()) + ms(25), follower.sweeps.timeouts);

@@ -111,7 +111,7 @@ impl Steward {
 
     pub fn handle(&mut self, local: &mut Local, owner: &mut Owner, from: &Sender, message: ToSteward) {
         match message {
-            ToSteward::Beat { order, settled, knows } => {
+            ToSteward::Beat { order, settled, knows, .. } => {
                 let Some(vote) = member::admit(local, &from.contact, order.span, order.ballot) else {
                     return;
                 };

@@ -43,6 +43,8 @@ pub struct Settings {
     pub sync: Micros,
     /// A node gathers inputs for up to this long before it flushes.
     pub gather: Micros,
+    /// Each process's wall clock is ahead by up to this much.
+    pub wall_clock_error: Micros,
     /// Encodes and decodes every packet, split at this many bytes.
     pub datagram_len: Option<usize>,
 }
@@ -58,6 +60,7 @@ impl Default for Settings {
             latency: Latency::Flat(20 * MS),
             sync: MS,
             gather: 0,
+            wall_clock_error: 20 * MS,
             datagram_len: None,
         }
     }
@@ -202,7 +205,9 @@ impl World {
         machine.clock = Clock::starting_at(self.now, Time(self.rng.u64(..2) * self.now));
         machine.disk.set_damaged(false);
         match Node::new(config, machine.disk.store(), machine.clock.read(self.now)) {
-            Ok(node) => {
+            Ok(mut node) => {
+                let wall_clock = self.now + self.rng.u64(..=self.settings.wall_clock_error);
+                node.set_wall_clock(machine.clock.read(self.now), Duration::from_micros(wall_clock));
                 machine.process = Some(Process {
                     node,
                     boot,

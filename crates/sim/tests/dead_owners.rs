@@ -1,0 +1,83 @@
+//! Requests that meet the death of their key's owner.
+
+use ringkeep_core::{Failure, RangePhase};
+use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings};
+
+const OWNER: usize = 2;
+/// Holds none of the owner's keys, and trusts its table that the owner is alive.
+const ENTRY: usize = 0;
+
+fn ring(seed: u64, settings: Settings) -> Checked<(Ring, String)> {
+    let settings = Settings { replicas: 5, table_capacity: 100, latency: Latency::Flat(80 * MS), ..settings };
+    let mut ring = Ring::formed(seed, settings, 0..9)?;
+    let key = ring.keys_of(OWNER).next().unwrap();
+    assert!(ring.put(1, &key)?.is_ok());
+    ring.run_for(10 * SECOND)?;
+    Ok((ring, key))
+}
+
+#[test]
+fn puts_and_deletes_that_go_to_a_dead_owner_are_finished_by_the_next() -> Checked {
+    for seed in 0..5 {
+        let (mut ring, key) = ring(seed, Settings::default())?;
+        let new_keys: Vec<String> = ring.keys_of(OWNER).skip(1).take(10).collect();
+        ring.world.destroy(OWNER);
+        ring.run_for(30 * MS)?;
+        ring.forbid_failures(true);
+        for (n, new_key) in new_keys.iter().enumerate() {
+            ring.begin_write(ENTRY, &key, n % 2 == 0);
+            ring.begin_write(ENTRY, new_key, true);
+            ring.run_for(100 * MS)?;
+        }
+        ring.run_for(10 * SECOND)?;
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_write_that_was_applied_and_deleted_unheard_is_not_sent_again_whatever_the_clocks_say() -> Checked {
+    for seed in 0..12 {
+        let wall_clock_error = seed % 3 * 3 * SECOND;
+        let (mut ring, key) = ring(seed, Settings { wall_clock_error, ..Settings::default() })?;
+        let before = ring.version(1, &key)?;
+        ring.world.cuts.push(Cut::Deaf(vec![ENTRY]));
+        let put = ring.begin_write(ENTRY, &key, true);
+        ring.run_for(130 * MS)?;
+        assert_ne!(ring.version(1, &key)?, before, "seed {seed}");
+        assert!(ring.delete(1, &key)?.is_ok());
+        ring.world.destroy(OWNER);
+        ring.world.cuts.clear();
+        assert_eq!(ring.wait_for(&[put])?, [Err(Failure::OutcomeUnknown)], "seed {seed}");
+        assert_eq!(ring.version(1, &key)?, None);
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_owner_that_comes_back_refuses_a_late_copy_of_a_write_that_went_elsewhere() -> Checked {
+    const RELAY: usize = 6;
+    let mut finished = 0;
+    for seed in 0..12 {
+        let (mut ring, key) = ring(seed, Settings::default())?;
+        ring.world.cuts.push(Cut::Apart(vec![OWNER]));
+        ring.run_for(30 * MS)?;
+        let put = ring.begin_write(ENTRY, &key, true);
+        // It has answered the canvass by now, so it may be asked to pass a copy on, and sleeps on that.
+        ring.run_for(300 * MS)?;
+        ring.world.pause(RELAY);
+        finished += usize::from(ring.wait_for(&[put])?[0].is_ok());
+        ring.version(1, &key)?;
+        assert!(ring.delete(1, &key)?.is_ok());
+        ring.world.cuts.clear();
+        ring.run_for(25 * SECOND)?;
+        assert_eq!(ring.range_at(OWNER, &key).unwrap().phase, RangePhase::Settled);
+        ring.world.resume(RELAY);
+        ring.run_for(SECOND)?;
+        assert_eq!(ring.version(1, &key)?, None, "seed {seed}");
+        ring.finish()?;
+    }
+    assert!(finished > 0);
+    Ok(())
+}
