@@ -25,6 +25,7 @@ mod peer;
 mod ranges;
 mod recent;
 mod request;
+mod rereads;
 mod resends;
 mod roster;
 mod routes;

@@ -13,6 +13,7 @@ use crate::message::Route;
 use crate::overlay::Overlay;
 use crate::packet::Message;
 use crate::peer::{Contact, Lineage, Peer, Sender};
+use crate::rereads::Rereads;
 use crate::resends::Resends;
 use crate::routes::Routes;
 use crate::time::Time;
@@ -29,6 +30,7 @@ pub(crate) struct Local {
     pub estates: Estates,
     pub heat: Heat,
     pub offers: Offers,
+    pub rereads: Rereads,
     pub resends: Resends,
     /// With the batch that stores it.
     lineage: Option<(Lineage, Barrier)>,
@@ -56,6 +58,7 @@ impl Local {
             mentioned: Routes::default(),
             estates: Estates::default(),
             heat: Heat::default(),
+            rereads: Rereads::default(),
             resends: Resends::default(),
             lineage,
             is_founding: false,

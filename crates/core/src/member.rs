@@ -57,12 +57,22 @@ fn record_unless_had(cell: Cell, content: Content, have: Option<Version>) -> Opt
     cell.record.filter(|record| content != Content::Unknown && Some(record.version) != have)
 }
 
+/// Answers again the reads that came while their spans were changing hands. Returns whether there were any.
+pub(crate) fn reread(local: &mut Local) -> bool {
+    let due = local.rereads.take_due(&local.disk.slots, local.cx.now);
+    due.iter().for_each(|(reader, request)| read(local, reader, *request));
+    !due.is_empty()
+}
+
 fn read(local: &mut Local, from: &Contact, read: Read) {
     let heat = match local.cx.links.is_on_one_network() {
         true => Level::Calm,
         false => local.heat.note_read(read.id, local.cx.now, local.overlay.known_peer_count()),
     };
     let is_hot = heat >= Level::Hot;
+    if !is_hot && !local.cx.links.is_on_one_network() {
+        local.rereads.note(&local.disk.slots, from, read, local.cx.now);
+    }
     // Each reader asks one member for the record whatever its length, and that is enough.
     let len_max = if heat == Level::Flooded && read.has_hub && read.len_max < u32::MAX {
         0

@@ -256,7 +256,7 @@ impl Node {
                 continue;
             } else if self.steward.is_stirred {
                 self.steward.advance(&mut self.local, &mut self.owner);
-            } else if !self.entry.admit(&mut self.local) {
+            } else if !member::reread(&mut self.local) && !self.entry.admit(&mut self.local) {
                 break;
             }
         }

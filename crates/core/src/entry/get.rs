@@ -11,7 +11,7 @@ use crate::message::{Content, KeyState, Read, Report, ToEntry, ToMember, Told};
 use crate::overlay::Neighbourhood;
 use crate::peer::{Contact, Sender};
 use crate::request::Record;
-use crate::roster::majority;
+use crate::roster::{Ballot, majority};
 use crate::time::{Time, secs};
 
 /// Far members all send a record up to this long, so that the nearest quorum is always enough.
@@ -32,6 +32,10 @@ pub(super) struct Get {
     states: Vec<KeyState>,
     reporters: Vec<Contact>,
     records: Vec<Record>,
+    /// The highest ballot that reports have shown to be on its way to the members.
+    front: Ballot,
+    /// The members that were asked again for being behind it.
+    laggards: Vec<Id>,
     /// The member that has been asked for the record, however long it is.
     source: Option<Id>,
     /// Duplicate replies must not each bring on another request for the record.
@@ -65,6 +69,8 @@ impl Get {
             states: Vec::new(),
             reporters: Vec::new(),
             records: Vec::new(),
+            front: Ballot::default(),
+            laggards: Vec::new(),
             source: None,
             source_changes_left: SOURCE_CHANGES_MAX,
             rounds: 0,
@@ -182,6 +188,19 @@ impl Get {
         self.ask(local, SHORT_RECORD_MAX, |_, was_asked| !was_asked);
     }
 
+    /// Reports under different ballots can't be counted together, and the lower will soon be out of date.
+    fn ask_laggards(&mut self, local: &mut Local) {
+        if local.cx.links.is_on_one_network() {
+            return;
+        }
+        for (state, reporter) in self.states.iter().zip(&self.reporters) {
+            if state.stamp.ballot < self.front && !self.laggards.contains(&reporter.id()) {
+                self.laggards.push(reporter.id());
+                local.cx.send(reporter, self.read(SHORT_RECORD_MAX));
+            }
+        }
+    }
+
     pub fn handle_found(&mut self, local: &mut Local, found: &Option<Neighbourhood>) {
         self.search.add_found(local, found);
         if self.rounds == 0 && found.is_some() {
@@ -202,6 +221,7 @@ impl Get {
                 self.states.remove(0);
                 self.reporters.remove(0);
             }
+            self.front = self.front.max(state.stamp.ballot);
             self.states.push(state);
             self.reporters.push(from.contact);
         }
@@ -225,7 +245,15 @@ impl Get {
         if let Some(route) = report.route.filter(|route| route.roster.is_well_formed()) {
             self.search.add_route(local, &route);
             self.ask_the_rest(local);
+            // A member that reports no state is sealed, so its epoch is about to end.
+            let is_sealed = report.state.is_none() && route.roster.seat_of(from.id()).is_some();
+            self.front = self.front.max(if is_sealed {
+                Ballot::first(route.roster.epoch + 1)
+            } else {
+                Ballot::default()
+            });
         }
+        self.ask_laggards(local);
         let is_expected = |node: &Asked| {
             node.is_awaited && !local.cx.links.is_unresponsive(node.contact.id(), local.cx.now)
         };
