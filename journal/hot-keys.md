@@ -15,8 +15,8 @@ entry node saves nothing, and those seven meet the whole ring in half a minute. 
 - **Combined writes.** The owner applies each write at once, but sends one key's state at most once in eight times its
   transfer time.
 
-We had meant to combine along the finger tree. Its 6.7 hops to random regions would cost about 450 ms one way, against
-about 30 ms there and back to a nearby hub, so it was not built.
+We had meant to combine along the finger tree. By our estimate, not by measurement, its 6.7 hops to random regions would cost
+about 450 ms one way, against about 30 ms there and back to a nearby hub, so it was not built.
 
 ## What went wrong, in order
 

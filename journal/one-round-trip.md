@@ -33,6 +33,27 @@ itself first.
 Receipts save half a round trip. They also make fewer requests time out and be resent, which pays for their bytes.
 They are left out on one network.
 
+## Gets while an owner is replaced
+
+Gets need no owner, yet the longest took over a second when one died. The new owner's sweep restamps every key, and so does the
+new roster that follows. With six members left, a get that found three on each side of either had no quorum. It waited out a
+timeout on the dead member, perhaps met the next change, and then went to the owner.
+
+Two changes, which only add reports made after the get began, and so leave its proof alone:
+
+- A member that is sealed, or has promised a ballot that has yet to sweep it, keeps the read for a second and answers again when that changes.
+- The entry node asks a member again at once when another's report shows that it is behind.
+
+`ringkeep-sim scale --nodes 1000 --seconds 15 --warm-up 8 --kill 20 --churn none`, seeds 0 to 2, about 2,800 gets each of quiet keys in the dead
+owners' ranges:
+
+| | p99 | longest | over 1 s |
+| --- | --- | --- | --- |
+| Before (`90deafe`) | 506, 461, 475 ms | 1,405, 933, 1,362 ms | 5, 0, 5 |
+| After | 317, 314, 318 ms | 475, 529, 542 ms | 0, 0, 0 |
+
+The two were not measured apart. What remains is the seal's own round trip.
+
 ## Wrong guesses
 
 **That telling "one network" from "the internet" was trivial.** It went wrong twice.
@@ -48,4 +69,4 @@ a half, so every write was sent twice and canvassed its members. A write now get
 
 **That giving up early on a silent owner helps the client.** It only turned half-second stalls into "outcome unknown".
 An owner that was merely slow will say what became of the write, so the entry node waits until the ring calls it dead,
-or for 3 s.
+or for 3 s, and for [the next owner's word](writes-to-a-dead-owner.md).

@@ -59,7 +59,7 @@ Sweeps restamp every key, so members that are mid-repair disagree on stamps whil
 rule then needs all seven replies, and fails if one member is dead. Within one ballot a version never comes back, so
 equal versions can be treated as one stamp. Absence can come back (put, then delete), so missing keys keep the strict rule.
 
-## What was considered and left: retrying a write at a new owner
+## What was at first left out: retrying a write at a new owner
 
 A write that reaches an owner just as it dies ends as "unknown". We looked for a safe way to send it again.
 
@@ -69,3 +69,4 @@ A write that reaches an owner just as it dies ends as "unknown". We looked for a
 
 None was both clock-free and small. Instead the entry node avoids sending to an owner that is probably dead: on one
 network it asks first, which costs 0.2 ms, and across the internet it relies on the peer table hearing of a death in about 2 s.
+[Marks](writes-to-a-dead-owner.md) later finished most of the writes that still get there.

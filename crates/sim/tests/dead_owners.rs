@@ -85,7 +85,8 @@ fn an_owner_that_comes_back_refuses_a_late_copy_of_a_write_that_went_elsewhere()
 #[test]
 fn gets_of_a_quiet_key_wait_out_no_timeout_while_its_owner_is_replaced() -> Checked {
     for seed in 0..10 {
-        let settings = Settings { replicas: 7, table_capacity: 100, latency: Latency::Wan, ..Settings::default() };
+        let settings =
+            Settings { replicas: 7, table_capacity: 100, latency: Latency::Wan, ..Settings::default() };
         let mut ring = Ring::formed(seed, settings, 0..12)?;
         let key = ring.keys_of(OWNER).next().unwrap();
         assert!(ring.put(ENTRY, &key)?.is_ok());

@@ -1,0 +1,83 @@
+# Finishing a write that went to a dead owner
+
+## The problem
+
+News of a death takes about 2 s to go round, and until then entry nodes send the dead owner writes. Those ended as
+"outcome unknown", and were all of the failures under churn. Promise 9 says that the key stays available.
+
+To send write W elsewhere, the entry node needs proof that its attempt at owner O never took effect and never will.
+Silence is no proof: O may have applied W while the entry node was cut off, and a later write may have covered it.
+
+## Options
+
+Only the last was built. The others fell to a counterexample or a cost, on paper.
+
+| option | why not |
+| --- | --- |
+| Read the key before each write, and resend if it is unchanged | A round trip on every write. And an absent key looks the same after a put and a delete. |
+| Read it after the timeout, and again after the takeover | The first read may already show a write that covered W. |
+| Members remember the IDs of writes | They must forget some time, and can't tell without a clock whether they forgot W. Sweeps and new rosters carry W without its ID. |
+| Resend only writes with `If-Match` | Sound, since a version never comes back, but the catalog's writes have no conditions. |
+| Members say how long the key has been unchanged | Trusts the rates of clocks. |
+| **Marks** | One number stands for all the writes that an owner has applied. A clock picks the numbers, and safety needs only their order. |
+
+## The design
+
+1. The entry node gives each attempt a *mark*: its wall clock.
+2. O's own mark never falls. It is at least O's clock, and at least the mark of every write that O has applied. Every
+   accept, sweep and beat carries it, and members remember the highest from each run.
+3. With its promise to a new owner N, a member *testifies* "O wrote here last, and its highest mark was m". It does so only
+   if it is fresh, is not O, and has taken a sweep under that last ballot.
+4. If N itself, and every node whose state N read, testified to O, then N takes the highest m. Once a quorum has N's sweep
+   of every key, N shows the *estate* (O, m, N's ballot) to entry nodes that complain of silence.
+5. An attempt at O is void if its mark is above m, is at most m + 10 s, and it named no ballot as high as N's. The entry node
+   treats that as a refusal, and makes a new attempt with a new version.
+6. When a run wins a span that it has owned before, it sets a *bar* 10 s above its own mark. It refuses a write at or below
+   the bar unless the write names its present ballot. The refusal gives that ballot, so this costs one round trip.
+
+## Why it is safe
+
+Let W be void by an estate of ballot b. W names O's run, so only that run can apply it, under a ballot below b or above it.
+
+**Below b.** Suppose that a state which N read descends from W. Each source's last writer was O, and its states are of three kinds.
+
+- *Sent by O under that last ballot.* O sent it after applying W, so with a mark at least W's. The member is fresh, so this very
+  run of it took the message, and it keeps O's mark for as long as O is the last writer of anything that it holds.
+- *Older: from an earlier ballot, owner or roster.* O's sweep under the last ballot replaced them all. Had W been applied in an
+  earlier tenure of O, that sweep would carry a mark at least W's, as the mark belongs to the run.
+- *Taken after the testimony.* The testimony came with the promise, so only N can have sent it.
+
+In the first two cases m is at least W's mark, which is a contradiction. So N's copy of the key does not descend from W. It has
+been chosen under b, so by Paxos W was not chosen before, and every later ballot builds on N's state. No value is compared, so
+deletes, failed conditions, absent keys and raised floors need no cases of their own.
+
+**Above b.** O must win the span again, by promises from a quorum. One of those came after that member took N's sweep, and N hears
+testimony only before it sweeps. So O had sent m before it won, and its bar is at least m + 10 s. W is under the bar and names
+no ballot above b, so O refuses it, however late a copy comes.
+
+**Other versions.** All the fields are optional. An owner that sends no marks, a member that gives no testimony or a successor that
+shows no estate leaves the write unknown, as before. The bar is kept by O alone, and O has shown that it keeps one by sending marks.
+
+## What stays unknown
+
+- The write reached O, or was sent before O's last message left. If the key shows the write's version, it still succeeds.
+- The entry node's clock is behind O's, or behind that of any node that has written through O, by more than O has been dead.
+  One that is 10 s ahead fails too.
+- O restarted and answered first, a member that N read from has restarted or is hollow, a promise was lost, or a second
+  successor wrote in between.
+
+## Results
+
+Simulated: `ringkeep-sim scale --nodes 1000 --seconds 15 --warm-up 8 --kill 20 --churn none`, seeds 0 to 2, with clocks up to
+20 ms apart.
+
+| | failed writes, of about 5,900 | longest write |
+| --- | --- | --- |
+| Before (`90deafe`) | 24, 15, 21 | failed |
+| With marks | 0, 0, 0 | 2.9, 2.2, 2.5 s |
+
+Such a write still waits for the takeover, so about half of them now count as "over 1 s" instead. A submit grows by 10 bytes, or about 25 with a
+ballot, and an accept, sweep or beat by 9.
+
+**Wrong guess:** that the hard part was the past. The first sketch had no bar, and an owner that was only cut off could
+win its range back and then apply a delayed copy.
