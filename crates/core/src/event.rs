@@ -1,6 +1,6 @@
 //! What a node tells its driver.
 
-use crate::id::Span;
+use crate::id::{Id, Span};
 use crate::peer::{Contact, Lineage};
 use crate::request::{Answer, Ticket};
 use crate::store::StoreError;
@@ -31,6 +31,11 @@ pub enum Notice {
     Recovered(Span),
     #[error("{}..={} was recovered without this node, whose {records} records of it are set aside", span.first, span.last)]
     SetAside { span: Span, records: u64 },
+    #[error(
+        "the leave waits for the range that holds ID {0}, which may need this node and has no quorum in \
+             reach; bring its members back, or run `ringkeep recover` if they are gone for good"
+    )]
+    LeaveWaits(Id),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -31,6 +31,7 @@ pub(crate) struct Local {
     pub heat: Heat,
     pub offers: Offers,
     pub rereads: Rereads,
+    pub has_run_before: bool,
     pub resends: Resends,
     /// With the batch that stores it.
     lineage: Option<(Lineage, Barrier)>,
@@ -50,7 +51,8 @@ impl Local {
         let lineage = stored.map(|lineage| (lineage, Barrier::default()));
         let mut local = Local {
             alarm: cx.now,
-            offers: Offers::new(cx.config.gateway || disk.slots.holds_any(), stored.is_some()),
+            offers: Offers::default(),
+            has_run_before: stored.is_some(),
             cx,
             disk,
             overlay,
@@ -118,7 +120,6 @@ impl Local {
     /// has moved on from that, so it must go before it can grow into a second one.
     pub fn join_archive(&mut self, lineage: Lineage) {
         self.disk.slots.clear();
-        self.offers = Offers::new(self.cx.config.gateway, false);
         self.set_lineage(lineage);
     }
 
@@ -200,7 +201,9 @@ impl Local {
 
     /// Even of a node that is off the ring: one that is leaving can still be told of a seat.
     pub fn latest_contact(&self, seat: &Peer) -> Contact {
-        let known = self.overlay.record(seat.id()).filter(|known| known.incarnation > seat.incarnation);
+        let is_newer =
+            |known: &&Peer| known.incarnation > seat.incarnation && !self.is_of_a_past_run(known, seat);
+        let known = self.overlay.record(seat.id()).filter(is_newer);
         known.filter(|_| !self.is_me(seat)).unwrap_or_else(|| self.newest(seat)).contact
     }
 

@@ -172,7 +172,14 @@ impl Node {
                 let status = Box::new(self.status());
                 self.local.cx.send(&from.contact, ToEntry::Inspected { tag, status });
             }
-            Message::Entry(message) => self.entry.handle(local, from, message),
+            Message::Entry(message) => {
+                if let ToEntry::Report(report) = &message
+                    && let Some(clearance) = self.departure.as_mut().and_then(Departure::clearance)
+                {
+                    clearance.handle_report(local, from, report);
+                }
+                self.entry.handle(local, from, message);
+            }
             Message::Relay { .. } | Message::Relayed { .. } => {}
         }
         self.steward.follow_disturbances(&mut self.local, &mut self.owner);
@@ -268,6 +275,9 @@ impl Node {
                 self.entry.handle_found(&mut self.local, tag, &result, hops);
                 self.owner.handle_found(&mut self.local, tag, &result);
                 self.steward.handle_found(&mut self.local, tag, &result);
+                if let Some(clearance) = self.departure.as_mut().and_then(Departure::clearance) {
+                    clearance.handle_found(&mut self.local, tag, &result);
+                }
             }
             OverlayEvent::Lost | OverlayEvent::NeighboursChanged => _ = self.local.wake_after(Duration::ZERO),
         }

@@ -1,6 +1,6 @@
 //! A node must not leave while a roster names it.
 
-use ringkeep_core::Intake;
+use ringkeep_core::{Intake, Request, Span};
 use ringkeep_sim::{Checked, Cut, Fate, MS, Ring, Rows, SECOND, Settings};
 
 #[test]
@@ -155,4 +155,81 @@ fn time_alone_does_not_count_toward_a_forgetful_nodes_leave() -> Checked {
     ring.run_for(60 * SECOND)?;
     assert!(ring.world.machines[0].is_running());
     ring.finish()
+}
+
+#[test]
+fn a_wiped_node_outwaits_a_long_cut_that_hides_one_of_its_rosters() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..8)?;
+    ring.fill(40)?;
+    // With machine 2 restarted, the range of machine 1 has no quorum without machine 3.
+    ring.world.cuts.push(Cut::Apart(vec![1, 2, 4, 5]));
+    ring.world.replace_disk(3, Rows::new());
+    ring.world.crash(2);
+    (2..4).for_each(|m| ring.world.start(m));
+    ring.world.offer_seed(3, 0);
+    ring.run_for(15 * SECOND)?;
+    ring.world.leave(3);
+    ring.run_for(120 * SECOND)?;
+    ring.finish()?;
+    assert_eq!(ring.world.machines[3].fate, Fate::Left);
+    Ok(())
+}
+
+#[test]
+fn a_newcomer_outwaits_a_long_cut_that_hides_the_seal_that_names_it() -> Checked {
+    for delay in (0..200).step_by(10) {
+        let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
+        let bystander = ring.join();
+        ring.world.set_intake(bystander, Intake::Full);
+        ring.run_for(5 * SECOND)?;
+        let newcomer = ring.join();
+        ring.run_for(delay * MS)?;
+        ring.world.cuts.push(Cut::Apart(vec![newcomer, bystander]));
+        ring.world.leave(newcomer);
+        ring.run_for(20 * MS)?;
+        (0..3).for_each(|m| ring.world.crash(m));
+        (0..3).for_each(|m| ring.world.start(m));
+        ring.run_for(60 * SECOND)?;
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lost_range_holds_back_only_the_leaves_near_it_and_only_until_it_is_recovered() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..16)?;
+    let key = ring.keys_of(1).next().unwrap();
+    let lost = ring.range_at(1, &key).unwrap();
+    (1..3).for_each(|m| ring.world.destroy(m));
+    ring.run_for(10 * SECOND)?;
+    [5, 12].into_iter().for_each(|m| ring.world.leave(m));
+    ring.run_for(30 * SECOND)?;
+    assert_eq!([5, 12].map(|m| ring.world.machines[m].fate), [Fate::Present, Fate::Left]);
+    let before = ring.world.machines[15].id();
+    for span in Span::of_arc(before, lost.end) {
+        assert!(ring.ask(0, Request::Recover(span))?.is_ok());
+    }
+    ring.finish()
+}
+
+#[test]
+fn a_leave_is_refused_only_if_too_few_hosts_would_stay() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), [0, 1, 2, 2])?;
+    for m in 0..4 {
+        ring.world.leave(m);
+        ring.run_for(10 * SECOND)?;
+    }
+    assert_eq!(ring.world.select(|machine| machine.is_staying()), [0, 1, 3]);
+    ring.finish()
+}
+
+#[test]
+fn a_newcomer_that_never_reached_the_ring_can_leave() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
+    ring.world.cuts.push(Cut::Apart(vec![0, 1, 2]));
+    let newcomer = ring.join();
+    ring.world.leave(newcomer);
+    ring.run_for(30 * SECOND)?;
+    assert_eq!(ring.world.machines[newcomer].fate, Fate::Left);
+    Ok(())
 }

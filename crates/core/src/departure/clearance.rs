@@ -1,0 +1,180 @@
+//! Making sure that no roster names a node which is about to leave.
+//!
+//! A node can't list its own seats: its disk may be old or empty, and a seal may name it behind a cut. So it
+//! walks back along the ring, and asks each range that could have chosen it. Only a quorum that has not been
+//! sealed can say that a roster is the present one. A range that is out of reach holds the leave back.
+
+use std::time::Duration;
+
+use crate::event::Notice;
+use crate::id::Id;
+use crate::links::backoff;
+use crate::local::Local;
+use crate::member;
+use crate::message::{Read, Report, Route, ToMember};
+use crate::overlay::Neighbourhood;
+use crate::peer::{Intake, Peer, Sender, place};
+use crate::roster::{Vote, Votes};
+use crate::time::{Time, secs};
+
+const ASKED_MAX: usize = 128;
+const RETRY_MAX: Duration = secs(1);
+/// After this long on one range, the log says why the leave waits.
+const NOTICE_AFTER: Duration = secs(10);
+
+pub(crate) struct Clearance {
+    /// The ID being asked about. All after it, up to this node's own, are clear.
+    at: Id,
+    tag: u64,
+    /// The latest lookup's answer, which may be for an earlier ID.
+    around: Option<Neighbourhood>,
+    is_looking_up: bool,
+    asked: Vec<Asked>,
+    rounds: u32,
+    retry_at: Time,
+    notice_at: Time,
+    is_done: bool,
+}
+
+struct Asked {
+    peer: Peer,
+    /// Its latest word, if that was as a member of an unsealed roster.
+    word: Option<(Route, Vote)>,
+}
+
+impl Clearance {
+    pub fn begin(local: &mut Local) -> Clearance {
+        Clearance::at(local, local.cx.me.id(), None)
+    }
+
+    fn at(local: &mut Local, at: Id, around: Option<Neighbourhood>) -> Clearance {
+        let mut clearance = Clearance {
+            at,
+            tag: local.cx.next_serial(),
+            around: around.filter(|around| at.is_within(around.predecessor, around.successors[0].id())),
+            is_looking_up: false,
+            asked: Vec::new(),
+            rounds: 0,
+            retry_at: local.cx.now,
+            notice_at: local.cx.now + NOTICE_AFTER,
+            is_done: false,
+        };
+        clearance.pursue(local);
+        clearance
+    }
+
+    /// Sends what is due, and returns whether the walk has ended.
+    pub fn pursue(&mut self, local: &mut Local) -> bool {
+        if self.is_done || !local.is_due(self.retry_at) {
+            return self.is_done;
+        }
+        let timeout = backoff(2 * local.cx.links.stranger_timeout(), self.rounds);
+        self.retry_at = local.wake_after(timeout.min(RETRY_MAX));
+        if (self.around.is_none() || self.rounds > 0) && !self.is_looking_up && local.overlay.is_joined() {
+            self.is_looking_up = true;
+            local.overlay.lookup(&mut local.cx, self.tag, self.at, false);
+        }
+        for asked in &mut self.asked {
+            asked.peer = local.latest(&asked.peer);
+            if self.rounds > 2 && asked.word.is_none() {
+                // If only the direct path is cut, this finds a detour.
+                local.overlay.suspect(&mut local.cx, &asked.peer);
+            }
+        }
+        self.asked.iter().for_each(|asked| self.send_read(local, &asked.peer));
+        self.ask_successors(local);
+        self.rounds += 1;
+        if local.cx.now >= self.notice_at {
+            self.notice_at = Time::NEVER;
+            local.notify(Notice::LeaveWaits(self.at));
+        }
+        false
+    }
+
+    fn send_read(&self, local: &mut Local, to: &Peer) {
+        let (tag, id) = (self.tag, self.at);
+        let read = Read { tag, id, assumed: 0, len_max: 0, owner_silent: false, have: None, has_hub: false };
+        local.cx.send(&to.contact, ToMember::Read(read));
+    }
+
+    fn ask(&mut self, local: &mut Local, peers: &[Peer]) {
+        for peer in peers {
+            if self.asked.iter().all(|asked| asked.peer.id() != peer.id()) && !local.is_me(peer) {
+                if self.asked.len() == ASKED_MAX {
+                    self.asked.remove(0);
+                }
+                let peer = local.latest(peer);
+                self.send_read(local, &peer);
+                self.asked.push(Asked { peer, word: None });
+            }
+        }
+    }
+
+    fn ask_successors(&mut self, local: &mut Local) {
+        let successors = self.around.as_ref().map(|around| around.successors.clone());
+        self.ask(local, &successors.unwrap_or_default());
+    }
+
+    pub fn handle_found(&mut self, local: &mut Local, tag: u64, found: &Option<Neighbourhood>) {
+        if tag != self.tag || self.is_done {
+            return;
+        }
+        self.is_looking_up = false;
+        let Some(around) = found.as_ref().filter(|around| !around.successors.is_empty()) else { return };
+        if self.is_too_far(local, around) {
+            return self.finish(local);
+        }
+        self.around = Some(around.clone());
+        self.ask_successors(local);
+    }
+
+    /// Whether a roster here could lose a host and still be filled from nodes that come before this one.
+    fn is_too_far(&self, local: &Local, around: &Neighbourhood) -> bool {
+        let (replicas, reach) = (local.cx.config.replicas.into(), self.at.distance_to(local.cx.me.id()));
+        let comes_first = |peer: &Peer| peer.intake == Intake::Open && self.at.distance_to(peer.id()) < reach;
+        place(&around.successors, replicas + 1, comes_first).len() > replicas
+    }
+
+    pub fn handle_report(&mut self, local: &mut Local, from: &Sender, report: &Report) {
+        let is_awaited = report.tag == self.tag && !self.is_done;
+        let is_sound = |route: &&Route| route.roster.is_well_formed() && route.span.contains(self.at);
+        let Some(route) = report.route.as_ref().filter(is_sound).filter(|_| is_awaited) else { return };
+        let roster = &route.roster;
+        if roster.seat_of(local.cx.me.id()).is_some() {
+            // Its members may have lost this node's address, so it takes the seat without being told.
+            member::learn_roster(local, route.span, roster);
+            return self.ask(local, &roster.seats);
+        }
+        self.ask(local, &roster.seats);
+        // A sealed member reports no state. Neither does one whose roster is too small to serve.
+        let is_unsealed = report.state.is_some_and(|state| state.stamp.ballot.epoch == roster.epoch);
+        let vote = roster
+            .seat_of(from.id())
+            .filter(|_| is_unsealed || !roster.serving)
+            .map(|seat| Vote { seat, fresh: roster.seats[usize::from(seat)].boot == from.boot });
+        if let Some(asked) = self.asked.iter_mut().find(|asked| asked.peer.id() == from.id()) {
+            asked.word = vote.map(|vote| (route.clone(), vote));
+        }
+        let words = self.asked.iter().filter_map(|asked| asked.word.as_ref());
+        let alike = words.filter(|(other, _)| other.roster.nonce == roster.nonce);
+        if alike.clone().map(|(_, vote)| *vote).collect::<Votes>().is_quorum(roster.size()) {
+            let first = alike.map(|(other, _)| other.span.first).fold(route.span.first, Id::max);
+            self.step_back(local, first.previous());
+        }
+    }
+
+    fn step_back(&mut self, local: &mut Local, to: Id) {
+        let me = local.cx.me.id();
+        let has_gone_round = to.distance_to(me) <= self.at.distance_to(me);
+        if has_gone_round {
+            self.finish(local);
+        } else {
+            *self = Clearance::at(local, to, self.around.take());
+        }
+    }
+
+    fn finish(&mut self, local: &mut Local) {
+        self.is_done = true;
+        local.wake_after(Duration::ZERO);
+    }
+}

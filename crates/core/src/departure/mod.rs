@@ -1,0 +1,158 @@
+//! Stopping without failing anyone's request: for good (a leave), or before a restart.
+
+mod clearance;
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use self::clearance::Clearance;
+use crate::event::Stop;
+use crate::id::{Id, Span};
+use crate::local::Local;
+use crate::owner::Owner;
+use crate::peer::{Intake, Peer, place};
+use crate::roster::hosts_min;
+use crate::routes::ROUTE_LIFE;
+use crate::time::{Time, ms, secs};
+
+/// How long a node that is shutting down waits for others to take its claims, and then for its clients.
+const SHUTDOWN_PATIENCE: Duration = ms(1500);
+/// How long a leave waits for a seat that this node has agreed to take.
+const OFFER_LIFE: Duration = secs(20);
+/// How long a leaving newcomer that has never reached the ring keeps trying.
+const JOIN_PATIENCE: Duration = secs(20);
+const REMINDER_LIFE: Duration = secs(3);
+/// A fellow member that was heard this lately counts as a host that could stay.
+const HEARD_LIFE: Duration = secs(15);
+const OFFERS_MAX: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "without this node the ring would have fewer than {hosts_needed} hosts; add a node on another host first"
+)]
+pub struct CannotLeave {
+    pub hosts_needed: usize,
+}
+
+/// The seats that may be on their way to this node. A seal can't be undone, so a roster that names a node
+/// which has left starts a member short.
+#[derive(Default)]
+pub(crate) struct Offers {
+    /// Until when each inviter's is waited for.
+    open: FxHashMap<Id, Time>,
+}
+
+impl Offers {
+    /// A node that takes no ranges is invited only by stale news, or by a member whose seal names it.
+    pub fn note_invite(&mut self, from: Id, intake: Intake, now: Time) {
+        let life = if intake == Intake::Open { OFFER_LIFE } else { REMINDER_LIFE };
+        self.open.retain(|_, until| *until > now);
+        if self.open.len() < OFFERS_MAX {
+            let until = self.open.entry(from).or_insert(now);
+            *until = (now + life).max(*until);
+        }
+    }
+
+    pub fn note_installed(&mut self, by: Id) {
+        self.open.remove(&by);
+    }
+
+    fn are_open(&self, now: Time) -> bool {
+        self.open.values().any(|until| *until > now)
+    }
+}
+
+pub(crate) enum Departure {
+    /// Waits until every range has been taken off this node, and then checks that no roster names it.
+    Leaving { since: Time, clearance: Option<Clearance> },
+    /// Off the ring, but still there to redirect writes that were routed before others heard.
+    Lingering { until: Time, give_up_at: Time, stop: Stop },
+}
+
+impl Departure {
+    pub fn leave(local: &Local) -> Result<Departure, CannotLeave> {
+        let hosts_needed = hosts_min(local.cx.config.replicas);
+        if local.disk.slots.holds_any() && count_other_hosts(local, hosts_needed) < hosts_needed {
+            return Err(CannotLeave { hosts_needed });
+        }
+        Ok(Departure::Leaving { since: local.cx.now, clearance: None })
+    }
+
+    pub fn clearance(&mut self) -> Option<&mut Clearance> {
+        match self {
+            Departure::Leaving { clearance, .. } => clearance.as_mut(),
+            Departure::Lingering { .. } => None,
+        }
+    }
+
+    pub fn shut_down(local: &mut Local) -> Departure {
+        local.overlay.depart(&mut local.cx);
+        let until = local.wake_after((6 * local.cx.links.stranger_timeout()).clamp(ms(200), secs(2)));
+        Departure::Lingering { until, give_up_at: until + SHUTDOWN_PATIENCE, stop: Stop::ShutDown }
+    }
+
+    pub fn is_leave(&self) -> bool {
+        !matches!(self, Departure::Lingering { stop: Stop::ShutDown, .. })
+    }
+
+    pub fn refuses_clients(&self, now: Time) -> bool {
+        matches!(self, Departure::Lingering { until, .. } if now >= *until)
+    }
+
+    /// Returns the reason to stop, once it is time.
+    pub fn advance(&mut self, local: &mut Local, owner: &Owner, has_clients: bool) -> Option<Stop> {
+        let (now, has_seats) = (local.cx.now, local.disk.slots.holds_any());
+        match self {
+            Departure::Leaving { clearance, .. } if has_seats || local.offers.are_open(now) => {
+                *clearance = None;
+                None
+            }
+            Departure::Leaving { since, clearance } => {
+                let is_clear = local.cx.config.gateway
+                    || is_stranger(local) && now - *since >= JOIN_PATIENCE
+                    || local.overlay.is_joined()
+                        && clearance.get_or_insert_with(|| Clearance::begin(local)).pursue(local);
+                if !is_clear {
+                    return None;
+                }
+                local.overlay.depart(&mut local.cx);
+                let until = local.wake_after(ROUTE_LIFE + secs(1));
+                *self = Departure::Lingering {
+                    until,
+                    give_up_at: until + local.cx.config.deadline,
+                    stop: Stop::Left,
+                };
+                None
+            }
+            // A seat has come, or is still coming: one that was offered just before the leave, or that a wiped disk forgot.
+            // Its roster may have no quorum without this node, and can follow its address only on the ring.
+            Departure::Lingering { stop: Stop::Left, until, .. }
+                if has_seats || now >= *until && local.offers.are_open(now) =>
+            {
+                local.overlay.come_back(&mut local.cx);
+                *self = Departure::Leaving { since: now, clearance: None };
+                None
+            }
+            Departure::Lingering { until, give_up_at, stop } => {
+                let is_needed = has_clients || !owner.is_idle();
+                local.wake_after(ms(50));
+                (local.is_due(*until) && !is_needed || local.is_due(*give_up_at)).then(|| stop.clone())
+            }
+        }
+    }
+}
+
+/// Counts up to `limit`. Just after a cut, fellow members are heard before the ring lists them again.
+fn count_other_hosts(local: &Local, limit: usize) -> usize {
+    let seats = local.disk.slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats);
+    let heard =
+        seats.filter(|seat| local.cx.links.heard_within(seat.id(), local.cx.now, HEARD_LIFE).is_some());
+    let peers: Vec<Peer> = heard.map(|seat| local.latest(seat)).chain(local.overlay.known_peers()).collect();
+    place(&peers, limit, |peer| !peer.intake.is_closed() && !local.is_me(peer)).len()
+}
+
+/// Whether this node has nobody to ask, and no sign that the ring has ever known it.
+fn is_stranger(local: &Local) -> bool {
+    !local.overlay.is_joined() && !local.has_run_before && !local.overlay.has_heard_of_another_run()
+}
