@@ -32,10 +32,8 @@ can't list the seats that it doesn't know of, so each fix makes it wait for one 
 
 Two first guesses were too weak: 10 s counted from the start of the process, and ending the wait at the first seat.
 
-What remains: a node that lost its disk, and then leaves while a cut of over 20 s hides one of its rosters, counts as
-destroyed for that roster. So does a newcomer whose inviter and all its members are out of reach for as long, which
-happened once in 100,000 seeds (493158). The range then needs `ringkeep recover` if another member restarts. Waiting for
-ever would close both, but then a leave could hang on a node that will never return.
+Each of these waits had a time limit, so a long enough cut beat them all (seed 493158). [Leaving](leaving.md) tells how
+asking replaced waiting.
 
 ## Ranges that never settled
 
@@ -128,7 +126,8 @@ None of these failures was a wrong answer or a lost write.
 
 - **Seed 89424 at `c5492a7`**: a write ended in doubt 3 s after faults stopped. Its owner had moved and restarted. The members
   still held an earlier run's record with a higher incarnation, probed the old address, and unseated it. The run that was
-  heard last now wins. This has no scenario of its own.
+  heard last now wins. Its script, written later, failed on the fixed code too: the fix had reached one of three places that
+  compare a seat with a record. All three now agree, and a run whose record is displaced is told at once, so that it rises above it.
 - **Seed 8401 at `6c6ebf4`**: a founder restored from its first day was told to leave while it could reach nobody. It waited
   its 20 s for forgotten rosters, heard of none, and left two of them without a quorum. Time alone no longer counts. The first
   fix applied that to every node, and nine of about 55,000 seeds then failed: a newcomer that never joined could never leave. It now

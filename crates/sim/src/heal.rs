@@ -20,6 +20,7 @@ impl Ring {
         trace!(self.world, "FAULTS STOP");
         self.world.noise = Noise::default();
         self.world.cuts.clear();
+        self.world.lift_snares();
         (self.world.tripwire, self.world.tripped) = (None, None);
         for m in self.present() {
             let machine = &mut self.world.machines[m];

@@ -33,7 +33,7 @@ pub use plan::{FaultKind, Plan};
 pub use ring::Ring;
 pub use run::{Options, Outcome, Totals, run};
 pub use violation::{Checked, Violation};
-pub use world::{Settings, World};
+pub use world::{Settings, Snared, World};
 
 /// Simulated time, and lengths of it.
 pub type Micros = u64;

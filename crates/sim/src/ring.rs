@@ -163,8 +163,13 @@ impl Ring {
 
     /// A scan, a lookup or a recovery.
     pub fn ask(&mut self, entry: usize, request: Request) -> Checked<Answer> {
-        let tag = self.clients.ask(&mut self.world, entry, request);
+        let tag = self.begin(entry, request);
         self.wait_for_one(tag)
+    }
+
+    /// As [`Ring::ask`], but doesn't wait.
+    pub fn begin(&mut self, entry: usize, request: Request) -> u64 {
+        self.clients.ask(&mut self.world, entry, request)
     }
 
     /// From now on, a request that fails breaks promise 9.

@@ -3,7 +3,8 @@
 use ringkeep_core::{Id, RangeStatus, Response, Version};
 
 use crate::audit::{Audit, covers};
-use crate::{Checked, MS, Machine, Ring, Settings, Violation, Workload};
+use crate::violation::demand;
+use crate::{Checked, MS, Machine, Ring, SECOND, Settings, Snared, Violation, Workload};
 
 impl Ring {
     /// A settled ring of evenly spaced nodes. Machine `n` is the `n`th clockwise, and is on `hosts[n]`.
@@ -57,6 +58,16 @@ impl Ring {
             Ok(Response::Value(record)) => Ok(record.map(|record| record.version)),
             other => Err(Violation::new("a scripted get failed", format!("{key}: {other:?}"))),
         }
+    }
+
+    /// Runs until a message to a machine is snared. Then it lifts every snare, and returns what was for that machine.
+    pub fn await_snared(&mut self, to: usize) -> Checked<Vec<Snared>> {
+        let give_up = self.world.now + 60 * SECOND;
+        while self.world.snared.iter().all(|snared| snared.to != to) {
+            demand!(self.world.now < give_up, "a scripted message never came", "to machine {to}");
+            self.run_for(MS)?;
+        }
+        Ok(self.world.lift_snares().into_iter().filter(|snared| snared.to == to).collect())
     }
 
     /// Tells the checks that a recovery may lose any write.

@@ -113,6 +113,10 @@ impl Overlay {
     fn supersede(&mut self, cx: &mut Context, old: &Peer, new: &Peer) {
         if old.boot != new.boot {
             self.events.push_back(OverlayEvent::Lost);
+            // The record may be a late one of an earlier run. A run that is still there then rises above it.
+            if old.contact != new.contact && cx.links.heard_within(old.id(), cx.now, GRAVE_LIFE).is_some() {
+                cx.send(&old.contact, OverlayMessage::Correct { record: Some(new.clone()), buried: None });
+            }
         }
         self.probes.cancel(new.id());
         self.fingers.update(new);

@@ -45,10 +45,8 @@ impl Doubt {
     pub fn new(local: &mut Local, route: Route, is_hollow: bool) -> Doubt {
         let (owner, boot) = route.roster.owner(route.ballot);
         let is_gone = local.is_me(owner) || local.overlay.dead_since(owner.id()).is_some();
-        let has_restarted = local
-            .overlay
-            .peer(owner.id())
-            .is_some_and(|latest| latest.incarnation > owner.incarnation && latest.boot != boot);
+        let latest = local.latest(owner);
+        let has_restarted = latest.incarnation > owner.incarnation && latest.boot != boot;
         Doubt {
             opinions: vec![None; route.roster.seats.len()],
             is_vacant: is_gone || has_restarted,

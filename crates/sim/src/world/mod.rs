@@ -1,6 +1,7 @@
 //! Machines on a network, and what an operator or a mishap can do to them.
 
 mod drive;
+mod snares;
 mod wire;
 
 use std::collections::VecDeque;
@@ -14,6 +15,8 @@ use ringkeep_core::{
 use rustc_hash::FxHashMap;
 
 use self::drive::Happening;
+use self::snares::Snare;
+pub use self::snares::Snared;
 pub(crate) use self::wire::Flight;
 use crate::machine::{Clock, Input, Process};
 use crate::network::draw_address;
@@ -93,6 +96,8 @@ pub struct World {
     pub(crate) shards: u32,
     /// Packets for the other worlds, and when they arrive.
     pub(crate) outbound: Vec<(Micros, Flight)>,
+    pub(crate) snared: Vec<Snared>,
+    snares: Vec<Snare>,
     addresses: FxHashMap<SocketAddr, usize>,
     addresses_drawn: u32,
     events_this_second: (u64, u64),
@@ -122,6 +127,8 @@ impl World {
             shard: 0,
             shards: 1,
             outbound: Vec::new(),
+            snared: Vec::new(),
+            snares: Vec::new(),
             addresses: FxHashMap::default(),
             addresses_drawn: 0,
             events_this_second: (0, 0),

@@ -91,7 +91,7 @@ impl World {
         self.queue.push(at, Happening::Arrival(flight));
     }
 
-    pub(super) fn arrive(&mut self, flight: Flight) {
+    pub(super) fn arrive(&mut self, mut flight: Flight) {
         // Another node at that address could not open the packet.
         let listens = |&m: &usize| self.machines[m].is_running() && self.machines[m].contact == flight.to;
         let Some(m) = self.addresses.get(&flight.to.addr).copied().filter(listens) else {
@@ -106,8 +106,10 @@ impl World {
         if let Some(uplink) = &mut self.machines[m].uplink {
             uplink.meet(from);
         }
-        self.trace_flight(&flight, "");
-        self.give(m, Input::Packet(flight.from, flight.packet));
+        if self.pass_snares(m, flight.from, &mut flight.packet) {
+            self.trace_flight(&flight, "");
+            self.give(m, Input::Packet(flight.from, flight.packet));
+        }
     }
 
     fn trace_flight(&self, flight: &Flight, fate: &str) {
@@ -123,7 +125,7 @@ impl World {
 }
 
 /// Opens up what is being relayed.
-fn describe(message: &Message) -> String {
+pub(super) fn describe(message: &Message) -> String {
     let (heading, inner) = match message {
         Message::Relay { to, message } => (format!("Relay to {:?}", to.id()), message),
         Message::Relayed { from, message } => (format!("Relayed from {:?}", from.id()), message),

@@ -80,3 +80,57 @@ fn a_ruling_from_before_a_restart_does_not_stop_the_last_copy_of_a_node() -> Che
     }
     Ok(())
 }
+
+/// Machine 1 has moved and restarted, and owns the key again. The others then get its earlier run's last
+/// record, which outranks the present one.
+fn hear_late_of_an_earlier_run(seed: u64) -> Checked<(Ring, String)> {
+    let settings = Settings { latency: Latency::Flat(80 * MS), ..Settings::default() };
+    let mut ring = Ring::formed(seed, settings, 0..3)?;
+    let key = ring.keys_of(1).next().unwrap();
+    ring.world.cuts.push(Cut::Mute(vec![1]));
+    for intake in [Intake::Full, Intake::Open].repeat(10) {
+        ring.world.set_intake(1, intake);
+    }
+    ring.run_for(50 * MS)?;
+    ring.world.cuts.clear();
+    [0, 2].into_iter().for_each(|member| ring.world.snare(member, &["Overlay("]));
+    ring.world.set_intake(1, Intake::Full);
+    ring.world.crash(1);
+    ring.run_for(50 * MS)?;
+    let news = ring.world.lift_snares();
+    let addr = ring.world.new_address();
+    ring.world.move_to(1, addr);
+    ring.world.start(1);
+    ring.settle()?;
+    ring.world.deliver(news);
+    Ok((ring, key))
+}
+
+fn assert_owner_stays(ring: &mut Ring, key: &str, seed: u64) -> Checked {
+    let claims = ring.world.totals().claims;
+    for _ in 0..3 {
+        assert!(ring.put(0, key)?.is_ok(), "seed {seed}");
+    }
+    assert_eq!(ring.world.totals().claims, claims, "seed {seed}");
+    Ok(())
+}
+
+#[test]
+fn an_owner_is_told_at_once_when_an_earlier_runs_record_displaces_its_own() -> Checked {
+    for seed in 0..20 {
+        let (mut ring, key) = hear_late_of_an_earlier_run(seed)?;
+        assert_owner_stays(&mut ring, &key, seed)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn members_follow_the_run_that_they_heard_last_while_an_earlier_runs_record_outranks_it() -> Checked {
+    for seed in 0..20 {
+        let (mut ring, key) = hear_late_of_an_earlier_run(seed)?;
+        ring.world.snare(1, &["Overlay("]);
+        assert!(ring.put(1, &key)?.is_ok());
+        assert_owner_stays(&mut ring, &key, seed)?;
+    }
+    Ok(())
+}
