@@ -125,7 +125,9 @@ impl<'a> Faults<'a> {
                 self.later(Undo::SlowDisk(m));
             }
             FaultKind::FullDisk => {
-                world.set_intake(m, Intake::Full);
+                let intake =
+                    pick(&mut world.rng, &[Intake::Full, Intake::Full, Intake::Closed, Intake::Spent]);
+                world.set_intake(m, intake);
                 self.later(Undo::FullDisk(m));
             }
             FaultKind::Clock => {

@@ -29,7 +29,7 @@ pub enum FaultKind {
     Crash,
     /// Syncs are slow, or stall
     SlowDisk,
-    /// A node's disk is full for a while
+    /// A node's disk fills, so that it takes no ranges, hands its own over, or refuses puts
     FullDisk,
     /// Every node crashes at once
     PowerCut,

@@ -1,6 +1,6 @@
 //! Situations that the design must meet, each as a short story. `finish` checks every promise.
 
-use ringkeep_core::{Failure, Id, RangePhase, Request, Span, Table};
+use ringkeep_core::{Failure, Id, Intake, RangePhase, Request, Span, Table};
 use ringkeep_sim::{Checked, Cut, Fate, Latency, MS, Ring, SECOND, Settings};
 
 fn settings(replicas: u8) -> Settings {
@@ -168,4 +168,20 @@ fn members_that_return_after_a_recovery_set_their_records_aside() -> Checked {
         assert_eq!(ring.world.machines[m].disk.ids(Table::SetAside).len(), 1);
     }
     Ok(())
+}
+
+#[test]
+fn a_member_at_its_disk_cap_stops_only_puts_and_only_until_a_host_is_added() -> Checked {
+    let mut ring = Ring::formed(1, settings(3), 0..3)?;
+    ring.fill(20)?;
+    ring.world.set_intake(1, Intake::Spent);
+    ring.run_for(5 * SECOND)?;
+    let before = ring.version(0, "k0")?;
+    assert_eq!(ring.put(0, "k0")?, Err(Failure::NoRoom));
+    assert_eq!(ring.version(0, "k0")?, before);
+    assert!(ring.delete(0, "k1")?.is_ok());
+    ring.join();
+    ring.run_for(5 * SECOND)?;
+    ring.fill(20)?;
+    ring.finish()
 }
