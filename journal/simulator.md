@@ -72,3 +72,8 @@ Switches in the core would have been quicker to run, but would put test code in 
 instead, and matches tokens so that formatting doesn't matter. Seeds that the intact core fails are left out,
 since they would pass for a catch. A mutant that changes every run can still meet an unrelated bug, so a late catch is
 weaker evidence than an early one.
+
+Five clauses survived 4,000 seeds, and might have been redundant. None is. Each needs one particular message to be late
+while all the others are on time: a promise that outlives its bid, say, with a seal chosen in between. Random delay would
+stage that far too seldom, so scripts got a way to hold back chosen messages. Without its clause, each of the five scripts
+ends in a wrong answer or a lost write.

@@ -29,6 +29,7 @@ class Clause:
     file: str
     find: str
     replace: str
+    scenario: str | None = None
 
     def remove_from(self, source: str) -> str:
         """Matches whatever the layout, so that reformatting the core breaks nothing here."""
@@ -39,20 +40,26 @@ class Clause:
         return mutant
 
 
+def cargo(tree: Path, verb: str, *arguments: str) -> subprocess.CompletedProcess[str]:
+    flags = ["--profile=sim", "--package=ringkeep-sim", "--no-default-features", "--target-dir=target"]
+    command = ["cargo", verb, *flags, *arguments]
+    return subprocess.run(command, cwd=tree, capture_output=True, text=True, check=False)
+
+
+def scenario_failure(tree: Path, scenario: str) -> str | None:
+    """The promise that a test of `clauses.rs` finds broken."""
+    ran = cargo(tree, "test", "--test=clauses", "--", "--exact", scenario)
+    if "running 1 test" not in ran.stdout:
+        raise Broken(f"{scenario} did not run: {ran.stderr}")
+    kind = re.search(r'kind: "(promise .*?)"', ran.stdout)
+    if ran.returncode != 0 and not kind:
+        raise Broken(f"{scenario} strayed from its script: {ran.stdout}")
+    return kind[1] if kind else None
+
+
 def failures(tree: Path, flags: list[str], threads: int | None) -> list[tuple[int, str]]:
     """The seeds that fail, in order, and how."""
-    build = [
-        "cargo",
-        "build",
-        "--profile",
-        "sim",
-        "-p",
-        "ringkeep-sim",
-        "--no-default-features",
-        "--target-dir",
-        "target",
-    ]
-    built = subprocess.run(build, cwd=tree, capture_output=True, text=True, check=False)
+    built = cargo(tree, "build")
     if built.returncode != 0:
         sys.exit(built.stderr)
     command = [str(tree / "target/sim/ringkeep-sim"), "campaign", *flags]
@@ -88,13 +95,18 @@ def main() -> int:
     trees: SimpleQueue[Path] = SimpleQueue()
     flags = [f"--seeds=0..{args.seeds}"]
 
-    def try_mutant(clause: Clause, mutant: str) -> tuple[int, str] | None:
+    def try_mutant(clause: Clause, mutant: str) -> str | None:
+        """How soon it is caught, and by what."""
         tree = trees.get()
         path = tree / CORE / clause.file
         intact = path.read_text()
         try:
             path.write_text(mutant)
-            return min(failures(tree, [*flags, "--fail-fast"], args.threads), default=None)
+            if clause.scenario:
+                kind = scenario_failure(tree, clause.scenario)
+                return kind and f"scripted | {kind}"
+            failed = failures(tree, [*flags, "--fail-fast"], args.threads)
+            return next((f"{seed + 1:,} | {kind}" for seed, kind in failed), None)
         except Broken as error:
             print(f"{clause.name} was not tried: {error}", file=sys.stderr)
             return None
@@ -113,13 +125,14 @@ def main() -> int:
         for seed, kind in unsound:
             print(f"The intact core fails seed {seed}, which is left out: {kind}")
             flags.append(f"--skip={seed}")
+        if (scripted := cargo(original, "test", "--test=clauses")).returncode != 0:
+            sys.exit(f"The intact core fails a scenario:\n{scripted.stdout}{scripted.stderr}")
         for job in range(args.jobs):
             trees.put(shutil.copytree(original, Path(scratch, str(job))))
         print("| clause | rule | seeds until caught | by |\n| --- | --- | --- | --- |")
         for clause, failure in zip(clauses, pool.map(try_mutant, clauses, mutants), strict=True):
             missed += failure is None
-            result = f"{failure[0] + 1:,} | {failure[1]}" if failure else "not caught |"
-            print(f"| `{clause.name}` | {clause.rule} | {result} |", flush=True)
+            print(f"| `{clause.name}` | {clause.rule} | {failure or 'not caught |'} |", flush=True)
     return 1 if missed or unsound else 0
 
 
