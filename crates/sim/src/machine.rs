@@ -93,6 +93,8 @@ pub(crate) struct Process {
     pub boot: ringkeep_core::Boot,
     /// The inputs that wait for a paused process.
     pub paused: Option<Vec<Input>>,
+    /// The inputs that wait for a processor.
+    pub backlog: Vec<Input>,
     pub leaving: bool,
     pub shutting_down: bool,
     pub flush_due: bool,
@@ -102,6 +104,13 @@ pub(crate) struct Process {
     pub spins: u32,
     /// Each open request's tag, and its deadline by the node's clock.
     pub open: FxHashMap<Ticket, (u64, Time)>,
+}
+
+impl Process {
+    /// It could not answer while it wasn't running.
+    pub fn excuse_lateness(&mut self, now: Time) {
+        self.open.values_mut().for_each(|(_, deadline)| *deadline = now.max(*deadline));
+    }
 }
 
 /// A monotonic clock with its own origin and rate.

@@ -23,6 +23,8 @@ enum Turn {
     Nudge(Place),
     Kill(u32),
     Probe,
+    /// Sets how many hosts are cut off.
+    Cut(u32),
 }
 
 #[derive(Clone, Copy, Default, Serialize)]
@@ -59,6 +61,10 @@ impl Churner {
         }
         if options.kill > 0 {
             turns.push(measured_from + length / 3, Turn::Kill(options.kill));
+        }
+        if options.cut > 0 {
+            turns.push(measured_from, Turn::Cut(options.cut));
+            turns.push(measured_from + length.min(options.cut_for * SECOND), Turn::Cut(0));
         }
         let seed = random_contact(fleet);
         for _ in 0..options.storm {
@@ -108,6 +114,7 @@ impl Churner {
             Turn::Nudge(_) => {}
             Turn::Kill(count) => self.kill(fleet, count),
             Turn::Probe => self.probe(fleet),
+            Turn::Cut(hosts) => fleet.shards.iter_mut().for_each(|shard| shard.world.shards_cut_off = hosts),
         }
     }
 

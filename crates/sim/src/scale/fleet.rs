@@ -7,12 +7,13 @@ use rayon::prelude::*;
 use ringkeep_core::Id;
 use ringkeep_load::{Dataset, Generator, History, Workload};
 
+use super::progress::Progress;
 use super::shard::Shard;
 use super::{Mix, Options};
 use crate::audit::Audit;
 use crate::network::WAN;
 use crate::uplink::Uplink;
-use crate::world::Flight;
+use crate::world::{Flight, Processors};
 use crate::{Checked, Latency, MS, Machine, Micros, Noise, SECOND, Settings, Totals, World};
 
 const NODES_PER_SHARD: u32 = 100;
@@ -37,8 +38,9 @@ pub(super) struct Fleet {
     pub places: Vec<Place>,
     pub dataset: Dataset,
     stride: Micros,
-    shows_progress: bool,
-    shown: u64,
+    progress: Option<Progress>,
+    /// Whether each shard is one host.
+    shares_hosts: bool,
     uplink_mbit_s: u64,
     slow_share: f32,
 }
@@ -59,12 +61,14 @@ impl Fleet {
         let stride = settings.latency.one_way_min();
         let count =
             if stride < STRIDE_MIN { 1 } else { (options.nodes / NODES_PER_SHARD).clamp(1, SHARDS_MAX) };
+        let count = options.hosts.unwrap_or(count);
         let troubled = if options.churn == super::Churn::Rough { 0.01 } else { 0.0 };
         let loss = if options.flat.is_some() { 0.0 } else { WAN.loss_percent / 100.0 };
         let shards = (0..count).map(|number| {
             let mut world = World::new(rng.u64(..), settings.clone());
             (world.shard, world.shards) = (number, count);
             world.noise = Noise { loss, deaf_pairs: troubled, ..Noise::default() };
+            world.processors = options.cores.map(Processors::new);
             if let Some(prefix) = options.trace {
                 (world.trace_from, world.trace_only) = (0, Some(prefix));
             }
@@ -75,9 +79,9 @@ impl Fleet {
             rng,
             places: Vec::new(),
             dataset,
-            stride: stride.max(STRIDE_MIN),
-            shows_progress: options.progress,
-            shown: 0,
+            stride: if count == 1 { stride.max(STRIDE_MIN) } else { stride },
+            progress: options.progress.then(Progress::default),
+            shares_hosts: options.hosts.is_some(),
             uplink_mbit_s: options.uplink.unwrap_or(WAN.uplink_mbit_s),
             slow_share: troubled,
         }
@@ -95,11 +99,12 @@ impl Fleet {
         &self.shards[place.shard].world.machines[place.machine]
     }
 
-    /// Adds a machine on a host of its own, and doesn't start it.
+    /// Adds a machine, and doesn't start it.
     pub fn add(&mut self) -> Place {
         let shard = self.places.len() % self.shards.len();
         let world = &mut self.shards[shard].world;
-        let machine = world.add(Id(self.rng.u128(..)), self.places.len());
+        let host = if self.shares_hosts { shard } else { self.places.len() };
+        let machine = world.add(Id(self.rng.u128(..)), host);
         let uplink = world.machines[machine].uplink.insert(Uplink::new(self.uplink_mbit_s));
         if self.rng.f32() < self.slow_share {
             uplink.delay = 500 * MS;
@@ -143,24 +148,11 @@ impl Fleet {
             let verdicts: Vec<Checked> =
                 self.shards.par_iter_mut().map(|shard| shard.run_until(end)).collect();
             verdicts.into_iter().collect::<Checked>()?;
-            if self.shows_progress && end / SECOND > self.shown {
-                self.show_progress();
+            if let Some(progress) = &mut self.progress {
+                progress.show(&mut self.shards);
             }
         }
         Ok(())
-    }
-
-    fn show_progress(&mut self) {
-        self.shown = self.now() / SECOND;
-        let open: usize = self.shards.iter().map(Shard::open_requests).sum();
-        let packets: u64 = self.shards.iter().map(|shard| shard.world.totals.packets).sum();
-        let machines = self.shards.iter().flat_map(|shard| &shard.world.machines);
-        let drops = machines.filter_map(|machine| Some((machine.uplink.as_ref()?.overflows, machine.id())));
-        let (most, id) = drops.max().unwrap_or_default();
-        eprintln!(
-            "{} s: {open} requests open, {packets} packets; the fullest uplink, {id:?}'s, has dropped {most}",
-            self.shown
-        );
     }
 
     fn pass_packets(&mut self) {

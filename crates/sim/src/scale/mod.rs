@@ -2,6 +2,7 @@
 
 mod churn;
 mod fleet;
+mod progress;
 mod report;
 mod shard;
 mod start;
@@ -12,6 +13,7 @@ use serde::Serialize;
 
 use self::churn::Churner;
 use self::fleet::Fleet;
+pub(crate) use self::progress::{Census, SAMPLING};
 pub use self::report::Report;
 use self::report::{Hops, Recovery, Window};
 use crate::violation::demand;
@@ -63,6 +65,18 @@ pub struct Options {
     /// Join this many nodes through one seed, spread over the measured time
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=1_000_000))]
     pub storm: u32,
+    /// Spread the nodes over this many hosts [default: a host for each node]
+    #[arg(long, value_parser = value_parser!(u32).range(8..=1_000))]
+    pub hosts: Option<u32>,
+    /// The cores that each host's nodes share [default: work takes no time]
+    #[arg(long, requires = "hosts", value_parser = value_parser!(u64).range(1..=64))]
+    pub cores: Option<u64>,
+    /// Cut this many hosts off from the rest as the measured time begins. Their own clients are left out
+    #[arg(long, requires = "hosts", default_value_t = 0)]
+    pub cut: u32,
+    /// How long that cut lasts
+    #[arg(long, default_value_t = 120, value_name = "SECONDS", value_parser = value_parser!(u64).range(1..=86_400))]
+    pub cut_for: u64,
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
     /// Print a line to stderr for each simulated second
@@ -101,6 +115,8 @@ pub enum Churn {
 /// The result depends on the options alone, and not on the number of threads.
 pub fn measure(options: &Options) -> Checked<Report> {
     demand!(options.kill < options.nodes / 2, "--kill is too large", "it must be under half of --nodes");
+    let is_minority = options.cut == 0 || options.hosts.is_some_and(|hosts| options.cut <= hosts / 2);
+    demand!(is_minority, "--cut is too large", "it must be at most half of --hosts");
     let mut fleet = start::converged(options);
     fleet.run_for(3 * SECOND)?;
     let (began, length) = (fleet.now() + (options.ramp + options.warm_up) * SECOND, options.seconds * SECOND);

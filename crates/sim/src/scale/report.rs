@@ -8,7 +8,7 @@ use serde::Serialize;
 use super::Options;
 use super::churn::{Counts, Kill};
 use super::fleet::Fleet;
-use super::shard::PROBE;
+use super::shard::{CUT_OFF, PROBE};
 use crate::{MS, Micros, SECOND, seconds};
 
 /// Keys of a lower rank than this are cold.
@@ -150,7 +150,7 @@ impl Report {
         windows: &[Window],
         kill: Option<&Kill>,
     ) -> Report {
-        let measured = history.records.iter().filter(|record| record.sent >= began);
+        let measured = history.records.iter().filter(|record| record.sent >= began && record.generator != CUT_OFF);
         let (killed, measured): (Vec<_>, Vec<&Record>) = measured.partition(|record| record.entry_killed);
         let (probes, load): (Vec<_>, Vec<&Record>) =
             measured.into_iter().partition(|record| record.generator == PROBE);

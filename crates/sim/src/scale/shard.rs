@@ -8,6 +8,8 @@ use crate::{Checked, Micros, SECOND, World};
 
 /// Marks the records of probes, which stay out of the workload's figures.
 pub(super) const PROBE: u16 = 1;
+/// Likewise for the requests that enter on the small side of a cut.
+pub(super) const CUT_OFF: u16 = 2;
 
 /// The generator numbers new and missing keys from here.
 const UNRANKED: Key = 1 << 40;
@@ -68,7 +70,7 @@ impl Shard {
                 Intent::Delete => Action::Delete,
                 Intent::Put(write) | Intent::Create(write) | Intent::Swap(write) => Action::Put(write),
             };
-            self.send(self.fold(request.key), action, 0);
+            self.send(self.fold(request.key), action, if self.world.is_cut_off() { CUT_OFF } else { 0 });
             self.plan_request();
         }
     }

@@ -6,6 +6,7 @@ use ringkeep_core::{
 };
 use ringkeep_load::Dataset;
 use ringkeep_load::dataset::PRELOADED;
+use rustc_hash::FxHashMap;
 
 use super::Options;
 use super::fleet::Fleet;
@@ -25,17 +26,18 @@ pub(super) fn converged(options: &Options) -> Fleet {
     let (ids, records): (Vec<Id>, Vec<Record>) = preloaded(fleet.dataset).into_iter().unzip();
     let shared = SharedRing::new(peers.clone());
     let (count, replicas) = (peers.len(), usize::from(options.replicas));
-    let roster = |owner: usize| {
-        let successors = (owner..owner + count).map(|n| &peers[n % count]);
-        (peers[(owner - 1) % count].id(), place(successors, replicas, |_| true))
-    };
+    // By holder: where each of its ranges starts, and its members.
+    let mut held: FxHashMap<Id, Vec<(Id, Vec<Peer>)>> = FxHashMap::default();
+    for owner in count..2 * count {
+        let members = place((owner..owner + count).map(|n| &peers[n % count]), replicas, |_| true);
+        for member in &members {
+            held.entry(member.id()).or_default().push((peers[(owner - 1) % count].id(), members.clone()));
+        }
+    }
     fleet.shards.par_iter_mut().zip(configs).for_each(|(shard, configs)| {
         shard.world.shared_ring = Some(shared.clone());
         for (m, config) in configs.into_iter().enumerate() {
-            let me = count + peers.partition_point(|peer| peer.id() < config.me.id());
-            // Every node has a host of its own, so it holds its range and those of the nodes just before it.
-            let rosters: Vec<(Id, Vec<Peer>)> = (me + 1 - replicas..=me).map(roster).collect();
-            let ranges = rosters.iter().flat_map(|(start, members)| {
+            let ranges = held[&config.me.id()].iter().flat_map(|(start, members)| {
                 let placed = |span: Span| {
                     let held = ids.partition_point(|id| *id < span.first)
                         ..ids.partition_point(|id| *id <= span.last);

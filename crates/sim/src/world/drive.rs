@@ -5,7 +5,7 @@ use std::time::Duration;
 use ringkeep_core::{Answer, Boot, Event, Failure, Notice, Sender, Stop, Table};
 
 use super::{Flight, World, trace};
-use crate::machine::Input;
+use crate::machine::{Input, Process};
 use crate::violation::demand;
 use crate::{Checked, Fate, Micros, SECOND};
 
@@ -21,6 +21,8 @@ pub(super) enum Happening {
     Timer(usize, Boot),
     Flush(usize, Boot),
     SyncEnd(usize, Boot),
+    /// The processors are free for the next node.
+    Turn,
 }
 
 impl World {
@@ -55,7 +57,8 @@ impl World {
     /// Finds the requests that will never be answered.
     pub fn check_deadlines(&self) -> Checked {
         for machine in &self.machines {
-            let Some(process) = machine.process.as_ref().filter(|p| p.paused.is_none()) else { continue };
+            let is_awake = |process: &&Process| process.paused.is_none() && process.backlog.is_empty();
+            let Some(process) = machine.process.as_ref().filter(is_awake) else { continue };
             for (tag, deadline) in process.open.values() {
                 let in_time = machine.clock.read(self.now) <= *deadline + LATENESS_MAX;
                 demand!(in_time, LATE, "request #{tag} at {:?} is still open", machine.id());
@@ -67,6 +70,7 @@ impl World {
     fn happen(&mut self, happening: Happening) {
         let (m, boot) = match happening {
             Happening::Arrival(flight) => return self.arrive(flight),
+            Happening::Turn => return self.take_turn(),
             Happening::Timer(m, boot) | Happening::Flush(m, boot) | Happening::SyncEnd(m, boot) => (m, boot),
         };
         let machine = &mut self.machines[m];
@@ -92,7 +96,7 @@ impl World {
                 machine.disk.end_sync(true);
                 self.give(m, Input::Synced);
             }
-            Happening::Timer(..) | Happening::Arrival(_) => {}
+            Happening::Timer(..) | Happening::Arrival(_) | Happening::Turn => {}
         }
     }
 
@@ -104,11 +108,25 @@ impl World {
     }
 
     pub(super) fn give(&mut self, m: usize, input: Input) {
-        let machine = &mut self.machines[m];
-        let Some(process) = &mut machine.process else { return self.discard(input) };
+        let Some(process) = &mut self.machines[m].process else { return self.discard(input) };
         if let Some(waiting) = &mut process.paused {
             return waiting.push(input);
         }
+        let Some(input) = self.await_turn(m, input) else { return };
+        self.apply(m, input);
+        if self.settings.gather == 0 {
+            self.flush(m);
+        } else if let Some(process) = &mut self.machines[m].process
+            && !std::mem::replace(&mut process.flush_due, true)
+        {
+            let at = self.now + self.rng.u64(..=self.settings.gather);
+            self.queue.push(at, Happening::Flush(m, process.boot));
+        }
+    }
+
+    pub(super) fn apply(&mut self, m: usize, input: Input) {
+        let machine = &mut self.machines[m];
+        let Some(process) = &mut machine.process else { return };
         let (now, node) = (machine.clock.read(self.now), &mut process.node);
         match input {
             Input::Packet(from, packet) => node.handle_packet(now, from, packet),
@@ -130,12 +148,6 @@ impl World {
             Input::Intake(intake) => node.set_intake(now, intake),
             Input::Replicas => node.set_replicas(now, self.settings.replicas),
             Input::Moved => node.set_address(now, machine.contact.addr),
-        }
-        if self.settings.gather == 0 {
-            self.flush(m);
-        } else if !std::mem::replace(&mut process.flush_due, true) {
-            let at = self.now + self.rng.u64(..=self.settings.gather);
-            self.queue.push(at, Happening::Flush(m, process.boot));
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod drive;
 mod snares;
+mod processors;
 mod wire;
 
 use std::collections::VecDeque;
@@ -17,10 +18,12 @@ use rustc_hash::FxHashMap;
 use self::drive::Happening;
 use self::snares::Snare;
 pub use self::snares::Snared;
+pub(crate) use self::processors::Processors;
 pub(crate) use self::wire::Flight;
 use crate::machine::{Clock, Input, Process};
 use crate::network::draw_address;
 use crate::queue::Queue;
+use crate::scale::Census;
 use crate::{Cut, Disk, Fate, Latency, MS, Machine, Micros, Noise, Rows, Totals, Violation};
 
 /// Prints a line if the world is being traced.
@@ -94,6 +97,10 @@ pub struct World {
     /// A large ring is several worlds. This is number `shard` of `shards`.
     pub(crate) shard: u32,
     pub(crate) shards: u32,
+    /// The worlds with a lower number than this can't reach the rest.
+    pub(crate) shards_cut_off: u32,
+    pub(crate) processors: Option<Processors>,
+    pub(crate) census: Option<Census>,
     /// Packets for the other worlds, and when they arrive.
     pub(crate) outbound: Vec<(Micros, Flight)>,
     pub(crate) snared: Vec<Snared>,
@@ -126,6 +133,9 @@ impl World {
             disks_replaced: 0,
             shard: 0,
             shards: 1,
+            shards_cut_off: 0,
+            processors: None,
+            census: None,
             outbound: Vec::new(),
             snared: Vec::new(),
             snares: Vec::new(),
@@ -146,6 +156,10 @@ impl World {
     /// Whether a copy of its folder is about.
     pub fn has_twin(&self, m: usize) -> bool {
         self.select(|other| other.id() == self.machines[m].id() && other.fate == Fate::Present).len() > 1
+    }
+
+    pub(crate) fn is_cut_off(&self) -> bool {
+        self.shard < self.shards_cut_off
     }
 
     pub fn new_address(&mut self) -> SocketAddr {
@@ -219,6 +233,7 @@ impl World {
                     node,
                     boot,
                     paused: None,
+                    backlog: Vec::new(),
                     leaving: false,
                     shutting_down: false,
                     flush_due: false,
@@ -242,7 +257,7 @@ impl World {
         self.machines[m].disk.end_sync(kept);
         self.totals.count(&process.node.status().counters);
         self.answers.extend(process.open.values().map(|(tag, _)| (*tag, Err(Failure::OutcomeUnknown))));
-        process.paused.into_iter().flatten().for_each(|input| self.discard(input));
+        process.paused.into_iter().flatten().chain(process.backlog).for_each(|input| self.discard(input));
     }
 
     pub fn destroy(&mut self, m: usize) {
@@ -288,8 +303,7 @@ impl World {
         let machine = &mut self.machines[m];
         let Some(process) = &mut machine.process else { return };
         let Some(mut inputs) = process.paused.take() else { return };
-        let now = machine.clock.read(self.now);
-        process.open.values_mut().for_each(|(_, deadline)| *deadline = now.max(*deadline));
+        process.excuse_lateness(machine.clock.read(self.now));
         trace!(self, "{:?} RESUMED", machine.id());
         // A woken process may see its timers before its sockets, or after.
         inputs.insert(if self.rng.bool() { 0 } else { inputs.len() }, Input::Timer);

@@ -6,6 +6,7 @@ use super::drive::Happening;
 use super::{World, trace};
 use crate::machine::Input;
 use crate::network::serial_of;
+use crate::scale::SAMPLING;
 use crate::uplink::PAYLOAD_MAX;
 use crate::{Micros, seconds};
 
@@ -78,6 +79,9 @@ impl World {
 
     fn schedule(&mut self, flight: Flight) {
         self.totals.packets += 1;
+        if let Some(census) = self.census.as_mut().filter(|_| self.totals.packets.is_multiple_of(SAMPLING)) {
+            flight.packet.messages.iter().for_each(|message| census.count(message));
+        }
         let one_way = self.settings.latency.one_way(&mut self.rng, flight.from.contact.addr, flight.to.addr);
         let at = flight.sent + one_way + self.noise.hold(&mut self.rng, one_way);
         if flight.shard(self.shards) == self.shard {
@@ -99,6 +103,7 @@ impl World {
         };
         let from = flight.from.contact.addr;
         if self.noise.deafens(from, flight.to.addr)
+            || (serial_of(from) % self.shards < self.shards_cut_off) != self.is_cut_off()
             || self.cuts.iter().any(|cut| cut.blocks(flight.source, m))
         {
             return self.trace_flight(&flight, "CUT ");

@@ -1,0 +1,70 @@
+//! Processors that a host's nodes share and wait for. Without them, all work takes no time.
+
+use std::collections::VecDeque;
+
+use super::World;
+use super::drive::Happening;
+use crate::Micros;
+use crate::machine::Input;
+
+/// Measured on virtual machines with over a hundred nodes each, where every wakeup finds cold caches.
+const WAKEUP: Micros = 120;
+const DATAGRAM: Micros = 170;
+/// What a socket holds for a process that is not running.
+const BACKLOG_MAX: usize = 512;
+
+/// The cores of a world that is one host. Nodes take turns, and a turn handles all that has waited.
+pub(crate) struct Processors {
+    cores: u64,
+    /// In the order of their turns.
+    waiting: VecDeque<usize>,
+    is_busy: bool,
+    /// How long all of the cores have been in use.
+    pub busy: Micros,
+}
+
+impl Processors {
+    pub fn new(cores: u64) -> Processors {
+        Processors { cores, waiting: VecDeque::new(), is_busy: false, busy: 0 }
+    }
+}
+
+impl World {
+    /// Keeps an input for its node's next turn, or gives it back if nothing takes time here.
+    pub(super) fn await_turn(&mut self, m: usize, input: Input) -> Option<Input> {
+        let (Some(processors), Some(process)) = (&mut self.processors, &mut self.machines[m].process) else {
+            return Some(input);
+        };
+        if process.backlog.is_empty() {
+            processors.waiting.push_back(m);
+        }
+        if process.backlog.len() < BACKLOG_MAX || !matches!(input, Input::Packet(..)) {
+            process.backlog.push(input);
+        }
+        if !std::mem::replace(&mut processors.is_busy, true) {
+            self.queue.push(self.now, Happening::Turn);
+        }
+        None
+    }
+
+    pub(super) fn take_turn(&mut self) {
+        let Some(processors) = &mut self.processors else { return };
+        let next = processors.waiting.pop_front();
+        processors.is_busy = next.is_some();
+        let Some(m) = next else { return };
+        let (cores, sent_before) = (processors.cores, self.totals.packets);
+        let (now, mut inputs) = (self.machines[m].clock.read(self.now), Vec::new());
+        if let Some(process) = &mut self.machines[m].process {
+            process.excuse_lateness(now);
+            inputs = std::mem::take(&mut process.backlog);
+        }
+        let received = inputs.iter().filter(|input| matches!(input, Input::Packet(..))).count() as u64;
+        // As the real driver does, it looks at the clock last.
+        inputs.sort_by_key(|input| matches!(input, Input::Timer));
+        inputs.into_iter().for_each(|input| self.apply(m, input));
+        self.flush(m);
+        let takes = (WAKEUP + DATAGRAM * (received + self.totals.packets - sent_before)) / cores;
+        self.processors.iter_mut().for_each(|processors| processors.busy += takes);
+        self.queue.push(self.now + takes, Happening::Turn);
+    }
+}
