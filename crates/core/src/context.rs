@@ -8,14 +8,18 @@ use rustc_hash::FxHashMap;
 use crate::codec;
 use crate::config::Config;
 use crate::event::Event;
+use crate::id::Id;
 use crate::links::Links;
+use crate::pace::Pace;
 use crate::packet::Message;
 use crate::peer::{Contact, Peer};
 use crate::status::Counters;
 use crate::time::Time;
 
 pub(crate) struct Context {
+    /// By the protocol's own clock.
     pub now: Time,
+    pub pace: Pace,
     /// This node as it is now. Only the overlay replaces it.
     pub me: Peer,
     pub config: Config,
@@ -35,6 +39,7 @@ impl Context {
         let mut rng = fastrand::Rng::with_seed(config.seed);
         Context {
             now,
+            pace: Pace::new(now),
             me: Peer::new(config.me.clone()),
             // A random start keeps a late reply to an earlier run from matching a request of this one.
             serial: rng.u64(..1 << 62),
@@ -52,6 +57,11 @@ impl Context {
     pub fn next_serial(&mut self) -> u64 {
         self.serial += 1;
         self.serial
+    }
+
+    /// Measures a round trip that began at `since`. Its reply must belong to no other request.
+    pub fn note_round_trip(&mut self, id: Id, since: Time) {
+        self.links.note_round_trip(id, self.pace.stretch(self.now - since));
     }
 
     /// Between three quarters and five quarters of `wait`, so that nodes fall out of step.

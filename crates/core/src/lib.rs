@@ -20,6 +20,7 @@ mod message;
 mod node;
 mod overlay;
 mod owner;
+mod pace;
 mod packet;
 mod peer;
 mod ranges;

@@ -156,7 +156,7 @@ impl Links {
         self.get(id).heard
     }
 
-    /// Give only round trips whose reply can belong to no other request.
+    /// Round trips are in real time. Timeouts are waited on the protocol's clock, and so stretch with it.
     pub fn note_round_trip(&mut self, id: Id, took: Duration) {
         let sample = took.min(TIMEOUT_MAX).as_micros() as u32;
         let link = self.touch(id);

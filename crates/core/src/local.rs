@@ -11,6 +11,7 @@ use crate::heat::Heat;
 use crate::id::{Id, Span};
 use crate::message::Route;
 use crate::overlay::Overlay;
+use crate::pace::RealTime;
 use crate::packet::Message;
 use crate::peer::{Contact, Lineage, Peer, Sender};
 use crate::rereads::Rereads;
@@ -158,10 +159,15 @@ impl Local {
         at <= self.cx.now
     }
 
+    /// As [`Local::is_due`], by the clock that clients keep.
+    pub fn has_passed(&mut self, deadline: RealTime) -> bool {
+        self.is_due(self.cx.pace.paced(deadline))
+    }
+
     /// Measures a round trip from a reply to a request that was first sent at `asked_at`.
     pub fn note_reply(&mut self, from: &Sender, asked_at: Time) {
         if from.contact.key != self.cx.me.contact.key {
-            self.cx.links.note_reply(from.id(), self.cx.now - asked_at);
+            self.cx.links.note_reply(from.id(), self.cx.pace.stretch(self.cx.now - asked_at));
         }
     }
 

@@ -83,11 +83,19 @@ impl Node {
         })
     }
 
-    fn set_time(&mut self, now: Time) {
+    /// Takes the driver's time, and gives the protocol's.
+    fn set_time(&mut self, real: Time) -> Time {
+        let has_pace_changed = self.local.cx.pace.advance(real);
+        let now = self.local.cx.pace.now();
         if now > self.local.cx.now.max(self.next_tick()) + PAUSE_MIN {
             self.owner.note_pause();
         }
-        self.local.cx.now = self.local.cx.now.max(now);
+        self.local.cx.now = now;
+        if has_pace_changed {
+            // The alarms for clients' deadlines were set by the old pace.
+            self.local.wake_after(Duration::ZERO);
+        }
+        now
     }
 
     /// Gives the time since 1970. If it is wrong, more writes to a dying owner end as unknown; no answer is wrong.
@@ -187,7 +195,7 @@ impl Node {
 
     /// Exactly one [`Event::Answer`] follows, by the deadline.
     pub fn handle_request(&mut self, now: Time, request: Request) -> Ticket {
-        self.set_time(now);
+        let now = self.set_time(now);
         self.tickets += 1;
         let ticket = Ticket(self.tickets);
         let answer = match request {
@@ -214,7 +222,7 @@ impl Node {
     }
 
     pub fn handle_timer(&mut self, now: Time) {
-        self.set_time(now);
+        let now = self.set_time(now);
         if now >= self.local.overlay.next_timer() {
             self.local.overlay.handle_timer(&mut self.local.cx);
         }
@@ -267,6 +275,8 @@ impl Node {
                 break;
             }
         }
+        let timer = self.next_paced_timer();
+        self.local.cx.pace.sleep_until(timer);
     }
 
     fn handle_overlay_event(&mut self, event: OverlayEvent) {
@@ -316,8 +326,12 @@ impl Node {
         self.local.alarm.max(self.ticked_at + TICK_MIN)
     }
 
-    pub fn next_timer(&self) -> Time {
+    fn next_paced_timer(&self) -> Time {
         self.next_tick().min(self.local.overlay.next_timer())
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.local.cx.pace.wake_for(self.next_paced_timer())
     }
 
     /// Whether the node takes requests for any key.

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use crate::local::Local;
+use crate::pace::RealTime;
 use crate::request::{Request, Ticket};
 use crate::time::{Time, ms, secs};
 
@@ -31,7 +32,7 @@ struct Period {
 
 /// A request counts against the window for two periods at most, so a range that is stuck blocks no other.
 pub(super) struct Admission {
-    queue: VecDeque<(Ticket, Request, Time)>,
+    queue: VecDeque<(Ticket, Request, RealTime)>,
     previous: Period,
     current: Period,
     period_ends: Time,
@@ -61,7 +62,7 @@ pub(super) enum Verdict {
 }
 
 impl Admission {
-    pub fn enqueue(&mut self, ticket: Ticket, request: Request, now: Time) {
+    pub fn enqueue(&mut self, ticket: Ticket, request: Request, now: RealTime) {
         self.queue.push_back((ticket, request, now));
     }
 
@@ -85,7 +86,7 @@ impl Admission {
     }
 
     /// Decides the oldest request, if it can be, and says when it arrived. One that `is_free` is not counted.
-    pub fn poll(&mut self, local: &mut Local, is_free: bool) -> Option<(Verdict, Ticket, Request, Time)> {
+    pub fn poll(&mut self, local: &mut Local, is_free: bool) -> Option<(Verdict, Ticket, Request, RealTime)> {
         if is_free {
             return self
                 .queue
@@ -109,7 +110,7 @@ impl Admission {
         }
         self.current.was_full = !is_near;
         local.is_due(self.period_ends);
-        let (ticket, request, _) = self.queue.pop_front_if(|_| local.is_due(arrived + wait_max))?;
+        let (ticket, request, _) = self.queue.pop_front_if(|_| local.has_passed(arrived + wait_max))?;
         Some((Verdict::Refuse, ticket, request, arrived))
     }
 

@@ -13,6 +13,7 @@ use crate::links::{Links, backoff};
 use crate::local::Local;
 use crate::message::{Command, Read, Report, Route, Submit, ToMember, ToOwner};
 use crate::overlay::Neighbourhood;
+use crate::pace::RealTime;
 use crate::peer::{Boot, Contact, Peer, Sender};
 use crate::roster::{Ballot, Vote, Votes};
 use crate::time::{Time, ms, secs};
@@ -30,7 +31,7 @@ pub(super) struct Errand {
     pub id: Id,
     pub command: Command,
     pub waiter: Waiter,
-    pub deadline: Time,
+    pub deadline: RealTime,
     search: Search,
     pub attempt: Option<Attempt>,
     /// The run that has last answered in person, or been named by a lookup.
@@ -99,7 +100,7 @@ pub(super) enum Progress {
 }
 
 impl Errand {
-    pub fn new(command: Command, waiter: Waiter, deadline: Time) -> Errand {
+    pub fn new(command: Command, waiter: Waiter, deadline: RealTime) -> Errand {
         let (id, search) = (command.id(), Search::default());
         Errand {
             id,

@@ -9,6 +9,7 @@ use crate::links::{Links, backoff};
 use crate::local::Local;
 use crate::message::{Content, KeyState, Read, Report, ToEntry, ToMember, Told};
 use crate::overlay::Neighbourhood;
+use crate::pace::RealTime;
 use crate::peer::{Contact, Sender};
 use crate::request::Record;
 use crate::roster::{Ballot, majority};
@@ -24,7 +25,7 @@ const RETRY_MAX: Duration = secs(1);
 pub(super) struct Get {
     pub id: Id,
     pub waiters: Vec<Waiter>,
-    pub deadline: Time,
+    pub deadline: RealTime,
     pub begin_at: Time,
     tag: u64,
     search: Search,
@@ -59,7 +60,7 @@ pub(super) enum Progress {
 }
 
 impl Get {
-    pub fn new(tag: u64, id: Id, waiter: Waiter, deadline: Time, begin_at: Time) -> Get {
+    pub fn new(tag: u64, id: Id, waiter: Waiter, deadline: RealTime, begin_at: Time) -> Get {
         Get {
             id,
             waiters: vec![waiter],

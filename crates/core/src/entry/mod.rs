@@ -28,6 +28,7 @@ use crate::id::Id;
 use crate::local::Local;
 use crate::message::{Command, Outcome, Report, ToEntry};
 use crate::overlay::Neighbourhood;
+use crate::pace::RealTime;
 use crate::peer::{Contact, Sender};
 use crate::recent::Recent;
 use crate::request::{
@@ -69,7 +70,7 @@ pub(crate) struct Entry {
     cache: Recent<Id, Cached, CACHE_BUDGET>,
     /// By the serial of the latest attempt.
     errands: BTreeMap<u64, Errand>,
-    inquiries: BTreeMap<u64, (Inquiry, Ticket, Time, Time)>,
+    inquiries: BTreeMap<u64, (Inquiry, Ticket, Time, RealTime)>,
     clients: usize,
     writes_len: usize,
 }
@@ -118,7 +119,7 @@ impl Entry {
         }
         self.clients += 1;
         self.writes_len += value_len(&request);
-        self.admission.enqueue(ticket, request, local.cx.now);
+        self.admission.enqueue(ticket, request, local.cx.pace.real_now());
         Ok(())
     }
 
@@ -156,8 +157,8 @@ impl Entry {
         self.begin_gets(local) || has_started
     }
 
-    fn start(&mut self, local: &mut Local, ticket: Ticket, request: Request, deadline: Time) {
-        local.is_due(deadline);
+    fn start(&mut self, local: &mut Local, ticket: Ticket, request: Request, deadline: RealTime) {
+        local.has_passed(deadline);
         let client = Waiter::Client(ticket);
         match request {
             Request::Get { key } => {
@@ -195,7 +196,7 @@ impl Entry {
         local.cx.events.push_back(Event::Answer(ticket, answer));
     }
 
-    fn start_errand(&mut self, local: &mut Local, command: Command, waiter: Waiter, deadline: Time) {
+    fn start_errand(&mut self, local: &mut Local, command: Command, waiter: Waiter, deadline: RealTime) {
         self.writes_len += command.len();
         let (tag, mut errand) = (local.cx.next_serial(), Errand::new(command, waiter, deadline));
         let progress = errand.handle_timer(local, tag, tag);
@@ -247,7 +248,7 @@ impl Entry {
         }
     }
 
-    fn start_inquiry(&mut self, local: &mut Local, inquiry: Inquiry, ticket: Ticket, deadline: Time) {
+    fn start_inquiry(&mut self, local: &mut Local, inquiry: Inquiry, ticket: Ticket, deadline: RealTime) {
         let tag = local.cx.next_serial();
         self.inquiries.insert(tag, (inquiry, ticket, Time(0), deadline));
         self.pursue_inquiry(local, tag);
@@ -255,7 +256,7 @@ impl Entry {
 
     fn pursue_inquiry(&mut self, local: &mut Local, tag: u64) {
         let Some((inquiry, _, retry_at, deadline)) = self.inquiries.get_mut(&tag) else { return };
-        if local.is_due(*deadline) {
+        if local.has_passed(*deadline) {
             self.finish_inquiry(local, tag, Err(Failure::Unavailable));
         } else if local.is_due(*retry_at) {
             match inquiry.pursue(local, tag) {
@@ -289,7 +290,7 @@ impl Entry {
                     local,
                     id,
                     Waiter::Asker(from.contact, tag, have),
-                    local.cx.now + local.cx.config.deadline,
+                    local.cx.pace.real_now() + local.cx.config.deadline,
                 );
             }
             ToEntry::Told { tag, told, is_hot } => {
@@ -361,7 +362,7 @@ impl Entry {
         self.hubs.handle_timer(local);
         for tag in self.gets.keys().copied().collect::<Vec<_>>() {
             let Some(get) = self.gets.get_mut(&tag) else { continue };
-            if local.is_due(get.deadline) {
+            if local.has_passed(get.deadline) {
                 let failure = why_unavailable(local, get.id);
                 self.finish_get(local, tag, Err(failure));
             } else {
@@ -373,7 +374,7 @@ impl Entry {
             let open_from = self.open_from();
             let Some(errand) = self.errands.get_mut(&tag) else { continue };
             let is_unwanted = matches!(errand.waiter, Waiter::Get(get) if !self.gets.contains_key(&get));
-            if is_unwanted || local.is_due(errand.deadline) {
+            if is_unwanted || local.has_passed(errand.deadline) {
                 let is_in_doubt = errand.attempt.is_some() && matches!(errand.command, Command::Write(_));
                 let failure =
                     if is_in_doubt { Failure::OutcomeUnknown } else { why_unavailable(local, errand.id) };

@@ -10,6 +10,7 @@ use crate::event::Event;
 use crate::id::Id;
 use crate::local::Local;
 use crate::message::{Command, ToEntry, Told};
+use crate::pace::RealTime;
 use crate::request::{Failure, Record, Response, Version, Written};
 use crate::time::{Time, ms};
 
@@ -34,7 +35,7 @@ impl Entry {
         !local.cx.links.is_on_one_network() && self.latest_gets.contains_key(&Id::of_key(key))
     }
 
-    pub(super) fn start_get(&mut self, local: &mut Local, id: Id, waiter: Waiter, deadline: Time) {
+    pub(super) fn start_get(&mut self, local: &mut Local, id: Id, waiter: Waiter, deadline: RealTime) {
         let mut begin_at = local.cx.now;
         match self.latest_gets.get(&id).and_then(|tag| self.gets.get_mut(tag)) {
             Some(get) if !get.has_begun() => {

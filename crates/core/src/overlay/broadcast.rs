@@ -70,6 +70,10 @@ impl Broadcast {
         has_calmed
     }
 
+    pub fn is_storming(&self) -> bool {
+        self.heard[0] + self.heard[1] >= STORM
+    }
+
     pub fn note_guest(&mut self, guest: Contact, now: Time) {
         self.guests.retain(|(known, _)| *known != guest);
         self.guests.truncate(GUESTS_MAX - 1);
@@ -163,13 +167,17 @@ impl Overlay {
             (successors.len(), successors.get(attempt).or(successors.first()))
         } else {
             let count: usize = self.table.within(span).map(<[Peer]>::len).sum();
-            let first = if spread.digits == 1 {
-                self.head_index(span)
+            let pick = if spread.digits == 1 && count > ATTEMPTS * FANOUT && attempt < ATTEMPTS {
+                // By position, so that tables that differ still agree.
+                let start = span.first.0 + (span.last.0 - span.first.0) / ATTEMPTS as u128 * attempt as u128;
+                self.table.within(Span::new(Id(start), span.last)).flatten().next()
             } else {
-                spread.salt.rotate_right(spread.digits.into()) as usize
+                let first =
+                    if spread.digits == 1 { 0 } else { spread.salt.rotate_right(spread.digits.into()) };
+                let stride = (count / ATTEMPTS).clamp(1, STRIDE_MAX);
+                self.table.within(span).flatten().nth((first as usize + attempt * stride) % count.max(1))
             };
-            let index = (first + attempt * (count / ATTEMPTS).clamp(1, STRIDE_MAX)) % count.max(1);
-            (count, self.table.within(span).flatten().nth(index))
+            (count, pick)
         };
         let Some(to) = to.map(|peer| peer.contact).filter(|_| attempt < ATTEMPTS) else { return };
         spread.must = attempt + 1 >= count.min(REFUSALS + 1);
@@ -185,12 +193,6 @@ impl Overlay {
                 .insert(number, Delivery { spread, span, to: to.id(), attempt, sent: cx.now, due });
             self.wake = self.wake.min(due);
         }
-    }
-
-    /// Tables agree on the head, and it moves whenever the first shard of its span changes.
-    fn head_index(&self, span: Span) -> usize {
-        let offset = (u128::from(self.table.sum(shard_of(span.first))) << 64) >> DIGIT_BITS;
-        self.table.within(Span::new(span.first, Id(span.first.0 | offset))).map(<[Peer]>::len).sum()
     }
 
     fn carry_on(&mut self, cx: &mut Context, spread: &Spread) {
@@ -217,7 +219,7 @@ impl Overlay {
 
     pub(super) fn handle_spreading(&mut self, cx: &mut Context, from: &Sender, number: u32, is_taken: bool) {
         let Some(delivery) = self.broadcast.deliveries.remove(&number) else { return };
-        cx.links.note_round_trip(from.id(), cx.now - delivery.sent);
+        cx.note_round_trip(from.id(), delivery.sent);
         if !is_taken {
             self.deliver(cx, delivery.spread, delivery.span, delivery.attempt + 1);
         }

@@ -172,7 +172,7 @@ impl Overlay {
     pub(super) fn note_answer(&mut self, cx: &mut Context, from: &Sender, stamp: Stamp) -> bool {
         let id = from.id();
         let Some(asked) = self.stamp_time(stamp, cx.now) else { return false };
-        cx.links.note_round_trip(id, cx.now - asked);
+        cx.note_round_trip(id, asked);
         self.probes.note_answer(id, asked);
         if self.ring.successors.is_empty() {
             self.members.forget_unwitnessed();

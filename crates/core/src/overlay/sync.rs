@@ -32,7 +32,9 @@ const PART_RECORDS: usize = 9;
 /// With more missing than this, the table is far behind, and takes records on trust.
 const VETTED_MAX: u32 = 6;
 const VETTING_MAX: usize = 1024;
-const DOUBTS_PER_ROUND: usize = 64;
+/// Each entry that proves dead earns two more probes, so only a table that is behind makes many.
+const DOUBTS_PER_ROUND: usize = 2;
+const DOUBTS_MAX: usize = 64;
 /// Ticks from comparing sums to pulling, in which news that was on its way arrives.
 const SETTLE_TICKS: u32 = 2;
 const ROUND_TICKS: u32 = 5;
@@ -71,7 +73,7 @@ pub(super) struct Sync {
     hasty_rounds: u32,
     /// Whether `differing` may be pulled yet.
     is_settled: bool,
-    doubts: usize,
+    doubts_left: usize,
     /// Nodes to be listed if they answer.
     pub vetting: FxHashSet<Id>,
     unlisted_ticks: u32,
@@ -86,6 +88,11 @@ pub(super) struct Sync {
 impl Sync {
     pub fn hasten(&mut self) {
         self.hasty_rounds = HASTY_ROUNDS;
+    }
+
+    pub fn note_stale_entry(&mut self) {
+        self.doubts_left = DOUBTS_MAX.min(self.doubts_left + 2);
+        self.hasten();
     }
 
     pub fn next_timer(&self) -> Time {
@@ -131,15 +138,18 @@ impl Overlay {
         self.vouch_for_gap(cx);
         let sync = &mut self.sync;
         sync.round_ticks += 1;
-        let is_hasty = sync.hasty_rounds > 0;
+        // In a storm, tables differ mostly by news that is on its way.
+        let is_hasty = sync.hasty_rounds > 0 && !self.broadcast.is_storming();
         if !sync.is_settled && (is_hasty || sync.round_ticks >= SETTLE_TICKS) {
             sync.is_settled = true;
             sync.differing.retain(|shard| is_hasty || cx.now - self.table.changed(*shard) > QUIET);
         }
-        let is_due = is_hasty || sync.next_partner.is_some() || sync.round_ticks >= ROUND_TICKS;
+        let is_invited = sync.next_partner.is_some() && !self.broadcast.is_storming();
+        let is_due = is_hasty || is_invited || sync.round_ticks >= ROUND_TICKS;
         if is_due && sync.is_settled && sync.differing.is_empty() {
-            (sync.round_ticks, sync.doubts, sync.is_settled) = (0, 0, false);
-            sync.hasty_rounds = sync.hasty_rounds.saturating_sub(1);
+            (sync.round_ticks, sync.is_settled) = (0, false);
+            sync.doubts_left = sync.doubts_left.max(DOUBTS_PER_ROUND);
+            sync.hasty_rounds = sync.hasty_rounds.saturating_sub(is_hasty.into());
             if !is_hasty || sync.vetting.len() > VETTING_MAX {
                 sync.vetting = FxHashSet::default();
             }
@@ -188,7 +198,7 @@ impl Overlay {
 
     /// Starts a pull in each idle lane that has shards to fill or mend.
     pub(super) fn start_pulls(&mut self, cx: &mut Context) {
-        let may_mend = self.sync.is_settled || self.sync.hasty_rounds > 0;
+        let may_mend = self.sync.is_settled || (self.sync.hasty_rounds > 0 && !self.broadcast.is_storming());
         for lane in 0..LANES {
             if self.sync.lanes[lane].due.is_some_and(|due| due > cx.now) {
                 continue;
@@ -320,7 +330,13 @@ impl Overlay {
     }
 
     fn doubt(&mut self, cx: &mut Context, shard: u8, serial: u32, unknown: &[u32]) {
-        if self.is_member() && shard == shard_of(cx.me.id()) && unknown.contains(&mark(&cx.me, serial)) {
+        // A partner that lacks many is the one that is behind.
+        let is_in_step = unknown.len() <= VETTED_MAX as usize;
+        if self.is_member()
+            && is_in_step
+            && unknown.contains(&mark(&cx.me, serial))
+            && shard == shard_of(cx.me.id())
+        {
             self.sync.hasten();
             self.sync.is_missed[0] = true;
             if self.sync.is_missed[1] {
@@ -330,8 +346,8 @@ impl Overlay {
         }
         let doubted = self.table.shard(shard).iter().filter(|peer| unknown.contains(&mark(peer, serial)));
         let others = doubted.filter(|peer| peer.id() != cx.me.id());
-        for peer in others.take(DOUBTS_PER_ROUND - self.sync.doubts).cloned().collect::<Vec<_>>() {
-            self.sync.doubts += 1;
+        for peer in others.take(self.sync.doubts_left).cloned().collect::<Vec<_>>() {
+            self.sync.doubts_left -= 1;
             self.probe_quietly(cx, &peer);
         }
     }

@@ -56,7 +56,7 @@ impl Overlay {
             if is_news && !trial.is_quiet {
                 self.announce(cx, news);
             } else if trial.is_quiet {
-                self.sync.hasten();
+                self.sync.note_stale_entry();
             }
             return true;
         }

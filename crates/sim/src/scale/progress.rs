@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ringkeep_core::Message;
 
 use super::shard::Shard;
-use crate::{Micros, SECOND};
+use crate::{MS, Micros, SECOND};
 
 /// One packet in so many is looked at.
 pub(crate) const SAMPLING: u64 = 16;
@@ -45,7 +45,7 @@ impl Progress {
         if std::mem::replace(&mut self.second, second) == second {
             return;
         }
-        let (mut kinds, mut busy) = (BTreeMap::<String, u64>::new(), Vec::new());
+        let (mut kinds, mut busy, mut waits) = (BTreeMap::<String, u64>::new(), Vec::new(), Vec::new());
         let (mut nodes, mut packets, mut answered, mut failed, mut slow) = (0, 0, 0, 0, 0);
         for Shard { world, records, .. } in shards {
             let now = Seen {
@@ -60,6 +60,7 @@ impl Progress {
             }
             census.0.into_iter().for_each(|(kind, count)| *kinds.entry(kind).or_default() += count);
             busy.push(100 * (now.busy - before.busy) / SECOND);
+            waits.push(world.processors.as_ref().map_or(0, |processors| processors.wait / MS));
             nodes += world.machines.iter().filter(|machine| machine.is_running()).count() as u64;
             packets += now.packets - before.packets;
             for record in &records[before.records..] {
@@ -69,13 +70,16 @@ impl Progress {
             }
         }
         busy.sort_unstable();
+        waits.sort_unstable();
         let mut kinds: Vec<(String, u64)> = kinds.into_iter().collect();
         kinds.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
         let each = |count: u64| count as f64 / nodes.max(1) as f64;
         let kinds = kinds.iter().take(KINDS_SHOWN).map(|(kind, count)| format!("{kind} {:.1}", each(*count)));
         eprintln!(
-            "{second} s: {answered} answers, {failed} failed, {slow} slow; {}% busy; {:.0} packets a node: {}",
+            "{second} s: {answered} answers, {failed} failed, {slow} slow; {}% busy, waits {}/{} ms; {:.0} packets a node: {}",
             busy[busy.len() / 2],
+            waits[waits.len() / 2],
+            waits[waits.len() - 1],
             each(packets),
             kinds.collect::<Vec<_>>().join(", ")
         );

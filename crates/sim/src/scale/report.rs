@@ -150,7 +150,8 @@ impl Report {
         windows: &[Window],
         kill: Option<&Kill>,
     ) -> Report {
-        let measured = history.records.iter().filter(|record| record.sent >= began && record.generator != CUT_OFF);
+        let measured =
+            history.records.iter().filter(|record| record.sent >= began && record.generator != CUT_OFF);
         let (killed, measured): (Vec<_>, Vec<&Record>) = measured.partition(|record| record.entry_killed);
         let (probes, load): (Vec<_>, Vec<&Record>) =
             measured.into_iter().partition(|record| record.generator == PROBE);

@@ -16,16 +16,18 @@ const BACKLOG_MAX: usize = 512;
 /// The cores of a world that is one host. Nodes take turns, and a turn handles all that has waited.
 pub(crate) struct Processors {
     cores: u64,
-    /// In the order of their turns.
-    waiting: VecDeque<usize>,
+    /// In the order of their turns, with when each began to wait.
+    waiting: VecDeque<(usize, Micros)>,
     is_busy: bool,
     /// How long all of the cores have been in use.
     pub busy: Micros,
+    /// How long the last turn was waited for.
+    pub wait: Micros,
 }
 
 impl Processors {
     pub fn new(cores: u64) -> Processors {
-        Processors { cores, waiting: VecDeque::new(), is_busy: false, busy: 0 }
+        Processors { cores, waiting: VecDeque::new(), is_busy: false, busy: 0, wait: 0 }
     }
 }
 
@@ -36,7 +38,7 @@ impl World {
             return Some(input);
         };
         if process.backlog.is_empty() {
-            processors.waiting.push_back(m);
+            processors.waiting.push_back((m, self.now));
         }
         if process.backlog.len() < BACKLOG_MAX || !matches!(input, Input::Packet(..)) {
             process.backlog.push(input);
@@ -51,7 +53,8 @@ impl World {
         let Some(processors) = &mut self.processors else { return };
         let next = processors.waiting.pop_front();
         processors.is_busy = next.is_some();
-        let Some(m) = next else { return };
+        let Some((m, since)) = next else { return };
+        processors.wait = self.now - since;
         let (cores, sent_before) = (processors.cores, self.totals.packets);
         let (now, mut inputs) = (self.machines[m].clock.read(self.now), Vec::new());
         if let Some(process) = &mut self.machines[m].process {
