@@ -3,6 +3,7 @@
 //! The node that answers for a prefix picks one node for each of the 16 prefixes a digit longer, and picks
 //! another if that one doesn't acknowledge. All news enters a one-digit prefix by one node, its head, which
 //! batches it in a storm. Below that the picks follow from the news, so the load moves around and copies meet.
+//! In a large ring, news also leaves its own sixteenth by the head, so that no head hears from every witness.
 
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use crate::codec;
 use crate::context::Context;
 use crate::id::{Id, Span};
 use crate::peer::{Contact, Peer, Sender};
-use crate::time::{Time, ms};
+use crate::time::{Time, ms, secs};
 
 const FANOUT: usize = 16;
 const DIGIT_BITS: u32 = FANOUT.ilog2();
@@ -28,8 +29,13 @@ const ATTEMPTS: usize = 6;
 const STRIDE_MAX: usize = 32;
 /// After so many refusals a node must pass news on even if its table is not whole.
 const REFUSALS: usize = 3;
-/// The least time between batches, at the origin and in a one-digit prefix.
+/// The least time between batches, for the whole ring and in a one-digit prefix.
 const BATCH_GAPS: [Duration; 2] = [ms(50), ms(150)];
+const LARGE_RING_BATCH_GAPS: [Duration; 2] = [ms(150), ms(400)];
+const LARGE_RING_MIN: usize = 1500;
+/// So many more deliveries lost than twice those acknowledged put this node on the small side of a cut.
+const LOSSES_MAX: u32 = 6;
+const HUSH: Duration = secs(15);
 /// So that a message fits in one datagram.
 const BATCH_BYTES: usize = 1000;
 const BATCHED_MAX: usize = 1 << 14;
@@ -56,6 +62,8 @@ pub(super) struct Broadcast {
     pub seen: Seen,
     /// News heard in this tick and the last.
     heard: [usize; 2],
+    losses: u32,
+    hushed_until: Time,
     /// Gateways whose successor this node is. No table lists them, so it passes news on to them.
     guests: Vec<(Contact, Time)>,
 }
@@ -72,6 +80,11 @@ impl Broadcast {
 
     pub fn is_storming(&self) -> bool {
         self.heard[0] + self.heard[1] >= STORM
+    }
+
+    /// Whether most of the ring seems out of reach. Its verdicts on the rest must not get out when the cut heals.
+    pub fn is_hushed(&self, now: Time) -> bool {
+        now < self.hushed_until
     }
 
     pub fn note_guest(&mut self, guest: Contact, now: Time) {
@@ -96,9 +109,8 @@ impl Overlay {
     pub(super) fn broadcast(&mut self, cx: &mut Context, digits: u8, news: impl IntoIterator<Item = News>) {
         let (batch, at) = &mut self.broadcast.batches[usize::from(digits)];
         for news in news {
-            // Several nodes may report one death, and they pick the same node for each sixteenth.
-            if batch.len() < BATCHED_MAX && (digits == 0 || self.broadcast.seen.is_new(codec::encode(&news)))
-            {
+            // Several nodes may report one death, and they pick the same heads.
+            if batch.len() < BATCHED_MAX && self.broadcast.seen.is_new((digits, codec::encode(&news))) {
                 batch.push(news);
                 self.wake = self.wake.min(cx.now.max(*at));
             }
@@ -106,11 +118,12 @@ impl Overlay {
     }
 
     fn send_batch(&mut self, cx: &mut Context, digits: u8) {
+        let gaps = if self.is_ring_large() { LARGE_RING_BATCH_GAPS } else { BATCH_GAPS };
         let (batch, at) = &mut self.broadcast.batches[usize::from(digits)];
         if batch.is_empty() || *at > cx.now {
             return;
         }
-        *at = cx.now + BATCH_GAPS[usize::from(digits)];
+        *at = cx.now + gaps[usize::from(digits)];
         let mut batch = std::mem::take(batch).into_iter().peekable();
         while batch.peek().is_some() {
             let mut bytes = 0;
@@ -122,12 +135,29 @@ impl Overlay {
             let news =
                 codec::Shared::new(std::iter::from_fn(|| batch.next_if(&mut fits)).collect::<Vec<_>>());
             let spread = Spread { salt: xxh3_64(&codec::encode(&news)) as u32, digits, must: false, news };
-            if digits > 0 || self.knows(Span::ALL) {
+            if digits > 0 || (self.knows(Span::ALL) && self.may_gather()) {
                 self.fan_out(cx, &spread);
             } else {
                 self.deliver(cx, spread, Span::ALL, 0);
             }
         }
+    }
+
+    fn is_ring_large(&self) -> bool {
+        self.table.len() >= LARGE_RING_MIN
+    }
+
+    fn may_gather(&self) -> bool {
+        let is_head = |attempt| self.head(self.me.id(), attempt).is_none_or(|head| head.id() == self.me.id());
+        !self.is_ring_large() || (0..ATTEMPTS).any(is_head)
+    }
+
+    /// The head of an ID's sixteenth, or one of its stand-ins. They are found by position, so that tables
+    /// agree on them even while they differ in much else.
+    fn head(&self, id: Id, attempt: usize) -> Option<&Peer> {
+        let span = prefix_span(id, 1);
+        let offset = (span.last.0 - span.first.0) / ATTEMPTS as u128 * attempt as u128;
+        self.table.within(Span::new(Id(span.first.0 + offset), span.last)).flatten().next()
     }
 
     fn knows(&self, span: Span) -> bool {
@@ -160,26 +190,32 @@ impl Overlay {
         }
     }
 
-    /// Hands a span to one of its nodes. The whole ring goes to a neighbour, when this node has no table yet.
+    /// Who is to take a span, and how many could. The whole ring goes to a neighbour if this node has no table yet.
+    fn pick(&self, spread: &Spread, span: Span, attempt: usize) -> (Option<&Peer>, usize) {
+        match spread.digits {
+            0 if self.knows(span) && self.is_ring_large() => (self.head(self.me.id(), attempt), ATTEMPTS),
+            0 => {
+                let successors = &self.ring.successors;
+                (successors.get(attempt).or(successors.first()), successors.len())
+            }
+            1 if self.is_ring_large() => (self.head(span.first, attempt), ATTEMPTS),
+            digits => {
+                let count: usize = self.table.within(span).map(<[Peer]>::len).sum();
+                let first = if digits == 1 { 0 } else { spread.salt.rotate_right(digits.into()) as usize };
+                let index = (first + attempt * (count / ATTEMPTS).clamp(1, STRIDE_MAX)) % count.max(1);
+                (self.table.within(span).flatten().nth(index), count)
+            }
+        }
+    }
+
     fn deliver(&mut self, cx: &mut Context, mut spread: Spread, span: Span, attempt: usize) {
-        let (count, to) = if spread.digits == 0 {
-            let successors = &self.ring.successors;
-            (successors.len(), successors.get(attempt).or(successors.first()))
-        } else {
-            let count: usize = self.table.within(span).map(<[Peer]>::len).sum();
-            let pick = if spread.digits == 1 && count > ATTEMPTS * FANOUT && attempt < ATTEMPTS {
-                // By position, so that tables that differ still agree.
-                let start = span.first.0 + (span.last.0 - span.first.0) / ATTEMPTS as u128 * attempt as u128;
-                self.table.within(Span::new(Id(start), span.last)).flatten().next()
-            } else {
-                let first =
-                    if spread.digits == 1 { 0 } else { spread.salt.rotate_right(spread.digits.into()) };
-                let stride = (count / ATTEMPTS).clamp(1, STRIDE_MAX);
-                self.table.within(span).flatten().nth((first as usize + attempt * stride) % count.max(1))
-            };
-            (count, pick)
-        };
-        let Some(to) = to.map(|peer| peer.contact).filter(|_| attempt < ATTEMPTS) else { return };
+        if attempt >= ATTEMPTS
+            || (self.broadcast.is_hushed(cx.now) && spread.news.iter().any(News::is_verdict))
+        {
+            return;
+        }
+        let (Some(to), count) = self.pick(&spread, span, attempt) else { return };
+        let to = to.contact;
         spread.must = attempt + 1 >= count.min(REFUSALS + 1);
         if to.key == cx.me.contact.key {
             return self.carry_on(cx, &spread);
@@ -196,7 +232,7 @@ impl Overlay {
     }
 
     fn carry_on(&mut self, cx: &mut Context, spread: &Spread) {
-        if spread.digits == 1 {
+        if spread.digits == 1 || (spread.digits == 0 && self.is_ring_large() && self.knows(Span::ALL)) {
             self.broadcast(cx, spread.digits, spread.news.iter().cloned());
             self.send_batch(cx, spread.digits);
         } else if self.broadcast.seen.is_new((spread.salt, spread.digits)) {
@@ -220,6 +256,7 @@ impl Overlay {
     pub(super) fn handle_spreading(&mut self, cx: &mut Context, from: &Sender, number: u32, is_taken: bool) {
         let Some(delivery) = self.broadcast.deliveries.remove(&number) else { return };
         cx.note_round_trip(from.id(), delivery.sent);
+        self.broadcast.losses = self.broadcast.losses.saturating_sub(2);
         if !is_taken {
             self.deliver(cx, delivery.spread, delivery.span, delivery.attempt + 1);
         }
@@ -228,6 +265,11 @@ impl Overlay {
     pub(super) fn handle_broadcast_timer(&mut self, cx: &mut Context) {
         let overdue: Vec<_> = self.broadcast.deliveries.extract_if(|_, it| it.due <= cx.now).collect();
         for (_, delivery) in overdue {
+            // Only heads are a fair sample of the ring: a row of neighbours may be one dead host.
+            self.broadcast.losses += u32::from(delivery.spread.digits <= 1 && self.is_ring_large());
+            if self.broadcast.losses >= LOSSES_MAX {
+                (self.broadcast.losses, self.broadcast.hushed_until) = (0, cx.now + HUSH);
+            }
             // A pick that has since been found dead isn't counted, or a row of the dead would use up all tries.
             let attempt = delivery.attempt
                 + usize::from(!self.members.graves.contains_key(&delivery.to) || delivery.spread.digits == 0);

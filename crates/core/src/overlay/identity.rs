@@ -152,6 +152,9 @@ impl Overlay {
         buried: Option<u64>,
     ) {
         let record = record.filter(|record| record.id() == cx.me.id());
+        // A neighbour hears what the ring hears. Anyone else may have been cut off, and has a ping to go by.
+        let buried =
+            buried.filter(|incarnation| *incarnation < cx.me.incarnation || self.ring.is_next_to(from.id()));
         let to_beat = buried.max(record.as_ref().filter(|it| it.boot != cx.me.boot).map(|it| it.incarnation));
         if let Some(incarnation) = to_beat {
             self.refute(cx, incarnation);

@@ -187,5 +187,8 @@ impl Overlay {
             let buried = grave.map(|grave| grave.incarnation);
             cx.send(&from.contact, OverlayMessage::Correct { record, buried });
         }
+        if grave.is_some_and(|grave| grave.evidence == Evidence::Witnessed) {
+            self.ping(cx, &from.contact);
+        }
     }
 }

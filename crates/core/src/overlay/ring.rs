@@ -68,6 +68,12 @@ impl Ring {
         self.predecessor.as_ref().is_some_and(|peer| peer.id() == id)
     }
 
+    /// Anyone is, for a node with no ring.
+    pub fn is_next_to(&self, id: Id) -> bool {
+        let is_candidate = self.candidate.as_ref().is_some_and(|(asked, ..)| asked.id() == id);
+        self.successors.is_empty() || self.is_successor(id) || self.is_predecessor(id) || is_candidate
+    }
+
     pub fn next_timer(&self) -> Time {
         let heartbeat = self.heartbeat.map_or(Time::NEVER, |(_, due)| due);
         self.candidate.as_ref().map_or(heartbeat, |(_, _, due)| heartbeat.min(*due))

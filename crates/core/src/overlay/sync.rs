@@ -34,7 +34,7 @@ const VETTED_MAX: u32 = 6;
 const VETTING_MAX: usize = 1024;
 /// Each entry that proves dead earns two more probes, so only a table that is behind makes many.
 const DOUBTS_PER_ROUND: usize = 2;
-const DOUBTS_MAX: usize = 64;
+const DOUBTS_MAX: usize = 16;
 /// Ticks from comparing sums to pulling, in which news that was on its way arrives.
 const SETTLE_TICKS: u32 = 2;
 const ROUND_TICKS: u32 = 5;
@@ -146,7 +146,7 @@ impl Overlay {
         }
         let is_invited = sync.next_partner.is_some() && !self.broadcast.is_storming();
         let is_due = is_hasty || is_invited || sync.round_ticks >= ROUND_TICKS;
-        if is_due && sync.is_settled && sync.differing.is_empty() {
+        if is_due && !self.broadcast.is_hushed(cx.now) && sync.is_settled && sync.differing.is_empty() {
             (sync.round_ticks, sync.is_settled) = (0, false);
             sync.doubts_left = sync.doubts_left.max(DOUBTS_PER_ROUND);
             sync.hasty_rounds = sync.hasty_rounds.saturating_sub(is_hasty.into());
