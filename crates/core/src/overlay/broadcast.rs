@@ -18,7 +18,7 @@ use crate::codec;
 use crate::context::Context;
 use crate::id::{Id, Span};
 use crate::peer::{Contact, Peer, Sender};
-use crate::time::{Time, ms, secs};
+use crate::time::{Time, ms};
 
 const FANOUT: usize = 16;
 const DIGIT_BITS: u32 = FANOUT.ilog2();
@@ -33,9 +33,6 @@ const REFUSALS: usize = 3;
 const BATCH_GAPS: [Duration; 2] = [ms(50), ms(150)];
 const LARGE_RING_BATCH_GAPS: [Duration; 2] = [ms(150), ms(400)];
 const LARGE_RING_MIN: usize = 1500;
-/// So many more deliveries lost than twice those acknowledged put this node on the small side of a cut.
-const LOSSES_MAX: u32 = 6;
-const HUSH: Duration = secs(15);
 /// So that a message fits in one datagram.
 const BATCH_BYTES: usize = 1000;
 const BATCHED_MAX: usize = 1 << 14;
@@ -62,8 +59,6 @@ pub(super) struct Broadcast {
     pub seen: Seen,
     /// News heard in this tick and the last.
     heard: [usize; 2],
-    losses: u32,
-    hushed_until: Time,
     /// Gateways whose successor this node is. No table lists them, so it passes news on to them.
     guests: Vec<(Contact, Time)>,
 }
@@ -80,11 +75,6 @@ impl Broadcast {
 
     pub fn is_storming(&self) -> bool {
         self.heard[0] + self.heard[1] >= STORM
-    }
-
-    /// Whether most of the ring seems out of reach. Its verdicts on the rest must not get out when the cut heals.
-    pub fn is_hushed(&self, now: Time) -> bool {
-        now < self.hushed_until
     }
 
     pub fn note_guest(&mut self, guest: Contact, now: Time) {
@@ -143,7 +133,7 @@ impl Overlay {
         }
     }
 
-    fn is_ring_large(&self) -> bool {
+    pub(super) fn is_ring_large(&self) -> bool {
         self.table.len() >= LARGE_RING_MIN
     }
 
@@ -209,9 +199,7 @@ impl Overlay {
     }
 
     fn deliver(&mut self, cx: &mut Context, mut spread: Spread, span: Span, attempt: usize) {
-        if attempt >= ATTEMPTS
-            || (self.broadcast.is_hushed(cx.now) && spread.news.iter().any(News::is_verdict))
-        {
+        if attempt >= ATTEMPTS || (self.reach.is_cut_off() && spread.news.iter().any(News::is_verdict)) {
             return;
         }
         let (Some(to), count) = self.pick(&spread, span, attempt) else { return };
@@ -256,7 +244,9 @@ impl Overlay {
     pub(super) fn handle_spreading(&mut self, cx: &mut Context, from: &Sender, number: u32, is_taken: bool) {
         let Some(delivery) = self.broadcast.deliveries.remove(&number) else { return };
         cx.note_round_trip(from.id(), delivery.sent);
-        self.broadcast.losses = self.broadcast.losses.saturating_sub(2);
+        if delivery.spread.digits <= 1 {
+            self.reach.note_answer();
+        }
         if !is_taken {
             self.deliver(cx, delivery.spread, delivery.span, delivery.attempt + 1);
         }
@@ -265,10 +255,8 @@ impl Overlay {
     pub(super) fn handle_broadcast_timer(&mut self, cx: &mut Context) {
         let overdue: Vec<_> = self.broadcast.deliveries.extract_if(|_, it| it.due <= cx.now).collect();
         for (_, delivery) in overdue {
-            // Only heads are a fair sample of the ring: a row of neighbours may be one dead host.
-            self.broadcast.losses += u32::from(delivery.spread.digits <= 1 && self.is_ring_large());
-            if self.broadcast.losses >= LOSSES_MAX {
-                (self.broadcast.losses, self.broadcast.hushed_until) = (0, cx.now + HUSH);
+            if delivery.spread.digits <= 1 && self.is_ring_large() {
+                self.reach.note_silence();
             }
             // A pick that has since been found dead isn't counted, or a row of the dead would use up all tries.
             let attempt = delivery.attempt

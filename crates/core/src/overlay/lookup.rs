@@ -164,7 +164,8 @@ impl Overlay {
         let seeker = query.asker.filter(|_| query.want == Want::Place).map(|asker| asker.id());
         let is_usable = |peer: &&Peer| !tried.contains(&peer.id()) && Some(peer.id()) != seeker;
         let usable = || self.contacts().filter(is_usable);
-        let listed = query.by_table.then(|| self.table.clockwise(target).find(is_usable)).flatten();
+        let by_table = query.by_table && !self.reach.is_cut_off();
+        let listed = by_table.then(|| self.table.clockwise(target).find(is_usable)).flatten();
         let first_after = usable().chain(listed).min_by_key(|peer| target.distance_to(peer.id()));
         let back = first_after.filter(|peer| target.distance_to(peer.id()) < target.distance_to(me));
         let last_listed = self.ring.successors.iter().take(UNBROKEN).next_back()?;

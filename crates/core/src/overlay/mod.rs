@@ -9,6 +9,7 @@ mod merge;
 mod message;
 mod placement;
 mod probe;
+mod reach;
 mod ring;
 mod seen;
 mod sync;
@@ -34,6 +35,7 @@ use self::members::Members;
 use self::merge::Merge;
 use self::message::{News, Stamp};
 use self::probe::Probes;
+use self::reach::Reach;
 use self::ring::{Ring, SETTLING};
 use self::sync::Sync;
 use self::table::Table;
@@ -88,6 +90,7 @@ pub(crate) struct Overlay {
     table_is_stale_until: Time,
     broadcast: Broadcast,
     sync: Sync,
+    reach: Reach,
     events: VecDeque<OverlayEvent>,
     next_tick: Time,
     ticks: u32,
@@ -116,6 +119,7 @@ impl Overlay {
             table_is_stale_until: cx.now,
             broadcast: Broadcast::default(),
             sync: Sync::default(),
+            reach: Reach::default(),
             events: VecDeque::new(),
             next_tick: cx.now + TICK * cx.rng.u32(1..=1000) / 1000,
             ticks: 0,
@@ -180,7 +184,9 @@ impl Overlay {
             OverlayMessage::Compare(sums) => self.handle_compare(cx, from, &sums),
             OverlayMessage::Sums(group, sums) => self.handle_sums(cx, from, group, &sums),
             OverlayMessage::Pull(pull) => self.handle_pull(cx, from, pull),
-            OverlayMessage::Part { serial, records, peers } => self.handle_part(cx, serial, records, &peers),
+            OverlayMessage::Part { serial, records, peers } => {
+                self.handle_part(cx, from, serial, records, &peers)
+            }
             OverlayMessage::Pulled(pulled) => self.handle_pulled(cx, pulled),
         }
         self.flush_ring(cx, None);
@@ -254,9 +260,10 @@ impl Overlay {
 
     /// From memory, if this node believes that it knows every node there. Called for each request.
     pub fn guess(&self, cx: &Context, id: Id) -> Option<Neighbourhood> {
-        self.neighbourhood_of(cx, id)
-            .or_else(|| self.guess_in_small_ring(cx, id))
-            .or_else(|| self.table.neighbourhood(id, cx.config.replicas, self.ring.open_hosts))
+        self.neighbourhood_of(cx, id).or_else(|| self.guess_in_small_ring(cx, id)).or_else(|| {
+            let table = Some(&self.table).filter(|_| !self.reach.is_cut_off())?;
+            table.neighbourhood(id, cx.config.replicas, self.ring.open_hosts)
+        })
     }
 
     /// Asks the ID's successor, retrying round dead hops. `by_fingers` forbids the table.
@@ -383,6 +390,7 @@ impl Overlay {
         self.tick_ring(cx);
         self.tick_fingers(cx);
         self.tick_merge(cx);
+        self.tick_reach(cx);
         if self.broadcast.tick(cx.now) {
             self.sync.hasten();
         }

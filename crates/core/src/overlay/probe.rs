@@ -120,19 +120,10 @@ impl Overlay {
         }
     }
 
-    pub(super) fn probe_quietly(&mut self, cx: &mut Context, peer: &Peer) {
-        if !self.probes.running.contains_key(&peer.id()) {
-            self.probe(cx, peer, cx.now);
-            if let Some(trial) = self.probes.running.get_mut(&peer.id()).and_then(|it| it.trial.as_mut()) {
-                trial.is_quiet = true;
-            }
-        }
-    }
-
     fn start_trial(&mut self, cx: &mut Context, peer: &Peer, since: Time) {
         if let Some(probe) = self.probes.open(peer, since, cx.now) {
             let next_ask = since + cx.links.timeout(peer.id());
-            probe.trial.get_or_insert_with(|| Trial { next_ask, ..Trial::default() }).is_quiet = false;
+            probe.trial.get_or_insert_with(|| Trial { next_ask, ..Trial::default() });
             self.wake = self.wake.min(probe.next_ping);
         }
     }
@@ -212,13 +203,10 @@ impl Overlay {
                     grave.evidence = Evidence::Witnessed;
                     self.correct(cx, from);
                 }
-                if let Some(peer) = self.absorb(cx, &peer).filter(|_| role == Role::Member) {
-                    if self.sync.vetting.remove(&peer.id()) {
-                        self.mend(cx, &peer);
-                    }
-                    if self.is_worth_asking(cx, peer.id()) {
-                        self.consider(cx, &peer);
-                    }
+                if let Some(peer) = self.absorb(cx, &peer).filter(|_| role == Role::Member)
+                    && self.is_worth_asking(cx, peer.id())
+                {
+                    self.consider(cx, &peer);
                 }
             }
         }

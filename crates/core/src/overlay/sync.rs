@@ -1,12 +1,13 @@
 //! Fills the table, and mends what a broadcast has missed, by pulling shards from random peers.
 //!
-//! A pull never carries a death, so a node that was cut off can't spread its view. An entry that the other
-//! side lacks is probed, and one that only the other side has is pinged before it is believed.
+//! An entry is added or dropped once several random partners in a row agree on it, so tables follow the majority
+//! and a node that was cut off can't spread its view. Where the majority is wrong, the node before the entry
+//! sees that the ring disagrees, and broadcasts. The entry's own node is never asked: all would ask it at once.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Overlay;
 use super::message::{News, OverlayMessage, Pull, Pulled};
@@ -29,12 +30,10 @@ const CAPPED_DRAWS: usize = 8;
 const PULL_RECORDS: usize = 64;
 const PULL_MARKS_MAX: usize = 200;
 const PART_RECORDS: usize = 9;
-/// With more missing than this, the table is far behind, and takes records on trust.
-const VETTED_MAX: u32 = 6;
-const VETTING_MAX: usize = 1024;
-/// Each entry that proves dead earns two more probes, so only a table that is behind makes many.
-const DOUBTS_PER_ROUND: usize = 2;
-const DOUBTS_MAX: usize = 16;
+/// Dropping takes longer, so that two halves of a ring keep each other's nodes when they meet.
+const ROUNDS_TO_ADD: u32 = 2;
+const ROUNDS_TO_DROP: u32 = 3;
+const DISPUTES_MAX: usize = 1 << 15;
 /// Ticks from comparing sums to pulling, in which news that was on its way arrives.
 const SETTLE_TICKS: u32 = 2;
 const ROUND_TICKS: u32 = 5;
@@ -58,6 +57,8 @@ struct Flight {
     serial: u32,
     shards: RangeInclusive<u8>,
     sent: Time,
+    /// How many records this node had in those shards.
+    held: u32,
     received: u32,
     end: Option<Pulled>,
 }
@@ -73,16 +74,12 @@ pub(super) struct Sync {
     hasty_rounds: u32,
     /// Whether `differing` may be pulled yet.
     is_settled: bool,
-    doubts_left: usize,
-    /// Nodes to be listed if they answer.
-    pub vetting: FxHashSet<Id>,
+    round: u32,
+    /// The entries on which partners have differed from this table: the last such round, and how many in a row.
+    disputes: FxHashMap<Id, (u32, u32)>,
     unlisted_ticks: u32,
     /// Others' tables are capped, so a shard has to be pulled from a node near it.
     has_met_cap: bool,
-    /// Whether this round's partner, and the last round's, lack this node.
-    is_missed: [bool; 2],
-    /// A node that has turned out to have records that this one lacks.
-    next_partner: Option<Contact>,
 }
 
 impl Sync {
@@ -90,9 +87,22 @@ impl Sync {
         self.hasty_rounds = HASTY_ROUNDS;
     }
 
-    pub fn note_stale_entry(&mut self) {
-        self.doubts_left = DOUBTS_MAX.min(self.doubts_left + 2);
-        self.hasten();
+    /// Notes that this round's partner differs on an entry, and says how many in a row now have.
+    fn dispute(&mut self, id: Id) -> u32 {
+        if self.disputes.len() >= DISPUTES_MAX && !self.disputes.contains_key(&id) {
+            return 0;
+        }
+        self.hasty_rounds = self.hasty_rounds.max(1);
+        let (round, count) = self.disputes.entry(id).or_default();
+        *count += u32::from(std::mem::replace(round, self.round) != self.round);
+        *count
+    }
+
+    fn begin_round(&mut self, is_hasty: bool) {
+        self.disputes.retain(|_, (round, _)| *round == self.round);
+        self.disputes.shrink_to(2 * self.disputes.len());
+        (self.round, self.round_ticks, self.is_settled) = (self.round.wrapping_add(1), 0, false);
+        self.hasty_rounds = self.hasty_rounds.saturating_sub(is_hasty.into());
     }
 
     pub fn next_timer(&self) -> Time {
@@ -144,17 +154,10 @@ impl Overlay {
             sync.is_settled = true;
             sync.differing.retain(|shard| is_hasty || cx.now - self.table.changed(*shard) > QUIET);
         }
-        let is_invited = sync.next_partner.is_some() && !self.broadcast.is_storming();
-        let is_due = is_hasty || is_invited || sync.round_ticks >= ROUND_TICKS;
-        if is_due && !self.broadcast.is_hushed(cx.now) && sync.is_settled && sync.differing.is_empty() {
-            (sync.round_ticks, sync.is_settled) = (0, false);
-            sync.doubts_left = sync.doubts_left.max(DOUBTS_PER_ROUND);
-            sync.hasty_rounds = sync.hasty_rounds.saturating_sub(is_hasty.into());
-            if !is_hasty || sync.vetting.len() > VETTING_MAX {
-                sync.vetting = FxHashSet::default();
-            }
-            sync.is_missed = [false, sync.is_missed[0]];
-            self.sync.partner = self.sync.next_partner.take().or_else(|| self.random_peer(cx));
+        let is_due = (is_hasty || sync.round_ticks >= ROUND_TICKS) && !self.reach.is_cut_off();
+        if is_due && sync.is_settled && sync.differing.is_empty() {
+            sync.begin_round(is_hasty);
+            self.sync.partner = self.random_peer(cx);
             if let Some(partner) = self.sync.partner {
                 cx.send(&partner, OverlayMessage::Compare(self.group_sums().collect()));
             }
@@ -233,8 +236,10 @@ impl Overlay {
             if next.is_none() {
                 lane.refusals = 0;
             }
+            let held = marks.len() as u32;
             cx.send(&source, OverlayMessage::Pull(Pull { serial, first, last, is_desperate, marks }));
-            lane.flight = Some(Flight { serial, shards: first..=last, sent: cx.now, received: 0, end: None });
+            lane.flight =
+                Some(Flight { serial, shards: first..=last, sent: cx.now, held, received: 0, end: None });
             lane.due = Some(cx.now + 2 * cx.links.timeout(source.id()) + self.probes.lag());
         }
         self.wake = self.wake.min(self.sync.next_timer());
@@ -258,21 +263,32 @@ impl Overlay {
         }
         let shard = |mark: &u32| mark.to_be_bytes()[0];
         let unknown: Vec<u32> = theirs.into_iter().filter(|mark| Some(shard(mark)) <= last).collect();
-        if unknown.iter().any(|mark| cx.now - self.table.changed(shard(mark)) > QUIET) {
-            self.sync.next_partner = Some(from.contact);
-        }
         let is_beyond = last.is_none() && !self.table.is_filling(pull.first);
         cx.send(&from.contact, OverlayMessage::Pulled(Pulled { serial, last, records, unknown, is_beyond }));
     }
 
-    pub(super) fn handle_part(&mut self, cx: &mut Context, serial: u32, records: u32, peers: &[Peer]) {
+    pub(super) fn handle_part(
+        &mut self,
+        cx: &mut Context,
+        from: &Sender,
+        serial: u32,
+        records: u32,
+        peers: &[Peer],
+    ) {
+        let flight = self.sync.lane_of(serial).and_then(|lane| self.sync.lanes[lane].flight.as_ref());
+        // A table that lacks most of what it asked about has no view worth defending.
+        let Some(is_far_behind) = flight.map(|flight| records > 2 * flight.held + PART_RECORDS as u32) else {
+            return;
+        };
         for peer in peers {
-            let is_whole = self.table.is_whole(shard_of(peer.id()));
-            let is_news = self.table.get(peer.id()).is_none() && peer.id() != cx.me.id();
-            if is_whole && is_news && records <= VETTED_MAX {
-                self.sync.vetting.insert(peer.id());
-                self.ping(cx, &peer.contact);
-            } else {
+            let id = peer.id();
+            let is_known = self.table.get(id).is_some() || id == cx.me.id();
+            if is_known {
+                // The partner has another version, which is not to lack it.
+                self.sync.disputes.insert(id, (self.sync.round, 0));
+            }
+            let is_trusted = is_far_behind || id == from.id() || !self.table.is_whole(shard_of(id));
+            if is_known || is_trusted || self.sync.dispute(id) >= ROUNDS_TO_ADD {
                 self.mend(cx, peer);
             }
         }
@@ -280,7 +296,7 @@ impl Overlay {
     }
 
     /// Lists a record that no broadcast has brought.
-    pub(super) fn mend(&mut self, cx: &mut Context, peer: &Peer) {
+    fn mend(&mut self, cx: &mut Context, peer: &Peer) {
         let shard = shard_of(peer.id());
         let before = self.table.sum(shard);
         self.list(cx, peer);
@@ -330,25 +346,17 @@ impl Overlay {
     }
 
     fn doubt(&mut self, cx: &mut Context, shard: u8, serial: u32, unknown: &[u32]) {
-        // A partner that lacks many is the one that is behind.
-        let is_in_step = unknown.len() <= VETTED_MAX as usize;
-        if self.is_member()
-            && is_in_step
-            && unknown.contains(&mark(&cx.me, serial))
-            && shard == shard_of(cx.me.id())
-        {
-            self.sync.hasten();
-            self.sync.is_missed[0] = true;
-            if self.sync.is_missed[1] {
-                self.sync.is_missed = [false; 2];
+        let lacked = self.table.shard(shard).iter().filter(|peer| unknown.contains(&mark(peer, serial)));
+        for id in lacked.map(|peer| peer.id()).collect::<Vec<_>>() {
+            if self.sync.dispute(id) < ROUNDS_TO_DROP {
+                continue;
+            }
+            self.sync.disputes.remove(&id);
+            if id != cx.me.id() {
+                self.table.remove(id, cx.now);
+            } else if self.is_member() {
                 self.announce(cx, News::Alive(cx.me.clone()));
             }
-        }
-        let doubted = self.table.shard(shard).iter().filter(|peer| unknown.contains(&mark(peer, serial)));
-        let others = doubted.filter(|peer| peer.id() != cx.me.id());
-        for peer in others.take(self.sync.doubts_left).cloned().collect::<Vec<_>>() {
-            self.sync.doubts_left -= 1;
-            self.probe_quietly(cx, &peer);
         }
     }
 

@@ -17,8 +17,6 @@ const SWEEP_MAX: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Trial {
-    /// The verdict is old news to others, so it is not announced.
-    pub is_quiet: bool,
     pub next_ask: Time,
     pub has_sought_witnesses: bool,
     pub asked: Vec<Peer>,
@@ -53,10 +51,8 @@ impl Overlay {
             for witness in &trial.agreed {
                 cx.send(&witness.contact, OverlayMessage::Tell(news.clone()));
             }
-            if is_news && !trial.is_quiet {
+            if is_news {
                 self.announce(cx, news);
-            } else if trial.is_quiet {
-                self.sync.note_stale_entry();
             }
             return true;
         }

@@ -68,7 +68,7 @@ impl Fleet {
             let mut world = World::new(rng.u64(..), settings.clone());
             (world.shard, world.shards) = (number, count);
             world.noise = Noise { loss, deaf_pairs: troubled, ..Noise::default() };
-            world.processors = options.cores.map(Processors::new);
+            world.processors = options.cores.map(|cores| Processors::new(cores, &mut rng));
             if let Some(prefix) = options.trace {
                 (world.trace_from, world.trace_only) = (0, Some(prefix));
             }

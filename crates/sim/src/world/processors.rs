@@ -15,7 +15,8 @@ const BACKLOG_MAX: usize = 512;
 
 /// The cores of a world that is one host. Nodes take turns, and a turn handles all that has waited.
 pub(crate) struct Processors {
-    cores: u64,
+    /// In hundredths of an average core.
+    speed: u64,
     /// In the order of their turns, with when each began to wait.
     waiting: VecDeque<(usize, Micros)>,
     is_busy: bool,
@@ -26,8 +27,15 @@ pub(crate) struct Processors {
 }
 
 impl Processors {
-    pub fn new(cores: u64) -> Processors {
-        Processors { cores, waiting: VecDeque::new(), is_busy: false, busy: 0, wait: 0 }
+    /// Hosts differ, so that some are overloaded while others have time to pester them.
+    pub fn new(cores: u64, rng: &mut fastrand::Rng) -> Processors {
+        Processors {
+            speed: cores * rng.u64(75..=125),
+            waiting: VecDeque::new(),
+            is_busy: false,
+            busy: 0,
+            wait: 0,
+        }
     }
 }
 
@@ -55,7 +63,7 @@ impl World {
         processors.is_busy = next.is_some();
         let Some((m, since)) = next else { return };
         processors.wait = self.now - since;
-        let (cores, sent_before) = (processors.cores, self.totals.packets);
+        let (speed, sent_before) = (processors.speed, self.totals.packets);
         let (now, mut inputs) = (self.machines[m].clock.read(self.now), Vec::new());
         if let Some(process) = &mut self.machines[m].process {
             process.excuse_lateness(now);
@@ -66,7 +74,7 @@ impl World {
         inputs.sort_by_key(|input| matches!(input, Input::Timer));
         inputs.into_iter().for_each(|input| self.apply(m, input));
         self.flush(m);
-        let takes = (WAKEUP + DATAGRAM * (received + self.totals.packets - sent_before)) / cores;
+        let takes = (WAKEUP + DATAGRAM * (received + self.totals.packets - sent_before)) * 100 / speed;
         self.processors.iter_mut().for_each(|processors| processors.busy += takes);
         self.queue.push(self.now + takes, Happening::Turn);
     }
