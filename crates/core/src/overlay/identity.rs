@@ -128,10 +128,14 @@ impl Overlay {
             return;
         }
         self.identity.refute_after = cx.now + REFUTE_GAP;
-        // No news is sent to the dead.
+        self.note_burial(cx);
+        self.publish(cx, PeerInfo { incarnation: incarnation.saturating_add(1), ..(*cx.me).clone() });
+    }
+
+    /// No news is sent to the dead.
+    fn note_burial(&mut self, cx: &Context) {
         self.sync.hasten();
         self.table_is_stale_until = cx.now + MENDING_TIME;
-        self.publish(cx, PeerInfo { incarnation: incarnation.saturating_add(1), ..(*cx.me).clone() });
     }
 
     pub(super) fn publish(&mut self, cx: &mut Context, me: PeerInfo) {
@@ -152,6 +156,9 @@ impl Overlay {
         buried: Option<u64>,
     ) {
         let record = record.filter(|record| record.id() == cx.me.id());
+        if buried >= Some(cx.me.incarnation) {
+            self.note_burial(cx);
+        }
         // A neighbour hears what the ring hears. Anyone else may have been cut off, and has a ping to go by.
         let buried =
             buried.filter(|incarnation| *incarnation < cx.me.incarnation || self.ring.is_next_to(from.id()));

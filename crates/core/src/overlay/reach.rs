@@ -4,7 +4,6 @@
 //! two broadcasts, so they are kept in, and the table is kept as it was for that day.
 
 use super::Overlay;
-use super::message::News;
 use crate::context::Context;
 use crate::id::Id;
 use crate::time::Time;
@@ -57,9 +56,8 @@ impl Overlay {
             && !self.reach.is_cut_off
             && self.is_member()
         {
-            // The rest of the ring has dropped this node, and would be slow to notice it again.
-            self.announce(cx, News::Alive(cx.me.clone()));
-            self.sync.hasten();
+            // The rest of the ring has buried this node, and would be slow to notice it again.
+            self.refute(cx, cx.me.incarnation);
         }
         if !self.is_ring_large() {
             self.reach = Reach::default();

@@ -40,6 +40,9 @@ const ROUND_TICKS: u32 = 5;
 const HASTY_ROUNDS: u32 = 6;
 /// A shard that has changed this lately may differ only by news that is on its way.
 const QUIET: Duration = secs(3);
+/// So many contacts missing from the table show that it was made in another ring.
+const UNLISTED_MIN: usize = 3;
+const MERGING_TIME: Duration = secs(10);
 /// Ticks that a successor may be missing from the table before this node announces it.
 const UNLISTED_TICKS: u32 = 3;
 
@@ -77,6 +80,8 @@ pub(super) struct Sync {
     round: u32,
     /// The entries on which partners have differed from this table: the last such round, and how many in a row.
     disputes: FxHashMap<Id, (u32, u32)>,
+    /// Until then two tables are being made one, so an entry needs only one partner's word, and none is dropped.
+    merging_until: Time,
     unlisted_ticks: u32,
     /// Others' tables are capped, so a shard has to be pulled from a node near it.
     has_met_cap: bool,
@@ -169,8 +174,12 @@ impl Overlay {
     fn vouch_for_gap(&mut self, cx: &mut Context) {
         let Some(successor) = self.ring.successor().filter(|_| self.is_member()).cloned() else { return };
         let is_unlisted =
-            self.table.is_whole(shard_of(successor.id())) && self.table.get(successor.id()).is_none();
-        self.sync.unlisted_ticks = if is_unlisted { self.sync.unlisted_ticks + 1 } else { 0 };
+            |peer: &&Peer| self.table.is_whole(shard_of(peer.id())) && self.table.get(peer.id()).is_none();
+        if self.contacts().filter(is_unlisted).count() >= UNLISTED_MIN {
+            self.sync.merging_until = cx.now + MERGING_TIME;
+            self.sync.hasten();
+        }
+        self.sync.unlisted_ticks = if is_unlisted(&&successor) { self.sync.unlisted_ticks + 1 } else { 0 };
         if self.sync.unlisted_ticks >= UNLISTED_TICKS {
             self.announce(cx, News::Alive(successor));
         }
@@ -287,7 +296,10 @@ impl Overlay {
                 // The partner has another version, which is not to lack it.
                 self.sync.disputes.insert(id, (self.sync.round, 0));
             }
-            let is_trusted = is_far_behind || id == from.id() || !self.table.is_whole(shard_of(id));
+            let is_trusted = is_far_behind
+                || cx.now < self.sync.merging_until
+                || id == from.id()
+                || !self.table.is_whole(shard_of(id));
             if is_known || is_trusted || self.sync.dispute(id) >= ROUNDS_TO_ADD {
                 self.mend(cx, peer);
             }
@@ -330,6 +342,7 @@ impl Overlay {
             for peer in self.contacts().cloned().collect::<Vec<_>>() {
                 self.list(cx, &peer);
             }
+            self.sync.merging_until = cx.now + MERGING_TIME;
             self.sync.hasten();
         }
         for shard in *shards.start()..=last.min(*shards.end()) {
@@ -348,14 +361,16 @@ impl Overlay {
     fn doubt(&mut self, cx: &mut Context, shard: u8, serial: u32, unknown: &[u32]) {
         let lacked = self.table.shard(shard).iter().filter(|peer| unknown.contains(&mark(peer, serial)));
         for id in lacked.map(|peer| peer.id()).collect::<Vec<_>>() {
-            if self.sync.dispute(id) < ROUNDS_TO_DROP {
+            if (cx.now < self.sync.merging_until && id != cx.me.id())
+                || self.sync.dispute(id) < ROUNDS_TO_DROP
+            {
                 continue;
             }
             self.sync.disputes.remove(&id);
             if id != cx.me.id() {
                 self.table.remove(id, cx.now);
             } else if self.is_member() {
-                self.announce(cx, News::Alive(cx.me.clone()));
+                self.refute(cx, cx.me.incarnation);
             }
         }
     }
