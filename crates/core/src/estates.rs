@@ -13,6 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::disk::{Holding, Slots};
 use crate::id::{Id, Span};
+use crate::pace::RealTime;
 use crate::peer::{Boot, PeerInfo};
 use crate::roster::Ballot;
 use crate::time::{Time, secs};
@@ -107,7 +108,7 @@ impl Inquest {
 #[derive(Default)]
 pub(crate) struct Estates {
     /// A reading of the wall clock, and when it was taken.
-    wall_clock: (Mark, Time),
+    wall_clock: (Mark, RealTime),
     /// The highest mark that this run has sent as an owner, or applied.
     own: Mark,
     /// The highest mark that each owner has sent to this member.
@@ -120,18 +121,18 @@ pub(crate) struct Estates {
 }
 
 impl Estates {
-    pub fn set_wall_clock(&mut self, now: Time, reading: Mark) {
+    pub fn set_wall_clock(&mut self, now: RealTime, reading: Mark) {
         self.wall_clock = (reading, now);
     }
 
     /// The mark for a write that is sent now.
-    pub fn clock(&self, now: Time) -> Mark {
+    pub fn clock(&self, now: RealTime) -> Mark {
         let (reading, at) = self.wall_clock;
         Mark(reading.0.saturating_add((now - at).as_micros() as u64))
     }
 
     /// The mark for what an owner sends now.
-    pub fn own_mark(&mut self, now: Time) -> Mark {
+    pub fn own_mark(&mut self, now: RealTime) -> Mark {
         self.own = self.own.max(self.clock(now));
         self.own
     }
@@ -145,7 +146,7 @@ impl Estates {
     }
 
     /// A run that wins a span back may yet be handed writes that were declared void while it was away.
-    pub fn note_won(&mut self, span: Span, now: Time) {
+    pub fn note_won(&mut self, span: Span, now: RealTime) {
         if self.owned.overlaps(&span.range()) {
             self.bar = Some(self.own_mark(now).reach());
         }
@@ -214,7 +215,7 @@ mod tests {
         let estate = Estate { testimony: testimony(OWNER, 100).unwrap(), ballot: ballot(2) };
         let mut owner = Estates::default();
         owner.note_owned(Span::ALL);
-        owner.note_won(Span::point(Id(5)), Time(100));
+        owner.note_won(Span::point(Id(5)), RealTime::default() + Duration::from_micros(100));
         let mut voided = 0;
         for mark in [100, 101, 100 + REACH, 101 + REACH].map(Mark) {
             for named in [None, Some(ballot(1)), Some(ballot(3))] {

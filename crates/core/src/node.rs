@@ -100,7 +100,8 @@ impl Node {
 
     /// Gives the time since 1970. If it is wrong, more writes to a dying owner end as unknown; no answer is wrong.
     pub fn set_wall_clock(&mut self, now: Time, since_1970: Duration) {
-        self.local.estates.set_wall_clock(now, Mark(since_1970.as_micros() as u64));
+        self.set_time(now);
+        self.local.estates.set_wall_clock(self.local.cx.pace.real_now(), Mark(since_1970.as_micros() as u64));
     }
 
     /// Offers a node to join through. It may be offered again at any time, which also mends a split ring.

@@ -3,7 +3,7 @@
 //! Every heartbeat, retry and verdict is timed by it, so all upkeep thins out together, and silence is judged
 //! by the same measure. A ring that is short of processor time then behaves as a slower ring with time to spare.
 
-use std::ops::Add;
+use std::ops::{Add, Sub};
 use std::time::Duration;
 
 use crate::time::{Time, ms};
@@ -26,6 +26,14 @@ impl Add<Duration> for RealTime {
 
     fn add(self, wait: Duration) -> RealTime {
         RealTime(self.0 + wait)
+    }
+}
+
+impl Sub for RealTime {
+    type Output = Duration;
+
+    fn sub(self, earlier: RealTime) -> Duration {
+        self.0 - earlier.0
     }
 }
 
@@ -92,5 +100,49 @@ impl Pace {
         (self.origin, self.real_origin) = (self.now(), self.real);
         let before = std::mem::replace(&mut self.slowdown, slowdown.clamp(FULL_SPEED, SLOWDOWN_MAX));
         self.slowdown != before
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::time::secs;
+
+    /// Wakes `late` after a timer that is `wait` ahead, and says how long that really took.
+    fn sleep(pace: &mut Pace, wait: Duration, late: Duration) -> Duration {
+        let (before, timer) = (pace.real, pace.now() + wait);
+        pace.sleep_until(timer);
+        pace.advance(pace.wake_for(timer) + late);
+        pace.real - before
+    }
+
+    #[test]
+    fn late_timers_slow_the_clock_and_prompt_ones_restore_it() {
+        let mut pace = Pace::new(Time(7));
+        (0..20).for_each(|_| _ = sleep(&mut pace, ms(100), ms(200)));
+        assert_eq!(pace.stretch(secs(1)), secs(16));
+        let mut took = Duration::ZERO;
+        while pace.is_slowed() {
+            took += sleep(&mut pace, ms(500), ms(1));
+        }
+        assert!(took < secs(12), "{took:?}");
+    }
+
+    #[test]
+    fn one_pause_counts_in_full_and_slows_little() {
+        let mut pace = Pace::new(Time(0));
+        sleep(&mut pace, ms(500), secs(60));
+        assert_eq!(pace.now(), Time(0) + ms(60_500));
+        assert_eq!(pace.stretch(secs(1)), secs(2));
+    }
+
+    #[test]
+    fn a_timer_is_due_when_the_node_is_woken_for_it() {
+        let mut pace = Pace::new(Time(3));
+        for micros in 1..3000 {
+            sleep(&mut pace, ms(1), if micros < 10 { ms(70) } else { ms(0) });
+            let timer = pace.now() + Duration::from_micros(micros);
+            assert!(pace.paced(RealTime(pace.wake_for(timer))) >= timer);
+        }
     }
 }

@@ -193,7 +193,7 @@ impl Errand {
         let now = local.cx.now;
         let receipts = Votes::default();
         self.attempt = Some(Attempt {
-            postmark: Postmark { mark: local.estates.clock(now), ballot: owner.ballot },
+            postmark: Postmark { mark: local.estates.clock(local.cx.pace.real_now()), ballot: owner.ballot },
             owner,
             sent_at: now,
             receipts,

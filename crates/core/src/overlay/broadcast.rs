@@ -99,8 +99,7 @@ impl Overlay {
     pub(super) fn broadcast(&mut self, cx: &mut Context, digits: u8, news: impl IntoIterator<Item = News>) {
         let (batch, at) = &mut self.broadcast.batches[usize::from(digits)];
         for news in news {
-            // Several nodes may report one death, and they pick the same heads.
-            if batch.len() < BATCHED_MAX && self.broadcast.seen.is_new((digits, codec::encode(&news))) {
+            if batch.len() < BATCHED_MAX {
                 batch.push(news);
                 self.wake = self.wake.min(cx.now.max(*at));
             }
@@ -221,7 +220,10 @@ impl Overlay {
 
     fn carry_on(&mut self, cx: &mut Context, spread: &Spread) {
         if spread.digits == 1 || (spread.digits == 0 && self.is_ring_large() && self.knows(Span::ALL)) {
-            self.broadcast(cx, spread.digits, spread.news.iter().cloned());
+            // Several nodes may report one death, and they pick the same heads.
+            let is_new = |news: &&News| self.broadcast.seen.is_new((spread.digits, codec::encode(news)));
+            let news: Vec<News> = spread.news.iter().filter(is_new).cloned().collect();
+            self.broadcast(cx, spread.digits, news);
             self.send_batch(cx, spread.digits);
         } else if self.broadcast.seen.is_new((spread.salt, spread.digits)) {
             self.fan_out(cx, spread);

@@ -133,7 +133,7 @@ impl Overlay {
     }
 
     /// No news is sent to the dead.
-    fn note_burial(&mut self, cx: &Context) {
+    pub(super) fn note_burial(&mut self, cx: &Context) {
         self.sync.hasten();
         self.table_is_stale_until = cx.now + MENDING_TIME;
     }
@@ -159,9 +159,10 @@ impl Overlay {
         if buried >= Some(cx.me.incarnation) {
             self.note_burial(cx);
         }
-        // A neighbour hears what the ring hears. Anyone else may have been cut off, and has a ping to go by.
-        let buried =
-            buried.filter(|incarnation| *incarnation < cx.me.incarnation || self.ring.is_next_to(from.id()));
+        // A refutation costs every node a message. A neighbour hears what the ring hears, but anyone else
+        // may have been cut off, and has a ping to go by.
+        let is_credible = !self.is_ring_large() || self.ring.is_next_to(from.id());
+        let buried = buried.filter(|incarnation| is_credible || *incarnation < cx.me.incarnation);
         let to_beat = buried.max(record.as_ref().filter(|it| it.boot != cx.me.boot).map(|it| it.incarnation));
         if let Some(incarnation) = to_beat {
             self.refute(cx, incarnation);

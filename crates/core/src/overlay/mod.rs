@@ -34,7 +34,7 @@ use self::lookup::{Lookups, Purpose};
 use self::members::Members;
 use self::merge::Merge;
 use self::message::{News, Stamp};
-use self::probe::Probes;
+use self::probe::{PATIENCE, Probes};
 use self::reach::Reach;
 use self::ring::{Ring, SETTLING};
 use self::sync::Sync;
@@ -198,6 +198,10 @@ impl Overlay {
             return;
         }
         self.probes.note_lateness(cx.now - due, cx.now);
+        if cx.now - due > PATIENCE {
+            // It has been away for long enough to be buried, and even forgotten.
+            self.note_burial(cx);
+        }
         self.handle_ring_timer(cx);
         if cx.now >= self.next_tick {
             self.tick(cx);

@@ -111,7 +111,7 @@ impl Claim {
         if let Some(follower) = self.followers.iter().find(|follower| follower.peer.id() == to.id()) {
             let (order, knows) =
                 (self.order(self.span, self.beat.tag), (follower.peer.boot, follower.peer.incarnation));
-            let mark = Some(local.estates.own_mark(local.cx.now));
+            let mark = Some(local.estates.own_mark(local.cx.pace.real_now()));
             local.cx.send(to, ToSteward::Beat { order, settled: self.beat.settled, knows, mark });
         }
     }

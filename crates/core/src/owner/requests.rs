@@ -144,7 +144,7 @@ impl Requests {
     fn propose(&mut self, local: &mut Local, claim: &mut Claim, job: Job) {
         let Job { client, id, command, postmark, .. } = job;
         postmark.into_iter().for_each(|postmark| local.estates.note_applied(postmark));
-        let mark = Some(local.estates.own_mark(local.cx.now));
+        let mark = Some(local.estates.own_mark(local.cx.pace.real_now()));
         // Only a write is proposed at most once, so only its receipts are all for one proposal.
         let is_unique = matches!(command, Command::Write(_));
         let (record, written) = apply(command, client, local.disk.cell(id).record);

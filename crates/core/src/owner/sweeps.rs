@@ -161,7 +161,7 @@ impl Claim {
             while let Some((span, means, contents)) =
                 self.followers[index].sweeps.next(local, pacer, is_urgent)
             {
-                let mark = Some(local.estates.own_mark(local.cx.now));
+                let mark = Some(local.estates.own_mark(local.cx.pace.real_now()));
                 let sweep = Sweep { order: self.order(span, tag), contents, seal: seal.clone(), mark };
                 let follower = &mut self.followers[index];
                 let to = follower.peer.contact;

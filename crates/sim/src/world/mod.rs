@@ -1,8 +1,8 @@
 //! Machines on a network, and what an operator or a mishap can do to them.
 
 mod drive;
-mod snares;
 mod processors;
+mod snares;
 mod wire;
 
 use std::collections::VecDeque;
@@ -16,9 +16,9 @@ use ringkeep_core::{
 use rustc_hash::FxHashMap;
 
 use self::drive::Happening;
+pub(crate) use self::processors::Processors;
 use self::snares::Snare;
 pub use self::snares::Snared;
-pub(crate) use self::processors::Processors;
 pub(crate) use self::wire::Flight;
 use crate::machine::{Clock, Input, Process};
 use crate::network::draw_address;
