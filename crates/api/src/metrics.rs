@@ -230,5 +230,11 @@ impl Snapshot {
         ] {
             self.counter(name, help, value as f64);
         }
+        let slowed = counters.slowed_ms as f64 / 1000.0;
+        self.counter(
+            "slowed_seconds_total",
+            "Time by which upkeep was put off for want of a processor.",
+            slowed,
+        );
     }
 }

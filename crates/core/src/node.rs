@@ -18,7 +18,7 @@ use crate::owner::Owner;
 use crate::packet::{Message, Packet, Transmit};
 use crate::peer::{Contact, Intake, Lineage, Peer, Sender};
 use crate::request::{Failure, Request, Response, Ticket};
-use crate::status::Status;
+use crate::status::{Counters, Status};
 use crate::steward::Steward;
 use crate::store::{Batch, Store, StoreError};
 use crate::time::{Time, ms, secs};
@@ -355,7 +355,7 @@ impl Node {
             disk_stalled: self.is_disk_stalled,
             has_set_aside: local.disk.has_set_aside,
             known_peers: local.overlay.known_peer_count() as u32,
-            counters: local.cx.counters,
+            counters: Counters { slowed_ms: local.cx.pace.lost().as_millis() as u64, ..local.cx.counters },
         }
     }
 

@@ -13,7 +13,7 @@ const FULL_SPEED: u64 = 1024;
 const SLOWDOWN_MAX: u64 = 16 * FULL_SPEED;
 /// A timer later than this shows a queue for the processor.
 const LATENESS_MAX: Duration = ms(60);
-/// The slowdown doubles in this time, and no one timer counts for more, so a pause costs little.
+/// The slowdown doubles in this time, and no one timer counts for more.
 const DOUBLING: Duration = ms(500);
 const HALVING: Duration = ms(2000);
 
@@ -45,11 +45,20 @@ pub(crate) struct Pace {
     origin: Time,
     /// When the driver was asked to wake the node.
     expected: Time,
+    /// Whether the last timer was late. One alone is a pause, and no sign of a queue.
+    was_late: bool,
 }
 
 impl Pace {
     pub fn new(real: Time) -> Pace {
-        Pace { real, slowdown: FULL_SPEED, real_origin: real, origin: real, expected: Time::NEVER }
+        Pace {
+            real,
+            slowdown: FULL_SPEED,
+            real_origin: real,
+            origin: real,
+            expected: Time::NEVER,
+            was_late: false,
+        }
     }
 
     pub fn real_now(&self) -> RealTime {
@@ -58,6 +67,11 @@ impl Pace {
 
     pub fn now(&self) -> Time {
         self.paced(self.real_now())
+    }
+
+    /// How far the protocol's clock has fallen behind.
+    pub fn lost(&self) -> Duration {
+        self.real - self.now()
     }
 
     pub fn is_slowed(&self) -> bool {
@@ -95,8 +109,11 @@ impl Pace {
         let is_late = self.real - std::mem::replace(&mut self.expected, Time::NEVER) > LATENESS_MAX;
         let weight = (self.real - self.real_origin).min(DOUBLING).as_micros() as u64;
         let change = |period: Duration| (self.slowdown * weight).div_ceil(period.as_micros() as u64);
-        let slowdown =
-            if is_late { self.slowdown + change(DOUBLING) } else { self.slowdown - change(2 * HALVING) };
+        let slowdown = match (std::mem::replace(&mut self.was_late, is_late), is_late) {
+            (true, true) => self.slowdown + change(DOUBLING),
+            (false, true) => self.slowdown,
+            (_, false) => self.slowdown - change(2 * HALVING),
+        };
         (self.origin, self.real_origin) = (self.now(), self.real);
         let before = std::mem::replace(&mut self.slowdown, slowdown.clamp(FULL_SPEED, SLOWDOWN_MAX));
         self.slowdown != before
@@ -129,11 +146,11 @@ mod tests {
     }
 
     #[test]
-    fn one_pause_counts_in_full_and_slows_little() {
+    fn one_pause_counts_in_full_and_slows_nothing() {
         let mut pace = Pace::new(Time(0));
         sleep(&mut pace, ms(500), secs(60));
         assert_eq!(pace.now(), Time(0) + ms(60_500));
-        assert_eq!(pace.stretch(secs(1)), secs(2));
+        assert!(!pace.is_slowed());
     }
 
     #[test]

@@ -111,4 +111,7 @@ pub struct Counters {
     pub redirected_writes: u64,
     #[n(6)]
     pub finger_lookups: u64,
+    /// The time by which it has put off its upkeep, for want of a processor.
+    #[cbor(n(7), default)]
+    pub slowed_ms: u64,
 }

@@ -139,6 +139,7 @@ pub struct Counters {
     pub slow_gets: u64,
     pub redirected_writes: u64,
     pub finger_lookups: u64,
+    pub slowed_ms: u64,
 }
 
 impl From<&core::Peer> for Peer {
@@ -183,6 +184,7 @@ impl From<&core::Status> for Status {
                 slow_gets: counters.slow_gets,
                 redirected_writes: counters.redirected_writes,
                 finger_lookups: counters.finger_lookups,
+                slowed_ms: counters.slowed_ms,
             },
         }
     }
