@@ -86,6 +86,19 @@ it waits, since that is the memory in question, so it is dropped and read again.
 half-read uploads could fill the pool and wait for each other. A pipeline's gets are still refused: reading one again
 could show a later write of the same pipeline.
 
+## Detours that kept each other alive
+
+`hot-key` failed once while a compiler shared its six cores: the hot range's owner refused requests for 40 s. Busy loops did not bring it
+back in four runs. Stopping half the nodes at random, for 0.2 to 0.7 s at a time during the first 4 s, did: 4 of 8 runs failed.
+
+The guesses were the admission window and repair traffic. A count of bytes by kind of message showed neither. Relayed copies made up
+45 to 60% of a full uplink, for as long as the load lasted. The stall started detours; a relayed message made its receiver reply by a
+detour, whose copies did the same in turn; and the queues that they built made the timeouts that started more. The rest between reply
+detours only thinned this out, because no node had evidence that a detour was needless.
+
+Now a node that gets a relayed copy from a peer that it also hears directly says so, on the direct path alone. That message proves
+both directions, and ends the detour. Under the same stalls, 5 of 5 runs passed.
+
 ## Still failing
 
 - In one run of `handoff-kill-receiver`, 2 of 302,446 requests got 504 eight seconds after the last fault. Both

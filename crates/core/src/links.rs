@@ -13,6 +13,11 @@ use crate::time::{Time, ms, secs};
 const GENERATION_LEN: usize = 1024;
 const DETOUR_LIFE: Duration = secs(20);
 const REPLY_DETOUR_LIFE: Duration = ms(500);
+/// A node that relays to this one, and was heard directly this lately, is told so. It is told no more often.
+const VOUCHING_INTERVAL: Duration = ms(250);
+/// Relayed copies that were already on their way must not start a new detour.
+const VOUCHING_LIFE: Duration = secs(1);
+const VOUCHINGS_LEN: usize = 128;
 const UNRESPONSIVE_LIFE: Duration = secs(10);
 const TIMEOUT_MIN: Duration = ms(25);
 const TIMEOUT_MAX: Duration = secs(2);
@@ -85,6 +90,13 @@ struct Link {
     unanswered: Option<Time>,
 }
 
+/// What this node and another have told each other of the direct path between them.
+#[derive(Clone, Copy, Default)]
+struct Vouching {
+    next_at: Time,
+    works_until: Time,
+}
+
 #[derive(Default)]
 pub(crate) struct Links {
     links: Recent<Id, Link, GENERATION_LEN>,
@@ -93,6 +105,7 @@ pub(crate) struct Links {
     /// The mean of each peer's shortest round trip, which load does not move.
     unloaded: Option<Estimate>,
     detours: FxHashMap<Id, (Contact, Time)>,
+    vouchings: Recent<Id, Vouching, VOUCHINGS_LEN>,
 }
 
 impl Links {
@@ -130,6 +143,9 @@ impl Links {
     pub fn note_relayed(&mut self, from: &Sender, via: Contact, now: Time) {
         let id = from.id();
         let direct_silence = self.note_heard(from, now).heard_directly.map(|at| now - at);
+        if self.vouchings.peek(&id).is_some_and(|vouching| now < vouching.works_until) {
+            return;
+        }
         let is_heard_directly = direct_silence.is_some_and(|silence| silence < DETOUR_LIFE);
         // Replies sent during a rest are lost if the direct path is in fact cut.
         let is_direct_path_busy = direct_silence.is_some_and(|silence| silence < REPLY_DETOUR_LIFE);
@@ -141,6 +157,25 @@ impl Links {
         } else if has_rested && self.detours.len() < GENERATION_LEN {
             self.detours.insert(id, (via, now + REPLY_DETOUR_LIFE));
         }
+    }
+
+    /// Whether to tell a node that it relays needlessly. Congestion starts detours, and their copies would
+    /// keep up the congestion.
+    pub fn should_vouch_for_path(&mut self, id: Id, now: Time) -> bool {
+        if self.get(id).heard_directly.is_none_or(|at| now - at > VOUCHING_INTERVAL) {
+            return false;
+        }
+        let vouching = self.vouchings.touch(id, Vouching::default, |_| 1);
+        let is_due = now >= vouching.next_at;
+        if is_due {
+            vouching.next_at = now + VOUCHING_INTERVAL;
+        }
+        is_due
+    }
+
+    pub fn note_path_works(&mut self, id: Id, now: Time) {
+        self.clear_detour(id);
+        self.vouchings.touch(id, Vouching::default, |_| 1).works_until = now + VOUCHING_LIFE;
     }
 
     pub fn note_unanswered(&mut self, id: Id, now: Time) {

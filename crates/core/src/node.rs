@@ -128,8 +128,12 @@ impl Node {
                 Message::Relay { message, .. } => self.handle_encoded(&from, &message),
                 Message::Relayed { from: origin, message } => {
                     self.local.cx.links.note_relayed(&origin, from.contact, self.local.cx.now);
+                    if self.local.cx.links.should_vouch_for_path(origin.id(), self.local.cx.now) {
+                        self.local.cx.send_direct(&origin.contact, Message::DirectPathWorks);
+                    }
                     self.handle_encoded(&origin, &message);
                 }
+                Message::DirectPathWorks => self.local.cx.links.note_path_works(from.id(), self.local.cx.now),
                 message => self.handle_message(&from, message),
             }
         }
@@ -189,7 +193,7 @@ impl Node {
                 }
                 self.entry.handle(local, from, message);
             }
-            Message::Relay { .. } | Message::Relayed { .. } => {}
+            Message::Relay { .. } | Message::Relayed { .. } | Message::DirectPathWorks => {}
         }
         self.steward.follow_disturbances(&mut self.local, &mut self.owner);
     }

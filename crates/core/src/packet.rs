@@ -37,6 +37,9 @@ pub enum Message {
     Owner(#[n(0)] ToOwner),
     #[n(6)]
     Entry(#[n(0)] ToEntry),
+    /// The sender hears the receiver directly. It is never relayed, so its arrival shows that both ways work.
+    #[n(7)]
+    DirectPathWorks,
 }
 
 impl Message {

@@ -1,7 +1,7 @@
 //! A write must not go to an owner that has gone.
 
 use ringkeep_core::{Id, Request, Span};
-use ringkeep_sim::{Checked, Fate, Latency, MS, Micros, Ring, SECOND, Settings};
+use ringkeep_sim::{Checked, Cut, Fate, Latency, MS, Micros, Ring, SECOND, Settings};
 
 const SLEEPER: usize = 0;
 const LEAVER: usize = 13;
@@ -89,5 +89,26 @@ fn the_last_words_of_a_node_that_leaves_do_not_make_it_look_like_a_live_owner() 
     ring.run_for(500 * MS)?;
     assert_eq!(ring.world.machines[LEAVER].fate, Fate::Left);
     assert!(ring.put(SLEEPER, &key)?.is_ok());
+    Ok(())
+}
+
+#[test]
+fn a_detour_ends_once_the_direct_path_works_again() -> Checked {
+    let settings = Settings { latency: Latency::Flat(20 * MS), ..Settings::default() };
+    let mut ring = Ring::formed(1, settings, 0..3)?;
+    let key = ring.keys_of(2).next().unwrap();
+    let packets_for_puts = |ring: &mut Ring| -> Checked<u64> {
+        let before = ring.world.totals().packets;
+        for _ in 0..50 {
+            assert!(ring.put(1, &key)?.is_ok());
+        }
+        Ok(ring.world.totals().packets - before)
+    };
+    let usual = packets_for_puts(&mut ring)?;
+    ring.world.cuts.push(Cut::Pair(1, 2));
+    ring.run_for(25 * SECOND)?;
+    ring.world.cuts.clear();
+    let mended = packets_for_puts(&mut ring)?;
+    assert!(mended < usual * 9 / 8, "{usual} packets before the cut, and {mended} after");
     Ok(())
 }
