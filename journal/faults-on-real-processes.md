@@ -112,6 +112,10 @@ libFuzzer ran for two minutes on each of six targets, 20 million inputs in all, 
 119,923 inputs the `node` target found that one false peer record, with a real ID and incarnation but another host
 label, makes an owner change rosters without end. It takes a member that lies, which the promises exclude.
 
+A pause of 5 ms between rosters quieted the target, but cured nothing: the target's clock stands still within a step. With
+every host label of its seeds changed in turn, two inputs still made a new roster at each step, for the 47 s that they ran. Nodes
+kept the first record that they heard of an incarnation. One that meets two now asks for a new incarnation, and all those inputs come to rest.
+
 The `transport` target at first sealed any control message, including a request to probe an address. The fuzzer's
 corpus holds no complete one, but it could have made the transport dial anywhere, so those are now left out.
 

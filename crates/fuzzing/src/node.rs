@@ -35,12 +35,26 @@ pub fn seeds() -> Vec<Vec<u8>> {
 
 /// A member that lies can do harm, but no packet may crash a node or start an endless exchange.
 pub fn feed(input: &[u8]) {
-    let [when, route, bytes @ ..] = input else { return };
-    let Ok(packet) = Packet::decode(bytes) else { return };
+    run(input, 12);
+}
+
+/// How often the ring changes rosters in 5 s, once it has had 15 s to get over a packet.
+pub fn late_roster_changes(input: &[u8]) -> Option<u64> {
+    let (mut ring, next) = run(input, 75)?;
+    let before = ring.roster_changes();
+    (next..next + 25).for_each(|step| ring.step(step));
+    Some(ring.roster_changes().saturating_sub(before))
+}
+
+/// Runs a ring until some steps after the packet, and returns it with its next step.
+fn run(input: &[u8], steps: u8) -> Option<(Ring, u8)> {
+    let [when, route, bytes @ ..] = input else { return None };
+    let packet = Packet::decode(bytes).ok()?;
     let (mut ring, when, route) = (Ring::new(), when % STEPS, usize::from(*route));
     (0..when).for_each(|step| ring.step(step));
     ring.wire.push_back((route / NODES % NODES, route % NODES, packet));
-    (when..when + 12).for_each(|step| ring.step(step));
+    (when..when + steps).for_each(|step| ring.step(step));
+    Some((ring, when + steps))
 }
 
 #[derive(Clone, Default)]
@@ -128,6 +142,10 @@ impl Ring {
             self.drive(to, step, |node| node.handle_packet(now, sender(from), packet));
         }
         panic!("an endless exchange: {:?}", self.wire.front());
+    }
+
+    fn roster_changes(&mut self) -> u64 {
+        self.nodes.iter_mut().flatten().map(|(node, _)| node.status().counters.roster_changes).sum()
     }
 
     fn drive(&mut self, index: usize, step: u8, input: impl FnOnce(&mut Node)) {

@@ -73,3 +73,18 @@ fn redis_requests() {
 fn datagrams_and_streams() {
     survives(transport::feed, &transport::seeds(), 5000);
 }
+
+#[test]
+fn rosters_come_to_rest_after_any_false_host_label() {
+    let mut tried = 0;
+    for seed in node::seeds() {
+        for at in (0..seed.len()).filter(|&at| seed[..at].ends_with(b"host")) {
+            for other in (b'0'..b'4').filter(|&other| other != seed[at]) {
+                let input = [&seed[..at], &[other], &seed[at + 1..]].concat();
+                assert_eq!(node::late_roster_changes(&input), Some(0), "on b\"{}\"", input.escape_ascii());
+                tried += 1;
+            }
+        }
+    }
+    assert!(tried > 100, "only {tried} labels were changed");
+}

@@ -97,6 +97,10 @@ impl Overlay {
         }
         let known = self.record(id).cloned();
         let newest = known.as_ref().filter(|known| known.incarnation >= peer.incarnation).unwrap_or(peer);
+        if (newest.boot, newest.incarnation) == (peer.boot, peer.incarnation) && newest != peer {
+            // One of the two is false. Only a new incarnation displaces it from wherever it has spread.
+            cx.send(&peer.contact, OverlayMessage::Correct { record: None, buried: Some(peer.incarnation) });
+        }
         if is_kept {
             self.members.keep(newest, cx.now);
         }
