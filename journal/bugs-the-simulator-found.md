@@ -93,6 +93,10 @@ asking replaced waiting.
 - **An owner flipped between two runs of a member** (seed 29355), with a round of beats for each flip: 300,000 events in
   under half a second. The old run's record still outranked the new one's, and the member's answers came after the
   quorum's. The run that answers now wins until it is overdue, and such rounds are 50 ms apart.
+- **An owner and a newcomer that lacked its roster traded beats and refusals** (seed 3000105), doubling on every detour. The
+  owner answered each refusal with the roster and another beat, so it was enough for rosters to be lost while beats passed.
+  Even loss never does that, and 170,000 fresh seeds had passed. The `snare` fault, which holds back one kind of message, found
+  it seven times in its first 4,000. One of those runs took 129 GB, since the check for floods counted packets and not messages.
 
 ## Where the simulator was wrong
 

@@ -178,12 +178,12 @@ impl Owner {
         match (reason, claim) {
             (Refusal::Outbid(ballot), _) => member::promise(local, span, ballot),
             (Refusal::Superseded(roster), _) => member::learn_roster(local, span, &roster),
+            // What was refused is sent again by its own timer. A member that stayed behind would refuse without end.
             (Refusal::Behind, Some(claim)) => {
                 local.cx.send(
                     &from.contact,
                     ToMember::Installed { span: claim.span, roster: claim.roster.clone() },
                 );
-                claim.send_beat(local, &from.contact);
             }
             (Refusal::Fenced(fence), Some(claim)) => {
                 if let Some(follower) = claim.follower_mut(from.id()) {

@@ -40,3 +40,15 @@ fn a_holder_that_slept_through_two_moves_is_told_by_a_successor_that_is_no_membe
     (1..3).for_each(|m| ring.world.set_intake(m, Intake::Open));
     ring.finish()
 }
+
+#[test]
+fn a_newcomer_that_never_gets_its_roster_sets_off_no_storm_of_beats() -> Checked {
+    let mut ring = Ring::formed(1, Settings { latency: Latency::Flat(100), ..Settings::default() }, 0..3)?;
+    let newcomer = ring.join();
+    ring.world.snare(newcomer, &["Installed"]);
+    let before = ring.world.totals().packets;
+    ring.run_for(5 * SECOND)?;
+    assert!(ring.world.totals().packets - before < 5_000);
+    assert!(!ring.world.lift_snares().is_empty());
+    ring.finish()
+}
