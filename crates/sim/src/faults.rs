@@ -5,14 +5,28 @@ use ringkeep_core::{Id, Intake, REPLICAS_DEFAULT};
 use crate::limits::Limits;
 use crate::queue::Queue;
 use crate::world::trace;
-use crate::{Checked, Cut, Fate, FaultKind, MS, Machine, Micros, Plan, Ring, Rows, log_uniform, pick};
+use crate::{
+    Checked, Cut, Fate, FaultKind, MS, Machine, Micros, Plan, Ring, Rows, Snared, log_uniform, pick,
+};
 
 /// How far joins may grow a ring.
 const GROWTH_MAX: usize = 6;
 
+/// Words that pick out a kind of message in a trace.
+#[rustfmt::skip]
+const SNARED_KINDS: [&str; 24] = [
+    "Prepare", "Promised", "Survey {", "Surveyed", "Fetch {", "Fetched", "Accept(", "Accepted", "Sweep(", "Swept",
+    "Installed", "Retire", "Invite", "Volunteer", "Beat", "Probe", "Opinion", "Announce", "Handover", "Refused",
+    "Submit", "Outcome", "Report(Report", "Overlay(",
+];
+
 enum Undo {
     Cut(Cut),
+    Snares,
+    Snared(Vec<Snared>),
     Pause(usize),
+    /// A starved machine gets its turn, and waits again unless that time has passed.
+    Starve(usize, Micros),
     Stop(usize),
     SlowDisk(usize),
     FullDisk(usize),
@@ -66,9 +80,14 @@ impl<'a> Faults<'a> {
     }
 
     fn later(&mut self, undo: Undo) {
+        let end = self.draw_end();
+        self.undos.push(end, undo);
+    }
+
+    fn draw_end(&mut self) -> Micros {
         let world = &mut self.ring.world;
         let least = pick(&mut world.rng, &[5 * MS, 500 * MS]);
-        self.undos.push(world.now + log_uniform(&mut world.rng, least, self.plan.fault_len_max), undo);
+        world.now + log_uniform(&mut world.rng, least, self.plan.fault_len_max)
     }
 
     fn undo(&mut self, undo: Undo) {
@@ -78,7 +97,16 @@ impl<'a> Faults<'a> {
                 trace!(world, "HEALED {cut:?}");
                 world.cuts.retain(|other| *other != cut);
             }
+            Undo::Snares => {
+                let messages = world.lift_snares();
+                self.later(Undo::Snared(messages));
+            }
+            Undo::Snared(messages) => world.deliver(messages),
             Undo::Pause(m) => world.resume(m),
+            Undo::Starve(m, end) => {
+                world.resume(m);
+                self.starve(m, end);
+            }
             Undo::Stop(m) => self.ring.restart_if_stopped(m),
             Undo::SlowDisk(m) => {
                 trace!(world, "{:?} DISK WELL", world.machines[m].id());
@@ -107,9 +135,14 @@ impl<'a> Faults<'a> {
         }
         match kind {
             FaultKind::Cut | FaultKind::OneWayCut | FaultKind::PairCut => self.cut(kind, m),
+            FaultKind::Snare => self.snare(m),
             FaultKind::Pause => {
                 self.ring.world.pause(m);
                 self.later(Undo::Pause(m));
+            }
+            FaultKind::Starve => {
+                let end = self.draw_end();
+                self.node_or_host(m).into_iter().for_each(|m| self.starve(m, end));
             }
             FaultKind::Crash => self.node_or_host(m).into_iter().for_each(|m| self.crash(m)),
             FaultKind::PowerCut => self.ring.present().into_iter().for_each(|m| self.crash(m)),
@@ -180,6 +213,14 @@ impl<'a> Faults<'a> {
         self.later(Undo::Stop(m));
     }
 
+    fn starve(&mut self, m: usize, end: Micros) {
+        let world = &mut self.ring.world;
+        if world.now < end {
+            world.pause(m);
+            self.undos.push(world.now + world.rng.u64(100 * MS..500 * MS), Undo::Starve(m, end));
+        }
+    }
+
     fn cut(&mut self, kind: FaultKind, m: usize) {
         let mut row = self.row_from(m);
         if self.rng().bool() {
@@ -201,6 +242,16 @@ impl<'a> Faults<'a> {
             }
         };
         cuts.into_iter().for_each(|cut| self.add_cut(cut));
+    }
+
+    fn snare(&mut self, m: usize) {
+        let machines = if self.rng().u8(..3) == 0 { self.ring.present() } else { vec![m] };
+        for _ in 0..self.rng().u8(1..=3) {
+            let kind = pick(self.rng(), &SNARED_KINDS);
+            trace!(self.ring.world, "SNARE {kind:?} at machines {machines:?}");
+            machines.iter().for_each(|&m| self.ring.world.snare(m, &[kind]));
+        }
+        self.later(Undo::Snares);
     }
 
     fn add_cut(&mut self, cut: Cut) {

@@ -17,6 +17,8 @@ pub enum FaultKind {
     Reordering,
     /// Packets are held for up to 20 s
     LongDelay,
+    /// A few kinds of message to a node, or to all, are held back while the others pass
+    Snare,
     /// A node, a host or part of the ring is cut off
     Cut,
     /// The same, in one direction
@@ -25,6 +27,8 @@ pub enum FaultKind {
     PairCut,
     /// A node freezes, and later wakes with its inputs waiting
     Pause,
+    /// A node or a host gets a processor only a few times a second
+    Starve,
     /// A node or a host crashes, and its unsynced batch is lost or kept
     Crash,
     /// Syncs are slow, or stall
@@ -148,6 +152,11 @@ impl Plan {
             rough_start: rng.u8(..8) == 0,
             lingers: rng.u8(..8) == 0,
         };
+        if rng.u8(..16) == 0 {
+            // Faults that outlast every timer, few enough that the run costs little more.
+            (plan.length, plan.fault_len_max) = (4 * plan.length, 100 * SECOND);
+            (plan.fault_gap, plan.workload.gap) = (3 * plan.fault_gap, 4 * plan.workload.gap);
+        }
         plan.rough_start &= !plan.is_graceful();
         if plan.value_len_max > 0 {
             plan.settings.copy_rate = plan.settings.copy_rate.map(|rate| rate.max(1_000_000));

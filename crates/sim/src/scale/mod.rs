@@ -13,7 +13,6 @@ use serde::Serialize;
 
 use self::churn::Churner;
 use self::fleet::Fleet;
-pub(crate) use self::progress::{Census, SAMPLING};
 pub use self::report::Report;
 use self::report::{Hops, Recovery, Window};
 use crate::violation::demand;

@@ -2,27 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use ringkeep_core::Message;
-
 use super::shard::Shard;
+use crate::world::Census;
 use crate::{MS, Micros, SECOND};
 
-/// One packet in so many is looked at.
-pub(crate) const SAMPLING: u64 = 16;
 const KINDS_SHOWN: usize = 9;
-
-/// Counts of messages, by the name of their kind.
-#[derive(Default)]
-pub(crate) struct Census(BTreeMap<String, u64>);
-
-impl Census {
-    pub fn count(&mut self, message: &Message) {
-        let text = format!("{message:?}");
-        let mut words = text.split(|letter: char| !letter.is_alphabetic()).filter(|word| !word.is_empty());
-        let kind = words.nth(usize::from(!text.starts_with("Relay"))).unwrap_or_default();
-        *self.0.entry(kind.into()).or_default() += SAMPLING;
-    }
-}
 
 /// Sums over the nodes that are not cut off.
 #[derive(Default)]

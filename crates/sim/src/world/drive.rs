@@ -40,15 +40,16 @@ impl World {
                 return Ok(None);
             };
             self.now = at;
-            self.count_event()?;
+            // Few packets may carry a flood, since a node gathers its messages to each peer into one.
+            self.count_event(if let Happening::Arrival(flight) = &happening { flight.weight() } else { 1 })?;
             self.happen(happening);
         }
     }
 
-    fn count_event(&mut self) -> Checked {
+    fn count_event(&mut self, weight: u64) -> Checked {
         self.totals.events += 1;
         let (second, events) = &mut self.events_this_second;
-        *events = if std::mem::replace(second, self.now / SECOND) == *second { *events + 1 } else { 0 };
+        *events = if std::mem::replace(second, self.now / SECOND) == *second { *events + weight } else { 0 };
         let events_max = EVENTS_PER_NODE_S_MAX * self.machines.len() as u64;
         demand!(*events <= events_max, "messages feed on themselves", "{events} events in second {second}");
         Ok(())

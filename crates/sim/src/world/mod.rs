@@ -1,5 +1,6 @@
 //! Machines on a network, and what an operator or a mishap can do to them.
 
+mod census;
 mod drive;
 mod processors;
 mod snares;
@@ -15,6 +16,7 @@ use ringkeep_core::{
 };
 use rustc_hash::FxHashMap;
 
+pub(crate) use self::census::Census;
 use self::drive::Happening;
 pub(crate) use self::processors::Processors;
 use self::snares::Snare;
@@ -23,7 +25,6 @@ pub(crate) use self::wire::Flight;
 use crate::machine::{Clock, Input, Process};
 use crate::network::draw_address;
 use crate::queue::Queue;
-use crate::scale::Census;
 use crate::{Cut, Disk, Fate, Latency, MS, Machine, Micros, Noise, Rows, Totals, Violation};
 
 /// Prints a line if the world is being traced.

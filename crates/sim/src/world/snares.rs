@@ -1,5 +1,7 @@
 //! Holding chosen messages back, for races that chance would take too long to stage.
 
+use std::cell::LazyCell;
+
 use ringkeep_core::{Packet, Sender};
 
 use super::wire::describe;
@@ -49,8 +51,9 @@ impl World {
     /// Takes the snared messages out of a packet, and returns whether there is still a packet to deliver.
     pub(super) fn pass_snares(&mut self, to: usize, from: Sender, packet: &mut Packet) -> bool {
         let is_caught = |message: &mut _| {
+            let line = LazyCell::new(|| describe(message));
             let mut snares = self.snares.iter().filter(|snare| snare.to == to);
-            snares.any(|snare| snare.words.iter().all(|word| describe(message).contains(word)))
+            snares.any(|snare| snare.words.iter().all(|word| line.contains(word)))
         };
         let caught: Vec<_> = packet.messages.extract_if(.., is_caught).collect();
         let is_left = caught.is_empty() || !packet.messages.is_empty();

@@ -2,11 +2,11 @@
 
 use ringkeep_core::{Contact, Lineage, Message, Packet, Sender, Transmit, codec};
 
+use super::census::SAMPLING;
 use super::drive::Happening;
 use super::{World, trace};
 use crate::machine::Input;
 use crate::network::serial_of;
-use crate::scale::SAMPLING;
 use crate::uplink::PAYLOAD_MAX;
 use crate::{Micros, seconds};
 
@@ -19,6 +19,10 @@ pub(crate) struct Flight {
 }
 
 impl Flight {
+    pub fn weight(&self) -> u64 {
+        self.packet.messages.len().max(1) as u64
+    }
+
     pub fn shard(&self, shards: u32) -> u32 {
         serial_of(self.to.addr) % shards
     }
