@@ -51,3 +51,8 @@ a way: one small batch to a near owner sets a best that no full batch can match.
 cap to 12,288. That gave 6,500, on a machine too busy for the difference to mean much, and a trace showed that the guess was not the main limit: the window stayed between 5,000 and the cap, and each batch
 took 1.1 s or more. The rate over a long path is the cap divided by that wait, and the cap stays below a node's 16,384 requests so that
 an import can't lock other clients out. More entry nodes are the way past it.
+
+On six quiet cores the same setup gave 13,200 a second once under way, so half of the shortfall had been the busy machine. The rest was
+the cap's place. A batch spent 0.3 s on the path and 0.6 s in the node, so a third of the window was never in the node that it protected. Nor did it
+protect it from two imports. The limit of 12,288 is now the node's, for all batches together, and the import's cap is twice that. One run
+each, of 400,000 records: 33.9 s before, and 22.7 s after (21,400 a second once under way).

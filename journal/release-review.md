@@ -19,7 +19,7 @@ docs alone. All runs were real processes of a development build, on loopback or 
 These worked as written: `recover --range`, the return of the missing nodes (all 300 records were set aside, and a key
 deleted meanwhile stayed deleted), raising R from 1, replacing the authority key, expired invitations, the NAT script with
 its advice to forward a port, and the Debian package through install, join, leave and purge. There was no systemd, so the
-unit's command ran by hand as its user, and its sandbox is untried.
+unit's command ran by hand as its user, and its sandbox is untried. It has since passed `systemd-analyze verify` (systemd 252).
 
 ## The volunteer's day, with a million records
 

@@ -1,11 +1,14 @@
 //! What both ports share.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use ringkeep_core::{
     Answer, Change, Condition, Failure, KEY_LEN_MAX, Located, Page, Record, Request, Response, Span, Status,
     Write, Written,
 };
 use ringkeep_node::Handle;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use crate::access::Tokens;
@@ -14,6 +17,9 @@ use crate::memory::Pool;
 use crate::metrics::{Metrics, Operation};
 use crate::readiness::Readiness;
 
+/// Three quarters of the requests that a node takes on, so that imports leave room for other clients.
+const BATCHED_MAX: usize = 12_288;
+
 pub(crate) struct Service {
     pub node: Handle,
     pub tokens: Tokens,
@@ -21,6 +27,8 @@ pub(crate) struct Service {
     pub metrics: Metrics,
     pub checker: Checker,
     pub readiness: Readiness,
+    /// A permit for each item of a batch that is with the node.
+    pub batch_room: Arc<Semaphore>,
 }
 
 impl Service {
@@ -32,6 +40,7 @@ impl Service {
             metrics: Metrics::new(),
             checker: Checker::default(),
             readiness: Readiness::default(),
+            batch_room: Arc::new(Semaphore::new(BATCHED_MAX)),
         }
     }
 

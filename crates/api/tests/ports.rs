@@ -6,6 +6,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use common::{Ports, exchange, start};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use ringkeep_api::json::BatchReply;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -103,6 +105,18 @@ async fn not_applied_is_said_only_if_no_part_was() {
     let outcomes: Vec<_> =
         results.iter().map(|outcome| (outcome.status, outcome.version.is_some())).collect();
     assert_eq!(outcomes, [(503, false), (201, false), (504, false), (204, true)]);
+}
+
+#[tokio::test]
+async fn batches_together_leave_room_for_other_requests() {
+    let ports = start(&[]);
+    let keys: Vec<_> = (0..128).map(|number| format!("stuck{number}")).collect();
+    let body = serde_json::json!({ "keys": keys }).to_string();
+    let mut batches: FuturesUnordered<_> =
+        (0..130).map(|_| http(&ports, "POST /v1/batch/get", &body)).collect();
+    assert!(batches.next().await.unwrap().starts_with("HTTP/1.1 503"));
+    assert_eq!(ports.archive.lock().unwrap().stuck.len(), 12_288);
+    assert!(http(&ports, "PUT /v1/keys/k", "v").await.starts_with("HTTP/1.1 201"));
 }
 
 #[tokio::test]

@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use bytes::Bytes;
 use ringkeep_core::{Answer, Change, Condition, Failure, Record, VALUE_LEN_MAX, Written};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::Shared;
 use super::conditions::parse_version;
@@ -19,6 +19,8 @@ use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer};
 use crate::service::{Service, expect, write};
 
 const REPLY_VALUE_BYTES_MAX: usize = 16 << 20;
+/// A batch waits for room for this part of the deadline at most.
+const WAIT_PARTS: u32 = 4;
 
 /// Read many records
 ///
@@ -88,7 +90,12 @@ async fn run(
     let failed =
         |problem: Problem| Outcome { status: problem.status, problem: Some(problem), ..Outcome::default() };
     let mut results = vec![Outcome::default(); actions.len()];
-    let (mut sequencer, arrived) = (Sequencer::new(service), Instant::now());
+    let arrived = Instant::now();
+    let room = service.batch_room.clone().acquire_many_owned(actions.len() as u32);
+    let Ok(Ok(mut room)) = timeout(service.node.deadline() / WAIT_PARTS, room).await else {
+        return Err(Failure::Overloaded.into());
+    };
+    let mut sequencer = Sequencer::new(service);
     for (place, action) in actions.enumerate() {
         match action {
             Ok(action) => sequencer.submit((0, place as u32), action, arrived),
@@ -97,6 +104,8 @@ async fn run(
     }
     while let Some(((_, place), answer)) = poll_fn(|cx| sequencer.poll_answer(cx)).await {
         results[place as usize] = outcome(answer).unwrap_or_else(failed);
+        // One slow item must not keep the whole batch's room.
+        drop(room.split(1));
     }
     Ok(Json(BatchReply { results }))
 }

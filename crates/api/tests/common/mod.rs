@@ -14,6 +14,7 @@ use ringkeep_core::{
 use ringkeep_node::{Command, Handle};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 #[derive(Parser)]
@@ -28,6 +29,8 @@ pub struct Archive {
     records: BTreeMap<Id, Record>,
     serial: u64,
     pub calls: usize,
+    /// Calls for the keys that start with `stuck`, which are never answered.
+    pub stuck: Vec<oneshot::Sender<Answer>>,
 }
 
 impl Archive {
@@ -94,6 +97,10 @@ pub fn start(flags: &[&str]) -> Ports {
     tokio::spawn(async move {
         let mut random = fastrand::Rng::with_seed(1);
         while let Some(Command::Call(request, reply)) = inbox.commands.recv().await {
+            if matches!(&request, Request::Get { key } if key.starts_with(b"stuck")) {
+                archive.lock().unwrap().stuck.push(reply);
+                continue;
+            }
             let (archive, [there, back]) =
                 (archive.clone(), [(); 2].map(|()| Duration::from_millis(random.u64(0..4))));
             tokio::spawn(async move {

@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 const RECORDS_FIRST: usize = 512;
 const RECORDS_MIN: usize = 16;
-/// Three quarters of what a node accepts from all its clients.
-const RECORDS_MAX_A_NODE: usize = 12_288;
+/// Twice what a node runs at once for batches, since as many again may be on the path to it.
+const RECORDS_MAX_A_NODE: usize = 24_576;
 /// How much longer than twice the best a batch may take before it counts as having queued.
 const QUEUE_ALLOWANCE: Duration = Duration::from_millis(100);
 
