@@ -43,8 +43,32 @@ All figures are simulated, on `wan.json` with uplinks capped.
    Our first try checked that on arrival, and failed: clients send in bursts, and a whole burst arrived between two rounds.
    It is now checked as each leaves the queue.
 
+## Who met too many addresses
+
+At 20,000 nodes under `catalog`, 178 nodes met over 4,000 addresses in 30 s. We had blamed the choice of hubs by distance. Listing the
+worst nodes with the keys that they held, and tracing a hub, showed two other causes.
+
+- **Learning.** The worst were the members of the second to tenth hottest keys. Each reader heard "hot" from the members themselves,
+  so those met the whole ring once, and for these ranks that takes about half a minute. Now a reader tells its hub, and the hub tells
+  every node that has enlisted with it. A hub takes 800 at most.
+- **Distance taken for overload.** A get that had heard from under half its members at its first timeout went to its hub. That was mostly
+  cold keys with far members, whom the hub then met too: 175 of the 204 keys that one hub was asked for in 10 s, at 8,000 nodes. Such a
+  get now waits one more timeout.
+
+A key is also hot sooner at a member that is busy: above 20 reads a second, once all its keys come to 90.
+
+`ringkeep-sim scale --nodes 20000 --records 200000 --ramp 20 --warm-up 5`, one seed each:
+
+| | addresses: median, p99, worst | gets: p50, p99 | busiest uplink |
+| --- | --- | --- | --- |
+| Before (`e874e5b`) | 1,212, 3,715, 8,940 | 134, 300 ms | 331 KB/s |
+| After | 1,150, 2,238, 2,943 | 140, 332 ms | 434 KB/s |
+
+Gets are slower because more of them take the detour. Before, most nodes had yet to learn of most hot keys when the run ended. `contended`
+went from 139 / 452 ms to 154 / 434, and `flash` from 163 / 412 to 168 / 409; those "before" figures are older runs. Cold keys stayed at 296.
+
 ## What is left
 
-Hubs are chosen by distance and not by load. With 6,000 nodes carrying all 68,000 requests a second, which is over three
+Below their limit of 800 nodes, hubs are chosen by distance and not by load. Before that limit, with 6,000 nodes carrying all 68,000 requests a second, which is over three
 times Tidewell's rate for each node, the most popular of 16 hubs overflowed its own uplink: `flash` p99 was 6.1 s and
 `contended` 1.3 s. Cold keys were untouched (296 ms).

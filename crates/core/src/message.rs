@@ -69,6 +69,13 @@ pub enum ToEntry {
     #[n(6)] Told { #[n(0)] tag: u64, #[n(1)] told: Told, #[n(2)] is_hot: bool },
     #[n(7)] Hail { #[n(0)] tag: u64 },
     #[n(8)] Hailed { #[n(0)] tag: u64 },
+    /// The sender has chosen this hub, and wants to hear of hot keys.
+    #[n(9)] Enlist,
+    #[n(10)] HubFull,
+    /// Tells a hub that a key's members call it hot.
+    #[n(11)] FoundHot(#[n(0)] Id),
+    /// From a hub to those that have enlisted.
+    #[n(12)] HotKeys(#[n(0)] Vec<Id>),
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

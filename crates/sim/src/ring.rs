@@ -139,9 +139,13 @@ impl Ring {
     }
 
     pub fn get(&mut self, entry: usize, key: &str) -> Checked<Answer> {
-        let key = self.clients.key(key.as_bytes());
-        let tag = self.clients.get(&mut self.world, entry, key);
+        let tag = self.begin_get(entry, key);
         self.wait_for_one(tag)
+    }
+
+    pub fn begin_get(&mut self, entry: usize, key: &str) -> u64 {
+        let key = self.clients.key(key.as_bytes());
+        self.clients.get(&mut self.world, entry, key)
     }
 
     /// Writes a value that no other request writes.

@@ -333,7 +333,16 @@ impl Get {
         if !local.is_due(self.retry_at) {
             return Progress::Waiting;
         }
-        local.resends.late_requests += u64::from(!std::mem::replace(&mut self.is_late, true));
+        let answered = self.search.nodes.iter().filter(|node| node.has_answered).count();
+        let is_mostly_silent = self.rounds > 0 && 2 * answered < self.search.nodes.len();
+        if !std::mem::replace(&mut self.is_late, true) {
+            local.resends.late_requests += 1;
+            // So many replies are seldom lost. Far members are likelier, and no reason to make the hub meet them.
+            if is_mostly_silent && !self.is_hot && self.hub.is_some() && self.hub_tries == 0 {
+                self.retry_at = local.wake_after(local.cx.links.stranger_timeout());
+                return Progress::Waiting;
+            }
+        }
         if !local.may_resend(
             &mut self.retry_at,
             self.search.nodes.len().max(1),
@@ -342,8 +351,7 @@ impl Get {
             return Progress::Waiting;
         }
         // Asking swamped members again would keep them so, and a hub's one read serves many.
-        let answered = self.search.nodes.iter().filter(|node| node.has_answered).count();
-        let seems_swamped = self.is_hot || self.rounds > 0 && 2 * answered < self.search.nodes.len();
+        let seems_swamped = self.is_hot || is_mostly_silent;
         if (seems_swamped || self.hub_tries > 0) && self.ask_hub(local) {
             return Progress::Waiting;
         }

@@ -19,7 +19,7 @@ const HUBS_MIN: usize = 16;
 /// How many hubs are hailed. The first to answer is the nearest.
 const HAILS: usize = 16;
 const HAIL_INTERVAL: Duration = secs(5);
-const CHOICE_LIFE: Duration = secs(600);
+pub(super) const CHOICE_LIFE: Duration = secs(600);
 const HOT_LIFE: Duration = secs(900);
 
 #[derive(Default)]
@@ -66,6 +66,22 @@ impl Hubs {
         if self.hail.take_if(|awaited| *awaited == tag).is_some() {
             self.nearest = Some(*from).filter(|hub| hub.key != local.cx.me.contact.key);
             self.hail_at = local.cx.now + local.cx.jitter(CHOICE_LIFE);
+            self.nearest.iter().for_each(|hub| local.cx.send(hub, ToEntry::Enlist));
+        }
+    }
+
+    /// A full hub answers no more hails, so the next choice will be another.
+    pub fn handle_full(&mut self, local: &mut Local, from: &Contact) {
+        if self.nearest == Some(*from) {
+            self.hail_at = local.cx.now + local.cx.jitter(HAIL_INTERVAL);
+        }
+    }
+
+    /// A member has called a key hot. If that is news here, it may be to the hub too.
+    pub fn pass_on_heat(&mut self, local: &mut Local, id: Id) {
+        if !self.is_hot(id, local.cx.now) {
+            self.note_heat(id, true, local.cx.now);
+            self.nearest.iter().for_each(|hub| local.cx.send(hub, ToEntry::FoundHot(id)));
         }
     }
 

@@ -1,6 +1,7 @@
 //! An entry node's side of the protocol: it sees each client request through, and answers by the deadline.
 
 mod admission;
+mod audience;
 mod errand;
 mod get;
 mod hubs;
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use self::admission::{Admission, Verdict};
+use self::audience::Audience;
 use self::errand::Errand;
 use self::get::Get;
 use self::hubs::Hubs;
@@ -64,6 +66,7 @@ pub(crate) struct Entry {
     latest_gets: FxHashMap<Id, u64>,
     unbegun: Vec<u64>,
     hubs: Hubs,
+    audience: Audience,
     /// Other nodes' gets that this one holds as their hub.
     askers: usize,
     /// Records read lately. They spare bytes, never a round of reads.
@@ -298,9 +301,17 @@ impl Entry {
                     self.advance_get(local, tag, progress);
                 }
             }
-            ToEntry::Hail { tag } => local.cx.send(&from.contact, ToEntry::Hailed { tag }),
+            ToEntry::Hail { tag } if self.audience.has_room_for(&from.contact) => {
+                local.cx.send(&from.contact, ToEntry::Hailed { tag })
+            }
+            ToEntry::Enlist => self.audience.handle_enlist(local, &from.contact),
+            ToEntry::HubFull => self.hubs.handle_full(local, &from.contact),
+            ToEntry::FoundHot(id) => self.audience.note_hot(local, id),
+            ToEntry::HotKeys(ids) => {
+                ids.into_iter().for_each(|id| self.hubs.note_heat(id, true, local.cx.now))
+            }
             ToEntry::Hailed { tag } => self.hubs.handle_hailed(local, &from.contact, tag),
-            ToEntry::Inspect { .. } | ToEntry::Ask { .. } => {}
+            ToEntry::Inspect { .. } | ToEntry::Ask { .. } | ToEntry::Hail { .. } => {}
         }
     }
 
@@ -314,6 +325,10 @@ impl Entry {
             local.mentioned.learn(route, local.cx.now);
         }
         if let Some(get) = self.gets.get_mut(&tag) {
+            if report.is_hot {
+                self.hubs.pass_on_heat(local, get.id);
+                self.audience.note_hot(local, get.id);
+            }
             let progress = get.handle_report(local, from, report);
             self.advance_get(local, tag, progress);
         } else if let Some(errand) = self.errands.get_mut(&tag) {
@@ -360,6 +375,7 @@ impl Entry {
 
     pub fn handle_timer(&mut self, local: &mut Local) {
         self.hubs.handle_timer(local);
+        self.audience.handle_timer(local);
         for tag in self.gets.keys().copied().collect::<Vec<_>>() {
             let Some(get) = self.gets.get_mut(&tag) else { continue };
             if local.has_passed(get.deadline) {

@@ -114,7 +114,7 @@ impl Entry {
         }
         self.hubs.note_heat(get.id, get.is_hot, local.cx.now);
         // A key that is hot here stays so, though the combining hides that from its members.
-        let is_hot = get.is_hot || get.waiters.len() > 2;
+        let is_hot = get.is_hot || get.waiters.len() > 2 || self.audience.is_hot(get.id);
         let value_of = |key: &Bytes| {
             result.clone().map(|record| Response::Value(record.filter(|record| record.key == key)))
         };
