@@ -1,4 +1,7 @@
-use std::fs::File;
+use std::fs::{self, File, Metadata};
+use std::io::Write;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use crate::harness::Place;
 
@@ -22,4 +25,30 @@ fn a_node_at_its_cap_refuses_puts_until_another_has_room() {
     place.until("puts are taken", || place.run(&put).status.success());
     place.until("it has shed its ranges", || place.status(0).is_some_and(|status| status.ranges.is_empty()));
     assert_eq!(place.records(0).len(), 10);
+}
+
+fn size_of_folder(path: &Path) -> u64 {
+    let files = fs::read_dir(path).into_iter().flatten().flatten();
+    let size = |(path, file): (PathBuf, Metadata)| {
+        if file.is_dir() { size_of_folder(&path) } else { file.blocks() * 512 }
+    };
+    files.filter_map(|file| Some((file.path(), file.metadata().ok()?))).map(size).sum()
+}
+
+#[test]
+fn a_fast_import_does_not_carry_the_folder_past_its_cap() {
+    let place = Place::founded(1);
+    let _founder = place.spawn(&format!("{} --max-disk 256MiB", place.node_line(0, 0)), "node0");
+    place.settle([0]);
+    let value: String = std::iter::repeat_with(fastrand::alphanumeric).take(100_000).collect();
+    let mut file = File::create(place.path("large.jsonl")).unwrap();
+    for key in 0..3000 {
+        writeln!(file, r#"{{"key":"{key}","value":"{value}"}}"#).unwrap();
+    }
+    let _import = place.spawn(&format!("import large.jsonl {}", place.at(0)), "import");
+    place.until("puts are refused", || {
+        let size = size_of_folder(&place.path("node0"));
+        assert!(size <= 256 << 20, "the folder takes {size} bytes");
+        place.read("import.log").contains("at its disk cap")
+    });
 }
