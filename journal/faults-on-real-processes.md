@@ -99,12 +99,15 @@ detours only thinned this out, because no node had evidence that a detour was ne
 Now a node that gets a relayed copy from a peer that it also hears directly says so, on the direct path alone. That message proves
 both directions, and ends the detour. Under the same stalls, 5 of 5 runs passed.
 
-## Still failing
+## The late 504s
 
-- In one run of `handoff-kill-receiver`, 2 of 302,446 requests got 504 eight seconds after the last fault. Both
-  entered through the node that was receiving the range. One run of `cut-half`, on two busy cores, had 2 such
-  writes in 9,213 requests, 8.6 s after the cut. All four ended after 2 to 2.4 s. The cause is unknown, and neither
-  recurred in the four full runs.
+In one run of `handoff-kill-receiver`, 2 of 302,446 requests got 504 eight seconds after the last fault. One run of `cut-half`, on two
+busy cores, had 2 in 9,213. All four ended after 2 to 2.4 s. They have not recurred, and no trace was kept.
+
+The likely cause is an owner that the busy machine stalled. Its members replace it, and it wakes with a write that it has applied and can
+get no quorum for. It waits 1 s and two timeouts for late acknowledgements, and then honestly says that it can't tell. Eight seconds after
+a fault is when ranges are copied, and stalls are likeliest. As a check, owners were stopped 12 times for 0.4 to 1.2 s under
+constant writes. At `8c65b4d` one write in 54,454 got 504, after 2.1 s; at `90deafe`, none in 36,804. That matches, and is no proof.
 
 ## Fuzzing
 

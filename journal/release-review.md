@@ -84,5 +84,7 @@ The room costs a small cap much of its capacity, and the default cap about 1%.
 ## Left open
 
 - The simulator never draws a node at its cap. One process test covers it.
-- Deleting records seldom reopens a node at its cap: a compaction needs room to rewrite what remains.
+- Deleting records seldom reopens a node at its cap: a compaction needs room to rewrite what remains. Compacting piece by piece
+  would cure that, but lsm-tree 3.1.10 keeps the types for a strategy of our own private, and its levelled one leaves a small level of
+  tombstones where it is.
 - The duplicate finder's first 40 matches were lists of constants, fields and imports, and one trait's signature. Nothing was merged.
