@@ -109,12 +109,17 @@ impl Throughput {
         let history = trial.measuring(|_| load.finish());
         let (used, waits) = (cpu(trial)? - before, Figures::of(&history.records, from..));
         let answered = history.records.iter().filter(|record| record.failure().is_none()).count();
+        let measured = from..from + clock::micros(trial.seconds);
+        let successes = history.records.iter().filter(|record| record.failure().is_none());
+        let answered_in_time =
+            successes.filter(|record| measured.contains(&(record.sent + u64::from(record.took)))).count();
         trial.history.extend(history);
         let step = json!({
             "rate": rate,
             "p50_ms": waits.all.p50_ms,
             "p99_ms": waits.all.p99_ms,
             "failed": waits.all.failed,
+            "answered_per_second": (answered_in_time as f64 / trial.seconds.as_secs_f64()).round(),
             "server_cpu_us_per_request": (used * 1e7 / answered as f64).round() / 10.0,
             "generator_late_max_ms": waits.generator_late_max_ms,
         });
