@@ -4,7 +4,8 @@ use std::fmt;
 use std::str::FromStr;
 
 use bytes::Bytes;
-use minicbor::{Decode, Encode};
+use minicbor::bytes::ByteSlice;
+use minicbor::{Decode, Decoder, Encode};
 
 use crate::id::{Id, Span};
 use crate::peer::{Boot, Contact, Peer};
@@ -43,7 +44,7 @@ impl FromStr for Version {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode)]
 pub struct Record {
     #[cbor(n(0), with = "crate::codec::blob")]
     pub key: Bytes,
@@ -51,6 +52,18 @@ pub struct Record {
     pub value: Bytes,
     #[n(2)]
     pub version: Version,
+}
+
+/// The key and the value share one buffer, so that a copy of a cached record touches less memory.
+impl<'b, C> Decode<'b, C> for Record {
+    fn decode(decoder: &mut Decoder<'b>, _: &mut C) -> Result<Record, minicbor::decode::Error> {
+        #[derive(Decode)]
+        struct Borrowed<'b>(#[b(0)] &'b ByteSlice, #[b(1)] &'b ByteSlice, #[n(2)] Version);
+
+        let Borrowed(key, value, version) = decoder.decode()?;
+        let mut both = Bytes::from([&key[..], value].concat());
+        Ok(Record { key: both.split_to(key.len()), value: both, version })
+    }
 }
 
 impl Record {
