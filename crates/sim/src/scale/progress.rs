@@ -1,5 +1,6 @@
-//! A line for each simulated second, which shows what a ring in trouble spends its time on.
+//! Lines for each simulated second, which show what a ring in trouble spends its time on.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::shard::Shard;
@@ -8,64 +9,73 @@ use crate::{MS, Micros, SECOND};
 
 const KINDS_SHOWN: usize = 9;
 
-/// Sums over the nodes that are not cut off.
+/// One shard's second.
+#[derive(Default)]
+struct Tally {
+    census: Census,
+    nodes: usize,
+    answered: usize,
+    failed: usize,
+    slow: usize,
+    busy: Micros,
+    wait: Micros,
+}
+
 #[derive(Default)]
 pub(super) struct Progress {
     second: u64,
-    /// By shard.
-    seen: BTreeMap<u32, Seen>,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Seen {
-    packets: u64,
-    busy: Micros,
-    records: usize,
+    /// By shard, how many of its records have been counted.
+    counted: BTreeMap<u32, usize>,
 }
 
 impl Progress {
+    /// Shows the shards that are not cut off, and then the one that waits longest for a processor.
     pub fn show(&mut self, shards: &mut [Shard]) {
         let second = shards[0].world.now / SECOND;
         if std::mem::replace(&mut self.second, second) == second {
             return;
         }
-        let (mut kinds, mut busy, mut waits) = (BTreeMap::<String, u64>::new(), Vec::new(), Vec::new());
-        let (mut nodes, mut packets, mut answered, mut failed, mut slow) = (0, 0, 0, 0, 0);
-        for Shard { world, records, .. } in shards {
-            let now = Seen {
-                packets: world.totals.packets,
-                busy: world.processors.as_ref().map_or(0, |processors| processors.busy),
-                records: records.len(),
-            };
-            let before = self.seen.insert(world.shard, now).unwrap_or_default();
-            let census = world.census.replace(Census::default()).unwrap_or_default();
-            if world.is_cut_off() {
-                continue;
-            }
-            census.0.into_iter().for_each(|(kind, count)| *kinds.entry(kind).or_default() += count);
-            busy.push(100 * (now.busy - before.busy) / SECOND);
-            waits.push(world.processors.as_ref().map_or(0, |processors| processors.wait / MS));
-            nodes += world.machines.iter().filter(|machine| machine.is_running()).count() as u64;
-            packets += now.packets - before.packets;
-            for record in &records[before.records..] {
-                answered += 1;
-                failed += usize::from(record.failure().is_some());
-                slow += usize::from(record.failure().is_none() && record.wait() > SECOND);
-            }
+        let tallies: Vec<Tally> = shards.iter_mut().map(|shard| self.tally(shard)).collect();
+        let reachable = tallies.iter().zip(shards).filter(|(_, shard)| !shard.world.is_cut_off());
+        eprintln!("{second} s: {}", describe(&reachable.map(|(tally, _)| tally).collect::<Vec<_>>()));
+        if let Some(worst) = tallies.iter().max_by_key(|tally| tally.wait).filter(|it| it.wait > 100 * MS) {
+            eprintln!("{second} s, the worst host: {}", describe(&[worst]));
         }
-        busy.sort_unstable();
-        waits.sort_unstable();
-        let mut kinds: Vec<(String, u64)> = kinds.into_iter().collect();
-        kinds.sort_by_key(|(_, count)| std::cmp::Reverse(*count));
-        let each = |count: u64| count as f64 / nodes.max(1) as f64;
-        let kinds = kinds.iter().take(KINDS_SHOWN).map(|(kind, count)| format!("{kind} {:.1}", each(*count)));
-        eprintln!(
-            "{second} s: {answered} answers, {failed} failed, {slow} slow; {}% busy, waits {}/{} ms; {:.0} packets a node: {}",
-            busy[busy.len() / 2],
-            waits[waits.len() / 2],
-            waits[waits.len() - 1],
-            each(packets),
-            kinds.collect::<Vec<_>>().join(", ")
-        );
     }
+
+    fn tally(&mut self, Shard { world, records, .. }: &mut Shard) -> Tally {
+        let new = &records[self.counted.insert(world.shard, records.len()).unwrap_or(0)..];
+        Tally {
+            census: world.census.replace(Census::default()).unwrap_or_default(),
+            nodes: world.machines.iter().filter(|machine| machine.is_running()).count(),
+            answered: new.len(),
+            failed: new.iter().filter(|record| record.failure().is_some()).count(),
+            slow: new.iter().filter(|record| record.failure().is_none() && record.wait() > SECOND).count(),
+            busy: world.processors.as_mut().map_or(0, |processors| std::mem::take(&mut processors.busy)),
+            wait: world.processors.as_ref().map_or(0, |processors| processors.wait),
+        }
+    }
+}
+
+fn describe(tallies: &[&Tally]) -> String {
+    let sum = |figure: fn(&Tally) -> usize| tallies.iter().map(|tally| figure(tally)).sum::<usize>();
+    let nodes = sum(|tally| tally.nodes).max(1) as f64;
+    let mut kinds = BTreeMap::<&str, u64>::new();
+    for (kind, count) in tallies.iter().flat_map(|tally| &tally.census.kinds) {
+        *kinds.entry(kind).or_default() += count;
+    }
+    let mut kinds: Vec<_> = kinds.into_iter().collect();
+    kinds.sort_by_key(|(_, count)| Reverse(*count));
+    let kinds =
+        kinds.iter().take(KINDS_SHOWN).map(|(kind, count)| format!("{kind} {:.1}", *count as f64 / nodes));
+    format!(
+        "{} answers, {} failed, {} slow; {}% busy, waits {} ms; {:.0} packets a node: {}",
+        sum(|tally| tally.answered),
+        sum(|tally| tally.failed),
+        sum(|tally| tally.slow),
+        100 * sum(|tally| tally.busy as usize) / tallies.len() / SECOND as usize,
+        sum(|tally| tally.wait as usize) / tallies.len() / MS as usize,
+        sum(|tally| tally.census.packets as usize) as f64 / nodes,
+        kinds.collect::<Vec<_>>().join(", ")
+    )
 }

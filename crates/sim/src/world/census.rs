@@ -1,21 +1,26 @@
-//! What kinds of message a world sends, from a sample.
+//! A sample of the messages that arrive, by the name of their kind.
 
 use std::collections::BTreeMap;
 
-use ringkeep_core::Message;
+use ringkeep_core::Packet;
 
 /// One packet in so many is looked at.
-pub(super) const SAMPLING: u64 = 16;
+const SAMPLING: u64 = 16;
 
-/// Counts of messages, by the name of their kind.
 #[derive(Default)]
-pub(crate) struct Census(pub BTreeMap<String, u64>);
+pub(crate) struct Census {
+    pub packets: u64,
+    pub kinds: BTreeMap<String, u64>,
+}
 
 impl Census {
-    pub fn count(&mut self, message: &Message) {
-        let text = format!("{message:?}");
-        let mut words = text.split(|letter: char| !letter.is_alphabetic()).filter(|word| !word.is_empty());
-        let kind = words.nth(usize::from(!text.starts_with("Relay"))).unwrap_or_default();
-        *self.0.entry(kind.into()).or_default() += SAMPLING;
+    pub fn count(&mut self, packet: &Packet) {
+        self.packets += 1;
+        for message in packet.messages.iter().filter(|_| self.packets.is_multiple_of(SAMPLING)) {
+            let text = format!("{message:?}");
+            let mut words = text.split(|letter: char| !letter.is_alphabetic());
+            let kind = words.nth(usize::from(!text.starts_with("Relay"))).unwrap_or(&text);
+            *self.kinds.entry(kind.into()).or_default() += SAMPLING;
+        }
     }
 }

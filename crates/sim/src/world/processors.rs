@@ -20,7 +20,7 @@ pub(crate) struct Processors {
     /// In the order of their turns, with when each began to wait.
     waiting: VecDeque<(usize, Micros)>,
     is_busy: bool,
-    /// How long all of the cores have been in use.
+    /// How long all of the cores have been in use, since this was last cleared.
     pub busy: Micros,
     /// How long the last turn was waited for.
     pub wait: Micros,

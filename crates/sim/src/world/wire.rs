@@ -2,7 +2,6 @@
 
 use ringkeep_core::{Contact, Lineage, Message, Packet, Sender, Transmit, codec};
 
-use super::census::SAMPLING;
 use super::drive::Happening;
 use super::{World, trace};
 use crate::machine::Input;
@@ -83,9 +82,6 @@ impl World {
 
     fn schedule(&mut self, flight: Flight) {
         self.totals.packets += 1;
-        if let Some(census) = self.census.as_mut().filter(|_| self.totals.packets.is_multiple_of(SAMPLING)) {
-            flight.packet.messages.iter().for_each(|message| census.count(message));
-        }
         let one_way = self.settings.latency.one_way(&mut self.rng, flight.from.contact.addr, flight.to.addr);
         let at = flight.sent + one_way + self.noise.hold(&mut self.rng, one_way);
         if flight.shard(self.shards) == self.shard {
@@ -116,6 +112,9 @@ impl World {
             uplink.meet(from);
         }
         if self.pass_snares(m, flight.from, &mut flight.packet) {
+            if let Some(census) = &mut self.census {
+                census.count(&flight.packet);
+            }
             self.trace_flight(&flight, "");
             self.give(m, Input::Packet(flight.from, flight.packet));
         }
