@@ -78,6 +78,11 @@ impl Pace {
         self.slowdown > FULL_SPEED
     }
 
+    /// Whether work that another node could do should go to one.
+    pub fn is_swamped(&self) -> bool {
+        self.slowdown >= SLOWDOWN_MAX / 2
+    }
+
     /// The protocol's time then, if the pace stays as it is.
     pub fn paced(&self, RealTime(real): RealTime) -> Time {
         let elapsed = real.0.saturating_sub(self.real_origin.0);

@@ -232,9 +232,8 @@ impl Overlay {
 
     pub(super) fn handle_spread(&mut self, cx: &mut Context, from: &Sender, number: u32, mut spread: Spread) {
         spread.digits = spread.digits.min(LEAF);
-        let takes = spread.digits == LEAF
-            || (self.table.is_enabled()
-                && (spread.must || self.knows(prefix_span(cx.me.id(), spread.digits))));
+        let is_fit = self.knows(prefix_span(cx.me.id(), spread.digits)) && !cx.pace.is_swamped();
+        let takes = spread.digits == LEAF || (self.table.is_enabled() && (spread.must || is_fit));
         cx.send(&from.contact, OverlayMessage::Spreading(number, takes));
         self.broadcast.heard[0] += spread.news.len();
         spread.news.iter().for_each(|news| self.hear_news(cx, news));

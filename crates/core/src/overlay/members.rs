@@ -178,7 +178,7 @@ impl Overlay {
     }
 
     /// Tells a sender if it is held dead, or is known here by another run's record.
-    pub(super) fn correct(&self, cx: &mut Context, from: &Sender) {
+    pub(super) fn correct(&mut self, cx: &mut Context, from: &Sender) {
         let known = self.record(from.id());
         let record = known.filter(|known| known.boot != from.boot).cloned();
         let is_same_run = known.is_some() && record.is_none();
@@ -191,7 +191,9 @@ impl Overlay {
             let buried = grave.map(|grave| grave.incarnation);
             cx.send(&from.contact, OverlayMessage::Correct { record, buried });
         }
-        if grave.is_some_and(|grave| grave.evidence == Evidence::Witnessed) {
+        if grave.is_some_and(|grave| grave.evidence == Evidence::Witnessed)
+            && self.probes.may_ping(from.id(), cx.now)
+        {
             self.ping(cx, &from.contact);
         }
     }

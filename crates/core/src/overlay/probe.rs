@@ -40,6 +40,7 @@ struct Probe {
     since: Time,
     next_ping: Time,
     pings: u32,
+    pinged_at: Option<Time>,
     /// Nodes that wait for this one's testimony.
     askers: Vec<(Contact, Stamp)>,
     /// Set if this node wants a verdict itself.
@@ -102,9 +103,25 @@ impl Probes {
         self.resting.get(&id).is_some_and(|until| *until > now)
     }
 
+    /// For a dead node, which is pinged no more than once in a rest.
+    pub fn may_ping(&mut self, id: Id, now: Time) -> bool {
+        let may = !self.is_resting(id, now);
+        if may {
+            self.resting.insert(id, now + REST);
+        }
+        may
+    }
+
     fn open(&mut self, peer: &Peer, since: Time, now: Time) -> Option<&mut Probe> {
-        let new =
-            || Probe { peer: peer.clone(), since, next_ping: now, pings: 0, askers: Vec::new(), trial: None };
+        let new = || Probe {
+            peer: peer.clone(),
+            since,
+            next_ping: now,
+            pings: 0,
+            pinged_at: None,
+            askers: Vec::new(),
+            trial: None,
+        };
         (self.running.len() < PROBES_MAX).then(|| self.running.entry(peer.id()).or_insert_with(new))
     }
 }
@@ -112,7 +129,7 @@ impl Probes {
 impl Overlay {
     /// Seeks a verdict on a node that was first asked something at `since`.
     pub(super) fn probe(&mut self, cx: &mut Context, peer: &Peer, since: Time) {
-        let is_unanswered = since < cx.now;
+        let is_unanswered = since < cx.now && cx.links.timeout(peer.id()) < PATIENCE;
         if (is_unanswered || !self.probes.is_resting(peer.id(), cx.now)) && !self.members.is_buried(peer) {
             // What was asked before a pause may have been answered into a full buffer.
             let since = if cx.now - since > cx.links.timeout(peer.id()) + PAUSE { cx.now } else { since };
@@ -132,13 +149,12 @@ impl Overlay {
     pub(super) fn visit_grave(&mut self, cx: &mut Context, id: Id) {
         let Some(grave) = self.members.graves.get_mut(&id) else { return };
         grave.until = cx.now + GRAVE_LIFE;
-        if self.probes.is_resting(id, cx.now) {
+        if !self.probes.may_ping(id, cx.now) {
             return;
         }
         grave.pings = (grave.pings + 1) % PINGS_PER_REPROBE;
         let is_reprobe = grave.pings == 0;
         let Some(peer) = self.record(id).cloned() else { return };
-        self.probes.resting.insert(id, cx.now + REST);
         self.ping(cx, &peer.contact);
         if is_reprobe {
             self.start_trial(cx, &peer, cx.now);
@@ -172,7 +188,8 @@ impl Overlay {
             self.members.graves.remove(&id);
         }
         if let Some(probe) = self.probes.running.remove(&id) {
-            self.probes.resting.insert(id, cx.now + REST);
+            // A node that was slow to answer will be so again.
+            self.probes.resting.insert(id, cx.now + REST.max(2 * (cx.now - asked)));
             let record = self.record(id).unwrap_or(&probe.peer);
             for (asker, stamp) in &probe.askers {
                 cx.send(asker, OverlayMessage::Report(*stamp, id, Some(record.clone())));
@@ -304,10 +321,12 @@ impl Overlay {
             }
         };
         if goes_on {
-            self.ping(cx, &probe.peer.contact);
-            probe.pings += 1;
-            let gap =
-                (timeout + self.probes.lag).max(PING_GAP_MIN * probe.pings.div_ceil(2)).min(PING_GAP_MAX);
+            let gap = (timeout + self.probes.lag).max(PING_GAP_MIN * (probe.pings / 2 + 1));
+            let gap = gap.min(PING_GAP_MAX.max(timeout / 2));
+            if probe.pinged_at.is_none_or(|at| cx.now - at >= gap / 2) {
+                self.ping(cx, &probe.peer.contact);
+                (probe.pings, probe.pinged_at) = (probe.pings + 1, Some(cx.now));
+            }
             let next = if cx.now >= judge_at && cx.now < judge_at + PATIENCE { PING_GAP_MIN } else { gap };
             let marks = [testify_at, judge_at].into_iter().filter(|mark| *mark > cx.now);
             probe.next_ping = marks.fold(cx.now + next, Time::min);

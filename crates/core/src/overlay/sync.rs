@@ -33,6 +33,9 @@ const PART_RECORDS: usize = 9;
 /// Dropping takes longer, so that two halves of a ring keep each other's nodes when they meet.
 const ROUNDS_TO_ADD: u32 = 2;
 const ROUNDS_TO_DROP: u32 = 3;
+/// So many differing shards are looked into in a round. The partner may be the one that is behind, so more
+/// are only while that mends something.
+const BREADTH_MIN: usize = 8;
 const DISPUTES_MAX: usize = 1 << 15;
 /// Ticks from comparing sums to pulling, in which news that was on its way arrives.
 const SETTLE_TICKS: u32 = 2;
@@ -80,6 +83,12 @@ pub(super) struct Sync {
     round: u32,
     /// The entries on which partners have differed from this table: the last such round, and how many in a row.
     disputes: FxHashMap<Id, (u32, u32)>,
+    /// The shards of the last round's disputes.
+    disputed: Vec<u8>,
+    /// How many other shards this round has taken up.
+    undisputed: usize,
+    /// How many more than the least number of shards a round may pull.
+    breadth: usize,
     /// Until then two tables are being made one, so an entry needs only one partner's word, and none is dropped.
     merging_until: Time,
     unlisted_ticks: u32,
@@ -90,6 +99,11 @@ pub(super) struct Sync {
 impl Sync {
     pub fn hasten(&mut self) {
         self.hasty_rounds = HASTY_ROUNDS;
+    }
+
+    fn note_mended(&mut self) {
+        self.breadth = SHARDS.min(self.breadth + 4);
+        self.hasten();
     }
 
     /// Notes that this round's partner differs on an entry, and says how many in a row now have.
@@ -106,6 +120,10 @@ impl Sync {
     fn begin_round(&mut self, is_hasty: bool) {
         self.disputes.retain(|_, (round, _)| *round == self.round);
         self.disputes.shrink_to(2 * self.disputes.len());
+        self.disputed = self.disputes.keys().map(|id| shard_of(*id)).collect();
+        self.disputed.sort_unstable();
+        self.disputed.dedup();
+        (self.breadth, self.undisputed) = (self.breadth * 3 / 4, 0);
         (self.round, self.round_ticks, self.is_settled) = (self.round.wrapping_add(1), 0, false);
         self.hasty_rounds = self.hasty_rounds.saturating_sub(is_hasty.into());
     }
@@ -201,8 +219,13 @@ impl Overlay {
         }
         let sums: Vec<u32> = self.shard_sums(group).collect();
         for (shard, (mine, theirs)) in (group * GROUP_LEN..=u8::MAX).zip(sums.into_iter().zip(theirs)) {
-            if mine != *theirs && mine != 0 && *theirs != 0 && !self.sync.differing.contains(&shard) {
-                self.sync.differing.push(shard);
+            let sync = &mut self.sync;
+            let has_room = cx.now < sync.merging_until || sync.undisputed < BREADTH_MIN + sync.breadth;
+            let is_disputed = sync.disputed.contains(&shard);
+            let differs = mine != *theirs && mine != 0 && *theirs != 0;
+            if differs && (has_room || is_disputed) && !sync.differing.contains(&shard) {
+                sync.undisputed += usize::from(!is_disputed);
+                sync.differing.push(shard);
             }
         }
         self.start_pulls(cx);
@@ -313,7 +336,7 @@ impl Overlay {
         let before = self.table.sum(shard);
         self.list(cx, peer);
         if self.table.sum(shard) != before {
-            self.sync.hasten();
+            self.sync.note_mended();
         }
     }
 
@@ -369,6 +392,7 @@ impl Overlay {
             self.sync.disputes.remove(&id);
             if id != cx.me.id() {
                 self.table.remove(id, cx.now);
+                self.sync.note_mended();
             } else if self.is_member() {
                 self.refute(cx, cx.me.incarnation);
             }
