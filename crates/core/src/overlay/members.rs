@@ -65,6 +65,10 @@ impl Members {
         self.graves.retain(|_, grave| grave.evidence != Evidence::Unwitnessed);
     }
 
+    pub fn forget_verdicts(&mut self) {
+        self.graves.retain(|_, grave| grave.evidence == Evidence::Departed);
+    }
+
     pub fn is_buried(&self, peer: &Peer) -> bool {
         self.graves.get(&peer.id()).is_some_and(|grave| grave.incarnation >= peer.incarnation)
     }
@@ -183,7 +187,7 @@ impl Overlay {
         let record = known.filter(|known| known.boot != from.boot).cloned();
         let is_same_run = known.is_some() && record.is_none();
         let grave = self.members.graves.get(&from.id()).filter(|grave| match grave.evidence {
-            Evidence::Witnessed => true,
+            Evidence::Witnessed => !self.reach.is_cut_off(),
             Evidence::Unwitnessed => false,
             Evidence::Departed => !is_same_run,
         });
@@ -191,7 +195,8 @@ impl Overlay {
             let buried = grave.map(|grave| grave.incarnation);
             cx.send(&from.contact, OverlayMessage::Correct { record, buried });
         }
-        if grave.is_some_and(|grave| grave.evidence == Evidence::Witnessed)
+        let grave = self.members.graves.get(&from.id());
+        if grave.is_some_and(|grave| grave.evidence != Evidence::Departed)
             && self.probes.may_ping(from.id(), cx.now)
         {
             self.ping(cx, &from.contact);

@@ -56,6 +56,7 @@ impl Overlay {
             && !self.reach.is_cut_off
             && self.is_member()
         {
+            self.members.forget_verdicts();
             // The rest of the ring has buried this node, and would be slow to notice it again.
             self.refute(cx, cx.me.incarnation);
         }

@@ -335,6 +335,12 @@ impl Overlay {
         let shard = shard_of(peer.id());
         let before = self.table.sum(shard);
         self.list(cx, peer);
+        // Others have had time to hear of this death, so it may be one that never was.
+        if self.dead_since(peer.id()).is_some_and(|since| cx.now - since > QUIET)
+            && self.probes.may_ping(peer.id(), cx.now)
+        {
+            self.ping(cx, &peer.contact);
+        }
         if self.table.sum(shard) != before {
             self.sync.note_mended();
         }
