@@ -63,7 +63,7 @@ shows no estate leaves the write unknown, as before. The bar is kept by O alone,
 - The write reached O, or was sent before O's last message left. If the key shows the write's version, it still succeeds.
 - The entry node's clock is behind O's, or behind that of any node that has written through O, by more than O has been dead.
   One that is 10 s ahead fails too.
-- O restarted and answered first, a member that N read from has restarted or is hollow, a promise was lost, or a second
+- O restarted and answered first, a member that N read from has restarted or is hollow, its promise was lost twice, or a second
   successor wrote in between.
 
 ## Results
@@ -78,6 +78,10 @@ Simulated: `ringkeep-sim scale --nodes 1000 --seconds 15 --warm-up 8 --kill 20 -
 
 Such a write still waits for the takeover, so about half of them now count as "over 1 s" instead. A submit grows by 10 bytes, or about 25 with a
 ballot, and an accept, sweep or beat by 9.
+
+**Wrong guess:** that a lost promise was too rare to matter. With 0.5% loss it spoiled 9 of 300 simulated takeovers, and every write that waited on
+them. A new owner now asks once more those whose promises it didn't need, and none of 300 was spoiled. About one write a kill, at 25 a second,
+is still unknown.
 
 **Wrong guess:** that the hard part was the past. The first sketch had no bar, and an owner that was only cut off could
 win its range back and then apply a delayed copy.

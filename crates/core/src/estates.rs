@@ -74,7 +74,7 @@ impl Estate {
 #[derive(Clone, Debug)]
 pub(crate) struct Inquest {
     /// That of the request for promises.
-    tag: u64,
+    pub tag: u64,
     testimonies: FxHashMap<Boot, Option<Testimony>>,
     /// The runs that the new owner may have taken a key's state from.
     sources: FxHashSet<Boot>,

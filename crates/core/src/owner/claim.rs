@@ -246,6 +246,16 @@ impl Claim {
         self.inquest.as_mut().filter(|_| !self.catch_up.is_done())
     }
 
+    /// Asks once more those whose promises were not needed. One that was lost would spoil the inquest.
+    pub fn summon_the_rest(&self, local: &mut Local) {
+        let Some(inquest) = &self.inquest else { return };
+        let order = self.order(self.span, inquest.tag);
+        for follower in self.followers.iter().filter(|follower| !self.promisers.contains(&follower.peer.boot))
+        {
+            local.cx.send(&follower.peer.contact, ToMember::Prepare { order, roster: self.roster.clone() });
+        }
+    }
+
     /// Publishes what the inquest found, once nothing that the last owner did can be chosen any more.
     pub fn settle_estate(&mut self, local: &mut Local) {
         if self.inquest.is_some()

@@ -156,6 +156,7 @@ impl Owner {
                 let first = claim.span.first;
                 if let Some(parts) = claim.handle_promise((from.boot, tag), vote, verdicts) {
                     local.cx.counters.claims += 1;
+                    claim.summon_the_rest(local);
                     local.estates.note_won(claim.span, local.cx.pace.real_now());
                     self.claims.remove(&first);
                     parts.into_iter().for_each(|part| self.insert(part));
