@@ -86,6 +86,10 @@ it waits, since that is the memory in question, so it is dropped and read again.
 half-read uploads could fill the pool and wait for each other. A pipeline's gets are still refused: reading one again
 could show a later write of the same pipeline.
 
+That ended the 503s, but on the same busy cores 2 of 12 runs then broke the scenario's limit of 256 MiB, by 1 and 4 MiB. Slow clients were
+now served, not refused, and the Redis port took more than its leases said: it copied values into a buffer that grew by doubling, and read
+into all of its input buffer's room. Long values are now shared, and reads are limited. Peaks of 225 and 242 MiB became 169 and 173.
+
 ## Detours that kept each other alive
 
 `hot-key` failed once while a compiler shared its six cores: the hot range's owner refused requests for 40 s. Busy loops did not bring it

@@ -141,6 +141,15 @@ async fn scan_lists_each_key_once_whatever_the_count() {
 }
 
 #[tokio::test]
+async fn long_and_short_replies_keep_their_order() {
+    let (ports, long) = (start(&[]), "x".repeat(300_000));
+    ports.archive.lock().unwrap().put("long", long.clone());
+    let replies = exchange(ports.resp, "GET long\r\nPING\r\nMGET long none long\r\n".repeat(10)).await;
+    let bulk = format!("$300000\r\n{long}\r\n");
+    assert!(replies == format!("{bulk}+PONG\r\n*3\r\n{bulk}$-1\r\n{bulk}").repeat(10));
+}
+
+#[tokio::test]
 async fn a_client_may_send_a_long_pipeline_before_it_reads() {
     let ports = start(&[]);
     let echo = format!("ECHO {}\r\n", "x".repeat(1000));

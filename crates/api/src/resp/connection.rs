@@ -6,7 +6,7 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, BufMut, BytesMut};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use ringkeep_core::{Failure, VALUE_LEN_MAX};
@@ -14,6 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::commands::Plan;
+use super::output::Output;
 use super::parser::Parser;
 use super::pipeline::Pipeline;
 use super::reply::Reply;
@@ -40,12 +41,11 @@ pub(crate) async fn serve(service: Arc<Service>, client: Client) {
         pipeline: Pipeline::new(service.clone(), client.pool.clone()),
         parser: Parser::default(),
         input: BytesMut::new(),
-        output: BytesMut::new(),
+        output: Output::default(),
         input_lease: client.pool.lease(),
         output_lease: client.pool.lease(),
         turn: Turn::Unused,
         read_size: READ_MIN,
-        output_peak: 0,
         needs_input: true,
         closing: false,
         stall: None,
@@ -78,13 +78,11 @@ struct Connection {
     pipeline: Pipeline,
     parser: Parser,
     input: BytesMut,
-    output: BytesMut,
+    output: Output,
     input_lease: Lease,
     output_lease: Lease,
     turn: Turn,
     read_size: usize,
-    /// The most that `output` has held since it was allocated.
-    output_peak: usize,
     /// Whether the parser has taken all that it can.
     needs_input: bool,
     /// No more commands are taken. Those under way still get their replies.
@@ -138,7 +136,9 @@ impl Connection {
             return Ok(true);
         }
         self.input.reserve(self.read_size);
-        let Poll::Ready(count) = pin!(self.client.stream.read_buf(&mut self.input)).poll(cx)? else {
+        // The buffer may have far more room than has been leased.
+        let mut room = (&mut self.input).limit(self.read_size);
+        let Poll::Ready(count) = pin!(self.client.stream.read_buf(&mut room)).poll(cx)? else {
             if self.input.is_empty() && self.pipeline.is_empty() {
                 self.input = BytesMut::new();
                 self.read_size = READ_MIN;
@@ -184,7 +184,7 @@ impl Connection {
     }
 
     fn parse(&mut self, commands_left: &mut usize) -> bool {
-        let backlog = self.output.len();
+        let backlog = self.output.remaining();
         if self.needs_input || backlog > BACKLOG_ASSURED && !self.may_pile_up() {
             return false;
         }
@@ -227,24 +227,20 @@ impl Connection {
     /// Returns whether any bytes went out, and whether all have.
     fn write(&mut self, cx: &mut Context<'_>) -> io::Result<(bool, bool)> {
         let mut stream = Pin::new(&mut self.client.stream);
-        self.output_peak = self.output_peak.max(self.output.len());
         let mut wrote = false;
-        while !self.output.is_empty() {
-            match stream.as_mut().poll_write(cx, &self.output)? {
+        while self.output.has_remaining() {
+            match stream.as_mut().poll_write(cx, self.output.chunk())? {
                 Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
                 Poll::Ready(count) => self.output.advance(count),
                 Poll::Pending => break,
             }
             wrote = true;
         }
-        if self.output.is_empty() && self.output_peak > ALLOWANCE / 4 {
-            (self.output, self.output_peak) = (BytesMut::new(), 0);
-        }
         // The pipeline has just given these bytes back, so only a pool that others have emptied refuses.
-        if !self.output_lease.take_over(self.output.len()) {
+        if !self.output_lease.take_over(self.output.remaining()) {
             return Err(io::ErrorKind::OutOfMemory.into());
         }
-        Ok((wrote, self.output.is_empty() && stream.poll_flush(cx)?.is_ready()))
+        Ok((wrote, !self.output.has_remaining() && stream.poll_flush(cx)?.is_ready()))
     }
 
     fn poll_stall(&mut self, cx: &mut Context<'_>) -> Poll<io::Error> {

@@ -3,6 +3,7 @@
 mod commands;
 mod connection;
 mod glob;
+mod output;
 mod parser;
 mod pipeline;
 mod reply;

@@ -4,13 +4,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use ringkeep_core::{Change, Condition, Failure, Request, VALUE_LEN_MAX};
 use tokio::time::{Instant, timeout_at};
 
 use super::commands::Plan;
+use super::output::Output;
 use super::reply::{Dialect, Gathering, Reply, Shape};
 use crate::memory::{Lease, Pool};
 use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer};
@@ -105,7 +106,7 @@ impl Pipeline {
     }
 
     /// Starts what can start, and encodes the replies whose turn has come. Returns whether anything ended.
-    pub fn advance(&mut self, cx: &mut Context<'_>, out: &mut BytesMut) -> bool {
+    pub fn advance(&mut self, cx: &mut Context<'_>, out: &mut Output) -> bool {
         let mut moved = false;
         while let Poll::Ready(Some(((number, place), answer))) = self.sequencer.poll_answer(cx) {
             moved = true;

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use bytes::{BufMut, Bytes, BytesMut};
 use ringkeep_core::{Answer, Failure, Record, Written};
 
+use super::output::{Output, SHARED_MIN};
 use crate::service::expect;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,17 +50,23 @@ impl Reply {
             }
     }
 
-    pub fn encode(&self, dialect: Dialect, out: &mut BytesMut) {
+    pub fn encode(&self, dialect: Dialect, output: &mut Output) {
+        let out = &mut output.tail;
         match (self, dialect) {
             (Reply::Simple(text), _) => line(out, b'+', text),
             (Reply::Error(text), _) => line(out, b'-', text),
             (Reply::Integer(value), _) => number(out, b':', *value),
+            (Reply::Bulk(bytes), _) if bytes.len() >= SHARED_MIN => {
+                number(out, b'$', bytes.len());
+                output.share(bytes.clone());
+                output.tail.put_slice(b"\r\n");
+            }
             (Reply::Bulk(bytes), _) => bulk(out, bytes),
             (Reply::Null, Dialect::Resp2) => line(out, b'$', "-1"),
             (Reply::Null, Dialect::Resp3) => line(out, b'_', ""),
             (Reply::Array(items), _) => {
                 number(out, b'*', items.len());
-                items.iter().for_each(|item| item.encode(dialect, out));
+                items.iter().for_each(|item| item.encode(dialect, output));
             }
             (Reply::Map(pairs), _) => {
                 match dialect {
@@ -67,8 +74,8 @@ impl Reply {
                     Dialect::Resp3 => number(out, b'%', pairs.len()),
                 }
                 for (name, value) in pairs {
-                    bulk(out, name.as_bytes());
-                    value.encode(dialect, out);
+                    bulk(&mut output.tail, name.as_bytes());
+                    value.encode(dialect, output);
                 }
             }
         }
