@@ -29,6 +29,10 @@ The timer for forgotten rosters went, with its three flags and the two rules tha
 script for leaving passes without them. On the same 5,000 seeds, none failed, the mean time to heal fell from 3.6 s to 3.4 s, and
 packets rose by 1.4%.
 
+An offer of a seat at first still held a leave for 20 s. With the walk on top, and a clock that a starved processor had slowed,
+two leaves took over 30 s (seeds 1222317 and 1232227). The wait is now 10 s, just over the 8 s after which members replace a silent owner,
+and the walk skips its lookups where the peer table can say whom to ask.
+
 The price is that a range which is lost for good holds back the leaves of the next few nodes until it is recovered. From where
 they stand, it looks the same as a cut.
 

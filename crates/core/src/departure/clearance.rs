@@ -26,7 +26,7 @@ pub(crate) struct Clearance {
     /// The ID being asked about. All after it, up to this node's own, are clear.
     at: Id,
     tag: u64,
-    /// The latest lookup's answer, which may be for an earlier ID.
+    /// The nodes that could hold `at`.
     around: Option<Neighbourhood>,
     is_looking_up: bool,
     asked: Vec<Asked>,
@@ -59,6 +59,9 @@ impl Clearance {
             notice_at: local.cx.now + NOTICE_AFTER,
             is_done: false,
         };
+        // A guess saves a lookup, but only a lookup may end the walk.
+        let guess = local.overlay.guess(&local.cx, at).filter(|guess| !clearance.is_too_far(local, guess));
+        clearance.around = clearance.around.or(guess);
         clearance.pursue(local);
         clearance
     }

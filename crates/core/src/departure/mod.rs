@@ -18,8 +18,9 @@ use crate::time::{Time, ms, secs};
 
 /// How long a node that is shutting down waits for others to take its claims, and then for its clients.
 const SHUTDOWN_PATIENCE: Duration = ms(1500);
-/// How long a leave waits for a seat that this node has agreed to take.
-const OFFER_LIFE: Duration = secs(20);
+/// How long a leave waits for a seat that this node has agreed to take. By then the seal shows to a
+/// clearance, or its owner has been silent for long enough to be replaced.
+const OFFER_LIFE: Duration = secs(10);
 /// How long a leaving newcomer that has never reached the ring keeps trying.
 const JOIN_PATIENCE: Duration = secs(20);
 const REMINDER_LIFE: Duration = secs(3);

@@ -1,7 +1,7 @@
 //! A node must not leave while a roster names it.
 
 use ringkeep_core::{Intake, Request, Span};
-use ringkeep_sim::{Checked, Cut, Fate, MS, Ring, Rows, SECOND, Settings};
+use ringkeep_sim::{Checked, Cut, Fate, Latency, MS, Ring, Rows, SECOND, Settings};
 
 #[test]
 fn a_node_that_moves_loses_its_disk_and_leaves_at_once_is_first_found_by_its_rosters() -> Checked {
@@ -232,4 +232,21 @@ fn a_newcomer_that_never_reached_the_ring_can_leave() -> Checked {
     ring.run_for(30 * SECOND)?;
     assert_eq!(ring.world.machines[newcomer].fate, Fate::Left);
     Ok(())
+}
+
+#[test]
+fn a_starved_node_whose_offer_of_a_seat_was_never_taken_up_leaves_in_time() -> Checked {
+    let mut ring = Ring::formed(1, Settings { latency: Latency::Wan, ..Settings::default() }, 0..4)?;
+    (0..4).for_each(|m| ring.world.snare(m, &["Volunteer"]));
+    let newcomer = ring.join();
+    ring.run_for(3 * SECOND)?;
+    ring.world.leave(newcomer);
+    // Its clock slows to a crawl, and takes a while to recover.
+    for _ in 0..20 {
+        ring.world.pause(newcomer);
+        ring.run_for(300 * MS)?;
+        ring.world.resume(newcomer);
+    }
+    assert!(!ring.world.lift_snares().is_empty());
+    ring.finish()
 }
