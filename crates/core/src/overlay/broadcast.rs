@@ -132,8 +132,9 @@ impl Overlay {
         }
     }
 
+    /// A cut shrinks the table, and not the ring.
     pub(super) fn is_ring_large(&self) -> bool {
-        self.table.len() >= LARGE_RING_MIN
+        self.table.len() >= LARGE_RING_MIN || self.reach.is_cut_off()
     }
 
     fn may_gather(&self) -> bool {
