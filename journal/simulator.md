@@ -77,3 +77,11 @@ Five clauses survived 4,000 seeds, and might have been redundant. None is. Each 
 while all the others are on time: a promise that outlives its bid, say, with a seal chosen in between. Random delay would
 stage that far too seldom, so scripts got a way to hold back chosen messages. Without its clause, each of the five scripts
 ends in a wrong answer or a lost write.
+
+Once the mix of faults had changed, five clauses that had been caught after 145 to 3,191 seeds survived 4,000 too, so those catches
+were luck. They have scripts now, as do one that took 1,810 seeds and three of the clauses for writes to a dead owner.
+
+## Fresh seeds find little, new faults find more
+
+170,000 seeds that no fix had come from all passed. Holding back one kind of message then found an endless exchange within 200 seeds,
+and starving a machine found two slow leaves in 50,000. See [the list of bugs](bugs-the-simulator-found.md) and [leaving](leaving.md).

@@ -6,7 +6,15 @@ use ringkeep_sim::{Checked, Cut, MS, Ring, SECOND, Settings, Snared};
 
 /// A ring, a key that is on machine 1 and the next two, and how a trace shows the start of that key's range.
 fn ring_and_key(seed: u64, nodes: usize) -> Checked<(Ring, String, String)> {
-    let mut ring = Ring::formed(seed, Settings::default(), 0..nodes)?;
+    with_key(Ring::formed(seed, Settings::default(), 0..nodes)?)
+}
+
+/// As [`ring_and_key`], with more members after those.
+fn wide_ring_and_key(replicas: u8) -> Checked<(Ring, String, String)> {
+    with_key(Ring::formed(1, Settings { replicas, ..Settings::default() }, 0..10)?)
+}
+
+fn with_key(mut ring: Ring) -> Checked<(Ring, String, String)> {
     let key = ring.keys_of(1).next().unwrap();
     assert!(ring.put(1, &key)?.is_ok());
     ring.clear_away()?;
@@ -205,4 +213,90 @@ fn a_former_member_keeps_its_copy_while_only_the_owner_has_another() -> Checked 
     assert!(ring.range_at(newcomer, &key).is_some());
     ring.world.destroy(1);
     ring.finish()
+}
+
+/// Machine 0 sends machine 1 a put, which reaches only one other member.
+fn begin_a_put_that_reaches_only(ring: &mut Ring, key: &str, member: usize) -> Checked {
+    let members = 2..=usize::from(ring.world.settings.replicas);
+    for other in members.filter(|&other| other != member) {
+        miss_writes(ring, other);
+        ring.world.snare(other, &["Beat"]);
+    }
+    ring.begin_write(0, key, true);
+    ring.run_for(60 * MS)
+}
+
+fn lose_the_owner_and_its_last_words(ring: &mut Ring) -> Checked {
+    ring.world.destroy(1);
+    ring.run_for(20 * MS)?;
+    ring.world.lift_snares();
+    Ok(())
+}
+
+/// The put's entry node hears nothing until a client has seen it applied. It must not then send it again.
+fn see_the_put_before_its_entry_node_hears(mut ring: Ring, key: &str, reader: usize) -> Checked {
+    ring.world.snare(0, &["Entry("]);
+    ring.run_for(4 * SECOND)?;
+    ring.version(reader, key)?;
+    ring.world.cuts.clear();
+    let reports = ring.world.lift_snares();
+    ring.world.deliver(reports);
+    ring.run_for(5 * SECOND)?;
+    ring.finish()
+}
+
+#[test]
+fn a_member_that_restarted_does_not_disown_a_write_that_its_last_run_took() -> Checked {
+    let (mut ring, key, start) = wide_ring_and_key(5)?;
+    let mut beats = Vec::new();
+    for member in [3, 5] {
+        ring.world.snare(member, &["Beat", &format!("span: {start}")]);
+        beats.extend(ring.await_snared(member)?);
+    }
+    begin_a_put_that_reaches_only(&mut ring, &key, 3)?;
+    lose_the_owner_and_its_last_words(&mut ring)?;
+    // With two restarted, a quorum takes all four. All that those two hear from the owner is older than the put.
+    for member in [3, 5] {
+        ring.world.crash(member);
+        ring.world.start(member);
+    }
+    ring.world.deliver(beats);
+    see_the_put_before_its_entry_node_hears(ring, &key, 2)
+}
+
+#[test]
+fn members_that_got_a_write_in_a_repeated_seal_do_not_disown_it() -> Checked {
+    let (mut ring, key, start) = wide_ring_and_key(7)?;
+    let next_bid = format!("ballot: e{}r1", ring.range_at(1, &key).unwrap().epoch + 1);
+    let newcomer = ring.join_at(ring.world.machines[7].id().previous(), 10);
+    ring.world.snare(1, &["Volunteer"]);
+    let offer = ring.await_snared(1)?;
+    ring.world.snare(1, &["Volunteer"]);
+    begin_a_put_that_reaches_only(&mut ring, &key, 2)?;
+    ring.world.deliver(offer);
+    ring.run_for(30 * MS)?;
+    lose_the_owner_and_its_last_words(&mut ring)?;
+
+    // Machine 2 finishes the seal, whose roster still has machine 1 as its lead, and is lost too.
+    isolate(&mut ring, &[newcomer]);
+    ring.world.snare(0, &["Entry("]);
+    (3..7).for_each(|member| ring.world.snare(member, &["Prepare", &format!("span: {start}"), &next_bid]));
+    ring.await_snared(3)?;
+    ring.world.destroy(2);
+    see_the_put_before_its_entry_node_hears(ring, &key, 3)
+}
+
+#[test]
+fn a_write_is_not_void_while_a_later_owner_could_still_inherit_it() -> Checked {
+    let (mut ring, key, _) = wide_ring_and_key(5)?;
+    begin_a_put_that_reaches_only(&mut ring, &key, 5)?;
+    lose_the_owner_and_its_last_words(&mut ring)?;
+    // Machine 2 takes over without the put, but never gets to sweep it away.
+    isolate(&mut ring, &[5]);
+    (3..5).for_each(|member| miss_writes(&mut ring, member));
+    ring.world.snare(2, &["Submit"]);
+    ring.run_for(SECOND)?;
+    isolate(&mut ring, &[2]);
+    assert!(!ring.world.lift_snares().is_empty());
+    see_the_put_before_its_entry_node_hears(ring, &key, 3)
 }
