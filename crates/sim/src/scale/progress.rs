@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use super::shard::Shard;
 use crate::world::Census;
-use crate::{MS, Micros, SECOND};
+use crate::{MS, Machine, Micros, SECOND};
 
 const KINDS_SHOWN: usize = 9;
 
@@ -14,6 +14,8 @@ const KINDS_SHOWN: usize = 9;
 struct Tally {
     census: Census,
     nodes: usize,
+    /// By one of its nodes.
+    known_peers: usize,
     answered: usize,
     failed: usize,
     slow: usize,
@@ -48,6 +50,11 @@ impl Progress {
         Tally {
             census: world.census.replace(Census::default()).unwrap_or_default(),
             nodes: world.machines.iter().filter(|machine| machine.is_running()).count(),
+            known_peers: world
+                .machines
+                .iter_mut()
+                .find_map(Machine::status)
+                .map_or(0, |it| it.known_peers as usize),
             answered: new.len(),
             failed: new.iter().filter(|record| record.failure().is_some()).count(),
             slow: new.iter().filter(|record| record.failure().is_none() && record.wait() > SECOND).count(),
@@ -69,12 +76,13 @@ fn describe(tallies: &[&Tally]) -> String {
     let kinds =
         kinds.iter().take(KINDS_SHOWN).map(|(kind, count)| format!("{kind} {:.1}", *count as f64 / nodes));
     format!(
-        "{} answers, {} failed, {} slow; {}% busy, waits {} ms; {:.0} packets a node: {}",
+        "{} answers, {} failed, {} slow; {}% busy, waits {} ms; {} known; {:.0} packets a node: {}",
         sum(|tally| tally.answered),
         sum(|tally| tally.failed),
         sum(|tally| tally.slow),
         100 * sum(|tally| tally.busy as usize) / tallies.len() / SECOND as usize,
         sum(|tally| tally.wait as usize) / tallies.len() / MS as usize,
+        sum(|tally| tally.known_peers) / tallies.len(),
         sum(|tally| tally.census.packets as usize) as f64 / nodes,
         kinds.collect::<Vec<_>>().join(", ")
     )
