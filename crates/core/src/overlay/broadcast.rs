@@ -246,9 +246,6 @@ impl Overlay {
     pub(super) fn handle_spreading(&mut self, cx: &mut Context, from: &Sender, number: u32, is_taken: bool) {
         let Some(delivery) = self.broadcast.deliveries.remove(&number) else { return };
         cx.note_round_trip(from.id(), delivery.sent);
-        if delivery.spread.digits <= 1 {
-            self.reach.note_answer();
-        }
         if !is_taken {
             self.deliver(cx, delivery.spread, delivery.span, delivery.attempt + 1);
         }
@@ -257,8 +254,8 @@ impl Overlay {
     pub(super) fn handle_broadcast_timer(&mut self, cx: &mut Context) {
         let overdue: Vec<_> = self.broadcast.deliveries.extract_if(|_, it| it.due <= cx.now).collect();
         for (_, delivery) in overdue {
-            if delivery.spread.digits <= 1 && self.is_ring_large() {
-                self.reach.note_silence();
+            if delivery.attempt > 0 {
+                self.reach.doubt();
             }
             // A pick that has since been found dead isn't counted, or a row of the dead would use up all tries.
             let attempt = delivery.attempt

@@ -211,6 +211,7 @@ impl Overlay {
         }
         let known = self.record(from.id()).map(|known| known.incarnation);
         self.note_answer(cx, from, stamp);
+        self.note_sample_answer(cx, from.id());
         match (role, known) {
             (Role::Gateway, Some(incarnation)) => self.bury(cx, from.id(), incarnation, Evidence::Departed),
             (Role::Gateway, None) => {}

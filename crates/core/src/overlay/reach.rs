@@ -6,20 +6,18 @@
 use super::Overlay;
 use crate::context::Context;
 use crate::id::Id;
-use crate::time::Time;
 
 /// An answer makes up for two silences, so the line is at a third of the ring.
 const ANSWER_WEIGHT: u32 = 2;
-const SILENCES_MAX: u32 = 6;
+const SILENCES_MAX: u32 = 8;
+const SAMPLES_PER_TICK: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Reach {
     silences: u32,
     is_cut_off: bool,
-    /// At the last tick.
-    was_cut_off: bool,
-    /// The random node that was pinged at the last tick.
-    sample: Option<(Id, Time)>,
+    /// The random nodes that were pinged at the last tick, and have yet to answer.
+    samples: Vec<Id>,
 }
 
 impl Reach {
@@ -27,46 +25,41 @@ impl Reach {
         self.is_cut_off
     }
 
-    /// Give only nodes from all over the ring: a row of neighbours may be one dead host.
-    pub fn note_silence(&mut self) {
-        self.silences = SILENCES_MAX.min(self.silences + 1);
-        self.is_cut_off |= self.silences == SILENCES_MAX;
-    }
-
-    pub fn note_answer(&mut self) {
-        self.silences = self.silences.saturating_sub(ANSWER_WEIGHT);
-        self.is_cut_off &= self.silences > 0;
+    /// Starts the sampling, which a few answers end.
+    pub fn doubt(&mut self) {
+        self.silences = self.silences.max(1);
     }
 }
 
 impl Overlay {
-    /// Samples the table while in doubt. Dropping the silent ends the doubt in hours, if the rest never returns.
-    pub(super) fn tick_reach(&mut self, cx: &mut Context) {
-        match self.reach.sample.take() {
-            Some((id, at)) if cx.links.last_heard(id) > Some(at) => self.reach.note_answer(),
-            Some((id, _)) => {
-                self.reach.note_silence();
-                if self.reach.is_cut_off {
-                    self.table.remove(id, cx.now);
-                }
-            }
-            None => {}
+    pub(super) fn note_sample_answer(&mut self, cx: &mut Context, from: Id) {
+        if self.reach.samples.extract_if(.., |id| *id == from).count() == 0 {
+            return;
         }
-        if std::mem::replace(&mut self.reach.was_cut_off, self.reach.is_cut_off)
-            && !self.reach.is_cut_off
-            && self.is_member()
-        {
+        self.reach.silences = self.reach.silences.saturating_sub(ANSWER_WEIGHT);
+        if self.reach.silences == 0 && std::mem::take(&mut self.reach.is_cut_off) {
             self.members.forget_verdicts();
             // The rest of the ring has buried this node, and would be slow to notice it again.
             self.refute(cx, cx.me.incarnation);
         }
-        if !self.is_ring_large() {
+    }
+
+    /// Dropping a silent sample now and then ends the cut in hours, if the rest of the ring never returns.
+    pub(super) fn tick_reach(&mut self, cx: &mut Context) {
+        let silent = std::mem::take(&mut self.reach.samples);
+        self.reach.silences = SILENCES_MAX.min(self.reach.silences + silent.len() as u32);
+        self.reach.is_cut_off |= self.reach.silences == SILENCES_MAX;
+        if let Some(id) = silent.first().filter(|_| self.reach.is_cut_off) {
+            self.table.remove(*id, cx.now);
+        }
+        if !self.is_ring_large() || self.table.len() < SAMPLES_PER_TICK {
             self.reach = Reach::default();
-        } else if self.reach.silences > 0
-            && let Some(peer) = self.table.random(&mut cx.rng).filter(|peer| peer.id() != cx.me.id())
-        {
-            self.reach.sample = Some((peer.id(), cx.now));
-            self.ping(cx, &peer.contact);
+        }
+        for _ in 0..if self.reach.silences > 0 { SAMPLES_PER_TICK } else { 0 } {
+            if let Some(peer) = self.table.random(&mut cx.rng).filter(|peer| peer.id() != cx.me.id()) {
+                self.reach.samples.push(peer.id());
+                self.ping(cx, &peer.contact);
+            }
         }
     }
 }

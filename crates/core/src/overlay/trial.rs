@@ -70,11 +70,14 @@ impl Overlay {
 
     pub(super) fn ask_witnesses(&mut self, cx: &mut Context, peer: &Peer, trial: &mut Trial) {
         trial.has_sought_witnesses = true;
+        let elsewhere = trial.agreed.iter().filter(|witness| !witness.shares_host(&cx.me)).count();
+        if trial.asked.len() > WITNESSES && 2 * elsewhere < WITNESSES {
+            self.reach.doubt();
+        }
         // Each witness pings too, and a node that is only slow would never catch up with them all.
         let rounds = (trial.asked.len() / WITNESSES).saturating_sub(1) as u32;
         trial.next_ask = cx.now + backoff(WITNESS_GAP, rounds) + self.probes.lag();
         let is_heard_sending = cx.links.last_heard(peer.id()).is_some_and(|at| cx.now - at < LONG_PATIENCE);
-        let elsewhere = trial.agreed.iter().filter(|witness| !witness.shares_host(&cx.me)).count();
         if is_heard_sending && 2 * elsewhere >= WITNESSES {
             return;
         }
