@@ -199,7 +199,7 @@ impl Overlay {
     }
 
     fn deliver(&mut self, cx: &mut Context, mut spread: Spread, span: Span, attempt: usize) {
-        if attempt >= ATTEMPTS || (self.reach.is_cut_off() && spread.news.iter().any(News::is_verdict)) {
+        if attempt >= ATTEMPTS {
             return;
         }
         let (Some(to), count) = self.pick(&spread, span, attempt) else { return };
@@ -254,9 +254,6 @@ impl Overlay {
     pub(super) fn handle_broadcast_timer(&mut self, cx: &mut Context) {
         let overdue: Vec<_> = self.broadcast.deliveries.extract_if(|_, it| it.due <= cx.now).collect();
         for (_, delivery) in overdue {
-            if delivery.attempt > 0 {
-                self.reach.doubt();
-            }
             // A pick that has since been found dead isn't counted, or a row of the dead would use up all tries.
             let attempt = delivery.attempt
                 + usize::from(!self.members.graves.contains_key(&delivery.to) || delivery.spread.digits == 0);

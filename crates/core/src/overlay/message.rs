@@ -113,12 +113,6 @@ pub enum News {
     },
 }
 
-impl News {
-    pub(super) fn is_verdict(&self) -> bool {
-        matches!(self, News::Dead { departed: false, .. })
-    }
-}
-
 /// News for every node whose ID starts as the receiver's does.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 pub struct Spread {

@@ -382,7 +382,9 @@ impl Overlay {
                 News::Alive(peer) => self.table.insert(peer, cx.now),
                 News::Dead { id, .. } => self.table.remove(*id, cx.now),
             }
-            self.broadcast(cx, 0, [news]);
+            if !(self.reach.is_cut_off() && matches!(news, News::Dead { departed: false, .. })) {
+                self.broadcast(cx, 0, [news]);
+            }
         }
     }
 

@@ -3,21 +3,27 @@
 //! From there nearly everyone looks dead. Verdicts that got out as the cut healed would each cost every node
 //! two broadcasts, so they are kept in, and the table is kept as it was for that day.
 
+use std::time::Duration;
+
 use super::Overlay;
 use crate::context::Context;
 use crate::id::Id;
+use crate::time::{Time, secs};
 
 /// An answer makes up for two silences, so the line is at a third of the ring.
 const ANSWER_WEIGHT: u32 = 2;
-const SILENCES_MAX: u32 = 8;
-const SAMPLES_PER_TICK: usize = 4;
+const SILENCES_MAX: u32 = 10;
+const SAMPLES: usize = 4;
+const SURE_TIME: Duration = secs(1);
 
 #[derive(Default)]
 pub(super) struct Reach {
     silences: u32,
     is_cut_off: bool,
-    /// The random nodes that were pinged at the last tick, and have yet to answer.
+    /// The random nodes that were pinged last, and have yet to answer.
     samples: Vec<Id>,
+    sampled_at: Time,
+    sure_until: Time,
 }
 
 impl Reach {
@@ -25,19 +31,31 @@ impl Reach {
         self.is_cut_off
     }
 
-    /// Starts the sampling, which a few answers end.
-    pub fn doubt(&mut self) {
-        self.silences = self.silences.max(1);
+    pub fn is_in_doubt(&self) -> bool {
+        self.silences > 0 && !self.is_cut_off
     }
 }
 
 impl Overlay {
+    /// A verdict may be due soon. Two answers from random nodes end the doubt before then.
+    pub(super) fn doubt_reach(&mut self, cx: &mut Context) {
+        if self.is_ring_large() && self.reach.silences == 0 && cx.now >= self.reach.sure_until {
+            self.reach.silences = 2 * ANSWER_WEIGHT;
+            self.sample_reach(cx);
+        }
+    }
+
     pub(super) fn note_sample_answer(&mut self, cx: &mut Context, from: Id) {
         if self.reach.samples.extract_if(.., |id| *id == from).count() == 0 {
             return;
         }
         self.reach.silences = self.reach.silences.saturating_sub(ANSWER_WEIGHT);
-        if self.reach.silences == 0 && std::mem::take(&mut self.reach.is_cut_off) {
+        if self.reach.silences > 0 {
+            return;
+        }
+        self.reach.samples.clear();
+        self.reach.sure_until = cx.now + SURE_TIME;
+        if std::mem::take(&mut self.reach.is_cut_off) {
             self.members.forget_verdicts();
             // The rest of the ring has buried this node, and would be slow to notice it again.
             self.refute(cx, cx.me.incarnation);
@@ -46,16 +64,25 @@ impl Overlay {
 
     /// Dropping a silent sample now and then ends the cut in hours, if the rest of the ring never returns.
     pub(super) fn tick_reach(&mut self, cx: &mut Context) {
+        if self.reach.silences == 0 || cx.now - self.reach.sampled_at < cx.links.stranger_timeout() {
+            return;
+        }
         let silent = std::mem::take(&mut self.reach.samples);
         self.reach.silences = SILENCES_MAX.min(self.reach.silences + silent.len() as u32);
         self.reach.is_cut_off |= self.reach.silences == SILENCES_MAX;
         if let Some(id) = silent.first().filter(|_| self.reach.is_cut_off) {
             self.table.remove(*id, cx.now);
         }
-        if !self.is_ring_large() || self.table.len() < SAMPLES_PER_TICK {
+        if self.table.len() < SAMPLES {
             self.reach = Reach::default();
+        } else {
+            self.sample_reach(cx);
         }
-        for _ in 0..if self.reach.silences > 0 { SAMPLES_PER_TICK } else { 0 } {
+    }
+
+    fn sample_reach(&mut self, cx: &mut Context) {
+        self.reach.sampled_at = cx.now;
+        for _ in 0..SAMPLES {
             if let Some(peer) = self.table.random(&mut cx.rng).filter(|peer| peer.id() != cx.me.id()) {
                 self.reach.samples.push(peer.id());
                 self.ping(cx, &peer.contact);

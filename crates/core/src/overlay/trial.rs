@@ -45,6 +45,9 @@ impl Overlay {
         if self.members.is_buried(peer) {
             return is_proven || is_long;
         }
+        if is_proven && self.reach.is_in_doubt() && cx.now - since < 2 * LONG_PATIENCE {
+            return false;
+        }
         if is_proven {
             let news = News::Dead { id: peer.id(), incarnation: peer.incarnation, departed: false };
             let is_news = self.table.get(peer.id()).is_some() || self.contacts().any(|it| it == peer);
@@ -71,9 +74,7 @@ impl Overlay {
     pub(super) fn ask_witnesses(&mut self, cx: &mut Context, peer: &Peer, trial: &mut Trial) {
         trial.has_sought_witnesses = true;
         let elsewhere = trial.agreed.iter().filter(|witness| !witness.shares_host(&cx.me)).count();
-        if trial.asked.len() > WITNESSES && 2 * elsewhere < WITNESSES {
-            self.reach.doubt();
-        }
+        self.doubt_reach(cx);
         // Each witness pings too, and a node that is only slow would never catch up with them all.
         let rounds = (trial.asked.len() / WITNESSES).saturating_sub(1) as u32;
         trial.next_ask = cx.now + backoff(WITNESS_GAP, rounds) + self.probes.lag();
