@@ -41,7 +41,7 @@ impl Overlay {
     pub(super) fn doubt_reach(&mut self, cx: &mut Context) {
         if self.is_ring_large() && self.reach.silences == 0 && cx.now >= self.reach.sure_until {
             self.reach.silences = 2 * ANSWER_WEIGHT;
-            self.sample_reach(cx);
+            self.sample_reach(cx, SAMPLES);
         }
     }
 
@@ -51,7 +51,8 @@ impl Overlay {
         }
         self.reach.silences = self.reach.silences.saturating_sub(ANSWER_WEIGHT);
         if self.reach.silences > 0 {
-            return;
+            // The end of a cut is then known in a few round trips.
+            return self.sample_reach(cx, self.reach.is_cut_off.into());
         }
         self.reach.samples.clear();
         self.reach.sure_until = cx.now + SURE_TIME;
@@ -76,13 +77,13 @@ impl Overlay {
         if self.table.len() < SAMPLES {
             self.reach = Reach::default();
         } else {
-            self.sample_reach(cx);
+            self.sample_reach(cx, SAMPLES);
         }
     }
 
-    fn sample_reach(&mut self, cx: &mut Context) {
-        self.reach.sampled_at = cx.now;
-        for _ in 0..SAMPLES {
+    fn sample_reach(&mut self, cx: &mut Context, count: usize) {
+        for _ in 0..count {
+            self.reach.sampled_at = cx.now;
             if let Some(peer) = self.table.random(&mut cx.rng).filter(|peer| peer.id() != cx.me.id()) {
                 self.reach.samples.push(peer.id());
                 self.ping(cx, &peer.contact);
