@@ -1,8 +1,8 @@
 # Throughput
 
 The target was five times etcd's requests a second with p99 under 100 ms, on 6 cores at R = 3: about 210,000, or 28 µs of CPU
-a request in all. This work cut about 52 µs to about 37, side by side in overload. **It did not show the target.** The best step seen
-was 130,000 a second at p99 98 ms, on 4 nodes.
+a request in all. A first round cut about 52 µs to about 37, side by side in overload, and [a second](#a-second-round) to about 23.
+**The target is still missed:** 6 nodes reach 3.1 times etcd's rate, and 4 nodes 3.4 times.
 
 ## How it was measured
 
@@ -76,7 +76,38 @@ A later run of 4 nodes, without that rest and on a busier machine, had failures 
 
 50 nodes on 2 CPUs at R = 7, each taking 3.4 requests a second, spent 1.9 ms on a request, in 24 context switches. That is about 75 µs
 a wakeup, with no function of ours over 1%. The emulated internet doubles both (3.7 ms, 52 switches), since each delayed datagram needs a
-timer. `SCHED_BATCH` saved 5%. Nothing was changed.
+timer. `SCHED_BATCH` saved 5%. [cost-of-a-quiet-node.md](cost-of-a-quiet-node.md) takes this further.
+
+## A second round
+
+The commits and etcd ran in turn on a machine with nothing else to do, three times each, with `ringkeep-load bench t7`.
+
+| sitting | `90deafe` | changed | etcd 3.5.16 |
+| --- | --- | --- | --- |
+| First: fat link-time optimization, one buffer a record, and the rule for detours below | 113,000; 95,000; 52,000 | 123,000; 123,000; 95,000 | 53,400; 44,000; 36,200 |
+| Second: `bfbca53`, which has 3035d98 in place of that rule | 119,000; 141,000; 130,000 | 141,000; 168,000; 183,000 | 53,400 each time |
+
+The host was short of CPU during the run of 52,000. The first sitting searched down from 160,000, and the second up from 100,000.
+
+**Why overload failed instead of levelling off.** Batches grow with load, so a request should get cheaper. At `90deafe` it stopped at 36 to 41 µs,
+and 250,000 offered a second had 380,000 to 520,000 failures in 5 s. Profiles showed relayed copies again. At `bfbca53` the same load cost 22 to 24 µs, and
+failed 0, 41,000 and 0. The end of needless detours (3035d98) is the likely cause, but the commits between were not timed one by one.
+
+These ran on a busy machine, where one binary's figures moved by a fifth.
+
+| option | result | verdict |
+| --- | --- | --- |
+| A record's key and value in one buffer | Two allocations in place of four for a copied record. Not timed alone. | Kept (bfbca53) |
+| No reply detour within 100 ms of an answer to a direct request | Offered 260,000: answered 183,000 and 265,000, against 175,000 and 143,000 | Dropped for 3035d98, which tells both ends |
+| `SCHED_BATCH` | 30.0 and 30.2 µs against 29.7 and 29.8, at 180,000 | No gain |
+| Huge pages (`MIMALLOC_ALLOW_THP=1`) | 28.5 and 29.0 µs, and p99 59 and 83 ms against 141 and 98 | Not worth 10 MiB on every idle node |
+| The ports' thread at `nice` 10 | Median p99 88 ms against 104, with ranges of 60 to 114 and 60 to 141 | Within noise |
+| A record cache twice as large | 44, 47 and 36 µs against 40, 36 and 47, side by side | Within noise |
+| A pause between rounds, for larger batches | Not built | It would cap a client that waits for each answer |
+
+What remains at 125,000 a second, as shares of the servers' CPUs: the client port 28%, half of it in the kernel; syncs and compaction 14%; reads that miss the
+record cache 9%; decoding packets 4%. The limit is now the wait and not the rate: 6 nodes answer 200,000 a second, but at a p99 of 106 to 136 ms.
+Reading from the owner alone under a lease would save a get's messages, but would make right answers depend on clocks.
 
 ## Wrong guesses
 
@@ -84,4 +115,4 @@ timer. `SCHED_BATCH` saved 5%. Nothing was changed.
 - **Too many small syncs.** They take 25 µs a request at 15,000 a second, but 2 to 3 near saturation. Group commit paces itself.
 - **`Slots::parts` and the scans at each tick.** The first never showed in a profile, and all timers together took 2 to 3%.
 - **That mimalloc made no difference.** Two runs in a row both gave 48 µs. Only running side by side showed the gain.
-- **Fat link-time optimization, with one codegen unit,** was within 5% on CPU, and took over 4 minutes to build. Its idle node was 17.1 MiB.
+- **Fat link-time optimization, with one codegen unit,** was within 5% on CPU, and took over 4 minutes to build. Its idle node was 17.1 MiB. It was taken later, for quiet nodes.
