@@ -76,6 +76,10 @@ Simulated: `ringkeep-sim scale --nodes 1000 --seconds 15 --warm-up 8 --kill 20 -
 | Before (`90deafe`) | 24, 15, 21 | failed |
 | With marks | 0, 0, 0 | 2.9, 2.2, 2.5 s |
 
+On real processes (`ringkeep-load bench t4 --wan --nodes 150 --keys 10000 --seconds 8`, 25 writes a second to the dying owner), five kills at
+`5c60869` left 0, 35, 2, 1 and 0 writes unknown. With the second request for promises below, at `18d9c8e`, eight kills left 0 to 2 each.
+Earlier runs, of 250 nodes, had left 36 to 45.
+
 Such a write still waits for the takeover, so about half of them now count as "over 1 s" instead. A submit grows by 10 bytes, or about 25 with a
 ballot, and an accept, sweep or beat by 9.
 
