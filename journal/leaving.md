@@ -36,7 +36,10 @@ and the walk skips its lookups where the peer table can say whom to ask.
 The price is that a range which is lost for good holds back the leaves of the next few nodes until it is recovered. From where
 they stand, it looks the same as a cut.
 
+**Wrong guess:** a node with an empty disk that reached no peer was still let go after 20 s, since it might be a newcomer with
+a dead seed. It might as well be a wiped member that has moved, and one of 25,000 seeds that were heavy in leaves lost five ranges that way
+(5007937). Such a node now refuses to leave, and says why. A newcomer can simply be stopped.
+
 ## What remains
 
-- A wiped node that reaches no peer at all can't tell itself from a newcomer whose seed is dead, and leaves after 20 s.
-- A roster behind a cut is missed if so many nodes have joined meanwhile that R + 1 hosts now lie between it and the leaver.
+A roster behind a cut is missed if so many nodes have joined meanwhile that R + 1 hosts now lie between it and the leaver.

@@ -32,7 +32,6 @@ pub(crate) struct Local {
     pub heat: Heat,
     pub offers: Offers,
     pub rereads: Rereads,
-    pub has_run_before: bool,
     pub resends: Resends,
     /// With the batch that stores it.
     lineage: Option<(Lineage, Barrier)>,
@@ -53,7 +52,6 @@ impl Local {
         let mut local = Local {
             alarm: cx.now,
             offers: Offers::default(),
-            has_run_before: stored.is_some(),
             cx,
             disk,
             overlay,

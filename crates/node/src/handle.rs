@@ -34,7 +34,7 @@ pub enum Command {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LeaveError {
     #[error(transparent)]
-    TooFewHosts(#[from] CannotLeave),
+    Refused(#[from] CannotLeave),
     #[error("this node cannot hand its ranges over now; `ringkeep status` says what is wrong")]
     NotRunning,
 }

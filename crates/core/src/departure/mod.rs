@@ -21,19 +21,22 @@ const SHUTDOWN_PATIENCE: Duration = ms(1500);
 /// How long a leave waits for a seat that this node has agreed to take. By then the seal shows to a
 /// clearance, or its owner has been silent for long enough to be replaced.
 const OFFER_LIFE: Duration = secs(10);
-/// How long a leaving newcomer that has never reached the ring keeps trying.
-const JOIN_PATIENCE: Duration = secs(20);
 const REMINDER_LIFE: Duration = secs(3);
 /// A fellow member that was heard this lately counts as a host that could stay.
 const HEARD_LIFE: Duration = secs(15);
 const OFFERS_MAX: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "without this node the ring would have fewer than {hosts_needed} hosts; add a node on another host first"
-)]
-pub struct CannotLeave {
-    pub hosts_needed: usize,
+pub enum CannotLeave {
+    #[error(
+        "without this node the ring would have fewer than {hosts_needed} hosts; add a node on another host first"
+    )]
+    TooFewHosts { hosts_needed: usize },
+    #[error(
+        "this node has not reached the ring, so it can't tell whether a range needs it; give it a seed that \
+         answers with --join, or just stop it if it has never been on the ring"
+    )]
+    NotJoined,
 }
 
 /// The seats that may be on their way to this node. A seal can't be undone, so a roster that names a node
@@ -66,23 +69,26 @@ impl Offers {
 
 pub(crate) enum Departure {
     /// Waits until every range has been taken off this node, and then checks that no roster names it.
-    Leaving { since: Time, clearance: Option<Clearance> },
+    Leaving { clearance: Option<Clearance> },
     /// Off the ring, but still there to redirect writes that were routed before others heard.
     Lingering { until: Time, give_up_at: Time, stop: Stop },
 }
 
 impl Departure {
     pub fn leave(local: &Local) -> Result<Departure, CannotLeave> {
+        if !local.overlay.is_joined() && !local.cx.config.gateway {
+            return Err(CannotLeave::NotJoined);
+        }
         let hosts_needed = hosts_min(local.cx.config.replicas);
         if local.disk.slots.holds_any() && count_other_hosts(local, hosts_needed) < hosts_needed {
-            return Err(CannotLeave { hosts_needed });
+            return Err(CannotLeave::TooFewHosts { hosts_needed });
         }
-        Ok(Departure::Leaving { since: local.cx.now, clearance: None })
+        Ok(Departure::Leaving { clearance: None })
     }
 
     pub fn clearance(&mut self) -> Option<&mut Clearance> {
         match self {
-            Departure::Leaving { clearance, .. } => clearance.as_mut(),
+            Departure::Leaving { clearance } => clearance.as_mut(),
             Departure::Lingering { .. } => None,
         }
     }
@@ -105,15 +111,13 @@ impl Departure {
     pub fn advance(&mut self, local: &mut Local, owner: &Owner, has_clients: bool) -> Option<Stop> {
         let (now, has_seats) = (local.cx.now, local.disk.slots.holds_any());
         match self {
-            Departure::Leaving { clearance, .. } if has_seats || local.offers.are_open(now) => {
+            Departure::Leaving { clearance } if has_seats || local.offers.are_open(now) => {
                 *clearance = None;
                 None
             }
-            Departure::Leaving { since, clearance } => {
+            Departure::Leaving { clearance } => {
                 let is_clear = local.cx.config.gateway
-                    || is_stranger(local) && now - *since >= JOIN_PATIENCE
-                    || local.overlay.is_joined()
-                        && clearance.get_or_insert_with(|| Clearance::begin(local)).pursue(local);
+                    || clearance.get_or_insert_with(|| Clearance::begin(local)).pursue(local);
                 if !is_clear {
                     return None;
                 }
@@ -132,7 +136,7 @@ impl Departure {
                 if has_seats || now >= *until && local.offers.are_open(now) =>
             {
                 local.overlay.come_back(&mut local.cx);
-                *self = Departure::Leaving { since: now, clearance: None };
+                *self = Departure::Leaving { clearance: None };
                 None
             }
             Departure::Lingering { until, give_up_at, stop } => {
@@ -151,9 +155,4 @@ fn count_other_hosts(local: &Local, limit: usize) -> usize {
         seats.filter(|seat| local.cx.links.heard_within(seat.id(), local.cx.now, HEARD_LIFE).is_some());
     let peers: Vec<Peer> = heard.map(|seat| local.latest(seat)).chain(local.overlay.known_peers()).collect();
     place(&peers, limit, |peer| !peer.intake.is_closed() && !local.is_me(peer)).len()
-}
-
-/// Whether this node has nobody to ask, and no sign that the ring has ever known it.
-fn is_stranger(local: &Local) -> bool {
-    !local.overlay.is_joined() && !local.has_run_before && !local.overlay.has_heard_of_another_run()
 }

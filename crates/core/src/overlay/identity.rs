@@ -30,7 +30,6 @@ pub(super) struct Identity {
     /// The other runs heard from, and when each was first.
     rivals: VecDeque<(Boot, Time)>,
     is_stopped: bool,
-    has_heard_of_another_run: bool,
 }
 
 struct Twin {
@@ -103,15 +102,10 @@ impl Identity {
 }
 
 impl Overlay {
-    pub fn has_heard_of_another_run(&self) -> bool {
-        self.identity.has_heard_of_another_run
-    }
-
     pub(super) fn see_own_record(&mut self, cx: &mut Context, record: &Peer) {
         if record.boot == cx.me.boot {
             return;
         }
-        self.identity.has_heard_of_another_run = true;
         if record.contact != cx.me.contact {
             self.identity.challenge(cx, record.contact);
         }

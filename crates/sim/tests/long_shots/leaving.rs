@@ -3,19 +3,33 @@
 use ringkeep_core::{Intake, Request, Span};
 use ringkeep_sim::{Checked, Cut, Fate, Latency, MS, Ring, Rows, SECOND, Settings};
 
-#[test]
-fn a_node_that_moves_loses_its_disk_and_leaves_at_once_is_first_found_by_its_rosters() -> Checked {
-    let mut ring = Ring::formed(1, Settings::default(), 0..5)?;
-    ring.fill(20)?;
+/// Machine 1 comes back empty at a new address. Machine 2 has restarted, so their rosters need machine 1.
+fn wipe_and_move_beside_a_restart(ring: &mut Ring) {
     (1..3).for_each(|m| ring.world.crash(m));
     ring.world.start(2);
     ring.world.replace_disk(1, Rows::new());
     let addr = ring.world.new_address();
     ring.world.move_to(1, addr);
     ring.world.start(1);
-    ring.world.leave(1);
-    ring.run_for(SECOND)?;
+}
+
+/// A node refuses to leave until it has reached the ring.
+fn leave_at_the_first_chance(ring: &mut Ring, m: usize) -> Checked {
+    while !ring.world.machines[m].is_leaving() {
+        assert!(ring.world.now < 60 * SECOND, "machine {m} never began to leave");
+        ring.run_for(MS)?;
+        ring.world.leave(m);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_that_moves_loses_its_disk_and_leaves_at_once_is_first_found_by_its_rosters() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..5)?;
+    ring.fill(20)?;
+    wipe_and_move_beside_a_restart(&mut ring);
     ring.world.offer_seed(1, 0);
+    leave_at_the_first_chance(&mut ring, 1)?;
     ring.finish()
 }
 
@@ -27,7 +41,7 @@ fn a_wiped_node_that_hears_of_its_seats_while_leaving_stays_until_they_are_hande
     ring.world.replace_disk(1, Rows::new());
     ring.world.start(1);
     ring.world.offer_seed(1, 0);
-    ring.world.leave(1);
+    leave_at_the_first_chance(&mut ring, 1)?;
     ring.run_for(25 * SECOND)?;
     ring.finish()?;
     assert_eq!(ring.world.machines[1].fate, Fate::Left);
@@ -36,20 +50,27 @@ fn a_wiped_node_that_hears_of_its_seats_while_leaving_stays_until_they_are_hande
 
 #[test]
 fn a_seat_that_reaches_a_node_as_it_goes_brings_it_back_on_the_ring() -> Checked {
-    let mut ring = Ring::formed(1, Settings::default(), 0..5)?;
-    ring.fill(20)?;
-    ring.world.crash(2);
-    ring.world.replace_disk(1, Rows::new());
-    ring.world.cuts.push(Cut::Apart(vec![1]));
-    ring.world.start(1);
-    ring.world.offer_seed(1, 0);
-    ring.world.leave(1);
-    ring.run_for(21 * SECOND)?;
-    ring.world.cuts.clear();
-    ring.run_for(5 * SECOND)?;
-    let addr = ring.world.new_address();
-    ring.world.move_to(1, addr);
-    ring.run_for(20 * SECOND)?;
+    let mut ring = Ring::formed(1, Settings::default(), 0..4)?;
+    let leaver = ring.join();
+    ring.world.snare(leaver, &["Installed"]);
+    let seat = ring.await_snared(leaver)?;
+    // It loses its seats, and the disk that would have told it that this one is past.
+    ring.world.replace_disk(leaver, Rows::new());
+    ring.settle()?;
+    ring.world.start(leaver);
+    ring.world.set_intake(leaver, Intake::Full);
+    ring.run_for(10 * SECOND)?;
+    ring.world.leave(leaver);
+    let is_on_the_ring =
+        |ring: &mut Ring| ring.world.machines[leaver].status().unwrap().predecessor.is_some();
+    assert!(is_on_the_ring(&mut ring));
+    while is_on_the_ring(&mut ring) {
+        ring.run_for(10 * MS)?;
+    }
+    ring.world.snare(leaver, &["Retire"]);
+    ring.world.deliver(seat);
+    ring.run_for(10 * SECOND)?;
+    assert!(is_on_the_ring(&mut ring));
     ring.finish()
 }
 
@@ -224,14 +245,14 @@ fn a_leave_is_refused_only_if_too_few_hosts_would_stay() -> Checked {
 }
 
 #[test]
-fn a_newcomer_that_never_reached_the_ring_can_leave() -> Checked {
-    let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
-    ring.world.cuts.push(Cut::Apart(vec![0, 1, 2]));
-    let newcomer = ring.join();
-    ring.world.leave(newcomer);
+fn a_wiped_node_that_has_moved_and_reaches_nobody_refuses_to_leave() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..5)?;
+    wipe_and_move_beside_a_restart(&mut ring);
+    ring.world.cuts.push(Cut::Apart(vec![1]));
+    ring.world.leave(1);
     ring.run_for(30 * SECOND)?;
-    assert_eq!(ring.world.machines[newcomer].fate, Fate::Left);
-    Ok(())
+    assert!(ring.world.machines[1].is_staying());
+    ring.finish()
 }
 
 #[test]
