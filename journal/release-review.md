@@ -56,7 +56,8 @@ That was first written off as brief. With faster imports it was not. Each row is
 | Also measured by bytes written, with room kept for a compaction | 100 KB | 252 MB | 219 MB | 146 MB |
 | The same | 1 KB | 212 MB | 174 MB | 107 MB |
 
-The room costs a small cap much of its capacity, and the default cap about 1%.
+That was not enough on two crowded cores, where 4 of 12 runs passed a cap of 256 MiB, by 2 and 5 MB in the two that were read. Writes still in
+the journal became tables after the node had closed, so room is now kept for those too, and 24 of 24 runs held. The room costs a small cap much of its capacity, and the default cap about 1%.
 
 ## Caveats that stood in for faults
 

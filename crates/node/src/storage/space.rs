@@ -17,6 +17,8 @@ pub const DISK_CAP_MIN: u64 = 256 << 20;
 const RESERVE_MAX: u64 = 512 << 20;
 /// About the most that one compaction rewrites: a table of 16 MiB and those under it, or the whole first level.
 const REWRITE_MAX: u64 = 256 << 20;
+/// For writes that were taken before the node closed.
+const IN_FLIGHT_BYTES: u64 = 16 << 20;
 /// The folder is measured whenever this share of the cap has been written, so speed can't carry it past.
 const MEASUREMENTS_A_CAP: u64 = 256;
 const HOLD_MIN: Duration = Duration::from_secs(10);
@@ -43,7 +45,9 @@ impl Space {
     pub(super) fn of_store(engine: &Engine) -> io::Result<Space> {
         let live = engine.rows.disk_space();
         let in_hand = blocks_used(engine.rows.path()).saturating_sub(live);
-        let reserved = live.min(REWRITE_MAX).saturating_sub(in_hand);
+        // What is only in the journal, or on its way here, will be written as tables and then compacted too.
+        let coming = engine.db.write_buffer_size() + IN_FLIGHT_BYTES;
+        let reserved = coming + (live + coming).min(REWRITE_MAX).saturating_sub(in_hand);
         Ok(Space { reserved, ..Space::measure(&engine.path.join(".."))? })
     }
 }
