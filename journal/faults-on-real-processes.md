@@ -74,6 +74,20 @@ write, and none passed all 46. Requests and moves are those of the scenarios tha
 | `cut-neighbours` | 7 writes through one neighbour, for the other's range, ran to their deadline. | By reading: a rest between reply detours, added to stop relays feeding each other under load, also applied while the direct path was cut. | It rests only while the direct path carries traffic (`556b8cd`). Eight runs then passed, which is weak evidence for a fault seen once in four. |
 | `marathon-crowded` | At `556b8cd`, with five nodes leaving at once on four hosts, one was refused for want of three. | It counted only its successors and fellow members. | It counts every peer that it knows (`45004f9`). |
 
+## Four more
+
+Each commit was run once, three or four scenarios at a time, on 6 cores that compilers and other scenarios shared.
+
+| Commit | Passed | Time | Requests | Range moves | Failed |
+| --- | --- | --- | --- | --- | --- |
+| `90deafe` | 45 | 966 s | 5,046,007 | 13,540 | `hot-key` |
+| `7ce7c5b` | 46 | 972 s | 4,750,563 | 13,462 | |
+| `8c65b4d` | 46 | 974 s | 5,451,430 | 13,533 | |
+| `474d6e5` | 46 | 749 s | 4,644,809 | 13,597 | |
+
+At `8c65b4d`, the short forms of `handoff-kill-receiver`, `cut-half`, `cut-neighbours`, `leave-together` and `slow-clients` also passed
+ten times each.
+
 ## The good client in a crowd
 
 `slow-clients` gave a well-behaved client 503 at `45004f9`, and again in 1 of 6 runs on two cores shared with 12 busy loops.
@@ -88,7 +102,8 @@ could show a later write of the same pipeline.
 
 That ended the 503s, but on the same busy cores 2 of 12 runs then broke the scenario's limit of 256 MiB, by 1 and 4 MiB. Slow clients were
 now served, not refused, and the Redis port took more than its leases said: it copied values into a buffer that grew by doubling, and read
-into all of its input buffer's room. Long values are now shared, and reads are limited. Peaks of 225 and 242 MiB became 169 and 173.
+into all of its input buffer's room. Long values are now shared, and reads are limited. Peaks of 225 and 242 MiB became 169 and 173,
+and 14 of 14 runs passed.
 
 ## Detours that kept each other alive
 
