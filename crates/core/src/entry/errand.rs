@@ -21,6 +21,8 @@ use crate::time::{Time, ms, secs};
 /// A node heard this lately is taken to be there still. On one network, checking costs nothing.
 const NEAR_TRUST: Duration = ms(50);
 const FAR_TRUST: Duration = secs(1);
+/// For this long, a run that was heard outweighs a record of another, which may be a late one.
+const RUN_MEMORY: Duration = secs(20);
 const OWNER_SILENCE_MAX: Duration = secs(3);
 /// How many timeouts a new owner gets to say what became of the last one's writes.
 const ESTATE_TIMEOUTS: u32 = 10;
@@ -137,6 +139,7 @@ impl Errand {
         } else if self.vouched.is_some_and(|run| (run.id(), run.boot) == (id, target.boot)) {
             true
         } else if listed == Some(false)
+            || heard_within(RUN_MEMORY) == Some(false)
             || links.is_unresponsive(id, now)
             || local.overlay.dead_since(id).is_some()
         {

@@ -1,6 +1,6 @@
 //! Two runs of one node, one after the other or side by side, must be told apart.
 
-use ringkeep_core::Intake;
+use ringkeep_core::{Intake, Request};
 use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings};
 
 #[test]
@@ -81,27 +81,29 @@ fn a_ruling_from_before_a_restart_does_not_stop_the_last_copy_of_a_node() -> Che
     Ok(())
 }
 
-/// Machine 1 has moved and restarted, and owns the key again. The others then get its earlier run's last
+/// Machine 1 has moved and restarted, and owns the key again. Some nodes then get its earlier run's last
 /// record, which outranks the present one.
-fn hear_late_of_an_earlier_run(seed: u64) -> Checked<(Ring, String)> {
-    let settings = Settings { latency: Latency::Flat(80 * MS), ..Settings::default() };
-    let mut ring = Ring::formed(seed, settings, 0..3)?;
+fn hear_late_of_an_earlier_run(seed: u64, nodes: usize, told: &[usize]) -> Checked<(Ring, String)> {
+    let settings = Settings { table_capacity: 100, latency: Latency::Flat(80 * MS), ..Settings::default() };
+    let mut ring = Ring::formed(seed, settings, 0..nodes)?;
     let key = ring.keys_of(1).next().unwrap();
     ring.world.cuts.push(Cut::Mute(vec![1]));
     for intake in [Intake::Full, Intake::Open].repeat(10) {
         ring.world.set_intake(1, intake);
     }
     ring.run_for(50 * MS)?;
-    ring.world.cuts.clear();
-    [0, 2].into_iter().for_each(|member| ring.world.snare(member, &["Overlay("]));
+    ring.world.cuts = (0..nodes).filter(|m| !told.contains(m)).map(|m| Cut::OneWay(1, m)).collect();
+    told.iter().for_each(|&m| ring.world.snare(m, &["Overlay(", "incarnation"]));
     ring.world.set_intake(1, Intake::Full);
     ring.world.crash(1);
     ring.run_for(50 * MS)?;
     let news = ring.world.lift_snares();
+    ring.world.cuts.clear();
     let addr = ring.world.new_address();
     ring.world.move_to(1, addr);
     ring.world.start(1);
     ring.settle()?;
+    ring.run_for(25 * SECOND)?;
     ring.world.deliver(news);
     Ok((ring, key))
 }
@@ -118,7 +120,7 @@ fn assert_owner_stays(ring: &mut Ring, key: &str, seed: u64) -> Checked {
 #[test]
 fn an_owner_is_told_at_once_when_an_earlier_runs_record_displaces_its_own() -> Checked {
     for seed in 0..20 {
-        let (mut ring, key) = hear_late_of_an_earlier_run(seed)?;
+        let (mut ring, key) = hear_late_of_an_earlier_run(seed, 3, &[0, 2])?;
         assert_owner_stays(&mut ring, &key, seed)?;
     }
     Ok(())
@@ -127,10 +129,24 @@ fn an_owner_is_told_at_once_when_an_earlier_runs_record_displaces_its_own() -> C
 #[test]
 fn members_follow_the_run_that_they_heard_last_while_an_earlier_runs_record_outranks_it() -> Checked {
     for seed in 0..20 {
-        let (mut ring, key) = hear_late_of_an_earlier_run(seed)?;
+        let (mut ring, key) = hear_late_of_an_earlier_run(seed, 3, &[0, 2])?;
         ring.world.snare(1, &["Overlay("]);
         assert!(ring.put(1, &key)?.is_ok());
         assert_owner_stays(&mut ring, &key, seed)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_write_does_not_go_to_a_listed_run_when_another_was_heard_last() -> Checked {
+    const ENTRY: usize = 5;
+    for seed in 0..5 {
+        let (mut ring, key) = hear_late_of_an_earlier_run(seed, 12, &[ENTRY])?;
+        // The owner is slow to learn that it must rise above that record.
+        ring.world.snare(1, &["Correct"]);
+        assert!(ring.ask(ENTRY, Request::Inspect(Some(ring.world.machines[1].contact)))?.is_ok());
+        ring.run_for(1_100 * MS)?;
+        assert!(ring.put(ENTRY, &key)?.is_ok(), "seed {seed}");
     }
     Ok(())
 }
