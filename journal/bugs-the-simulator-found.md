@@ -61,6 +61,8 @@ asking replaced waiting.
   seats it where it holds nothing.
 - **And once more** (seed 9885): the departed owner's own delayed report, meant for the entry node's earlier run, gave both
   the route and a sign of life. A report that no request awaits now teaches no route.
+- **A write went to a copy that had stopped** (seed 10931). Both copies had reached one incarnation, and the survivor, on a slowed
+  clock, was late to rise above it. A record no longer vouches for a run when another was heard within 20 s.
 - **An owner wrote under a roster that its copy had replaced** (seed 58137). What the copy sent to that seat went to
   itself. Any packet from a copy now makes the owner confirm its claims before it writes.
 - **A stale route kept itself alive** (`a78f2b0`). A node repeated it to itself, and so never looked the key up. Only
@@ -100,13 +102,14 @@ asking replaced waiting.
 
 ## Where the simulator was wrong
 
-No check was loosened. In three cases its operator did too little, and in one it misread a stop.
+No check was loosened. In four cases its operator did too little, and in one it misread a stop.
 
 | seed | verdict | cause |
 | --- | --- | --- |
 | 9949 | wrong neighbours | The common seed was a copied node, which stopped a millisecond later. |
 | 32077 | not on a rightful holder | A stalled disk hid that a node was full, so it was never reopened. |
 | 87658 | a node is not ready | A disaster's only survivor was leaving, and newcomers were given a dead seed instead. |
+| 1321788 | not on a rightful holder | Slow survivors of a disaster installed a roster with no quorum just after the operator's only look. It now looks twice. |
 | 23075 | a node stopped for no reason | An audit read the damaged disk just before the damage was lifted. |
 
 ## Campaigns

@@ -62,8 +62,11 @@ impl Ring {
         }
         self.insist(began + HEAL, Ring::check_routing)?;
         let placed = |ring: &mut Ring| Ok(Audit::take(&mut ring.world).check_placement());
-        if self.wait_until(began + PATIENCE, placed)?.is_err() && self.recover_lost_ranges()? {
-            began = self.world.now;
+        // Slow survivors may install a roster that has no quorum only after the first look.
+        for look in [began + PATIENCE, began + 2 * PATIENCE] {
+            if self.wait_until(look, placed)?.is_err() && self.recover_lost_ranges()? {
+                began = self.world.now;
+            }
         }
         let deadline = began + HEAL + self.copying_time();
         self.insist(deadline, placed)?;
