@@ -62,7 +62,8 @@ asking replaced waiting.
 - **And once more** (seed 9885): the departed owner's own delayed report, meant for the entry node's earlier run, gave both
   the route and a sign of life. A report that no request awaits now teaches no route.
 - **A write went to a copy that had stopped** (seed 10931). Both copies had reached one incarnation, and the survivor, on a slowed
-  clock, was late to rise above it. A record no longer vouches for a run when another was heard within 20 s.
+  clock, was late to rise above it. A record no longer vouches for a run when another was heard within 20 s. Nor is a run trusted in
+  the second after it follows another, since one late packet makes a dead run the one heard last (seed 1340541).
 - **An owner wrote under a roster that its copy had replaced** (seed 58137). What the copy sent to that seat went to
   itself. Any packet from a copy now makes the owner confirm its claims before it writes.
 - **A stale route kept itself alive** (`a78f2b0`). A node repeated it to itself, and so never looked the key up. Only

@@ -85,6 +85,8 @@ struct Link {
     heard: Option<Time>,
     /// The run that was heard last.
     boot: Boot,
+    /// When that run was first heard after another.
+    run_changed: Option<Time>,
     heard_directly: Option<Time>,
     /// When it last left a request unanswered, if it has not been heard since.
     unanswered: Option<Time>,
@@ -119,6 +121,9 @@ impl Links {
 
     fn note_heard(&mut self, from: &Sender, now: Time) -> &mut Link {
         let link = self.touch(from.id());
+        if link.heard.is_some() && link.boot != from.boot {
+            link.run_changed = Some(now);
+        }
         (link.heard, link.boot, link.unanswered) = (Some(now), from.boot, None);
         link
     }
@@ -130,6 +135,11 @@ impl Links {
     /// When that run of a node was last heard, unless another has been since.
     pub fn heard_at(&self, id: Id, boot: Boot) -> Option<Time> {
         Some(self.get(id)).filter(|link| link.boot == boot)?.heard
+    }
+
+    /// Whether two runs of a node have just been heard. Either may be the earlier, by a late packet.
+    pub fn has_changed_run_within(&self, id: Id, now: Time, age_max: Duration) -> bool {
+        self.get(id).run_changed.is_some_and(|at| now - at < age_max)
     }
 
     /// The run of a node that was heard last, if that was within `age_max`.

@@ -140,6 +140,7 @@ impl Errand {
             true
         } else if listed == Some(false)
             || heard_within(RUN_MEMORY) == Some(false)
+            || links.has_changed_run_within(id, now, FAR_TRUST)
             || links.is_unresponsive(id, now)
             || local.overlay.dead_since(id).is_some()
         {

@@ -150,3 +150,13 @@ fn a_write_does_not_go_to_a_listed_run_when_another_was_heard_last() -> Checked 
     }
     Ok(())
 }
+
+#[test]
+fn a_write_does_not_go_to_an_earlier_run_on_the_word_of_its_late_packet() -> Checked {
+    const ENTRY: usize = 5;
+    for seed in 0..5 {
+        let (mut ring, key) = hear_late_of_an_earlier_run(seed, 12, &[ENTRY])?;
+        assert!(ring.put(ENTRY, &key)?.is_ok(), "seed {seed}");
+    }
+    Ok(())
+}
