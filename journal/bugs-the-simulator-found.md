@@ -46,6 +46,8 @@ asking replaced waiting.
   tried first and was never safe. Replacing now comes first.
 - **A lone node split and merged its claim for ever** (`685196f`). Its one range crosses zero, so it is two spans, and
   they also abut at the node's own ID. They are no longer merged there.
+- **Salvaged records stayed for ever** (seed 1365172). A node clears them away 30 s after it starts, if it has a seat by then.
+  This one's first seat took 41 s, and it never looked again.
 
 ## Failed requests
 
@@ -127,6 +129,8 @@ No check was loosened. In four cases its operator did too little, and in one it 
 | `55b3df3` | 100,000 | 0 |
 | `556b8cd` | 100,000 | 0 |
 | `45004f9` | 100,000 | 0 |
+| `90deafe` to `8c65b4d`, fresh seeds | 200,000 | 0 |
+| `5c60869` to `9445b32`, fresh seeds | 170,000 | 5 |
 
 None of these failures was a wrong answer or a lost write.
 

@@ -335,6 +335,10 @@ impl Steward {
             }
         }
         self.purges.pop_front();
+        if !has_spares && local.cx.config.replicas > 1 && span == Span::ALL {
+            // The first seat may be long in coming.
+            self.purges.push_back((span, local.cx.now + PURGE_DELAY));
+        }
         local.wake_after(ms(20));
     }
 

@@ -1,7 +1,7 @@
 //! Every range must come to rest on its rightful holders.
 
 use ringkeep_core::Intake;
-use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings};
+use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings};
 
 #[test]
 fn three_pieces_of_one_range_do_not_chase_each_other_from_roster_to_roster() -> Checked {
@@ -50,5 +50,19 @@ fn a_newcomer_that_never_gets_its_roster_sets_off_no_storm_of_beats() -> Checked
     ring.run_for(5 * SECOND)?;
     assert!(ring.world.totals().packets - before < 5_000);
     assert!(!ring.world.lift_snares().is_empty());
+    ring.finish()
+}
+
+#[test]
+fn salvaged_records_are_cleared_away_even_if_the_first_seat_comes_late() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..6)?;
+    ring.fill(60)?;
+    let salvaged = ring.world.machines[3].disk.salvage();
+    ring.world.cuts.push(Cut::Apart(vec![3]));
+    ring.world.replace_disk(3, salvaged);
+    ring.world.start(3);
+    // The newcomer takes over one of the ranges that the records are from.
+    ring.join_at(ring.world.machines[3].id().previous(), 6);
+    ring.run_for(40 * SECOND)?;
     ring.finish()
 }
