@@ -131,6 +131,13 @@ pub struct Read {
     #[n(6)] #[cbor(default)] pub has_hub: bool,
 }
 
+impl Read {
+    /// Assuming nothing makes every member send its route.
+    pub(crate) fn of_route(tag: u64, id: Id, owner_silent: bool) -> Read {
+        Read { tag, id, assumed: 0, len_max: 0, owner_silent, have: None, has_hub: false }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
 pub struct Report {

@@ -95,9 +95,7 @@ impl Clearance {
     }
 
     fn send_read(&self, local: &mut Local, to: &Peer) {
-        let (tag, id) = (self.tag, self.at);
-        let read = Read { tag, id, assumed: 0, len_max: 0, owner_silent: false, have: None, has_hub: false };
-        local.cx.send(&to.contact, ToMember::Read(read));
+        local.cx.send(&to.contact, ToMember::Read(Read::of_route(self.tag, self.at, false)));
     }
 
     fn ask(&mut self, local: &mut Local, peers: &[Peer]) {

@@ -159,16 +159,7 @@ impl Errand {
     }
 
     fn read(&self, tag: u64, owner_silent: bool) -> ToMember {
-        // Assuming nothing makes every member send its route.
-        ToMember::Read(Read {
-            tag,
-            id: self.id,
-            assumed: 0,
-            len_max: 0,
-            owner_silent,
-            have: None,
-            has_hub: false,
-        })
+        ToMember::Read(Read::of_route(tag, self.id, owner_silent))
     }
 
     /// Asks the members who the owner is. If it has been silent, that also makes them check on it.

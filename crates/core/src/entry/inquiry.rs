@@ -2,15 +2,17 @@
 
 use std::time::Duration;
 
+use super::Entry;
 use super::recovery::Recovery;
 use super::search::likely_members;
 use crate::id::Id;
 use crate::local::Local;
 use crate::message::{Report, ToEntry};
 use crate::overlay::Neighbourhood;
+use crate::pace::RealTime;
 use crate::peer::{Contact, Sender};
-use crate::request::{Failure, Located, Response};
-use crate::time::ms;
+use crate::request::{Answer, Failure, Located, Response, Ticket};
+use crate::time::{Time, ms};
 
 const INSPECT_TRIES_MAX: u32 = 6;
 pub(super) const RETRY: Duration = ms(400);
@@ -19,6 +21,38 @@ pub(super) enum Inquiry {
     Locate { id: Id, by_fingers: bool, is_looking_up: bool },
     Inspect { contact: Contact, tries: u32 },
     Recover(Recovery),
+}
+
+impl Entry {
+    pub(super) fn start_inquiry(
+        &mut self,
+        local: &mut Local,
+        inquiry: Inquiry,
+        ticket: Ticket,
+        deadline: RealTime,
+    ) {
+        let tag = local.cx.next_serial();
+        self.inquiries.insert(tag, (inquiry, ticket, Time(0), deadline));
+        self.pursue_inquiry(local, tag);
+    }
+
+    pub(super) fn pursue_inquiry(&mut self, local: &mut Local, tag: u64) {
+        let Some((inquiry, _, retry_at, deadline)) = self.inquiries.get_mut(&tag) else { return };
+        if local.has_passed(*deadline) {
+            self.finish_inquiry(local, tag, Err(Failure::Unavailable));
+        } else if local.is_due(*retry_at) {
+            match inquiry.pursue(local, tag) {
+                Ok(wait) => *retry_at = local.wake_after(wait),
+                Err(failure) => self.finish_inquiry(local, tag, Err(failure)),
+            }
+        }
+    }
+
+    pub(super) fn finish_inquiry(&mut self, local: &mut Local, tag: u64, answer: Answer) {
+        if let Some((_, ticket, ..)) = self.inquiries.remove(&tag) {
+            self.answer(local, ticket, answer);
+        }
+    }
 }
 
 impl Inquiry {

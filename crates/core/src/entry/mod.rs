@@ -1,6 +1,7 @@
 //! An entry node's side of the protocol: it sees each client request through, and answers by the deadline.
 
 mod admission;
+mod attempts;
 mod audience;
 mod errand;
 mod get;
@@ -28,7 +29,7 @@ use self::rounds::{CACHE_BUDGET, Cached};
 use crate::event::Event;
 use crate::id::Id;
 use crate::local::Local;
-use crate::message::{Command, Outcome, Report, ToEntry};
+use crate::message::{Command, Report, ToEntry};
 use crate::overlay::Neighbourhood;
 use crate::pace::RealTime;
 use crate::peer::{Contact, Sender};
@@ -199,82 +200,6 @@ impl Entry {
         local.cx.events.push_back(Event::Answer(ticket, answer));
     }
 
-    fn start_errand(&mut self, local: &mut Local, command: Command, waiter: Waiter, deadline: RealTime) {
-        self.writes_len += command.len();
-        let (tag, mut errand) = (local.cx.next_serial(), Errand::new(command, waiter, deadline));
-        let progress = errand.handle_timer(local, tag, tag);
-        self.errands.insert(tag, errand);
-        self.advance_errand(local, tag, progress);
-    }
-
-    fn open_from(&self) -> u64 {
-        self.errands.first_key_value().map_or(u64::MAX, |(serial, _)| *serial)
-    }
-
-    fn advance_errand(&mut self, local: &mut Local, tag: u64, progress: errand::Progress) {
-        match progress {
-            errand::Progress::Waiting => {}
-            errand::Progress::Ready(owner) => {
-                let Some(mut errand) = self.errands.remove(&tag) else { return };
-                let serial = local.cx.next_serial();
-                errand.send(local, owner, serial, self.open_from().min(serial));
-                self.errands.insert(serial, errand);
-            }
-            errand::Progress::Abandoned => self.abandon(local, tag),
-        }
-    }
-
-    /// What only reads can go to another owner. A put is done if the key shows its version; nothing else can be told.
-    fn abandon(&mut self, local: &mut Local, serial: u64) {
-        let Some(errand) = self.errands.get_mut(&serial) else { return };
-        let (Command::Write(write), Some(attempt)) = (&errand.command, &mut errand.attempt) else {
-            let progress = errand.handle_refusal(local, serial);
-            return self.advance_errand(local, serial, progress);
-        };
-        if write.wants_previous || write.change == Change::Delete {
-            self.finish_errand(local, serial, Err(Failure::OutcomeUnknown));
-        } else if !std::mem::replace(&mut attempt.is_being_read_back, true) {
-            let (id, deadline) = (errand.id, errand.deadline);
-            self.start_get(local, id, Waiter::ReadBack(serial), deadline);
-        }
-    }
-
-    fn finish_errand(&mut self, local: &mut Local, serial: u64, answer: Answer) {
-        let Some(errand) = self.errands.remove(&serial) else { return };
-        self.writes_len -= errand.command.len();
-        match (errand.waiter, answer) {
-            (Waiter::Client(ticket), answer) => self.answer(local, ticket, answer),
-            (Waiter::Get(tag), Ok(Response::Written(written))) => {
-                self.finish_get(local, tag, Ok(written.previous))
-            }
-            _ => {}
-        }
-    }
-
-    fn start_inquiry(&mut self, local: &mut Local, inquiry: Inquiry, ticket: Ticket, deadline: RealTime) {
-        let tag = local.cx.next_serial();
-        self.inquiries.insert(tag, (inquiry, ticket, Time(0), deadline));
-        self.pursue_inquiry(local, tag);
-    }
-
-    fn pursue_inquiry(&mut self, local: &mut Local, tag: u64) {
-        let Some((inquiry, _, retry_at, deadline)) = self.inquiries.get_mut(&tag) else { return };
-        if local.has_passed(*deadline) {
-            self.finish_inquiry(local, tag, Err(Failure::Unavailable));
-        } else if local.is_due(*retry_at) {
-            match inquiry.pursue(local, tag) {
-                Ok(wait) => *retry_at = local.wake_after(wait),
-                Err(failure) => self.finish_inquiry(local, tag, Err(failure)),
-            }
-        }
-    }
-
-    fn finish_inquiry(&mut self, local: &mut Local, tag: u64, answer: Answer) {
-        if let Some((_, ticket, ..)) = self.inquiries.remove(&tag) {
-            self.answer(local, ticket, answer);
-        }
-    }
-
     pub fn handle(&mut self, local: &mut Local, from: &Sender, message: ToEntry) {
         match message {
             ToEntry::Report(report) => self.handle_report(local, from, report),
@@ -341,23 +266,6 @@ impl Entry {
         }
     }
 
-    fn handle_outcome(&mut self, local: &mut Local, from: &Sender, serial: u64, outcome: Outcome) {
-        let is_asked =
-            |errand: &&mut Errand| errand.attempt.as_ref().is_some_and(|attempt| attempt.owner.is(from));
-        let Some(errand) = self.errands.get_mut(&serial).filter(is_asked) else { return };
-        match outcome {
-            Outcome::Written(written) => self.finish_errand(local, serial, Ok(Response::Written(written))),
-            Outcome::Page(page) => self.finish_errand(local, serial, Ok(Response::Page(page))),
-            Outcome::Lost => self.abandon(local, serial),
-            Outcome::NoRoom => self.finish_errand(local, serial, Err(Failure::NoRoom)),
-            Outcome::Refused(route) => {
-                route.iter().for_each(|route| local.mentioned.learn(route, local.cx.now));
-                let progress = errand.handle_refusal(local, serial);
-                self.advance_errand(local, serial, progress);
-            }
-        }
-    }
-
     pub fn handle_found(&mut self, local: &mut Local, tag: u64, found: &Option<Neighbourhood>, hops: u32) {
         if let Some(get) = self.gets.get_mut(&tag) {
             get.handle_found(local, found);
@@ -386,25 +294,9 @@ impl Entry {
                 self.advance_get(local, tag, progress);
             }
         }
-        for tag in self.errands.keys().copied().collect::<Vec<_>>() {
-            let open_from = self.open_from();
-            let Some(errand) = self.errands.get_mut(&tag) else { continue };
-            let is_unwanted = matches!(errand.waiter, Waiter::Get(get) if !self.gets.contains_key(&get));
-            if is_unwanted || local.has_passed(errand.deadline) {
-                let is_in_doubt = errand.attempt.is_some() && matches!(errand.command, Command::Write(_));
-                let failure =
-                    if is_in_doubt { Failure::OutcomeUnknown } else { why_unavailable(local, errand.id) };
-                self.finish_errand(local, tag, Err(failure));
-            } else {
-                let progress = errand.handle_timer(local, tag, open_from);
-                self.advance_errand(local, tag, progress);
-            }
+        self.pursue_errands(local);
+        for tag in self.inquiries.keys().copied().collect::<Vec<_>>() {
+            self.pursue_inquiry(local, tag);
         }
-        self.inquiries
-            .keys()
-            .copied()
-            .collect::<Vec<_>>()
-            .into_iter()
-            .for_each(|tag| self.pursue_inquiry(local, tag));
     }
 }

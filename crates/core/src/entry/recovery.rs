@@ -101,15 +101,7 @@ impl Part {
 
     /// Asks each node that this round has yet to ask.
     fn ask_the_rest(&mut self, local: &mut Local, tag: u64) {
-        let read = Read {
-            tag,
-            id: self.rest.first,
-            assumed: 0,
-            len_max: 0,
-            owner_silent: true,
-            have: None,
-            has_hub: false,
-        };
+        let read = Read::of_route(tag, self.rest.first, true);
         for node in self.search.nodes.iter_mut().filter(|node| !node.is_awaited) {
             node.is_awaited = true;
             local.cx.send(&node.contact, ToMember::Read(read));

@@ -4,32 +4,22 @@
 //! and a node that was cut off can't spread its view. Where the majority is wrong, the node before the entry
 //! sees that the ring disagrees, and broadcasts. The entry's own node is never asked: all would ask it at once.
 
-use std::ops::RangeInclusive;
+mod pull;
+
 use std::time::Duration;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
+use self::pull::{LANES, Lane, mark};
 use super::Overlay;
-use super::message::{News, OverlayMessage, Pull, Pulled};
-use super::table::{SHARDS, fingerprint, shard_of};
+use super::message::{News, OverlayMessage};
+use super::table::{SHARDS, shard_of};
 use crate::context::Context;
 use crate::id::Id;
 use crate::peer::{Contact, Peer, Sender};
-use crate::time::{Time, ms, secs};
+use crate::time::{Time, secs};
 
 const GROUP_LEN: u8 = 16;
-/// Pulls run side by side in this many parts of the ring.
-const LANES: usize = 4;
-const PULL_GAP: Duration = ms(60);
-const REFUSAL_PAUSE: Duration = ms(250);
-/// After so many refusals in a row no table is likely to be whole, as when the whole ring has restarted.
-const REFUSALS_MAX: u32 = 10;
-const MISSES_MAX: u32 = 40;
-const CAPPED_DRAWS: usize = 8;
-/// A reply goes on to the next shard while it has fewer records than this.
-const PULL_RECORDS: usize = 64;
-const PULL_MARKS_MAX: usize = 200;
-const PART_RECORDS: usize = 9;
 /// Dropping takes longer, so that two halves of a ring keep each other's nodes when they meet.
 const ROUNDS_TO_ADD: u32 = 2;
 const ROUNDS_TO_DROP: u32 = 3;
@@ -48,26 +38,6 @@ const UNLISTED_MIN: usize = 3;
 const MERGING_TIME: Duration = secs(10);
 /// Ticks that a successor may be missing from the table before this node announces it.
 const UNLISTED_TICKS: u32 = 3;
-
-#[derive(Default)]
-struct Lane {
-    flight: Option<Flight>,
-    /// When the pull in flight is given up, or the next may start.
-    due: Option<Time>,
-    refusals: u32,
-    /// Sources in a row whose capped tables don't hold the shard.
-    misses: u32,
-}
-
-struct Flight {
-    serial: u32,
-    shards: RangeInclusive<u8>,
-    sent: Time,
-    /// How many records this node had in those shards.
-    held: u32,
-    received: u32,
-    end: Option<Pulled>,
-}
 
 #[derive(Default)]
 pub(super) struct Sync {
@@ -127,20 +97,6 @@ impl Sync {
         (self.round, self.round_ticks, self.is_settled) = (self.round.wrapping_add(1), 0, false);
         self.hasty_rounds = self.hasty_rounds.saturating_sub(is_hasty.into());
     }
-
-    pub fn next_timer(&self) -> Time {
-        self.lanes.iter().filter_map(|lane| lane.due).min().unwrap_or(Time::NEVER)
-    }
-
-    fn lane_of(&self, serial: u32) -> Option<usize> {
-        self.lanes.iter().position(|lane| lane.flight.as_ref().is_some_and(|flight| flight.serial == serial))
-    }
-}
-
-/// Names a record within one pull. The first byte is its shard.
-fn mark(peer: &Peer, serial: u32) -> u32 {
-    let salted = (fingerprint(peer) ^ u64::from(serial)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    u32::from(shard_of(peer.id())) << 24 | (salted >> 40) as u32
 }
 
 impl Overlay {
@@ -159,12 +115,6 @@ impl Overlay {
         let is_useful = self.table.len() > 1 && cx.rng.u8(..8) > 0;
         let listed = self.table.random(&mut cx.rng).filter(|peer| is_useful && peer.id() != cx.me.id());
         listed.cloned().or_else(|| self.random_contact(cx)).map(|peer| peer.contact)
-    }
-
-    fn source_of(&self, cx: &mut Context, shard: u8) -> Option<Contact> {
-        let draws = if self.sync.has_met_cap { CAPPED_DRAWS } else { 1 };
-        let gap = |peer: &Contact| (shard_of(peer.id()).wrapping_sub(shard) as i8).unsigned_abs();
-        (0..draws).filter_map(|_| self.random_peer(cx)).min_by_key(gap)
     }
 
     pub(super) fn tick_sync(&mut self, cx: &mut Context) {
@@ -231,103 +181,21 @@ impl Overlay {
         self.start_pulls(cx);
     }
 
-    /// Starts a pull in each idle lane that has shards to fill or mend.
-    pub(super) fn start_pulls(&mut self, cx: &mut Context) {
-        let may_mend = self.sync.is_settled || (self.sync.hasty_rounds > 0 && !self.broadcast.is_storming());
-        for lane in 0..LANES {
-            if self.sync.lanes[lane].due.is_some_and(|due| due > cx.now) {
-                continue;
-            }
-            let own = (lane * SHARDS / LANES) as u8..=((lane + 1) * SHARDS / LANES - 1) as u8;
-            self.sync.lanes[lane].due = None;
-            if self.sync.lanes[lane].flight.take().is_some() {
-                // The partner may be dead. The next round finds these again.
-                self.sync.differing.retain(|shard| !own.contains(shard));
-            }
-            let differs = |shard: &u8| may_mend && self.sync.differing.contains(shard);
-            let filling = own.clone().filter(|shard| self.table.is_filling(*shard));
-            let next = filling.min_by_key(|shard| self.sync.has_met_cap.then(|| self.table.distance(*shard)));
-            let is_desperate = next.is_some() && self.sync.lanes[lane].refusals >= REFUSALS_MAX;
-            let (source, first) = match next {
-                Some(first) => (self.source_of(cx, first), Some(first)),
-                None => (self.sync.partner, own.clone().find(differs)),
-            };
-            let (Some(source), Some(first)) = (source, first) else { continue };
-            let serial = cx.next_serial() as u32;
-            let (mut marks, mut last) = (Vec::new(), first);
-            for shard in first..=*own.end() {
-                let peers = self.table.shard(shard);
-                let is_wanted = self.table.is_filling(shard) || differs(&shard) || peers.is_empty();
-                if shard > first && (!is_wanted || marks.len() + peers.len() > PULL_MARKS_MAX) {
-                    break;
-                }
-                marks.extend(peers.iter().map(|peer| mark(peer, serial)));
-                last = shard;
-            }
-            let lane = &mut self.sync.lanes[lane];
-            if next.is_none() {
-                lane.refusals = 0;
-            }
-            let held = marks.len() as u32;
-            cx.send(&source, OverlayMessage::Pull(Pull { serial, first, last, is_desperate, marks }));
-            lane.flight =
-                Some(Flight { serial, shards: first..=last, sent: cx.now, held, received: 0, end: None });
-            lane.due = Some(cx.now + 2 * cx.links.timeout(source.id()) + self.probes.lag());
+    /// Takes a record that a partner has and this table lacks, at once or when enough partners have had it.
+    fn weigh(&mut self, cx: &mut Context, from: &Sender, peer: &Peer, is_far_behind: bool) {
+        let id = peer.id();
+        let is_known = self.table.get(id).is_some() || id == cx.me.id();
+        if is_known {
+            // The partner has another version, which is not to lack it.
+            self.sync.disputes.insert(id, (self.sync.round, 0));
         }
-        self.wake = self.wake.min(self.sync.next_timer());
-    }
-
-    pub(super) fn handle_pull(&mut self, cx: &mut Context, from: &Sender, pull: Pull) {
-        let (serial, mut theirs) = (pull.serial, pull.marks.into_iter().collect::<FxHashSet<u32>>());
-        let (mut missing, mut last) = (Vec::new(), None);
-        for shard in pull.first..=pull.last {
-            let is_served = self.table.is_whole(shard) || (pull.is_desperate && self.table.is_filling(shard));
-            if !is_served || missing.len() >= PULL_RECORDS {
-                break;
-            }
-            missing.extend(self.table.shard(shard).iter().filter(|peer| !theirs.remove(&mark(peer, serial))));
-            last = Some(shard);
+        let is_trusted = is_far_behind
+            || cx.now < self.sync.merging_until
+            || id == from.id()
+            || !self.table.is_whole(shard_of(id));
+        if is_known || is_trusted || self.sync.dispute(id) >= ROUNDS_TO_ADD {
+            self.mend(cx, peer);
         }
-        let records = missing.len() as u32;
-        for part in missing.chunks(PART_RECORDS) {
-            let peers = part.iter().copied().cloned().collect();
-            cx.send(&from.contact, OverlayMessage::Part { serial, records, peers });
-        }
-        let shard = |mark: &u32| mark.to_be_bytes()[0];
-        let unknown: Vec<u32> = theirs.into_iter().filter(|mark| Some(shard(mark)) <= last).collect();
-        let is_beyond = last.is_none() && !self.table.is_filling(pull.first);
-        cx.send(&from.contact, OverlayMessage::Pulled(Pulled { serial, last, records, unknown, is_beyond }));
-    }
-
-    pub(super) fn handle_part(
-        &mut self,
-        cx: &mut Context,
-        from: &Sender,
-        serial: u32,
-        records: u32,
-        peers: &[Peer],
-    ) {
-        let flight = self.sync.lane_of(serial).and_then(|lane| self.sync.lanes[lane].flight.as_ref());
-        // A table that lacks most of what it asked about has no view worth defending.
-        let Some(is_far_behind) = flight.map(|flight| records > 2 * flight.held + PART_RECORDS as u32) else {
-            return;
-        };
-        for peer in peers {
-            let id = peer.id();
-            let is_known = self.table.get(id).is_some() || id == cx.me.id();
-            if is_known {
-                // The partner has another version, which is not to lack it.
-                self.sync.disputes.insert(id, (self.sync.round, 0));
-            }
-            let is_trusted = is_far_behind
-                || cx.now < self.sync.merging_until
-                || id == from.id()
-                || !self.table.is_whole(shard_of(id));
-            if is_known || is_trusted || self.sync.dispute(id) >= ROUNDS_TO_ADD {
-                self.mend(cx, peer);
-            }
-        }
-        self.advance_pull(cx, serial, |flight| flight.received += peers.len() as u32);
     }
 
     /// Lists a record that no broadcast has brought.
@@ -344,47 +212,6 @@ impl Overlay {
         if self.table.sum(shard) != before {
             self.sync.note_mended();
         }
-    }
-
-    fn advance_pull(&mut self, cx: &mut Context, serial: u32, note: impl FnOnce(&mut Flight)) {
-        let Some(index) = self.sync.lane_of(serial) else { return };
-        let lane = &mut self.sync.lanes[index];
-        if let Some(flight) = &mut lane.flight {
-            note(flight);
-        }
-        let is_over =
-            |flight: &mut Flight| flight.end.as_ref().is_some_and(|end| flight.received >= end.records);
-        let Some(Flight { shards, sent, end: Some(end), .. }) = lane.flight.take_if(is_over) else { return };
-        lane.misses = if end.is_beyond { MISSES_MAX.min(lane.misses + 1) } else { 0 };
-        self.sync.has_met_cap |= end.is_beyond;
-        let pause = REFUSAL_PAUSE * (1 + lane.misses / 2);
-        let due = if end.last.is_some() { cx.now.max(sent + PULL_GAP) } else { cx.now + pause };
-        lane.due = Some(due);
-        self.wake = self.wake.min(due);
-        let Some(last) = end.last else {
-            lane.refusals += u32::from(!end.is_beyond);
-            return self.sync.differing.retain(|shard| !shards.contains(shard));
-        };
-        if lane.refusals < REFUSALS_MAX {
-            lane.refusals = 0;
-        } else {
-            for peer in self.contacts().cloned().collect::<Vec<_>>() {
-                self.list(cx, &peer);
-            }
-            self.sync.merging_until = cx.now + MERGING_TIME;
-            self.sync.hasten();
-        }
-        for shard in *shards.start()..=last.min(*shards.end()) {
-            if self.table.is_whole(shard) {
-                self.doubt(cx, shard, serial, &end.unknown);
-            }
-            self.table.set_whole(shard, true);
-            self.sync.differing.retain(|other| *other != shard);
-        }
-    }
-
-    pub(super) fn handle_pulled(&mut self, cx: &mut Context, pulled: Pulled) {
-        self.advance_pull(cx, pulled.serial, |flight| flight.end = Some(pulled));
     }
 
     fn doubt(&mut self, cx: &mut Context, shard: u8, serial: u32, unknown: &[u32]) {
