@@ -181,8 +181,7 @@ impl Sequencer {
             let is_get = step.action.is_get();
             if matches!(step.state, State::Waiting) && (is_get || place == 0) {
                 let waited = step.arrived.elapsed();
-                if waited > deadline.mul_f32(0.9) {
-                    // So late a write would most likely end as "unknown". This way it is "not applied".
+                if waited > self.service.wait_max() {
                     step.state = State::Answered(Err(Failure::Unavailable));
                     gave_up = true;
                 } else {

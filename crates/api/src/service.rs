@@ -1,6 +1,7 @@
 //! What both ports share.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use ringkeep_core::{
@@ -42,6 +43,12 @@ impl Service {
             readiness: Readiness::default(),
             batch_room: Arc::new(Semaphore::new(BATCHED_MAX)),
         }
+    }
+
+    /// The longest that a request waits before it starts. A later write would most likely end as "unknown",
+    /// and this way it is "not applied".
+    pub fn wait_max(&self) -> Duration {
+        self.node.deadline().mul_f32(0.9)
     }
 
     /// Makes a request for a client, and counts it.

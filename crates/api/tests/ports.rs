@@ -222,6 +222,41 @@ async fn large_requests_wait_their_turn_in_a_crowd_that_never_reads() {
 }
 
 #[tokio::test]
+async fn time_in_line_for_memory_counts_against_the_deadline() {
+    let (ports, value) = (start(&[]), "x".repeat(1 << 20));
+    let stuck = || ports.archive.lock().unwrap().stuck.len();
+    let until_stuck = async |count| {
+        while stuck() < count {
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let skip = async |seconds| {
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(seconds)).await;
+        tokio::time::resume();
+    };
+    let put = format!("PUT /v1/keys/stuck HTTP/1.1\r\nContent-Length: 1048576\r\n\r\n{value}");
+    let set = format!("*3\r\n$3\r\nSET\r\n$5\r\nstuck\r\n$1048576\r\n{value}\r\n");
+    // Each holds 16 KiB less than 1 MiB, so these leave no room in 88 MiB for another.
+    for count in 1..=89 {
+        tokio::spawn(exchange(ports.http, put.clone()));
+        until_stuck(count).await;
+    }
+    let mut waiting = [exchange(ports.http, put), exchange(ports.resp, set)].map(tokio::spawn);
+    sleep(Duration::from_millis(200)).await;
+    assert_eq!(stuck(), 89);
+    skip(5).await;
+    ports.archive.lock().unwrap().stuck.clear();
+    until_stuck(2).await;
+    skip(5).await;
+    for (reply, unknown) in waiting.iter_mut().zip(["HTTP/1.1 504", "-UNKNOWN"]) {
+        let reply =
+            tokio::time::timeout(Duration::from_secs(2), reply).await.expect("it is overdue").unwrap();
+        assert!(reply.starts_with(unknown), "{reply}");
+    }
+}
+
+#[tokio::test]
 async fn a_full_port_closes_a_silent_client_before_one_in_use() {
     let ports = start(&["--max-clients", "2"]);
     let mut regular = BufReader::new(TcpStream::connect(ports.resp).await.unwrap());

@@ -51,20 +51,31 @@ async fn pass(
     let needs = right_needed(&head.method, head.uri.path());
     admit(port, &head.headers, needs).inspect_err(|_| port.service.metrics.denied.inc())?;
 
-    let deadline = port.service.node.deadline();
-    let body = match head.method {
-        _ if needs == Right::None || body.is_end_stream() => Bytes::new(),
-        Method::POST => read_body(body, &head.headers, BATCH_BODY_MAX, &mut lease, deadline).await?,
-        _ => read_body(body, &head.headers, VALUE_LEN_MAX, &mut lease, deadline).await?,
+    let wait_max = port.service.wait_max();
+    let (body, waited) = match head.method {
+        _ if needs == Right::None || body.is_end_stream() => (Bytes::new(), None),
+        Method::POST => read_body(body, &head.headers, BATCH_BODY_MAX, &mut lease, wait_max).await?,
+        _ => read_body(body, &head.headers, VALUE_LEN_MAX, &mut lease, wait_max).await?,
     };
 
     let mark_busy = |busy| (needs > Right::None).then(|| activity.set_busy(busy));
     mark_busy(true);
     let request = Request::from_parts(head, body);
     // The replies to writes are small, and must not be turned into "not applied".
-    let response = match needs {
-        Right::Read => read(port, request, lease).await,
-        _ => Ok(route(port, request).await),
+    let answer = async {
+        match needs {
+            Right::Read => read(port, request, lease).await,
+            _ => Ok(route(port, request).await),
+        }
+    };
+    let response = match waited {
+        None => answer.await,
+        // Time in line counts against the deadline.
+        Some(waited) => {
+            let late = if needs == Right::Read { Failure::Unavailable } else { Failure::OutcomeUnknown };
+            let time_left = port.service.node.deadline().saturating_sub(waited);
+            timeout(time_left, answer).await.unwrap_or_else(|_| Err(late.into()))
+        }
     };
     mark_busy(false);
     response
@@ -159,14 +170,14 @@ fn is_foreign(headers: &HeaderMap, own_name: &str, needs: Right) -> bool {
 }
 
 /// Takes memory as bytes arrive, so that announcing a large body reserves nothing. With none to spare, it waits for
-/// enough to finish.
+/// enough to finish, and says how long that took.
 async fn read_body(
     mut body: Incoming,
     headers: &HeaderMap,
     max: usize,
     lease: &mut Lease,
     wait_max: Duration,
-) -> Result<Bytes, Problem> {
+) -> Result<(Bytes, Option<Duration>), Problem> {
     let too_large = || {
         Problem::new(
             StatusCode::PAYLOAD_TOO_LARGE,
@@ -183,7 +194,7 @@ async fn read_body(
     }
     let read = async {
         let whole = body.size_hint().exact().map_or(max, |length| length as usize);
-        let (mut bytes, mut has_waited) = (Vec::new(), false);
+        let (mut bytes, mut waited) = (Vec::new(), None);
         while let Some(frame) = body.frame().await {
             let frame =
                 frame.map_err(|error| Problem::bad_request(format!("the body broke off: {error}")))?;
@@ -191,15 +202,16 @@ async fn read_body(
             if bytes.len() + data.len() > max {
                 return Err(too_large());
             }
-            if !has_waited && !lease.resize(bytes.len() + data.len()) {
-                has_waited = true;
-                if !lease.resize_in_turn(whole, Instant::now() + wait_max).await {
+            if waited.is_none() && !lease.resize(bytes.len() + data.len()) {
+                let since = Instant::now();
+                if !lease.resize_in_turn(whole, since + wait_max).await {
                     return Err(Failure::Overloaded.into());
                 }
+                waited = Some(since.elapsed());
             }
             bytes.extend_from_slice(data);
         }
-        Ok(bytes.into_boxed_slice().into())
+        Ok((bytes.into_boxed_slice().into(), waited))
     };
     timeout(PATIENCE, read).await.unwrap_or_else(|_| {
         let detail = format!("the body took over {} s to arrive; send less at a time", PATIENCE.as_secs());

@@ -5,6 +5,7 @@ use std::io;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
 use futures_util::FutureExt;
@@ -64,10 +65,12 @@ pub(crate) async fn serve(service: Arc<Service>, client: Client) {
 /// A command that finds no memory to spare gets one turn in the pool's line.
 enum Turn {
     Unused,
-    /// The future has the input's lease, and gives it back with the number of bytes granted.
-    Awaited(BoxFuture<'static, (Lease, usize)>),
+    /// The future has the input's lease, and gives it back once the turn is taken.
+    Awaited(BoxFuture<'static, (Lease, Turn)>),
     Taken {
         bytes: usize,
+        /// It counts against the command's deadline.
+        waited: Duration,
     },
 }
 
@@ -159,11 +162,10 @@ impl Connection {
     fn poll_input_memory(&mut self, cx: &mut Context<'_>, held: usize) -> Poll<bool> {
         match &mut self.turn {
             Turn::Awaited(turn) => {
-                let (lease, bytes) = ready!(turn.poll_unpin(cx));
-                (self.input_lease, self.turn) = (lease, Turn::Taken { bytes });
+                (self.input_lease, self.turn) = ready!(turn.poll_unpin(cx));
                 return self.poll_input_memory(cx, held);
             }
-            Turn::Taken { bytes } if held + self.read_size <= *bytes => return Poll::Ready(true),
+            Turn::Taken { bytes, .. } if held + self.read_size <= *bytes => return Poll::Ready(true),
             _ => {}
         }
         if !self.input_lease.resize(held + self.read_size) {
@@ -174,11 +176,11 @@ impl Connection {
             return Poll::Ready(has_memory);
         }
         let mut lease = std::mem::replace(&mut self.input_lease, self.client.pool.lease());
-        let (bytes, give_up_at) =
-            (held + VALUE_LEN_MAX + READ_MAX, Instant::now() + self.service.node.deadline());
+        let (bytes, since, wait_max) =
+            (held + VALUE_LEN_MAX + READ_MAX, Instant::now(), self.service.wait_max());
         self.turn = Turn::Awaited(Box::pin(async move {
-            let is_granted = lease.resize_in_turn(bytes, give_up_at).await;
-            (lease, if is_granted { bytes } else { 0 })
+            let is_granted = lease.resize_in_turn(bytes, since + wait_max).await;
+            (lease, Turn::Taken { bytes: if is_granted { bytes } else { 0 }, waited: since.elapsed() })
         }));
         self.poll_input_memory(cx, held)
     }
@@ -188,7 +190,8 @@ impl Connection {
         if self.needs_input || backlog > BACKLOG_ASSURED && !self.may_pile_up() {
             return false;
         }
-        let (arrived, mut parsed_any) = (Instant::now(), false);
+        let waited = if let Turn::Taken { waited, .. } = self.turn { waited } else { Duration::ZERO };
+        let (arrived, mut parsed_any) = (Instant::now() - waited, false);
         while *commands_left > 0 && !self.closing && self.pipeline.has_room() {
             match self.parser.parse(&mut self.input) {
                 Ok(Some(parsed)) => {

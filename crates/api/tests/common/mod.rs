@@ -97,7 +97,9 @@ pub fn start(flags: &[&str]) -> Ports {
     tokio::spawn(async move {
         let mut random = fastrand::Rng::with_seed(1);
         while let Some(Command::Call(request, reply)) = inbox.commands.recv().await {
-            if matches!(&request, Request::Get { key } if key.starts_with(b"stuck")) {
+            if let Request::Get { key } | Request::Write(Write { key, .. }) = &request
+                && key.starts_with(b"stuck")
+            {
                 archive.lock().unwrap().stuck.push(reply);
                 continue;
             }
