@@ -46,7 +46,11 @@ async fn follow(client: &Client, mut last: Status) -> anyhow::Result<()> {
     let whole = weight(&last).max(1.0);
     let mut progress = Progress::bar();
     loop {
-        progress.update(Some(1.0 - weight(&last) / whole), format!("still holds {}", holdings(&last.ranges)));
+        let state = match last.ranges.is_empty() && last.leave_waits {
+            true => "waits for word from the ranges near it".into(),
+            false => format!("still holds {}", holdings(&last.ranges)),
+        };
+        progress.update(Some(1.0 - weight(&last) / whole), state.clone());
         tokio::time::sleep(POLL_INTERVAL).await;
         match client.status().await {
             Ok(status) if status.id == last.id && status.leaving => {
@@ -56,11 +60,12 @@ async fn follow(client: &Client, mut last: Status) -> anyhow::Result<()> {
                 last = status;
             }
             Err(error) if error.is_passing() && !matches!(error, HttpError::Unreachable { .. }) => {}
-            Ok(_) | Err(HttpError::Unreachable { .. }) if last.ranges.is_empty() => return Ok(()),
+            Ok(_) | Err(HttpError::Unreachable { .. }) if last.ranges.is_empty() && !last.leave_waits => {
+                return Ok(());
+            }
             Ok(_) => bail!("the node restarted before it had left; run `ringkeep leave` again"),
             Err(_) => bail!(
-                "lost touch with the node while it still held {}; keep its data, and see its log for whether it left",
-                holdings(&last.ranges)
+                "lost touch with the node, which {state}; keep its data, and see its log for whether it left"
             ),
         }
     }

@@ -34,6 +34,9 @@ pub struct Status {
     pub known_peers: u32,
     #[n(11)]
     pub counters: Counters,
+    /// Whether a leave has yet to show that no range needs the node. Holding nothing is no proof of that.
+    #[cbor(n(12), default)]
+    pub leave_waits: bool,
 }
 
 /// A range that the node holds a copy of: the IDs after `start`, up to and including `end`.

@@ -47,6 +47,7 @@ fn settled_ring(nodes: usize, hosts: usize, replicas: u8) -> Ring {
         successors: clockwise(at).skip(1).take(8).cloned().collect(),
         ranges: Vec::new(),
         leaving: false,
+        leave_waits: false,
         disk_stalled: false,
         has_set_aside: false,
         known_peers: 0,

@@ -147,7 +147,7 @@ pub(super) async fn leave(State(service): Shared) -> Result<(StatusCode, Json<St
     // Read first, since a node that holds little may be gone a moment later.
     let Json(before) = status(State(service.clone())).await?;
     service.node.leave().await.map_err(|error| Problem::new(StatusCode::CONFLICT, "cannot_leave", error))?;
-    Ok((StatusCode::ACCEPTED, Json(Status { leaving: true, ..before })))
+    Ok((StatusCode::ACCEPTED, Json(Status { leaving: true, leave_waits: true, ..before })))
 }
 
 /// Recover a span that has lost its quorum

@@ -52,6 +52,9 @@ pub struct Status {
     pub boot: String,
     pub replicas: u8,
     pub leaving: bool,
+    /// Whether a leave has yet to show that no range needs the node. Holding nothing is no proof of that.
+    #[serde(default)]
+    pub leave_waits: bool,
     /// False if the node is full, leaving, or has trouble with its disk.
     pub takes_ranges: bool,
     pub disk_stalled: bool,
@@ -171,6 +174,7 @@ impl From<&core::Status> for Status {
             boot: format!("{:016x}", status.me.boot.0),
             replicas: status.replicas,
             leaving: status.leaving,
+            leave_waits: status.leave_waits,
             takes_ranges: status.me.intake == Intake::Open,
             disk_stalled: status.disk_stalled,
             has_set_aside: status.has_set_aside,

@@ -28,6 +28,12 @@ fn writes_with_no_known_outcome_are_sent_again() {
 }
 
 #[test]
+fn a_node_that_holds_nothing_has_not_left_while_a_range_may_need_it() {
+    let (_node, shell) = StandIn::start();
+    shell.run("leave").exits(2).says("restarted before it had left");
+}
+
+#[test]
 fn bad_lines_are_named_and_the_rest_are_stored() {
     let (node, shell) = StandIn::start();
     let ran = shell.run_with_input("import --json", records("a", 2) + "\n{oops\n" + &records("b", 1));

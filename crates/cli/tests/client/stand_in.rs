@@ -42,6 +42,7 @@ impl StandIn {
         let world = Shared::default();
         let routes = Router::new()
             .route("/v1/status", get(status))
+            .route("/v1/leave", post(leave))
             .route("/v1/keys", get(list))
             .route("/v1/keys/{key}", axum::routing::put(async || refusal(504)))
             .route("/v1/batch/put", post(put))
@@ -81,6 +82,13 @@ async fn status(State(world): State<Shared>, headers: HeaderMap) -> Reply<Value>
         "replicas": 3, "leaving": false, "takes_ranges": true, "disk_stalled": false, "has_set_aside": false,
         "known_peers": 3, "counters": {},
     })))
+}
+
+/// Every later status is that of a node which has restarted instead.
+async fn leave(world: State<Shared>, headers: HeaderMap) -> Reply<Value> {
+    let mut status = status(world, headers).await?;
+    (status["leaving"], status["leave_waits"]) = (true.into(), true.into());
+    Ok(status)
 }
 
 async fn put(State(world): State<Shared>, Json(batch): Json<BatchPut>) -> Json<BatchReply> {

@@ -253,6 +253,7 @@ impl Node {
             successors: local.overlay.successors(),
             ranges,
             leaving: self.departure.as_ref().is_some_and(Departure::is_leave),
+            leave_waits: matches!(self.departure, Some(Departure::Leaving { .. })),
             disk_stalled: self.is_disk_stalled,
             has_set_aside: local.disk.has_set_aside,
             known_peers: local.overlay.known_peer_count() as u32,
