@@ -2,6 +2,8 @@
 //!
 //! A thief can sign invitations with the key for ever, so the retirement names those that still count.
 
+use std::collections::BTreeMap;
+
 use anyhow::ensure;
 use ringkeep_client::walk;
 use ringkeep_net::{AuthorityId, Decree, Notice};
@@ -53,10 +55,16 @@ pub async fn run(Args { id, keep, now, signer }: Args) -> anyhow::Result<()> {
     for file_or_id in &keep {
         kept.push(invitation_id(file_or_id, &signer)?);
     }
-    signer.announce(&signer.authority.sign_retirement(id, &notices, kept)).await?;
+    signer.announce(&signer.authority.sign_retirement(id, &notices, kept.clone())).await?;
+
+    // What an earlier retirement kept stays too, and a thief may have signed that one.
+    let earlier = notices.iter().filter(|notice| notice.decree() == Some(Decree::RetireAuthority(id)));
+    kept.extend(earlier.filter_map(Notice::kept_invitations).flatten());
+    let mut staying: BTreeMap<String, u64> = kept.iter().map(|kept| (kept.to_string(), 0)).collect();
+    staying.extend(in_use.into_iter().map(|(invitation, nodes)| (invitation.clone(), nodes)));
 
     say!("The ring no longer trusts key {id}. The nodes of these invitations stay:");
-    for (invitation, nodes) in in_use {
+    for (invitation, nodes) in staying {
         say!("  {invitation}  {nodes} in the ring");
     }
     say!("These keys still govern it:");

@@ -88,6 +88,8 @@ fn a_replacement_key_governs_the_ring_and_the_retired_one_does_not() {
     place.until("the gateway is refused", || place.read("lapsed.log").contains("this node was revoked"));
     drop(lapsed);
     place.ok(&format!("authority retire {old} --keep unused --data second {at}"));
+    let told = place.ok(&format!("authority retire {old} --data second {at}"));
+    assert!(told.contains("  0 in the ring"), "what an earlier retirement kept is listed: {told}");
     let _outsider = place.spawn(&gateway, "node4");
     place.until("the gateway is back", || place.run(&format!("put k v {}", place.at(4))).status.success());
     place.fails(&format!("raise-replicas 4 --data backup {at}"), "authority");

@@ -117,7 +117,8 @@ impl Notice {
         self.body().into_iter().flat_map(|body| body.kept).map(|id| *id)
     }
 
-    pub(super) fn kept_invitations(&self) -> Option<Vec<InvitationId>> {
+    /// For a retirement, the invitations whose members stay. `None` means all.
+    pub fn kept_invitations(&self) -> Option<Vec<InvitationId>> {
         self.body()?.kept_invitations
     }
 
