@@ -82,6 +82,35 @@ the journal became tables after the node had closed, so room is now kept for tho
 | HTTP conditions | RFC 9110, 13.2, as quoted by others | No mismatch: a 404 ignores conditions, `If-Match` comes first, and weak tags match only in `If-None-Match`. |
 | Redis replies | Excerpts on `SET`; the rest from memory | No mismatch. `tests/test_redis.py` compares replies with a real server's. |
 
+## Second reading
+
+It covered the changes from `90deafe`, the first release, to `21630c1`, and some twenty commits before them. The reader was a model, and had written none of them.
+
+| fault | cure |
+| --- | --- |
+| A large write that waited in line for memory then got a whole new deadline, so it could take twice `--deadline`. Both ports did this. | The wait counts against the deadline. |
+| `leave` took "holds nothing, and is gone" for success. But such a node may now wait without limit for a range that needs it, so a crash or a Ctrl-C then was reported as a finished leave. | The status says whether the leave still waits. |
+| Retirements of one key add up, and a thief can sign one. An invitation kept that way, with no node in the ring, was never shown, and so would never be revoked. | `authority retire` lists every invitation that stays. Letting the last retirement win would have expelled the nodes named by an earlier `--keep`. |
+| `docs/promises.md` still gave the 20 s limit on leaving, and the changelog lacked the change to dead owners' writes. | Rewritten. |
+
+**The argument for [writes to a dead owner](writes-to-a-dead-owner.md)** was attacked on paper, and held:
+
+| attempt | what stops it |
+| --- | --- |
+| The old owner gets a higher ballot without winning one, as the drawer of a roster that it had sealed | A claim that finds a seal publishes no estate. One that finds none voids the seal. |
+| An estate spreads to another span when two claims merge | `Claim::restricted` drops the inquest if the span grows. |
+| A member forgets the owner's mark, and then takes an old sweep | The mark is kept while that owner is the last writer of anything held. |
+| A source is read before it testifies, or restarts in between | Marks only rise, and testimony is kept by run. |
+
+**The slowed clock.** Clients' deadlines and the limit on a shutdown are in real time. No driver's time is compared with a paced one.
+
+**Upgrade.** Five nodes of `90deafe` (R = 3) took 10,000 records, and were replaced one at a time under 300 requests a second of the
+`conditional` workload. Four were stopped and one was killed, each after the load had stopped entering through it. In that one run none of
+12,262 requests failed, the slowest took 158 ms, the history was linearizable, and each version's `check` passed after each step.
+
+**Design.** `node.rs`, `entry/mod.rs` and `overlay/sync.rs` each held two jobs, and gave up `node/dispatch.rs`, `entry/attempts.rs` and
+`overlay/sync/pull.rs`. The read that asks for a route was written three times, and is now `Read::of_route`.
+
 ## Left open
 
 - The simulator never draws a node at its cap. One process test covers it.
@@ -89,3 +118,5 @@ the journal became tables after the node had closed, so room is now kept for tho
   would cure that, but lsm-tree 3.1.10 keeps the types for a strategy of our own private, and its levelled one leaves a small level of
   tombstones where it is.
 - The duplicate finder's first 40 matches were lists of constants, fields and imports, and one trait's signature. Nothing was merged.
+- No committed test runs two versions together. Frozen messages and a stored folder stand in for one.
+- The 8 s after which a hung disk gives up its ranges is on the slowed clock, so a node that is also starved takes up to 16 times as long.
