@@ -36,6 +36,8 @@ impl Idle {
                 "sent_packets_per_second": spread(rates().map(|[_, packets]| packets)),
                 "cpu_percent": spread(cpu.map(|share| share * 100.0)),
                 "rss_mib": spread(after.iter().map(|usage| usage.rss_mib)),
+                "pss_mib": spread(after.iter().map(|usage| usage.pss_mib)),
+                "anonymous_mib": spread(after.iter().map(|usage| usage.anonymous_mib)),
             }))
         })
     }

@@ -10,6 +10,7 @@ use super::spread;
 use super::trial::{SETTLE_LIMIT, Setup, Shape, Trial};
 use crate::cli::values;
 use crate::clock::{self, Micros};
+use crate::ring::Emulation;
 use crate::ring::status::Range;
 use crate::{LoadOptions, Workload, ring};
 
@@ -17,12 +18,17 @@ use crate::{LoadOptions, Workload, ring};
 const USUAL_UPLOAD: &[&str] = &["--max-upload", "8"];
 const COPY_LIMIT: Duration = Duration::from_secs(3600);
 
+/// Filling ranges through 10 Mbit/s uplinks would take far longer than the measurement.
+fn liftable_wan() -> Emulation {
+    Emulation { watch: true, ..ring::wan() }
+}
+
 /// One range is filled, and its owner leaves. `--seconds` of load come before that.
 #[derive(Args)]
 pub struct Handoff {
     #[arg(long, default_value = "100000", value_parser = values::count)]
     range_keys: usize,
-    /// Run on the emulated internet
+    /// Run on the emulated internet, but preload without it
     #[arg(long)]
     wan: bool,
     #[command(flatten)]
@@ -31,7 +37,7 @@ pub struct Handoff {
 
 impl Handoff {
     pub fn run(self) -> Result<Value> {
-        let emulation = self.wan.then(ring::wan);
+        let emulation = self.wan.then(liftable_wan);
         let shape = Shape {
             nodes: 16,
             keys: 1,
@@ -75,16 +81,19 @@ impl Handoff {
 /// The owner of the longest range is killed. The default records make 100,000 in the mean range.
 #[derive(Args)]
 pub struct Repair {
-    /// Run on the emulated internet
+    /// Run on the emulated internet, but preload without it
     #[arg(long)]
     wan: bool,
+    /// Each after the first is of a random node, once the last is repaired
+    #[arg(long, default_value = "1", value_parser = values::count)]
+    kills: usize,
     #[command(flatten)]
     setup: Setup,
 }
 
 impl Repair {
     pub fn run(self) -> Result<Value> {
-        let emulation = self.wan.then(ring::wan);
+        let emulation = self.wan.then(liftable_wan);
         let shape = Shape {
             nodes: 16,
             keys: 1_600_000,
@@ -94,20 +103,28 @@ impl Repair {
             ..Shape::default()
         };
         self.setup.run(shape, |trial| {
+            let spare_hosts = trial.hosts.saturating_sub(trial.ring.options.replicas.into());
+            ensure!(self.kills <= spare_hosts, "each kill needs a host beyond the replicas; add --nodes");
             trial.ring.wait_whole(SETTLE_LIMIT)?;
             let sized = |node| Ok((trial.range_of(node)?.keys, node));
             let sizes = trial.ring.members().into_iter().map(sized).collect::<Result<Vec<_>>>()?;
-            let (longest, victim) = sizes.into_iter().max().context("no node is running")?;
+            let (longest, owner) = sizes.into_iter().max().context("no node is running")?;
             let load = trial.start(trial.options.clone());
-            trial.watch(trial.seconds, None)?;
-            let ranges = trial.ring.status(victim)?.ranges;
-            let killed = trial.note(&format!("kill node {victim}"));
-            trial.ring.kill(victim);
-            let moves = follow(trial, victim, ranges, killed)?;
-            let waits = trial.figures(load, killed);
+            let (from, mut moves) = (clock::now(), Vec::new());
+            for kill in 0..self.kills {
+                trial.watch(trial.seconds, None)?;
+                let victim = if kill == 0 { owner } else { trial.ring.any_member()? };
+                let ranges = trial.ring.status(victim)?.ranges;
+                let killed = trial.note(&format!("kill node {victim}"));
+                trial.ring.kill(victim);
+                moves.extend(follow(trial, victim, ranges, killed)?);
+            }
+            let waits = trial.figures(load, from);
             trial.read_back(trial.history.keys_written())?;
+            trial.ring.wait_whole(SETTLE_LIMIT)?;
             Ok(json!({
                 "new_roster_s": spread(moves.iter().filter_map(|range| range.new_roster_s)),
+                "all_seated_s": spread(moves.iter().filter_map(|range| range.all_seated_s)),
                 "full_copy_s": spread(moves.iter().filter_map(|range| range.full_copy_s)),
                 "longest_range_keys": longest,
                 "ranges": moves,
@@ -117,12 +134,14 @@ impl Repair {
     }
 }
 
-#[derive(serde::Serialize)]
+#[derive(Default, serde::Serialize)]
 struct Move {
     keys: u64,
     bytes: u64,
     /// Until some member has a roster without the node that went.
     new_roster_s: Option<f64>,
+    /// Until the full count of nodes have such a roster, so that the replacement votes.
+    all_seated_s: Option<f64>,
     /// Until the full count of nodes have the range settled, on such a roster.
     full_copy_s: Option<f64>,
 }
@@ -134,8 +153,7 @@ fn follow(trial: &mut Trial, gone: usize, ranges: Vec<Range>, since: Micros) -> 
         trial.hosts > replicas,
         "the ring needs more hosts than replicas, or there is nowhere to copy to"
     );
-    let begin =
-        |range: &Range| Move { keys: range.keys, bytes: range.bytes, new_roster_s: None, full_copy_s: None };
+    let begin = |range: &Range| Move { keys: range.keys, bytes: range.bytes, ..Move::default() };
     let mut moves: Vec<Move> = ranges.iter().map(begin).collect();
     trial.measuring(|trial| {
         trial.ring.wait_until(COPY_LIMIT, |ring| {
@@ -150,8 +168,12 @@ fn follow(trial: &mut Trial, gone: usize, ranges: Vec<Range>, since: Micros) -> 
                 if copies().next().is_some() {
                     times.new_roster_s.get_or_insert(elapsed);
                 }
-                if copies().filter(|copy| copy.settled).count() >= replicas {
-                    times.full_copy_s.get_or_insert(elapsed);
+                if copies().count() >= replicas {
+                    times.all_seated_s.get_or_insert(elapsed);
+                }
+                if times.full_copy_s.is_none() && copies().filter(|copy| copy.settled).count() >= replicas {
+                    times.full_copy_s = Some(elapsed);
+                    eprintln!("{}", json!(times));
                 }
             }
             let left = moves.iter().filter(|times| times.full_copy_s.is_none()).count();

@@ -17,12 +17,15 @@ use crate::load::until_answered;
 use crate::ring::Emulation;
 use crate::ring::status::Range;
 use crate::summary::{FINE, Figures};
+use crate::targets::Targets;
 use crate::{
     Dataset, History, Intent, Key, Load, LoadOptions, Protocol, Ring, RingOptions, Summary, Workload,
 };
 
 pub const SETTLE_LIMIT: Duration = Duration::from_secs(300);
 pub const WARM_UP: Duration = Duration::from_secs(10);
+/// Enough requests in flight that each sync of each node covers many.
+const BULK_WINDOW_PER_NODE: usize = 256;
 const CHOSEN_KEYS_FROM: Key = 1 << 50;
 
 /// Where one of these is not given, the benchmark has its own default, which its report shows.
@@ -78,6 +81,7 @@ pub struct Shape {
     pub rate: Option<f64>,
     pub seconds: u64,
     pub protocol: Protocol,
+    /// If it has `watch` set, it is lifted for the preload and for [`Trial::fill`].
     pub emulation: Option<Emulation>,
     pub cpus: Option<String>,
     pub node_args: &'static [&'static str],
@@ -180,7 +184,7 @@ impl Setup {
         };
         trial.ring.wait_whole(SETTLE_LIMIT)?;
         let formed = trial.note("formed");
-        trial.history = crate::preload(&trial.ring.targets(), &trial.options, 0..dataset.keys)?;
+        trial.write_in_bulk(|targets, options| crate::preload(targets, options, 0..dataset.keys))?;
         let preloaded = trial.note("preloaded");
         let figures = measure(&mut trial).and_then(|figures| trial.ring.ensure_no_crash().map(|()| figures));
         trial.ring.kill_all(&trial.ring.members());
@@ -210,6 +214,23 @@ impl Setup {
 }
 
 impl Trial {
+    /// Runs `write` at full speed, if the emulated network can be lifted.
+    fn write_in_bulk(&mut self, write: impl FnOnce(&Targets, &LoadOptions) -> Result<History>) -> Result<()> {
+        let usual = self.ring.options.emulation.clone().filter(|emulation| emulation.watch);
+        let mut options = self.options.clone();
+        if usual.is_some() {
+            self.ring.emulate(|emulation| emulation.wan = None)?;
+            options.window = BULK_WINDOW_PER_NODE * self.ring.nodes.len();
+        }
+        self.history.extend(write(&self.ring.targets(), &options)?);
+        let Some(usual) = usual else { return Ok(()) };
+        self.ring.wait_whole(SETTLE_LIMIT)?;
+        self.ring.emulate(|emulation| *emulation = usual)?;
+        // The nodes must learn the round trips again.
+        std::thread::sleep(WARM_UP);
+        Ok(())
+    }
+
     /// Returns the time.
     pub fn note(&mut self, event: &str) -> Micros {
         let now = clock::now();
@@ -278,9 +299,9 @@ impl Trial {
             range.contains(&id),
             "this ringkeep hashes keys in another way than this ringkeep-load"
         );
-        let written =
-            until_answered(&self.ring.targets(), &self.options, keys.iter().copied(), Intent::Create(1))?;
-        self.history.extend(written);
+        self.write_in_bulk(|targets, options| {
+            until_answered(targets, options, keys.iter().copied(), Intent::Create(1))
+        })?;
         Ok(keys)
     }
 

@@ -13,12 +13,17 @@ pub struct Usage {
     pub cpu_seconds: f64,
     pub rss_mib: f64,
     pub rss_peak_mib: f64,
+    /// With each shared page divided among those that share it.
+    pub pss_mib: f64,
+    /// Not backed by a file: the heap and the stacks.
+    pub anonymous_mib: f64,
 }
 
 impl Usage {
     pub fn of(pid: u32) -> Result<Usage> {
         let first_number = |text: &str| text.split_whitespace().next()?.parse::<f64>().ok();
-        let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
+        let read = |file| fs::read_to_string(format!("/proc/{pid}/{file}"));
+        let status = read("status")? + &read("smaps_rollup")?;
         let mib = |field| {
             let kib = status.lines().find_map(|line| first_number(line.strip_prefix(field)?));
             kib.map(|kib| kib / 1024.0).with_context(|| format!("process {pid} has ended"))
@@ -28,7 +33,13 @@ impl Usage {
                 first_number(&fs::read_to_string(thread.ok()?.path().join("schedstat")).ok()?)
             })
             .sum();
-        Ok(Usage { cpu_seconds: nanos / 1e9, rss_mib: mib("VmRSS:")?, rss_peak_mib: mib("VmHWM:")? })
+        Ok(Usage {
+            cpu_seconds: nanos / 1e9,
+            rss_mib: mib("VmRSS:")?,
+            rss_peak_mib: mib("VmHWM:")?,
+            pss_mib: mib("Pss:")?,
+            anonymous_mib: mib("Anonymous:")?,
+        })
     }
 }
 
