@@ -34,6 +34,8 @@ const DIAL_ME_INTERVAL: Duration = Duration::from_millis(500);
 const PACED_SLICE_LEN: usize = 8 << 10;
 /// Makes up for timers that fire late.
 const PACING_SLACK: Duration = Duration::from_millis(5);
+/// How far a copy may catch up after requests have held the uplink. Idle time earns no credit.
+const BULK_CREDIT_MAX: Duration = Duration::from_millis(50);
 
 /// The writing half of a connection.
 pub struct Outlet {
@@ -89,9 +91,10 @@ impl Links {
     }
 
     /// When `len` more bytes of bulk may go.
-    fn reserve_bulk(&mut self, len: usize) -> Option<Instant> {
+    fn reserve_bulk(&mut self, len: usize, waiting_since: Instant) -> Option<Instant> {
         let cost = Duration::from_secs_f64(len as f64 / self.bulk_rate?.max(1) as f64);
-        self.bulk_due = (self.bulk_due + PACING_SLACK).max(Instant::now()) + cost - PACING_SLACK;
+        let credit = (waiting_since.elapsed() + PACING_SLACK).min(BULK_CREDIT_MAX);
+        self.bulk_due = (self.bulk_due + credit).max(Instant::now()) + cost - credit;
         Some(self.bulk_due)
     }
 }
@@ -264,12 +267,13 @@ impl Shared {
         let (in_flight, mut arrivals) = mpsc::channel(if self.emulator.is_some() { 256 } else { 1 });
         let seal = async {
             let in_flight = in_flight;
-            self.pace(claim, opening.into(), &in_flight).await;
+            self.pace(claim, opening.into(), Instant::now(), &in_flight).await;
             while !cipher.is_spent()
                 && let Some(queued) = self.next_queued(claim, &mut activity).await
             {
                 *has_sent = true;
-                self.pace(claim, cipher.seal(queued.kind, &queued.payload).into(), &in_flight).await;
+                let frame = cipher.seal(queued.kind, &queued.payload).into();
+                self.pace(claim, frame, queued.since, &in_flight).await;
             }
             Ok(())
         };
@@ -316,12 +320,18 @@ impl Shared {
     }
 
     /// Passes a frame on as fast as the upload cap and the emulated uplink allow.
-    async fn pace(&self, claim: &Claim, mut frame: Bytes, in_flight: &mpsc::Sender<(Instant, Bytes)>) {
+    async fn pace(
+        &self,
+        claim: &Claim,
+        mut frame: Bytes,
+        since: Instant,
+        in_flight: &mpsc::Sender<(Instant, Bytes)>,
+    ) {
         let is_capped = claim.lane == Lane::Bulk && self.state.lock().links.bulk_rate.is_some();
         let slice_len = if is_capped || self.emulator.is_some() { PACED_SLICE_LEN } else { frame.len() };
         while !frame.is_empty() {
             let slice = frame.split_to(slice_len.min(frame.len()));
-            let due = is_capped.then(|| self.state.lock().links.reserve_bulk(slice.len())).flatten();
+            let due = is_capped.then(|| self.state.lock().links.reserve_bulk(slice.len(), since)).flatten();
             if let Some(due) = due {
                 wait_until(due).await;
             }
