@@ -1,52 +1,65 @@
-# The ring collapses when its machines run out of processor time
+# The ring collapsed when its machines ran out of processor time
 
-This is open. It was seen twice on 85 machines of 4 cores, at `c5492a7`, and never in the simulator, whose processors are
-infinitely fast.
+## The problem
 
-## What a node costs
+It was seen twice on 85 machines of 4 cores, at `c5492a7`, and never in the simulator, whose processors were infinitely fast.
 
-A rehearsal with 100 nodes on each of 10 machines showed the budget. At 3.4 requests a second for each node, the machines were 70%
-busy. The cost is wakeups, not work: about 75 µs each and 24 a request, and twice that with the emulated network. A volunteer would
-not notice this, but 100 nodes on 4 cores do. We had planned on 250 machines, and could get only 85.
+- **Forming 20,000**, at 236 processes a machine and 67 joins a second. One machine was 78% busy at 15,000 nodes, 91% at 17,300, and 98% at
+  about 18,200. Then every range was "moving", and 37 s later 91 of its 236 nodes were not ready.
+- **A tenth cut off** from 10,000 nodes that ran at 60%. Waits recovered partly for 20 s, then climbed, and by 100 s nearly everything
+  failed. Mending the cut, ending the load and restarting every process did not help within a minute each.
 
-## First collapse: forming 20,000
+No answer was wrong. A volunteer's machine runs one node and has far more to spare, but a ring that can stay down after its cause
+has gone is a faulty design.
 
-With 236 processes a machine and 67 joins a second, one sampled machine went like this:
+## Reproducing it
 
-| nodes known | processor busy | state |
+`f6829c5` gives each simulated host a processor that its nodes queue for, with costs fitted to those machines, and counts messages by kind.
+The first run collapsed: 4,960 nodes on 40 hosts, 56% busy, with 4 hosts cut off for 40 s. All figures below are simulated, from single runs.
+
+The cut itself cost 3 s of saturation. **The healing** did the damage. Two minutes after the load had ended, each node still sent 110 packets
+a second, mostly pings, checks and broadcasts. With infinite processors the same healing took 1,350 packets a node in one second, which no
+earlier run had noticed because it was over so soon.
+
+## What was tried, in order
+
+| step | result | what it showed |
 | --- | --- | --- |
-| 10,300 | 66% | settled |
-| 15,000 | 78% | settled |
-| 17,300 | 91% | settled |
-| about 18,200 | 98% | every range "moving", 38 of 236 nodes not ready |
-| 37 s later | 99% | 91 not ready, some ranges with no quorum, datagrams dropped, memory up from 2.3 to 3.9 GB |
+| Slow the protocol's clock while timers are late | Recovered for 40 s, then collapsed again | Slowing retries can't bound the number of things being retried. |
+| Fixed heads; no hasty mending in a storm | Recovered, after 30 s at 100% | Heads were picked by a hash of the table. Tables differed, so nearly each piece of news took its own tree and nothing was batched. |
+| Counted announcements by cause | 12,700 deaths and 4,800 refutations, for 496 nodes cut off | The small side had buried the whole ring, and told everyone when the cut healed. |
+| Keep a small side's verdicts in; refute only on a neighbour's word | Most hosts recovered. A few stayed 4 s behind for 100 s | Mending pinged each disputed node. A slow node flaps, so all 4,500 others pinged it. |
+| Mend by majority of partners, with no pings (`c245d67`) | Right again 40 s after the healing | At 8,000 nodes on 3 cores a host, the slowest host still never caught up. |
+| Stop adding witnesses against a node that is still sending | That host caught up in 50 s | A trial had asked four new witnesses every 500 ms. They sent each of its nodes 40 pings a second. |
+| Hold a verdict until two random nodes answer (`306e772`) | Refutations fell from about 1,900 to 1,100, and none were needed from the large side's bystanders | Until then a node learned that it was cut off from its failed broadcasts, so its first verdicts always got out. |
 
-## Second collapse: a tenth cut off
+## Why one slow clock, and not a budget
 
-10,000 nodes ran at about 60% through joins, churn and the loss of four machines. Then 8 of 81 machines were cut off, which makes about
-half of all rosters replace a member. The processors went to 89%. Waits recovered partly for 20 s, then climbed steadily, and by 100 s
-nearly everything failed. Mending the cut, ending the load and restarting every process did not help within a minute each. Sampled
-nodes knew between 700 and 8,900 of 10,000 peers.
+The plan had been one budget for probes, broadcasts and roster changes. It was not built. A budget drops some messages while timeouts
+keep running, so it causes the silences that start more work, and each of some forty timers would need its own rule.
 
-No answer was wrong.
+Safety never depended on clocks, and the simulator already ran them from a tenth to ten times their speed. So one slowed clock thins
+all upkeep and lengthens all patience together, in under 100 lines. Only clients' deadlines, round-trip samples and writes' marks need real time.
 
-## What we think, and have not shown
+It was not enough alone, because a node can slow only itself. Every other step removes a way for many healthy nodes to swamp a slow one.
 
-Once timers are late everywhere, live nodes are called dead. Each false death is broadcast to every node, refuted by another broadcast,
-and starts takeovers and roster changes. That work makes timers later still. Admission and the resend budget limit only what clients
-cause. Nothing budgets probes, broadcasts or roster changes.
+## Why tables follow the majority
 
-The slow climb during the cut is not explained by that alone. Something kept growing after the repairs should have ended. Stuck ranges'
-probes and announcements, and table repair arguing over the cut-off nodes, are the suspects.
+Asking the node in dispute is the only first-hand evidence, and costs it one ping from every node in the ring. Adopting what two random
+partners agree on costs it nothing, and a stale minority dies out. Two faults came with that, both found by existing tests:
 
-**Wrong guesses.** That a failure detector which notices its own pauses was enough: it was tested against one slow node, not against
-all being slow. And that the overload test on five nodes said anything about 10,000, where one false death costs 10,000 messages.
+- Two equal rings that merge have no majority, and tables took over 30 s. A node that sees three unlisted contacts now takes the union for a while.
+- A false death known to a few blocked the majority's entry for the 20 s of its grave. Only those few now ping the node.
 
-## What to do next
+It is slower than asking. After a two-minute cut of 500 in 5,000, with infinite processors, all tables are right in 28 s, where it was 18.
 
-1. Give the simulator a processor for each machine, with a cost for each wakeup, and reproduce this at a few hundred nodes.
-2. Put upkeep under one budget that shrinks as a node's timers run late, and stop declaring deaths when many peers go silent at once.
-3. Repeat the run, with the final read-back.
+## Wrong guesses
 
-On one machine for each node, as Ringkeep is meant to run, the processor has a hundred times the headroom. A full uplink could start
-the same loop, though, so this is a fault in the design and not only in the test.
+- That the slow climb came from stuck ranges' announcements. They never reached the first few kinds of message until the ring had already collapsed.
+- That a failure detector which notices its own pauses was enough. It had been tested against one slow node, not against all being slow.
+- That an overload test on five nodes said anything about 10,000, where one false death costs 10,000 messages.
+- That one long pause should slow the clock. It stretched the time for which a woken node trusts what it last heard, and a scenario failed.
+- That a ring's size could be read from the table. In a rehearsal on 1,700 real processes, the small side's table shrank below the
+  size at which these rules apply, and switched them off.
+
+`crates/sim/tests/overload.rs` heals a cut on 1,600 nodes that share 16 cores. At `f6829c5` that ring never comes right.
