@@ -35,6 +35,8 @@ pub(crate) enum Level {
     Hot,
     /// Until they do, replies must be short, or none would get through to say so.
     Flooded,
+    /// Even short replies have taken half of the uplink in this period. The rest is for hubs.
+    Spent,
 }
 
 impl Heat {
@@ -51,6 +53,9 @@ impl Heat {
         let is_crowded = self.total.max(self.earlier_total) > CROWD && ring_size >= CROWDED_RING_MIN;
         let count = self.counts.entry(id).or_default();
         *count = count.saturating_add(1);
+        if *count > 2 * FLOOD {
+            return Level::Spent;
+        }
         match self.earlier.get(&id).map_or(*count, |earlier| *earlier.max(count)) {
             count if count > FLOOD => Level::Flooded,
             count if count > CROWD_SHARE && is_crowded => Level::Hot,
@@ -77,5 +82,6 @@ mod tests {
         assert!(level(5, 200, 20_000) == Level::Calm);
         assert!(level(500, 50, 1_000) == Level::Calm);
         assert!(level(900, 0, 1_000) == Level::Flooded);
+        assert!(level(1_700, 0, 1_000) == Level::Spent);
     }
 }

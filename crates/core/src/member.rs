@@ -69,6 +69,9 @@ fn read(local: &mut Local, from: &Contact, read: Read) {
         true => Level::Calm,
         false => local.heat.note_read(read.id, local.cx.now, local.overlay.known_peer_count()),
     };
+    if heat == Level::Spent && read.has_hub {
+        return;
+    }
     let is_hot = heat >= Level::Hot;
     if !is_hot && !local.cx.links.is_on_one_network() {
         local.rereads.note(&local.disk.slots, from, read, local.cx.now);

@@ -19,6 +19,8 @@ use crate::time::{Time, secs};
 const SHORT_RECORD_MAX: u32 = 1100;
 const REPORTS_MAX: usize = 64;
 const SOURCE_CHANGES_MAX: u8 = 2;
+/// In a crowd, one retry in so many looks further afield.
+const CROWD_DIGGERS: u8 = 16;
 const HUB_TRIES_MAX: u8 = 8;
 const RETRY_MAX: Duration = secs(1);
 
@@ -48,6 +50,8 @@ pub(super) struct Get {
     /// A hub that may be asked.
     hub: Option<Contact>,
     hub_tries: u8,
+    /// Whether a crowd is reading the key, and this get serves no other node. It must then yield to those that do.
+    is_in_crowd: bool,
     is_late: bool,
     pub is_hot: bool,
 }
@@ -80,6 +84,7 @@ impl Get {
             has_asked_owner: false,
             hub: None,
             hub_tries: 0,
+            is_in_crowd: false,
             is_late: false,
             is_hot: false,
             begin_at,
@@ -90,10 +95,15 @@ impl Get {
     /// The hub is asked at once if the key is known to be hot, and otherwise only if the members seem swamped.
     pub fn begin(&mut self, local: &mut Local, cached: Option<Record>, hub: Option<Contact>, is_hot: bool) {
         self.records.extend(cached);
-        self.hub = hub;
+        self.hub = hub.filter(|_| !self.serves_others());
+        self.is_in_crowd = is_hot && !self.serves_others();
         if !(is_hot && self.ask_hub(local)) {
             self.ask_members(local);
         }
+    }
+
+    fn serves_others(&self) -> bool {
+        self.waiters.iter().any(|waiter| matches!(waiter, Waiter::Asker(..)))
     }
 
     /// Asks the hub, unless it has twice been silent. One that is alive but slow is waiting for swamped
@@ -141,7 +151,7 @@ impl Get {
             len_max,
             owner_silent: false,
             have,
-            has_hub: self.hub.is_some(),
+            has_hub: self.hub.is_some() || self.is_in_crowd,
         })
     }
 
@@ -214,6 +224,7 @@ impl Get {
     pub fn handle_report(&mut self, local: &mut Local, from: &Sender, report: Report) -> Progress {
         self.search.note_answer(local, from);
         self.is_hot |= report.is_hot;
+        self.is_in_crowd |= report.is_hot && !self.serves_others();
         self.records.extend(
             report.record.filter(|record| self.records.iter().all(|had| had.version != record.version)),
         );
@@ -306,19 +317,25 @@ impl Get {
         self.rounds += 1;
         self.source_changes_left = SOURCE_CHANGES_MAX;
         self.retry_at = local.wake_after(RETRY_MAX);
+        // A whole crowd's relays and lookups would swamp the members by themselves.
+        let may_dig = !self.is_in_crowd || local.cx.rng.u8(..CROWD_DIGGERS) == 0;
         let silent: Vec<Contact> =
             self.search.nodes.iter().filter(|node| node.is_awaited).map(|node| node.contact).collect();
         for contact in silent {
             local.cx.links.note_unanswered(contact.id(), local.cx.now);
-            if let Some(relay) = self.search.relay(local, contact.id()).filter(|_| self.rounds > 2) {
+            if let Some(relay) = self.search.relay(local, contact.id()).filter(|_| may_dig && self.rounds > 2)
+            {
                 local.cx.send_via(&relay, &contact, self.read(SHORT_RECORD_MAX));
             }
         }
-        if !self.search.recall(local, self.id) && self.states.is_empty() || self.rounds > 3 {
+        if !self.search.recall(local, self.id) && self.states.is_empty() || may_dig && self.rounds > 3 {
             self.search.look_up(local, self.tag, self.id);
         }
         self.source = local.cx.rng.choice(&self.reporters).map(Contact::id);
         self.ask(local, SHORT_RECORD_MAX, |_, _| true);
+        if self.is_in_crowd {
+            self.retry_at = local.wake_after(RETRY_MAX);
+        }
         let is_contested =
             self.states.first().is_some_and(|state| self.states.len() >= majority(state.size.into()));
         // A second round nearly always settles it, as its reports are all at or above the first round's.

@@ -66,14 +66,8 @@ impl Entry {
         self.unbegun.retain(|tag| {
             let Some(get) = self.gets.get_mut(tag) else { return false };
             if local.is_due(get.begin_at) {
-                let is_hub = get.waiters.iter().any(|waiter| matches!(waiter, Waiter::Asker(..)));
                 let cached = self.cache.peek(&get.id).map(|cached| cached.record.clone());
-                get.begin(
-                    local,
-                    cached,
-                    self.hubs.nearest.filter(|_| !is_hub),
-                    self.hubs.is_hot(get.id, local.cx.now),
-                );
+                get.begin(local, cached, self.hubs.nearest, self.hubs.is_hot(get.id, local.cx.now));
             }
             !get.has_begun()
         });
@@ -112,7 +106,10 @@ impl Entry {
                 *cached = Cached { record: record.clone(), changed_at: Some(local.cx.now) };
             }
         }
-        self.hubs.note_heat(get.id, get.is_hot, local.cx.now);
+        // Silence is no sign that a key has cooled. It is what a swamped member sounds like.
+        if result.is_ok() || get.is_hot {
+            self.hubs.note_heat(get.id, get.is_hot, local.cx.now);
+        }
         // A key that is hot here stays so, though the combining hides that from its members.
         let is_hot = get.is_hot || get.waiters.len() > 2 || self.audience.is_hot(get.id);
         let value_of = |key: &Bytes| {
