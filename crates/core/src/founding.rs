@@ -12,7 +12,7 @@ use crate::request::Record;
 use crate::roster::{Roster, RosterInfo, Stamp};
 use crate::store::{Batch, Row, Store, StoreError, Table};
 
-struct EmptyStore;
+pub(crate) struct EmptyStore;
 
 impl Store for EmptyStore {
     fn get(&self, _: Row) -> Result<Option<Bytes>, StoreError> {

@@ -391,3 +391,31 @@ fn vacate(local: &mut Local, span: Span, old: &Holding, new: &Roster) -> Option<
     }
     Some(span)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::Config;
+    use crate::context::Context;
+    use crate::disk::Disk;
+    use crate::founding::EmptyStore;
+    use crate::peer::{Boot, Intake, NodeKey, PeerInfo};
+    use crate::time::Time;
+
+    #[test]
+    fn a_swamped_member_ignores_the_crowd_and_answers_hubs() {
+        let contact =
+            |key: u8| Contact { key: NodeKey([key; 32]), addr: ([127, 0, 0, 1], key.into()).into() };
+        let (boot, host, intake) = (Boot(1), "a".into(), Intake::Open);
+        let me = PeerInfo { contact: contact(1), boot, incarnation: 1, host, machine: None, intake };
+        let config = Config::new(me, 3, 0);
+        let disk = Disk::open(Box::new(EmptyStore), &config);
+        let mut local = Local::new(Context::new(config, Time(0)), disk);
+        let mut is_answered = |has_hub| {
+            read(&mut local, &contact(2), Read { has_hub, ..Read::of_route(1, Id(7), false) });
+            local.cx.outbox.drain().count() > 0
+        };
+        assert_eq!((0..5_000).filter(|_| is_answered(true)).count(), 1_600);
+        assert!(is_answered(false));
+    }
+}
