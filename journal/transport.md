@@ -94,3 +94,19 @@ These were found by reading the code, not by a failure.
   public, so anyone could have said that. It now uses the connection's local address.
 - Accepted connections shared one limit, so idle strangers could have kept members out. The oldest
   stranger now makes way.
+
+## A copy on a full uplink
+
+A handoff of 100,000 keys took 56 s on loopback, but often over its 65 s on the emulated internet. Loss and round trips were the
+first suspects. Counters sampled every 2 s showed a steady 845 KB of records a second instead, with 6% of the owner's 10 Mbit/s uplink
+unused. Each write's six datagrams hold a copy's next slice back, and the upload cap forgot all but 5 ms of that delay.
+
+A flat 50 ms of credit would let an idle node burst past its cap. So credit is earned only while a frame waits, up to 50 ms (c35ec0c).
+
+| `bench t11 --wan`, on a busy machine | seconds | longest wait, ms |
+| --- | --- | --- |
+| Before | 63.3; 64.7; 65.8; 66.7; 67.3 | 1,259 |
+| After | 58.6; 61.0; 63.1; 63.3 | 1,192 |
+
+The last two runs before and the last one after ran side by side. The uplink is now full. What still varies is the end: one run sent
+nothing for its last 3 s or so, probably because a lost acknowledgement waits 5 s for its timeout. That was left.
