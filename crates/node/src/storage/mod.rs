@@ -12,7 +12,7 @@ mod upkeep;
 use std::io;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, mpsc as std_mpsc};
+use std::sync::{Arc, Mutex, mpsc as std_mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -76,10 +76,14 @@ pub fn open(path: &Path, is_after_fault: bool) -> Result<(Engine, Writer), Fault
             return Err(Fault::Failed("it is full".into()));
         }
     }
+    // A boot that is stopped leaves its opening running, and the next must not make the same store beside it.
+    static CREATING: Mutex<()> = Mutex::new(());
+    let turn = CREATING.lock();
     if !path.try_exists()? {
         // Whatever goes wrong with the new store, it must not displace the damaged one.
         salvage::create(path).map_err(|(Fault::Damaged(what) | Fault::Failed(what))| Fault::Failed(what))?;
     }
+    drop(turn);
     let engine = Engine::open(path)?;
     let mut writer = Writer::new(engine.clone())?;
     if is_after_fault {

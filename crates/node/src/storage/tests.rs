@@ -134,3 +134,20 @@ fn removed_rows_stop_taking_space() {
     let on_disk = Space::measure(engine.rows.path()).unwrap().used;
     assert!(on_disk < before / 10, "{on_disk} of {before} bytes remain");
 }
+
+#[test]
+fn an_abandoned_first_opening_does_not_spoil_the_next() {
+    for head_start in 0..20 {
+        let (_folder, path) = scratch();
+        let failures = std::thread::scope(|threads| {
+            let first = threads.spawn(|| open(&path, false).err());
+            std::thread::sleep(std::time::Duration::from_micros(300 * head_start));
+            [open(&path, false).err(), first.join().unwrap()]
+        });
+        // One may find the finished store in the other's hands, and would try again.
+        for failure in failures.into_iter().flatten().map(|fault| format!("{fault:?}")) {
+            assert!(failure.to_lowercase().contains("lock"), "{failure}");
+        }
+        assert!(open(&path, false).is_ok());
+    }
+}
