@@ -31,7 +31,7 @@ earlier run had noticed because it was over so soon.
 | Keep a small side's verdicts in; refute only on a neighbour's word | Most hosts recovered. A few stayed 4 s behind for 100 s | Mending pinged each disputed node. A slow node flaps, so all 4,500 others pinged it. |
 | Mend by majority of partners, with no pings (`c245d67`) | Right again 40 s after the healing | At 8,000 nodes on 3 cores a host, the slowest host still never caught up. |
 | Stop adding witnesses against a node that is still sending | That host caught up in 50 s | A trial had asked four new witnesses every 500 ms. They sent each of its nodes 40 pings a second. |
-| Hold a verdict until two random nodes answer (`306e772`) | Refutations fell from about 1,900 to 1,100, and none were needed from the large side's bystanders | Until then a node learned that it was cut off from its failed broadcasts, so its first verdicts always got out. |
+| Hold a verdict until two random nodes answer (`306e772`) | In the 18 s after the healing, nodes that didn't know they were cut off refuted 17 deaths, down from over 1,100 | Until then a node learned that it was cut off from its failed broadcasts, so its first verdicts always got out. |
 
 ## Why one slow clock, and not a budget
 
@@ -63,3 +63,14 @@ It is slower than asking. After a two-minute cut of 500 in 5,000, with infinite 
   size at which these rules apply, and switched them off.
 
 `crates/sim/tests/overload.rs` heals a cut on 1,600 nodes that share 16 cores. At `f6829c5` that ring never comes right.
+
+## On real machines
+
+| commit | machines | forming 20,000 | a tenth cut off for two minutes |
+| --- | --- | --- | --- |
+| `c5492a7` | 85 | Collapsed at 18,200 | Collapsed, at 10,000 nodes |
+| `110071a` | 163 | 209 s | 0.2% failed. After it the ring was whole, but [a few hot keys stayed down](hot-keys.md#a-crowd-that-never-left). |
+| `70e3b8a` | 200 | 162 s | 0.17% failed, and nothing from 30 s after it |
+
+The later runs had 3.4 requests a second for each node, where the collapsed one had 1.9, with 123 and 100 nodes to a machine against 124. A node had also become
+[cheaper](cost-of-a-quiet-node.md). Both histories were linearizable, and every written key read back.

@@ -67,6 +67,25 @@ A key is also hot sooner at a member that is busy: above 20 reads a second, once
 Gets are slower because more of them take the detour. Before, most nodes had yet to learn of most hot keys when the run ended. `contended`
 went from 139 / 452 ms to 154 / 434, and `flash` from 163 / 412 to 168 / 409; those "before" figures are older runs. Cold keys stayed at 296.
 
+## A crowd that never left
+
+On 20,000 real processes at `110071a`, the ring came through a two-minute cut, and then 3.7% of gets kept failing until the load ended 110 s later.
+Processors were 60% busy, `check` passed, and cold keys were at 304 ms. So it was a few hot keys. We did not record which nodes were full.
+
+The simulator showed the same with `scale --nodes 4100 --hosts 20 --workload flash --rate 22000 --uplink 8 --records 50000 --ramp 4 --warm-up 2 --cut 2 --cut-for 8 --churn none`.
+Once a hot key's members are swamped, its hubs get no answer, so every reader goes to the members itself, which keeps them so.
+
+| change | simulated, one run each |
+| --- | --- |
+| None | 3,600 failures a second, 13 s after the healing, and rising |
+| A failed get leaves the key hot, and a member that has sent 1,600 replies in a second answers only hubs | No better, in a harsher run. Lookups and relays together were nearly as many as reads. |
+| Also, only one retry in sixteen from a crowd makes a lookup or uses a relay, and retries are a second apart (`70e3b8a`) | 47 failures a second at 13 s, and none at 19 s |
+
+The wrong guess was that reads were the load. A lookup's answer names nine nodes, and all of them came from the key's owner.
+
+4,400 real processes would not stay stuck even with the old code, so the cure was tried at full size. There the last failure came about 20 s after the healing.
+That run had 200 machines where the first had 163, and other IDs, so it supports the cure without proving it.
+
 ## What is left
 
 Below their limit of 800 nodes, hubs are chosen by distance and not by load. Before that limit, with 6,000 nodes carrying all 68,000 requests a second, which is over three
