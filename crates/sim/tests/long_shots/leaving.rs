@@ -23,6 +23,17 @@ fn leave_at_the_first_chance(ring: &mut Ring, m: usize) -> Checked {
     Ok(())
 }
 
+/// Three members, a bystander that takes no ranges, and a newcomer that began to join `delay` ms ago.
+fn join_beside_a_full_node(seed: u64, delay: u64) -> Checked<(Ring, usize, usize)> {
+    let mut ring = Ring::formed(seed, Settings::default(), 0..3)?;
+    let bystander = ring.join();
+    ring.world.set_intake(bystander, Intake::Full);
+    ring.run_for(5 * SECOND)?;
+    let newcomer = ring.join();
+    ring.run_for(delay * MS)?;
+    Ok((ring, bystander, newcomer))
+}
+
 #[test]
 fn a_node_that_moves_loses_its_disk_and_leaves_at_once_is_first_found_by_its_rosters() -> Checked {
     let mut ring = Ring::formed(1, Settings::default(), 0..5)?;
@@ -92,12 +103,7 @@ fn a_newcomer_does_not_leave_while_a_seal_that_names_it_waits_for_a_quorum() -> 
 fn a_leaver_that_a_stuck_seal_holds_back_waits_on_the_ring() -> Checked {
     let mut held_back = 0;
     for delay in (0..200).step_by(10) {
-        let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
-        let bystander = ring.join();
-        ring.world.set_intake(bystander, Intake::Full);
-        ring.run_for(5 * SECOND)?;
-        let newcomer = ring.join();
-        ring.run_for(delay * MS)?;
+        let (mut ring, _, newcomer) = join_beside_a_full_node(1, delay)?;
         (0..3).for_each(|m| ring.world.crash(m));
         ring.world.leave(newcomer);
         ring.run_for(21 * SECOND)?;
@@ -129,12 +135,7 @@ fn a_wiped_node_that_has_met_some_of_its_rosters_waits_for_those_behind_a_cut() 
 #[test]
 fn a_reminder_follows_a_newcomer_that_has_moved_and_gone_off_the_ring() -> Checked {
     for delay in (100..160).step_by(2) {
-        let mut ring = Ring::formed(delay, Settings::default(), 0..3)?;
-        let bystander = ring.join();
-        ring.world.set_intake(bystander, Intake::Full);
-        ring.run_for(5 * SECOND)?;
-        let newcomer = ring.join();
-        ring.run_for(delay * MS)?;
+        let (mut ring, _, newcomer) = join_beside_a_full_node(delay, delay)?;
         (1..3).for_each(|m| ring.world.crash(m));
         let addr = ring.world.new_address();
         ring.world.move_to(newcomer, addr);
@@ -199,12 +200,7 @@ fn a_wiped_node_outwaits_a_long_cut_that_hides_one_of_its_rosters() -> Checked {
 #[test]
 fn a_newcomer_outwaits_a_long_cut_that_hides_the_seal_that_names_it() -> Checked {
     for delay in (0..200).step_by(10) {
-        let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
-        let bystander = ring.join();
-        ring.world.set_intake(bystander, Intake::Full);
-        ring.run_for(5 * SECOND)?;
-        let newcomer = ring.join();
-        ring.run_for(delay * MS)?;
+        let (mut ring, bystander, newcomer) = join_beside_a_full_node(1, delay)?;
         ring.world.cuts.push(Cut::Apart(vec![newcomer, bystander]));
         ring.world.leave(newcomer);
         ring.run_for(20 * MS)?;
