@@ -31,15 +31,15 @@ earlier run had noticed because it was over so soon.
 | Keep a small side's verdicts in; refute only on a neighbour's word | Most hosts recovered. A few stayed 4 s behind for 100 s | Mending pinged each disputed node. A slow node flaps, so all 4,500 others pinged it. |
 | Mend by majority of partners, with no pings (`c245d67`) | Right again 40 s after the healing | At 8,000 nodes on 3 cores a host, the slowest host still never caught up. |
 | Stop adding witnesses against a node that is still sending | That host caught up in 50 s | A trial had asked four new witnesses every 500 ms. They sent each of its nodes 40 pings a second. |
-| Hold a verdict until two random nodes answer (`306e772`) | In the 18 s after the healing, nodes that didn't know they were cut off refuted 17 deaths, down from over 1,100 | Until then a node learned that it was cut off from its failed broadcasts, so its first verdicts always got out. |
+| Hold a verdict until two random nodes answer (`306e772`) | Around the healing, nodes that were not cut off refuted at most 62 deaths, down from about 1,200 | Until then a node learned that it was cut off from its failed broadcasts, so its first verdicts always got out. |
 
 ## Why one slow clock, and not a budget
 
 The plan had been one budget for probes, broadcasts and roster changes. It was not built. A budget drops some messages while timeouts
-keep running, so it causes the silences that start more work, and each of some forty timers would need its own rule.
+keep running, so it causes the silences that start more work, and each of the many timers would need its own rule.
 
 Safety never depended on clocks, and the simulator already ran them from a tenth to ten times their speed. So one slowed clock thins
-all upkeep and lengthens all patience together, in under 100 lines. Only clients' deadlines, round-trip samples and writes' marks need real time.
+all upkeep and lengthens all patience together, in one small file. Only clients' deadlines, round-trip samples and writes' marks need real time.
 
 It was not enough alone, because a node can slow only itself. Every other step removes a way for many healthy nodes to swamp a slow one.
 

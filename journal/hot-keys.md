@@ -81,7 +81,7 @@ Once a hot key's members are swamped, its hubs get no answer, so every reader go
 | A failed get leaves the key hot, and a member that has sent 1,600 replies in a second answers only hubs | No better, in a harsher run. Lookups and relays together were nearly as many as reads. |
 | Also, only one retry in sixteen from a crowd makes a lookup or uses a relay, and retries are a second apart (`70e3b8a`) | 47 failures a second at 13 s, and none at 19 s |
 
-The wrong guess was that reads were the load. A lookup's answer names nine nodes, and all of them came from the key's owner.
+The wrong guess was that reads were the load. A lookup's answer names nine nodes, and every one for a key comes from that key's successor.
 
 4,400 real processes would not stay stuck even with the old code, so the cure was tried at full size. There the last failure came about 20 s after the healing.
 That run had 200 machines where the first had 163, and other IDs, so it supports the cure without proving it.

@@ -31,6 +31,7 @@ A tree of ID prefixes delivers it once. It divides ID space and not a list of no
 The second row also has four witnesses for three, and six tries for five. The first was meant to spare 16 nodes the head's work in
 calm times. But a mass crash is over in 750 ms, before most nodes have noticed a storm: with 300 of 6,000 dying, each node sent
 about 85 messages. The price of a standing head is about 3.5 kB/s on the busiest node under steady churn.
+Heads were later fixed by position, because [moving ones defeated batching](collapse-at-scale.md#what-was-tried-in-order) when tables differed.
 
 ## Mending
 

@@ -7,7 +7,7 @@ use super::drive::Happening;
 use crate::Micros;
 use crate::machine::Input;
 
-/// Measured on virtual machines with over a hundred nodes each, where every wakeup finds cold caches.
+/// Fitted to the total load of virtual machines that ran over a hundred nodes each.
 const WAKEUP: Micros = 120;
 const DATAGRAM: Micros = 170;
 /// What a socket holds for a process that is not running.
