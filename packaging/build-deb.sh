@@ -7,8 +7,8 @@ root=$(realpath "$(dirname "$0")/..")
 if [ $# -gt 0 ]; then
     binary=$(realpath "$1")
 else
-    cargo build --release --locked --manifest-path "$root/Cargo.toml" --target-dir "$root/target"
-    binary=$root/target/release/ringkeep
+    cargo build --profile dist --locked --manifest-path "$root/Cargo.toml" --target-dir "$root/target"
+    binary=$root/target/dist/ringkeep
 fi
 version=$("$binary" --version | cut -d ' ' -f 2)
 architecture=$(dpkg --print-architecture)
