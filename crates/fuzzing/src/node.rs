@@ -112,7 +112,11 @@ impl Ring {
         let start = |index: usize| {
             let (Sender { contact, boot }, host) = (sender(index), format!("host{index}"));
             let me = PeerInfo { contact, boot, incarnation: 0, host, machine: None, intake: Intake::Open };
-            let config = Config { bucket_records_max: 4, copy_rate: None, ..Config::new(me, 3, boot.0) };
+            let config = Config {
+                tuning: ringkeep_core::Tuning { bucket_records_max: 4 },
+                copy_rate: None,
+                ..Config::new(me, 3, boot.0)
+            };
             let memory = Memory::default();
             if index == 0 {
                 memory.commit(&Node::found(&config));

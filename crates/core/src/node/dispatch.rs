@@ -3,15 +3,12 @@
 use std::time::Duration;
 
 use super::Node;
-use crate::departure::Departure;
-use crate::event::Notice;
-use crate::id::Span;
-use crate::member;
-use crate::message::{ToEntry, ToMember};
-use crate::overlay::OverlayEvent;
-use crate::packet::{Message, Packet};
-use crate::peer::{Lineage, Sender};
-use crate::time::{Time, secs};
+use crate::context::Context;
+use crate::replica::Replica;
+use crate::ring::OverlayEvent;
+use crate::serve::{Entry, Env, LocalReplica};
+use crate::types::{Id, Lineage, Notice, Sender, Time, secs};
+use crate::wire::{Message, Packet, Route, ToEntry};
 
 const COMPLAINT_INTERVAL: Duration = secs(2);
 
@@ -21,46 +18,42 @@ impl Node {
         if !self.is_of_this_archive(&from, packet.lineage) {
             return;
         }
-        self.local.cx.links.note_heard_directly(&from, self.local.cx.now);
-        if from.contact.key == self.local.cx.me.contact.key && from.boot != self.local.cx.me.boot {
+        self.cx.links.note_heard_directly(&from, self.cx.now);
+        if from.contact.key == self.cx.me.contact.key && from.boot != self.cx.me.boot {
             // A copy of this node may have taken its claims, and what it told its members never came here.
-            self.owner.note_pause();
+            self.replica.note_pause();
         }
         for message in packet.messages {
             match message {
-                Message::Relay { to, message } if to.key != self.local.cx.me.contact.key => {
-                    self.local.cx.send_direct(&to, Message::Relayed { from, message });
+                Message::Relay { to, message } if to.key != self.cx.me.contact.key => {
+                    self.cx.send_direct(&to, Message::Relayed { from, message });
                 }
                 Message::Relay { message, .. } => self.handle_encoded(&from, &message),
                 Message::Relayed { from: origin, message } => {
-                    self.local.cx.links.note_relayed(&origin, from.contact, self.local.cx.now);
-                    if self.local.cx.links.should_vouch_for_path(origin.id(), self.local.cx.now) {
-                        self.local.cx.send_direct(&origin.contact, Message::DirectPathWorks);
+                    self.cx.links.note_relayed(&origin, from.contact, self.cx.now);
+                    if self.cx.links.should_vouch_for_path(origin.id(), self.cx.now) {
+                        self.cx.send_direct(&origin.contact, Message::DirectPathWorks);
                     }
                     self.handle_encoded(&origin, &message);
                 }
-                Message::DirectPathWorks => self.local.cx.links.note_path_works(from.id(), self.local.cx.now),
+                Message::DirectPathWorks => self.cx.links.note_path_works(from.id(), self.cx.now),
                 message => self.handle_message(&from, message),
             }
         }
     }
 
     fn is_of_this_archive(&mut self, from: &Sender, theirs: Option<Lineage>) -> bool {
-        let local = &mut self.local;
-        match (local.lineage(), theirs) {
+        match (self.replica.lineage(), theirs) {
             (Some(ours), Some(theirs)) if ours != theirs => {
-                if local.cx.now >= self.complain_at {
-                    self.complain_at = local.cx.now + COMPLAINT_INTERVAL;
-                    local.notify(Notice::OtherArchive { peer: from.contact, theirs, ours });
+                if self.cx.now >= self.complain_at {
+                    self.complain_at = self.cx.now + COMPLAINT_INTERVAL;
+                    self.cx.notify(Notice::OtherArchive { peer: from.contact, theirs, ours });
                     // An empty packet, so that the other side can say what is wrong too.
-                    local.cx.outbox.entry((from.contact, false)).or_default();
+                    self.cx.outbox.entry((from.contact, false)).or_default();
                 }
                 return false;
             }
-            (None, Some(theirs)) => {
-                local.join_archive(theirs);
-                self.steward.follow_disturbances(local, &mut self.owner);
-            }
+            (None, Some(theirs)) => self.replica.join_archive(&mut self.cx, &mut self.ring, theirs),
             _ => {}
         }
         true
@@ -73,48 +66,47 @@ impl Node {
     }
 
     pub(super) fn handle_message(&mut self, from: &Sender, message: Message) {
-        let local = &mut self.local;
-        message.mark().into_iter().for_each(|mark| local.estates.note_heard(from.boot, mark));
         match message {
-            Message::Overlay(message) => local.overlay.handle_message(&mut local.cx, from, message),
-            Message::Member(message) => {
-                if let ToMember::Read(read) = &message
-                    && read.owner_silent
-                {
-                    self.steward.share_doubt(local, Span::point(read.id));
-                }
-                member::handle(local, &from.contact, message);
+            Message::Overlay(message) => self.ring.handle_message(&mut self.cx, from, message),
+            Message::Member(_) | Message::Election(_) | Message::Owner(_) => {
+                self.replica.handle_message(&mut self.cx, &mut self.ring, from, message)
             }
-            Message::Steward(message) => self.steward.handle(local, &mut self.owner, from, message),
-            Message::Owner(message) => self.owner.handle(local, from, message),
             Message::Entry(ToEntry::Inspect { tag }) => {
                 let status = Box::new(self.status());
-                self.local.cx.send(&from.contact, ToEntry::Inspected { tag, status });
+                self.cx.send(&from.contact, ToEntry::Inspected { tag, status });
             }
             Message::Entry(message) => {
-                if let ToEntry::Report(report) = &message
-                    && let Some(clearance) = self.departure.as_mut().and_then(Departure::clearance)
-                {
-                    clearance.handle_report(local, from, report);
+                if let ToEntry::Report(report) = &message {
+                    self.replica.handle_report(&mut self.cx, &mut self.ring, from, report);
                 }
-                self.entry.handle(local, from, message);
+                self.serve(|entry, env| entry.handle(env, from, message));
             }
             Message::Relay { .. } | Message::Relayed { .. } | Message::DirectPathWorks => {}
         }
-        self.steward.follow_disturbances(&mut self.local, &mut self.owner);
     }
 
     pub(super) fn handle_overlay_event(&mut self, event: OverlayEvent) {
         match event {
             OverlayEvent::Found { tag, result, hops } => {
-                self.entry.handle_found(&mut self.local, tag, &result, hops);
-                self.owner.handle_found(&mut self.local, tag, &result);
-                self.steward.handle_found(&mut self.local, tag, &result);
-                if let Some(clearance) = self.departure.as_mut().and_then(Departure::clearance) {
-                    clearance.handle_found(&mut self.local, tag, &result);
-                }
+                self.serve(|entry, env| entry.handle_found(env, tag, &result, hops));
+                self.replica.handle_found(&mut self.cx, &mut self.ring, tag, &result);
             }
-            OverlayEvent::Lost | OverlayEvent::NeighboursChanged => _ = self.local.wake_after(Duration::ZERO),
+            OverlayEvent::Lost | OverlayEvent::NeighboursChanged => _ = self.cx.wake_after(Duration::ZERO),
         }
+    }
+
+    pub(super) fn serve<T>(&mut self, step: impl FnOnce(&mut Entry, &mut Env) -> T) -> T {
+        let Node { cx, ring, hints, replica, entry, .. } = self;
+        step(entry, &mut Env { cx, ring, hints, replica })
+    }
+}
+
+impl LocalReplica for Replica {
+    fn has_lineage(&self) -> bool {
+        self.lineage().is_some()
+    }
+
+    fn known_route(&self, cx: &Context, id: Id) -> Option<Route> {
+        Replica::known_route(self, cx, id)
     }
 }

@@ -196,7 +196,7 @@ impl World {
             copy_rate: settings.copy_rate,
             table_capacity: settings.table_capacity,
             deadline: settings.deadline,
-            bucket_records_max: settings.bucket_records_max,
+            tuning: ringkeep_core::Tuning { bucket_records_max: settings.bucket_records_max },
             ..Config::new(me, settings.replicas, self.rng.u64(..))
         }
     }

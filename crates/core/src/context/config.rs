@@ -1,0 +1,50 @@
+//! What a driver decides about its node.
+
+use std::time::Duration;
+
+use crate::types::{Lineage, PeerInfo, Tuning};
+
+pub const REPLICAS_DEFAULT: u8 = 7;
+pub const REPLICAS_MAX: u8 = 15;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The boot must be new. The incarnation is a first guess, and is raised if the ring knows a higher one.
+    pub me: PeerInfo,
+    pub replicas: u8,
+    /// From the invitation, if it names one. What the disk says comes first.
+    pub lineage: Option<Lineage>,
+    /// A gateway serves its own clients, but takes no place on the ring and holds nothing.
+    pub gateway: bool,
+    /// Bytes a second for copying ranges, or `None` for no cap.
+    pub copy_rate: Option<u64>,
+    /// The most peers to keep for one-hop routing. With none, every lookup goes by fingers.
+    pub table_capacity: usize,
+    /// For a process that runs many nodes.
+    pub shared_ring: Option<crate::SharedRing>,
+    /// How long a request may take.
+    pub deadline: Duration,
+    /// The most client requests in flight.
+    pub requests_max: usize,
+    pub tuning: Tuning,
+    /// Seeds every random choice.
+    pub seed: u64,
+}
+
+impl Config {
+    pub fn new(me: PeerInfo, replicas: u8, seed: u64) -> Config {
+        Config {
+            me,
+            replicas,
+            lineage: None,
+            gateway: false,
+            copy_rate: Some(1_000_000),
+            table_capacity: 32_768,
+            shared_ring: None,
+            deadline: Duration::from_secs(10),
+            requests_max: 16_384,
+            tuning: Tuning::default(),
+            seed,
+        }
+    }
+}

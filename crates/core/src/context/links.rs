@@ -1,0 +1,268 @@
+//! What this node has measured of its paths to others: round trips, last contact, and detours.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use crate::types::{Boot, Contact, Id, Recent, Sender, Time, ms, secs};
+
+/// Links are forgotten in two generations of this size.
+const GENERATION_LEN: usize = 1024;
+const DETOUR_LIFE: Duration = secs(20);
+const REPLY_DETOUR_LIFE: Duration = ms(500);
+/// A node that relays to this one, and was heard directly this lately, is told so. It is told no more often.
+const VOUCHING_INTERVAL: Duration = ms(250);
+/// Relayed copies that were already on their way must not start a new detour.
+const VOUCHING_LIFE: Duration = secs(1);
+const VOUCHINGS_LEN: usize = 128;
+const UNRESPONSIVE_LIFE: Duration = secs(10);
+const TIMEOUT_MIN: Duration = ms(25);
+const TIMEOUT_MAX: Duration = secs(2);
+const TIMEOUT_UNMEASURED: Duration = ms(400);
+const LEAST_PERIOD: Duration = ms(400);
+/// Below this, an extra round trip costs a user nothing.
+const NEAR: Duration = ms(8);
+
+/// A smoothed round trip and its variation, as TCP keeps them, in microseconds.
+#[derive(Clone, Copy)]
+struct Estimate {
+    mean: u32,
+    variation: u32,
+}
+
+impl Estimate {
+    fn update(estimate: &mut Option<Estimate>, sample: u32) {
+        *estimate = Some(match *estimate {
+            None => Estimate { mean: sample, variation: sample / 8 },
+            Some(old) => Estimate {
+                mean: (7 * old.mean + sample) / 8,
+                variation: (3 * old.variation + old.mean.abs_diff(sample)) / 4,
+            },
+        });
+    }
+
+    fn timeout(self, variations: u32) -> Duration {
+        (Duration::from_micros((self.mean + variations * self.variation).into()) + TIMEOUT_MIN)
+            .min(TIMEOUT_MAX)
+    }
+}
+
+/// The shortest round trip of late, in microseconds. Queues hardly move it, and a new path soon does.
+#[derive(Clone, Copy)]
+struct Least {
+    current: u32,
+    previous: u32,
+    since: Time,
+}
+
+impl Least {
+    fn update(least: &mut Option<Least>, sample: u32, now: Time) -> u32 {
+        let least = least.get_or_insert(Least { current: sample, previous: sample, since: now });
+        if now - least.since > LEAST_PERIOD {
+            *least = Least { current: sample, previous: least.current, since: now };
+        }
+        least.current = least.current.min(sample);
+        least.get()
+    }
+
+    fn get(self) -> u32 {
+        self.current.min(self.previous)
+    }
+}
+
+/// Doubles a timeout for each try that has failed, up to a point.
+pub(crate) fn backoff(timeout: Duration, tries: u32) -> Duration {
+    (timeout * (1 << tries.min(6))).min(TIMEOUT_MAX.max(timeout))
+}
+
+#[derive(Clone, Copy, Default)]
+struct Link {
+    estimate: Option<Estimate>,
+    least: Option<Least>,
+    heard: Option<Time>,
+    /// The run that was heard last.
+    boot: Boot,
+    /// When that run was first heard after another.
+    run_changed: Option<Time>,
+    heard_directly: Option<Time>,
+    /// When it last left a request unanswered, if it has not been heard since.
+    unanswered: Option<Time>,
+}
+
+/// What this node and another have told each other of the direct path between them.
+#[derive(Clone, Copy, Default)]
+struct Vouching {
+    next_at: Time,
+    works_until: Time,
+}
+
+#[derive(Default)]
+pub(crate) struct Links {
+    links: Recent<Id, Link, GENERATION_LEN>,
+    /// Over all peers, for strangers.
+    overall: Option<Estimate>,
+    /// The mean of each peer's shortest round trip, which load does not move.
+    unloaded: Option<Estimate>,
+    detours: FxHashMap<Id, (Contact, Time)>,
+    vouchings: Recent<Id, Vouching, VOUCHINGS_LEN>,
+}
+
+impl Links {
+    fn get(&self, id: Id) -> Link {
+        self.links.peek(&id).copied().unwrap_or_default()
+    }
+
+    fn touch(&mut self, id: Id) -> &mut Link {
+        self.links.touch(id, Link::default, |_| 1)
+    }
+
+    fn note_heard(&mut self, from: &Sender, now: Time) -> &mut Link {
+        let link = self.touch(from.id());
+        if link.heard.is_some() && link.boot != from.boot {
+            link.run_changed = Some(now);
+        }
+        (link.heard, link.boot, link.unanswered) = (Some(now), from.boot, None);
+        link
+    }
+
+    pub fn note_heard_directly(&mut self, from: &Sender, now: Time) {
+        self.note_heard(from, now).heard_directly = Some(now);
+    }
+
+    /// When that run of a node was last heard, unless another has been since.
+    pub fn heard_at(&self, id: Id, boot: Boot) -> Option<Time> {
+        Some(self.get(id)).filter(|link| link.boot == boot)?.heard
+    }
+
+    /// Whether two runs of a node have just been heard. Either may be the earlier, by a late packet.
+    pub fn has_changed_run_within(&self, id: Id, now: Time, age_max: Duration) -> bool {
+        self.get(id).run_changed.is_some_and(|at| now - at < age_max)
+    }
+
+    /// The run of a node that was heard last, if that was within `age_max`.
+    pub fn heard_within(&self, id: Id, now: Time, age_max: Duration) -> Option<Boot> {
+        let link = self.get(id);
+        link.heard.is_some_and(|at| now - at < age_max).then_some(link.boot)
+    }
+
+    /// Replies to a relayed message go back the same way. If the sender can be heard directly too, the
+    /// detour is brief and a rest follows it, or two nodes would keep each other's alive for ever.
+    pub fn note_relayed(&mut self, from: &Sender, via: Contact, now: Time) {
+        let id = from.id();
+        let direct_silence = self.note_heard(from, now).heard_directly.map(|at| now - at);
+        if self.vouchings.peek(&id).is_some_and(|vouching| now < vouching.works_until) {
+            return;
+        }
+        let is_heard_directly = direct_silence.is_some_and(|silence| silence < DETOUR_LIFE);
+        // Replies sent during a rest are lost if the direct path is in fact cut.
+        let is_direct_path_busy = direct_silence.is_some_and(|silence| silence < REPLY_DETOUR_LIFE);
+        let rest =
+            if is_direct_path_busy { (2 * self.timeout(id)).min(REPLY_DETOUR_LIFE) } else { Duration::ZERO };
+        let has_rested = self.detours.get(&id).is_none_or(|(_, until)| now >= *until + rest);
+        if !is_heard_directly {
+            self.set_detour(id, via, now);
+        } else if has_rested && self.detours.len() < GENERATION_LEN {
+            self.detours.insert(id, (via, now + REPLY_DETOUR_LIFE));
+        }
+    }
+
+    /// Whether to tell a node that it relays needlessly. Congestion starts detours, and their copies would
+    /// keep up the congestion.
+    pub fn should_vouch_for_path(&mut self, id: Id, now: Time) -> bool {
+        if self.get(id).heard_directly.is_none_or(|at| now - at > VOUCHING_INTERVAL) {
+            return false;
+        }
+        let vouching = self.vouchings.touch(id, Vouching::default, |_| 1);
+        let is_due = now >= vouching.next_at;
+        if is_due {
+            vouching.next_at = now + VOUCHING_INTERVAL;
+        }
+        is_due
+    }
+
+    pub fn note_path_works(&mut self, id: Id, now: Time) {
+        self.clear_detour(id);
+        self.vouchings.touch(id, Vouching::default, |_| 1).works_until = now + VOUCHING_LIFE;
+    }
+
+    pub fn note_unanswered(&mut self, id: Id, now: Time) {
+        self.touch(id).unanswered = Some(now);
+    }
+
+    pub fn is_unresponsive(&self, id: Id, now: Time) -> bool {
+        self.get(id).unanswered.is_some_and(|at| now - at < UNRESPONSIVE_LIFE)
+    }
+
+    /// When any message last came from a node, directly or by relay.
+    pub fn last_heard(&self, id: Id) -> Option<Time> {
+        self.get(id).heard
+    }
+
+    /// Round trips are in real time. Timeouts are waited on the protocol's clock, and so stretch with it.
+    pub fn note_round_trip(&mut self, id: Id, took: Duration) {
+        let sample = took.min(TIMEOUT_MAX).as_micros() as u32;
+        let link = self.touch(id);
+        Estimate::update(&mut link.estimate, sample);
+        // The reply has just been heard.
+        let least = Least::update(&mut link.least, sample, link.heard.unwrap_or_default());
+        Estimate::update(&mut self.unloaded, least);
+        Estimate::update(&mut self.overall, sample);
+    }
+
+    /// For a request that may have been sent again. The reply is taken for the first copy's, within reason,
+    /// so that timeouts that are too short do grow.
+    pub fn note_reply(&mut self, id: Id, since_first_copy: Duration) {
+        self.note_round_trip(id, since_first_copy.min(2 * self.timeout(id)));
+    }
+
+    /// Whether the node is on this one's own network, as far as can be told.
+    pub fn is_near(&self, id: Id) -> bool {
+        match self.get(id).least {
+            Some(own) => Duration::from_micros(own.get().into()) < NEAR,
+            None => self.is_on_one_network(),
+        }
+    }
+
+    pub fn is_on_one_network(&self) -> bool {
+        self.unloaded.is_some_and(|all| Duration::from_micros(all.mean.into()) < NEAR)
+    }
+
+    /// How long to wait for a node's reply before asking again.
+    pub fn timeout(&self, id: Id) -> Duration {
+        self.get(id).estimate.map_or_else(|| self.stranger_timeout(), |own| own.timeout(4))
+    }
+
+    /// A write takes up to two round trips and a sync, however steady each round trip is.
+    pub fn write_timeout(&self, owner: Id) -> Duration {
+        let two_round_trips =
+            self.overall.map_or(Duration::ZERO, |all| 2 * Duration::from_micros(all.mean.into()));
+        (two_round_trips + 2 * TIMEOUT_MIN).max(self.timeout(owner)).max(self.stranger_timeout())
+    }
+
+    pub fn stranger_timeout(&self) -> Duration {
+        self.overall.map_or(TIMEOUT_UNMEASURED, |all| all.timeout(3))
+    }
+
+    /// How long the bytes themselves may take, on a home uplink.
+    pub fn transfer_time(len: usize) -> Duration {
+        Duration::from_micros(len as u64)
+    }
+
+    /// For a while, messages to `id` also go through `via`.
+    pub fn set_detour(&mut self, id: Id, via: Contact, now: Time) {
+        if self.detours.len() >= GENERATION_LEN {
+            self.detours.retain(|_, (_, until)| *until > now);
+        }
+        if self.detours.len() < GENERATION_LEN && via.id() != id {
+            self.detours.insert(id, (via, now + DETOUR_LIFE));
+        }
+    }
+
+    pub fn clear_detour(&mut self, id: Id) {
+        self.detours.remove(&id);
+    }
+
+    pub fn detour(&self, id: Id, now: Time) -> Option<Contact> {
+        self.detours.get(&id).filter(|(_, until)| *until > now).map(|(via, _)| *via)
+    }
+}

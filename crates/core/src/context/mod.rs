@@ -1,0 +1,168 @@
+//! What every part of a node shares: the time, randomness, and the way out.
+
+pub(crate) mod config;
+pub(crate) mod links;
+pub(crate) mod pace;
+mod resends;
+pub(crate) mod routes;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use self::pace::RealTime;
+use self::resends::Resends;
+use crate::context::config::Config;
+use crate::context::links::Links;
+use crate::context::pace::Pace;
+use crate::types::{Contact, Counters, Event, Id, Mark, Notice, Peer, Sender, Time, codec};
+use crate::wire::Message;
+
+pub(crate) struct Context {
+    /// By the protocol's own clock.
+    pub now: Time,
+    pub pace: Pace,
+    /// This node as it is now. Only the overlay replaces it.
+    pub me: Peer,
+    pub config: Config,
+    pub rng: fastrand::Rng,
+    pub links: Links,
+    pub counters: Counters,
+    pub events: VecDeque<Event>,
+    /// Messages to this node itself.
+    pub loopback: VecDeque<Message>,
+    /// Messages by destination, and whether they are bulk.
+    pub outbox: FxHashMap<(Contact, bool), Vec<Message>>,
+    pub resends: Resends,
+    /// The earliest time for which a role has asked to be woken.
+    pub alarm: Time,
+    /// A reading of the wall clock, and when it was taken.
+    wall_clock: (Mark, RealTime),
+    serial: u64,
+}
+
+impl Context {
+    pub fn new(config: Config, now: Time) -> Context {
+        let mut rng = fastrand::Rng::with_seed(config.seed);
+        Context {
+            now,
+            pace: Pace::new(now),
+            me: Peer::new(config.me.clone()),
+            // A random start keeps a late reply to an earlier run from matching a request of this one.
+            serial: rng.u64(..1 << 62),
+            rng,
+            config,
+            links: Links::default(),
+            counters: Counters::default(),
+            events: VecDeque::new(),
+            loopback: VecDeque::new(),
+            outbox: FxHashMap::default(),
+            resends: Resends::default(),
+            alarm: now,
+            wall_clock: Default::default(),
+        }
+    }
+
+    /// A number above all that this run has used, to match replies to requests.
+    pub fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    /// Measures a round trip that began at `since`. Its reply must belong to no other request.
+    pub fn note_round_trip(&mut self, id: Id, since: Time) {
+        self.links.note_round_trip(id, self.pace.stretch(self.now - since));
+    }
+
+    pub fn notify(&mut self, notice: Notice) {
+        self.events.push_back(Event::Notice(notice));
+    }
+
+    pub fn set_wall_clock(&mut self, reading: Mark) {
+        self.wall_clock = (reading, self.pace.real_now());
+    }
+
+    /// The wall clock, as the mark for a write that is sent now.
+    pub fn mark(&self) -> Mark {
+        let (reading, at) = self.wall_clock;
+        Mark(reading.0.saturating_add((self.pace.real_now() - at).as_micros() as u64))
+    }
+
+    /// Sets the alarm for after `wait`, and returns that time.
+    pub fn wake_after(&mut self, wait: Duration) -> Time {
+        let at = self.now + wait;
+        self.alarm = self.alarm.min(at);
+        at
+    }
+
+    /// Whether a time has come. If not, the alarm is set for it.
+    pub fn is_due(&mut self, at: Time) -> bool {
+        if at > self.now {
+            self.alarm = self.alarm.min(at);
+        }
+        at <= self.now
+    }
+
+    /// As [`Context::is_due`], by the clock that clients keep.
+    pub fn has_passed(&mut self, deadline: RealTime) -> bool {
+        self.is_due(self.pace.paced(deadline))
+    }
+
+    /// Measures a round trip from a reply to a request that was first sent at `asked_at`.
+    pub fn note_reply(&mut self, from: &Sender, asked_at: Time) {
+        if from.contact.key != self.me.contact.key {
+            self.links.note_reply(from.id(), self.pace.stretch(self.now - asked_at));
+        }
+    }
+
+    /// Whether there is room to send something again. If not, `retry_at` is put off.
+    pub fn may_resend(&mut self, retry_at: &mut Time, copies: usize, len: usize) -> bool {
+        // A few go regardless, so that one key's resends can't starve another's until its deadline.
+        let is_permitted = self.resends.permit(self.now, copies, len) || self.rng.u8(..16) == 0;
+        if !is_permitted {
+            let wait = self.jitter(self.links.stranger_timeout());
+            *retry_at = self.wake_after(wait);
+        }
+        is_permitted
+    }
+
+    pub fn is_me(&self, peer: &Peer) -> bool {
+        peer.contact.key == self.me.contact.key
+    }
+
+    /// Between three quarters and five quarters of `wait`, so that nodes fall out of step.
+    pub fn jitter(&mut self, wait: Duration) -> Duration {
+        wait * self.rng.u32(750..=1250) / 1000
+    }
+
+    /// Sends directly, and also by the detour to that node if there is one.
+    pub fn send(&mut self, to: &Contact, message: impl Into<Message>) {
+        self.route(to, message.into(), false);
+    }
+
+    pub fn send_bulk(&mut self, to: &Contact, message: impl Into<Message>) {
+        self.route(to, message.into(), true);
+    }
+
+    /// Sends to that very address, even if the key is this node's own.
+    pub fn send_direct(&mut self, to: &Contact, message: impl Into<Message>) {
+        self.outbox.entry((*to, false)).or_default().push(message.into());
+    }
+
+    /// Sends through another node only. Replies come back the same way.
+    pub fn send_via(&mut self, via: &Contact, to: &Contact, message: impl Into<Message>) {
+        self.send_direct(via, Message::Relay { to: *to, message: codec::encode(&message.into()) });
+    }
+
+    fn route(&mut self, to: &Contact, message: Message, bulk: bool) {
+        if to.key == self.me.contact.key {
+            return self.loopback.push_back(message);
+        }
+        if let Some(via) = self.links.detour(to.id(), self.now) {
+            let relay = Message::Relay { to: *to, message: codec::encode(&message) };
+            self.outbox.entry((via, bulk)).or_default().push(relay);
+        }
+        self.outbox.entry((*to, bulk)).or_default().push(message);
+    }
+}

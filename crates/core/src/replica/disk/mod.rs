@@ -1,0 +1,264 @@
+//! A node's durable state. Writes show at once, and reach the store in atomic batches.
+
+mod buckets;
+mod rows;
+mod slots;
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use minicbor::{Decode, Encode};
+
+use self::buckets::Buckets;
+pub(crate) use self::rows::Barrier;
+use self::rows::Rows;
+pub(crate) use self::slots::{Holding, Slot, Slots};
+use crate::context::config::Config;
+use crate::types::{Batch, Id, Recent, Record, Span, Stamp, Store, StoreError, Summary, Table};
+
+/// Bytes in each of the record cache's two generations. Each tidy also ends one, so only a busy node fills them.
+const CACHE_BUDGET: usize = 16 << 20;
+const CACHE_ENTRY_COST: usize = 300;
+/// With this much waiting for the disk, the node takes no more writes.
+const BACKLOG_MAX: usize = 32 << 20;
+const SET_ASIDE_LEN_MAX: usize = 8 << 20;
+
+/// A row of [`Table::Records`] or [`Table::SetAside`].
+#[derive(Clone, Encode, Decode)]
+struct Stored {
+    #[n(0)]
+    record: Record,
+    #[n(1)]
+    stamp: Stamp,
+    /// The [`Meta::Generation`] in which it was written.
+    #[n(2)]
+    generation: u32,
+}
+
+impl Stored {
+    /// A salvaged record has lost the promises that went with its stamp, so the stamp is void.
+    fn open(self, generation: u32) -> (Stamp, Record) {
+        (if self.generation == generation { self.stamp } else { Stamp::default() }, self.record)
+    }
+}
+
+/// The rows of [`Table::Meta`].
+#[derive(Clone, Copy)]
+pub(crate) enum Meta {
+    Lineage = 0,
+    RememberedPeers = 1,
+    /// Drawn anew whenever the store starts without its other tables.
+    Generation = 2,
+}
+
+/// What the disk has for one key: a record, a tombstone (no record), or nothing (the lowest stamp too).
+#[derive(Clone, Default)]
+pub(crate) struct Cell {
+    pub stamp: Stamp,
+    pub record: Option<Record>,
+}
+
+pub(crate) struct Disk {
+    rows: Rows,
+    pub slots: Slots,
+    /// The batch that took the latest change to the slots.
+    slots_barrier: Barrier,
+    buckets: Buckets,
+    tombstones: BTreeMap<Id, Stamp>,
+    generation: u32,
+    cache: Recent<Id, Option<(Stamp, Record)>, CACHE_BUDGET>,
+    pub has_set_aside: bool,
+}
+
+fn cache_cost(stored: &Option<(Stamp, Record)>) -> usize {
+    CACHE_ENTRY_COST + stored.as_ref().map_or(0, |(_, record)| record.len())
+}
+
+/// Reads a row of [`Table::SetAside`].
+pub fn decode_set_aside(row: &[u8]) -> Result<Record, StoreError> {
+    rows::decode(row).map(|stored: Stored| stored.record)
+}
+
+impl Disk {
+    pub fn open(store: Box<dyn Store>, config: &Config) -> Disk {
+        let mut rows = Rows::new(store);
+        let mut has_set_aside = false;
+        rows.scan(Table::SetAside, Span::ALL, |_, _: Stored| {
+            has_set_aside = true;
+            ControlFlow::Break(())
+        });
+        let row = Id(Meta::Generation as u128);
+        let buckets = Buckets::load(&mut rows, config.tuning.bucket_records_max);
+        if buckets.was_rebuilt() {
+            rows.put(Table::Meta, row, &(config.me.boot.0 as u32));
+        }
+        Disk {
+            generation: rows.get(Table::Meta, row).unwrap_or_default(),
+            slots: Slots::load(&mut rows),
+            slots_barrier: Barrier::default(),
+            buckets,
+            tombstones: rows.load(Table::Tombstones),
+            cache: Recent::default(),
+            has_set_aside,
+            rows,
+        }
+    }
+
+    pub fn meta<T: for<'a> Decode<'a, ()>>(&mut self, which: Meta) -> Option<T> {
+        self.rows.get(Table::Meta, Id(which as u128))
+    }
+
+    pub fn set_meta<T: Encode<()>>(&mut self, which: Meta, value: &T) {
+        self.rows.put(Table::Meta, Id(which as u128), value);
+    }
+
+    pub fn cell(&mut self, id: Id) -> Cell {
+        if let Some(&stamp) = self.tombstones.get(&id) {
+            return Cell { stamp, record: None };
+        }
+        let read = || Some(self.rows.get::<Stored>(Table::Records, id)?.open(self.generation));
+        let stored = self.cache.touch(id, read, cache_cost).clone();
+        stored.map_or_else(Cell::default, |(stamp, record)| Cell { stamp, record: Some(record) })
+    }
+
+    /// Stores a record or a tombstone. `old` is the record that the key has now.
+    pub fn put_cell(&mut self, id: Id, old: Option<&Record>, cell: Cell) {
+        match cell.record {
+            Some(record) => {
+                self.replace_record(id, old, Some((cell.stamp, record)));
+                if old.is_some() {
+                    // An updated key stays cached. Its row is read back, as `record` may pin a client's buffer.
+                    self.cell(id);
+                }
+            }
+            None => {
+                self.replace_record(id, old, None);
+                self.tombstones.insert(id, cell.stamp);
+                self.rows.put(Table::Tombstones, id, &cell.stamp);
+            }
+        }
+    }
+
+    /// Stores or removes a record, and leaves no tombstone.
+    pub fn replace_record(&mut self, id: Id, old: Option<&Record>, new: Option<(Stamp, Record)>) {
+        let new = new.map(|(stamp, record)| Stored { record, stamp, generation: self.generation });
+        if self.tombstones.remove(&id).is_some() {
+            self.rows.remove(Table::Tombstones, id);
+        }
+        match &new {
+            Some(stored) => self.rows.put(Table::Records, id, stored),
+            None if old.is_some() => self.rows.remove(Table::Records, id),
+            None => {}
+        }
+        self.cache.remove(&id, cache_cost);
+        self.buckets.note_write(&mut self.rows, id, old, new.as_ref().map(|stored| &stored.record));
+    }
+
+    /// A span's records in order, until `limit` of them or a little over `len_max` bytes.
+    pub fn records_up_to(&mut self, span: Span, limit: usize, len_max: usize) -> Vec<(Id, Stamp, Record)> {
+        let (mut records, mut len) = (Vec::new(), 0);
+        let Some(span) = self.buckets.occupied(span) else { return records };
+        self.rows.scan(Table::Records, span, |id, stored: Stored| {
+            let (stamp, record) = stored.open(self.generation);
+            len += record.len();
+            records.push((id, stamp, record));
+            if records.len() < limit && len < len_max {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            }
+        });
+        records
+    }
+
+    /// For spans that are known to be short.
+    pub fn records(&mut self, span: Span) -> Vec<(Id, Stamp, Record)> {
+        self.records_up_to(span, usize::MAX, usize::MAX)
+    }
+
+    pub fn tombstones(&self, span: Span) -> impl Iterator<Item = (Id, Stamp)> {
+        self.tombstones.range(span.range()).map(|(id, stamp)| (*id, *stamp))
+    }
+
+    pub fn remove_tombstones(&mut self, span: Span, is_spent: impl Fn(Stamp) -> bool) {
+        for (id, _) in self.tombstones.extract_if(span.range(), |_, stamp| is_spent(*stamp)) {
+            self.rows.remove(Table::Tombstones, id);
+        }
+    }
+
+    pub fn record_bytes(&self) -> u64 {
+        self.buckets.total().bytes
+    }
+
+    pub fn summary(&mut self, span: Span) -> Summary {
+        self.buckets.summary(&mut self.rows, span)
+    }
+
+    /// Copies a span's first records, up to `limit`, to where only an operator reads them. Returns the part
+    /// of the span that is done, and how many records that has.
+    pub fn set_aside(&mut self, span: Span, limit: usize) -> (Span, u64) {
+        let records = self.records_up_to(span, limit, SET_ASIDE_LEN_MAX);
+        let count = records.len() as u64;
+        let last =
+            records.last().filter(|_| count < self.summary(span).count).map_or(span.last, |(id, ..)| *id);
+        for (id, stamp, record) in records {
+            // Mixed with the version, so that a later recovery can't overwrite what an earlier one kept.
+            let row = Id(id.0 ^ record.version.bits());
+            self.rows.put(Table::SetAside, row, &Stored { record, stamp, generation: self.generation });
+            self.has_set_aside = true;
+        }
+        (Span::new(span.first, last), count)
+    }
+
+    pub fn tidy(&mut self) {
+        self.cache.age();
+        self.slots.tidy();
+        self.buckets.tidy(|id| self.slots.is_bound(id));
+    }
+
+    /// What must be synced before a reply shows rosters, promises or floors.
+    pub fn slots_barrier(&self) -> Barrier {
+        if self.slots.has_changed() { self.rows.open_barrier() } else { self.slots_barrier }
+    }
+
+    /// What must be synced before a reply shows one key's state.
+    pub fn key_barrier(&self, id: Id) -> Barrier {
+        let cell = self.rows.barrier(Table::Records, id).max(self.rows.barrier(Table::Tombstones, id));
+        cell.max(self.slots_barrier())
+    }
+
+    /// What must be synced before a reply shows anything at all.
+    pub fn full_barrier(&self) -> Barrier {
+        self.rows.latest_barrier().max(self.slots_barrier())
+    }
+
+    pub fn is_synced(&self, barrier: Barrier) -> bool {
+        self.rows.is_synced(barrier)
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.rows.backlog() > BACKLOG_MAX
+    }
+
+    pub fn fault(&self) -> Option<&StoreError> {
+        self.rows.fault.as_ref()
+    }
+
+    pub fn take_batch(&mut self) -> Option<Batch> {
+        if self.rows.is_syncing() {
+            return None;
+        }
+        self.slots_barrier = self.slots_barrier();
+        self.slots.write_changes(&mut self.rows);
+        if !self.rows.is_synced(self.slots_barrier) {
+            // Changes that cancelled out wrote no row, yet replies wait for this batch.
+            self.buckets.touch_first();
+        }
+        self.buckets.write_changes(&mut self.rows);
+        self.rows.take_batch()
+    }
+
+    pub fn note_synced(&mut self) {
+        self.rows.note_synced();
+    }
+}

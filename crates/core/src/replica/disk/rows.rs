@@ -1,0 +1,152 @@
+//! The store, seen through the writes that have yet to reach it.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+
+use crate::types::{Batch, Id, Row, Span, Store, StoreError, Table, codec};
+
+/// Numbers the batches. What was written in one may be shown once it is synced.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Barrier(u64);
+
+pub(crate) struct Rows {
+    store: Box<dyn Store>,
+    open: BTreeMap<Row, Option<Bytes>>,
+    open_len: usize,
+    syncing: Option<Batch>,
+    synced: Barrier,
+    /// The first failed read. Reads go on as if the row were missing, so the node must say no more.
+    pub fault: Option<StoreError>,
+}
+
+pub(crate) fn decode<'a, T: Decode<'a, ()>>(bytes: &'a [u8]) -> Result<T, StoreError> {
+    minicbor::decode(bytes).map_err(|error| StoreError::Damaged(error.to_string()))
+}
+
+impl Rows {
+    pub fn new(store: Box<dyn Store>) -> Rows {
+        Rows { store, open: BTreeMap::new(), open_len: 0, syncing: None, synced: Barrier(0), fault: None }
+    }
+
+    fn note<T>(&mut self, result: Result<T, StoreError>) -> Option<T> {
+        result.map_err(|error| self.fault.get_or_insert(error)).ok()
+    }
+
+    pub fn get<T: for<'a> Decode<'a, ()>>(&mut self, table: Table, id: Id) -> Option<T> {
+        let row = Row { table, id };
+        let bytes = match self.open.get(&row).or_else(|| self.syncing.as_ref()?.get(&row)) {
+            Some(unsynced) => unsynced.clone(),
+            None => self.note(self.store.get(row))?,
+        };
+        self.note(decode(&bytes?))
+    }
+
+    pub fn scan<T: for<'a> Decode<'a, ()>>(
+        &mut self,
+        table: Table,
+        span: Span,
+        mut visit: impl FnMut(Id, T) -> ControlFlow<()>,
+    ) {
+        let rows = Row { table, id: span.first }..=Row { table, id: span.last };
+        let layers = self.syncing.iter().map(|batch| &**batch).chain([&self.open]);
+        let unsynced: BTreeMap<Id, &Option<Bytes>> =
+            layers.flat_map(|layer| layer.range(rows.clone())).map(|(row, bytes)| (row.id, bytes)).collect();
+        let mut unsynced = unsynced.into_iter().peekable();
+
+        let mut damage = Ok(());
+        let mut flow = ControlFlow::Continue(());
+        let mut emit = |id: Id, bytes: &Option<Bytes>| {
+            if let (Some(bytes), true) = (bytes, flow.is_continue()) {
+                flow = decode(bytes).map(|value| visit(id, value)).unwrap_or_else(|error| {
+                    damage = Err(error);
+                    ControlFlow::Break(())
+                });
+            }
+            flow
+        };
+        let read = self.store.scan(table, span, &mut |id, stored| {
+            while let Some((earlier, bytes)) = unsynced.next_if(|(other, _)| *other < id) {
+                emit(earlier, bytes)?;
+            }
+            emit(id, unsynced.next_if(|(other, _)| *other == id).map_or(&Some(stored), |(_, bytes)| bytes))
+        });
+        let _ = unsynced.try_for_each(|(id, bytes)| emit(id, bytes));
+        drop(unsynced);
+        self.note(read.and(damage));
+    }
+
+    /// Every row of a table that is small enough to keep in memory.
+    pub fn load<T: for<'a> Decode<'a, ()>>(&mut self, table: Table) -> BTreeMap<Id, T> {
+        let mut all = BTreeMap::new();
+        self.scan(table, Span::ALL, |id, value| {
+            all.insert(id, value);
+            ControlFlow::Continue(())
+        });
+        all
+    }
+
+    pub fn put<T: Encode<()>>(&mut self, table: Table, id: Id, value: &T) {
+        let bytes = codec::encode(value);
+        self.open_len += bytes.len();
+        self.open.insert(Row { table, id }, Some(bytes.into()));
+    }
+
+    pub fn remove(&mut self, table: Table, id: Id) {
+        self.open.insert(Row { table, id }, None);
+    }
+
+    /// The batch that a write made now will be in.
+    pub fn open_barrier(&self) -> Barrier {
+        Barrier(self.synced.0 + 1 + u64::from(self.syncing.is_some()))
+    }
+
+    /// The batch with the latest write to a row.
+    pub fn barrier(&self, table: Table, id: Id) -> Barrier {
+        let row = Row { table, id };
+        if self.open.contains_key(&row) {
+            self.open_barrier()
+        } else {
+            Barrier(
+                self.synced.0
+                    + u64::from(self.syncing.as_ref().is_some_and(|batch| batch.contains_key(&row))),
+            )
+        }
+    }
+
+    /// The batch with the latest write to any row.
+    pub fn latest_barrier(&self) -> Barrier {
+        Barrier(self.open_barrier().0 - u64::from(self.open.is_empty()))
+    }
+
+    pub fn is_synced(&self, barrier: Barrier) -> bool {
+        barrier <= self.synced
+    }
+
+    pub fn is_syncing(&self) -> bool {
+        self.syncing.is_some()
+    }
+
+    /// The bytes that wait for the next batch.
+    pub fn backlog(&self) -> usize {
+        self.open_len
+    }
+
+    pub fn take_batch(&mut self) -> Option<Batch> {
+        if self.open.is_empty() || self.is_syncing() || self.fault.is_some() {
+            return None;
+        }
+        self.open_len = 0;
+        self.syncing = Some(Arc::new(std::mem::take(&mut self.open)));
+        self.syncing.clone()
+    }
+
+    pub fn note_synced(&mut self) {
+        if self.syncing.take().is_some() {
+            self.synced.0 += 1;
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! What many keys share: their roster, promise, floor and seal, as one interval map.
+
+use std::collections::BTreeMap;
+
+use minicbor::{Decode, Encode};
+use rangemap::RangeInclusiveMap;
+
+use super::rows::Rows;
+use crate::types::{Ballot, Id, Roster, Span, Stamp, Table};
+use crate::wire::{Route, SealState};
+
+/// Beyond this many, neighbouring fences are joined.
+const FENCES_MAX: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) enum Slot {
+    #[n(0)]
+    Held(#[n(0)] Holding),
+    /// The copy was dropped. No roster up to this epoch may be adopted, or a late message would revive it.
+    #[n(1)]
+    Fence(#[n(0)] u64),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub(crate) struct Holding {
+    #[n(0)]
+    pub roster: Roster,
+    /// At least as high as any stamp here.
+    #[n(1)]
+    pub promised: Ballot,
+    #[n(2)]
+    pub seal_state: SealState,
+    /// The stamp of every key that has no higher one of its own.
+    #[n(3)]
+    pub floor: Stamp,
+    /// The epoch's first state has yet to arrive, so records at or below the floor mean nothing.
+    #[n(4)]
+    pub hollow: bool,
+    /// A later roster, known to be installed, that leaves this node out.
+    #[n(5)]
+    pub superseded: Option<Roster>,
+}
+
+impl Holding {
+    pub fn new(roster: Roster, hollow: bool) -> Holding {
+        let floor = Stamp::first(roster.epoch);
+        let seal_state = SealState { ballot: floor.ballot, seal: None };
+        Holding { roster, promised: floor.ballot, seal_state, floor, hollow, superseded: None }
+    }
+
+    /// Whether the records here are the first state of the roster with that nonce.
+    pub fn is_sealed_into(&self, nonce: u64) -> bool {
+        self.seal_state.seal.as_ref().is_some_and(|seal| seal.nonce == nonce)
+    }
+
+    pub fn route(&self, span: Span) -> Route {
+        match &self.superseded {
+            Some(newer) => Route { span, roster: newer.clone(), ballot: Ballot::first(newer.epoch) },
+            None => Route { span, roster: self.roster.clone(), ballot: self.promised },
+        }
+    }
+
+    fn has_same_owner(&self, other: &Holding) -> bool {
+        (self.promised, &self.roster, &self.superseded) == (other.promised, &other.roster, &other.superseded)
+    }
+}
+
+pub(crate) struct Slots {
+    map: RangeInclusiveMap<Id, Slot>,
+    /// The rows as last written.
+    written: BTreeMap<Id, (Id, Slot)>,
+    changed: bool,
+    /// Spans whose roster or owner has changed, until someone takes them.
+    pub disturbed: Vec<Span>,
+}
+
+impl Slots {
+    pub(super) fn load(rows: &mut Rows) -> Slots {
+        let written: BTreeMap<Id, (Id, Slot)> = rows.load(Table::Slots);
+        let map = written.iter().map(|(first, (last, slot))| (*first..=*last, slot.clone())).collect();
+        Slots { map, written, changed: false, disturbed: Vec::new() }
+    }
+
+    pub fn holding(&self, id: Id) -> Option<(Span, &Holding)> {
+        match self.map.get_key_value(&id)? {
+            (range, Slot::Held(holding)) => Some((range.into(), holding)),
+            (_, Slot::Fence(_)) => None,
+        }
+    }
+
+    fn within(&self, span: Span) -> impl Iterator<Item = (Span, &Slot)> {
+        let overlapping = self.map.overlapping(span.range());
+        overlapping.filter_map(move |(range, slot)| Some((span.overlap(range.into())?, slot)))
+    }
+
+    /// Every part of a span, the parts of which nothing is known last.
+    pub fn parts(&self, span: Span) -> Vec<(Span, Option<Slot>)> {
+        let known = self.within(span).map(|(part, slot)| (part, Some(slot.clone())));
+        known.chain(self.map.gaps(&span.range()).map(|gap| ((&gap).into(), None))).collect()
+    }
+
+    pub fn held(&self, span: Span) -> impl Iterator<Item = (Span, &Holding)> {
+        self.within(span).filter_map(|(part, slot)| match slot {
+            Slot::Held(holding) => Some((part, holding)),
+            Slot::Fence(_) => None,
+        })
+    }
+
+    pub fn holds_any(&self) -> bool {
+        self.held(Span::ALL).next().is_some()
+    }
+
+    /// The held parts of a span, joined where they have one roster and one owner. Each is hollow if any of it is.
+    pub fn pieces(&self, span: Span) -> Vec<(Span, Holding)> {
+        let mut pieces: Vec<(Span, Holding)> = Vec::new();
+        for (part, holding) in self.held(span) {
+            match pieces.last_mut() {
+                Some((piece, like)) if piece.abuts(part) && like.has_same_owner(holding) => {
+                    piece.last = part.last;
+                    like.hollow |= holding.hollow;
+                }
+                _ => pieces.push((part, holding.clone())),
+            }
+        }
+        pieces
+    }
+
+    pub fn is_bound(&self, id: Id) -> bool {
+        self.map.get(&id) != self.map.get(&id.previous())
+    }
+
+    pub fn epoch_max(&self) -> u64 {
+        let epoch = |(_, slot): (Span, &Slot)| match slot {
+            Slot::Held(holding) => holding.roster.epoch,
+            Slot::Fence(epoch) => *epoch,
+        };
+        self.within(Span::ALL).map(epoch).max().unwrap_or(0)
+    }
+
+    pub fn set(&mut self, span: Span, slot: Slot) {
+        self.map.insert(span.range(), slot);
+        self.changed = true;
+        self.disturbed.push(span);
+    }
+
+    /// Changes the held parts of a span.
+    pub fn update(&mut self, span: Span, change: impl Fn(&mut Holding)) {
+        let mut changes = Vec::new();
+        for (part, old) in self.held(span) {
+            let mut new = old.clone();
+            change(&mut new);
+            if new != *old {
+                changes.push((part, !new.has_same_owner(old), new));
+            }
+        }
+        for (part, disturbed, new) in changes {
+            self.map.insert(part.range(), Slot::Held(new));
+            self.changed = true;
+            self.disturbed.extend(disturbed.then_some(part));
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.map.clear();
+        self.changed = true;
+        self.disturbed.push(Span::ALL);
+    }
+
+    /// Refusing more is always safe, and an owner that meets a fence too high for it moves to a later epoch.
+    pub(super) fn tidy(&mut self) {
+        let mut runs: Vec<(Span, u64)> = Vec::new();
+        let mut fences = 0;
+        for (part, slot) in self.within(Span::ALL) {
+            let Slot::Fence(epoch) = *slot else { continue };
+            fences += 1;
+            match runs.last_mut() {
+                Some((run, highest)) if self.held(Span::new(run.last, part.first)).next().is_none() => {
+                    (run.last, *highest) = (part.last, epoch.max(*highest));
+                }
+                _ => runs.push((part, epoch)),
+            }
+        }
+        if fences > FENCES_MAX + runs.len() {
+            runs.into_iter().for_each(|(run, epoch)| self.set(run, Slot::Fence(epoch)));
+        }
+    }
+
+    pub(super) fn has_changed(&self) -> bool {
+        self.changed
+    }
+
+    pub(super) fn write_changes(&mut self, rows: &mut Rows) {
+        if !std::mem::take(&mut self.changed) {
+            return;
+        }
+        let mut stale = std::mem::take(&mut self.written);
+        for (range, slot) in self.map.iter() {
+            let row = (*range.end(), slot.clone());
+            if stale.remove(range.start()).as_ref() != Some(&row) {
+                rows.put(Table::Slots, *range.start(), &row);
+            }
+            self.written.insert(*range.start(), row);
+        }
+        stale.into_keys().for_each(|first| rows.remove(Table::Slots, first));
+    }
+}

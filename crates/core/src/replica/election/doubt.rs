@@ -1,0 +1,163 @@
+//! Deciding that a span has no working owner, without unseating one that others can still hear.
+
+use std::time::Duration;
+
+use crate::context::links::backoff;
+use crate::replica::env::Env;
+use crate::replica::owner::Electorate;
+use crate::types::{Peer, Sender, Span, Time, Vote, Votes, ms, secs};
+use crate::wire::{Order, Route, ToElection};
+
+/// How often the owner is asked before it counts as silent.
+const OWNER_PROBES: u32 = 4;
+/// After this long without a quorum's word, the span is reported as stuck.
+const STUCK_AFTER: Duration = secs(4);
+/// Only members that have answered this lately count as there.
+const OPINION_LIFE: Duration = secs(5);
+/// How long a recovery listens for survivors.
+const ROLL_CALL: Duration = secs(3);
+
+#[derive(Debug)]
+pub(super) struct Doubt {
+    pub route: Route,
+    is_hollow: bool,
+    pub tag: u64,
+    began: Time,
+    probes: u32,
+    probe_at: Time,
+    /// Whether this node has found the owner silent, or has its word that it owns nothing here.
+    pub is_vacant: bool,
+    /// By seat: the latest opinion, and when it came.
+    opinions: Vec<Option<(Vote, bool, Time)>>,
+    quorum_since: Option<Time>,
+    recover_at: Option<Time>,
+}
+
+/// How long an owner has to answer.
+pub(super) fn patience(env: &Env, owner: &Peer) -> Duration {
+    ms(150) + 2 * env.cx.links.timeout(owner.id())
+}
+
+impl Doubt {
+    pub fn new(env: &mut Env, route: Route, is_hollow: bool) -> Doubt {
+        let (owner, boot) = route.roster.owner(route.ballot);
+        let is_gone = env.cx.is_me(owner) || env.ring.dead_since(owner.id()).is_some();
+        let latest = env.latest(owner);
+        let has_restarted = latest.incarnation > owner.incarnation && latest.boot != boot;
+        Doubt {
+            opinions: vec![None; route.roster.seats.len()],
+            is_vacant: is_gone || has_restarted,
+            route,
+            is_hollow,
+            tag: env.cx.next_serial(),
+            began: env.cx.now,
+            probes: 0,
+            probe_at: env.cx.now,
+            quorum_since: None,
+            recover_at: None,
+        }
+    }
+
+    pub fn span(&self) -> Span {
+        self.route.span
+    }
+
+    pub fn handle_opinion(&mut self, env: &mut Env, from: &Sender, vote: Vote, vacant: bool) {
+        if self.route.roster.seat_of(from.id()) != Some(vote.seat) {
+            return;
+        }
+        self.opinions[usize::from(vote.seat)] = Some((vote, vacant, env.cx.now));
+        if vacant && !self.is_vacant && self.route.roster.owner(self.route.ballot).0.id() == from.id() {
+            self.turn_vacant(env);
+        }
+    }
+
+    fn turn_vacant(&mut self, env: &Env) {
+        (self.is_vacant, self.probes, self.probe_at) = (true, 0, env.cx.now);
+    }
+
+    pub fn begin_recovery(&mut self, env: &mut Env) {
+        if self.recover_at.is_none() {
+            self.recover_at = Some(env.cx.wake_after(ROLL_CALL));
+            // A late answer from a member that has since died would be waited for as a survivor's.
+            self.tag = env.cx.next_serial();
+            self.opinions.fill(None);
+            self.turn_vacant(env);
+        }
+    }
+
+    fn votes(&self, now: Time, needs_vacant: bool) -> Votes {
+        let opinions = self.opinions.iter().flatten();
+        opinions
+            .filter(|(_, vacant, at)| now - *at < OPINION_LIFE && (*vacant || !needs_vacant))
+            .map(|(vote, ..)| *vote)
+            .collect()
+    }
+
+    /// The members that keep the span from having a quorum, if it has long had none.
+    pub fn missing(&self, now: Time) -> Option<Vec<Peer>> {
+        let (present, roster) = (self.votes(now, false), &self.route.roster);
+        let absent =
+            (0..).zip(&roster.seats).filter(|(seat, _)| !present.has(*seat)).map(|(_, peer)| peer.clone());
+        (now - self.began > STUCK_AFTER && !present.is_quorum(roster.size())).then(|| absent.collect())
+    }
+
+    /// Sends the probes that are due. Returns an electorate once it is this node's turn to claim.
+    pub fn pursue(&mut self, env: &mut Env) -> Option<Electorate> {
+        let (now, roster) = (env.cx.now, self.route.roster.clone());
+        let owner = env.latest(roster.owner(self.route.ballot).0);
+        if env.cx.is_due(self.probe_at) {
+            if !self.is_vacant && self.probes >= OWNER_PROBES {
+                self.turn_vacant(env);
+            }
+            let mut wait = patience(env, &owner) / OWNER_PROBES;
+            let order = Order { span: self.span(), ballot: self.route.ballot, tag: self.tag };
+            let probe = ToElection::Probe { order, roster: roster.clone(), canvass: self.is_vacant };
+            if self.is_vacant {
+                wait = backoff(wait, self.probes / 3).min(secs(1));
+                self.canvass(env, &probe);
+            } else {
+                env.cx.send(&owner.contact, probe);
+            }
+            if self.probes == 2 && !env.cx.is_me(&owner) {
+                env.ring.suspect(env.cx, &owner);
+            }
+            self.probes += 1;
+            self.probe_at = env.cx.wake_after(wait);
+        }
+        let present = self.votes(now, false);
+        if self.recover_at.is_some_and(|at| env.cx.is_due(at)) && !present.is_quorum(roster.size()) {
+            return Some(Electorate::Survivors(present));
+        }
+        self.recover_at.take_if(|at| *at <= now);
+        if !self.is_vacant || !self.votes(now, true).is_quorum(roster.size()) {
+            self.quorum_since = None;
+            return None;
+        }
+        let turn = ms(50) + 2 * env.cx.links.stranger_timeout();
+        let my_turn = *self.quorum_since.get_or_insert(now) + turn * self.rank(env, present);
+        env.cx.is_due(my_turn).then_some(Electorate::AnyQuorum)
+    }
+
+    fn canvass(&self, env: &mut Env, probe: &ToElection) {
+        for (seat, opinion) in self.route.roster.seats.iter().zip(&self.opinions) {
+            let member = env.latest(seat);
+            if opinion.is_none() && self.probes > OWNER_PROBES {
+                env.ring.suspect(env.cx, &member);
+            }
+            env.cx.send(&env.latest_contact(seat), probe.clone());
+        }
+    }
+
+    /// How many turns go to others first: the earlier seats that seem alive, and all if this node is ill suited.
+    fn rank(&self, env: &Env, present: Votes) -> u32 {
+        let roster = &self.route.roster;
+        let owner = roster.owner(self.route.ballot).0.id();
+        let earlier = (0..).zip(&roster.seats).take_while(|(_, seat)| !env.cx.is_me(seat));
+        let is_rival = |(seat, peer): &(u8, &Peer)| {
+            env.ring.dead_since(peer.id()).is_none() && (present.has(*seat) || peer.id() != owner)
+        };
+        let is_ill_suited = self.is_hollow || env.cx.me.intake.is_closed();
+        earlier.filter(is_rival).count() as u32 + if is_ill_suited { u32::from(roster.size()) } else { 0 }
+    }
+}

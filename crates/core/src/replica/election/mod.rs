@@ -1,0 +1,371 @@
+//! Looks after the spans that a node holds but does not own: finds them an owner when they have none,
+//! and says where they are until they may be dropped. It affects when things happen, never what is true.
+
+mod doubt;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
+
+use self::doubt::{Doubt, patience};
+use crate::replica::disk::{Holding, Slot};
+use crate::replica::env::Env;
+use crate::replica::member;
+use crate::replica::owner::{BEAT_INTERVAL, Electorate, Owner, recovered};
+use crate::types::{
+    Contact, Id, Intake, Neighbourhood, Notice, Peer, Roster, RosterInfo, Sender, Span, Time, ms, secs,
+};
+use crate::wire::{Order, Reply, Route, ToElection, ToMember};
+
+const SILENCE_MAX: Duration = BEAT_INTERVAL.saturating_mul(2);
+const ANNOUNCE_INTERVAL: Duration = secs(1);
+/// How long the records of a dropped span are kept, in case it comes back.
+const PURGE_DELAY: Duration = secs(30);
+const LOOKUPS_MAX: usize = 256;
+const PURGE_STEP: usize = 512;
+
+pub(crate) struct Election {
+    /// The latest sign of a working owner.
+    heard: RangeInclusiveMap<Id, Time>,
+    /// Where the owner's latest beat said that nothing is left to do.
+    settled: RangeInclusiveSet<Id>,
+    doubts: Vec<Doubt>,
+    announce_at: Time,
+    /// Spans to announce to whichever node a lookup finds.
+    lookups: Vec<(u64, Span)>,
+    purges: VecDeque<(Span, Time)>,
+    /// The newcomers that seals named at the last announcement.
+    awaited: Vec<Contact>,
+    pub is_stirred: bool,
+}
+
+impl Election {
+    pub fn new(now: Time) -> Election {
+        Election {
+            heard: RangeInclusiveMap::new(),
+            settled: RangeInclusiveSet::new(),
+            doubts: Vec::new(),
+            announce_at: now,
+            lookups: Vec::new(),
+            purges: [(Span::ALL, now + PURGE_DELAY)].into(),
+            awaited: Vec::new(),
+            is_stirred: true,
+        }
+    }
+
+    pub fn is_settled(&self, span: Span) -> bool {
+        let is_vacant =
+            self.doubts.iter().any(|doubt| doubt.is_vacant && doubt.span().overlap(span).is_some());
+        self.settled.gaps(&span.range()).next().is_none() && !is_vacant
+    }
+
+    /// The members that a span has long been waiting for.
+    pub fn missing(&self, span: Span, now: Time) -> Option<Vec<Peer>> {
+        self.doubts
+            .iter()
+            .filter(|doubt| doubt.span().overlap(span).is_some())
+            .find_map(|doubt| doubt.missing(now))
+    }
+
+    fn note_heard(&mut self, span: Span, at: Time, settled: bool) {
+        self.heard.insert(span.range(), at);
+        if settled {
+            self.settled.insert(span.range())
+        } else {
+            self.settled.remove(span.range())
+        }
+        self.is_stirred |=
+            self.doubts.extract_if(.., |doubt| doubt.span().overlap(span).is_some()).count() > 0;
+    }
+
+    /// A span has a new roster or a new owner, who gets a moment to make itself heard.
+    pub fn follow_disk(&mut self, env: &mut Env, span: Span) {
+        let wait = ms(100) + 3 * env.cx.links.stranger_timeout();
+        let at = Time(env.cx.wake_after(wait).0.saturating_sub(SILENCE_MAX.as_micros() as u64));
+        self.note_heard(span, at, false);
+        self.is_stirred = true;
+        if env.disk.slots.held(span).any(|(_, holding)| holding.superseded.is_some()) {
+            self.announce_at = self.announce_at.min(env.cx.wake_after(wait));
+        } else if env.disk.slots.held(span).next().is_none() {
+            self.purges.push_back((span, env.cx.now + PURGE_DELAY));
+        }
+    }
+
+    /// Someone else has had no answer from the owner. Unless it has just been heard, this node asks it too.
+    pub fn share_doubt(&mut self, env: &mut Env, span: Span) {
+        let pieces = env.disk.slots.pieces(Span::ALL);
+        for (piece, holding) in pieces.into_iter().filter(|(piece, _)| piece.overlap(span).is_some()) {
+            let recent = patience(env, holding.roster.owner(holding.promised).0) / 2;
+            let heard =
+                self.heard.overlapping(piece.range()).filter(|(_, heard)| env.cx.now - **heard > recent);
+            for stale in heard.filter_map(|(range, _)| piece.overlap(range.into())).collect::<Vec<_>>() {
+                self.heard.remove(stale.range());
+                self.is_stirred = true;
+            }
+        }
+    }
+
+    pub fn handle(&mut self, env: &mut Env, owner: &mut Owner, from: &Sender, message: ToElection) {
+        match message {
+            ToElection::Beat { order, settled, knows, .. } => {
+                let Some(vote) = member::admit(env, &from.contact, order.span, order.ballot) else {
+                    return;
+                };
+                self.follow_disturbances(env, owner);
+                self.note_heard(order.span, env.cx.now, settled);
+                let me = &env.cx.me;
+                let peer = (knows != (me.boot, me.incarnation)).then(|| me.clone());
+                env.send_synced(
+                    env.disk.slots_barrier(),
+                    &from.contact,
+                    order.answer(Reply::Alive { vote, peer }),
+                );
+            }
+            ToElection::Probe { order, roster, canvass } => {
+                self.handle_probe(env, owner, from, order, &roster, canvass)
+            }
+            ToElection::Opinion { tag, vote, vacant } => {
+                if let Some(doubt) = self.doubts.iter_mut().find(|doubt| doubt.tag == tag) {
+                    doubt.handle_opinion(env, from, vote, vacant);
+                    self.is_stirred = true;
+                }
+            }
+            ToElection::Announce { route, held_epoch } => {
+                env.announced.learn(&route, env.cx.now);
+                member::learn_roster(env, route.span, &route.roster);
+                self.follow_disturbances(env, owner);
+                // A ring successor that is no member may be the only node that a forgotten holder still talks to.
+                let held = env.disk.slots.pieces(route.span).into_iter();
+                let mut known: Vec<_> =
+                    held.map(|(span, holding)| (span, holding.route(span).roster)).collect();
+                let announced = env.announced.within(route.span, env.cx.now);
+                known.extend(announced.map(|(span, roster)| (span, roster.clone())));
+                for (span, roster) in known {
+                    if roster.epoch > route.roster.epoch {
+                        env.send_synced(
+                            env.disk.slots_barrier(),
+                            &from.contact,
+                            ToMember::Installed { span, roster },
+                        );
+                    }
+                }
+                owner.handle_announcement(env, &from.contact, route.span, held_epoch);
+            }
+            ToElection::Handover { span, ballot } => {
+                for (piece, holding) in env.disk.slots.pieces(span) {
+                    if holding.route(piece).ballot == ballot && !env.cx.me.intake.is_closed() {
+                        owner.claim(env, holding.route(piece), Electorate::AnyQuorum);
+                    }
+                }
+            }
+            ToElection::Recover { span } => self.recover(env, owner, span),
+        }
+    }
+
+    /// Lets both roles see what has changed on the disk, before either acts on the old state.
+    pub fn follow_disturbances(&mut self, env: &mut Env, owner: &mut Owner) {
+        while let Some(span) = env.disk.slots.disturbed.pop() {
+            env.outrank_own_seats(span);
+            owner.follow_disk(env, span);
+            self.follow_disk(env, span);
+        }
+    }
+
+    fn handle_probe(
+        &mut self,
+        env: &mut Env,
+        owner: &mut Owner,
+        from: &Sender,
+        order: Order,
+        roster: &Roster,
+        canvass: bool,
+    ) {
+        member::learn_roster(env, order.span, roster);
+        self.follow_disturbances(env, owner);
+        let Some(vote) = member::check(env, &from.contact, order.span, order.ballot) else { return };
+        owner.reassure(env, order.span, &from.contact);
+        if canvass {
+            self.share_doubt(env, order.span);
+        }
+        if self.is_stirred {
+            self.raise_doubts(env, owner);
+        }
+        let vacant: RangeInclusiveSet<Id> =
+            self.doubts.iter().filter(|doubt| doubt.is_vacant).map(|doubt| doubt.span().range()).collect();
+        let is_blamed = roster.is_well_formed() && env.cx.is_me(roster.owner(order.ballot).0);
+        let vacant = vacant.gaps(&order.span.range()).next().is_none()
+            || is_blamed && owner.claimed(order.span).next().is_none();
+        env.cx.send(&from.contact, ToElection::Opinion { tag: order.tag, vote, vacant });
+    }
+
+    /// Starts a doubt for each part whose owner is overdue, known dead, or this node without a claim.
+    fn raise_doubts(&mut self, env: &mut Env, owner: &Owner) {
+        for (piece, holding) in env.disk.slots.pieces(Span::ALL) {
+            if holding.superseded.is_some() {
+                continue;
+            }
+            let promised = holding.roster.owner(holding.promised).0;
+            let mut tended: RangeInclusiveSet<Id> =
+                owner.claimed(piece).chain(self.doubts.iter().map(Doubt::span)).map(Span::range).collect();
+            if !env.cx.is_me(promised) {
+                // A beat since its death was reported shows that the report is stale.
+                let dead_since = env.ring.dead_since(promised.id());
+                for (range, heard) in self.heard.overlapping(piece.range()) {
+                    let silence_max = if dead_since.is_some() { secs(1) } else { SILENCE_MAX };
+                    if dead_since.is_none_or(|since| *heard > since) && !env.cx.is_due(*heard + silence_max) {
+                        tended.insert(range.clone());
+                    }
+                }
+            }
+            for gap in tended.gaps(&piece.range()) {
+                self.heard.remove(gap.clone());
+                self.doubts.push(Doubt::new(env, holding.route((&gap).into()), holding.hollow));
+            }
+        }
+    }
+
+    pub fn advance(&mut self, env: &mut Env, owner: &mut Owner) {
+        self.raise_doubts(env, owner);
+        self.is_stirred = false;
+        for doubt in &mut self.doubts {
+            if let Some(electorate) = doubt.pursue(env) {
+                owner.claim(env, doubt.route.clone(), electorate);
+            }
+        }
+    }
+
+    pub fn handle_timer(&mut self, env: &mut Env) {
+        self.is_stirred = true;
+        if env.cx.now >= self.announce_at {
+            self.announce_at = env.cx.now + ANNOUNCE_INTERVAL;
+            self.announce(env);
+            self.remind_newcomers(env);
+        }
+        self.purge(env);
+    }
+
+    /// Spans that have moved on are announced to their new members, who may need them or retire them.
+    /// Those, and spans that are stuck, are also announced to the ring successor, where requests arrive.
+    fn announce(&mut self, env: &mut Env) {
+        let mut unsettled: Vec<Span> =
+            self.doubts.iter().filter(|doubt| doubt.missing(env.cx.now).is_some()).map(Doubt::span).collect();
+        for (span, holding) in env.disk.slots.pieces(Span::ALL) {
+            if let Some(newer) = &holding.superseded {
+                for seat in &newer.seats {
+                    let to = env.latest(seat).contact;
+                    env.cx.send(
+                        &to,
+                        ToElection::Announce { route: holding.route(span), held_epoch: holding.roster.epoch },
+                    );
+                }
+                unsettled.push(span);
+            }
+        }
+        unsettled.into_iter().for_each(|span| self.find_successors(env, span));
+    }
+
+    /// Keeps the newcomers that a seal names from leaving before it is installed.
+    fn remind_newcomers(&mut self, env: &mut Env) {
+        let mut awaited = Vec::new();
+        for (_, holding) in env.disk.slots.held(Span::ALL).filter(|(_, held)| held.superseded.is_none()) {
+            let seats = holding.seal_state.seal.iter().flat_map(|next| &next.seats);
+            let newcomers = seats.filter(|seat| holding.roster.seat_of(seat.id()).is_none());
+            awaited.extend(newcomers.map(|seat| env.latest_contact(seat)));
+        }
+        // Most seals are installed within a round trip, and need no reminder.
+        for newcomer in std::mem::replace(&mut self.awaited, awaited) {
+            if self.awaited.contains(&newcomer) {
+                env.cx.send(&newcomer, ToMember::Invite);
+            }
+        }
+    }
+
+    fn find_successors(&mut self, env: &mut Env, span: Span) {
+        if env.ring.is_joined() && self.lookups.len() < LOOKUPS_MAX {
+            let tag = env.cx.next_serial();
+            self.lookups.push((tag, span));
+            env.ring.lookup(env.cx, tag, span.middle(), false);
+        }
+    }
+
+    /// Every node whose range the span reaches into is told, or a recovery there would find no holder.
+    pub fn handle_found(&mut self, env: &mut Env, tag: u64, found: &Option<Neighbourhood>) {
+        let Some((_, span)) = self.lookups.extract_if(.., |(asked, _)| *asked == tag).next() else { return };
+        let Some((successor, told)) = found
+            .as_ref()
+            .and_then(|around| Some((around.successors.first()?, span.part_in(around, span.middle())?)))
+        else {
+            return;
+        };
+        for (piece, holding) in env.disk.slots.pieces(span) {
+            let (route, held_epoch) = (holding.route(piece), holding.roster.epoch);
+            env.cx.send(&successor.contact, ToElection::Announce { route, held_epoch });
+        }
+        span.without(told).for_each(|rest| self.find_successors(env, rest));
+    }
+
+    /// Deletes, a little at a time, the records of spans that this node no longer holds.
+    fn purge(&mut self, env: &mut Env) {
+        let Some(&(span, _)) = self.purges.front().filter(|(_, at)| *at <= env.cx.now) else { return };
+        // Records under no slot at all were salvaged, and may be the only copy until other ranges arrive.
+        // None will arrive at a node that they have filled.
+        let is_crowded = env.cx.me.intake != Intake::Open && env.ring.successors().len() >= 3;
+        let has_spares = env.cx.config.replicas > 1 && (env.disk.slots.holds_any() || is_crowded);
+        for (part, slot) in env.disk.slots.parts(span) {
+            if matches!(slot, Some(Slot::Fence(_))) || slot.is_none() && has_spares {
+                env.disk.remove_tombstones(part, |_| true);
+                if env.disk.summary(part).count > 0 {
+                    let records = env.disk.records_up_to(part, PURGE_STEP, 1 << 20);
+                    records
+                        .iter()
+                        .for_each(|(id, _, record)| env.disk.replace_record(*id, Some(record), None));
+                    if !records.is_empty() {
+                        env.cx.wake_after(ms(20));
+                        return;
+                    }
+                }
+            }
+        }
+        self.purges.pop_front();
+        if !has_spares && env.cx.config.replicas > 1 && span == Span::ALL {
+            // The first seat may be long in coming.
+            self.purges.push_back((span, env.cx.now + PURGE_DELAY));
+        }
+        env.cx.wake_after(ms(20));
+    }
+
+    /// Obeys an operator. Where this node is a member, it calls the roll of survivors. Where nobody is,
+    /// the span starts again here, with whatever records this disk still has.
+    fn recover(&mut self, env: &mut Env, owner: &Owner, span: Span) {
+        self.raise_doubts(env, owner);
+        for doubt in self.doubts.iter_mut().filter(|doubt| doubt.span().overlap(span).is_some()) {
+            doubt.begin_recovery(env);
+        }
+        self.is_stirred = true;
+        if env.disk.slots.held(span).any(|(_, holding)| holding.superseded.is_none())
+            || env.archive.lineage().is_none()
+        {
+            return;
+        }
+        let known = env.known_route(span.first).map_or(0, |Route { roster, .. }| roster.epoch);
+        let (me, nonce) = (env.cx.me.clone(), env.cx.rng.u64(..));
+        let epoch = env.disk.slots.epoch_max().max(known);
+        let alone = RosterInfo {
+            epoch,
+            nonce,
+            anchor: me.id(),
+            seats: vec![me],
+            lead: 0,
+            serving: false,
+            recovered_at: 0,
+        };
+        let roster = recovered(env, alone);
+        env.disk.slots.set(span, Slot::Held(Holding::new(roster, false)));
+        env.cx.notify(Notice::Recovered(span));
+    }
+
+    pub fn describe(&self) -> String {
+        self.doubts.iter().map(|doubt| format!("  {doubt:?}\n")).collect()
+    }
+}

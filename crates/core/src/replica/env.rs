@@ -1,0 +1,138 @@
+//! What a replica's roles work on for the length of one input. Nothing outside `replica` can reach it.
+
+use crate::context::Context;
+use crate::context::routes::Routes;
+use crate::replica::archive::Archive;
+use crate::replica::disk::{Barrier, Disk};
+use crate::replica::marks::Marks;
+use crate::ring::Overlay;
+use crate::types::{Contact, Id, Peer, Span};
+use crate::wire::{Message, Route};
+
+/// Beyond this many replies waiting for the disk, more are dropped, as the network might have.
+const WITHHELD_MAX: usize = 1 << 15;
+
+/// What the node holds, and what it knows about that.
+pub(crate) struct Holdings {
+    pub disk: Disk,
+    pub archive: Archive,
+    pub marks: Marks,
+    /// The routes that holders have announced to this node.
+    pub announced: Routes,
+    /// Replies that show state which is not yet synced.
+    withheld: Vec<(Barrier, Contact, Message)>,
+}
+
+pub(crate) struct Env<'a> {
+    pub cx: &'a mut Context,
+    pub ring: &'a mut Overlay,
+    pub disk: &'a mut Disk,
+    pub archive: &'a mut Archive,
+    pub marks: &'a mut Marks,
+    pub announced: &'a mut Routes,
+    withheld: &'a mut Vec<(Barrier, Contact, Message)>,
+}
+
+impl Holdings {
+    pub fn new(cx: &mut Context, mut disk: Disk) -> Holdings {
+        let archive = Archive::open(cx, &mut disk);
+        Holdings {
+            disk,
+            archive,
+            marks: Marks::default(),
+            announced: Routes::default(),
+            withheld: Vec::new(),
+        }
+    }
+
+    pub fn env<'a>(&'a mut self, cx: &'a mut Context, ring: &'a mut Overlay) -> Env<'a> {
+        let Holdings { disk, archive, marks, announced, withheld } = self;
+        Env { cx, ring, disk, archive, marks, announced, withheld }
+    }
+
+    pub fn known_route(&self, cx: &Context, id: Id) -> Option<Route> {
+        known_route(cx, &self.disk, &self.announced, id)
+    }
+
+    /// Sends the replies that were waiting for this batch.
+    pub fn note_synced(&mut self, cx: &mut Context) {
+        self.disk.note_synced();
+        for (_, to, message) in self.withheld.extract_if(.., |(barrier, ..)| self.disk.is_synced(*barrier)) {
+            cx.send(&to, message);
+        }
+    }
+}
+
+/// The newest roster for an ID that this node holds, or that a holder has announced to it. A route that was
+/// only mentioned in a reply is never passed on, or two nodes could keep a stale one alive between them.
+fn known_route(cx: &Context, disk: &Disk, announced: &Routes, id: Id) -> Option<Route> {
+    let held = disk.slots.holding(id).map(|(span, holding)| holding.route(span));
+    // One that seats this node, which holds nothing there, is what it announced before it let go.
+    let is_current = |route: &Route| held.is_some() || route.roster.seat_of(cx.me.id()).is_none();
+    announced.get(id, cx.now).filter(is_current).into_iter().chain(held).max_by_key(|route| route.ballot)
+}
+
+impl Env<'_> {
+    /// Rises above the earlier runs that rosters name. Others would take such a seat, with its old address,
+    /// for the newer record.
+    pub fn outrank_own_seats(&mut self, span: Span) {
+        let seats = self.disk.slots.held(span).flat_map(|(_, holding)| &holding.roster.seats);
+        let rivals = seats.filter(|seat| self.cx.is_me(seat) && seat.incarnation >= self.cx.me.incarnation);
+        if let Some(seat) =
+            rivals.max_by_key(|seat| (seat.incarnation, seat.boot != self.cx.me.boot)).cloned()
+        {
+            self.ring.learn(self.cx, &seat);
+        }
+    }
+
+    /// Sends a message once the disk has reached a barrier.
+    pub fn send_synced(&mut self, barrier: Barrier, to: &Contact, message: impl Into<Message>) {
+        if self.disk.is_synced(barrier) {
+            self.cx.send(to, message);
+        } else if self.withheld.len() < WITHHELD_MAX {
+            self.withheld.push((barrier, *to, message.into()));
+        }
+    }
+
+    pub fn latest(&self, seat: &Peer) -> Peer {
+        self.ring.latest(self.cx, seat)
+    }
+
+    pub fn latest_contact(&self, seat: &Peer) -> Contact {
+        self.ring.latest_contact(self.cx, seat)
+    }
+
+    pub fn known_route(&self, id: Id) -> Option<Route> {
+        known_route(self.cx, self.disk, self.announced, id)
+    }
+}
+
+/// One node with an empty disk and no peers, for the tests of a single role.
+#[cfg(test)]
+pub(crate) struct Bench {
+    pub cx: Context,
+    pub ring: Overlay,
+    pub holdings: Holdings,
+}
+
+#[cfg(test)]
+impl Bench {
+    pub fn contact(key: u8) -> Contact {
+        Contact { key: crate::NodeKey([key; 32]), addr: ([127, 0, 0, 1], key.into()).into() }
+    }
+
+    pub fn new() -> Bench {
+        use crate::{Boot, Config, Intake, PeerInfo, Time};
+        let (boot, host, intake) = (Boot(1), "a".into(), Intake::Open);
+        let me = PeerInfo { contact: Bench::contact(1), boot, incarnation: 1, host, machine: None, intake };
+        let config = Config::new(me, 3, 0);
+        let disk = Disk::open(Box::new(crate::replica::founding::EmptyStore), &config);
+        let mut cx = Context::new(config, Time(0));
+        let ring = Overlay::new(&mut cx, Vec::new(), false);
+        Bench { holdings: Holdings::new(&mut cx, disk), cx, ring }
+    }
+
+    pub fn env(&mut self) -> Env<'_> {
+        self.holdings.env(&mut self.cx, &mut self.ring)
+    }
+}

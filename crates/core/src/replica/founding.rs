@@ -1,0 +1,61 @@
+//! The only rosters that come from nothing.
+
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+
+use crate::context::config::Config;
+use crate::replica::disk::{Disk, Holding, Meta, Slot};
+use crate::types::{
+    Batch, Id, Lineage, Peer, Record, Roster, RosterInfo, Row, Span, Stamp, Store, StoreError, Table,
+};
+
+pub(crate) struct EmptyStore;
+
+impl Store for EmptyStore {
+    fn get(&self, _: Row) -> Result<Option<Bytes>, StoreError> {
+        Ok(None)
+    }
+
+    fn scan(
+        &self,
+        _: Table,
+        _: Span,
+        _: &mut dyn FnMut(Id, Bytes) -> ControlFlow<()>,
+    ) -> Result<(), StoreError> {
+        Ok(())
+    }
+}
+
+/// A range of a ring that starts out fully formed.
+pub struct PlacedRange<'a> {
+    pub span: Span,
+    /// The ring successor first.
+    pub members: &'a [Peer],
+    pub records: &'a [Record],
+}
+
+/// The rows that make an empty store the first node of a new ring.
+///
+/// With three replicas or more, it serves nothing and has no lineage until it has three hosts.
+pub fn found_ring(config: &Config) -> Batch {
+    let lineage = (config.replicas < 3).then(|| Lineage(fastrand::Rng::with_seed(config.seed).u64(..)));
+    let members = &[Peer::new(config.me.clone())];
+    found_ranges(config, lineage, &[PlacedRange { span: Span::ALL, members, records: &[] }])
+}
+
+/// The rows of one node of a ring whose ranges are already placed. A simulator starts large rings this way.
+pub fn found_ranges(config: &Config, lineage: Option<Lineage>, ranges: &[PlacedRange]) -> Batch {
+    let mut disk = Disk::open(Box::new(EmptyStore), config);
+    lineage.iter().for_each(|lineage| disk.set_meta(Meta::Lineage, lineage));
+    for PlacedRange { span, members, records } in ranges {
+        let (seats, anchor, serving) = (members.to_vec(), members[0].id(), lineage.is_some());
+        let roster =
+            Roster::new(RosterInfo { epoch: 1, nonce: 0, seats, lead: 0, anchor, serving, recovered_at: 0 });
+        disk.slots.set(*span, Slot::Held(Holding::new(roster, false)));
+        for record in *records {
+            disk.replace_record(Id::of_key(&record.key), None, Some((Stamp::default(), record.clone())));
+        }
+    }
+    disk.take_batch().unwrap_or_default()
+}

@@ -1,0 +1,176 @@
+//! Making sure that no roster names a node which is about to leave.
+//!
+//! A node can't list its own seats: its disk may be old or empty, and a seal may name it behind a cut. So it
+//! walks back along the ring, and asks each range that could have chosen it. Only a quorum that has not been
+//! sealed can say that a roster is the present one. A range that is out of reach holds the leave back.
+
+use std::time::Duration;
+
+use crate::context::links::backoff;
+use crate::replica::env::Env;
+use crate::replica::member;
+use crate::types::{Id, Intake, Neighbourhood, Notice, Peer, Sender, Time, Vote, Votes, place, secs};
+use crate::wire::{Read, Report, Route, ToMember};
+
+const ASKED_MAX: usize = 128;
+const RETRY_MAX: Duration = secs(1);
+/// After this long on one range, the log says why the leave waits.
+const NOTICE_AFTER: Duration = secs(10);
+
+pub(crate) struct Clearance {
+    /// The ID being asked about. All after it, up to this node's own, are clear.
+    at: Id,
+    tag: u64,
+    /// The nodes that could hold `at`.
+    around: Option<Neighbourhood>,
+    is_looking_up: bool,
+    asked: Vec<Asked>,
+    rounds: u32,
+    retry_at: Time,
+    notice_at: Time,
+    is_done: bool,
+}
+
+struct Asked {
+    peer: Peer,
+    /// Its latest word, if that was as a member of an unsealed roster.
+    word: Option<(Route, Vote)>,
+}
+
+impl Clearance {
+    pub fn begin(env: &mut Env) -> Clearance {
+        Clearance::at(env, env.cx.me.id(), None)
+    }
+
+    fn at(env: &mut Env, at: Id, around: Option<Neighbourhood>) -> Clearance {
+        let mut clearance = Clearance {
+            at,
+            tag: env.cx.next_serial(),
+            around: around.filter(|around| at.is_within(around.predecessor, around.successors[0].id())),
+            is_looking_up: false,
+            asked: Vec::new(),
+            rounds: 0,
+            retry_at: env.cx.now,
+            notice_at: env.cx.now + NOTICE_AFTER,
+            is_done: false,
+        };
+        // A guess saves a lookup, but only a lookup may end the walk.
+        let guess = env.ring.guess(env.cx, at).filter(|guess| !clearance.is_too_far(env, guess));
+        clearance.around = clearance.around.or(guess);
+        clearance.pursue(env);
+        clearance
+    }
+
+    /// Sends what is due, and returns whether the walk has ended.
+    pub fn pursue(&mut self, env: &mut Env) -> bool {
+        if self.is_done || !env.cx.is_due(self.retry_at) {
+            return self.is_done;
+        }
+        let timeout = backoff(2 * env.cx.links.stranger_timeout(), self.rounds);
+        self.retry_at = env.cx.wake_after(timeout.min(RETRY_MAX));
+        if (self.around.is_none() || self.rounds > 0) && !self.is_looking_up && env.ring.is_joined() {
+            self.is_looking_up = true;
+            env.ring.lookup(env.cx, self.tag, self.at, false);
+        }
+        for asked in &mut self.asked {
+            asked.peer = env.latest(&asked.peer);
+            if self.rounds > 2 && asked.word.is_none() {
+                // If only the direct path is cut, this finds a detour.
+                env.ring.suspect(env.cx, &asked.peer);
+            }
+        }
+        self.asked.iter().for_each(|asked| self.send_read(env, &asked.peer));
+        self.ask_successors(env);
+        self.rounds += 1;
+        if env.cx.now >= self.notice_at {
+            self.notice_at = Time::NEVER;
+            env.cx.notify(Notice::LeaveWaits(self.at));
+        }
+        false
+    }
+
+    fn send_read(&self, env: &mut Env, to: &Peer) {
+        env.cx.send(&to.contact, ToMember::Read(Read::of_route(self.tag, self.at, false)));
+    }
+
+    fn ask(&mut self, env: &mut Env, peers: &[Peer]) {
+        for peer in peers {
+            if self.asked.iter().all(|asked| asked.peer.id() != peer.id()) && !env.cx.is_me(peer) {
+                if self.asked.len() == ASKED_MAX {
+                    self.asked.remove(0);
+                }
+                let peer = env.latest(peer);
+                self.send_read(env, &peer);
+                self.asked.push(Asked { peer, word: None });
+            }
+        }
+    }
+
+    fn ask_successors(&mut self, env: &mut Env) {
+        let successors = self.around.as_ref().map(|around| around.successors.clone());
+        self.ask(env, &successors.unwrap_or_default());
+    }
+
+    pub fn handle_found(&mut self, env: &mut Env, tag: u64, found: &Option<Neighbourhood>) {
+        if tag != self.tag || self.is_done {
+            return;
+        }
+        self.is_looking_up = false;
+        let Some(around) = found.as_ref().filter(|around| !around.successors.is_empty()) else { return };
+        if self.is_too_far(env, around) {
+            return self.finish(env);
+        }
+        self.around = Some(around.clone());
+        self.ask_successors(env);
+    }
+
+    /// Whether a roster here could lose a host and still be filled from nodes that come before this one.
+    fn is_too_far(&self, env: &Env, around: &Neighbourhood) -> bool {
+        let (replicas, reach) = (env.cx.config.replicas.into(), self.at.distance_to(env.cx.me.id()));
+        let comes_first = |peer: &Peer| peer.intake == Intake::Open && self.at.distance_to(peer.id()) < reach;
+        place(&around.successors, replicas + 1, comes_first).len() > replicas
+    }
+
+    pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: &Report) {
+        let is_awaited = report.tag == self.tag && !self.is_done;
+        let is_sound = |route: &&Route| route.roster.is_well_formed() && route.span.contains(self.at);
+        let Some(route) = report.route.as_ref().filter(is_sound).filter(|_| is_awaited) else { return };
+        let roster = &route.roster;
+        if roster.seat_of(env.cx.me.id()).is_some() {
+            // Its members may have lost this node's address, so it takes the seat without being told.
+            member::learn_roster(env, route.span, roster);
+            return self.ask(env, &roster.seats);
+        }
+        self.ask(env, &roster.seats);
+        // A sealed member reports no state. Neither does one whose roster is too small to serve.
+        let is_unsealed = report.state.is_some_and(|state| state.stamp.ballot.epoch == roster.epoch);
+        let vote = roster
+            .seat_of(from.id())
+            .filter(|_| is_unsealed || !roster.serving)
+            .map(|seat| Vote { seat, fresh: roster.seats[usize::from(seat)].boot == from.boot });
+        if let Some(asked) = self.asked.iter_mut().find(|asked| asked.peer.id() == from.id()) {
+            asked.word = vote.map(|vote| (route.clone(), vote));
+        }
+        let words = self.asked.iter().filter_map(|asked| asked.word.as_ref());
+        let alike = words.filter(|(other, _)| other.roster.nonce == roster.nonce);
+        if alike.clone().map(|(_, vote)| *vote).collect::<Votes>().is_quorum(roster.size()) {
+            let first = alike.map(|(other, _)| other.span.first).fold(route.span.first, Id::max);
+            self.step_back(env, first.previous());
+        }
+    }
+
+    fn step_back(&mut self, env: &mut Env, to: Id) {
+        let me = env.cx.me.id();
+        let has_gone_round = to.distance_to(me) <= self.at.distance_to(me);
+        if has_gone_round {
+            self.finish(env);
+        } else {
+            *self = Clearance::at(env, to, self.around.take());
+        }
+    }
+
+    fn finish(&mut self, env: &mut Env) {
+        self.is_done = true;
+        env.cx.wake_after(Duration::ZERO);
+    }
+}

@@ -1,0 +1,151 @@
+//! Stopping without failing anyone's request: for good (a leave), or before a restart.
+
+mod clearance;
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use self::clearance::Clearance;
+use crate::context::routes::ROUTE_LIFE;
+use crate::replica::env::Env;
+use crate::types::{Id, Intake, Peer, Span, Stop, Time, hosts_min, ms, place, secs};
+
+/// How long a node that is shutting down waits for others to take its claims, and then for its clients.
+const SHUTDOWN_PATIENCE: Duration = ms(1500);
+/// How long a leave waits for a seat that this node has agreed to take. By then the seal shows to a
+/// clearance, or its owner has been silent for long enough to be replaced.
+const OFFER_LIFE: Duration = secs(10);
+const REMINDER_LIFE: Duration = secs(3);
+/// A fellow member that was heard this lately counts as a host that could stay.
+const HEARD_LIFE: Duration = secs(15);
+const OFFERS_MAX: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CannotLeave {
+    #[error(
+        "without this node the ring would have fewer than {hosts_needed} hosts; add a node on another host first"
+    )]
+    TooFewHosts { hosts_needed: usize },
+    #[error(
+        "this node has not reached the ring, so it can't tell whether a range needs it; give it a seed that \
+         answers with --join, or just stop it if it has never been on the ring"
+    )]
+    NotJoined,
+}
+
+/// The seats that may be on their way to this node. A seal can't be undone, so a roster that names a node
+/// which has left starts a member short.
+#[derive(Default)]
+pub(crate) struct Offers {
+    /// Until when each inviter's is waited for.
+    open: FxHashMap<Id, Time>,
+}
+
+impl Offers {
+    /// A node that takes no ranges is invited only by stale news, or by a member whose seal names it.
+    pub fn note_invite(&mut self, from: Id, intake: Intake, now: Time) {
+        let life = if intake == Intake::Open { OFFER_LIFE } else { REMINDER_LIFE };
+        self.open.retain(|_, until| *until > now);
+        if self.open.len() < OFFERS_MAX {
+            let until = self.open.entry(from).or_insert(now);
+            *until = (now + life).max(*until);
+        }
+    }
+
+    pub fn note_installed(&mut self, by: Id) {
+        self.open.remove(&by);
+    }
+
+    fn are_open(&self, now: Time) -> bool {
+        self.open.values().any(|until| *until > now)
+    }
+}
+
+pub(crate) enum Departure {
+    /// Waits until every range has been taken off this node, and then checks that no roster names it.
+    Leaving { clearance: Option<Clearance> },
+    /// Off the ring, but still there to redirect writes that were routed before others heard.
+    Lingering { until: Time, give_up_at: Time, stop: Stop },
+}
+
+impl Departure {
+    pub fn leave(env: &Env) -> Result<Departure, CannotLeave> {
+        if !env.ring.is_joined() && !env.cx.config.gateway {
+            return Err(CannotLeave::NotJoined);
+        }
+        let hosts_needed = hosts_min(env.cx.config.replicas);
+        if env.disk.slots.holds_any() && count_other_hosts(env, hosts_needed) < hosts_needed {
+            return Err(CannotLeave::TooFewHosts { hosts_needed });
+        }
+        Ok(Departure::Leaving { clearance: None })
+    }
+
+    pub fn clearance(&mut self) -> Option<&mut Clearance> {
+        match self {
+            Departure::Leaving { clearance } => clearance.as_mut(),
+            Departure::Lingering { .. } => None,
+        }
+    }
+
+    pub fn shut_down(env: &mut Env) -> Departure {
+        env.ring.depart(env.cx);
+        let until = env.cx.wake_after((6 * env.cx.links.stranger_timeout()).clamp(ms(200), secs(2)));
+        Departure::Lingering { until, give_up_at: until + SHUTDOWN_PATIENCE, stop: Stop::ShutDown }
+    }
+
+    pub fn is_leave(&self) -> bool {
+        !matches!(self, Departure::Lingering { stop: Stop::ShutDown, .. })
+    }
+
+    pub fn refuses_clients(&self, now: Time) -> bool {
+        matches!(self, Departure::Lingering { until, .. } if now >= *until)
+    }
+
+    /// Returns the reason to stop, once it is time.
+    pub fn advance(&mut self, env: &mut Env, offers: &Offers, is_needed: bool) -> Option<Stop> {
+        let (now, has_seats) = (env.cx.now, env.disk.slots.holds_any());
+        match self {
+            Departure::Leaving { clearance } if has_seats || offers.are_open(now) => {
+                *clearance = None;
+                None
+            }
+            Departure::Leaving { clearance } => {
+                let is_clear = env.cx.config.gateway
+                    || clearance.get_or_insert_with(|| Clearance::begin(env)).pursue(env);
+                if !is_clear {
+                    return None;
+                }
+                env.ring.depart(env.cx);
+                let until = env.cx.wake_after(ROUTE_LIFE + secs(1));
+                *self = Departure::Lingering {
+                    until,
+                    give_up_at: until + env.cx.config.deadline,
+                    stop: Stop::Left,
+                };
+                None
+            }
+            // A seat has come, or is still coming: one that was offered just before the leave, or that a wiped disk forgot.
+            // Its roster may have no quorum without this node, and can follow its address only on the ring.
+            Departure::Lingering { stop: Stop::Left, until, .. }
+                if has_seats || now >= *until && offers.are_open(now) =>
+            {
+                env.ring.come_back(env.cx);
+                *self = Departure::Leaving { clearance: None };
+                None
+            }
+            Departure::Lingering { until, give_up_at, stop } => {
+                env.cx.wake_after(ms(50));
+                (env.cx.is_due(*until) && !is_needed || env.cx.is_due(*give_up_at)).then(|| stop.clone())
+            }
+        }
+    }
+}
+
+/// Counts up to `limit`. Just after a cut, fellow members are heard before the ring lists them again.
+fn count_other_hosts(env: &Env, limit: usize) -> usize {
+    let seats = env.disk.slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats);
+    let heard = seats.filter(|seat| env.cx.links.heard_within(seat.id(), env.cx.now, HEARD_LIFE).is_some());
+    let peers: Vec<Peer> = heard.map(|seat| env.latest(seat)).chain(env.ring.known_peers()).collect();
+    place(&peers, limit, |peer| !peer.intake.is_closed() && !env.cx.is_me(peer)).len()
+}

@@ -1,0 +1,206 @@
+//! Holding ranges: storing and voting as a member, ordering writes as an owner, and moving both as the ring changes.
+//!
+//! This file gives each input to the role that it is for. The ring is only ever asked for hints.
+
+mod archive;
+pub(crate) mod disk;
+mod election;
+mod env;
+pub(crate) mod founding;
+pub(crate) mod leave;
+mod marks;
+mod member;
+mod owner;
+mod ranges;
+mod reads;
+
+use self::disk::Disk;
+use self::election::Election;
+use self::env::Holdings;
+use self::leave::{CannotLeave, Departure, Offers};
+use self::owner::Owner;
+use self::reads::Reads;
+use crate::context::Context;
+use crate::ring::Overlay;
+use crate::types::{Event, Id, Lineage, Neighbourhood, Notice, RangeStatus, Sender, Span};
+use crate::wire::{Message, Report, Route, ToMember, ToOwner};
+
+pub(crate) struct Replica {
+    holdings: Holdings,
+    reads: Reads,
+    owner: Owner,
+    election: Election,
+    offers: Offers,
+    departure: Option<Departure>,
+}
+
+impl Replica {
+    pub fn new(cx: &mut Context, ring: &mut Overlay, disk: Disk) -> Replica {
+        let mut holdings = Holdings::new(cx, disk);
+        holdings.env(cx, ring).outrank_own_seats(Span::ALL);
+        Replica {
+            holdings,
+            reads: Reads::default(),
+            owner: Owner::default(),
+            election: Election::new(cx.now),
+            offers: Offers::default(),
+            departure: None,
+        }
+    }
+
+    pub fn handle_message(&mut self, cx: &mut Context, ring: &mut Overlay, from: &Sender, message: Message) {
+        let env = &mut self.holdings.env(cx, ring);
+        message.mark().into_iter().for_each(|mark| env.marks.note_heard(from.boot, mark));
+        match message {
+            Message::Member(ToMember::Read(read)) => {
+                if read.owner_silent {
+                    self.election.share_doubt(env, Span::point(read.id));
+                }
+                self.reads.read(env, &from.contact, read);
+            }
+            Message::Member(ToMember::Invite) => {
+                self.offers.note_invite(from.id(), env.cx.me.intake, env.cx.now);
+                env.cx.send(&from.contact, ToOwner::Volunteer(env.cx.me.clone()));
+            }
+            Message::Member(message) => {
+                if let ToMember::Installed { roster, .. } = &message
+                    && roster.seat_of(env.cx.me.id()).is_some()
+                {
+                    self.offers.note_installed(from.id());
+                }
+                member::handle(env, &from.contact, message);
+            }
+            Message::Election(message) => self.election.handle(env, &mut self.owner, from, message),
+            Message::Owner(message) => self.owner.handle(env, from, message),
+            _ => {}
+        }
+        self.election.follow_disturbances(env, &mut self.owner);
+    }
+
+    /// A node that is leaving reads rosters as a client would, so some reports are for it.
+    pub fn handle_report(&mut self, cx: &mut Context, ring: &mut Overlay, from: &Sender, report: &Report) {
+        if let Some(clearance) = self.departure.as_mut().and_then(Departure::clearance) {
+            let env = &mut self.holdings.env(cx, ring);
+            clearance.handle_report(env, from, report);
+            self.election.follow_disturbances(env, &mut self.owner);
+        }
+    }
+
+    /// The end of a lookup, which may be another role's.
+    pub fn handle_found(
+        &mut self,
+        cx: &mut Context,
+        ring: &mut Overlay,
+        tag: u64,
+        found: &Option<Neighbourhood>,
+    ) {
+        let env = &mut self.holdings.env(cx, ring);
+        self.owner.handle_found(env, tag, found);
+        self.election.handle_found(env, tag, found);
+        if let Some(clearance) = self.departure.as_mut().and_then(Departure::clearance) {
+            clearance.handle_found(env, tag, found);
+        }
+    }
+
+    pub fn handle_timer(&mut self, cx: &mut Context, ring: &mut Overlay, has_clients: bool) {
+        let env = &mut self.holdings.env(cx, ring);
+        self.owner.handle_timer(env);
+        self.election.handle_timer(env);
+        let is_needed = has_clients || !self.owner.is_idle();
+        let stop = self.departure.as_mut().and_then(|going| going.advance(env, &self.offers, is_needed));
+        env.cx.events.extend(stop.map(Event::Stop));
+    }
+
+    pub fn handle_synced(&mut self, cx: &mut Context) {
+        let lineage = |holdings: &Holdings| holdings.archive.synced_lineage(&holdings.disk);
+        let known_before = lineage(&self.holdings);
+        self.holdings.note_synced(cx);
+        if let (None, Some(lineage)) = (known_before, lineage(&self.holdings)) {
+            cx.notify(Notice::LineageKnown(lineage));
+        }
+    }
+
+    /// Lets the roles see what has changed on the disk, before any acts on the old state.
+    pub fn follow_disk(&mut self, cx: &mut Context, ring: &mut Overlay) {
+        self.election.follow_disturbances(&mut self.holdings.env(cx, ring), &mut self.owner);
+    }
+
+    /// Does one step of the work that inputs have left. Returns whether there was any.
+    pub fn advance(&mut self, cx: &mut Context, ring: &mut Overlay) -> bool {
+        let env = &mut self.holdings.env(cx, ring);
+        if self.owner.advance_stirred(env) {
+            return true;
+        } else if self.election.is_stirred {
+            self.election.advance(env, &mut self.owner);
+            return true;
+        }
+        self.reads.reread(env)
+    }
+
+    pub fn tidy(&mut self, cx: &mut Context, ring: &mut Overlay) {
+        let env = &mut self.holdings.env(cx, ring);
+        env.disk.tidy();
+        env.marks.tidy(&env.disk.slots, env.cx.now);
+        env.announced.tidy(env.cx.now);
+        self.owner.tidy(env);
+    }
+
+    /// This process may have been deposed without hearing of it.
+    pub fn note_pause(&mut self) {
+        self.owner.note_pause();
+    }
+
+    /// While resigning, the node hands over every range that it owns, and claims none.
+    pub fn set_resigning(&mut self, is_resigning: bool) {
+        self.owner.is_resigning = is_resigning;
+    }
+
+    pub fn join_archive(&mut self, cx: &mut Context, ring: &mut Overlay, lineage: Lineage) {
+        self.holdings.archive.join(&mut self.holdings.disk, lineage);
+        self.follow_disk(cx, ring);
+    }
+
+    pub fn leave(&mut self, cx: &mut Context, ring: &mut Overlay) -> Result<(), CannotLeave> {
+        self.departure = Some(Departure::leave(&self.holdings.env(cx, ring))?);
+        Ok(())
+    }
+
+    pub fn shut_down(&mut self, cx: &mut Context, ring: &mut Overlay) {
+        self.departure = Some(Departure::shut_down(&mut self.holdings.env(cx, ring)));
+    }
+
+    pub fn departure(&self) -> Option<&Departure> {
+        self.departure.as_ref()
+    }
+
+    pub fn disk(&self) -> &Disk {
+        &self.holdings.disk
+    }
+
+    pub fn disk_mut(&mut self) -> &mut Disk {
+        &mut self.holdings.disk
+    }
+
+    pub fn lineage(&self) -> Option<Lineage> {
+        self.holdings.archive.lineage()
+    }
+
+    pub fn shown_lineage(&self) -> Option<Lineage> {
+        self.holdings.archive.shown_lineage(&self.holdings.disk)
+    }
+
+    pub fn known_route(&self, cx: &Context, id: Id) -> Option<Route> {
+        self.holdings.known_route(cx, id)
+    }
+
+    pub fn ranges(&mut self, cx: &mut Context, ring: &mut Overlay) -> Vec<RangeStatus> {
+        ranges::report(&mut self.holdings.env(cx, ring), &self.owner, &self.election)
+    }
+
+    /// The slots, claims and doubts, for a person who is debugging.
+    pub fn describe(&self) -> String {
+        let slots: String =
+            self.disk().slots.parts(Span::ALL).iter().map(|slot| format!("  {slot:?}\n")).collect();
+        slots + &self.owner.describe() + &self.election.describe()
+    }
+}

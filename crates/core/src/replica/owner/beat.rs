@@ -1,0 +1,142 @@
+//! An owner's heartbeat. It keeps members from taking over, and shows who answers and with which boot.
+
+use std::time::Duration;
+
+use super::claim::Claim;
+use crate::context::links::backoff;
+use crate::replica::env::Env;
+use crate::types::{Contact, Peer, Sender, Time, Vote, Votes, ms, secs};
+use crate::wire::ToElection;
+
+pub(crate) const BEAT_INTERVAL: Duration = secs(4);
+/// An owner that has had no quorum for this long makes way for one that might.
+const QUORUM_WAIT_MAX: Duration = secs(4);
+const ROUND_GAP_MIN: Duration = ms(50);
+
+/// The latest round of beats.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Beat {
+    tag: u64,
+    votes: Votes,
+    started: Time,
+    tries: u32,
+    resend_at: Time,
+    next_at: Time,
+    /// The tag of the latest round that a quorum answered. No higher ballot had a quorum when it began.
+    pub confirmed: u64,
+    /// What members were last told.
+    settled: bool,
+    /// Whether this round began after a pause of this process, in which it may have been deposed.
+    follows_pause: bool,
+}
+
+impl Beat {
+    /// Starts the next round as soon as this one has its quorum.
+    pub fn hurry(&mut self) {
+        self.next_at = Time::default();
+    }
+
+    /// As [`Beat::hurry`], for a cause that the round itself may bring on again.
+    pub fn hasten(&mut self, env: &mut Env) {
+        self.next_at = self.next_at.min(self.started + ROUND_GAP_MIN);
+        env.cx.is_due(self.next_at);
+    }
+
+    pub fn note_pause(&mut self) {
+        // No round counts until a new one is confirmed.
+        (self.tag, self.follows_pause, self.next_at) = (self.confirmed, true, Time::default());
+    }
+
+    fn is_confirmed(&self) -> bool {
+        self.confirmed == self.tag
+    }
+}
+
+impl Claim {
+    /// Sends the beats that are due. False once it is time to give up.
+    pub fn keep_beating(&mut self, env: &mut Env) -> bool {
+        let now = env.cx.now;
+        self.follow_overlay(env);
+        let settled = self.bearings.is_at_rest && self.takes_requests();
+        if self.beat.is_confirmed() && (settled != self.beat.settled || now >= self.beat.next_at) {
+            self.beat = Beat {
+                tag: env.cx.next_serial(),
+                started: now,
+                next_at: now + env.cx.jitter(BEAT_INTERVAL),
+                confirmed: self.beat.confirmed,
+                settled,
+                follows_pause: self.beat.follows_pause,
+                ..Beat::default()
+            };
+        }
+        let is_complete = (0..self.roster.size()).all(|seat| self.beat.votes.has(seat));
+        if !is_complete && env.cx.is_due(self.beat.resend_at) {
+            self.beat.resend_at = env.cx.wake_after(backoff(self.timeout(env), self.beat.tries).min(secs(1)));
+            self.beat.tries += 1;
+            for seat in 0..self.roster.size() {
+                if !self.beat.votes.has(seat) {
+                    let follower = &mut self.followers[usize::from(seat)];
+                    follower.unanswered_since.get_or_insert(now);
+                    let to = follower.peer.contact;
+                    self.send_beat(env, &to);
+                }
+            }
+        }
+        // Counting tries too keeps a pause of this process from passing for the members' silence.
+        self.beat.is_confirmed() || self.beat.tries < 4 || now - self.beat.started < QUORUM_WAIT_MAX
+    }
+
+    /// Trades news of members with the overlay, which hears of deaths and restarts sooner than beats do.
+    fn follow_overlay(&mut self, env: &mut Env) {
+        for follower in &mut self.followers {
+            let latest = env.latest(&follower.peer);
+            let is_newer = latest.incarnation > follower.peer.incarnation;
+            // The run that answers is the right one, even while an earlier run's record outranks its own.
+            let patience = env.cx.links.timeout(latest.id());
+            let is_overdue = follower.unanswered_since.is_some_and(|since| env.cx.now - since > patience);
+            if is_newer && (latest.boot == follower.peer.boot || is_overdue) {
+                follower.update(latest, self.span);
+            } else if follower.is_silent(env) {
+                env.ring.suspect(env.cx, &follower.peer);
+            } else if is_newer || env.ring.dead_since(follower.peer.id()).is_some() {
+                self.beat.next_at = self.beat.next_at.min(self.beat.started + ms(500));
+            }
+        }
+    }
+
+    pub fn send_beat(&self, env: &mut Env, to: &Contact) {
+        if let Some(follower) = self.followers.iter().find(|follower| follower.peer.id() == to.id()) {
+            let (order, knows) =
+                (self.order(self.span, self.beat.tag), (follower.peer.boot, follower.peer.incarnation));
+            let mark = Some(env.marks.own_mark(env.cx.mark()));
+            env.cx.send(to, ToElection::Beat { order, settled: self.beat.settled, knows, mark });
+        }
+    }
+
+    /// Whether the members have been silent for so long that a new write would likely end in doubt.
+    pub fn is_out_of_touch(&self, env: &Env) -> bool {
+        self.beat.follows_pause
+            || !self.beat.is_confirmed() && env.cx.now - self.beat.started > ms(300) + 3 * self.timeout(env)
+    }
+
+    pub fn handle_alive(&mut self, env: &mut Env, from: &Sender, tag: u64, vote: Vote, peer: Option<Peer>) {
+        let (span, is_current) =
+            (self.span, tag == self.beat.tag && !(self.beat.follows_pause && self.beat.is_confirmed()));
+        let Some(follower) = self.follower_mut(from.id()).filter(|_| is_current) else { return };
+        if follower.is_silent(env) {
+            follower.fall_out_of_step(span);
+        }
+        follower.unanswered_since = None;
+        if let Some(peer) = peer.filter(|peer| peer.id() == from.id()) {
+            env.ring.learn(env.cx, &peer);
+            follower.update(peer, span);
+        }
+        if !self.beat.votes.has(vote.seat) {
+            env.cx.note_reply(from, self.beat.started);
+        }
+        self.beat.votes.add(vote);
+        if self.has_written(self.beat.votes) {
+            (self.beat.confirmed, self.beat.follows_pause) = (tag, false);
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! How a new owner makes its own copy the newest: by digests where a quorum agrees, key by key where not.
+//!
+//! Afterwards the copy on its own disk is each key's tip, and no more is read from members.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use rangemap::RangeInclusiveSet;
+
+use super::claim::Claim;
+use crate::context::links::{Links, backoff};
+use crate::replica::env::Env;
+use crate::replica::member;
+use crate::types::{Id, Record, Span, Stamp, Summary, Time, Vote, Votes, ms, secs};
+use crate::wire::{Content, Contents, Surveyed, Sweep, ToMember};
+
+const SURVEYS_IN_FLIGHT_MAX: usize = 8;
+/// No more surveys start while this many keys are being fetched.
+const FETCHES_IN_FLIGHT_MAX: usize = 128;
+const STALL_MAX: Duration = secs(10);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct CatchUp {
+    /// The keys whose tips are on this node's disk.
+    known: RangeInclusiveSet<Id>,
+    /// Spans to survey, and whether by listing their keys.
+    unsurveyed: VecDeque<(Span, bool)>,
+    surveys: Vec<Survey>,
+    fetches: BTreeMap<Id, Fetch>,
+    progress_at: Time,
+}
+
+#[derive(Clone, Debug)]
+struct Survey {
+    span: Span,
+    list: bool,
+    tag: u64,
+    /// This node's own when the survey was sent. Writes since then touch known keys only.
+    own: Summary,
+    replies: Vec<Surveyed>,
+    resend_at: Time,
+    tries: u32,
+}
+
+#[derive(Clone, Debug)]
+struct Fetch {
+    tag: u64,
+    votes: Votes,
+    best: Option<(Stamp, Content, Option<Record>)>,
+    resend_at: Time,
+    tries: u32,
+}
+
+impl CatchUp {
+    pub fn of(span: Span, now: Time) -> CatchUp {
+        CatchUp { unsurveyed: [(span, false)].into(), progress_at: now, ..CatchUp::default() }
+    }
+
+    pub fn done(span: Span) -> CatchUp {
+        CatchUp { known: [span.range()].into(), ..CatchUp::default() }
+    }
+
+    pub fn knows(&self, id: Id) -> bool {
+        self.known.contains(&id)
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.unsurveyed.is_empty() && self.surveys.is_empty() && self.fetches.is_empty()
+    }
+
+    pub fn restrict(&mut self, span: Span) {
+        let open =
+            self.surveys.drain(..).map(|survey| (survey.span, survey.list)).chain(self.unsurveyed.drain(..));
+        self.unsurveyed = open.filter_map(|(part, list)| Some((part.overlap(span)?, list))).collect();
+        self.fetches.retain(|id, _| span.contains(*id));
+    }
+
+    /// Has a key fetched, which [`Claim::pursue_catch_up`] sees to.
+    pub fn want(&mut self, env: &mut Env, id: Id) {
+        let new = || Fetch {
+            tag: env.cx.next_serial(),
+            votes: Votes::default(),
+            best: None,
+            resend_at: Time(0),
+            tries: 0,
+        };
+        self.fetches.entry(id).or_insert_with(new);
+    }
+}
+
+/// Whether each key of a span is fully held by one of the members or witnesses that replied.
+fn is_covered<'a>(span: Span, replies: impl Iterator<Item = &'a Surveyed>) -> bool {
+    let full: RangeInclusiveSet<Id> =
+        replies.flat_map(|reply| &reply.full).map(|part| part.range()).collect();
+    full.gaps(&span.range()).next().is_none()
+}
+
+impl Claim {
+    /// Sends the surveys and fetches that are due. False once it is time to give up.
+    pub fn pursue_catch_up(&mut self, env: &mut Env) -> bool {
+        if self.catch_up.is_done() {
+            return true;
+        }
+        let mut catch_up = std::mem::take(&mut self.catch_up);
+        let (timeout, nonce) = (self.timeout(env), self.roster.nonce);
+        while catch_up.surveys.len() < SURVEYS_IN_FLIGHT_MAX
+            && catch_up.fetches.len() < FETCHES_IN_FLIGHT_MAX
+            && let Some((span, list)) = catch_up.unsurveyed.pop_front()
+        {
+            let (tag, own) = (env.cx.next_serial(), env.disk.summary(span));
+            catch_up.surveys.push(Survey {
+                span,
+                list,
+                tag,
+                own,
+                replies: Vec::new(),
+                resend_at: Time(0),
+                tries: 0,
+            });
+        }
+        for survey in &mut catch_up.surveys {
+            if env.cx.is_due(survey.resend_at) {
+                survey.resend_at = env.cx.wake_after(backoff(timeout + ms(20), survey.tries));
+                survey.tries += 1;
+                let message =
+                    ToMember::Survey { order: self.order(survey.span, survey.tag), nonce, list: survey.list };
+                self.sources().for_each(|source| env.cx.send(source, message.clone()));
+            }
+        }
+        for (&id, fetch) in &mut catch_up.fetches {
+            if env.cx.is_due(fetch.resend_at) {
+                let own = env.disk.cell(id).record;
+                let transfer = Links::transfer_time(own.as_ref().map_or(0, Record::len));
+                fetch.resend_at = env.cx.wake_after(backoff(timeout + transfer, fetch.tries));
+                fetch.tries += 1;
+                let order = self.order(Span::new(id, self.span.last), fetch.tag);
+                let message = ToMember::Fetch { order, nonce, have: own.map(|record| record.version) };
+                self.sources().for_each(|source| env.cx.send(source, message.clone()));
+            }
+        }
+        self.catch_up = catch_up;
+        !env.cx.is_due(self.catch_up.progress_at + STALL_MAX)
+    }
+
+    fn suffices<'a>(&self, span: Span, replies: impl Iterator<Item = &'a Surveyed> + Clone) -> bool {
+        let votes = replies.clone().filter_map(|reply| reply.vote).collect();
+        self.has_read(votes) && (self.is_recovery() || is_covered(span, replies))
+    }
+
+    pub fn handle_surveyed(&mut self, env: &mut Env, tag: u64, reply: Surveyed) {
+        let Some(index) = self.catch_up.surveys.iter().position(|survey| survey.tag == tag) else { return };
+        let replies = &mut self.catch_up.surveys[index].replies;
+        replies.retain(|earlier| *earlier != reply);
+        replies.push(reply);
+        let survey = &self.catch_up.surveys[index];
+        let agrees =
+            self.suffices(survey.span, survey.replies.iter().filter(|reply| reply.summary == survey.own));
+        if !agrees && !self.suffices(survey.span, survey.replies.iter()) {
+            return;
+        }
+        let survey = self.catch_up.surveys.swap_remove(index);
+        self.catch_up.progress_at = env.cx.now;
+        if agrees || survey.list {
+            let disputed = if agrees { BTreeSet::new() } else { self.disputed_keys(env, &survey) };
+            self.catch_up.known.insert(survey.span.range());
+            for id in disputed {
+                self.catch_up.known.remove(id..=id);
+                self.catch_up.want(env, id);
+            }
+            return;
+        }
+        let summaries = survey.replies.iter().map(|reply| reply.summary).chain([survey.own]);
+        let buckets = summaries
+            .map(|summary| summary.buckets(env.cx.config.tuning.bucket_records_max))
+            .fold(0, u64::max);
+        let parts = match buckets > 1 && survey.span.first < survey.span.last {
+            true => survey.span.divide(buckets.min(16)).into_iter().map(|part| (part, false)).collect(),
+            false => vec![(survey.span, true)],
+        };
+        parts.into_iter().for_each(|part| self.catch_up.unsurveyed.push_front(part));
+    }
+
+    /// The keys, not yet known, for which some listing differs from this node's own copy.
+    fn disputed_keys(&self, env: &mut Env, survey: &Survey) -> BTreeSet<Id> {
+        let own: BTreeMap<_, _> =
+            env.disk.records(survey.span).into_iter().map(|(id, _, record)| (id, record.version)).collect();
+        let mut disputed = BTreeSet::new();
+        for reply in &survey.replies {
+            let listed: BTreeMap<_, _> = reply.listing.iter().copied().collect();
+            disputed.extend(
+                listed.iter().filter(|(id, version)| own.get(id) != version.as_ref()).map(|(id, _)| *id),
+            );
+            let is_denied =
+                |id: &&Id| !listed.contains_key(id) && reply.full.iter().any(|part| part.contains(**id));
+            disputed.extend(own.keys().filter(is_denied));
+        }
+        disputed.retain(|id| survey.span.contains(*id) && !self.catch_up.knows(*id));
+        disputed
+    }
+
+    pub fn handle_fetched(
+        &mut self,
+        env: &mut Env,
+        (id, tag): (Id, u64),
+        vote: Option<Vote>,
+        state: (Stamp, Content, Option<Record>),
+    ) {
+        let is_recovery = self.is_recovery();
+        let Some(fetch) = self.catch_up.fetches.get_mut(&id).filter(|fetch| fetch.tag == tag) else { return };
+        vote.into_iter().for_each(|vote| fetch.votes.add(vote));
+        if state.1 != Content::Unknown && fetch.best.as_ref().is_none_or(|best| state.0 > best.0) {
+            fetch.best = Some(state);
+        }
+        let (votes, has_state) = (fetch.votes, fetch.best.is_some());
+        if !self.has_read(votes) || !(has_state || is_recovery) {
+            return;
+        }
+        let best = self.catch_up.fetches.remove(&id).and_then(|fetch| fetch.best);
+        self.catch_up.progress_at = env.cx.now;
+        // A key that a survey made known meanwhile may have been written since, which voids the fetch.
+        if let Some((_, content, sent)) = best.filter(|_| !self.catch_up.knows(id)) {
+            let record = sent.or_else(|| env.disk.cell(id).record).filter(|_| content != Content::Absent);
+            self.store_tip(env, id, record);
+        }
+        self.catch_up.known.insert(id..=id);
+    }
+
+    fn store_tip(&self, env: &mut Env, id: Id, record: Option<Record>) {
+        let (me, tag) = (env.cx.me.contact, env.cx.next_serial());
+        match &self.seal {
+            None => _ = member::store_cell(env, &me, self.order(self.span, tag), id, record),
+            // A plain write would declare the seal void.
+            Some(seal) => {
+                let contents = Contents::Records { named: Vec::new(), full: record.into_iter().collect() };
+                let order = self.order(Span::point(id), tag);
+                member::sweep(env, &me, Sweep { order, contents, seal: Some(seal.next.clone()), mark: None });
+            }
+        }
+    }
+}

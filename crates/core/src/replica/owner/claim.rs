@@ -1,0 +1,349 @@
+//! One span under one ballot: how it is won, and what the owner knows of its members.
+
+use std::time::Duration;
+
+use rangemap::RangeInclusiveMap;
+
+use super::beat::Beat;
+use super::catch_up::CatchUp;
+use super::moves::Bearings;
+use super::sweeps::Sweeps;
+use crate::replica::env::Env;
+use crate::replica::marks::WriterPoll;
+use crate::replica::member;
+use crate::types::{
+    Ballot, Boot, Contact, Id, Peer, Roster, Sender, Span, Time, VoidProof, Vote, Votes, ms, secs,
+};
+use crate::wire::{Order, Route, SealState, ToMember};
+
+const PREPARE_TIME_MAX: Duration = secs(5);
+
+#[derive(Clone, Debug)]
+pub(super) struct Claim {
+    pub span: Span,
+    pub roster: Roster,
+    pub ballot: Ballot,
+    pub phase: Phase,
+    pub electorate: Electorate,
+    /// The runs that promised the ballot.
+    promisers: Vec<Boot>,
+    pub seal: Option<Seal>,
+    /// One for each seat, this node's too.
+    pub followers: Vec<Follower>,
+    /// Former members that hold the roster's first state.
+    pub witnesses: Vec<Contact>,
+    pub catch_up: CatchUp,
+    writer_poll: Option<WriterPoll>,
+    pub beat: Beat,
+    pub bearings: Bearings,
+    /// When to sweep the whole span again.
+    pub pass_at: Time,
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum Phase {
+    Preparing(Preparing),
+    Leading,
+    /// Finishing the writes in flight, so that `heir` can claim without leaving any in doubt.
+    Draining {
+        heir: Contact,
+        resend_at: Time,
+        give_up_at: Time,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Preparing {
+    tag: u64,
+    votes: Votes,
+    seal_states: RangeInclusiveMap<Id, SealState>,
+    resend_at: Time,
+    give_up_at: Time,
+}
+
+/// Whose word an owner needs.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Electorate {
+    AnyQuorum,
+    /// The quorum that showed a seal. Reading from no other makes the contents those that were first sealed.
+    Sealers(Votes),
+    /// All that are left, on an operator's word.
+    Survivors(Votes),
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Seal {
+    pub next: Roster,
+    /// Whether this claim drew the roster up, and did not just find it.
+    pub is_own: bool,
+    pub chosen_at: Option<Time>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Follower {
+    pub peer: Peer,
+    /// When the oldest beat that it has not answered was sent.
+    pub unanswered_since: Option<Time>,
+    /// Whether this run of it has acknowledged a sweep of every key.
+    pub in_step: bool,
+    pub sweeps: Sweeps,
+    /// It refuses rosters up to this epoch, the present one among them.
+    pub fenced: Option<u64>,
+}
+
+impl Follower {
+    pub fn is_silent(&self, env: &Env) -> bool {
+        let patience = ms(600) + 2 * env.cx.links.timeout(self.peer.id());
+        self.unanswered_since.is_some_and(|since| env.cx.now - since > patience)
+    }
+
+    /// Takes a newer record. What an earlier run acknowledged says nothing of a later run's disk.
+    pub fn update(&mut self, peer: Peer, span: Span) {
+        if peer.boot != self.peer.boot {
+            self.fall_out_of_step(span);
+        }
+        self.peer = peer;
+    }
+
+    pub fn fall_out_of_step(&mut self, span: Span) {
+        self.in_step = false;
+        self.sweeps = Sweeps::of(span);
+    }
+}
+
+impl Claim {
+    fn new(env: &Env, span: Span, roster: Roster, ballot: Ballot, phase: Phase, catch_up: CatchUp) -> Claim {
+        let follower = |seat: &Peer| Follower {
+            peer: env.latest(seat),
+            unanswered_since: None,
+            in_step: false,
+            sweeps: Sweeps::of(span),
+            fenced: None,
+        };
+        Claim {
+            followers: roster.seats.iter().map(follower).collect(),
+            span,
+            roster,
+            ballot,
+            phase,
+            electorate: Electorate::AnyQuorum,
+            promisers: Vec::new(),
+            seal: None,
+            witnesses: Vec::new(),
+            catch_up,
+            writer_poll: None,
+            beat: Beat::default(),
+            bearings: Bearings::new(env.cx.now),
+            pass_at: Time::NEVER,
+        }
+    }
+
+    /// For the run that drew a roster up. It has the first state and the first ballot, so it may write at once.
+    pub fn inaugurate(env: &Env, span: Span, roster: Roster) -> Claim {
+        let ballot = Ballot::first(roster.epoch);
+        Claim::new(env, span, roster, ballot, Phase::Leading, CatchUp::done(span))
+    }
+
+    /// Starts to gather promises for a ballot above the route's.
+    pub fn prepare(env: &mut Env, route: Route, electorate: Electorate) -> Option<Claim> {
+        let Route { span, roster, ballot: above } = route;
+        let seat = roster.seat_of(env.cx.me.id())?;
+        let ballot =
+            Ballot { epoch: roster.epoch, round: above.round.checked_add(1)?, seat, boot: env.cx.me.boot };
+        // Promised here first, so that this run never picks the round again.
+        member::promise(env, span, ballot);
+        let tag = env.cx.next_serial();
+        let phase = Phase::Preparing(Preparing {
+            tag,
+            votes: Votes::default(),
+            seal_states: RangeInclusiveMap::new(),
+            resend_at: env.cx.now,
+            give_up_at: env.cx.now + PREPARE_TIME_MAX,
+        });
+        let catch_up = CatchUp::of(span, env.cx.now);
+        let writer_poll = Some(WriterPoll::new(tag, env.cx.me.boot));
+        Some(Claim { electorate, writer_poll, ..Claim::new(env, span, roster, ballot, phase, catch_up) })
+    }
+
+    /// Asks for the promises still missing. False once it is time to give up.
+    pub fn pursue_promises(&mut self, env: &mut Env) -> bool {
+        let timeout = self.timeout(env);
+        let Phase::Preparing(preparing) = &mut self.phase else { return true };
+        if env.cx.is_due(preparing.resend_at) {
+            preparing.resend_at = env.cx.wake_after(timeout);
+            let (tag, votes) = (preparing.tag, preparing.votes);
+            let order = Order { span: self.span, ballot: self.ballot, tag };
+            for (_, follower) in (0..).zip(&self.followers).filter(|(seat, _)| !votes.has(*seat)) {
+                env.cx.send(&follower.peer.contact, ToMember::Prepare { order, roster: self.roster.clone() });
+            }
+        }
+        !env.cx.is_due(preparing.give_up_at)
+    }
+
+    /// With the last promise needed, returns the claim as it goes on: one part for each seal that was found.
+    pub fn handle_promise(
+        &mut self,
+        (from, tag): (Boot, u64),
+        vote: Vote,
+        seal_states: Vec<(Span, SealState)>,
+    ) -> Option<Vec<Claim>> {
+        let Phase::Preparing(preparing) = &mut self.phase else { return None };
+        if tag != preparing.tag {
+            return None;
+        }
+        preparing.votes.add(vote);
+        self.promisers.push(from);
+        let rank = |seal_state: &SealState| (seal_state.ballot, seal_state.seal.is_some());
+        for (span, seal_state) in seal_states {
+            let overlapping = preparing.seal_states.overlapping(span.range());
+            let higher = overlapping.filter(|(_, other)| rank(other) > rank(&seal_state));
+            let higher: Vec<_> = higher.map(|(range, other)| (range.clone(), other.clone())).collect();
+            preparing.seal_states.insert(span.range(), seal_state);
+            preparing.seal_states.extend(higher);
+        }
+        let votes = preparing.votes;
+        let is_recovery = matches!(self.electorate, Electorate::Survivors(_));
+        let seals: RangeInclusiveMap<Id, Option<Roster>> = (preparing.seal_states.iter())
+            .map(|(range, seal_state)| (range.clone(), seal_state.seal.clone().filter(|_| !is_recovery)))
+            .collect();
+        if !self.has_written(votes) {
+            return None;
+        }
+        self.phase = Phase::Leading;
+        let part = |(range, seal): (&_, &Option<Roster>)| {
+            let mut part = self.restricted(self.span.overlap(Span::from(range))?);
+            if let Some(next) = seal.clone() {
+                part.seal = Some(Seal { next, is_own: false, chosen_at: None });
+                part.electorate = Electorate::Sealers(votes);
+            }
+            Some(part)
+        };
+        Some(seals.iter().filter_map(part).collect())
+    }
+
+    /// The same claim on less.
+    pub fn restricted(&self, span: Span) -> Claim {
+        let mut part = Claim { span, beat: Beat::default(), ..self.clone() };
+        part.catch_up.restrict(span);
+        part.writer_poll.take_if(|_| !self.span.covers(span));
+        part.bearings.forget();
+        part.followers.iter_mut().for_each(|follower| follower.sweeps.restrict(span));
+        part
+    }
+
+    /// The poll on who wrote last, which is open until every key has been read.
+    pub fn open_writer_poll(&mut self) -> Option<&mut WriterPoll> {
+        self.writer_poll.as_mut().filter(|_| !self.catch_up.is_done())
+    }
+
+    /// Asks once more those whose promises were not needed. One that was lost would spoil the poll.
+    pub fn summon_the_rest(&self, env: &mut Env) {
+        let Some(writer_poll) = &self.writer_poll else { return };
+        let order = self.order(self.span, writer_poll.tag);
+        for follower in self.followers.iter().filter(|follower| !self.promisers.contains(&follower.peer.boot))
+        {
+            env.cx.send(&follower.peer.contact, ToMember::Prepare { order, roster: self.roster.clone() });
+        }
+    }
+
+    /// Publishes what the poll found, once nothing that the last owner did can be chosen any more.
+    pub fn publish_void_proof(&mut self, env: &mut Env) {
+        if self.writer_poll.is_some()
+            && self.electorate == Electorate::AnyQuorum
+            && self.is_in_step()
+            && let Some(last_writer) = self.writer_poll.take().and_then(WriterPoll::conclude)
+        {
+            env.marks.settle(self.span, VoidProof { last_writer, ballot: self.ballot }, env.cx.now);
+        }
+    }
+
+    pub fn order(&self, span: Span, tag: u64) -> Order {
+        Order { span, ballot: self.ballot, tag }
+    }
+
+    pub fn route(&self) -> Route {
+        Route { span: self.span, roster: self.roster.clone(), ballot: self.ballot }
+    }
+
+    /// How long to wait for a quorum.
+    pub fn timeout(&self, env: &Env) -> Duration {
+        let mut timeouts: Vec<_> =
+            self.followers.iter().map(|member| env.cx.links.timeout(member.peer.id())).collect();
+        let quorum_last = (timeouts.len() / 2 + 1).min(timeouts.len() - 1);
+        *timeouts.select_nth_unstable(quorum_last).1
+    }
+
+    pub fn has_written(&self, votes: Votes) -> bool {
+        match self.electorate {
+            Electorate::AnyQuorum | Electorate::Sealers(_) => votes.is_quorum(self.roster.size()),
+            Electorate::Survivors(all) => votes.includes(all),
+        }
+    }
+
+    pub fn has_read(&self, votes: Votes) -> bool {
+        match self.electorate {
+            Electorate::AnyQuorum => votes.is_quorum(self.roster.size()),
+            Electorate::Sealers(all) | Electorate::Survivors(all) => votes.includes(all),
+        }
+    }
+
+    /// A sealer that has restarted since it promised may no longer have what was sealed.
+    pub fn may_read_from(&self, from: &Sender) -> bool {
+        let is_member = self.roster.seat_of(from.id()).is_some();
+        !matches!(self.electorate, Electorate::Sealers(_))
+            || !is_member
+            || self.promisers.contains(&from.boot)
+    }
+
+    /// The members to read from, and the witnesses.
+    pub fn sources(&self) -> impl Iterator<Item = &Contact> {
+        let is_source = |seat: u8| match self.electorate {
+            Electorate::AnyQuorum => true,
+            Electorate::Sealers(all) | Electorate::Survivors(all) => all.has(seat),
+        };
+        let members = (0..).zip(&self.followers).filter(move |(seat, _)| is_source(*seat));
+        members.map(|(_, follower)| &follower.peer.contact).chain(&self.witnesses)
+    }
+
+    pub fn is_recovery(&self) -> bool {
+        matches!(self.electorate, Electorate::Survivors(_))
+    }
+
+    pub fn votes_of(&self, counts: impl Fn(&Follower) -> bool) -> Votes {
+        let counted = self.followers.iter().filter(|follower| counts(follower));
+        counted.filter_map(|follower| self.roster.vote_of(&follower.peer)).collect()
+    }
+
+    /// Whether a quorum has every record under this ballot.
+    pub fn is_in_step(&self) -> bool {
+        self.has_written(self.votes_of(|follower| follower.in_step))
+    }
+
+    /// Whether older copies may go: a quorum has the records, and so has every member that answers.
+    pub fn is_proven(&self, env: &Env) -> bool {
+        self.is_in_step() && self.followers.iter().all(|follower| follower.in_step || follower.is_silent(env))
+    }
+
+    pub fn takes_requests(&self) -> bool {
+        matches!(self.phase, Phase::Leading) && self.seal.is_none() && !self.is_recovery()
+    }
+
+    pub fn describe(&self) -> String {
+        let Claim { span, roster, ballot, phase, electorate, seal, catch_up, bearings, .. } = self;
+        let followers = self.followers.iter().map(|follower| {
+            let Follower { peer, unanswered_since, in_step, sweeps, fenced } = follower;
+            format!(
+                "\n    {:?} in_step={in_step} unanswered={unanswered_since:?} fenced={fenced:?} {sweeps:?}",
+                peer.id()
+            )
+        });
+        let (followers, at_rest): (String, _) = (followers.collect(), bearings.is_at_rest);
+        format!(
+            "{span:?} {roster:?} {ballot:?} {phase:?} {electorate:?} {seal:?} at_rest={at_rest} {catch_up:?}{followers}"
+        )
+    }
+
+    pub fn follower_mut(&mut self, id: Id) -> Option<&mut Follower> {
+        self.followers.iter_mut().find(|follower| follower.peer.id() == id)
+    }
+}

@@ -1,0 +1,353 @@
+//! An owner's side of the protocol: it orders a span's writes, keeps its members in step, and moves it.
+//!
+//! The owner is whichever member holds the highest ballot. Nothing here outlives the process, and a claim
+//! lasts only while this node's own disk still promises its ballot.
+
+mod beat;
+mod catch_up;
+mod claim;
+mod moves;
+mod plan;
+mod proposals;
+mod requests;
+mod sessions;
+mod sweeps;
+
+use std::collections::BTreeMap;
+
+pub(crate) use self::beat::BEAT_INTERVAL;
+use self::catch_up::CatchUp;
+pub(crate) use self::claim::Electorate;
+use self::claim::{Claim, Phase};
+use self::moves::Candidates;
+pub(crate) use self::moves::recovered;
+use self::proposals::Trouble;
+use self::requests::{Job, Requests};
+use self::sweeps::Pacer;
+use crate::replica::env::Env;
+use crate::replica::member;
+use crate::types::{Contact, Id, Neighbourhood, Notice, Peer, Roster, RosterInfo, Sender, Span};
+use crate::wire::{Refusal, Reply, Route, ToMember, ToOwner};
+
+const WITNESSES_MAX: usize = 16;
+
+#[derive(Default)]
+pub(crate) struct Owner {
+    /// By their first IDs. They never overlap.
+    claims: BTreeMap<Id, Claim>,
+    requests: Requests,
+    candidates: Candidates,
+    pacer: Pacer,
+    /// Claims to advance before the node next sleeps, each by some ID in it.
+    stirred: Vec<Id>,
+    /// Hands every claim to any member that can take it, and makes no new ones.
+    pub is_resigning: bool,
+}
+
+fn claim_at(claims: &mut BTreeMap<Id, Claim>, id: Id) -> Option<&mut Claim> {
+    claims.range_mut(..=id).next_back().map(|(_, claim)| claim).filter(|claim| claim.span.contains(id))
+}
+
+impl Owner {
+    fn overlapping(&self, span: Span) -> impl Iterator<Item = &Claim> {
+        let claims = self.claims.range(..=span.last).rev().map(|(_, claim)| claim);
+        claims.take_while(move |claim| claim.span.last >= span.first)
+    }
+
+    pub fn claimed(&self, span: Span) -> impl Iterator<Item = Span> {
+        self.overlapping(span).map(|claim| claim.span)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.claims.is_empty() && self.requests.is_idle()
+    }
+
+    fn insert(&mut self, claim: Claim) {
+        self.stirred.push(claim.span.first);
+        self.claims.insert(claim.span.first, claim);
+    }
+
+    /// Bids for a span with a ballot above the route's.
+    pub fn claim(&mut self, env: &mut Env, route: Route, electorate: Electorate) {
+        if self.overlapping(route.span).next().is_none()
+            && !self.is_resigning
+            && let Some(claim) = Claim::prepare(env, route, electorate)
+        {
+            self.insert(claim);
+        }
+    }
+
+    /// Gives up whatever this node's disk no longer promises to it. Call before acting on any claim.
+    pub fn follow_disk(&mut self, env: &mut Env, disturbed: Span) {
+        let mut lost = Vec::new();
+        for claim in self.overlapping(disturbed) {
+            for (part, slot) in env.disk.slots.parts(claim.span) {
+                let is_kept = matches!(slot, Some(crate::replica::disk::Slot::Held(held)) if held.route(part).ballot == claim.ballot);
+                lost.extend((!is_kept).then_some(part));
+            }
+        }
+        lost.into_iter().for_each(|span| self.relinquish(env, span));
+    }
+
+    pub fn relinquish(&mut self, env: &mut Env, span: Span) {
+        let firsts: Vec<Id> = self.overlapping(span).map(|claim| claim.span.first).collect();
+        for first in firsts {
+            let Some(claim) = self.claims.remove(&first) else { continue };
+            if !matches!(claim.phase, Phase::Preparing(_)) {
+                claim.span.without(span).for_each(|rest| self.insert(claim.restricted(rest)));
+            }
+        }
+        self.requests.note_deposed(env, span);
+        self.stirred.push(span.first);
+        env.cx.wake_after(std::time::Duration::ZERO);
+    }
+
+    pub fn handle(&mut self, env: &mut Env, from: &Sender, message: ToOwner) {
+        match message {
+            ToOwner::Submit(submit) => {
+                if let Some(job) = self.requests.receive(env, from, submit) {
+                    let id = job.id;
+                    if !self.dispatch(env, job) {
+                        self.stirred.push(id);
+                    }
+                }
+            }
+            ToOwner::Accepted { seq, vote } => {
+                let Some(id) = self.requests.handle_accepted(env, from, seq, vote) else { return };
+                if self.requests.has_snapshots()
+                    || claim_at(&mut self.claims, id).is_some_and(|claim| !claim.takes_requests())
+                {
+                    self.stirred.push(id);
+                }
+            }
+            ToOwner::Reply { at, tag, reply } => self.handle_reply(env, from, (at, tag), reply),
+            ToOwner::Refused { span, epoch, reason } => self.handle_refusal(env, from, span, epoch, reason),
+            ToOwner::Volunteer(peer) if peer.id() == from.id() => {
+                self.candidates.handle_volunteer(env, peer);
+                self.stirred.extend(self.claims.keys());
+            }
+            ToOwner::Volunteer(_) => {}
+        }
+    }
+
+    fn dispatch(&mut self, env: &mut Env, job: Job) -> bool {
+        self.requests.dispatch(env, claim_at(&mut self.claims, job.id), job)
+    }
+
+    fn release(&mut self, env: &mut Env, span: Span) {
+        self.requests.take_waiting(span).into_iter().for_each(|job| _ = self.dispatch(env, job));
+    }
+
+    fn handle_reply(&mut self, env: &mut Env, from: &Sender, (at, tag): (Id, u64), reply: Reply) {
+        let Some(claim) = claim_at(&mut self.claims, at) else { return };
+        self.stirred.push(at);
+        match (claim.open_writer_poll(), &reply) {
+            (Some(writer_poll), Reply::Promised { last_writer, .. }) => {
+                writer_poll.hear(from.boot, tag, *last_writer)
+            }
+            (Some(writer_poll), Reply::Fetched { .. } | Reply::Surveyed(_)) => {
+                writer_poll.note_source(from.boot)
+            }
+            _ => {}
+        }
+        match reply {
+            Reply::Alive { vote, peer } => claim.handle_alive(env, from, tag, vote, peer),
+            Reply::Promised { vote, seal_states, .. } => {
+                let first = claim.span.first;
+                if let Some(parts) = claim.handle_promise((from.boot, tag), vote, seal_states) {
+                    env.cx.counters.claims += 1;
+                    claim.summon_the_rest(env);
+                    env.marks.note_won(claim.span, env.cx.mark());
+                    self.claims.remove(&first);
+                    parts.into_iter().for_each(|part| self.insert(part));
+                }
+            }
+            Reply::Fetched { .. } | Reply::Surveyed(_) if !claim.may_read_from(from) => {}
+            Reply::Fetched { vote, stamp, content, record } => {
+                claim.handle_fetched(env, (at, tag), vote, (stamp, content, record));
+            }
+            Reply::Surveyed(surveyed) => claim.handle_surveyed(env, tag, surveyed),
+            Reply::Swept(_) | Reply::Differs(_) | Reply::Lacks(_) => {
+                claim.handle_swept(env, from, (at, tag), reply)
+            }
+        }
+    }
+
+    /// Refusals of an election's probes come here too, and teach this node's disk the same.
+    fn handle_refusal(&mut self, env: &mut Env, from: &Sender, span: Span, epoch: u64, reason: Refusal) {
+        let claim = claim_at(&mut self.claims, span.first).filter(|claim| claim.roster.epoch == epoch);
+        match (reason, claim) {
+            (Refusal::Outbid(ballot), _) => member::promise(env, span, ballot),
+            (Refusal::Superseded(roster), _) => member::learn_roster(env, span, &roster),
+            // What was refused is sent again by its own timer. A member that stayed behind would refuse without end.
+            (Refusal::Behind, Some(claim)) => {
+                env.cx.send(
+                    &from.contact,
+                    ToMember::Installed { span: claim.span, roster: claim.roster.clone() },
+                );
+            }
+            (Refusal::Fenced(fence), Some(claim)) => {
+                if let Some(follower) = claim.follower_mut(from.id()) {
+                    follower.fenced = follower.fenced.max(Some(fence));
+                }
+            }
+            (_, None) => {}
+        }
+    }
+
+    /// Shows a doubting member that this node is at work.
+    pub fn reassure(&self, env: &mut Env, span: Span, member: &Contact) {
+        self.overlapping(span).for_each(|claim| claim.send_beat(env, member));
+    }
+
+    /// A node still holds a span under an older epoch. It may be needed as a witness, or be free to go.
+    pub fn handle_announcement(&mut self, env: &mut Env, from: &Contact, span: Span, held_epoch: u64) {
+        let claims =
+            self.claims.range_mut(..=span.last).rev().take_while(|(_, claim)| claim.span.last >= span.first);
+        for (_, claim) in claims
+            .filter(|(_, claim)| claim.roster.epoch > held_epoch && claim.roster.seat_of(from.id()).is_none())
+        {
+            if claim.is_proven(env) {
+                env.cx.send(from, ToMember::Retire { span: claim.span, roster: claim.roster.clone() });
+            } else if !claim.witnesses.contains(from) && claim.witnesses.len() < WITNESSES_MAX {
+                claim.witnesses.push(*from);
+            }
+        }
+    }
+
+    pub fn handle_found(&mut self, env: &mut Env, tag: u64, found: &Option<Neighbourhood>) {
+        if let Some(claim) = self.claims.values_mut().find(|claim| claim.bearings.lookup == Some(tag)) {
+            claim.handle_found(env, found.clone());
+            self.stirred.push(claim.span.first);
+        }
+    }
+
+    pub fn handle_timer(&mut self, env: &mut Env) {
+        for Trouble { id, ballot, is_given_up } in self.requests.pursue(env) {
+            match claim_at(&mut self.claims, id).filter(|claim| claim.ballot == ballot) {
+                // The tip can be neither taken back nor relied on, so a new ballot must settle it.
+                Some(claim) if is_given_up => {
+                    let span = claim.span;
+                    self.relinquish(env, span);
+                }
+                Some(claim) => claim.beat.hurry(),
+                None => {}
+            }
+        }
+        self.stirred.extend(self.claims.keys());
+        self.release(env, Span::ALL);
+    }
+
+    /// Holds new writes back until a quorum has been heard again, so that they can still be refused.
+    pub fn note_pause(&mut self) {
+        self.claims.values_mut().for_each(|claim| claim.beat.note_pause());
+        self.stirred.extend(self.claims.keys());
+    }
+
+    pub fn tidy(&mut self, env: &mut Env) {
+        self.requests.sessions.tidy(env);
+        self.candidates.tidy(env.cx.now);
+    }
+
+    /// Advances the claims that something has happened to. Returns whether there were any.
+    pub fn advance_stirred(&mut self, env: &mut Env) -> bool {
+        let stirred = std::mem::take(&mut self.stirred);
+        let mut firsts: Vec<Id> =
+            stirred.iter().filter_map(|id| Some(claim_at(&mut self.claims, *id)?.span.first)).collect();
+        firsts.sort_unstable();
+        firsts.dedup();
+        for first in firsts {
+            let Some(claim) = self.claims.remove(&first) else { continue };
+            let span = claim.span;
+            self.advance(env, claim);
+            self.release(env, span);
+            if let Some(claim) = self.claims.get_mut(&first).filter(|claim| claim.takes_requests()) {
+                // For the keys that the requests just released are waiting on.
+                claim.pursue_catch_up(env);
+            }
+            self.merge(env, first);
+        }
+        !stirred.is_empty()
+    }
+
+    /// Does all that can be done for a claim now, and puts back what remains of it.
+    fn advance(&mut self, env: &mut Env, mut claim: Claim) {
+        let is_alive = match claim.phase {
+            Phase::Preparing(_) => claim.pursue_promises(env),
+            _ => claim.pursue_catch_up(env),
+        };
+        let is_under_way = !matches!(claim.phase, Phase::Preparing(_));
+        if is_alive && is_under_way && claim.catch_up.is_done() {
+            env.marks.note_owned(claim.span);
+            claim.publish_void_proof(env);
+            if claim.takes_requests() && self.is_resigning {
+                let others = claim.followers.iter().map(|follower| follower.peer.clone());
+                let heirs: Vec<Peer> =
+                    others.filter(|peer| !env.cx.is_me(peer) && !peer.intake.is_closed()).collect();
+                claim.offer_to(env, &heirs);
+            } else if claim.takes_requests()
+                && let Some(around) = claim.neighbourhood(env)
+            {
+                if let Some(parts) = claim.split(env, &around) {
+                    return parts.into_iter().for_each(|part| self.insert(part));
+                }
+                claim.steer(env, &mut self.candidates, &around);
+            } else if claim.is_recovery() && claim.seal.is_none() && claim.is_in_step() {
+                claim.seal_recovery(env);
+            }
+            claim.pursue_sweeps(env, &mut self.pacer);
+            if claim.is_ready_to_install(env) {
+                self.requests.note_sealed(env, claim.span, claim.ballot);
+                if claim.is_recovery() {
+                    env.cx.notify(Notice::Recovered(claim.span));
+                }
+                return claim.install(env).into_iter().for_each(|next| self.insert(next));
+            }
+            if matches!(claim.phase, Phase::Draining { .. }) {
+                claim.pursue_handover(env, self.requests.has_writes_in_flight(claim.span));
+            }
+            self.requests.release_snapshots(env, &mut claim);
+        }
+        if is_alive && (!is_under_way || claim.keep_beating(env)) {
+            self.claims.insert(claim.span.first, claim);
+        } else {
+            self.relinquish(env, claim.span);
+        }
+    }
+
+    /// Joins two claims on one node's range. If their rosters or ballots differ, both first move to one roster.
+    fn merge(&mut self, env: &mut Env, first: Id) {
+        // A claim that went on to a third roster would leave its partner behind, and the three would never meet.
+        let around: Vec<&Claim> = self.claims.range(first..).take(3).map(|(_, claim)| claim).collect();
+        let before = self.claims.range(..first).next_back().map(|(_, claim)| claim);
+        let is_spoken_for = before.zip(around.first()).is_some_and(|(before, left)| before.is_joining(left))
+            || matches!(around[..], [_, right, after] if right.is_joining(after));
+        let mut pair = self.claims.range_mut(first..).map(|(_, claim)| claim);
+        let (Some(left), Some(right)) = (pair.next(), pair.next()) else { return };
+        if !left.belongs_with(right, env.cx.now) {
+            return;
+        }
+        let (gone, is_alike) = (right.span, (left.ballot, &left.roster) == (right.ballot, &right.roster));
+        if is_spoken_for && !is_alike {
+            return;
+        }
+        self.stirred.extend([left.span.first, gone.first]);
+        if is_alike {
+            *left = left.restricted(Span::new(left.span.first, gone.last));
+            left.catch_up = CatchUp::done(left.span);
+            left.pass_at = env.cx.now;
+            self.claims.remove(&gone.first);
+        } else {
+            let later = if left.roster.epoch > right.roster.epoch { &*left } else { &*right };
+            let seats = later.followers.iter().map(|follower| follower.peer.clone()).collect();
+            let recovered_at = left.roster.recovered_at.max(right.roster.recovered_at);
+            let next = Roster::new(RosterInfo { recovered_at, ..later.draw_up(env, seats) });
+            left.seal_into(next.clone());
+            right.seal_into(next);
+        }
+    }
+
+    pub fn describe(&self) -> String {
+        self.claims.values().map(|claim| format!("  claim {}\n", claim.describe())).collect()
+    }
+}

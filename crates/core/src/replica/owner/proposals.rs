@@ -1,0 +1,218 @@
+//! Writes on their way to a quorum.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::claim::Claim;
+use super::requests::{Client, OVERHEAD};
+use crate::context::links::{Links, backoff};
+use crate::replica::env::Env;
+use crate::replica::member;
+use crate::types::{Ballot, Id, Record, Roster, Sender, Span, Time, Vote, Votes, Written, secs};
+use crate::wire::{Accept, Outcome, ToMember};
+
+const WRITE_TIME_MAX: Duration = secs(12);
+/// Once a write has its quorum, the other members get this many copies in all. A pass mends the rest.
+const TRIES_FOR_ALL: u32 = 3;
+const CHOSEN_TIME_MAX: Duration = secs(3);
+/// One key's writes take at most one part in this many of a home uplink.
+const UPLINK_PARTS: u32 = 8;
+const COMBINE_TIME_MAX: Duration = Duration::from_millis(100);
+const COMBINED_MAX: usize = 32;
+
+/// A key's state that some member has yet to acknowledge.
+struct Proposal {
+    accept: Accept,
+    roster: Roster,
+    votes: Votes,
+    /// Empty once there is a quorum. A quorum for a state is one for every write that led to it.
+    answers: Vec<(Client, Written)>,
+    /// The sequence number of the first of those writes.
+    first_seq: u64,
+    len: usize,
+    /// When it was, or will be, first sent.
+    sent_at: Time,
+    tries: u32,
+    resend_at: Time,
+    give_up_at: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Proposals {
+    by_seq: BTreeMap<u64, Proposal>,
+    /// Each key's latest proposal, where writes are combined.
+    latest: FxHashMap<Id, u64>,
+    /// For the caller to send.
+    pub outcomes: Vec<(Client, Outcome)>,
+    pub held_len: usize,
+}
+
+/// A proposal that has long had no quorum.
+pub(super) struct Trouble {
+    pub id: Id,
+    pub ballot: Ballot,
+    pub is_given_up: bool,
+}
+
+impl Proposal {
+    fn send(&mut self, env: &mut Env) {
+        let mut timeout = Duration::ZERO;
+        for (_, seat) in (0..).zip(&self.roster.seats).filter(|(seat, _)| !self.votes.has(*seat)) {
+            if !env.cx.is_me(seat) {
+                timeout = timeout.max(env.cx.links.timeout(seat.id()));
+                env.cx.send(&env.latest_contact(seat), ToMember::Accept(self.accept.clone().into()));
+            }
+        }
+        let timeout = backoff(timeout.max(env.cx.links.stranger_timeout() / 2), self.tries);
+        self.resend_at = env.cx.wake_after(timeout + self.transfer_time());
+        self.tries += 1;
+    }
+
+    fn transfer_time(&self) -> Duration {
+        Links::transfer_time((self.len - OVERHEAD) * self.roster.seats.len())
+    }
+
+    fn is_chosen(&self) -> bool {
+        self.answers.is_empty()
+    }
+
+    fn finish(&mut self, outcome: impl Fn(Written) -> Outcome, outcomes: &mut Vec<(Client, Outcome)>) {
+        outcomes.extend(self.answers.drain(..).map(|(client, written)| (client, outcome(written))));
+    }
+}
+
+impl Proposals {
+    /// Makes a state the key's tip, and sends it. Across the internet, a write that comes hard on the heels
+    /// of another waits a moment, and any that follow take its place.
+    pub fn add(&mut self, env: &mut Env, claim: &Claim, accept: Accept, answer: (Client, Written)) {
+        member::accept(env, &env.cx.me.contact.clone(), accept.clone());
+        let (now, seq) = (env.cx.now, accept.order.tag);
+        let mut proposal = Proposal {
+            len: OVERHEAD + accept.record.as_ref().map_or(0, Record::len),
+            accept,
+            roster: claim.roster.clone(),
+            votes: Votes::default(),
+            answers: vec![answer],
+            first_seq: seq,
+            sent_at: now,
+            tries: 0,
+            resend_at: now,
+            give_up_at: now + WRITE_TIME_MAX,
+        };
+        if !env.cx.links.is_on_one_network()
+            && let Some(previous) = self.latest.insert(proposal.accept.id, seq)
+        {
+            self.combine(previous, &mut proposal);
+        }
+        proposal.resend_at = proposal.sent_at;
+        if env.cx.is_due(proposal.sent_at) {
+            proposal.sent_at = now;
+            proposal.send(env);
+        }
+        self.held_len += proposal.len;
+        self.by_seq.insert(seq, proposal);
+    }
+
+    fn combine(&mut self, previous_seq: u64, next: &mut Proposal) {
+        let is_alike = |previous: &&Proposal| previous.accept.order.ballot == next.accept.order.ballot;
+        let Some(previous) = self.by_seq.get(&previous_seq).filter(is_alike) else { return };
+        if previous.tries > 0 || previous.answers.len() >= COMBINED_MAX {
+            next.sent_at = next
+                .sent_at
+                .max(previous.sent_at + (previous.transfer_time() * UPLINK_PARTS).min(COMBINE_TIME_MAX));
+        } else if let Some(previous) = self.remove(previous_seq) {
+            next.answers.extend(previous.answers);
+            next.accept.receipts.extend(previous.accept.receipts);
+            (next.first_seq, next.sent_at) = (previous.first_seq, previous.sent_at);
+        }
+    }
+
+    fn remove(&mut self, seq: u64) -> Option<Proposal> {
+        let proposal = self.by_seq.remove(&seq)?;
+        self.held_len -= proposal.len;
+        if self.latest.get(&proposal.accept.id) == Some(&seq) {
+            self.latest.remove(&proposal.accept.id);
+        }
+        Some(proposal)
+    }
+
+    /// Returns the key, if this vote completes its quorum.
+    pub fn handle_accepted(&mut self, env: &mut Env, from: &Sender, seq: u64, vote: Vote) -> Option<Id> {
+        let proposal =
+            self.by_seq.get_mut(&seq).filter(|write| write.roster.seat_of(from.id()) == Some(vote.seat))?;
+        if !proposal.votes.has(vote.seat) && proposal.len < 4 * OVERHEAD {
+            env.cx.note_reply(from, proposal.sent_at);
+        }
+        proposal.votes.add(vote);
+        let (votes, size) = (proposal.votes, proposal.roster.size());
+        let chosen = (!proposal.is_chosen() && votes.is_quorum(size)).then_some(proposal.accept.id);
+        if chosen.is_some() {
+            env.cx.resends.note_success();
+            proposal.finish(Outcome::Written, &mut self.outcomes);
+        }
+        if (0..size).all(|seat| votes.has(seat)) {
+            self.remove(seq);
+        }
+        chosen
+    }
+
+    /// Whether a write in a span, with a sequence number below `seq`, has no quorum yet.
+    pub fn has_unchosen(&self, span: Span, seq: u64) -> bool {
+        self.by_seq
+            .values()
+            .any(|write| !write.is_chosen() && write.first_seq < seq && span.contains(write.accept.id))
+    }
+
+    fn end(&mut self, is_over: impl Fn(&Proposal) -> bool, outcome: impl Fn(Written) -> Outcome) {
+        let over: Vec<u64> =
+            self.by_seq.iter().filter(|(_, write)| is_over(write)).map(|(seq, _)| *seq).collect();
+        for seq in over {
+            self.remove(seq).into_iter().for_each(|mut write| write.finish(&outcome, &mut self.outcomes));
+        }
+    }
+
+    /// A chosen seal includes every write that came before it.
+    pub fn note_sealed(&mut self, span: Span, ballot: Ballot) {
+        self.end(
+            |write| write.accept.order.ballot == ballot && span.contains(write.accept.id),
+            Outcome::Written,
+        );
+    }
+
+    /// Once the claim is gone, only acknowledgements that are on their way can still help.
+    pub fn note_deposed(&mut self, env: &mut Env, span: Span) {
+        for write in self.by_seq.values_mut().filter(|write| span.contains(write.accept.id)) {
+            write.give_up_at =
+                write.give_up_at.min(env.cx.wake_after(secs(1) + 2 * env.cx.links.stranger_timeout()));
+        }
+    }
+
+    /// Sends what is due, and gives up what is hopeless.
+    pub fn pursue(&mut self, env: &mut Env) -> Vec<Trouble> {
+        let (now, mut troubles) = (env.cx.now, Vec::new());
+        for write in self.by_seq.values_mut() {
+            if !env.cx.is_due(write.resend_at.min(write.give_up_at)) {
+                continue;
+            }
+            if write.is_chosen() && (write.tries >= TRIES_FOR_ALL || now - write.sent_at > CHOSEN_TIME_MAX) {
+                write.give_up_at = now;
+            }
+            let is_given_up = now >= write.give_up_at;
+            if !write.is_chosen() && (is_given_up || write.tries > 1) {
+                troubles.push(Trouble {
+                    id: write.accept.id,
+                    ballot: write.accept.order.ballot,
+                    is_given_up,
+                });
+            }
+            let (copies, len) = (write.roster.seats.len() / 2, write.len - OVERHEAD);
+            if !is_given_up && (write.tries == 0 || env.cx.may_resend(&mut write.resend_at, copies, len)) {
+                write.send(env);
+            }
+        }
+        self.end(|write| now >= write.give_up_at, |_| Outcome::Lost);
+        troubles
+    }
+}

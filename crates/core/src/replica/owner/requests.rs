@@ -1,0 +1,272 @@
+//! Clients' requests at the owner: apply each to its key's tip, send the result, and answer on a quorum.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::claim::Claim;
+use super::proposals::{Proposals, Trouble};
+use super::sessions::{Arrival, Sessions};
+use super::sweeps::PASS_AFTER_WRITE;
+use crate::replica::env::Env;
+use crate::types::{
+    Ballot, Change, Id, Page, Postmark, Record, Sender, Span, Time, Version, Vote, Write, Written, secs,
+};
+use crate::wire::{Accept, Command, Outcome, ReceiptOrder, Submit, ToEntry};
+
+/// A request that has waited this long is refused, while that can still be said.
+const WAIT_MAX: Duration = secs(2);
+/// The bytes that requests may hold here, each counted with an overhead.
+const HELD_LEN_MAX: usize = 48 << 20;
+pub(super) const OVERHEAD: usize = 1024;
+const PAGE_RECORDS_MAX: u32 = 4096;
+const PAGE_LEN_MAX: usize = 512 << 10;
+
+/// Whom to answer.
+#[derive(Clone, Copy)]
+pub(super) struct Client {
+    sender: Sender,
+    serial: u64,
+}
+
+pub(super) struct Job {
+    client: Client,
+    pub id: Id,
+    command: Command,
+    postmark: Option<Postmark>,
+    len: usize,
+    refuse_at: Time,
+}
+
+/// Tips that become an answer once they are chosen, and a quorum has confirmed the ballot since they were read.
+struct Snapshot {
+    client: Client,
+    page: Page,
+    span: Span,
+    ballot: Ballot,
+    seq: u64,
+    give_up_at: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Requests {
+    pub sessions: Sessions,
+    waiting: BTreeMap<Id, Vec<Job>>,
+    proposals: Proposals,
+    snapshots: Vec<Snapshot>,
+    held_len: usize,
+}
+
+impl Requests {
+    /// Returns the job, unless this node has seen it before.
+    pub fn receive(&mut self, env: &mut Env, from: &Sender, submit: Submit) -> Option<Job> {
+        let serial = submit.serial;
+        if let Command::Write(_) = submit.command
+            && let Arrival::Again(answer) = self.sessions.arrive(env, from.boot, &submit)
+        {
+            env.cx.send(&from.contact, ToEntry::Outcome { serial, outcome: answer? });
+            return None;
+        }
+        let (client, command) = (Client { sender: *from, serial }, submit.command);
+        Some(Job {
+            client,
+            id: command.id(),
+            len: OVERHEAD + command.len(),
+            command,
+            postmark: submit.postmark,
+            refuse_at: env.cx.now + WAIT_MAX,
+        })
+    }
+
+    fn answer(&mut self, env: &mut Env, client: Client, outcome: Outcome) {
+        self.sessions.finish(client.sender.boot, client.serial, &outcome);
+        env.cx.send(&client.sender.contact, ToEntry::Outcome { serial: client.serial, outcome });
+    }
+
+    fn refuse(&mut self, env: &mut Env, client: Client, id: Id) {
+        self.answer(env, client, Outcome::Refused(env.known_route(id)));
+    }
+
+    /// Runs a job under the claim on its key, or makes it wait for that claim, or refuses it.
+    /// Returns false if the claim has more to do for it.
+    pub fn dispatch(&mut self, env: &mut Env, claim: Option<&mut Claim>, job: Job) -> bool {
+        let has_room = self.held_len + self.proposals.held_len < HELD_LEN_MAX && !env.disk.is_congested();
+        let Some(claim) =
+            claim.filter(|claim| claim.roster.serving && has_room && env.cx.now < job.refuse_at)
+        else {
+            self.refuse(env, job.client, job.id);
+            return true;
+        };
+        let is_open = claim.takes_requests() && !claim.is_out_of_touch(env);
+        match job.command {
+            Command::Scan { span, limit, keys_only } if is_open && claim.is_in_step() => {
+                self.snapshot(env, claim, job.client, span, limit, keys_only);
+            }
+            Command::Write(_)
+                if is_open && job.postmark.is_some_and(|at| env.marks.bars(at, claim.ballot)) =>
+            {
+                self.refuse(env, job.client, job.id);
+                return true;
+            }
+            Command::Write(Write { change: Change::Put(_), .. }) if is_open && claim.lacks_room(env) => {
+                self.answer(env, job.client, Outcome::NoRoom);
+                return true;
+            }
+            Command::Write(_) | Command::Get(_) if is_open && claim.catch_up.knows(job.id) => {
+                self.propose(env, claim, job);
+                return true;
+            }
+            _ => {
+                if is_open && !claim.catch_up.knows(job.id) {
+                    claim.catch_up.want(env, job.id);
+                }
+                self.held_len += job.len;
+                env.cx.is_due(job.refuse_at);
+                self.waiting.entry(job.id).or_default().push(job);
+            }
+        }
+        false
+    }
+
+    /// The jobs that wait in a span, to be dispatched again.
+    pub fn take_waiting(&mut self, span: Span) -> Vec<Job> {
+        let jobs: Vec<Job> =
+            self.waiting.extract_if(span.range(), |_, _| true).flat_map(|(_, jobs)| jobs).collect();
+        self.held_len -= jobs.iter().map(|job| job.len).sum::<usize>();
+        jobs
+    }
+
+    /// Every answer is a write, even of an unchanged tip: only a quorum can say that the tip stands.
+    fn propose(&mut self, env: &mut Env, claim: &mut Claim, job: Job) {
+        let Job { client, id, command, postmark, .. } = job;
+        postmark.into_iter().for_each(|postmark| env.marks.note_applied(postmark));
+        let mark = Some(env.marks.own_mark(env.cx.mark()));
+        // Only a write is proposed at most once, so only its receipts are all for one proposal.
+        let is_unique = matches!(command, Command::Write(_));
+        let (record, written) = apply(command, client, env.disk.cell(id).record);
+        let entry = client.sender.contact;
+        // Receipts save half a round trip, which is not worth their cost on one network.
+        let wants_receipts = is_unique && written.previous.is_none() && !env.cx.links.is_near(entry.id());
+        let receipt =
+            wants_receipts.then(|| ReceiptOrder { entry, serial: client.serial, written: written.clone() });
+        let order = claim.order(claim.span, env.cx.next_serial());
+        self.proposals.add(
+            env,
+            claim,
+            Accept { order, id, record, receipts: receipt.into_iter().collect(), mark },
+            (client, written),
+        );
+        claim.pass_at = claim.pass_at.min(env.cx.now + PASS_AFTER_WRITE);
+    }
+
+    fn send_outcomes(&mut self, env: &mut Env) {
+        while let Some((client, outcome)) = self.proposals.outcomes.pop() {
+            self.answer(env, client, outcome);
+        }
+    }
+
+    /// Returns the key, if this vote completes its quorum.
+    pub fn handle_accepted(&mut self, env: &mut Env, from: &Sender, seq: u64, vote: Vote) -> Option<Id> {
+        self.proposals.handle_accepted(env, from, seq, vote).inspect(|_| self.send_outcomes(env))
+    }
+
+    pub fn has_writes_in_flight(&self, span: Span) -> bool {
+        self.proposals.has_unchosen(span, u64::MAX)
+    }
+
+    pub fn note_sealed(&mut self, env: &mut Env, span: Span, ballot: Ballot) {
+        self.proposals.note_sealed(span, ballot);
+        self.send_outcomes(env);
+    }
+
+    pub fn note_deposed(&mut self, env: &mut Env, span: Span) {
+        self.proposals.note_deposed(env, span);
+        let void: Vec<_> =
+            self.snapshots.extract_if(.., |snapshot| snapshot.span.overlap(span).is_some()).collect();
+        void.into_iter().for_each(|snapshot| self.refuse(env, snapshot.client, snapshot.span.first));
+    }
+
+    pub fn pursue(&mut self, env: &mut Env) -> Vec<Trouble> {
+        let troubles = self.proposals.pursue(env);
+        self.send_outcomes(env);
+        self.snapshots.retain(|snapshot| env.cx.now < snapshot.give_up_at);
+        troubles
+    }
+
+    fn snapshot(
+        &mut self,
+        env: &mut Env,
+        claim: &mut Claim,
+        client: Client,
+        span: Span,
+        limit: u32,
+        keys_only: bool,
+    ) {
+        let is_repeat =
+            |other: &Snapshot| (other.client.sender, other.client.serial) == (client.sender, client.serial);
+        if self.snapshots.len() * PAGE_LEN_MAX >= HELD_LEN_MAX || self.snapshots.iter().any(is_repeat) {
+            return;
+        }
+        let mut covered = Span::new(span.first, span.last.min(claim.span.last));
+        let limit = limit.clamp(1, PAGE_RECORDS_MAX) as usize;
+        let found = env.disk.records_up_to(covered, limit, PAGE_LEN_MAX);
+        let is_cut_short = found.len() == limit
+            || found.iter().map(|(.., record)| record.len()).sum::<usize>() >= PAGE_LEN_MAX;
+        if let Some((last, ..)) = found.last().filter(|_| is_cut_short) {
+            covered.last = *last;
+        }
+        let trim = |record: Record| if keys_only { Record { value: Bytes::new(), ..record } } else { record };
+        let records = found.into_iter().map(|(.., record)| trim(record)).collect();
+        let page = Page { records, next: (covered.last < span.last).then(|| covered.last.next()) };
+        let (seq, give_up_at) = (env.cx.next_serial(), env.cx.now + WAIT_MAX);
+        self.snapshots.push(Snapshot { client, page, span: covered, ballot: claim.ballot, seq, give_up_at });
+        claim.beat.hurry();
+    }
+
+    pub fn release_snapshots(&mut self, env: &mut Env, claim: &mut Claim) {
+        let mut index = 0;
+        while let Some(snapshot) = self.snapshots.get(index) {
+            let is_mine = snapshot.ballot == claim.ballot && claim.span.covers(snapshot.span);
+            let is_confirmed = claim.beat.confirmed > snapshot.seq;
+            if is_mine && is_confirmed && !self.proposals.has_unchosen(snapshot.span, snapshot.seq) {
+                let Snapshot { client, page, .. } = self.snapshots.swap_remove(index);
+                self.answer(env, client, Outcome::Page(page));
+            } else {
+                if is_mine && !is_confirmed {
+                    claim.beat.hurry();
+                }
+                index += 1;
+            }
+        }
+    }
+
+    pub fn has_snapshots(&self) -> bool {
+        !self.snapshots.is_empty()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.waiting.is_empty() && !self.has_writes_in_flight(Span::ALL)
+    }
+}
+
+/// A key's next tip, and what the client is told.
+fn apply(command: Command, client: Client, tip: Option<Record>) -> (Option<Record>, Written) {
+    let existed = Some(tip.is_some());
+    let (applied, previous, next) = match command {
+        Command::Write(write) => {
+            let previous = tip.clone().filter(|_| write.wants_previous);
+            let applied = write.conditions.iter().all(|condition| condition.holds(tip.as_ref()));
+            let version = Version { boot: client.sender.boot, serial: client.serial };
+            let next = match write.change {
+                _ if !applied => tip,
+                Change::Put(value) => Some(Record { key: write.key, value, version }),
+                Change::Delete => None,
+            };
+            (applied, previous, next)
+        }
+        Command::Get(_) | Command::Scan { .. } => (false, tip.clone(), tip),
+    };
+    let version = next.as_ref().map(|record| record.version);
+    (next, Written { applied, version, existed, previous })
+}

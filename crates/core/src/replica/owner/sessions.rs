@@ -1,0 +1,87 @@
+//! Applies each write at most once, however often and however late it arrives.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+
+use crate::replica::env::Env;
+use crate::types::Boot;
+use crate::wire::{Outcome, Submit};
+
+/// Senders are forgotten in two generations of this size.
+const GENERATION_LEN: usize = 1 << 15;
+
+/// One sender's recent writes. Those below `open_from` are over, and are dropped unanswered.
+#[derive(Default)]
+struct Window {
+    open_from: u64,
+    /// `None` while the write is under way.
+    seen: BTreeMap<u64, Option<Outcome>>,
+    is_idle: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Sessions {
+    newer: FxHashMap<Boot, Window>,
+    older: FxHashMap<Boot, Window>,
+    /// This node's incarnation since the older generation was closed.
+    incarnation_closed: u64,
+    /// Every write that a forgotten sender made names an incarnation below this.
+    incarnation_min: u64,
+}
+
+pub(super) enum Arrival {
+    First,
+    /// With the answer to repeat, if there is one yet.
+    Again(Option<Outcome>),
+}
+
+impl Sessions {
+    pub fn arrive(&mut self, env: &mut Env, sender: Boot, submit: &Submit) -> Arrival {
+        let (boot, incarnation) = submit.owner;
+        if boot != env.cx.me.boot || incarnation < self.incarnation_min {
+            return Arrival::Again(Some(Outcome::Lost));
+        }
+        let window =
+            self.newer.entry(sender).or_insert_with(|| self.older.remove(&sender).unwrap_or_default());
+        window.is_idle = false;
+        window.open_from = window.open_from.max(submit.open_from);
+        while let Some(oldest) = window.seen.first_entry().filter(|oldest| *oldest.key() < window.open_from) {
+            oldest.remove();
+        }
+        if submit.serial < window.open_from {
+            return Arrival::Again(None);
+        }
+        match window.seen.get(&submit.serial) {
+            Some(answer) => Arrival::Again(answer.clone()),
+            None => {
+                window.seen.insert(submit.serial, None);
+                Arrival::First
+            }
+        }
+    }
+
+    pub fn finish(&mut self, sender: Boot, serial: u64, outcome: &Outcome) {
+        let window = self.newer.get_mut(&sender).or_else(|| self.older.get_mut(&sender));
+        if let Some(answer) = window.and_then(|window| window.seen.get_mut(&serial)) {
+            *answer = Some(outcome.clone());
+        }
+    }
+
+    /// Call at intervals longer than a request's deadline.
+    pub fn tidy(&mut self, env: &mut Env) {
+        for window in self.newer.values_mut().chain(self.older.values_mut()) {
+            if std::mem::replace(&mut window.is_idle, true)
+                && let Some((last, _)) = std::mem::take(&mut window.seen).pop_last()
+            {
+                window.open_from = last.saturating_add(1);
+            }
+        }
+        if self.newer.len() >= GENERATION_LEN {
+            let (addr, intake) = (env.cx.me.contact.addr, env.cx.me.intake);
+            env.ring.republish(env.cx, addr, intake);
+            self.older = std::mem::take(&mut self.newer);
+            self.incarnation_min = std::mem::replace(&mut self.incarnation_closed, env.cx.me.incarnation);
+        }
+    }
+}

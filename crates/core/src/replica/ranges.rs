@@ -1,0 +1,76 @@
+//! The ranges that a node holds, as people see them: one for each owner, across zero too.
+
+use crate::replica::election::Election;
+use crate::replica::env::Env;
+use crate::replica::owner::Owner;
+use crate::types::{Id, RangePhase, RangeStatus, Roster, Span};
+
+pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<RangeStatus> {
+    let mut ranges: Vec<(Roster, RangeStatus)> = Vec::new();
+    for (span, holding) in env.disk.slots.pieces(Span::ALL) {
+        let waiting_for = election.missing(span, env.cx.now);
+        let is_fresh = holding.roster.vote_of(&env.cx.me).is_some_and(|vote| vote.fresh);
+        let is_sealed = env.disk.slots.held(span).any(|(_, part)| part.seal_state.seal.is_some());
+        let phase = match () {
+            _ if holding.superseded.is_some() => RangePhase::HandingOver,
+            _ if waiting_for.is_some() => RangePhase::NoQuorum,
+            _ if !holding.roster.serving => RangePhase::Founding,
+            _ if holding.hollow => RangePhase::Copying,
+            _ if is_sealed || !is_fresh || !election.is_settled(span) => RangePhase::Moving,
+            _ => RangePhase::Settled,
+        };
+        let summary = env.disk.summary(span);
+        let range = RangeStatus {
+            start: span.first.previous(),
+            end: span.last,
+            keys: summary.count,
+            bytes: summary.bytes,
+            tombstones: env.disk.tombstones(span).count() as u64,
+            digest: summary.digest,
+            settled: phase == RangePhase::Settled,
+            phase,
+            epoch: holding.roster.epoch,
+            members: holding.roster.seats.clone(),
+            owning: owner.claimed(span).next().is_some(),
+            waiting_for: waiting_for.unwrap_or_default(),
+        };
+        let next = (holding.roster, range);
+        match ranges.last_mut().filter(|last| continues(last, &next)) {
+            Some((_, last)) => extend(last, next.1),
+            None => ranges.push(next),
+        }
+    }
+    if let [first, .., last] = &ranges[..]
+        && continues(last, first)
+    {
+        let (_, first) = ranges.remove(0);
+        ranges.last_mut().into_iter().for_each(|(_, last)| extend(last, first.clone()));
+    }
+    if let [(roster, whole)] = &mut ranges[..]
+        && (whole.start, whole.end) == (Id::MAX, Id::MAX)
+    {
+        (whole.start, whole.end) = (roster.anchor, roster.anchor);
+    }
+    ranges.into_iter().map(|(_, range)| range).collect()
+}
+
+fn continues((roster, range): &(Roster, RangeStatus), (next_roster, next): &(Roster, RangeStatus)) -> bool {
+    let is_apart = |phase| matches!(phase, RangePhase::HandingOver | RangePhase::NoQuorum);
+    range.end == next.start
+        && range.end != roster.anchor
+        && roster.anchor == next_roster.anchor
+        && roster.has_same_members(next_roster)
+        && (range.phase == next.phase || !is_apart(range.phase) && !is_apart(next.phase))
+}
+
+fn extend(range: &mut RangeStatus, next: RangeStatus) {
+    range.end = next.end;
+    range.keys += next.keys;
+    range.bytes += next.bytes;
+    range.tombstones += next.tombstones;
+    range.digest = range.digest.wrapping_add(next.digest);
+    range.settled &= next.settled;
+    range.phase = range.phase.max(next.phase);
+    range.epoch = range.epoch.max(next.epoch);
+    range.owning |= next.owning;
+}

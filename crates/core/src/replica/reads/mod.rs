@@ -1,0 +1,86 @@
+//! A member's answers to gets: when to answer, and how much to send. None of it bears on what is true.
+
+mod heat;
+mod rereads;
+
+use self::heat::{Heat, Level};
+use self::rereads::Rereads;
+use crate::replica::env::Env;
+use crate::replica::member::{record_unless_had, state_of};
+use crate::types::{Contact, fingerprint};
+use crate::wire::{KeyState, Read, Report, ToEntry};
+
+#[derive(Default)]
+pub(super) struct Reads {
+    heat: Heat,
+    rereads: Rereads,
+}
+
+impl Reads {
+    /// Answers again the reads that came while their spans were changing hands. Returns whether there were any.
+    pub fn reread(&mut self, env: &mut Env) -> bool {
+        let due = self.rereads.take_due(&env.disk.slots, env.cx.now);
+        due.iter().for_each(|(reader, request)| self.read(env, reader, *request));
+        !due.is_empty()
+    }
+
+    pub fn read(&mut self, env: &mut Env, from: &Contact, read: Read) {
+        let heat = match env.cx.links.is_on_one_network() {
+            true => Level::Calm,
+            false => self.heat.note_read(read.id, env.cx.now, env.ring.known_peer_count()),
+        };
+        if heat == Level::Spent && read.has_hub {
+            return;
+        }
+        let is_hot = heat >= Level::Hot;
+        if !is_hot && !env.cx.links.is_on_one_network() {
+            self.rereads.note(&env.disk.slots, from, read, env.cx.now);
+        }
+        // Each reader asks one member for the record whatever its length, and that is enough.
+        let len_max = if heat == Level::Flooded && read.has_hub && read.len_max < u32::MAX {
+            0
+        } else {
+            read.len_max as usize
+        };
+        let void_proof = read.owner_silent.then(|| env.marks.latest(read.id)).flatten();
+        let mut report = Report { tag: read.tag, state: None, record: None, route: None, is_hot, void_proof };
+        let mut is_assumed_right = false;
+        if let Some((_, holding)) = env.disk.slots.holding(read.id)
+            && holding.seal_state.seal.is_none()
+            && holding.superseded.is_none()
+            && holding.roster.serving
+            && let Some(vote) = holding.roster.vote_of(&env.cx.me)
+        {
+            is_assumed_right = read.assumed == fingerprint(holding.roster.seats.iter().map(|seat| seat.id()));
+            let (size, floor, hollow) = (holding.roster.size(), holding.floor, holding.hollow);
+            let cell = env.disk.cell(read.id);
+            let (stamp, content) = state_of(&cell, floor, hollow);
+            report.state = Some(KeyState { size, vote, stamp, content });
+            report.record =
+                record_unless_had(cell, content, read.have).filter(|record| record.len() <= len_max);
+        }
+        if !is_assumed_right {
+            report.route = env.known_route(read.id);
+        }
+        env.send_synced(env.disk.key_barrier(read.id), from, ToEntry::Report(report));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::env::Bench;
+    use crate::types::Id;
+
+    #[test]
+    fn a_swamped_member_ignores_the_crowd_and_answers_hubs() {
+        let (mut bench, mut reads) = (Bench::new(), Reads::default());
+        let mut is_answered = |has_hub| {
+            let read = Read { has_hub, ..Read::of_route(1, Id(7), false) };
+            reads.read(&mut bench.env(), &Bench::contact(2), read);
+            bench.cx.outbox.drain().count() > 0
+        };
+        assert_eq!((0..5_000).filter(|_| is_answered(true)).count(), 1_600);
+        assert!(is_answered(false));
+    }
+}

@@ -1,0 +1,294 @@
+//! Recursive lookups. Each hop is acknowledged, and the owner answers the asker directly.
+//!
+//! A query first moves clockwise, always nearer to its target. Once it has passed the target it only moves
+//! back, again always nearer. So no state of the fingers can make it loop.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::chord::{UNBROKEN, is_between};
+use super::seen::Seen;
+use super::{Neighbourhood, Overlay, OverlayEvent};
+use crate::context::Context;
+use crate::types::{Contact, Id, Peer, Sender, Time, ms, secs};
+use crate::wire::ring::{OverlayMessage, Query, Want};
+
+const LOOKUP_LIFE: Duration = secs(5);
+const RETRY_WAIT_MIN: Duration = ms(250);
+const RETRY_WAIT_MAX: Duration = ms(1500);
+const DEAD_END_PAUSE: Duration = ms(200);
+const LOOKUPS_MAX: usize = 1 << 15;
+const HOPS_MAX: u32 = 128;
+/// How many next hops one node tries for one query.
+const TRIES_MAX: usize = 5;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Purpose {
+    Caller {
+        tag: u64,
+        by_fingers: bool,
+    },
+    Finger(u8),
+    /// This node's place, as seen from that node.
+    Place(Contact),
+    /// The record of a dead node, which may be back at another address.
+    Record,
+}
+
+struct Lookup {
+    purpose: Purpose,
+    target: Id,
+    attempts: u32,
+    retry_at: Time,
+    deadline: Time,
+}
+
+/// A query that has been passed on, and not yet acknowledged.
+struct Hop {
+    query: Query,
+    to: Contact,
+    tried: Vec<Id>,
+    sent: Time,
+    due: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Lookups {
+    own: FxHashMap<u32, Lookup>,
+    hops: FxHashMap<u32, Hop>,
+    /// A detour or a late acknowledgement doubles a query, and copies must not double again at each hop.
+    pub seen: Seen,
+}
+
+impl Lookups {
+    pub fn has(&self, purpose: Purpose) -> bool {
+        self.own.values().any(|lookup| lookup.purpose == purpose)
+    }
+
+    pub fn places_sought(&self) -> usize {
+        self.own.values().filter(|lookup| matches!(lookup.purpose, Purpose::Place(_))).count()
+    }
+
+    pub fn next_timer(&self) -> Time {
+        let retries = self.own.values().map(|lookup| lookup.retry_at);
+        retries.chain(self.hops.values().map(|hop| hop.due)).min().unwrap_or(Time::NEVER)
+    }
+}
+
+impl Overlay {
+    /// `owner` is a guess at the answer, to be tried first.
+    pub(super) fn start_lookup(
+        &mut self,
+        cx: &mut Context,
+        purpose: Purpose,
+        target: Id,
+        owner: Option<Contact>,
+    ) {
+        if self.lookups.own.len() >= LOOKUPS_MAX {
+            return self.finish_lookup(cx, purpose, None, 0);
+        }
+        let serial = cx.next_serial() as u32;
+        let lookup =
+            Lookup { purpose, target, attempts: 0, retry_at: cx.now, deadline: cx.now + LOOKUP_LIFE };
+        self.lookups.own.insert(serial, lookup);
+        self.attempt(cx, serial, owner);
+    }
+
+    fn attempt(&mut self, cx: &mut Context, serial: u32, owner: Option<Contact>) {
+        let Some(lookup) = self.lookups.own.get_mut(&serial) else { return };
+        lookup.attempts += 1;
+        // A newcomer has measured only its seed, which tells little of the ring.
+        let least = if self.has_joined { RETRY_WAIT_MIN } else { 4 * RETRY_WAIT_MIN };
+        let wait = (4 * cx.links.stranger_timeout()).max(least * lookup.attempts);
+        lookup.retry_at = lookup.deadline.min(cx.now + wait.min(RETRY_WAIT_MAX));
+        self.wake = self.wake.min(lookup.retry_at);
+        let (purpose, target, attempt) = (lookup.purpose, lookup.target, lookup.attempts);
+        let is_retry = attempt > 1;
+        let want = match purpose {
+            Purpose::Caller { .. } => Want::Neighbourhood,
+            Purpose::Finger(_) | Purpose::Record => Want::Owner,
+            Purpose::Place(_) => Want::Place,
+        };
+        // The table may be what is wrong, so the third try does without it.
+        let by_table = attempt != 3
+            && match purpose {
+                Purpose::Caller { by_fingers, .. } => !by_fingers,
+                // A node that has a place is checking the ring itself.
+                Purpose::Place(_) => self.ring.successors.is_empty(),
+                Purpose::Finger(_) | Purpose::Record => true,
+            };
+        let mut query =
+            Query { serial, target, want, hops: 0, past: false, asker: None, via: None, attempt, by_table };
+        if let Purpose::Place(through) = purpose {
+            query.via = is_retry.then_some(through);
+            return self.send_hop(cx, query, through, false, Vec::new());
+        }
+        if is_retry {
+            query.via = self.random_contact(cx).map(|peer| peer.contact);
+        }
+        match owner {
+            Some(owner) => self.send_hop(cx, query, owner, true, Vec::new()),
+            None => self.route(cx, query, Vec::new()),
+        }
+    }
+
+    fn route(&mut self, cx: &mut Context, query: Query, tried: Vec<Id>) {
+        if let Some(mut found) = self.neighbourhood_of(cx, query.target) {
+            if query.want == Want::Owner {
+                found.successors.truncate(1);
+            }
+            return self.answer(cx, &query, Some(found));
+        }
+        let may_go_on = tried.len() < TRIES_MAX && query.hops < HOPS_MAX;
+        match self.next_hop(&query, &tried).filter(|_| may_go_on) {
+            Some((next, past)) => self.send_hop(cx, query, next, past, tried),
+            // Restarted nodes may be waiting for each other. Any successor will do for a start.
+            None if query.want == Want::Place && self.is_member() => {
+                let successors = self.ring.placement.clone();
+                self.answer(
+                    cx,
+                    &query,
+                    Some(Neighbourhood { predecessor: cx.me.id().previous(), successors }),
+                );
+            }
+            None => self.answer(cx, &query, None),
+        }
+    }
+
+    /// Where a query goes next, and whether that is past its target.
+    fn next_hop(&self, query: &Query, tried: &[Id]) -> Option<(Contact, bool)> {
+        let (me, target) = (self.me.id(), query.target);
+        let seeker = query.asker.filter(|_| query.want == Want::Place).map(|asker| asker.id());
+        let is_usable = |peer: &&Peer| !tried.contains(&peer.id()) && Some(peer.id()) != seeker;
+        let usable = || self.contacts().filter(is_usable);
+        let by_table = query.by_table && !self.reach.is_cut_off();
+        let listed = by_table.then(|| self.table.clockwise(target).find(is_usable)).flatten();
+        let first_after = usable().chain(listed).min_by_key(|peer| target.distance_to(peer.id()));
+        let back = first_after.filter(|peer| target.distance_to(peer.id()) < target.distance_to(me));
+        let last_listed = self.ring.successors.iter().take(UNBROKEN).next_back()?;
+        if query.past || listed.is_some_and(|peer| peer.id() != me) || target.is_within(me, last_listed.id())
+        {
+            return back.map(|peer| (peer.contact, true));
+        }
+        let onward = usable().filter(|peer| peer.id().is_within(me, target));
+        let best =
+            onward.min_by_key(|peer| (self.probes.is_overdue(peer.id()), peer.id().distance_to(target)));
+        best.map(|peer| (peer.contact, peer.id() == target)).or(back.map(|peer| (peer.contact, true)))
+    }
+
+    fn send_hop(&mut self, cx: &mut Context, query: Query, to: Contact, past: bool, tried: Vec<Id>) {
+        let number = cx.next_serial() as u32;
+        cx.send(&to, OverlayMessage::Lookup(number, Query { hops: query.hops + 1, past, ..query.clone() }));
+        if self.lookups.hops.len() < LOOKUPS_MAX {
+            let due = cx.now + cx.links.timeout(to.id()) + self.probes.lag();
+            self.lookups.hops.insert(number, Hop { query, to, tried, sent: cx.now, due });
+            self.wake = self.wake.min(due);
+        }
+    }
+
+    fn answer(&mut self, cx: &mut Context, query: &Query, result: Option<Neighbourhood>) {
+        let Some(asker) =
+            query.asker.filter(|asker| asker.key != cx.me.contact.key || query.want == Want::Place)
+        else {
+            return self.handle_found(cx, query.serial, query.hops, result);
+        };
+        let found = OverlayMessage::Found { serial: query.serial, hops: query.hops, result };
+        if let Some(via) = query.via.filter(|via| via.key != cx.me.contact.key) {
+            cx.send_via(&via, &asker, found.clone());
+        }
+        cx.send(&asker, found);
+    }
+
+    pub(super) fn handle_lookup(&mut self, cx: &mut Context, from: &Sender, number: u32, mut query: Query) {
+        let is_seed = query.want == Want::Place && query.asker.is_none();
+        let is_placed =
+            self.is_member() && (self.ring.settled_at <= cx.now || self.ring.successor().is_some());
+        let takes = is_placed || (is_seed && self.is_gateway && self.is_joined());
+        cx.send(&from.contact, OverlayMessage::Taken(number, takes));
+        if takes && self.lookups.seen.is_new((query.target, query.serial, query.attempt, query.past)) {
+            query.asker.get_or_insert(from.contact);
+            self.route(cx, query, Vec::new());
+        }
+    }
+
+    pub(super) fn handle_taken(&mut self, cx: &mut Context, from: &Sender, number: u32, is_taken: bool) {
+        let Some(hop) = self.lookups.hops.remove(&number) else { return };
+        cx.note_round_trip(from.id(), hop.sent);
+        if !is_taken {
+            self.fingers.remove(hop.to.id());
+            self.reroute(cx, hop);
+        }
+    }
+
+    fn reroute(&mut self, cx: &mut Context, mut hop: Hop) {
+        if hop.query.want == Want::Place && hop.query.asker.is_none() {
+            return self.answer(cx, &hop.query, None);
+        }
+        if hop.query.asker.is_none() && hop.query.via.is_none() {
+            // The silent node may be the owner, with no direct path for its answer either.
+            hop.query.via = self.random_contact(cx).map(|peer| peer.contact);
+        }
+        hop.tried.push(hop.to.id());
+        self.route(cx, hop.query, hop.tried);
+    }
+
+    pub(super) fn handle_found(
+        &mut self,
+        cx: &mut Context,
+        serial: u32,
+        hops: u32,
+        result: Option<Neighbourhood>,
+    ) {
+        let Some(lookup) = self.lookups.own.get_mut(&serial) else { return };
+        let Some(found) = result.filter(|found| !found.successors.is_empty()) else {
+            lookup.retry_at = lookup.retry_at.min(cx.now + DEAD_END_PAUSE);
+            self.wake = self.wake.min(lookup.retry_at);
+            return;
+        };
+        let purpose = lookup.purpose;
+        self.lookups.own.remove(&serial);
+        self.finish_lookup(cx, purpose, Some(found), hops);
+    }
+
+    fn finish_lookup(
+        &mut self,
+        cx: &mut Context,
+        purpose: Purpose,
+        result: Option<Neighbourhood>,
+        hops: u32,
+    ) {
+        let owner = result.as_ref().and_then(|found| self.absorb(cx, &found.successors[0]));
+        match (purpose, owner, result) {
+            (Purpose::Caller { tag, .. }, _, result) => {
+                self.events.push_back(OverlayEvent::Found { tag, result, hops });
+            }
+            (Purpose::Finger(power), Some(owner), _) => self.fingers.set(power, owner),
+            (Purpose::Place(through), Some(owner), Some(found)) => {
+                if self.ring.floor.is_none() && is_between(cx.me.id(), found.predecessor, owner.id()) {
+                    self.ring.floor = Some(found.predecessor);
+                }
+                self.handle_place(cx, through, &owner, &found);
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn handle_lookup_timer(&mut self, cx: &mut Context) {
+        let overdue: Vec<_> = self.lookups.hops.extract_if(|_, hop| hop.due <= cx.now).collect();
+        for (_, hop) in overdue {
+            if let Some(peer) = self.peer(hop.to.id()).cloned() {
+                self.probe(cx, &peer, hop.sent);
+            }
+            self.reroute(cx, hop);
+        }
+        let expired: Vec<_> = self.lookups.own.extract_if(|_, lookup| lookup.deadline <= cx.now).collect();
+        for (_, lookup) in expired {
+            self.finish_lookup(cx, lookup.purpose, None, 0);
+        }
+        let due = self.lookups.own.iter().filter(|(_, lookup)| lookup.retry_at <= cx.now);
+        for serial in due.map(|(serial, _)| *serial).collect::<Vec<_>>() {
+            self.attempt(cx, serial, None);
+        }
+    }
+}

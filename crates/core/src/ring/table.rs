@@ -1,0 +1,278 @@
+//! The table of all peers, in shards by the first byte of the ID. Beyond its cap it keeps the nearest shards.
+
+use std::hash::BuildHasher;
+use std::sync::{Arc, Mutex, Weak};
+
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::chord::UNBROKEN;
+use super::fingers::finger_target;
+use super::placement::Selection;
+use super::{Neighbourhood, Overlay};
+use crate::context::Context;
+use crate::types::{Id, Peer, Span, Time};
+
+pub(super) const SHARDS: usize = 256;
+/// A reach that takes in every shard.
+const REACH_ALL: usize = SHARDS / 2 + 1;
+/// After so many nodes, a walk stops looking for more hosts than the ring is known to have.
+const WALK_LEN: usize = 64;
+
+#[derive(Clone, Debug, Default)]
+struct Shard {
+    /// In ID order.
+    peers: Vec<Peer>,
+    /// Of the peers' fingerprints, by exclusive or.
+    sum: u64,
+}
+
+/// For a process that runs many nodes, as the simulator does. Their tables share the shards that are equal,
+/// and a node that is listed here starts out knowing all of the others.
+#[derive(Clone, Debug)]
+pub struct SharedRing(Arc<SharedShards>);
+
+#[derive(Debug)]
+struct SharedShards {
+    initial: Vec<Arc<Shard>>,
+    by_sum: Mutex<FxHashMap<u64, Weak<Shard>>>,
+}
+
+impl SharedRing {
+    pub fn new(peers: Vec<Peer>) -> SharedRing {
+        let mut table = Table::new(Id::MIN, usize::MAX, None);
+        peers.iter().for_each(|peer| table.insert(peer, Time::default()));
+        let by_sum = table.shards.iter().map(|shard| (shard.sum, Arc::downgrade(shard))).collect();
+        SharedRing(Arc::new(SharedShards { initial: table.shards, by_sum: Mutex::new(by_sum) }))
+    }
+
+    fn intern(&self, sum: u64, make: impl FnOnce() -> Shard) -> Arc<Shard> {
+        let mut by_sum = self.0.by_sum.lock().expect("nothing panics under this lock");
+        by_sum.get(&sum).and_then(Weak::upgrade).unwrap_or_else(|| {
+            if by_sum.len() == by_sum.capacity() {
+                by_sum.retain(|_, shard| shard.strong_count() > 0);
+                let len = by_sum.len();
+                by_sum.reserve(len);
+            }
+            let shard = Arc::new(make());
+            by_sum.insert(sum, Arc::downgrade(&shard));
+            shard
+        })
+    }
+}
+
+pub(super) fn shard_of(id: Id) -> u8 {
+    id.0.to_be_bytes()[0]
+}
+
+/// A record changes only together with its incarnation or its boot.
+pub(super) fn fingerprint(peer: &Peer) -> u64 {
+    xxh3_64_with_seed(&peer.contact.key.0, rustc_hash::FxBuildHasher.hash_one((peer.boot, peer.incarnation)))
+}
+
+pub(super) struct Table {
+    shards: Vec<Arc<Shard>>,
+    /// Whether each shard is believed to list every live node in its part of the ring.
+    is_whole: [bool; SHARDS],
+    changed: Vec<Time>,
+    len: usize,
+    capacity: usize,
+    home: u8,
+    /// Shards are held if they are fewer than this many from home.
+    reach: usize,
+    shared: Option<SharedRing>,
+}
+
+impl Table {
+    pub fn new(me: Id, capacity: usize, shared: Option<SharedRing>) -> Table {
+        Table {
+            shards: vec![Arc::default(); SHARDS],
+            is_whole: [false; SHARDS],
+            changed: vec![Time::default(); SHARDS],
+            len: 0,
+            capacity,
+            home: shard_of(me),
+            reach: if capacity == 0 { 0 } else { REACH_ALL },
+            shared,
+        }
+    }
+
+    /// The whole of a shared ring as it was made, with no cap yet.
+    pub fn of_shared(me: Id, shared: &SharedRing) -> Table {
+        let shards = shared.0.initial.clone();
+        let len = shards.iter().map(|shard| shard.peers.len()).sum();
+        Table { shards, len, is_whole: [true; SHARDS], ..Table::new(me, usize::MAX, Some(shared.clone())) }
+    }
+
+    pub fn set_capacity(&mut self, capacity: usize) {
+        self.capacity = capacity;
+        while self.len > capacity {
+            self.reach -= 1;
+            for shard in (0..=u8::MAX).filter(|shard| self.distance(*shard) == self.reach).collect::<Vec<_>>()
+            {
+                self.len -= std::mem::take(&mut self.shards[usize::from(shard)]).peers.len();
+                self.is_whole[usize::from(shard)] = false;
+            }
+        }
+    }
+
+    /// Takes in the next two shards, if they will fit with room to spare.
+    pub fn widen(&mut self) {
+        let is_filled = !(0..=u8::MAX).any(|shard| self.is_filling(shard));
+        let expected = self.len + 3 * self.len.div_ceil(self.reach.max(1));
+        self.reach += usize::from(self.reach < REACH_ALL && is_filled && expected < self.capacity);
+    }
+
+    pub fn is_enabled(&self) -> bool {
+        self.capacity > 0
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn distance(&self, shard: u8) -> usize {
+        shard.wrapping_sub(self.home).min(self.home.wrapping_sub(shard)).into()
+    }
+
+    pub fn is_whole(&self, shard: u8) -> bool {
+        self.is_whole[usize::from(shard)]
+    }
+
+    /// Caps give tables different edges, so news may not reach the outermost shards until a pull.
+    fn is_trusted(&self, shard: u8) -> bool {
+        self.is_whole(shard) && (self.reach == REACH_ALL || 4 * self.distance(shard) < 3 * self.reach)
+    }
+
+    /// Whether a shard is held, but not yet whole.
+    pub fn is_filling(&self, shard: u8) -> bool {
+        self.distance(shard) < self.reach && !self.is_whole(shard)
+    }
+
+    pub fn set_whole(&mut self, shard: u8, is_whole: bool) {
+        self.is_whole[usize::from(shard)] = is_whole && self.distance(shard) < self.reach;
+    }
+
+    pub fn clear(&mut self) {
+        *self = Table::new(Id(u128::from(self.home) << 120), self.capacity, self.shared.take());
+    }
+
+    pub fn shard(&self, shard: u8) -> &[Peer] {
+        &self.shards[usize::from(shard)].peers
+    }
+
+    pub fn sum(&self, shard: u8) -> u64 {
+        self.shards[usize::from(shard)].sum
+    }
+
+    pub fn changed(&self, shard: u8) -> Time {
+        self.changed[usize::from(shard)]
+    }
+
+    fn search(&self, id: Id) -> Result<usize, usize> {
+        self.shard(shard_of(id)).binary_search_by_key(&id, |peer| peer.id())
+    }
+
+    pub fn get(&self, id: Id) -> Option<&Peer> {
+        self.search(id).ok().map(|index| &self.shard(shard_of(id))[index])
+    }
+
+    pub fn insert(&mut self, peer: &Peer, now: Time) {
+        if self.distance(shard_of(peer.id())) < self.reach && self.get(peer.id()) != Some(peer) {
+            self.replace(peer.id(), Some(peer), now);
+            self.set_capacity(self.capacity);
+        }
+    }
+
+    pub fn remove(&mut self, id: Id, now: Time) {
+        if self.get(id).is_some() {
+            self.replace(id, None, now);
+        }
+    }
+
+    fn replace(&mut self, id: Id, new: Option<&Peer>, now: Time) {
+        let old = self.search(id).map_or_else(|index| index..index, |index| index..index + 1);
+        self.len = self.len - old.len() + usize::from(new.is_some());
+        self.changed[usize::from(shard_of(id))] = now;
+        let shard = &mut self.shards[usize::from(shard_of(id))];
+        let sum = shard.peers[old.clone()].iter().chain(new).fold(shard.sum, |sum, it| sum ^ fingerprint(it));
+        let make = || {
+            let peers = shard.peers[..old.start].iter().chain(new).chain(&shard.peers[old.end..]);
+            Shard { peers: peers.cloned().collect(), sum }
+        };
+        *shard = match &self.shared {
+            Some(shared) => shared.intern(sum, make),
+            None => Arc::new(make()),
+        };
+    }
+
+    /// The peers in a span, a shard at a time.
+    pub fn within(&self, span: Span) -> impl Iterator<Item = &[Peer]> + Clone {
+        (shard_of(span.first)..=shard_of(span.last)).map(move |shard| {
+            let peers = self.shard(shard);
+            let start = if shard == shard_of(span.first) { self.split(span.first).0.len() } else { 0 };
+            let is_last = shard == shard_of(span.last);
+            let end =
+                if is_last { peers.partition_point(|peer| peer.id() <= span.last) } else { peers.len() };
+            &peers[start..end]
+        })
+    }
+
+    /// The peers of an ID's shard that are before it, and the rest.
+    fn split(&self, id: Id) -> (&[Peer], &[Peer]) {
+        self.shard(shard_of(id)).split_at(self.search(id).unwrap_or_else(|index| index))
+    }
+
+    /// From an ID, once round or until a shard that isn't trusted.
+    pub fn clockwise(&self, from: Id) -> impl Iterator<Item = &Peer> {
+        let (first, (before, after)) = (shard_of(from), self.split(from));
+        let others = (1..=u8::MAX).map(move |step| first.wrapping_add(step)).map(|it| (it, self.shard(it)));
+        let lap = [(first, after)].into_iter().chain(others).chain([(first, before)]);
+        lap.take_while(|(shard, _)| self.is_trusted(*shard)).flat_map(|(_, peers)| peers)
+    }
+
+    pub fn before(&self, id: Id) -> Option<&Peer> {
+        let (first, (before, after)) = (shard_of(id), self.split(id));
+        let others = (1..=u8::MAX).map(move |step| first.wrapping_sub(step)).map(|it| (it, self.shard(it)));
+        let lap = [(first, before)].into_iter().chain(others).chain([(first, after)]);
+        lap.take_while(|(shard, _)| self.is_trusted(*shard)).find_map(|(_, peers)| peers.last())
+    }
+
+    /// `hosts_known` is the count of open hosts in this node's own neighbourhood.
+    pub fn neighbourhood(&self, id: Id, replicas: u8, hosts_known: usize) -> Option<Neighbourhood> {
+        let predecessor = self.before(id)?.id();
+        let mut selection = Selection::new(replicas, 0);
+        let is_enough = self.clockwise(id).enumerate().any(|(walked, peer)| {
+            selection.offer(peer);
+            selection.is_full() || (walked >= WALK_LEN && selection.open_hosts >= hosts_known)
+        });
+        let is_complete = is_enough || !self.is_whole.contains(&false);
+        is_complete.then_some(Neighbourhood { predecessor, successors: selection.peers })
+    }
+
+    pub fn random(&self, rng: &mut fastrand::Rng) -> Option<&Peer> {
+        self.within(Span::ALL).flatten().nth(rng.usize(..self.len.max(1)))
+    }
+}
+
+impl Overlay {
+    /// Starts as if this node had long been on the shared ring, if it is listed there.
+    pub(super) fn assume_shared_ring(&mut self, cx: &mut Context) {
+        let me = cx.me.id();
+        let table = cx.config.shared_ring.as_ref().map(|shared| Table::of_shared(me, shared));
+        let Some(mut table) = table.filter(|table| table.get(me) == Some(&cx.me)) else { return };
+        self.has_joined = true;
+        self.ring.successors = Selection::of(cx.config.replicas, UNBROKEN, table.clockwise(me).skip(1)).peers;
+        if let Some(predecessor) = table.before(me).filter(|peer| peer.id() != me) {
+            self.set_predecessor(cx, predecessor.clone());
+        }
+        for power in self.finger_powers() {
+            if let Some(finger) = table.clockwise(finger_target(me, power)).next() {
+                self.fingers.set(power, finger.clone());
+            }
+        }
+        self.merge.rest(cx);
+        table.set_capacity(cx.config.table_capacity);
+        self.table = table;
+    }
+}

@@ -1,0 +1,149 @@
+//! The simulated figures of docs/ring.md. They print, and take minutes:
+//! `cargo test --release -p ringkeep-core --lib figures -- --ignored --nocapture`.
+
+use std::time::Duration;
+
+use super::mean_hops;
+use super::net::Net;
+use crate::types::{ms, secs};
+
+const NODES: usize = 20_000;
+const UNCAPPED: usize = 100_000;
+
+/// Spreads the nodes over the regions of the load tool's `wan.json`.
+fn use_wan(net: &mut Net) {
+    let text = include_str!("../../../../load/data/wan.json");
+    let wan: serde_json::Value = serde_json::from_str(text).expect("JSON");
+    let shares: Vec<f64> = serde_json::from_value(wan["share"].clone()).expect("shares");
+    let trips: Vec<Vec<u64>> = serde_json::from_value(wan["round_trip_ms"].clone()).expect("round trips");
+    let by_share =
+        shares.iter().enumerate().flat_map(|(region, share)| vec![region; (share * 100.0) as usize]);
+    let regions: Vec<usize> = by_share.collect();
+    let region = move |index: usize| regions[index % regions.len()];
+    net.paths = Box::new(move |from, to| Some(ms(trips[region(from)][region(to)]) / 2));
+}
+
+fn percentiles<T: Ord + Copy + std::fmt::Debug>(mut values: Vec<T>) -> String {
+    values.sort();
+    let at = |percent: usize| values[(values.len() - 1) * percent / 100];
+    format!("p50 {:.3?}, p99 {:.3?}, most {:.3?}", at(50), at(99), at(100))
+}
+
+/// Calls `each_step` every 100 ms, and prints what the nodes sent meanwhile.
+fn print_upkeep(net: &mut Net, label: &str, seconds: usize, mut each_step: impl FnMut(&mut Net, usize)) {
+    net.nodes.iter_mut().for_each(|node| (node.bytes_sent, node.datagrams_sent, node.wakeups) = (0, 0, 0));
+    for step in 0..seconds * 10 {
+        each_step(net, step);
+        net.run(ms(100));
+    }
+    let live: Vec<_> = net.nodes.iter().filter(|node| node.is_up).collect();
+    let mean = |total: usize| total as f64 / (seconds * live.len()) as f64;
+    println!(
+        "{label}: mean {:.0} B/s ({}), {:.1} datagrams/s, {:.1} timers/s",
+        mean(live.iter().map(|node| node.bytes_sent).sum()),
+        percentiles(live.iter().map(|node| node.bytes_sent / seconds).collect()),
+        mean(live.iter().map(|node| node.datagrams_sent).sum()),
+        mean(live.iter().map(|node| node.wakeups).sum()),
+    );
+}
+
+/// Prints when 99% of the tables are right, and when all are.
+fn print_spread(net: &mut Net, label: &str) {
+    let most = net.run_until(secs(60), |net| net.wrong_tables() * 100 <= net.nodes.len());
+    let all: Duration = most + net.run_until(secs(60), |net| net.wrong_tables() == 0);
+    println!("{label}: 99% of tables right after {most:?}, all after {all:?}");
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn lookups_on_the_wan() {
+    for count in [100, 1000, NODES] {
+        let mut net = Net::settled(1, UNCAPPED, count);
+        use_wan(&mut net);
+        net.run(secs(30));
+        let askers: Vec<usize> = (0..NODES).map(|index| index % count).collect();
+        for (label, by_fingers) in [("fingers", true), ("table", false)] {
+            let lookups = net.look_up(&askers, by_fingers);
+            let waits = percentiles(lookups.iter().map(|(_, wait)| *wait).collect());
+            println!("{count} nodes, {label}: {:.2} hops, {waits}", mean_hops(&lookups));
+        }
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn fingers_after_a_full_refresh() {
+    let mut net = Net::settled(1, 0, NODES);
+    use_wan(&mut net);
+    net.run(secs(70));
+    print_upkeep(&mut net, "no table", 30, |_, _| {});
+    let lookups = net.look_up(&net.members(), true);
+    let waits = percentiles(lookups.iter().map(|(_, wait)| *wait).collect());
+    println!("{:.2} hops, {waits}", mean_hops(&lookups));
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn upkeep_under_steady_churn() {
+    for (count, table_capacity) in [(100, UNCAPPED), (1000, UNCAPPED), (NODES, 0), (NODES, UNCAPPED)] {
+        let mut net = Net::settled(2, table_capacity, count);
+        use_wan(&mut net);
+        net.run(secs(20));
+        print_upkeep(&mut net, &format!("{count} nodes, table of {table_capacity}, no churn"), 30, |_, _| {});
+        assert_eq!(net.losses(), 0);
+        // 5% of the nodes an hour die, and as many join.
+        let steps_per_death = 720_000 / count;
+        print_upkeep(&mut net, "  steady churn", 90, |net, step| {
+            if step % steps_per_death == 0 {
+                net.nodes[1 + step / steps_per_death].is_up = false;
+                net.join(Some(0), |_| {});
+            }
+        });
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn spread_of_news() {
+    for is_wan in [false, true] {
+        let mut net = Net::settled(3, UNCAPPED, NODES);
+        let label = if is_wan { "wan" } else { "80 ms" };
+        if is_wan {
+            use_wan(&mut net);
+        }
+        net.run(secs(10));
+        net.with(1, |overlay, cx| overlay.depart(cx));
+        print_spread(&mut net, &format!("{label}, a departure"));
+        net.nodes[2].is_up = false;
+        print_spread(&mut net, &format!("{label}, a crash"));
+        net.join(Some(0), |_| {});
+        print_spread(&mut net, &format!("{label}, a join, until the newcomer has its table"));
+        net.run(secs(5));
+        (100..100 + NODES / 20).for_each(|index| net.nodes[index].is_up = false);
+        print_spread(&mut net, &format!("{label}, 5% crash"));
+    }
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn a_storm_of_joins() {
+    let mut net = Net::settled(4, UNCAPPED, NODES - 1200);
+    use_wan(&mut net);
+    net.run(secs(5));
+    print_upkeep(&mut net, "60 joins a second through one seed", 20, |net, _| {
+        (0..6).for_each(|_| _ = net.join(Some(0), |_| {}));
+    });
+    print_spread(&mut net, "  after the last");
+    assert_eq!(net.losses(), 0);
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn a_tenth_cut_off_for_two_minutes() {
+    let mut net = Net::settled(5, UNCAPPED, 5000);
+    net.run(secs(5));
+    net.paths = Box::new(|from, to| super::net::flat(from, to).filter(|_| (from < 500) == (to < 500)));
+    print_upkeep(&mut net, "5000 nodes, during the cut", 120, |_, _| {});
+    net.paths = Box::new(super::net::flat);
+    print_spread(&mut net, "  after it");
+}

@@ -1,0 +1,3 @@
+//! The rules that keep data safe.
+
+pub mod proof;

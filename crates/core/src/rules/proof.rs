@@ -1,0 +1,75 @@
+//! When members' reports alone prove a get's answer.
+
+use crate::types::Votes;
+use crate::wire::{Content, KeyState};
+
+/// The contents that the reports prove to have been the key's at some moment since they were asked for.
+///
+/// A quorum at or above a stamp, under its ballot, shows that it was chosen. A quorum at or below it shows
+/// that nothing later had been. Stamps of one ballot that show one version stand together, since a version
+/// never comes back; an absence can, so each of its stamps stands alone.
+pub fn proven(reports: &[KeyState]) -> impl Iterator<Item = Content> {
+    let is_proven = |candidate: &&KeyState| {
+        let ballot = candidate.stamp.ballot;
+        let peers = || reports.iter().filter(|other| other.stamp.ballot.epoch == ballot.epoch);
+        let is_alike = |other: &&KeyState| {
+            other.stamp.ballot == ballot
+                && other.content == candidate.content
+                && other.content != Content::Absent
+        };
+        let alike = peers().filter(is_alike).map(|other| other.stamp);
+        let (low, high) = alike
+            .fold((candidate.stamp, candidate.stamp), |(low, high), stamp| (low.min(stamp), high.max(stamp)));
+        let not_past: Votes = peers().filter(|other| other.stamp <= high).map(|other| other.vote).collect();
+        let has_reached = |other: &&KeyState| other.stamp >= low && other.stamp.ballot == ballot;
+        let reached: Votes = peers().filter(has_reached).map(|other| other.vote).collect();
+        not_past.is_quorum(candidate.size) && reached.is_quorum(candidate.size)
+    };
+    reports
+        .iter()
+        .filter(|report| report.content != Content::Unknown)
+        .filter(is_proven)
+        .map(|report| report.content)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::{Ballot, Boot, Stamp, Version, Vote};
+
+    fn value(serial: u64) -> Content {
+        Content::Present { version: Version { boot: Boot(1), serial }, len: 1 }
+    }
+
+    /// Each report is a round, a sequence number and contents, from the next of three fresh members.
+    fn answer(reports: &[(u32, u64, Content)]) -> Option<Content> {
+        let state = |(seat, &(round, seq, content)): (u8, &_)| {
+            let stamp = Stamp { ballot: Ballot { round, ..Ballot::first(1) }, seq };
+            KeyState { size: 3, vote: Vote { seat, fresh: true }, stamp, content }
+        };
+        proven(&(0..).zip(reports).map(state).collect::<Vec<_>>()).next()
+    }
+
+    #[test]
+    fn a_write_in_flight_needs_the_median() {
+        assert_eq!(answer(&[(1, 1, value(1)), (1, 3, value(3))]), None);
+        assert_eq!(answer(&[(1, 1, value(1)), (1, 3, value(3)), (1, 2, value(2))]), Some(value(2)));
+    }
+
+    #[test]
+    fn a_sweep_that_reached_one_member_delays_only_absent_keys() {
+        assert_eq!(answer(&[(1, 1, value(1)), (1, 9, value(1))]), Some(value(1)));
+        assert_eq!(answer(&[(1, 1, Content::Absent), (1, 9, Content::Absent)]), None);
+    }
+
+    #[test]
+    fn one_value_under_two_ballots_may_not_be_chosen() {
+        assert_eq!(answer(&[(1, 1, value(1)), (3, 1, value(1))]), None);
+    }
+
+    #[test]
+    fn hollow_members_vote_but_give_no_answer() {
+        assert_eq!(answer(&[(0, 0, Content::Unknown), (0, 0, Content::Unknown)]), None);
+        assert_eq!(answer(&[(0, 0, Content::Unknown), (0, 0, value(1))]), Some(value(1)));
+    }
+}

@@ -1,0 +1,38 @@
+//! All that serving a request may touch. It has no way to the disk: it asks its own node by message, as any other.
+
+use crate::context::Context;
+use crate::context::routes::Routes;
+use crate::ring::Overlay;
+use crate::types::{Contact, Id, Peer};
+use crate::wire::Route;
+
+/// What the node's own replica can tell without being sent a message.
+pub(crate) trait LocalReplica {
+    fn has_lineage(&self) -> bool;
+
+    /// The newest roster for an ID that it holds, or that a holder has announced to it.
+    fn known_route(&self, cx: &Context, id: Id) -> Option<Route>;
+}
+
+pub(crate) struct Env<'a> {
+    pub cx: &'a mut Context,
+    pub ring: &'a mut Overlay,
+    /// The routes that replies have mentioned.
+    pub hints: &'a mut Routes,
+    pub replica: &'a dyn LocalReplica,
+}
+
+impl Env<'_> {
+    pub fn latest(&self, seat: &Peer) -> Peer {
+        self.ring.latest(self.cx, seat)
+    }
+
+    pub fn latest_contact(&self, seat: &Peer) -> Contact {
+        self.ring.latest_contact(self.cx, seat)
+    }
+
+    pub fn likely_route(&self, id: Id) -> Option<Route> {
+        let known = self.replica.known_route(self.cx, id);
+        self.hints.get(id, self.cx.now).into_iter().chain(known).max_by_key(|route| route.ballot)
+    }
+}

@@ -1,0 +1,132 @@
+//! An operator's recovery of a span: finding who survives in each part of it, and telling one of them to act.
+
+use std::time::Duration;
+
+use super::inquiry::RETRY;
+use super::search::Search;
+use crate::serve::Env;
+use crate::types::{Contact, Neighbourhood, Sender, Span, Time, Vote, Votes, secs};
+use crate::wire::{Read, Report, Route, ToElection, ToMember};
+
+/// How long a recovery looks for holders before it concludes that there are none.
+const HOLDER_SEARCH: Duration = secs(4);
+const PARTS_MAX: usize = 64;
+
+/// Each part takes seconds, so the parts in different nodes' ranges go on side by side. They share one tag.
+pub(super) struct Recovery(Vec<Part>);
+
+/// Works through a span from its start, until all of it has a new roster or turns out to have a quorum.
+struct Part {
+    rest: Span,
+    search: Search,
+    began: Time,
+    successor: Option<(Contact, Span)>,
+    /// The latest word of each node that is a member, by its own account.
+    holders: Vec<(Sender, Route)>,
+}
+
+impl Recovery {
+    pub fn new(span: Span, now: Time) -> Recovery {
+        Recovery(vec![Part::new(span, now)])
+    }
+
+    pub fn pursue(&mut self, env: &mut Env, tag: u64) {
+        self.0.iter_mut().for_each(|part| part.pursue(env, tag));
+    }
+
+    pub fn handle_found(&mut self, env: &mut Env, tag: u64, found: &Option<Neighbourhood>) {
+        let Some(around) = found else {
+            return self.0.iter_mut().for_each(|part| part.search.lookup = None);
+        };
+        for index in 0..self.0.len() {
+            let has_room = self.0.len() < PARTS_MAX;
+            let part = &mut self.0[index];
+            let Some((successor, span)) =
+                around.successors.first().zip(part.rest.part_in(around, part.rest.first))
+            else {
+                continue;
+            };
+            part.search.add_found(env, found);
+            part.search.add(around.successors.iter().map(|peer| peer.contact));
+            part.ask_the_rest(env, tag);
+            part.successor = Some((successor.contact, span));
+            if has_room && span.last < part.rest.last {
+                let mut next = Part::new(Span::new(span.last.next(), part.rest.last), env.cx.now);
+                part.rest = span;
+                next.pursue(env, tag);
+                self.0.push(next);
+            }
+        }
+    }
+
+    /// Returns whether the whole span is done.
+    pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: Report) -> bool {
+        if let Some(route) = report.route.filter(|route| route.roster.is_well_formed()) {
+            self.0.retain_mut(|part| {
+                !(route.span.contains(part.rest.first) && part.handle_route(env, report.tag, from, &route))
+            });
+        }
+        self.0.is_empty()
+    }
+}
+
+impl Part {
+    fn new(rest: Span, now: Time) -> Part {
+        Part { rest, search: Search::default(), began: now, successor: None, holders: Vec::new() }
+    }
+
+    fn pursue(&mut self, env: &mut Env, tag: u64) {
+        let id = self.rest.first;
+        self.search.recall(env, id);
+        self.search.look_up(env, tag, id);
+        self.search.nodes.iter_mut().for_each(|node| node.is_awaited = false);
+        self.ask_the_rest(env, tag);
+        let waited = env.cx.now - self.began;
+        let holder = self
+            .holders
+            .iter()
+            .max_by_key(|(holder, route)| (route.roster.epoch, std::cmp::Reverse(holder.id())));
+        let chosen = match holder {
+            Some((holder, _)) => Some((holder.contact, self.rest)).filter(|_| waited > 2 * RETRY),
+            None => self.successor.filter(|_| waited > HOLDER_SEARCH),
+        };
+        if let Some((to, span)) = chosen {
+            env.cx.send(&to, ToElection::Recover { span });
+        }
+    }
+
+    /// Asks each node that this round has yet to ask.
+    fn ask_the_rest(&mut self, env: &mut Env, tag: u64) {
+        let read = Read::of_route(tag, self.rest.first, true);
+        for node in self.search.nodes.iter_mut().filter(|node| !node.is_awaited) {
+            node.is_awaited = true;
+            env.cx.send(&node.contact, ToMember::Read(read));
+        }
+    }
+
+    /// Returns whether this part is done.
+    fn handle_route(&mut self, env: &mut Env, tag: u64, from: &Sender, route: &Route) -> bool {
+        self.search.add_route(env, route);
+        self.ask_the_rest(env, tag);
+        self.holders.retain(|(holder, _)| holder.id() != from.id());
+        let roster = &route.roster;
+        if roster.seat_of(from.id()).is_none() {
+            return false;
+        }
+        self.holders.push((*from, route.clone()));
+        let same_epoch = self.holders.iter().filter(|(_, other)| other.roster.epoch == roster.epoch);
+        let vote = |(holder, _): &(Sender, Route)| {
+            let seat = roster.seat_of(holder.id())?;
+            Some(Vote { seat, fresh: roster.seats[usize::from(seat)].boot == holder.boot })
+        };
+        let is_newest = self.holders.iter().all(|(_, other)| other.roster.epoch <= roster.epoch);
+        if is_newest && same_epoch.filter_map(vote).collect::<Votes>().is_quorum(roster.size()) {
+            if route.span.last >= self.rest.last {
+                return true;
+            }
+            *self = Part::new(Span::new(route.span.last.next(), self.rest.last), env.cx.now);
+            self.pursue(env, tag);
+        }
+        false
+    }
+}

@@ -1,0 +1,108 @@
+//! Finding a key's members: from memory if possible, then from their own replies, then by a lookup.
+
+use std::time::Duration;
+
+use crate::serve::Env;
+use crate::types::{Contact, Id, Neighbourhood, Peer, Sender, Time, fingerprint, place};
+use crate::wire::Route;
+
+/// More nodes than this are never asked for one key, whatever they say of each other.
+const ASKED_MAX: usize = 48;
+
+#[derive(Clone, Copy)]
+pub(super) struct Asked {
+    pub contact: Contact,
+    /// In the current round.
+    pub is_awaited: bool,
+    pub has_answered: bool,
+    pub first_asked_at: Option<Time>,
+}
+
+/// The nodes that one request has reason to ask about its key.
+#[derive(Default)]
+pub(super) struct Search {
+    pub nodes: Vec<Asked>,
+    /// The fingerprint of the latest likely roster.
+    pub assumed: u32,
+    /// The tag of the lookup under way.
+    pub lookup: Option<u64>,
+}
+
+pub(super) fn likely_members(env: &Env, around: &Neighbourhood) -> Vec<Peer> {
+    place(&around.successors, env.cx.config.replicas.into(), |peer| !peer.intake.is_closed())
+}
+
+impl Search {
+    pub fn add(&mut self, members: impl Iterator<Item = Contact> + Clone) {
+        self.assumed = fingerprint(members.clone().map(|contact| contact.id()));
+        for contact in members {
+            if self.nodes.len() < ASKED_MAX && !self.nodes.iter().any(|node| node.contact == contact) {
+                self.nodes.push(Asked {
+                    contact,
+                    is_awaited: false,
+                    has_answered: false,
+                    first_asked_at: None,
+                });
+            }
+        }
+    }
+
+    pub fn add_route(&mut self, env: &Env, route: &Route) {
+        self.add(route.roster.seats.iter().map(|seat| env.latest_contact(seat)));
+    }
+
+    pub fn add_found(&mut self, env: &Env, found: &Option<Neighbourhood>) {
+        self.lookup = None;
+        if let Some(around) = found {
+            // The successor is asked even if it holds nothing, as the holders announce themselves to it.
+            self.add(around.successors.iter().take(1).map(|peer| peer.contact));
+            self.add(likely_members(env, around).iter().map(|peer| peer.contact));
+        }
+    }
+
+    /// Adds the members that this node's memory suggests, and returns whether there were any.
+    pub fn recall(&mut self, env: &Env, id: Id) -> bool {
+        if let Some(route) = env.likely_route(id) {
+            self.add_route(env, &route);
+        } else if let Some(around) = env.ring.guess(env.cx, id) {
+            self.add(likely_members(env, &around).iter().map(|peer| peer.contact));
+        } else {
+            return false;
+        }
+        true
+    }
+
+    pub fn look_up(&mut self, env: &mut Env, tag: u64, id: Id) {
+        if self.lookup.is_none() {
+            self.lookup = Some(tag);
+            env.cx.counters.finger_lookups += 1;
+            env.ring.lookup(env.cx, tag, id, false);
+        }
+    }
+
+    /// A node's first answer also measures the round trip to it.
+    pub fn note_answer(&mut self, env: &mut Env, from: &Sender) {
+        for node in self.nodes.iter_mut().filter(|node| node.contact.key == from.contact.key) {
+            if let Some(asked_at) = node.first_asked_at.filter(|_| !node.has_answered) {
+                env.cx.note_reply(from, asked_at);
+            }
+            (node.is_awaited, node.has_answered) = (false, true);
+        }
+    }
+
+    /// A node that has answered, to pass messages on to one that has not.
+    pub fn relay(&self, env: &mut Env, to: Id) -> Option<Contact> {
+        let me = env.cx.me.id();
+        let relays =
+            self.nodes.iter().filter(|node| node.has_answered && ![to, me].contains(&node.contact.id()));
+        env.cx.rng.choice(relays.map(|node| node.contact).collect::<Vec<_>>())
+    }
+
+    /// How long the slowest of the awaited nodes should take.
+    pub fn timeout(&self, env: &Env) -> Duration {
+        let awaited =
+            self.nodes.iter().filter(|node| node.is_awaited && node.contact.key != env.cx.me.contact.key);
+        let slowest = awaited.map(|node| env.cx.links.timeout(node.contact.id())).max();
+        slowest.unwrap_or_else(|| env.cx.links.stranger_timeout())
+    }
+}

@@ -1,0 +1,106 @@
+//! CBOR, for the wire and the disk. Fields are numbered, and a reader skips those that it doesn't know.
+
+use std::convert::Infallible;
+use std::ops::Deref;
+use std::sync::Arc;
+
+use minicbor::decode::Error as DecodeError;
+use minicbor::encode::{Error as EncodeError, Write};
+use minicbor::{Decode, Decoder, Encode, Encoder};
+
+pub fn encode<T: Encode<()>>(value: &T) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(encoded_len(value));
+    minicbor::encode(value, &mut bytes).expect("writing to memory cannot fail");
+    bytes
+}
+
+pub fn encoded_len<T: Encode<()>>(value: &T) -> usize {
+    struct Counter(usize);
+    impl Write for Counter {
+        type Error = Infallible;
+        fn write_all(&mut self, bytes: &[u8]) -> Result<(), Infallible> {
+            self.0 += bytes.len();
+            Ok(())
+        }
+    }
+    let mut counter = Counter(0);
+    minicbor::encode(value, &mut counter).expect("counting cannot fail");
+    counter.0
+}
+
+/// An immutable value that is cheap to clone, and encodes as the value itself.
+#[derive(Debug, Eq)]
+pub struct Shared<T>(pub Arc<T>);
+
+impl<T> Shared<T> {
+    pub fn new(value: T) -> Self {
+        Shared(Arc::new(value))
+    }
+}
+
+impl<T> Clone for Shared<T> {
+    fn clone(&self) -> Self {
+        Shared(Arc::clone(&self.0))
+    }
+}
+
+impl<T: PartialEq> PartialEq for Shared<T> {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0) || self.0 == other.0
+    }
+}
+
+impl<T> Deref for Shared<T> {
+    type Target = T;
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+impl<C, T: Encode<C>> Encode<C> for Shared<T> {
+    fn encode<W: Write>(&self, e: &mut Encoder<W>, ctx: &mut C) -> Result<(), EncodeError<W::Error>> {
+        self.0.encode(e, ctx)
+    }
+}
+
+impl<'b, C, T: Decode<'b, C>> Decode<'b, C> for Shared<T> {
+    fn decode(d: &mut Decoder<'b>, ctx: &mut C) -> Result<Self, DecodeError> {
+        d.decode_with(ctx).map(Shared::new)
+    }
+}
+
+/// A `u128` as 16 big-endian bytes.
+pub mod wide {
+    use super::*;
+
+    pub fn encode<C, W: Write>(
+        value: &u128,
+        e: &mut Encoder<W>,
+        _: &mut C,
+    ) -> Result<(), EncodeError<W::Error>> {
+        e.bytes(&value.to_be_bytes())?.ok()
+    }
+
+    pub fn decode<C>(d: &mut Decoder<'_>, _: &mut C) -> Result<u128, DecodeError> {
+        d.bytes()?.try_into().map(u128::from_be_bytes).map_err(|_| DecodeError::message("expected 16 bytes"))
+    }
+}
+
+/// `Bytes` as a byte string.
+pub mod blob {
+    use bytes::Bytes;
+
+    use super::*;
+
+    pub fn encode<C, W: Write>(
+        value: &Bytes,
+        e: &mut Encoder<W>,
+        _: &mut C,
+    ) -> Result<(), EncodeError<W::Error>> {
+        e.bytes(value)?.ok()
+    }
+
+    pub fn decode<C>(d: &mut Decoder<'_>, _: &mut C) -> Result<Bytes, DecodeError> {
+        d.bytes().map(Bytes::copy_from_slice)
+    }
+}

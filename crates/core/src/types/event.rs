@@ -1,0 +1,51 @@
+//! What a node tells its driver.
+
+use crate::types::{Answer, Contact, Id, Lineage, Span, StoreError, Ticket};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    Answer(Ticket, Answer),
+    /// Worth a line in the log.
+    Notice(Notice),
+    /// This run is over. Drop the node; writes that it has not answered have unknown outcomes.
+    Stop(Stop),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Notice {
+    #[error("joined the ring")]
+    Joined,
+    /// Synced by now. Later invitations should carry it.
+    #[error("this node belongs to archive {0}")]
+    LineageKnown(Lineage),
+    #[error("refused {}: it belongs to archive {theirs}, and this node to archive {ours}", peer.addr)]
+    OtherArchive { peer: Contact, theirs: Lineage, ours: Lineage },
+    #[error("the disk has stopped syncing; this node hands its ranges over until it recovers")]
+    DiskStalled,
+    #[error("the disk syncs again")]
+    DiskRecovered,
+    #[error("recovered {}..={} from its surviving members, on an operator's word", .0.first, .0.last)]
+    Recovered(Span),
+    #[error("{}..={} was recovered without this node, whose {records} records of it are set aside", span.first, span.last)]
+    SetAside { span: Span, records: u64 },
+    #[error(
+        "the leave waits for the range that holds ID {0}, which may need this node and has no quorum in \
+             reach; bring its members back, or run `ringkeep recover` if they are gone for good"
+    )]
+    LeaveWaits(Id),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Stop {
+    #[error("left the ring")]
+    Left,
+    #[error("stopped")]
+    ShutDown,
+    /// After damage, start again with a new boot on a store that has at most the readable
+    /// [`crate::Table::Records`], [`crate::Table::SetAside`] and [`crate::Table::Meta`] rows.
+    #[error(transparent)]
+    Disk(StoreError),
+    #[error("another running node, at {}, has this node's key: its data folder was copied. \
+             Empty this copy and join with an invitation", .0.addr)]
+    Duplicate(Contact),
+}

@@ -1,0 +1,25 @@
+//! What the ring tells the layers above it about one ID.
+
+use minicbor::{Decode, Encode};
+
+use crate::types::{Id, Peer, Span};
+
+/// The range that holds an ID, and the nodes that could hold the range.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct Neighbourhood {
+    /// The range is the IDs after this, up to the first successor's.
+    #[n(0)]
+    pub predecessor: Id,
+    /// Never empty. Live nodes clockwise from the ID, until two more than `replicas` distinct hosts have
+    /// an open node here, or the ring ends. A node whose host has an open node earlier is left out.
+    #[n(1)]
+    pub successors: Vec<Peer>,
+}
+
+impl Span {
+    /// The part of this span that lies, unbroken, around `id` within a node's range.
+    pub(crate) fn part_in(self, range: &Neighbourhood, id: Id) -> Option<Span> {
+        let arc = Span::of_arc(range.predecessor, range.successors.first()?.id());
+        arc.into_iter().find(|part| part.contains(id))?.overlap(self)
+    }
+}

@@ -1,0 +1,151 @@
+//! Who a node is, and how to reach it.
+
+use std::fmt;
+use std::net::SocketAddr;
+
+use minicbor::{Decode, Encode};
+
+use crate::types::Id;
+use crate::types::codec::Shared;
+
+/// A node's public key, which is also its name.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(transparent)]
+pub struct NodeKey(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 32]);
+
+impl NodeKey {
+    /// The node's place on the ring: the key's first 128 bits.
+    pub fn id(&self) -> Id {
+        Id::from_prefix(&self.0)
+    }
+}
+
+impl fmt::Debug for NodeKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.id().fmt(f)
+    }
+}
+
+/// Names one run of a node's process. Drawn at random at every start, and never zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Boot(#[n(0)] pub u64);
+
+/// An archive's lasting identity, drawn when it first reaches three hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Lineage(#[n(0)] pub u64);
+
+impl fmt::Display for Lineage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// Enough to send a node a sealed packet. Another node at that address can't open it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+pub struct Contact {
+    #[n(0)]
+    pub key: NodeKey,
+    #[n(1)]
+    pub addr: SocketAddr,
+}
+
+impl Contact {
+    pub fn id(&self) -> Id {
+        self.key.id()
+    }
+}
+
+/// Where a packet came from. The transport vouches for the key and the boot; the address takes replies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Sender {
+    #[n(0)]
+    pub contact: Contact,
+    #[n(1)]
+    pub boot: Boot,
+}
+
+impl Sender {
+    pub fn id(&self) -> Id {
+        self.contact.id()
+    }
+}
+
+/// Whether a node takes ranges, from the most willing to the least.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Intake {
+    #[default]
+    #[n(0)]
+    Open,
+    /// Keeps the ranges that it has, and declines new ones.
+    #[n(1)]
+    Full,
+    /// Wants none: it is leaving, or its disk is in trouble.
+    #[n(2)]
+    Closed,
+    /// Closed, and at its disk cap. A range that can't do without it takes no puts.
+    #[n(3)]
+    Spent,
+}
+
+impl Intake {
+    pub fn is_closed(self) -> bool {
+        self >= Intake::Closed
+    }
+}
+
+/// What a node says about itself.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct PeerInfo {
+    #[n(0)]
+    pub contact: Contact,
+    #[n(1)]
+    pub boot: Boot,
+    /// Raised by the node alone, whenever anything here changes or it is wrongly called dead.
+    #[n(2)]
+    pub incarnation: u64,
+    /// The failure domain, as shown to people.
+    #[n(3)]
+    pub host: String,
+    /// Set if the host was not named. Such nodes are one host if this or their IP address is equal.
+    #[n(4)]
+    pub machine: Option<u64>,
+    #[n(5)]
+    pub intake: Intake,
+}
+
+pub type Peer = Shared<PeerInfo>;
+
+impl PeerInfo {
+    pub fn id(&self) -> Id {
+        self.contact.id()
+    }
+
+    /// Whether one failure could take both nodes.
+    pub fn shares_host(&self, other: &PeerInfo) -> bool {
+        match (self.machine, other.machine) {
+            (Some(mine), Some(theirs)) => mine == theirs || self.contact.addr.ip() == other.contact.addr.ip(),
+            _ => self.host == other.host,
+        }
+    }
+}
+
+/// A range's rightful holders: the first `replicas` of `successors` that are wanted, on distinct hosts.
+pub fn place<'a>(
+    successors: impl IntoIterator<Item = &'a Peer>,
+    replicas: usize,
+    is_wanted: impl Fn(&Peer) -> bool,
+) -> Vec<Peer> {
+    let mut chosen: Vec<Peer> = Vec::with_capacity(replicas);
+    for peer in successors {
+        if chosen.len() == replicas {
+            break;
+        }
+        if is_wanted(peer) && !chosen.iter().any(|other| other.shares_host(peer)) {
+            chosen.push(peer.clone());
+        }
+    }
+    chosen
+}

@@ -1,0 +1,226 @@
+//! What clients ask of a node, and what they get back.
+
+use std::fmt;
+use std::str::FromStr;
+
+use bytes::Bytes;
+use minicbor::bytes::ByteSlice;
+use minicbor::{Decode, Decoder, Encode};
+
+use crate::types::{Boot, Contact, Id, Peer, Span, Status};
+
+pub const KEY_LEN_MAX: usize = 1024;
+pub const VALUE_LEN_MAX: usize = 1 << 20;
+
+/// Names the request that wrote a value. It is the record's ETag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
+pub struct Version {
+    #[n(0)]
+    pub boot: Boot,
+    #[n(1)]
+    pub serial: u64,
+}
+
+impl Version {
+    pub fn bits(self) -> u128 {
+        u128::from(self.boot.0) << 64 | u128::from(self.serial)
+    }
+}
+
+impl fmt::Display for Version {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:032x}", self.bits())
+    }
+}
+
+impl FromStr for Version {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(hex: &str) -> Result<Version, Self::Err> {
+        u128::from_str_radix(hex, 16)
+            .map(|bits| Version { boot: Boot((bits >> 64) as u64), serial: bits as u64 })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode)]
+pub struct Record {
+    #[cbor(n(0), with = "crate::types::codec::blob")]
+    pub key: Bytes,
+    #[cbor(n(1), with = "crate::types::codec::blob")]
+    pub value: Bytes,
+    #[n(2)]
+    pub version: Version,
+}
+
+/// The key and the value share one buffer, so that a copy of a cached record touches less memory.
+impl<'b, C> Decode<'b, C> for Record {
+    fn decode(decoder: &mut Decoder<'b>, _: &mut C) -> Result<Record, minicbor::decode::Error> {
+        #[derive(Decode)]
+        struct Borrowed<'b>(#[b(0)] &'b ByteSlice, #[b(1)] &'b ByteSlice, #[n(2)] Version);
+
+        let Borrowed(key, value, version) = decoder.decode()?;
+        let mut both = Bytes::from([&key[..], value].concat());
+        Ok(Record { key: both.split_to(key.len()), value: both, version })
+    }
+}
+
+impl Record {
+    pub(crate) fn len(&self) -> usize {
+        self.key.len() + self.value.len()
+    }
+}
+
+/// What must hold of a key for a write to be applied.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum Condition {
+    #[n(0)]
+    Absent,
+    #[n(1)]
+    Present,
+    #[n(2)]
+    VersionIn(#[n(0)] Vec<Version>),
+    /// Also holds of an absent key.
+    #[n(3)]
+    VersionNotIn(#[n(0)] Vec<Version>),
+    #[n(4)]
+    ValueIs(#[cbor(n(0), with = "crate::types::codec::blob")] Bytes),
+}
+
+impl Condition {
+    pub fn holds(&self, current: Option<&Record>) -> bool {
+        match self {
+            Condition::Absent => current.is_none(),
+            Condition::Present => current.is_some(),
+            Condition::VersionIn(versions) => {
+                current.is_some_and(|record| versions.contains(&record.version))
+            }
+            Condition::VersionNotIn(versions) => {
+                current.is_none_or(|record| !versions.contains(&record.version))
+            }
+            Condition::ValueIs(value) => current.is_some_and(|record| record.value == value),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub enum Change {
+    #[n(0)]
+    Put(#[cbor(n(0), with = "crate::types::codec::blob")] Bytes),
+    #[n(1)]
+    Delete,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Write {
+    #[cbor(n(0), with = "crate::types::codec::blob")]
+    pub key: Bytes,
+    #[n(1)]
+    pub change: Change,
+    /// All must hold.
+    #[n(2)]
+    pub conditions: Vec<Condition>,
+    #[n(3)]
+    pub wants_previous: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Request {
+    /// Answered by [`Response::Value`].
+    Get { key: Bytes },
+    /// Answered by [`Response::Written`].
+    Write(Write),
+    /// The next records of a span in ID order, from its first ID. Answered by [`Response::Page`].
+    Scan { span: Span, limit: u32, keys_only: bool },
+    /// Answered by [`Response::Located`].
+    Locate { id: Id, by_fingers: bool },
+    /// This node's status, or another's. Answered by [`Response::Status`].
+    Inspect(Option<Contact>),
+    /// Rebuilds a span that has lost its quorum from the members that still answer, and may lose writes.
+    /// The caller must have checked the operator's authority. Answered by [`Response::Recovered`].
+    Recover(Span),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Response {
+    Value(Option<Record>),
+    Written(Written),
+    Page(Page),
+    Located(Located),
+    Status(Box<Status>),
+    Recovered,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Written {
+    /// False if a condition failed.
+    #[n(0)]
+    pub applied: bool,
+    /// The key's version afterwards.
+    #[n(1)]
+    pub version: Option<Version>,
+    /// Whether the key existed before. Always known for a delete; unknown for a put that was
+    /// confirmed by reading it back.
+    #[n(2)]
+    pub existed: Option<bool>,
+    /// The record before, if it was asked for.
+    #[n(3)]
+    pub previous: Option<Record>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Page {
+    /// May be empty although more follow. With `keys_only`, the values are empty.
+    #[n(0)]
+    pub records: Vec<Record>,
+    /// The first ID not covered, or `None` at the end of the span.
+    #[n(1)]
+    pub next: Option<Id>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Located {
+    /// The ID's clockwise successor.
+    pub owner: Peer,
+    /// Where the owner's range starts.
+    pub predecessor: Id,
+    /// The nodes that the ring calls for.
+    pub replicas: Vec<Peer>,
+    pub hops: u32,
+}
+
+/// Every failure but [`Failure::OutcomeUnknown`] means that a write was not applied, and never will be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    #[error("keys are 1 to {KEY_LEN_MAX} bytes")]
+    KeyLength,
+    #[error("values are at most {VALUE_LEN_MAX} bytes")]
+    ValueLength,
+    #[error("this node has not joined the ring yet; try again, or use another node")]
+    NotJoined,
+    #[error(
+        "the ring takes no requests until its records are on three hosts; add nodes on other hosts, or found it with --replicas 1"
+    )]
+    TooFewHosts,
+    #[error("too many requests are in flight; slow down and try again")]
+    Overloaded,
+    #[error(
+        "too few of the key's replicas answered in time; try again, and if it lasts run `ringkeep check`"
+    )]
+    Unavailable,
+    #[error(
+        "a node that holds this key is at its disk cap, and no other has room; add a node, or raise --max-disk"
+    )]
+    NoRoom,
+    #[error("this node is stopping; use another node")]
+    Stopping,
+    #[error(
+        "the key's owner fell silent, and the write may or may not take effect; read the key to find out"
+    )]
+    OutcomeUnknown,
+}
+
+pub type Answer = Result<Response, Failure>;
+
+/// Matches an answer to its request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);

@@ -1,0 +1,55 @@
+//! What the core needs of a disk: an ordered map that takes atomic batches.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use bytes::Bytes;
+
+use crate::types::{Id, Span};
+
+/// The kinds of row. The numbers are part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[repr(u8)]
+pub enum Table {
+    /// Single facts about this node, such as its archive's lineage and the peers that it remembers.
+    Meta = 0,
+    /// Rosters, promises, floors and seals, by the first ID of their span.
+    Slots = 1,
+    /// Digests of runs of records. They are rebuilt at start if there are none.
+    Buckets = 2,
+    Tombstones = 3,
+    /// Records. Kept without the other tables, they count for nothing but spare a copy.
+    Records = 4,
+    /// Records that a recovery passed over, kept for the operator. See [`crate::decode_set_aside`].
+    SetAside = 5,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Row {
+    pub table: Table,
+    pub id: Id,
+}
+
+/// Rows to write or (`None`) remove, all or none, and synced before [`crate::Node::handle_synced`].
+pub type Batch = std::sync::Arc<BTreeMap<Row, Option<Bytes>>>;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    #[error("stored data is damaged: {0}")]
+    Damaged(String),
+    #[error("the disk could not be read: {0}")]
+    Unreadable(String),
+}
+
+/// Reads of committed rows. A batch that is being committed may show or not.
+pub trait Store: Send {
+    fn get(&self, row: Row) -> Result<Option<Bytes>, StoreError>;
+
+    /// Visits a table's rows within `span`, in order, until `visit` breaks.
+    fn scan(
+        &self,
+        table: Table,
+        span: Span,
+        visit: &mut dyn FnMut(Id, Bytes) -> ControlFlow<()>,
+    ) -> Result<(), StoreError>;
+}

@@ -1,0 +1,59 @@
+//! A digest of a set of records, which members compare in place of the records.
+
+use std::fmt;
+
+use minicbor::{Decode, Encode};
+
+use crate::types::{Id, Record};
+
+/// The most bytes in a bucket, and in one message of a copy, unless one record is longer.
+pub(crate) const BUCKET_LEN_MAX: u64 = 96 << 10;
+
+/// Stands for a set of live records. Equal sets of keys and versions have equal summaries.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Summary {
+    #[cbor(n(0), with = "crate::types::codec::wide")]
+    pub digest: u128,
+    #[n(1)]
+    pub count: u64,
+    #[n(2)]
+    pub bytes: u64,
+}
+
+impl Summary {
+    pub(crate) fn of(id: Id, record: &Record) -> Summary {
+        let name = [id.0.to_be_bytes(), record.version.bits().to_be_bytes()];
+        Summary {
+            digest: xxhash_rust::xxh3::xxh3_128(name.as_flattened()),
+            count: 1,
+            bytes: record.len() as u64,
+        }
+    }
+
+    pub(crate) fn plus(self, other: Summary) -> Summary {
+        Summary {
+            digest: self.digest.wrapping_add(other.digest),
+            count: self.count.wrapping_add(other.count),
+            bytes: self.bytes.wrapping_add(other.bytes),
+        }
+    }
+
+    pub(crate) fn minus(self, other: Summary) -> Summary {
+        Summary {
+            digest: self.digest.wrapping_sub(other.digest),
+            count: self.count.wrapping_sub(other.count),
+            bytes: self.bytes.wrapping_sub(other.bytes),
+        }
+    }
+
+    /// How many buckets of `records_max` these records would fill.
+    pub(crate) fn buckets(self, records_max: u64) -> u64 {
+        self.count.div_ceil(records_max).max(self.bytes.div_ceil(BUCKET_LEN_MAX).min(self.count))
+    }
+}
+
+impl fmt::Debug for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{:04x}", self.count, self.digest >> 112)
+    }
+}

@@ -1,0 +1,148 @@
+//! What travels between nodes.
+
+mod replica;
+pub mod ring;
+#[cfg(test)]
+mod tests;
+
+use minicbor::{Decode, Decoder, Encode};
+
+pub use self::replica::*;
+use crate::types::{Contact, Lineage, Mark, Sender};
+use crate::wire::ring::OverlayMessage;
+
+/// Room for this much a message spares most packets from being copied as they grow.
+const MESSAGE_LEN_USUAL: usize = 768;
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub enum Message {
+    #[n(0)]
+    Overlay(#[n(0)] OverlayMessage),
+    /// Asks the receiver to pass an encoded message on, when the direct path is cut.
+    #[n(1)]
+    Relay {
+        #[n(0)]
+        to: Contact,
+        #[cbor(n(1), with = "minicbor::bytes")]
+        message: Vec<u8>,
+    },
+    #[n(2)]
+    Relayed {
+        #[n(0)]
+        from: Sender,
+        #[cbor(n(1), with = "minicbor::bytes")]
+        message: Vec<u8>,
+    },
+    #[n(3)]
+    Member(#[n(0)] ToMember),
+    #[n(4)]
+    Election(#[n(0)] ToElection),
+    #[n(5)]
+    Owner(#[n(0)] ToOwner),
+    #[n(6)]
+    Entry(#[n(0)] ToEntry),
+    /// The sender hears the receiver directly. It is never relayed, so its arrival shows that both ways work.
+    #[n(7)]
+    DirectPathWorks,
+}
+
+impl Message {
+    /// The mark of the owner that sent it.
+    pub(crate) fn mark(&self) -> Option<Mark> {
+        match self {
+            Message::Member(ToMember::Accept(accept)) => accept.mark,
+            Message::Member(ToMember::Sweep(sweep)) => sweep.mark,
+            Message::Election(ToElection::Beat { mark, .. }) => *mark,
+            _ => None,
+        }
+    }
+}
+
+macro_rules! message_from {
+    ($($variant:ident($kind:ty)),*) => {$(
+        impl From<$kind> for Message {
+            fn from(message: $kind) -> Message {
+                Message::$variant(message)
+            }
+        }
+    )*};
+}
+
+message_from!(
+    Overlay(OverlayMessage),
+    Member(ToMember),
+    Election(ToElection),
+    Owner(ToOwner),
+    Entry(ToEntry)
+);
+
+/// Messages for one node. Each stands alone, so a transport may spread them over several packets,
+/// and may lose, repeat or reorder them. It should keep them in order when it can.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Packet {
+    pub lineage: Option<Lineage>,
+    pub messages: Vec<Message>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Transmit {
+    pub to: Contact,
+    pub packet: Packet,
+    /// Range copying, which may wait behind requests.
+    pub bulk: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("malformed packet: {0}")]
+pub struct Malformed(#[from] minicbor::decode::Error);
+
+impl Packet {
+    /// Encodes the messages, in order, into as few packets of at most `len_max` bytes as hold them.
+    /// A message that is longer gets a packet to itself.
+    pub fn encode(&self, len_max: usize) -> Vec<Vec<u8>> {
+        let header = crate::types::codec::encode(&self.lineage);
+        let mut packets = Vec::new();
+        let begin = |first: &[u8]| {
+            let mut packet =
+                Vec::with_capacity(len_max.min(self.messages.len() * MESSAGE_LEN_USUAL) + MESSAGE_LEN_USUAL);
+            packet.extend_from_slice(&header);
+            packet.extend_from_slice(first);
+            packet
+        };
+        let mut current = begin(&[]);
+        for message in &self.messages {
+            let start = current.len();
+            minicbor::encode(message, &mut current).expect("writing to memory cannot fail");
+            if current.len() > len_max && start > header.len() {
+                let next = begin(&current[start..]);
+                current.truncate(start);
+                packets.push(std::mem::replace(&mut current, next));
+            }
+        }
+        packets.push(current);
+        packets
+    }
+
+    /// Skips the messages that this version doesn't know.
+    pub fn decode(bytes: &[u8]) -> Result<Packet, Malformed> {
+        let mut decoder = Decoder::new(bytes);
+        let mut packet = Packet { lineage: decoder.decode()?, messages: Vec::new() };
+        while decoder.position() < bytes.len() {
+            let start = decoder.position();
+            match decoder.decode() {
+                Ok(message) => packet.messages.push(message),
+                Err(error) if error.is_unknown_variant() => {
+                    decoder.set_position(start);
+                    decoder.skip()?;
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(packet)
+    }
+
+    pub fn encoded_len(&self) -> usize {
+        crate::types::codec::encoded_len(&self.lineage)
+            + self.messages.iter().map(crate::types::codec::encoded_len).sum::<usize>()
+    }
+}

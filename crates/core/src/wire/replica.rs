@@ -1,0 +1,311 @@
+//! The replication protocol's messages, by the role that receives them.
+
+use minicbor::{Decode, Encode};
+
+use crate::types::{
+    Ballot, Boot, Contact, Id, LastWriter, Mark, Page, Peer, Postmark, Record, Roster, Span, Stamp, Status,
+    Summary, Version, VoidProof, Vote, Write, Written,
+};
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub enum ToMember {
+    #[n(0)] Read(#[n(0)] Read),
+    #[n(1)] Accept(#[n(0)] Box<Accept>),
+    #[n(2)] Sweep(#[n(0)] Sweep),
+    /// Says that a roster has been installed. A member adopts it; a former one learns that it is out.
+    #[n(3)] Installed { #[n(0)] span: Span, #[n(1)] roster: Roster },
+    #[n(4)] Prepare { #[n(0)] order: Order, #[n(1)] roster: Roster },
+    /// `have` spares the bytes of a record that the owner holds already.
+    #[n(5)] Fetch { #[n(0)] order: Order, #[n(1)] nonce: u64, #[n(2)] have: Option<Version> },
+    #[n(6)] Survey { #[n(0)] order: Order, #[n(1)] nonce: u64, #[n(2)] list: bool },
+    /// Says that the roster's members have the records, so a node that it doesn't name may drop its copy.
+    #[n(7)] Retire { #[n(0)] span: Span, #[n(1)] roster: Roster },
+    /// Asks a node for its record, before giving it a seat.
+    #[n(8)] Invite,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub enum ToElection {
+    /// The owner is at work. `knows` is the boot and incarnation that it has for the receiver.
+    #[n(0)] Beat { #[n(0)] order: Order, #[n(1)] settled: bool, #[n(2)] knows: (Boot, u64), #[n(3)] mark: Option<Mark> },
+    /// Asks whether anyone owns a span. An owner answers with a beat. Only a `canvass` spreads the doubt.
+    #[n(1)] Probe { #[n(0)] order: Order, #[n(1)] roster: Roster, #[n(2)] canvass: bool },
+    #[n(2)] Opinion { #[n(0)] tag: u64, #[n(1)] vote: Vote, #[n(2)] vacant: bool },
+    /// The newest roster that the sender knows for a span which it holds under `held_epoch`.
+    #[n(3)] Announce { #[n(0)] route: Route, #[n(1)] held_epoch: u64 },
+    /// The owner has finished its writes, and asks the receiver to claim.
+    #[n(4)] Handover { #[n(0)] span: Span, #[n(1)] ballot: Ballot },
+    /// An operator's order, passed on to a surviving member or, if there is none, to the ring successor.
+    #[n(5)] Recover { #[n(0)] span: Span },
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub enum ToOwner {
+    #[n(0)] Submit(#[n(0)] Submit),
+    #[n(1)] Accepted { #[n(0)] seq: u64, #[n(1)] vote: Vote },
+    /// A member's reply to the [`Order`] with that tag, whose span started `at`.
+    #[n(2)] Reply { #[n(0)] at: Id, #[n(1)] tag: u64, #[n(2)] reply: Reply },
+    #[n(3)] Refused { #[n(0)] span: Span, #[n(1)] epoch: u64, #[n(2)] reason: Refusal },
+    #[n(4)] Volunteer(#[n(0)] Peer),
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub enum ToEntry {
+    #[n(0)] Report(#[n(0)] Report),
+    /// A member's word, straight to the entry node, that it has synced the write.
+    #[n(1)] Receipt { #[n(0)] serial: u64, #[n(1)] size: u8, #[n(2)] vote: Vote, #[n(3)] written: Written },
+    #[n(2)] Outcome { #[n(0)] serial: u64, #[n(1)] outcome: Outcome },
+    #[n(3)] Inspect { #[n(0)] tag: u64 },
+    #[n(4)] Inspected { #[n(0)] tag: u64, #[n(1)] status: Box<Status> },
+    /// Asks a hub to get a key. `have` spares the bytes of a record that the asker holds.
+    #[n(5)] Ask { #[n(0)] tag: u64, #[n(1)] id: Id, #[n(2)] have: Option<Version> },
+    #[n(6)] Told { #[n(0)] tag: u64, #[n(1)] told: Told, #[n(2)] is_hot: bool },
+    #[n(7)] Hail { #[n(0)] tag: u64 },
+    #[n(8)] Hailed { #[n(0)] tag: u64 },
+    /// The sender has chosen this hub, and wants to hear of hot keys.
+    #[n(9)] Enlist,
+    #[n(10)] HubFull,
+    /// Tells a hub that a key's members call it hot.
+    #[n(11)] FoundHot(#[n(0)] Id),
+    /// From a hub to those that have enlisted.
+    #[n(12)] HotKeys(#[n(0)] Vec<Id>),
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub enum Told {
+    #[n(0)] Unchanged,
+    #[n(1)] Value(#[n(0)] Option<Record>),
+}
+
+/// What an owner's request is about, under which ballot, and how replies name it.
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Order {
+    #[n(0)] pub span: Span,
+    #[n(1)] pub ballot: Ballot,
+    /// For a write, also its sequence number.
+    #[n(2)] pub tag: u64,
+}
+
+impl Order {
+    pub fn stamp(&self) -> Stamp {
+        Stamp { ballot: self.ballot, seq: self.tag }
+    }
+
+    pub fn answer(&self, reply: Reply) -> ToOwner {
+        ToOwner::Reply { at: self.span.first, tag: self.tag, reply }
+    }
+}
+
+/// Who holds a span, and the ballot of its owner, as far as the sender knows.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Route {
+    #[n(0)] pub span: Span,
+    #[n(1)] pub roster: Roster,
+    #[n(2)] pub ballot: Ballot,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Read {
+    #[n(0)] pub tag: u64,
+    #[n(1)] pub id: Id,
+    /// The fingerprint of the members that the asker assumes. If it is wrong, the report has the route.
+    #[n(2)] pub assumed: u32,
+    /// The longest record to send.
+    #[n(3)] pub len_max: u32,
+    /// The asker has had no answer from the key's owner.
+    #[n(4)] pub owner_silent: bool,
+    /// A version whose bytes the asker holds.
+    #[n(5)] pub have: Option<Version>,
+    /// The asker could go through a hub instead, so a flooded member may leave the record out.
+    #[n(6)] #[cbor(default)] pub has_hub: bool,
+}
+
+impl Read {
+    /// Assuming nothing makes every member send its route.
+    pub(crate) fn of_route(tag: u64, id: Id, owner_silent: bool) -> Read {
+        Read { tag, id, assumed: 0, len_max: 0, owner_silent, have: None, has_hub: false }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Report {
+    #[n(0)] pub tag: u64,
+    /// `None` from a node that is not a member, or whose span is sealed or not serving.
+    #[n(1)] pub state: Option<KeyState>,
+    #[n(2)] pub record: Option<Record>,
+    #[n(3)] pub route: Option<Route>,
+    /// Asks the reader to go through a hub from now on.
+    #[n(4)] pub is_hot: bool,
+    /// For an asker whose owner is silent, from the node that has taken over.
+    #[n(5)] pub void_proof: Option<VoidProof>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct KeyState {
+    #[n(0)] pub size: u8,
+    #[n(1)] pub vote: Vote,
+    #[n(2)] pub stamp: Stamp,
+    #[n(3)] pub content: Content,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub enum Content {
+    #[n(0)] Absent,
+    #[n(1)] Present { #[n(0)] version: Version, #[n(1)] len: u32 },
+    /// The epoch's first state, which this member has yet to be sent.
+    #[n(2)] Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Submit {
+    /// With the sender's boot, the version of what is written.
+    #[n(0)] pub serial: u64,
+    /// The sender has given up on, or finished with, all lower serials.
+    #[n(1)] pub open_from: u64,
+    /// The one run of the owner that may apply this, and an incarnation that it has had.
+    #[n(2)] pub owner: (Boot, u64),
+    #[n(3)] pub command: Command,
+    #[n(4)] pub postmark: Option<Postmark>,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub enum Command {
+    #[n(0)] Write(#[n(0)] Write),
+    /// A get that the members' reports could not settle.
+    #[n(1)] Get(#[n(0)] Id),
+    #[n(2)] Scan { #[n(0)] span: Span, #[n(1)] limit: u32, #[n(2)] keys_only: bool },
+}
+
+impl Command {
+    pub fn id(&self) -> Id {
+        match self {
+            Command::Write(write) => Id::of_key(&write.key),
+            Command::Get(id) => *id,
+            Command::Scan { span, .. } => span.first,
+        }
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        crate::types::codec::encoded_len(self)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub enum Outcome {
+    #[n(0)] Written(#[n(0)] Written),
+    #[n(1)] Page(#[n(0)] Page),
+    /// Not applied, and never will be.
+    #[n(2)] Refused(#[n(0)] Option<Route>),
+    /// This node can't tell, and never will.
+    #[n(3)] Lost,
+    /// Refused, and no other node would take it either: a member is at its disk cap.
+    #[n(4)] NoRoom,
+}
+
+/// One key's new state. The order's span is the claim, which the owner has found unsealed.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Accept {
+    #[n(0)] pub order: Order,
+    #[n(1)] pub id: Id,
+    /// `None` is a tombstone.
+    #[n(2)] pub record: Option<Record>,
+    /// One for each write that led to this state and whose entry node counts for itself.
+    #[n(3)] pub receipts: Vec<ReceiptOrder>,
+    #[n(4)] pub mark: Option<Mark>,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct ReceiptOrder {
+    #[n(0)] pub entry: Contact,
+    #[n(1)] pub serial: u64,
+    #[n(2)] pub written: Written,
+}
+
+/// Writes every key of a span at once, absent ones too. It is repair, copy, tombstone removal and seal.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Sweep {
+    #[n(0)] pub order: Order,
+    #[n(1)] pub contents: Contents,
+    /// The next roster, after which nothing more is written under this one.
+    #[n(2)] pub seal: Option<Roster>,
+    #[n(3)] pub mark: Option<Mark>,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub enum Contents {
+    #[n(0)] Digest(#[n(0)] Summary),
+    /// Every live record: in full, or by name if the member should have it already.
+    #[n(1)] Records { #[n(0)] named: Vec<(Id, Version)>, #[n(1)] full: Vec<Record> },
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub enum Reply {
+    /// To a beat. `peer` is there if the owner's record of the member is out of date.
+    #[n(0)] Alive { #[n(0)] vote: Vote, #[n(1)] peer: Option<Peer> },
+    #[n(1)] Promised {
+        #[n(0)] vote: Vote,
+        #[n(1)] seal_states: Vec<(Span, SealState)>,
+        #[n(2)] last_writer: Option<LastWriter>,
+    },
+    /// A witness has no vote.
+    #[n(2)] Fetched {
+        #[n(0)] vote: Option<Vote>,
+        #[n(1)] stamp: Stamp,
+        #[n(2)] content: Content,
+        #[n(3)] record: Option<Record>,
+    },
+    #[n(3)] Surveyed(#[n(0)] Surveyed),
+    #[n(4)] Swept(#[n(0)] Vote),
+    /// To a sweep by digest.
+    #[n(5)] Differs(#[n(0)] Summary),
+    /// To a sweep that only named these records.
+    #[n(6)] Lacks(#[n(0)] Vec<Id>),
+}
+
+/// Whether a span is sealed, according to the highest ballot that has written there.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct SealState {
+    #[n(0)] pub ballot: Ballot,
+    #[n(1)] pub seal: Option<Roster>,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Surveyed {
+    #[n(0)] pub vote: Option<Vote>,
+    #[n(1)] pub summary: Summary,
+    /// The parts where the sender has every key's state, so that an unlisted key is absent.
+    #[n(2)] pub full: Vec<Span>,
+    #[n(3)] pub listing: Vec<(Id, Option<Version>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub enum Refusal {
+    /// The member has not heard of the roster.
+    #[n(0)] Behind,
+    #[n(1)] Outbid(#[n(0)] Ballot),
+    #[n(2)] Superseded(#[n(0)] Roster),
+    /// The node takes no roster there up to that epoch.
+    #[n(3)] Fenced(#[n(0)] u64),
+}

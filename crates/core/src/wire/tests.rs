@@ -1,0 +1,104 @@
+//! Packets as wire version 1 has them. Nodes of many versions share a ring, so these bytes never change.
+
+use crate::types::{
+    Ballot, Boot, Change, Condition, Contact, Id, Intake, Lineage, NodeKey, Peer, PeerInfo, Record, Roster,
+    RosterInfo, Span, Summary, Version, Vote, Write, Written,
+};
+use crate::wire::{
+    Accept, Command, Content, Contents, KeyState, Message, Order, Outcome, Packet, Read, Report, Submit,
+    Sweep, ToEntry, ToMember, ToOwner,
+};
+
+const ID: Id = Id(0x0102_0304_0506_0708_090a_0b0c_0d0e_0f10);
+const VERSION: Version = Version { boot: Boot(0x1122_3344_5566_7788), serial: 9 };
+const VOTE: Vote = Vote { seat: 2, fresh: true };
+
+fn order() -> Order {
+    let ballot = Ballot { epoch: 3, round: 4, seat: 1, boot: Boot(5) };
+    Order { span: Span::new(ID, Id::MAX), ballot, tag: 6 }
+}
+
+fn record() -> Record {
+    Record { key: "key".into(), value: b"\xff\0"[..].into(), version: VERSION }
+}
+
+/// Later versions may add fields, so what counts is that the old bytes still mean the same.
+#[track_caller]
+fn assert_means(frozen: &[&str], messages: Vec<Message>) {
+    let packet = Packet { lineage: Some(Lineage(7)), messages };
+    let encoded = hex::encode(packet.encode(usize::MAX).concat());
+    let decoded = Packet::decode(&hex::decode(frozen.concat()).unwrap()).ok();
+    assert_eq!(decoded, Some(packet), "now encoded as {encoded}");
+}
+
+#[test]
+fn a_get() {
+    let read = Read {
+        tag: 1,
+        id: ID,
+        assumed: 2,
+        len_max: 3,
+        owner_silent: true,
+        have: Some(VERSION),
+        has_hub: false,
+    };
+    let content = Content::Present { version: VERSION, len: 5 };
+    let state = Some(KeyState { size: 7, vote: VOTE, stamp: order().stamp(), content });
+    let report =
+        Report { tag: 1, state, record: Some(record()), route: None, is_hot: false, void_proof: None };
+    let frozen = [
+        "078203818200818601500102030405060708090a0b0c0d0e0f100203f5821b1122334455667788098206818200818501",
+        "84078202f582840304010506820182821b1122334455667788090583436b657942ff00821b112233445566778809f6f4",
+    ];
+    assert_means(&frozen, vec![ToMember::Read(read).into(), ToEntry::Report(report).into()]);
+}
+
+#[test]
+fn a_put() {
+    let Record { key, value, .. } = record();
+    let conditions = vec![Condition::VersionIn(vec![VERSION])];
+    let command =
+        Command::Write(Write { key, change: Change::Put(value), conditions, wants_previous: false });
+    let submit = Submit { serial: 9, open_from: 8, owner: (Boot(5), 1), command, postmark: None };
+    let accept = Accept { order: order(), id: ID, record: Some(record()), receipts: Vec::new(), mark: None };
+    let written = Written { applied: true, version: Some(VERSION), existed: Some(false), previous: None };
+    let messages = vec![
+        ToOwner::Submit(submit).into(),
+        ToMember::Accept(accept.into()).into(),
+        ToOwner::Accepted { seq: 6, vote: VOTE }.into(),
+        ToEntry::Outcome { serial: 9, outcome: Outcome::Written(written) }.into(),
+    ];
+    let frozen = [
+        "0782058182008184090882050182008184436b657982008142ff008182028181821b112233445566778809f482038182",
+        "0181848382500102030405060708090a0b0c0d0e0f1050ffffffffffffffffffffffffffffffff840304010506500102",
+        "030405060708090a0b0c0d0e0f1083436b657942ff00821b11223344556677880980820581820182068202f582068182",
+        "02820982008183f5821b112233445566778809f4",
+    ];
+    assert_means(&frozen, messages);
+}
+
+#[test]
+fn a_seal() {
+    let seats = vec![Peer::new(PeerInfo {
+        contact: Contact { key: NodeKey([1; 32]), addr: ([192, 0, 2, 1], 7402).into() },
+        boot: Boot(5),
+        incarnation: 1,
+        host: "host".into(),
+        machine: Some(2),
+        intake: Intake::Full,
+    })];
+    let next = RosterInfo { epoch: 4, nonce: 8, seats, lead: 0, anchor: ID, serving: true, recovered_at: 2 };
+    let sweep = Sweep {
+        order: order(),
+        contents: Contents::Digest(Summary::default()),
+        seal: Some(Roster::new(next)),
+        mark: None,
+    };
+    let frozen = [
+        "07820381820281838382500102030405060708090a0b0c0d0e0f1050ffffffffffffffffffffffffffffffff84030401",
+        "050682008183500000000000000000000000000000000000008704088186825820010101010101010101010101010101",
+        "010101010101010101010101010101010182008244c0000201191cea050164686f737402010050010203040506070809",
+        "0a0b0c0d0e0f10f502",
+    ];
+    assert_means(&frozen, vec![ToMember::Sweep(sweep).into()]);
+}
