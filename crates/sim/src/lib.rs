@@ -28,7 +28,7 @@ mod world;
 pub use clients::Workload;
 pub use disk::{Disk, Rows};
 pub use machine::{Fate, Machine};
-pub use network::{Cut, Latency, Noise};
+pub use network::{Cut, Latency, Noise, Wan};
 pub use plan::{FaultKind, Plan};
 pub use ring::Ring;
 pub use run::{Options, Outcome, Totals, run};

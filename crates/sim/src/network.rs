@@ -1,31 +1,53 @@
 //! What the network does to a packet: how long it takes, and whether it arrives.
 
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
-use crate::{MS, Micros, SECOND, log_uniform};
+use crate::{MS, Micros, SECOND, Settings, log_uniform};
 
-#[derive(serde::Deserialize)]
-pub(crate) struct Wan {
+/// Regions, their shares of the nodes, and the round trips between them.
+#[derive(Debug, serde::Deserialize)]
+pub struct Wan {
+    pub(crate) regions: Vec<String>,
     share: Vec<f64>,
-    round_trip_ms: Vec<Vec<u64>>,
-    jitter_ms: u64,
-    pub loss_percent: f32,
-    pub uplink_mbit_s: u64,
+    round_trip_ms: Vec<Vec<f64>>,
+    jitter_ms: f64,
+    pub(crate) loss_percent: f32,
+    pub(crate) uplink_mbit_s: u64,
 }
 
-pub(crate) static WAN: LazyLock<Wan> = LazyLock::new(|| {
-    serde_json::from_str(include_str!("../../load/data/wan.json")).expect("wan.json is well formed")
+pub(crate) static WAN: LazyLock<Arc<Wan>> = LazyLock::new(|| {
+    serde_json::from_str(include_str!("../../load/data/wan.json"))
+        .map(Arc::new)
+        .expect("wan.json is well formed")
 });
 
-/// Machine `serial`'s address, in a region drawn by the regions' shares. The port names the region.
-pub(crate) fn draw_address(rng: &mut fastrand::Rng, serial: u32) -> SocketAddr {
-    let mut left = rng.f64();
-    let region = WAN.share.iter().position(|share| {
-        left -= share;
-        left < 0.0
-    });
-    (Ipv4Addr::from_bits((10 << 24) + serial), PORT_FIRST + region.unwrap_or(0) as u16).into()
+impl Wan {
+    pub(crate) fn read(path: &std::path::Path) -> Result<Wan, Box<dyn std::error::Error>> {
+        let wan: Wan = serde_json::from_slice(&std::fs::read(path)?)?;
+        let count = wan.regions.len();
+        let is_square =
+            wan.round_trip_ms.len() == count && wan.round_trip_ms.iter().all(|row| row.len() == count);
+        if count == 0 || count > usize::from(u16::MAX - PORT_FIRST) || wan.share.len() != count || !is_square
+        {
+            return Err("each region needs a share, and a round trip to every region".into());
+        }
+        Ok(wan)
+    }
+
+    /// Machine `serial`'s address, in a region drawn by the regions' shares. The port names the region.
+    pub(crate) fn draw_address(&self, rng: &mut fastrand::Rng, serial: u32) -> SocketAddr {
+        let mut left = rng.f64();
+        let region = self.share.iter().position(|share| {
+            left -= share;
+            left < 0.0
+        });
+        (Ipv4Addr::from_bits((10 << 24) + serial), PORT_FIRST + region.unwrap_or(0) as u16).into()
+    }
+}
+
+pub(crate) fn region_of(addr: SocketAddr) -> usize {
+    usize::from(addr.port() - PORT_FIRST)
 }
 
 pub(crate) fn serial_of(addr: SocketAddr) -> u32 {
@@ -41,26 +63,33 @@ const PORT_FIRST: u16 = 7000;
 pub enum Latency {
     /// The same round trip between all, and a jitter of a twentieth of it.
     Flat(Micros),
-    /// The regions of `wan.json`.
+    /// The regions of [`Settings::wan`].
     Wan,
 }
 
-impl Latency {
-    pub(crate) fn one_way_min(self) -> Micros {
-        match self {
+impl Settings {
+    pub(crate) fn one_way_min(&self) -> Micros {
+        match self.latency {
             Latency::Flat(round_trip) => round_trip / 2,
-            Latency::Wan => WAN.round_trip_ms.iter().flatten().min().map_or(0, |least| least * MS / 2),
+            Latency::Wan => {
+                self.wan.round_trip_ms.iter().flatten().map(|&ms| micros(ms) / 2).min().unwrap_or(0)
+            }
         }
     }
 
-    pub(crate) fn one_way(self, rng: &mut fastrand::Rng, from: SocketAddr, to: SocketAddr) -> Micros {
-        let region = |addr: SocketAddr| usize::from(addr.port() - PORT_FIRST);
-        let (round_trip, jitter) = match self {
+    pub(crate) fn one_way(&self, rng: &mut fastrand::Rng, from: SocketAddr, to: SocketAddr) -> Micros {
+        let (round_trip, jitter) = match self.latency {
             Latency::Flat(round_trip) => (round_trip, round_trip / 20),
-            Latency::Wan => (WAN.round_trip_ms[region(from)][region(to)] * MS, WAN.jitter_ms * MS),
+            Latency::Wan => {
+                (micros(self.wan.round_trip_ms[region_of(from)][region_of(to)]), micros(self.wan.jitter_ms))
+            }
         };
         (round_trip + rng.u64(..=jitter)) / 2
     }
+}
+
+fn micros(ms: f64) -> Micros {
+    (ms * MS as f64) as Micros
 }
 
 /// The chance of each mishap, for each packet.

@@ -182,5 +182,6 @@ fn draw_settings(rng: &mut fastrand::Rng) -> Settings {
         gather: pick(rng, &[0, 0, 0, 200, 3 * MS]),
         wall_clock_error: pick(rng, &[0, 20 * MS, 2 * SECOND, 20 * SECOND]),
         datagram_len: (rng.u8(..8) == 0).then(|| pick(rng, &[1, 1_200])),
+        ..Settings::default()
     }
 }

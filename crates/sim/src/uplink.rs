@@ -22,6 +22,8 @@ pub(crate) struct Uplink {
     /// Added to everything that it sends.
     pub delay: Micros,
     pub bytes: u64,
+    /// The part of those that copied ranges.
+    pub bulk_bytes: u64,
     pub datagrams: u64,
     pub overflows: u64,
     /// The addresses sent to or heard from since this was last cleared.
@@ -45,6 +47,7 @@ impl Uplink {
         let datagrams = len.div_ceil(PAYLOAD_MAX);
         let bytes = (len + datagrams * DATAGRAM_OVERHEAD + usize::from(self.meet(to)) * INTRODUCTION) as u64;
         self.bytes += bytes;
+        self.bulk_bytes += if bulk { bytes } else { 0 };
         self.datagrams += datagrams as u64;
         if !bulk && self.free_at > now + BUFFER {
             self.overflows += 1;

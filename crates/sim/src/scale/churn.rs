@@ -23,8 +23,8 @@ enum Turn {
     Nudge(Place),
     Kill(u32),
     Probe,
-    /// Sets how many hosts are cut off.
-    Cut(u32),
+    /// Sets how many hosts are cut off, and which regions.
+    Cut(u32, Vec<usize>),
 }
 
 #[derive(Clone, Copy, Default, Serialize)]
@@ -52,7 +52,12 @@ pub(super) struct Churner {
 }
 
 impl Churner {
-    pub fn new(options: &Options, fleet: &mut Fleet, measured_from: Micros) -> Churner {
+    pub fn new(
+        options: &Options,
+        fleet: &mut Fleet,
+        measured_from: Micros,
+        cut_regions: Vec<usize>,
+    ) -> Churner {
         let share_an_hour = if options.churn == Churn::Rough { 0.5 } else { 0.05 };
         let (rate, length) = (share_an_hour * f64::from(options.nodes) / 3600.0, options.seconds * SECOND);
         let mut turns = Queue::new();
@@ -62,9 +67,9 @@ impl Churner {
         if options.kill > 0 {
             turns.push(measured_from + length / 3, Turn::Kill(options.kill));
         }
-        if options.cut > 0 {
-            turns.push(measured_from, Turn::Cut(options.cut));
-            turns.push(measured_from + length.min(options.cut_for * SECOND), Turn::Cut(0));
+        if options.cut > 0 || !cut_regions.is_empty() {
+            turns.push(measured_from, Turn::Cut(options.cut, cut_regions));
+            turns.push(measured_from + options.cut_length(), Turn::Cut(0, Vec::new()));
         }
         let seed = random_contact(fleet);
         for _ in 0..options.storm {
@@ -114,7 +119,11 @@ impl Churner {
             Turn::Nudge(_) => {}
             Turn::Kill(count) => self.kill(fleet, count),
             Turn::Probe => self.probe(fleet),
-            Turn::Cut(hosts) => fleet.shards.iter_mut().for_each(|shard| shard.world.shards_cut_off = hosts),
+            Turn::Cut(hosts, regions) => {
+                for shard in &mut fleet.shards {
+                    (shard.world.shards_cut_off, shard.world.regions_cut_off) = (hosts, regions.clone());
+                }
+            }
         }
     }
 

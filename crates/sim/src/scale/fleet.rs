@@ -3,6 +3,8 @@
 //! No packet arrives sooner than the least one-way delay after it was sent. So each shard can run that far
 //! alone, and take the others' packets afterwards.
 
+use std::sync::Arc;
+
 use rayon::prelude::*;
 use ringkeep_core::Id;
 use ringkeep_load::{Dataset, Generator, History, Workload};
@@ -11,7 +13,7 @@ use super::progress::Progress;
 use super::shard::Shard;
 use super::{Mix, Options};
 use crate::audit::Audit;
-use crate::network::WAN;
+use crate::network::Wan;
 use crate::uplink::Uplink;
 use crate::world::{Flight, Processors};
 use crate::{Checked, Latency, MS, Machine, Micros, Noise, SECOND, Settings, Totals, World};
@@ -46,7 +48,7 @@ pub(super) struct Fleet {
 }
 
 impl Fleet {
-    pub fn new(options: &Options) -> Fleet {
+    pub fn new(options: &Options, wan: &Arc<Wan>) -> Fleet {
         let mut rng = fastrand::Rng::with_seed(options.seed);
         let records = options.records.unwrap_or(RECORDS_PER_NODE * options.nodes);
         let dataset = Dataset::new(options.seed, records.into());
@@ -55,15 +57,16 @@ impl Fleet {
             table_capacity: options.table,
             bucket_records_max: 128,
             latency: options.flat.map_or(Latency::Wan, Latency::Flat),
+            wan: wan.clone(),
             sync: 2 * MS,
             ..Settings::default()
         };
-        let stride = settings.latency.one_way_min();
+        let stride = settings.one_way_min();
         let count =
             if stride < STRIDE_MIN { 1 } else { (options.nodes / NODES_PER_SHARD).clamp(1, SHARDS_MAX) };
         let count = options.hosts.unwrap_or(count);
         let troubled = if options.churn == super::Churn::Rough { 0.01 } else { 0.0 };
-        let loss = if options.flat.is_some() { 0.0 } else { WAN.loss_percent / 100.0 };
+        let loss = if options.flat.is_some() { 0.0 } else { wan.loss_percent / 100.0 };
         let shards = (0..count).map(|number| {
             let mut world = World::new(rng.u64(..), settings.clone());
             (world.shard, world.shards) = (number, count);
@@ -79,10 +82,10 @@ impl Fleet {
             rng,
             places: Vec::new(),
             dataset,
-            stride: if count == 1 { stride.max(STRIDE_MIN) } else { stride },
+            stride: if count == 1 { stride.max(STRIDE_MIN) } else { stride.max(1) },
             progress: options.progress.then(Progress::default),
             shares_hosts: options.hosts.is_some(),
-            uplink_mbit_s: options.uplink.unwrap_or(WAN.uplink_mbit_s),
+            uplink_mbit_s: options.uplink.unwrap_or(wan.uplink_mbit_s),
             slow_share: troubled,
         }
     }

@@ -7,6 +7,9 @@ mod report;
 mod shard;
 mod start;
 
+use std::path::PathBuf;
+use std::sync::Arc;
+
 use clap::{Args, ValueEnum, value_parser};
 use ringkeep_core::{Id, Request, Response};
 use serde::Serialize;
@@ -15,14 +18,16 @@ use self::churn::Churner;
 use self::fleet::Fleet;
 pub use self::report::Report;
 use self::report::{Hops, Recovery, Window};
+use crate::network::{WAN, Wan};
 use crate::violation::demand;
-use crate::{Checked, MS, Micros, SECOND, seconds};
+use crate::{Checked, MS, Micros, SECOND, Violation, seconds};
 
 /// The time that a router remembers an address.
 const WINDOW: Micros = 30 * SECOND;
 /// How long the end of a run waits for the ring to be right.
 const MENDING_MAX: Micros = 120 * SECOND;
 const LOOKUPS: usize = 2_000;
+const HOST_CUT_SECONDS: u64 = 120;
 
 #[derive(Args, Clone, Debug, Serialize)]
 pub struct Options {
@@ -47,10 +52,13 @@ pub struct Options {
     pub records: Option<u32>,
     #[arg(long, value_enum, default_value_t = Churn::Steady)]
     pub churn: Churn,
+    /// Regions, their shares and their round trips, in the format of wan.json [default: that file]
+    #[arg(long, value_name = "FILE", conflicts_with = "flat")]
+    pub network: Option<PathBuf>,
     /// One round trip between all nodes and no loss, in place of wan.json
     #[arg(long, value_name = "MICROSECONDS", value_parser = value_parser!(u64).range(2..=10_000_000))]
     pub flat: Option<Micros>,
-    /// Each node's uplink [default: that of wan.json]
+    /// Each node's uplink [default: the network's]
     #[arg(long, value_name = "MBIT/S", value_parser = value_parser!(u64).range(1..))]
     pub uplink: Option<u64>,
     /// The most peers in a node's table. With 0, every lookup goes by fingers
@@ -73,9 +81,12 @@ pub struct Options {
     /// Cut this many hosts off from the rest as the measured time begins. Their own clients are left out
     #[arg(long, requires = "hosts", default_value_t = 0)]
     pub cut: u32,
-    /// How long that cut lasts
-    #[arg(long, default_value_t = 120, value_name = "SECONDS", value_parser = value_parser!(u64).range(1..=86_400))]
-    pub cut_for: u64,
+    /// Cut these regions off together as the measured time begins. Their own clients are left out
+    #[arg(long, value_name = "NAME", value_delimiter = ',', conflicts_with = "cut")]
+    pub cut_region: Vec<String>,
+    /// How long a cut lasts [default: 120 for hosts, and all of the measured time for regions]
+    #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u64).range(1..=86_400))]
+    pub cut_for: Option<u64>,
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
     /// Print a line to stderr for each simulated second
@@ -86,6 +97,32 @@ pub struct Options {
     #[arg(long, value_name = "ID", value_parser = |hex: &str| u32::from_str_radix(hex, 16))]
     #[serde(skip)]
     pub trace: Option<u32>,
+}
+
+impl Options {
+    fn cut_length(&self) -> Micros {
+        let default = if self.cut > 0 { HOST_CUT_SECONDS } else { self.seconds };
+        self.cut_for.unwrap_or(default).min(self.seconds) * SECOND
+    }
+
+    fn read_network(&self) -> Checked<Arc<Wan>> {
+        let Some(path) = &self.network else { return Ok(WAN.clone()) };
+        Wan::read(path)
+            .map(Arc::new)
+            .map_err(|error| Violation::new("--network is unusable", format!("{}: {error}", path.display())))
+    }
+
+    fn cut_regions(&self, wan: &Wan) -> Checked<Vec<usize>> {
+        let number = |name: &String| {
+            wan.regions.iter().position(|region| region == name).ok_or_else(|| {
+                Violation::new(
+                    "--cut-region is unknown",
+                    format!("{name} is not one of {}", wan.regions.join(", ")),
+                )
+            })
+        };
+        self.cut_region.iter().map(number).collect()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
@@ -116,10 +153,12 @@ pub fn measure(options: &Options) -> Checked<Report> {
     demand!(options.kill < options.nodes / 2, "--kill is too large", "it must be under half of --nodes");
     let is_minority = options.cut == 0 || options.hosts.is_some_and(|hosts| options.cut <= hosts / 2);
     demand!(is_minority, "--cut is too large", "it must be at most half of --hosts");
-    let mut fleet = start::converged(options);
+    let wan = options.read_network()?;
+    let cut_regions = options.cut_regions(&wan)?;
+    let mut fleet = start::converged(options, &wan);
     fleet.run_for(3 * SECOND)?;
     let (began, length) = (fleet.now() + (options.ramp + options.warm_up) * SECOND, options.seconds * SECOND);
-    let mut churner = Churner::new(options, &mut fleet, began);
+    let mut churner = Churner::new(options, &mut fleet, began, cut_regions);
     for second in 0..options.ramp {
         fleet.set_load(options, (second + 1) as f64 / options.ramp as f64);
         let until = fleet.now() + SECOND;

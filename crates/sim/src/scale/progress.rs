@@ -7,7 +7,7 @@ use super::shard::Shard;
 use crate::world::Census;
 use crate::{MS, Machine, Micros, SECOND};
 
-const KINDS_SHOWN: usize = 9;
+const KINDS_SHOWN: usize = 12;
 
 /// One shard's second.
 #[derive(Default)]
@@ -38,7 +38,8 @@ impl Progress {
             return;
         }
         let tallies: Vec<Tally> = shards.iter_mut().map(|shard| self.tally(shard)).collect();
-        let reachable = tallies.iter().zip(shards).filter(|(_, shard)| !shard.world.is_cut_off());
+        let reachable =
+            tallies.iter().zip(shards).filter(|(_, shard)| shard.world.shard >= shard.world.shards_cut_off);
         eprintln!("{second} s: {}", describe(&reachable.map(|(tally, _)| tally).collect::<Vec<_>>()));
         if let Some(worst) = tallies.iter().max_by_key(|tally| tally.wait).filter(|it| it.wait > 100 * MS) {
             eprintln!("{second} s, the worst host: {}", describe(&[worst]));
@@ -67,14 +68,16 @@ impl Progress {
 fn describe(tallies: &[&Tally]) -> String {
     let sum = |figure: fn(&Tally) -> usize| tallies.iter().map(|tally| figure(tally)).sum::<usize>();
     let nodes = sum(|tally| tally.nodes).max(1) as f64;
-    let mut kinds = BTreeMap::<&str, u64>::new();
-    for (kind, count) in tallies.iter().flat_map(|tally| &tally.census.kinds) {
-        *kinds.entry(kind).or_default() += count;
+    let mut kinds = BTreeMap::<&str, (u64, u64)>::new();
+    for (kind, (count, bytes)) in tallies.iter().flat_map(|tally| &tally.census.kinds) {
+        let sum = kinds.entry(kind).or_default();
+        *sum = (sum.0 + count, sum.1 + bytes);
     }
     let mut kinds: Vec<_> = kinds.into_iter().collect();
-    kinds.sort_by_key(|(_, count)| Reverse(*count));
-    let kinds =
-        kinds.iter().take(KINDS_SHOWN).map(|(kind, count)| format!("{kind} {:.1}", *count as f64 / nodes));
+    kinds.sort_by_key(|(_, (count, _))| Reverse(*count));
+    let kinds = kinds.iter().take(KINDS_SHOWN).map(|(kind, (count, bytes))| {
+        format!("{kind} {:.1} ({:.0} B)", *count as f64 / nodes, *bytes as f64 / nodes)
+    });
     format!(
         "{} answers, {} failed, {} slow; {}% busy, waits {} ms; {} known; {:.0} packets a node: {}",
         sum(|tally| tally.answered),

@@ -14,6 +14,8 @@ use crate::{MS, Micros, SECOND, seconds};
 /// Keys of a lower rank than this are cold.
 const HOT_KEYS: u64 = 1_000;
 const TIMELINE_ROWS_MAX: u64 = 30;
+/// How long a ring has to get over a cut.
+const CUT_GRACE: Micros = 10 * SECOND;
 
 #[derive(Default, Serialize)]
 pub struct Report {
@@ -22,11 +24,14 @@ pub struct Report {
     pub cold_gets: Waits,
     pub writes: Waits,
     pub failed_or_over_1_s_percent: f64,
+    /// Of the requests that entered outside a cut, from 10 s into it until its end.
+    pub served_percent: Option<f64>,
     /// Requests whose entry node was killed. They are in no other figure.
     pub entry_killed: usize,
     pub after_kill: Option<AfterKill>,
     /// Each node's, over windows of up to 30 s.
     pub bytes_sent_per_s: Spread,
+    pub bytes_sent_per_s_copying_aside: Spread,
     pub datagrams_sent_per_s: Spread,
     pub addresses_met_in_window: Spread,
     pub finger_hops: Hops,
@@ -53,6 +58,7 @@ pub struct Waits {
 #[derive(Default, Serialize)]
 pub struct Spread {
     pub p50: f64,
+    pub mean: f64,
     pub p99: f64,
     pub max: f64,
 }
@@ -91,11 +97,13 @@ impl Spread {
     fn of(values: impl Iterator<Item = f64>) -> Spread {
         let mut values: Vec<f64> = values.collect();
         values.sort_unstable_by(f64::total_cmp);
+        let round = |value: f64| (value * 10.0).round() / 10.0;
+        let mean = values.iter().sum::<f64>() / values.len().max(1) as f64;
         let at = |percent: usize| {
             let value = values.get((values.len() * percent).div_ceil(100).saturating_sub(1));
-            value.map_or(0.0, |value| (value * 10.0).round() / 10.0)
+            value.copied().map_or(0.0, round)
         };
-        Spread { p50: at(50), p99: at(99), max: at(100) }
+        Spread { p50: at(50), mean: round(mean), p99: at(99), max: at(100) }
     }
 }
 
@@ -116,15 +124,15 @@ impl Waits {
 /// What each node sent and met in a stretch of time.
 pub(super) struct Window {
     began: Micros,
-    /// Bytes a second, datagrams a second, and addresses.
-    nodes: Vec<[f64; 3]>,
+    /// Bytes a second, datagrams a second, addresses, and bytes a second less those that copied ranges.
+    nodes: Vec<[f64; 4]>,
 }
 
 impl Window {
     pub fn open(fleet: &mut Fleet) -> Window {
         let machines = fleet.shards.iter_mut().flat_map(|shard| &mut shard.world.machines);
         for uplink in machines.filter_map(|machine| machine.uplink.as_mut()) {
-            (uplink.bytes, uplink.datagrams) = (0, 0);
+            (uplink.bytes, uplink.bulk_bytes, uplink.datagrams) = (0, 0, 0);
             uplink.met.clear();
         }
         Window { began: fleet.now(), nodes: Vec::new() }
@@ -135,9 +143,14 @@ impl Window {
         let machines = fleet.shards.iter().flat_map(|shard| &shard.world.machines);
         let uplinks =
             machines.filter(|machine| machine.is_running()).filter_map(|machine| machine.uplink.as_ref());
-        self.nodes.extend(
-            uplinks.map(|u| [u.bytes as f64 / length, u.datagrams as f64 / length, u.met.len() as f64]),
-        );
+        self.nodes.extend(uplinks.map(|u| {
+            [
+                u.bytes as f64 / length,
+                u.datagrams as f64 / length,
+                u.met.len() as f64,
+                (u.bytes - u.bulk_bytes) as f64 / length,
+            ]
+        }));
         self
     }
 }
@@ -157,6 +170,9 @@ impl Report {
             measured.into_iter().partition(|record| record.generator == PROBE);
         let (gets, writes): (Vec<_>, Vec<&Record>) = load.iter().partition(|record| record.is_get());
         let all = Waits::of(&load, |_| true);
+        let cut = began + CUT_GRACE..began + options.cut_length();
+        let is_cut = options.cut > 0 || !options.cut_region.is_empty();
+        let during_cut = Waits::of(&load, |record| is_cut && cut.contains(&record.sent));
         let per_node =
             |figure: usize| Spread::of(windows.iter().flat_map(|w| &w.nodes).map(|node| node[figure]));
         let step = options.seconds.div_ceil(TIMELINE_ROWS_MAX);
@@ -173,9 +189,12 @@ impl Report {
             cold_gets: Waits::of(&gets, |record| record.key >= HOT_KEYS),
             writes: Waits::of(&writes, |_| true),
             failed_or_over_1_s_percent: 100.0 * (all.failed + all.over_1_s) as f64 / all.count.max(1) as f64,
+            served_percent: (during_cut.count > 0)
+                .then(|| 100.0 * (during_cut.count - during_cut.failed) as f64 / during_cut.count as f64),
             entry_killed: killed.len(),
             after_kill: kill.map(|kill| AfterKill::new(kill, &gets, &writes, &probes)),
             bytes_sent_per_s: per_node(0),
+            bytes_sent_per_s_copying_aside: per_node(3),
             datagrams_sent_per_s: per_node(1),
             addresses_met_in_window: per_node(2),
             timeline: (0..options.seconds)

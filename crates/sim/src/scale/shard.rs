@@ -70,7 +70,7 @@ impl Shard {
                 Intent::Delete => Action::Delete,
                 Intent::Put(write) | Intent::Create(write) | Intent::Swap(write) => Action::Put(write),
             };
-            self.send(self.fold(request.key), action, if self.world.is_cut_off() { CUT_OFF } else { 0 });
+            self.send(self.fold(request.key), action, 0);
             self.plan_request();
         }
     }
@@ -83,18 +83,19 @@ impl Shard {
 
     /// Sends a get, a put or a delete through any node here that is ready.
     pub fn send(&mut self, key: Key, action: Action, generator: u16) {
-        let World { rng, machines, now, .. } = &mut self.world;
+        let World { rng, machines, .. } = &mut self.world;
         let mut draws = std::iter::repeat_with(|| rng.usize(..machines.len())).take(100);
         let machine = draws.find(|&m| machines[m].is_ready()).unwrap_or(0);
+        let is_cut_off = self.world.is_cut_off(self.world.machines[machine].contact.addr);
         let record = Record {
             key,
             action,
             outcome: Outcome::Absent,
-            sent: *now,
+            sent: self.world.now,
             late: 0,
             took: 0,
             entry: 0,
-            generator,
+            generator: if is_cut_off { CUT_OFF } else { generator },
             entry_killed: false,
         };
         let name = self.dataset.name(key);

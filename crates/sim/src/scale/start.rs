@@ -1,5 +1,7 @@
 //! Starts a large ring as it would be long after forming: converged, with its records in place.
 
+use std::sync::Arc;
+
 use rayon::prelude::*;
 use ringkeep_core::{
     Boot, Config, Id, Lineage, Peer, PlacedRange, Record, SharedRing, Span, Version, found_ranges, place,
@@ -10,11 +12,12 @@ use rustc_hash::FxHashMap;
 
 use super::Options;
 use super::fleet::Fleet;
+use crate::network::Wan;
 
 const LINEAGE: Lineage = Lineage(1);
 
-pub(super) fn converged(options: &Options) -> Fleet {
-    let mut fleet = Fleet::new(options);
+pub(super) fn converged(options: &Options, wan: &Arc<Wan>) -> Fleet {
+    let mut fleet = Fleet::new(options, wan);
     let mut configs: Vec<Vec<Config>> = vec![Vec::new(); fleet.shards.len()];
     for _ in 0..options.nodes {
         let place = fleet.add();

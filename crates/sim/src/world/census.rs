@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use ringkeep_core::Packet;
+use ringkeep_core::{Packet, codec};
 
 /// One packet in so many is looked at.
 const SAMPLING: u64 = 16;
@@ -10,7 +10,8 @@ const SAMPLING: u64 = 16;
 #[derive(Default)]
 pub(crate) struct Census {
     pub packets: u64,
-    pub kinds: BTreeMap<String, u64>,
+    /// Messages, and their bytes.
+    pub kinds: BTreeMap<String, (u64, u64)>,
 }
 
 impl Census {
@@ -20,7 +21,9 @@ impl Census {
             let text = format!("{message:?}");
             let mut words = text.split(|letter: char| !letter.is_alphabetic());
             let kind = words.nth(usize::from(!text.starts_with("Relay"))).unwrap_or(&text);
-            *self.kinds.entry(kind.into()).or_default() += SAMPLING;
+            let (count, bytes) = self.kinds.entry(kind.into()).or_default();
+            *count += SAMPLING;
+            *bytes += SAMPLING * codec::encoded_len(message) as u64;
         }
     }
 }

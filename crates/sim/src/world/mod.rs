@@ -8,6 +8,7 @@ mod wire;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ringkeep_core::{
@@ -23,7 +24,7 @@ use self::snares::Snare;
 pub use self::snares::Snared;
 pub(crate) use self::wire::Flight;
 use crate::machine::{Clock, Input, Process};
-use crate::network::draw_address;
+use crate::network::{WAN, Wan, region_of, serial_of};
 use crate::queue::Queue;
 use crate::{Cut, Disk, Fate, Latency, MS, Machine, Micros, Noise, Rows, Totals, Violation};
 
@@ -46,6 +47,8 @@ pub struct Settings {
     pub bucket_records_max: u64,
     pub deadline: Duration,
     pub latency: Latency,
+    /// Where addresses are drawn, and how far apart they are under [`Latency::Wan`].
+    pub wan: Arc<Wan>,
     /// A sync takes between half of this and all of it.
     pub sync: Micros,
     /// A node gathers inputs for up to this long before it flushes.
@@ -65,6 +68,7 @@ impl Default for Settings {
             bucket_records_max: 4,
             deadline: Duration::from_secs(10),
             latency: Latency::Flat(20 * MS),
+            wan: WAN.clone(),
             sync: MS,
             gather: 0,
             wall_clock_error: 20 * MS,
@@ -100,6 +104,8 @@ pub struct World {
     pub(crate) shards: u32,
     /// The worlds with a lower number than this can't reach the rest.
     pub(crate) shards_cut_off: u32,
+    /// Nor can the machines in these regions.
+    pub(crate) regions_cut_off: Vec<usize>,
     pub(crate) processors: Option<Processors>,
     pub(crate) census: Option<Census>,
     /// Packets for the other worlds, and when they arrive.
@@ -135,6 +141,7 @@ impl World {
             shard: 0,
             shards: 1,
             shards_cut_off: 0,
+            regions_cut_off: Vec::new(),
             processors: None,
             census: None,
             outbound: Vec::new(),
@@ -159,13 +166,13 @@ impl World {
         self.select(|other| other.id() == self.machines[m].id() && other.fate == Fate::Present).len() > 1
     }
 
-    pub(crate) fn is_cut_off(&self) -> bool {
-        self.shard < self.shards_cut_off
+    pub(crate) fn is_cut_off(&self, addr: SocketAddr) -> bool {
+        serial_of(addr) % self.shards < self.shards_cut_off || self.regions_cut_off.contains(&region_of(addr))
     }
 
     pub fn new_address(&mut self) -> SocketAddr {
         self.addresses_drawn += 1;
-        draw_address(&mut self.rng, self.addresses_drawn * self.shards + self.shard)
+        self.settings.wan.draw_address(&mut self.rng, self.addresses_drawn * self.shards + self.shard)
     }
 
     /// Adds a machine with an empty disk, and doesn't start it.

@@ -65,8 +65,7 @@ impl World {
             return self.launch(flight);
         }
         if (0..len.div_ceil(PAYLOAD_MAX)).any(|_| self.rng.f32() < self.noise.loss) {
-            flight.sent +=
-                2 * self.settings.latency.one_way(&mut self.rng, flight.from.contact.addr, flight.to.addr);
+            flight.sent += 2 * self.settings.one_way(&mut self.rng, flight.from.contact.addr, flight.to.addr);
         }
         self.schedule(flight);
     }
@@ -82,7 +81,7 @@ impl World {
 
     fn schedule(&mut self, flight: Flight) {
         self.totals.packets += 1;
-        let one_way = self.settings.latency.one_way(&mut self.rng, flight.from.contact.addr, flight.to.addr);
+        let one_way = self.settings.one_way(&mut self.rng, flight.from.contact.addr, flight.to.addr);
         let at = flight.sent + one_way + self.noise.hold(&mut self.rng, one_way);
         if flight.shard(self.shards) == self.shard {
             self.expect(at, flight);
@@ -103,7 +102,7 @@ impl World {
         };
         let from = flight.from.contact.addr;
         if self.noise.deafens(from, flight.to.addr)
-            || (serial_of(from) % self.shards < self.shards_cut_off) != self.is_cut_off()
+            || self.is_cut_off(from) != self.is_cut_off(flight.to.addr)
             || self.cuts.iter().any(|cut| cut.blocks(flight.source, m))
         {
             return self.trace_flight(&flight, "CUT ");

@@ -1,0 +1,55 @@
+//! Large rings, short of processor time or cut apart. A measurement fails if the ring is not right again at its end.
+
+use clap::Parser;
+use ringkeep_sim::Checked;
+use ringkeep_sim::scale::{Options, Report, measure};
+
+#[derive(Parser)]
+struct Command {
+    #[command(flatten)]
+    options: Options,
+}
+
+fn run(arguments: &str) -> Checked<Report> {
+    let common = "scale --records 2000 --churn none --warm-up 1".split(' ');
+    let report = measure(&Command::parse_from(common.chain(arguments.split(' '))).options)?;
+    assert_eq!(report.faults, [""; 0]);
+    Ok(report)
+}
+
+#[test]
+fn repair_does_not_feed_on_itself_when_a_cut_heals() -> Checked {
+    let report = run("--nodes 1600 --hosts 16 --cores 1 --rate 300 --cut 2 --cut-for 8 --seconds 12")?;
+    assert!(report.recovery.replicas_right_after_s < Some(60.0));
+    Ok(())
+}
+
+/// The flag that names a file of three regions with these shares.
+fn network(name: &str, shares: &str) -> String {
+    let path = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);
+    let text = format!(
+        r#"{{"regions": ["north", "south", "moon"], "share": [{shares}], "jitter_ms": 1, "loss_percent": 0,
+            "round_trip_ms": [[20, 60, 90], [60, 20, 90], [90, 90, 20]], "uplink_mbit_s": 10}}"#
+    );
+    std::fs::write(&path, text).unwrap();
+    format!("--network {}", path.display())
+}
+
+#[test]
+fn a_cut_region_takes_its_share_of_lone_copies_with_it() -> Checked {
+    let common = format!("--nodes 60 --replicas 1 --seconds 13 {}", network("three.json", "0.6, 0.4, 0"));
+    let empty = run(&format!("{common} --cut-region moon"))?;
+    assert_eq!(empty.served_percent, Some(100.0));
+    assert!(empty.gets.ms.p50 < 70.0 && empty.bytes_sent_per_s_copying_aside.mean > 0.0);
+    let served = run(&format!("{common} --cut-region moon,south"))?.served_percent.unwrap();
+    assert!((20.0..90.0).contains(&served), "{served}");
+    Ok(())
+}
+
+#[test]
+fn a_bad_network_or_region_is_named() {
+    let refusal = |arguments: &str| run(arguments).err().unwrap().to_string();
+    assert!(refusal("--cut-region mars").contains("mars is not one of eu-west"));
+    assert!(refusal("--network absent.json").contains("absent.json"));
+    assert!(refusal(&network("short.json", "0.5, 0.5")).contains("share"));
+}
