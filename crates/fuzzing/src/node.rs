@@ -113,7 +113,7 @@ impl Ring {
             let (Sender { contact, boot }, host) = (sender(index), format!("host{index}"));
             let me = PeerInfo { contact, boot, incarnation: 0, host, machine: None, intake: Intake::Open };
             let config = Config {
-                tuning: ringkeep_core::Tuning { bucket_records_max: 4 },
+                tuning: ringkeep_core::Tuning { bucket_records_max: 4, ..Default::default() },
                 copy_rate: None,
                 ..Config::new(me, 3, boot.0)
             };

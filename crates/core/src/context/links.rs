@@ -4,10 +4,8 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::types::{Boot, Contact, Id, Recent, Sender, Time, ms, secs};
+use crate::types::{Boot, Contact, Id, Recent, Sender, Time, Tuning, ms, secs};
 
-/// Links are forgotten in two generations of this size.
-const GENERATION_LEN: usize = 1024;
 const DETOUR_LIFE: Duration = secs(20);
 const REPLY_DETOUR_LIFE: Duration = ms(500);
 /// A node that relays to this one, and was heard directly this lately, is told so. It is told no more often.
@@ -20,8 +18,6 @@ const TIMEOUT_MIN: Duration = ms(25);
 const TIMEOUT_MAX: Duration = secs(2);
 const TIMEOUT_UNMEASURED: Duration = ms(400);
 const LEAST_PERIOD: Duration = ms(400);
-/// Below this, an extra round trip costs a user nothing.
-const NEAR: Duration = ms(8);
 
 /// A smoothed round trip and its variation, as TCP keeps them, in microseconds.
 #[derive(Clone, Copy)]
@@ -98,22 +94,27 @@ struct Vouching {
 
 #[derive(Default)]
 pub(crate) struct Links {
-    links: Recent<Id, Link, GENERATION_LEN>,
+    links: Recent<Id, Link>,
+    tuning: Tuning,
     /// Over all peers, for strangers.
     overall: Option<Estimate>,
     /// The mean of each peer's shortest round trip, which load does not move.
     unloaded: Option<Estimate>,
     detours: FxHashMap<Id, (Contact, Time)>,
-    vouchings: Recent<Id, Vouching, VOUCHINGS_LEN>,
+    vouchings: Recent<Id, Vouching>,
 }
 
 impl Links {
+    pub fn new(tuning: &Tuning) -> Links {
+        Links { tuning: tuning.clone(), ..Links::default() }
+    }
+
     fn get(&self, id: Id) -> Link {
         self.links.peek(&id).copied().unwrap_or_default()
     }
 
     fn touch(&mut self, id: Id) -> &mut Link {
-        self.links.touch(id, Link::default, |_| 1)
+        self.links.touch(id, self.tuning.link_generation_len, Link::default, |_| 1)
     }
 
     fn note_heard(&mut self, from: &Sender, now: Time) -> &mut Link {
@@ -161,7 +162,7 @@ impl Links {
         let has_rested = self.detours.get(&id).is_none_or(|(_, until)| now >= *until + rest);
         if !is_heard_directly {
             self.set_detour(id, via, now);
-        } else if has_rested && self.detours.len() < GENERATION_LEN {
+        } else if has_rested && self.detours.len() < self.tuning.link_generation_len {
             self.detours.insert(id, (via, now + REPLY_DETOUR_LIFE));
         }
     }
@@ -172,7 +173,7 @@ impl Links {
         if self.get(id).heard_directly.is_none_or(|at| now - at > VOUCHING_INTERVAL) {
             return false;
         }
-        let vouching = self.vouchings.touch(id, Vouching::default, |_| 1);
+        let vouching = self.vouchings.touch(id, VOUCHINGS_LEN, Vouching::default, |_| 1);
         let is_due = now >= vouching.next_at;
         if is_due {
             vouching.next_at = now + VOUCHING_INTERVAL;
@@ -182,7 +183,7 @@ impl Links {
 
     pub fn note_path_works(&mut self, id: Id, now: Time) {
         self.clear_detour(id);
-        self.vouchings.touch(id, Vouching::default, |_| 1).works_until = now + VOUCHING_LIFE;
+        self.vouchings.touch(id, VOUCHINGS_LEN, Vouching::default, |_| 1).works_until = now + VOUCHING_LIFE;
     }
 
     pub fn note_unanswered(&mut self, id: Id, now: Time) {
@@ -218,13 +219,13 @@ impl Links {
     /// Whether the node is on this one's own network, as far as can be told.
     pub fn is_near(&self, id: Id) -> bool {
         match self.get(id).least {
-            Some(own) => Duration::from_micros(own.get().into()) < NEAR,
+            Some(own) => Duration::from_micros(own.get().into()) < self.tuning.near,
             None => self.is_on_one_network(),
         }
     }
 
     pub fn is_on_one_network(&self) -> bool {
-        self.unloaded.is_some_and(|all| Duration::from_micros(all.mean.into()) < NEAR)
+        self.unloaded.is_some_and(|all| Duration::from_micros(all.mean.into()) < self.tuning.near)
     }
 
     /// How long to wait for a node's reply before asking again.
@@ -250,10 +251,10 @@ impl Links {
 
     /// For a while, messages to `id` also go through `via`.
     pub fn set_detour(&mut self, id: Id, via: Contact, now: Time) {
-        if self.detours.len() >= GENERATION_LEN {
+        if self.detours.len() >= self.tuning.link_generation_len {
             self.detours.retain(|_, (_, until)| *until > now);
         }
-        if self.detours.len() < GENERATION_LEN && via.id() != id {
+        if self.detours.len() < self.tuning.link_generation_len && via.id() != id {
             self.detours.insert(id, (via, now + DETOUR_LIFE));
         }
     }

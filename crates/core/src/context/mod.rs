@@ -16,7 +16,7 @@ use self::resends::Resends;
 use crate::context::config::Config;
 use crate::context::links::Links;
 use crate::context::pace::Pace;
-use crate::types::{Contact, Counters, Event, Id, Mark, Notice, Peer, Sender, Time, codec};
+use crate::types::{Contact, Counters, Event, Id, Mark, Modes, Notice, Peer, Sender, Time, codec};
 use crate::wire::Message;
 
 pub(crate) struct Context {
@@ -29,6 +29,7 @@ pub(crate) struct Context {
     pub rng: fastrand::Rng,
     pub links: Links,
     pub counters: Counters,
+    pub modes: Modes,
     pub events: VecDeque<Event>,
     /// Messages to this node itself.
     pub loopback: VecDeque<Message>,
@@ -52,8 +53,9 @@ impl Context {
             // A random start keeps a late reply to an earlier run from matching a request of this one.
             serial: rng.u64(..1 << 62),
             rng,
+            links: Links::new(&config.tuning),
             config,
-            links: Links::default(),
+            modes: Modes::default(),
             counters: Counters::default(),
             events: VecDeque::new(),
             loopback: VecDeque::new(),

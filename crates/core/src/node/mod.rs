@@ -14,8 +14,8 @@ use crate::replica::leave::{CannotLeave, Departure};
 use crate::ring::Overlay;
 use crate::serve::Entry;
 use crate::types::{
-    Batch, Contact, Counters, Event, Failure, Intake, Mark, Notice, Peer, Request, Response, Sender, Status,
-    Stop, Store, StoreError, Ticket, Time, ms, secs,
+    Batch, Contact, Counters, Event, Failure, Intake, Mark, Modes, Notice, Peer, Request, Response, Sender,
+    Status, Stop, Store, StoreError, Ticket, Time, ms, secs,
 };
 use crate::wire::{Message, Packet, Transmit};
 
@@ -218,6 +218,11 @@ impl Node {
 
     pub fn next_timer(&self) -> Time {
         self.cx.pace.wake_for(self.next_paced_timer())
+    }
+
+    /// The modes that this run has been in.
+    pub fn modes(&self) -> Modes {
+        self.cx.modes
     }
 
     /// Whether the node takes requests for any key.

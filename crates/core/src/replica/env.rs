@@ -6,11 +6,8 @@ use crate::replica::archive::Archive;
 use crate::replica::disk::{Barrier, Disk};
 use crate::replica::marks::Marks;
 use crate::ring::Overlay;
-use crate::types::{Contact, Id, Peer, Span};
+use crate::types::{Contact, Id, Mode, Peer, Span, kept};
 use crate::wire::{Message, Route};
-
-/// Beyond this many replies waiting for the disk, more are dropped, as the network might have.
-const WITHHELD_MAX: usize = 1 << 15;
 
 /// What the node holds, and what it knows about that.
 pub(crate) struct Holdings {
@@ -87,10 +84,12 @@ impl Env<'_> {
 
     /// Sends a message once the disk has reached a barrier.
     pub fn send_synced(&mut self, barrier: Barrier, to: &Contact, message: impl Into<Message>) {
-        if self.disk.is_synced(barrier) {
+        if self.disk.is_synced(barrier) || !kept("a-reply-waits-for-its-sync") {
             self.cx.send(to, message);
-        } else if self.withheld.len() < WITHHELD_MAX {
+        } else if self.withheld.len() < self.cx.config.tuning.withheld_max {
             self.withheld.push((barrier, *to, message.into()));
+        } else {
+            self.cx.modes.note(Mode::WithheldFull);
         }
     }
 

@@ -11,7 +11,9 @@ use rangemap::RangeInclusiveSet;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::replica::disk::{Holding, Slots};
-use crate::types::{Ballot, Boot, Id, LastWriter, Mark, PeerInfo, Postmark, Span, Time, VoidProof, secs};
+use crate::types::{
+    Ballot, Boot, Id, LastWriter, Mark, PeerInfo, Postmark, Span, Time, VoidProof, kept, secs,
+};
 
 const VOID_PROOF_LIFE: Duration = secs(15);
 const VOID_PROOFS_MAX: usize = 64;
@@ -38,7 +40,9 @@ impl WriterPoll {
     }
 
     pub fn note_source(&mut self, from: Boot) {
-        self.sources.insert(from);
+        if kept("every-source-testifies") {
+            self.sources.insert(from);
+        }
     }
 
     /// Every source must have testified, and to the same owner.
@@ -72,7 +76,9 @@ impl Marks {
     }
 
     pub fn note_applied(&mut self, postmark: Postmark) {
-        self.own = self.own.max(postmark.mark);
+        if kept("an-owners-mark-covers-its-writes") {
+            self.own = self.own.max(postmark.mark);
+        }
     }
 
     pub fn note_owned(&mut self, span: Span) {
@@ -81,7 +87,7 @@ impl Marks {
 
     /// A run that wins a span back may yet be handed writes that were declared void while it was away.
     pub fn note_won(&mut self, span: Span, clock: Mark) {
-        if self.owned.overlaps(&span.range()) {
+        if self.owned.overlaps(&span.range()) && kept("a-returning-owner-bars-old-writes") {
             self.bar = Some(self.own_mark(clock).reach());
         }
     }
@@ -101,7 +107,9 @@ impl Marks {
         let writer = |holding: &Holding| {
             let is_fresh = holding.roster.vote_of(me)?.fresh;
             let is_swept = holding.floor.ballot == holding.seal_state.ballot && holding.floor.seq > 0;
-            (is_fresh && is_swept).then(|| last_writer(holding))
+            ((is_fresh || !kept("only-fresh-members-testify"))
+                && (is_swept || !kept("only-swept-members-testify")))
+            .then(|| last_writer(holding))
         };
         let mut writers = slots.held(span).map(|(_, holding)| writer(holding));
         // An owner applies its own writes without sending them to itself.

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use crate::replica::disk::{Cell, Holding, Slot};
 use crate::replica::env::Env;
-use crate::types::{Ballot, Contact, Id, Notice, Record, Roster, Span, Stamp, Version, Vote};
+use crate::types::{Ballot, Contact, Id, Notice, Record, Roster, Span, Stamp, Version, Vote, kept};
 use crate::wire::{
     Accept, Content, Contents, Order, Refusal, Reply, SealState, Surveyed, Sweep, ToEntry, ToMember, ToOwner,
 };
@@ -31,11 +31,12 @@ pub(super) fn handle(env: &mut Env, from: &Contact, message: ToMember) {
 /// A key's state: its cell if that is above the floor, and otherwise the cell's value at the floor's stamp.
 pub(super) fn state_of(cell: &Cell, floor: Stamp, hollow: bool) -> (Stamp, Content) {
     let content = match &cell.record {
-        _ if hollow && cell.stamp <= floor => Content::Unknown,
+        _ if hollow && cell.stamp <= floor && kept("a-newcomer-starts-hollow") => Content::Unknown,
         Some(record) => Content::Present { version: record.version, len: record.len() as u32 },
         None => Content::Absent,
     };
-    (cell.stamp.max(floor), content)
+    let has_floor = cell.record.is_some() || kept("an-absent-key-has-the-floor");
+    (if has_floor { cell.stamp.max(floor) } else { cell.stamp }, content)
 }
 
 pub(super) fn record_unless_had(cell: Cell, content: Content, have: Option<Version>) -> Option<Record> {
@@ -52,8 +53,12 @@ pub(crate) fn check(env: &mut Env, from: &Contact, span: Span, ballot: Ballot) -
             None | Some(Slot::Fence(_)) => Refusal::Behind,
             Some(Slot::Held(holding)) => match holding.route(part).roster {
                 newest if newest.epoch > ballot.epoch => Refusal::Superseded(newest),
-                _ if holding.roster.epoch < ballot.epoch => Refusal::Behind,
-                _ if holding.promised > ballot => Refusal::Outbid(holding.promised),
+                _ if holding.roster.epoch < ballot.epoch && kept("votes-need-the-same-epoch") => {
+                    Refusal::Behind
+                }
+                _ if holding.promised > ballot && kept("a-promise-is-kept") => {
+                    Refusal::Outbid(holding.promised)
+                }
                 _ => {
                     vote = holding.roster.vote_of(&env.cx.me);
                     continue;
@@ -128,10 +133,13 @@ pub(crate) fn store_cell(
         });
     }
     let old = env.disk.cell(id);
-    if order.stamp() > old.stamp.max(floor) {
+    let is_above_cell = order.stamp() > old.stamp || !kept("a-late-write-keeps-the-higher-stamp");
+    let is_above_floor = order.stamp() > floor || !kept("a-late-write-stays-under-the-floor");
+    if is_above_cell && is_above_floor {
         env.disk.put_cell(id, old.record.as_ref(), Cell { stamp: order.stamp(), record });
     }
-    Some((vote, size))
+    (order.stamp() >= old.stamp.max(floor) || kept("an-overtaken-write-is-acknowledged"))
+        .then_some((vote, size))
 }
 
 pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
@@ -143,7 +151,7 @@ pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
     let stamp = order.stamp();
     let matched = match contents {
         Contents::Digest(theirs) => match env.disk.summary(order.span) {
-            own if own == theirs => Ok(()),
+            own if own == theirs || !kept("digests-must-match") && own.count == theirs.count => Ok(()),
             own => Err(Reply::Differs(own)),
         },
         Contents::Records { named, full } => match_records(env, order, named, full).map_err(Reply::Lacks),
@@ -151,7 +159,9 @@ pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
     if let Err(reply) = matched {
         return env.cx.send(from, order.answer(reply));
     }
-    env.disk.remove_tombstones(order.span, |own| own < stamp);
+    env.disk.remove_tombstones(order.span, |own| {
+        (own < stamp || !kept("a-sweep-keeps-newer-tombstones")) && kept("a-sweep-removes-tombstones")
+    });
     env.disk.slots.update(order.span, |holding| {
         if holding.floor < stamp {
             holding.floor = stamp;
@@ -183,7 +193,9 @@ fn match_records(
     let is_older = |id: Id| {
         order.span.contains(id)
             && env.disk.slots.holding(id).is_some_and(|(_, holding)| holding.floor < stamp)
-            && own.get(&id).is_none_or(|(own_stamp, _)| *own_stamp < stamp)
+            && own
+                .get(&id)
+                .is_none_or(|(own_stamp, _)| *own_stamp < stamp || !kept("a-sweep-keeps-newer-cells"))
     };
     let own_record = |id: Id| own.get(&id).and_then(|(_, record)| record.as_ref());
     let mut changes: Vec<(Id, Option<Record>)> =
@@ -286,7 +298,7 @@ pub(crate) fn learn_roster(env: &mut Env, span: Span, roster: &Roster) {
             Some(Slot::Held(old)) if old.route(part).roster.epoch >= roster.epoch => continue,
             Some(Slot::Held(old)) => {
                 let Some(part) = vacate(env, part, &old, roster) else { continue };
-                (part, !old.is_sealed_into(roster.nonce))
+                (part, !old.is_sealed_into(roster.nonce) && kept("only-the-sealed-keep-their-records"))
             }
             _ => (part, true),
         };
@@ -303,7 +315,9 @@ fn retire(env: &mut Env, span: Span, roster: &Roster) {
             && old.roster.epoch < roster.epoch
             && let Some(part) = vacate(env, part, &old, roster)
         {
-            env.disk.slots.set(part, Slot::Fence(roster.epoch));
+            env.disk
+                .slots
+                .set(part, Slot::Fence(if kept("a-retired-node-keeps-a-fence") { roster.epoch } else { 0 }));
         }
     }
 }

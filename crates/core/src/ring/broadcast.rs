@@ -14,7 +14,7 @@ use super::seen::Seen;
 use super::table::shard_of;
 use super::{Overlay, TICK};
 use crate::context::Context;
-use crate::types::{Contact, Id, Peer, Sender, Span, Time, codec, ms};
+use crate::types::{Contact, Id, Mode, Peer, Sender, Span, Time, codec, ms};
 use crate::wire::ring::{News, OverlayMessage, Spread};
 
 const FANOUT: usize = 16;
@@ -29,7 +29,6 @@ const REFUSALS: usize = 3;
 /// The least time between batches, for the whole ring and in a one-digit prefix.
 const BATCH_GAPS: [Duration; 2] = [ms(50), ms(150)];
 const LARGE_RING_BATCH_GAPS: [Duration; 2] = [ms(150), ms(400)];
-const LARGE_RING_MIN: usize = 1500;
 /// So that a message fits in one datagram.
 const BATCH_BYTES: usize = 1000;
 const BATCHED_MAX: usize = 1 << 14;
@@ -104,12 +103,15 @@ impl Overlay {
     }
 
     fn send_batch(&mut self, cx: &mut Context, digits: u8) {
-        let gaps = if self.is_ring_large() { LARGE_RING_BATCH_GAPS } else { BATCH_GAPS };
+        let gaps = if self.is_ring_large(cx) { LARGE_RING_BATCH_GAPS } else { BATCH_GAPS };
         let (batch, at) = &mut self.broadcast.batches[usize::from(digits)];
         if batch.is_empty() || *at > cx.now {
             return;
         }
         *at = cx.now + gaps[usize::from(digits)];
+        if gaps == LARGE_RING_BATCH_GAPS {
+            cx.modes.note(Mode::LargeRing);
+        }
         let mut batch = std::mem::take(batch).into_iter().peekable();
         while batch.peek().is_some() {
             let mut bytes = 0;
@@ -121,7 +123,7 @@ impl Overlay {
             let news =
                 codec::Shared::new(std::iter::from_fn(|| batch.next_if(&mut fits)).collect::<Vec<_>>());
             let spread = Spread { salt: xxh3_64(&codec::encode(&news)) as u32, digits, must: false, news };
-            if digits > 0 || (self.knows(Span::ALL) && self.may_gather()) {
+            if digits > 0 || (self.knows(Span::ALL) && self.may_gather(cx)) {
                 self.fan_out(cx, &spread);
             } else {
                 self.deliver(cx, spread, Span::ALL, 0);
@@ -130,13 +132,13 @@ impl Overlay {
     }
 
     /// A cut shrinks the table, and not the ring.
-    pub(super) fn is_ring_large(&self) -> bool {
-        self.table.len() >= LARGE_RING_MIN || self.reach.is_cut_off()
+    pub(super) fn is_ring_large(&self, cx: &Context) -> bool {
+        self.table.len() >= cx.config.tuning.large_ring_min || self.reach.is_cut_off()
     }
 
-    fn may_gather(&self) -> bool {
+    fn may_gather(&self, cx: &Context) -> bool {
         let is_head = |attempt| self.head(self.me.id(), attempt).is_none_or(|head| head.id() == self.me.id());
-        !self.is_ring_large() || (0..ATTEMPTS).any(is_head)
+        !self.is_ring_large(cx) || (0..ATTEMPTS).any(is_head)
     }
 
     /// The head of an ID's sixteenth, or one of its stand-ins. They are found by position, so that tables
@@ -178,14 +180,14 @@ impl Overlay {
     }
 
     /// Who is to take a span, and how many could. The whole ring goes to a neighbour if this node has no table yet.
-    fn pick(&self, spread: &Spread, span: Span, attempt: usize) -> (Option<&Peer>, usize) {
+    fn pick(&self, cx: &Context, spread: &Spread, span: Span, attempt: usize) -> (Option<&Peer>, usize) {
         match spread.digits {
-            0 if self.knows(span) && self.is_ring_large() => (self.head(self.me.id(), attempt), ATTEMPTS),
+            0 if self.knows(span) && self.is_ring_large(cx) => (self.head(self.me.id(), attempt), ATTEMPTS),
             0 => {
                 let successors = &self.ring.successors;
                 (successors.get(attempt).or(successors.first()), successors.len())
             }
-            1 if self.is_ring_large() => (self.head(span.first, attempt), ATTEMPTS),
+            1 if self.is_ring_large(cx) => (self.head(span.first, attempt), ATTEMPTS),
             digits => {
                 let count: usize = self.table.within(span).map(<[Peer]>::len).sum();
                 let first = if digits == 1 { 0 } else { spread.salt.rotate_right(digits.into()) as usize };
@@ -199,7 +201,7 @@ impl Overlay {
         if attempt >= ATTEMPTS {
             return;
         }
-        let (Some(to), count) = self.pick(&spread, span, attempt) else { return };
+        let (Some(to), count) = self.pick(cx, &spread, span, attempt) else { return };
         let to = to.contact;
         spread.must = attempt + 1 >= count.min(REFUSALS + 1);
         if to.key == cx.me.contact.key {
@@ -217,7 +219,7 @@ impl Overlay {
     }
 
     fn carry_on(&mut self, cx: &mut Context, spread: &Spread) {
-        if spread.digits == 1 || (spread.digits == 0 && self.is_ring_large() && self.knows(Span::ALL)) {
+        if spread.digits == 1 || (spread.digits == 0 && self.is_ring_large(cx) && self.knows(Span::ALL)) {
             // Several nodes may report one death, and they pick the same heads.
             let is_new = |news: &&News| self.broadcast.seen.is_new((spread.digits, codec::encode(news)));
             let news: Vec<News> = spread.news.iter().filter(is_new).cloned().collect();

@@ -153,7 +153,7 @@ impl Overlay {
         }
         // A refutation costs every node a message. A neighbour hears what the ring hears, but anyone else
         // may have been cut off, and has a ping to go by.
-        let is_credible = !self.is_ring_large() || self.ring.is_next_to(from.id());
+        let is_credible = !self.is_ring_large(cx) || self.ring.is_next_to(from.id());
         let buried = buried.filter(|incarnation| is_credible || *incarnation < cx.me.incarnation);
         let to_beat = buried.max(record.as_ref().filter(|it| it.boot != cx.me.boot).map(|it| it.incarnation));
         if let Some(incarnation) = to_beat {

@@ -38,7 +38,7 @@ impl Reach {
 impl Overlay {
     /// A verdict may be due soon. Two answers from random nodes end the doubt before then.
     pub(super) fn doubt_reach(&mut self, cx: &mut Context) {
-        if self.is_ring_large() && self.reach.silences == 0 && cx.now >= self.reach.sure_until {
+        if self.is_ring_large(cx) && self.reach.silences == 0 && cx.now >= self.reach.sure_until {
             self.reach.silences = 2 * ANSWER_WEIGHT;
             self.sample_reach(cx, SAMPLES);
         }

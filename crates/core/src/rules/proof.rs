@@ -1,6 +1,6 @@
 //! When members' reports alone prove a get's answer.
 
-use crate::types::Votes;
+use crate::types::{Votes, kept};
 use crate::wire::{Content, KeyState};
 
 /// The contents that the reports prove to have been the key's at some moment since they were asked for.
@@ -11,7 +11,11 @@ use crate::wire::{Content, KeyState};
 pub fn proven(reports: &[KeyState]) -> impl Iterator<Item = Content> {
     let is_proven = |candidate: &&KeyState| {
         let ballot = candidate.stamp.ballot;
-        let peers = || reports.iter().filter(|other| other.stamp.ballot.epoch == ballot.epoch);
+        let peers = || {
+            reports
+                .iter()
+                .filter(|other| other.stamp.ballot.epoch == ballot.epoch || !kept("a-get-counts-one-epoch"))
+        };
         let is_alike = |other: &&KeyState| {
             other.stamp.ballot == ballot
                 && other.content == candidate.content
@@ -21,9 +25,12 @@ pub fn proven(reports: &[KeyState]) -> impl Iterator<Item = Content> {
         let (low, high) = alike
             .fold((candidate.stamp, candidate.stamp), |(low, high), stamp| (low.min(stamp), high.max(stamp)));
         let not_past: Votes = peers().filter(|other| other.stamp <= high).map(|other| other.vote).collect();
-        let has_reached = |other: &&KeyState| other.stamp >= low && other.stamp.ballot == ballot;
+        let has_reached = |other: &&KeyState| {
+            other.stamp >= low && (other.stamp.ballot == ballot || !kept("a-get-is-chosen-in-one-ballot"))
+        };
         let reached: Votes = peers().filter(has_reached).map(|other| other.vote).collect();
-        not_past.is_quorum(candidate.size) && reached.is_quorum(candidate.size)
+        (not_past.is_quorum(candidate.size) || !kept("a-get-is-not-stale"))
+            && (reached.is_quorum(candidate.size) || !kept("a-get-is-chosen"))
     };
     reports
         .iter()

@@ -11,7 +11,7 @@ use crate::context::links::{Links, backoff};
 use crate::context::pace::RealTime;
 use crate::serve::Env;
 use crate::types::{
-    Ballot, Boot, Contact, Id, Neighbourhood, Peer, Postmark, Sender, Time, Vote, Votes, ms, secs,
+    Ballot, Boot, Contact, Id, Neighbourhood, Peer, Postmark, Sender, Time, Vote, Votes, kept, ms, secs,
 };
 use crate::wire::{Command, Read, Report, Route, Submit, ToMember, ToOwner};
 
@@ -225,7 +225,7 @@ impl Forward {
     pub fn handle_receipt(&mut self, size: u8, vote: Vote) -> bool {
         self.attempt.as_mut().is_some_and(|attempt| {
             attempt.receipts.add(vote);
-            attempt.receipts.is_quorum(size)
+            attempt.receipts.is_quorum(size) || !kept("receipts-need-a-quorum")
         })
     }
 
@@ -341,6 +341,9 @@ impl Forward {
             let awaits_void_proof = !attempt.may_be_inherited
                 && now - overtaken_at < VOID_PROOF_TIMEOUTS * env.cx.links.stranger_timeout();
             if is_idempotent || is_gone && !awaits_void_proof {
+                if !kept("no-second-owner-after-silence") {
+                    return self.handle_refusal(env, tag);
+                }
                 self.retry_at = env.cx.wake_after(RETRY_MAX);
                 return Progress::Abandoned;
             }

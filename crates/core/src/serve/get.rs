@@ -8,11 +8,9 @@ use crate::context::links::{Links, backoff};
 use crate::context::pace::RealTime;
 use crate::rules::proof;
 use crate::serve::Env;
-use crate::types::{Ballot, Contact, Id, Neighbourhood, Record, Sender, Time, majority, secs};
+use crate::types::{Ballot, Contact, Id, Mode, Neighbourhood, Record, Sender, Time, majority, secs};
 use crate::wire::{Content, KeyState, Read, Report, ToEntry, ToMember, Told};
 
-/// Far members all send a record up to this long, so that the nearest quorum is always enough.
-const SHORT_RECORD_MAX: u32 = 1100;
 const REPORTS_MAX: usize = 64;
 const SOURCE_CHANGES_MAX: u8 = 2;
 /// In a crowd, one retry in so many looks further afield.
@@ -169,7 +167,10 @@ impl Get {
         });
         self.source = self.search.nodes.first().map(|node| node.contact.id());
         self.rounds = 1;
-        self.ask(env, if is_near { 0 } else { SHORT_RECORD_MAX }, |index, _| index < count);
+        env.cx.modes.note(if is_near { Mode::NearGet } else { Mode::FarGet });
+        self.ask(env, if is_near { 0 } else { env.cx.config.tuning.short_record_max }, |index, _| {
+            index < count
+        });
     }
 
     fn ask(&mut self, env: &mut Env, len_max: u32, is_chosen: impl Fn(usize, bool) -> bool) {
@@ -192,7 +193,7 @@ impl Get {
     }
 
     fn ask_the_rest(&mut self, env: &mut Env) {
-        self.ask(env, SHORT_RECORD_MAX, |_, was_asked| !was_asked);
+        self.ask(env, env.cx.config.tuning.short_record_max, |_, was_asked| !was_asked);
     }
 
     /// Reports under different ballots can't be counted together, and the lower will soon be out of date.
@@ -203,7 +204,7 @@ impl Get {
         for (state, reporter) in self.states.iter().zip(&self.reporters) {
             if state.stamp.ballot < self.front && !self.laggards.contains(&reporter.id()) {
                 self.laggards.push(reporter.id());
-                env.cx.send(reporter, self.read(SHORT_RECORD_MAX));
+                env.cx.send(reporter, self.read(env.cx.config.tuning.short_record_max));
             }
         }
     }
@@ -317,14 +318,14 @@ impl Get {
         for contact in silent {
             env.cx.links.note_unanswered(contact.id(), env.cx.now);
             if let Some(relay) = self.search.relay(env, contact.id()).filter(|_| may_dig && self.rounds > 2) {
-                env.cx.send_via(&relay, &contact, self.read(SHORT_RECORD_MAX));
+                env.cx.send_via(&relay, &contact, self.read(env.cx.config.tuning.short_record_max));
             }
         }
         if !self.search.recall(env, self.id) && self.states.is_empty() || may_dig && self.rounds > 3 {
             self.search.look_up(env, self.tag, self.id);
         }
         self.source = env.cx.rng.choice(&self.reporters).map(Contact::id);
-        self.ask(env, SHORT_RECORD_MAX, |_, _| true);
+        self.ask(env, env.cx.config.tuning.short_record_max, |_, _| true);
         if self.is_in_crowd {
             self.retry_at = env.cx.wake_after(RETRY_MAX);
         }
@@ -355,7 +356,7 @@ impl Get {
         if !env.cx.may_resend(
             &mut self.retry_at,
             self.search.nodes.len().max(1),
-            SHORT_RECORD_MAX as usize / 2,
+            env.cx.config.tuning.short_record_max as usize / 2,
         ) {
             return Progress::Waiting;
         }

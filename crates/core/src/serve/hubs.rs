@@ -9,20 +9,18 @@ use crate::serve::Env;
 use crate::types::{Contact, Id, Recent, Time, secs};
 use crate::wire::ToEntry;
 
-/// In a smaller ring, each node's own combining is enough.
-const RING_SIZE_MIN: usize = 64;
 const NODES_PER_HUB: usize = 400;
-const HUBS_MIN: usize = 16;
 /// How many hubs are hailed. The first to answer is the nearest.
 const HAILS: usize = 16;
 const HAIL_INTERVAL: Duration = secs(5);
 pub(super) const CHOICE_LIFE: Duration = secs(600);
+const HOT_KEYS_MAX: usize = 256;
 const HOT_LIFE: Duration = secs(900);
 
 #[derive(Default)]
 pub(super) struct Hubs {
     /// When each key was last said to be hot.
-    hot: Recent<Id, Time, 256>,
+    hot: Recent<Id, Time>,
     pub nearest: Option<Contact>,
     /// How many hubs there were to choose from.
     count: usize,
@@ -33,7 +31,7 @@ pub(super) struct Hubs {
 impl Hubs {
     pub fn note_heat(&mut self, id: Id, is_hot: bool, now: Time) {
         if is_hot {
-            *self.hot.touch(id, Time::default, |_| 1) = now;
+            *self.hot.touch(id, HOT_KEYS_MAX, Time::default, |_| 1) = now;
         } else {
             self.hot.remove(&id, |_| 1);
         }
@@ -45,9 +43,9 @@ impl Hubs {
             self.hail_at = env.cx.now;
         }
         let ring_size = env.ring.known_peer_count();
-        let count = (ring_size / NODES_PER_HUB).max(HUBS_MIN).next_power_of_two();
+        let count = (ring_size / NODES_PER_HUB).max(env.cx.config.tuning.hubs_min).next_power_of_two();
         let is_due = env.cx.now >= self.hail_at || count > self.count;
-        if !is_due || ring_size < RING_SIZE_MIN || env.cx.links.is_on_one_network() {
+        if !is_due || ring_size < env.cx.config.tuning.hub_ring_min || env.cx.links.is_on_one_network() {
             return;
         }
         let tag = env.cx.next_serial();

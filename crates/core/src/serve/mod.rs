@@ -25,7 +25,7 @@ use self::get::Get;
 use self::hubs::Hubs;
 use self::inquiry::Inquiry;
 use self::recovery::Recovery;
-use self::rounds::{CACHE_BUDGET, Cached};
+use self::rounds::Cached;
 use self::subscribers::Subscribers;
 use crate::context::pace::RealTime;
 use crate::types::{
@@ -38,7 +38,6 @@ use crate::wire::{Command, Report, ToEntry};
 const DEADLINE_MARGIN: Duration = ms(100);
 /// The most bytes that writes in flight may hold.
 const WRITES_LEN_MAX: usize = 64 << 20;
-const ASKERS_MAX: usize = 4096;
 
 /// Who is waiting for a get or a forward.
 enum Waiter {
@@ -66,7 +65,7 @@ pub(crate) struct Entry {
     /// Other nodes' gets that this one holds as their hub.
     askers: usize,
     /// Records read lately. They spare bytes, never a round of reads.
-    cache: Recent<Id, Cached, CACHE_BUDGET>,
+    cache: Recent<Id, Cached>,
     /// By the serial of the latest attempt.
     forwards: BTreeMap<u64, Forward>,
     inquiries: BTreeMap<u64, (Inquiry, Ticket, Time, RealTime)>,
@@ -200,7 +199,9 @@ impl Entry {
             }
             ToEntry::Outcome { serial, outcome } => self.handle_outcome(env, from, serial, outcome),
             ToEntry::Inspected { tag, status } => self.finish_inquiry(env, tag, Ok(Response::Status(status))),
-            ToEntry::Ask { tag, id, have } if self.askers < ASKERS_MAX && env.ring.is_joined() => {
+            ToEntry::Ask { tag, id, have }
+                if self.askers < env.cx.config.tuning.hub_askers_max && env.ring.is_joined() =>
+            {
                 self.askers += 1;
                 self.start_get(
                     env,
@@ -214,7 +215,7 @@ impl Entry {
                     self.advance_get(env, tag, progress);
                 }
             }
-            ToEntry::Hail { tag } if self.subscribers.has_room_for(&from.contact) => {
+            ToEntry::Hail { tag } if self.subscribers.has_room_for(env, &from.contact) => {
                 env.cx.send(&from.contact, ToEntry::Hailed { tag })
             }
             ToEntry::Enlist => self.subscribers.handle_enlist(env, &from.contact),

@@ -8,7 +8,7 @@ use super::get::{self, Get};
 use super::{Entry, Waiter};
 use crate::context::pace::RealTime;
 use crate::serve::Env;
-use crate::types::{Event, Failure, Id, Record, Response, Time, Version, Written, ms};
+use crate::types::{Event, Failure, Id, Mode, Record, Response, Time, Version, Written, kept, ms};
 use crate::wire::{Command, ToEntry, Told};
 
 /// However many clients ask for one key, its members get about this many reads from this node in one timeout.
@@ -17,7 +17,6 @@ const HOT_ROUNDS_PER_TIMEOUT: u32 = 8;
 const CHANGING_GAP_PER_BYTE: Duration = Duration::from_micros(200);
 const CHANGING_LIFE: Duration = ms(2000);
 const CHANGING_GAP_MAX: Duration = ms(150);
-pub(super) const CACHE_BUDGET: usize = 256 << 10;
 const CACHE_ENTRY_COST: usize = 150;
 
 pub(super) struct Cached {
@@ -35,7 +34,10 @@ impl Entry {
     pub(super) fn start_get(&mut self, env: &mut Env, id: Id, waiter: Waiter, deadline: RealTime) {
         let mut begin_at = env.cx.now;
         match self.latest_gets.get(&id).and_then(|tag| self.gets.get_mut(tag)) {
-            Some(get) if !get.has_begun() => {
+            Some(get)
+                if !get.has_begun()
+                    || !kept("a-hub-reads-after-the-question") && matches!(waiter, Waiter::Asker(..)) =>
+            {
                 get.waiters.push(waiter);
                 get.deadline = get.deadline.min(deadline);
                 return;
@@ -90,10 +92,12 @@ impl Entry {
         }
         if let Ok(Some(record)) = &result
             && !env.cx.links.is_on_one_network()
-            && record.len() < CACHE_BUDGET / 8
+            && record.len() < env.cx.config.tuning.entry_cache_budget / 8
         {
             let new = || Cached { record: record.clone(), changed_at: None };
-            let cached = self.cache.touch(get.id, new, |cached| cached.record.len() + CACHE_ENTRY_COST);
+            let cached = self.cache.touch(get.id, env.cx.config.tuning.entry_cache_budget, new, |cached| {
+                cached.record.len() + CACHE_ENTRY_COST
+            });
             if cached.record.version != record.version {
                 *cached = Cached { record: record.clone(), changed_at: Some(env.cx.now) };
             }
@@ -116,6 +120,7 @@ impl Entry {
                         Ok(record) => Told::Value(record.clone()),
                         Err(_) => continue,
                     };
+                    env.cx.modes.note(Mode::HubAnswer);
                     env.cx.send(&asker, ToEntry::Told { tag, told, is_hot });
                 }
                 Waiter::Reader(ticket, key) => self.answer(env, ticket, value_of(&key)),

@@ -7,11 +7,9 @@ use std::time::Duration;
 
 use super::hubs::CHOICE_LIFE;
 use crate::serve::Env;
-use crate::types::{Contact, Id, Time, ms, secs};
+use crate::types::{Contact, Id, Mode, Time, ms, secs};
 use crate::wire::ToEntry;
 
-/// Twice what a hub has on average, at most.
-const LISTENERS_MAX: usize = 800;
 const KEYS_MAX: usize = 128;
 /// As many as fit a datagram.
 const KEYS_PER_MESSAGE: usize = 56;
@@ -33,14 +31,16 @@ pub(super) struct Subscribers {
 }
 
 impl Subscribers {
-    pub fn has_room_for(&self, node: &Contact) -> bool {
-        self.listeners.len() < LISTENERS_MAX || self.listeners.contains_key(&node.id())
+    pub fn has_room_for(&self, env: &Env, node: &Contact) -> bool {
+        self.listeners.len() < env.cx.config.tuning.hub_listeners_max
+            || self.listeners.contains_key(&node.id())
     }
 
     pub fn handle_enlist(&mut self, env: &mut Env, from: &Contact) {
-        if self.has_room_for(from) {
+        if self.has_room_for(env, from) {
             self.listeners.insert(from.id(), (*from, env.cx.now));
         } else {
+            env.cx.modes.note(Mode::HubFull);
             env.cx.send(from, ToEntry::HubFull);
         }
         announce(env, from, &self.hot.keys().copied().collect::<Vec<_>>());

@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 
-use crate::types::{Ballot, Boot};
+use crate::types::{Ballot, Boot, kept};
 
 /// How far above a void proof's mark it speaks for, in microseconds: a beat's interval, and the time that news
 /// of a death takes. Every version must use the same.
@@ -48,8 +48,10 @@ impl VoidProof {
     /// Whether a write that was sent to the run `owner` is void for ever.
     pub fn voids(&self, owner: Boot, postmark: Postmark) -> bool {
         let LastWriter { owner: late_owner, mark } = self.last_writer;
-        let was_not_inherited = owner == late_owner && postmark.mark > mark;
-        let is_barred = postmark.mark <= mark.reach() && postmark.ballot < Some(self.ballot);
+        let was_not_inherited = (owner == late_owner || !kept("a-void-proof-names-its-owner"))
+            && (postmark.mark > mark || !kept("an-inherited-write-is-not-void"));
+        let is_barred = (postmark.mark <= mark.reach() || !kept("a-void-proof-has-a-reach"))
+            && (postmark.ballot < Some(self.ballot) || !kept("a-void-proof-spares-later-ballots"));
         was_not_inherited && is_barred
     }
 }

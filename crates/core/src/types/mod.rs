@@ -1,5 +1,6 @@
 //! The values that every layer speaks in. None of them has behaviour beyond its own arithmetic.
 
+mod clause;
 pub mod codec;
 mod event;
 mod id;
@@ -15,6 +16,7 @@ mod summary;
 mod time;
 mod tuning;
 
+pub use self::clause::*;
 pub use self::event::*;
 pub use self::id::*;
 pub use self::mark::*;

@@ -5,26 +5,32 @@ use std::hash::Hash;
 use rustc_hash::FxHashMap;
 
 /// Two generations: when the newer has spent the budget, the older is dropped whole.
-pub(crate) struct Recent<K, V, const BUDGET: usize> {
+pub(crate) struct Recent<K, V> {
     newer: FxHashMap<K, V>,
     older: FxHashMap<K, V>,
     spent: usize,
 }
 
-impl<K, V, const BUDGET: usize> Default for Recent<K, V, BUDGET> {
+impl<K, V> Default for Recent<K, V> {
     fn default() -> Self {
         Recent { newer: FxHashMap::default(), older: FxHashMap::default(), spent: 0 }
     }
 }
 
-impl<K: Hash + Eq, V, const BUDGET: usize> Recent<K, V, BUDGET> {
+impl<K: Hash + Eq, V> Recent<K, V> {
     pub fn peek(&self, key: &K) -> Option<&V> {
         self.newer.get(key).or_else(|| self.older.get(key))
     }
 
     /// The value under a key, made if need be, and kept for another generation at the `cost` that it has now.
-    pub fn touch(&mut self, key: K, make: impl FnOnce() -> V, cost: impl FnOnce(&V) -> usize) -> &mut V {
-        if self.spent >= BUDGET {
+    pub fn touch(
+        &mut self,
+        key: K,
+        budget: usize,
+        make: impl FnOnce() -> V,
+        cost: impl FnOnce(&V) -> usize,
+    ) -> &mut V {
+        if self.spent >= budget {
             self.age();
         }
         self.newer.entry(key).or_insert_with_key(|key| {
@@ -55,10 +61,10 @@ mod tests {
 
     #[test]
     fn replacing_one_key_again_and_again_evicts_no_other() {
-        let mut cache = Recent::<u8, (), 4>::default();
-        cache.touch(0, || (), |()| 1);
+        let mut cache = Recent::<u8, ()>::default();
+        cache.touch(0, 4, || (), |()| 1);
         for _ in 0..20 {
-            cache.touch(1, || (), |()| 1);
+            cache.touch(1, 4, || (), |()| 1);
             cache.remove(&1, |()| 1);
         }
         assert_eq!((cache.peek(&0), cache.peek(&1)), (Some(&()), None));
@@ -66,11 +72,11 @@ mod tests {
 
     #[test]
     fn what_goes_unused_for_a_whole_generation_is_dropped() {
-        let mut cache = Recent::<u8, (), 4>::default();
-        cache.touch(0, || (), |()| 1);
-        cache.touch(1, || (), |()| 1);
+        let mut cache = Recent::<u8, ()>::default();
+        cache.touch(0, 4, || (), |()| 1);
+        cache.touch(1, 4, || (), |()| 1);
         cache.age();
-        cache.touch(1, || unreachable!("it is cached"), |()| 1);
+        cache.touch(1, 4, || unreachable!("it is cached"), |()| 1);
         cache.age();
         assert_eq!((cache.peek(&0), cache.peek(&1)), (None, Some(&())));
     }

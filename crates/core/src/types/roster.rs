@@ -1,11 +1,12 @@
 //! Rosters, ballots, stamps and quorums: the words that the rest of the protocol is written in.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use minicbor::{Decode, Encode};
 
 use crate::types::codec::Shared;
-use crate::types::{Boot, Id, Peer, PeerInfo};
+use crate::types::{Boot, Id, Peer, PeerInfo, kept};
 
 /// The nodes that hold a span during one epoch.
 #[derive(Clone, PartialEq, Eq, Encode, Decode)]
@@ -91,7 +92,7 @@ pub fn fingerprint(ids: impl Iterator<Item = Id>) -> u32 {
 }
 
 /// The right to order a span's writes. The boot keeps a restarted owner from reusing a stamp.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[derive(Clone, Copy, Default, Eq, Encode, Decode)]
 pub struct Ballot {
     #[n(0)]
     pub epoch: u64,
@@ -107,6 +108,26 @@ impl Ballot {
     /// Nothing in the epoch is lower, so its holder has no promises to gather.
     pub fn first(epoch: u64) -> Ballot {
         Ballot { epoch, ..Ballot::default() }
+    }
+}
+
+impl Ord for Ballot {
+    fn cmp(&self, other: &Ballot) -> Ordering {
+        let rank =
+            |it: &Ballot| (it.epoch, it.round, it.seat, kept("a-ballot-names-its-boot").then_some(it.boot));
+        rank(self).cmp(&rank(other))
+    }
+}
+
+impl PartialOrd for Ballot {
+    fn partial_cmp(&self, other: &Ballot) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Ballot {
+    fn eq(&self, other: &Ballot) -> bool {
+        self.cmp(other).is_eq()
     }
 }
 
@@ -177,7 +198,9 @@ impl Votes {
     /// A fresh majority, or one more of any kind. Any two quorums then share a member besides one old disk.
     pub fn is_quorum(self, size: u8) -> bool {
         let majority = majority(size.into()) as u32;
-        self.fresh.count_ones() >= majority || self.any.count_ones() >= (majority + 1).min(size.max(1).into())
+        let fresh_min = if kept("a-quorum-is-a-majority") { majority } else { (majority - 1).max(1) };
+        let fresh = if kept("restarted-members-count-for-less") { self.fresh } else { self.any };
+        fresh.count_ones() >= fresh_min || self.any.count_ones() >= (majority + 1).min(size.max(1).into())
     }
 }
 

@@ -1,15 +1,144 @@
 //! The thresholds and caps that switch a node from one behaviour to another.
 
+use std::time::Duration;
+
 /// No answer's rightness depends on any of these. The simulator draws them for each seed, so that a ring of
 /// twenty reaches the modes that real ones reach only with thousands of nodes.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Tuning {
+    /// A peer with a shorter round trip is on this node's own network.
+    pub near: Duration,
+    /// Peers' round trips are forgotten in two generations of this size.
+    pub link_generation_len: usize,
+    /// From this many nodes on, news is batched for longer and gathered by a few.
+    pub large_ring_min: usize,
+
+    /// In a smaller ring there are no hubs, as each node's own combining is enough.
+    pub hub_ring_min: usize,
+    pub hubs_min: usize,
+    /// Twice what a hub has on average, at most.
+    pub hub_listeners_max: usize,
+    /// The most gets that a hub has in hand for other nodes.
+    pub hub_askers_max: usize,
+    /// Reads in a second, of all keys, that would have a member meet 2,700 strangers in half a minute. With its
+    /// own requests, that fills a home router's table.
+    pub crowd_reads: u16,
+    /// A crowd takes a ring with more nodes than that table has room for.
+    pub crowded_ring_min: usize,
+    /// In a crowd, the keys with more reads in a second than this are hot.
+    pub hot_key_reads: u16,
+    /// Reads of one key in a second whose replies would take a tenth of a home uplink.
+    pub flood_reads: u16,
+    /// Far members all send a record up to this long, so that the nearest quorum is always enough.
+    pub short_record_max: u32,
+    /// The bytes of records that an entry node keeps, so that members need not send them again.
+    pub entry_cache_budget: usize,
+
+    /// An owner forgets the senders of writes in two generations of this size.
+    pub session_generation_len: usize,
+    /// The most writes of one key that share a proposal.
+    pub combined_writes_max: usize,
+    /// The most bytes of requests and proposals that an owner holds.
+    pub owner_held_len_max: usize,
+    pub page_records_max: u32,
+    pub surveys_in_flight_max: usize,
+    pub fetches_in_flight_max: usize,
+
     /// A bucket of the digest index splits above this many records.
     pub bucket_records_max: u64,
+    /// The bytes of records that a member keeps in memory.
+    pub disk_cache_budget: usize,
+    /// With this many bytes waiting for the disk, the node takes no more writes.
+    pub disk_backlog_max: usize,
+    /// The most replies that wait for a sync.
+    pub withheld_max: usize,
 }
 
 impl Default for Tuning {
     fn default() -> Tuning {
-        Tuning { bucket_records_max: 128 }
+        Tuning {
+            near: Duration::from_millis(8),
+            link_generation_len: 1024,
+            large_ring_min: 1500,
+
+            hub_ring_min: 64,
+            hubs_min: 16,
+            hub_listeners_max: 800,
+            hub_askers_max: 4096,
+            crowd_reads: 90,
+            crowded_ring_min: 4000,
+            hot_key_reads: 20,
+            flood_reads: 800,
+            short_record_max: 1100,
+            entry_cache_budget: 256 << 10,
+
+            session_generation_len: 1 << 15,
+            combined_writes_max: 32,
+            owner_held_len_max: 48 << 20,
+            page_records_max: 4096,
+            surveys_in_flight_max: 8,
+            fetches_in_flight_max: 128,
+
+            bucket_records_max: 128,
+            disk_cache_budget: 16 << 20,
+            disk_backlog_max: 32 << 20,
+            withheld_max: 1 << 15,
+        }
+    }
+}
+
+/// What a node does only past some threshold of [`Tuning`]. A campaign fails if no seed reaches one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    NearGet,
+    FarGet,
+    LargeRing,
+    HotKey,
+    FloodedKey,
+    SpentKey,
+    HubAnswer,
+    HubFull,
+    SessionsForgotten,
+    CombinedWrites,
+    OwnerFull,
+    WithheldFull,
+}
+
+impl Mode {
+    pub const ALL: &[Mode] = &[
+        Mode::NearGet,
+        Mode::FarGet,
+        Mode::LargeRing,
+        Mode::HotKey,
+        Mode::FloodedKey,
+        Mode::SpentKey,
+        Mode::HubAnswer,
+        Mode::HubFull,
+        Mode::SessionsForgotten,
+        Mode::CombinedWrites,
+        Mode::OwnerFull,
+        Mode::WithheldFull,
+    ];
+}
+
+/// A set of modes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Modes(u64);
+
+impl Modes {
+    pub(crate) fn note(&mut self, mode: Mode) {
+        self.0 |= 1 << mode as u8;
+    }
+
+    pub fn has(self, mode: Mode) -> bool {
+        self.0 & 1 << mode as u8 != 0
+    }
+}
+
+impl std::ops::BitOr for Modes {
+    type Output = Modes;
+
+    fn bitor(self, other: Modes) -> Modes {
+        Modes(self.0 | other.0)
     }
 }

@@ -69,7 +69,9 @@ impl Churner {
         }
         if options.cut > 0 || !cut_regions.is_empty() {
             turns.push(measured_from, Turn::Cut(options.cut, cut_regions));
-            turns.push(measured_from + options.cut_length(), Turn::Cut(0, Vec::new()));
+            if let Some(length) = options.cut_length() {
+                turns.push(measured_from + length, Turn::Cut(0, Vec::new()));
+            }
         }
         let seed = random_contact(fleet);
         for _ in 0..options.storm {
@@ -119,11 +121,7 @@ impl Churner {
             Turn::Nudge(_) => {}
             Turn::Kill(count) => self.kill(fleet, count),
             Turn::Probe => self.probe(fleet),
-            Turn::Cut(hosts, regions) => {
-                for shard in &mut fleet.shards {
-                    (shard.world.shards_cut_off, shard.world.regions_cut_off) = (hosts, regions.clone());
-                }
-            }
+            Turn::Cut(hosts, regions) => fleet.set_cut(hosts, &regions),
         }
     }
 

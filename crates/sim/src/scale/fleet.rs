@@ -126,6 +126,12 @@ impl Fleet {
         }
     }
 
+    pub fn set_cut(&mut self, hosts: u32, regions: &[usize]) {
+        for shard in &mut self.shards {
+            (shard.world.shards_cut_off, shard.world.regions_cut_off) = (hosts, regions.to_vec());
+        }
+    }
+
     /// A `share` of the rate that the options ask for.
     pub fn set_load(&mut self, options: &Options, share: f64) {
         let workload = match options.workload {

@@ -100,9 +100,10 @@ pub struct Options {
 }
 
 impl Options {
-    fn cut_length(&self) -> Micros {
-        let default = if self.cut > 0 { HOST_CUT_SECONDS } else { self.seconds };
-        self.cut_for.unwrap_or(default).min(self.seconds) * SECOND
+    /// `None` if the cut lasts until the last measured request has been answered.
+    fn cut_length(&self) -> Option<Micros> {
+        let seconds = self.cut_for.or((self.cut > 0).then_some(HOST_CUT_SECONDS))?;
+        Some(seconds.min(self.seconds) * SECOND)
     }
 
     fn read_network(&self) -> Checked<Arc<Wan>> {
@@ -176,6 +177,10 @@ pub fn measure(options: &Options) -> Checked<Report> {
     }
     let roster_changes = fleet.totals().roster_changes - before.roster_changes;
     fleet.set_load(options, 0.0);
+    if !options.cut_region.is_empty() {
+        fleet.drain()?;
+        fleet.set_cut(0, &[]);
+    }
     let recovery = mend(&mut fleet)?;
     let hops = count_hops(&mut fleet)?;
     let history = fleet.finish()?;

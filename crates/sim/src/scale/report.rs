@@ -9,7 +9,7 @@ use super::Options;
 use super::churn::{Counts, Kill};
 use super::fleet::Fleet;
 use super::shard::{CUT_OFF, PROBE};
-use crate::{MS, Micros, SECOND, seconds};
+use crate::{MS, Micros, SECOND, Settings, seconds};
 
 /// Keys of a lower rank than this are cold.
 const HOT_KEYS: u64 = 1_000;
@@ -24,7 +24,7 @@ pub struct Report {
     pub cold_gets: Waits,
     pub writes: Waits,
     pub failed_or_over_1_s_percent: f64,
-    /// Of the requests that entered outside a cut, from 10 s into it until its end.
+    /// Of the requests that entered outside a cut, from 10 s into it until a deadline before it heals.
     pub served_percent: Option<f64>,
     /// Requests whose entry node was killed. They are in no other figure.
     pub entry_killed: usize,
@@ -170,7 +170,10 @@ impl Report {
             measured.into_iter().partition(|record| record.generator == PROBE);
         let (gets, writes): (Vec<_>, Vec<&Record>) = load.iter().partition(|record| record.is_get());
         let all = Waits::of(&load, |_| true);
-        let cut = began + CUT_GRACE..began + options.cut_length();
+        // A request that is still open when the cut heals would pass for served.
+        let deadline = Settings::default().deadline.as_micros() as Micros;
+        let cut = began + CUT_GRACE
+            ..options.cut_length().map_or(Micros::MAX, |length| (began + length).saturating_sub(deadline));
         let is_cut = options.cut > 0 || !options.cut_region.is_empty();
         let during_cut = Waits::of(&load, |record| is_cut && cut.contains(&record.sent));
         let per_node =

@@ -203,7 +203,10 @@ impl World {
             copy_rate: settings.copy_rate,
             table_capacity: settings.table_capacity,
             deadline: settings.deadline,
-            tuning: ringkeep_core::Tuning { bucket_records_max: settings.bucket_records_max },
+            tuning: ringkeep_core::Tuning {
+                bucket_records_max: settings.bucket_records_max,
+                ..Default::default()
+            },
             ..Config::new(me, settings.replicas, self.rng.u64(..))
         }
     }

@@ -14,13 +14,9 @@ pub(crate) use self::rows::Barrier;
 use self::rows::Rows;
 pub(crate) use self::slots::{Holding, Slot, Slots};
 use crate::context::config::Config;
-use crate::types::{Batch, Id, Recent, Record, Span, Stamp, Store, StoreError, Summary, Table};
+use crate::types::{Batch, Id, Recent, Record, Span, Stamp, Store, StoreError, Summary, Table, Tuning};
 
-/// Bytes in each of the record cache's two generations. Each tidy also ends one, so only a busy node fills them.
-const CACHE_BUDGET: usize = 16 << 20;
 const CACHE_ENTRY_COST: usize = 300;
-/// With this much waiting for the disk, the node takes no more writes.
-const BACKLOG_MAX: usize = 32 << 20;
 const SET_ASIDE_LEN_MAX: usize = 8 << 20;
 
 /// A row of [`Table::Records`] or [`Table::SetAside`].
@@ -66,7 +62,8 @@ pub(crate) struct Disk {
     buckets: Buckets,
     tombstones: BTreeMap<Id, Stamp>,
     generation: u32,
-    cache: Recent<Id, Option<(Stamp, Record)>, CACHE_BUDGET>,
+    cache: Recent<Id, Option<(Stamp, Record)>>,
+    tuning: Tuning,
     pub has_set_aside: bool,
 }
 
@@ -99,6 +96,7 @@ impl Disk {
             buckets,
             tombstones: rows.load(Table::Tombstones),
             cache: Recent::default(),
+            tuning: config.tuning.clone(),
             has_set_aside,
             rows,
         }
@@ -117,7 +115,7 @@ impl Disk {
             return Cell { stamp, record: None };
         }
         let read = || Some(self.rows.get::<Stored>(Table::Records, id)?.open(self.generation));
-        let stored = self.cache.touch(id, read, cache_cost).clone();
+        let stored = self.cache.touch(id, self.tuning.disk_cache_budget, read, cache_cost).clone();
         stored.map_or_else(Cell::default, |(stamp, record)| Cell { stamp, record: Some(record) })
     }
 
@@ -237,7 +235,7 @@ impl Disk {
     }
 
     pub fn is_congested(&self) -> bool {
-        self.rows.backlog() > BACKLOG_MAX
+        self.rows.backlog() > self.tuning.disk_backlog_max
     }
 
     pub fn fault(&self) -> Option<&StoreError> {

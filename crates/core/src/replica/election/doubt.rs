@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::owner::Electorate;
-use crate::types::{Peer, Sender, Span, Time, Vote, Votes, ms, secs};
+use crate::types::{Peer, Sender, Span, Time, Vote, Votes, kept, ms, secs};
 use crate::wire::{Order, Route, ToElection};
 
 /// How often the owner is asked before it counts as silent.
@@ -136,7 +136,8 @@ impl Doubt {
         }
         let turn = ms(50) + 2 * env.cx.links.stranger_timeout();
         let my_turn = *self.quorum_since.get_or_insert(now) + turn * self.rank(env, present);
-        env.cx.is_due(my_turn).then_some(Electorate::AnyQuorum)
+        (env.cx.is_due(my_turn) && (kept("a-silent-owner-is-replaced") || env.cx.is_me(&owner)))
+            .then_some(Electorate::AnyQuorum)
     }
 
     fn canvass(&self, env: &mut Env, probe: &ToElection) {

@@ -14,7 +14,7 @@ use crate::replica::env::Env;
 use crate::replica::member;
 use crate::replica::owner::{BEAT_INTERVAL, Electorate, Owner, recovered};
 use crate::types::{
-    Contact, Id, Intake, Neighbourhood, Notice, Peer, Roster, RosterInfo, Sender, Span, Time, ms, secs,
+    Contact, Id, Intake, Neighbourhood, Notice, Peer, Roster, RosterInfo, Sender, Span, Time, kept, ms, secs,
 };
 use crate::wire::{Order, Reply, Route, ToElection, ToMember};
 
@@ -239,7 +239,9 @@ impl Election {
         self.is_stirred = true;
         if env.cx.now >= self.announce_at {
             self.announce_at = env.cx.now + ANNOUNCE_INTERVAL;
-            self.announce(env);
+            if kept("former-members-announce") {
+                self.announce(env);
+            }
             self.remind_newcomers(env);
         }
         self.purge(env);

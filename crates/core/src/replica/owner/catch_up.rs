@@ -11,12 +11,9 @@ use super::claim::Claim;
 use crate::context::links::{Links, backoff};
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::types::{Id, Record, Span, Stamp, Summary, Time, Vote, Votes, ms, secs};
+use crate::types::{Id, Record, Span, Stamp, Summary, Time, Vote, Votes, kept, ms, secs};
 use crate::wire::{Content, Contents, Surveyed, Sweep, ToMember};
 
-const SURVEYS_IN_FLIGHT_MAX: usize = 8;
-/// No more surveys start while this many keys are being fetched.
-const FETCHES_IN_FLIGHT_MAX: usize = 128;
 const STALL_MAX: Duration = secs(10);
 
 #[derive(Clone, Debug, Default)]
@@ -103,8 +100,8 @@ impl Claim {
         }
         let mut catch_up = std::mem::take(&mut self.catch_up);
         let (timeout, nonce) = (self.timeout(env), self.roster.nonce);
-        while catch_up.surveys.len() < SURVEYS_IN_FLIGHT_MAX
-            && catch_up.fetches.len() < FETCHES_IN_FLIGHT_MAX
+        while catch_up.surveys.len() < env.cx.config.tuning.surveys_in_flight_max
+            && catch_up.fetches.len() < env.cx.config.tuning.fetches_in_flight_max
             && let Some((span, list)) = catch_up.unsurveyed.pop_front()
         {
             let (tag, own) = (env.cx.next_serial(), env.disk.summary(span));
@@ -206,19 +203,33 @@ impl Claim {
         state: (Stamp, Content, Option<Record>),
     ) {
         let is_recovery = self.is_recovery();
-        let Some(fetch) = self.catch_up.fetches.get_mut(&id).filter(|fetch| fetch.tag == tag) else { return };
+        let Some(fetch) = self
+            .catch_up
+            .fetches
+            .get_mut(&id)
+            .filter(|fetch| fetch.tag == tag || !kept("a-fetch-counts-only-its-own-replies"))
+        else {
+            return;
+        };
         vote.into_iter().for_each(|vote| fetch.votes.add(vote));
-        if state.1 != Content::Unknown && fetch.best.as_ref().is_none_or(|best| state.0 > best.0) {
+        if state.1 != Content::Unknown
+            && fetch
+                .best
+                .as_ref()
+                .is_none_or(|best| state.0 > best.0 || !kept("fetch-takes-the-highest-stamp"))
+        {
             fetch.best = Some(state);
         }
         let (votes, has_state) = (fetch.votes, fetch.best.is_some());
-        if !self.has_read(votes) || !(has_state || is_recovery) {
+        if !self.has_read(votes) && kept("fetch-from-a-quorum") || !(has_state || is_recovery) {
             return;
         }
         let best = self.catch_up.fetches.remove(&id).and_then(|fetch| fetch.best);
         self.catch_up.progress_at = env.cx.now;
         // A key that a survey made known meanwhile may have been written since, which voids the fetch.
-        if let Some((_, content, sent)) = best.filter(|_| !self.catch_up.knows(id)) {
+        if let Some((_, content, sent)) =
+            best.filter(|_| !self.catch_up.knows(id) || !kept("a-fetch-is-void-after-a-write"))
+        {
             let record = sent.or_else(|| env.disk.cell(id).record).filter(|_| content != Content::Absent);
             self.store_tip(env, id, record);
         }

@@ -12,7 +12,7 @@ use crate::replica::env::Env;
 use crate::replica::marks::WriterPoll;
 use crate::replica::member;
 use crate::types::{
-    Ballot, Boot, Contact, Id, Peer, Roster, Sender, Span, Time, VoidProof, Vote, Votes, ms, secs,
+    Ballot, Boot, Contact, Id, Peer, Roster, Sender, Span, Time, VoidProof, Vote, Votes, kept, ms, secs,
 };
 use crate::wire::{Order, Route, SealState, ToMember};
 
@@ -188,7 +188,7 @@ impl Claim {
         seal_states: Vec<(Span, SealState)>,
     ) -> Option<Vec<Claim>> {
         let Phase::Preparing(preparing) = &mut self.phase else { return None };
-        if tag != preparing.tag {
+        if tag != preparing.tag && kept("a-promise-answers-its-own-request") {
             return None;
         }
         preparing.votes.add(vote);
@@ -204,7 +204,12 @@ impl Claim {
         let votes = preparing.votes;
         let is_recovery = matches!(self.electorate, Electorate::Survivors(_));
         let seals: RangeInclusiveMap<Id, Option<Roster>> = (preparing.seal_states.iter())
-            .map(|(range, seal_state)| (range.clone(), seal_state.seal.clone().filter(|_| !is_recovery)))
+            .map(|(range, seal_state)| {
+                (
+                    range.clone(),
+                    seal_state.seal.clone().filter(|_| !is_recovery && kept("a-fetched-seal-is-final")),
+                )
+            })
             .collect();
         if !self.has_written(votes) {
             return None;
@@ -250,7 +255,7 @@ impl Claim {
     pub fn publish_void_proof(&mut self, env: &mut Env) {
         if self.writer_poll.is_some()
             && self.electorate == Electorate::AnyQuorum
-            && self.is_in_step()
+            && (self.is_in_step() || !kept("a-void-proof-waits-for-a-sweep"))
             && let Some(last_writer) = self.writer_poll.take().and_then(WriterPoll::conclude)
         {
             env.marks.settle(self.span, VoidProof { last_writer, ballot: self.ballot }, env.cx.now);
@@ -322,10 +327,13 @@ impl Claim {
     /// Whether older copies may go: a quorum has the records, and so has every member that answers.
     pub fn is_proven(&self, env: &Env) -> bool {
         self.is_in_step() && self.followers.iter().all(|follower| follower.in_step || follower.is_silent(env))
+            || !kept("retire-after-proof")
     }
 
     pub fn takes_requests(&self) -> bool {
-        matches!(self.phase, Phase::Leading) && self.seal.is_none() && !self.is_recovery()
+        matches!(self.phase, Phase::Leading)
+            && (self.seal.is_none() || !kept("no-writes-after-a-seal"))
+            && !self.is_recovery()
     }
 
     pub fn describe(&self) -> String {

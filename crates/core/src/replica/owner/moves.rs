@@ -10,7 +10,8 @@ use super::sweeps::Sweeps;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::types::{
-    Ballot, Id, Intake, Neighbourhood, Peer, Roster, RosterInfo, Span, Time, hosts_min, majority, ms, secs,
+    Ballot, Id, Intake, Neighbourhood, Peer, Roster, RosterInfo, Span, Time, hosts_min, kept, majority, ms,
+    secs,
 };
 use crate::wire::{ToElection, ToMember};
 
@@ -312,7 +313,10 @@ impl Claim {
     /// to have done so, as those members need no copy.
     pub fn is_ready_to_install(&mut self, env: &mut Env) -> bool {
         let has_sealed = |follower: &Follower| follower.sweeps.is_done();
-        let (is_chosen, patience) = (self.has_written(self.votes_of(has_sealed)), 2 * self.timeout(env));
+        let (is_chosen, patience) = (
+            self.has_written(self.votes_of(has_sealed)) || !kept("install-after-a-quorum"),
+            2 * self.timeout(env),
+        );
         let Some(seal) = self.seal.as_mut().filter(|seal| is_chosen || seal.chosen_at.is_some()) else {
             return false;
         };

@@ -10,7 +10,7 @@ use super::requests::{Client, OVERHEAD};
 use crate::context::links::{Links, backoff};
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::types::{Ballot, Id, Record, Roster, Sender, Span, Time, Vote, Votes, Written, secs};
+use crate::types::{Ballot, Id, Mode, Record, Roster, Sender, Span, Time, Vote, Votes, Written, kept, secs};
 use crate::wire::{Accept, Outcome, ToMember};
 
 const WRITE_TIME_MAX: Duration = secs(12);
@@ -20,7 +20,6 @@ const CHOSEN_TIME_MAX: Duration = secs(3);
 /// One key's writes take at most one part in this many of a home uplink.
 const UPLINK_PARTS: u32 = 8;
 const COMBINE_TIME_MAX: Duration = Duration::from_millis(100);
-const COMBINED_MAX: usize = 32;
 
 /// A key's state that some member has yet to acknowledge.
 struct Proposal {
@@ -87,7 +86,11 @@ impl Proposals {
     /// Makes a state the key's tip, and sends it. Across the internet, a write that comes hard on the heels
     /// of another waits a moment, and any that follow take its place.
     pub fn add(&mut self, env: &mut Env, claim: &Claim, accept: Accept, answer: (Client, Written)) {
-        member::accept(env, &env.cx.me.contact.clone(), accept.clone());
+        let me = env.cx.me.contact;
+        match kept("a-write-is-the-tip-at-once") {
+            true => member::accept(env, &me, accept.clone()),
+            false => env.cx.send(&me, ToMember::Accept(accept.clone().into())),
+        }
         let (now, seq) = (env.cx.now, accept.order.tag);
         let mut proposal = Proposal {
             len: OVERHEAD + accept.record.as_ref().map_or(0, Record::len),
@@ -104,7 +107,7 @@ impl Proposals {
         if !env.cx.links.is_on_one_network()
             && let Some(previous) = self.latest.insert(proposal.accept.id, seq)
         {
-            self.combine(previous, &mut proposal);
+            self.combine(env, previous, &mut proposal);
         }
         proposal.resend_at = proposal.sent_at;
         if env.cx.is_due(proposal.sent_at) {
@@ -115,14 +118,15 @@ impl Proposals {
         self.by_seq.insert(seq, proposal);
     }
 
-    fn combine(&mut self, previous_seq: u64, next: &mut Proposal) {
+    fn combine(&mut self, env: &mut Env, previous_seq: u64, next: &mut Proposal) {
         let is_alike = |previous: &&Proposal| previous.accept.order.ballot == next.accept.order.ballot;
         let Some(previous) = self.by_seq.get(&previous_seq).filter(is_alike) else { return };
-        if previous.tries > 0 || previous.answers.len() >= COMBINED_MAX {
+        if previous.tries > 0 || previous.answers.len() >= env.cx.config.tuning.combined_writes_max {
             next.sent_at = next
                 .sent_at
                 .max(previous.sent_at + (previous.transfer_time() * UPLINK_PARTS).min(COMBINE_TIME_MAX));
         } else if let Some(previous) = self.remove(previous_seq) {
+            env.cx.modes.note(Mode::CombinedWrites);
             next.answers.extend(previous.answers);
             next.accept.receipts.extend(previous.accept.receipts);
             (next.first_seq, next.sent_at) = (previous.first_seq, previous.sent_at);

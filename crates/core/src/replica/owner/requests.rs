@@ -11,16 +11,14 @@ use super::sessions::{Arrival, Sessions};
 use super::sweeps::PASS_AFTER_WRITE;
 use crate::replica::env::Env;
 use crate::types::{
-    Ballot, Change, Id, Page, Postmark, Record, Sender, Span, Time, Version, Vote, Write, Written, secs,
+    Ballot, Change, Id, Mode, Page, Postmark, Record, Sender, Span, Time, Version, Vote, Write, Written,
+    kept, secs,
 };
 use crate::wire::{Accept, Command, Outcome, ReceiptOrder, Submit, ToEntry};
 
 /// A request that has waited this long is refused, while that can still be said.
 const WAIT_MAX: Duration = secs(2);
-/// The bytes that requests may hold here, each counted with an overhead.
-const HELD_LEN_MAX: usize = 48 << 20;
 pub(super) const OVERHEAD: usize = 1024;
-const PAGE_RECORDS_MAX: u32 = 4096;
 const PAGE_LEN_MAX: usize = 512 << 10;
 
 /// Whom to answer.
@@ -91,7 +89,11 @@ impl Requests {
     /// Runs a job under the claim on its key, or makes it wait for that claim, or refuses it.
     /// Returns false if the claim has more to do for it.
     pub fn dispatch(&mut self, env: &mut Env, claim: Option<&mut Claim>, job: Job) -> bool {
-        let has_room = self.held_len + self.proposals.held_len < HELD_LEN_MAX && !env.disk.is_congested();
+        let has_room = self.held_len + self.proposals.held_len < env.cx.config.tuning.owner_held_len_max
+            && !env.disk.is_congested();
+        if !has_room {
+            env.cx.modes.note(Mode::OwnerFull);
+        }
         let Some(claim) =
             claim.filter(|claim| claim.roster.serving && has_room && env.cx.now < job.refuse_at)
         else {
@@ -113,7 +115,9 @@ impl Requests {
                 self.answer(env, job.client, Outcome::NoRoom);
                 return true;
             }
-            Command::Write(_) | Command::Get(_) if is_open && claim.catch_up.knows(job.id) => {
+            Command::Write(_) | Command::Get(_)
+                if is_open && (claim.catch_up.knows(job.id) || !kept("fetch-before-the-first-write")) =>
+            {
                 self.propose(env, claim, job);
                 return true;
             }
@@ -145,6 +149,9 @@ impl Requests {
         // Only a write is proposed at most once, so only its receipts are all for one proposal.
         let is_unique = matches!(command, Command::Write(_));
         let (record, written) = apply(command, client, env.disk.cell(id).record);
+        if !kept("no-answer-from-memory") && !written.applied {
+            return self.answer(env, client, Outcome::Written(written));
+        }
         let entry = client.sender.contact;
         // Receipts save half a round trip, which is not worth their cost on one network.
         let wants_receipts = is_unique && written.previous.is_none() && !env.cx.links.is_near(entry.id());
@@ -205,11 +212,13 @@ impl Requests {
     ) {
         let is_repeat =
             |other: &Snapshot| (other.client.sender, other.client.serial) == (client.sender, client.serial);
-        if self.snapshots.len() * PAGE_LEN_MAX >= HELD_LEN_MAX || self.snapshots.iter().any(is_repeat) {
+        if self.snapshots.len() * PAGE_LEN_MAX >= env.cx.config.tuning.owner_held_len_max
+            || self.snapshots.iter().any(is_repeat)
+        {
             return;
         }
         let mut covered = Span::new(span.first, span.last.min(claim.span.last));
-        let limit = limit.clamp(1, PAGE_RECORDS_MAX) as usize;
+        let limit = limit.clamp(1, env.cx.config.tuning.page_records_max) as usize;
         let found = env.disk.records_up_to(covered, limit, PAGE_LEN_MAX);
         let is_cut_short = found.len() == limit
             || found.iter().map(|(.., record)| record.len()).sum::<usize>() >= PAGE_LEN_MAX;
@@ -228,8 +237,12 @@ impl Requests {
         let mut index = 0;
         while let Some(snapshot) = self.snapshots.get(index) {
             let is_mine = snapshot.ballot == claim.ballot && claim.span.covers(snapshot.span);
-            let is_confirmed = claim.beat.confirmed > snapshot.seq;
-            if is_mine && is_confirmed && !self.proposals.has_unchosen(snapshot.span, snapshot.seq) {
+            let is_confirmed = claim.beat.confirmed > snapshot.seq || !kept("a-page-waits-for-its-ballot");
+            let is_chosen = || {
+                !self.proposals.has_unchosen(snapshot.span, snapshot.seq)
+                    || !kept("a-page-waits-for-its-writes")
+            };
+            if is_mine && is_confirmed && is_chosen() {
                 let Snapshot { client, page, .. } = self.snapshots.swap_remove(index);
                 self.answer(env, client, Outcome::Page(page));
             } else {

@@ -5,11 +5,8 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 
 use crate::replica::env::Env;
-use crate::types::Boot;
+use crate::types::{Boot, Mode, kept};
 use crate::wire::{Outcome, Submit};
-
-/// Senders are forgotten in two generations of this size.
-const GENERATION_LEN: usize = 1 << 15;
 
 /// One sender's recent writes. Those below `open_from` are over, and are dropped unanswered.
 #[derive(Default)]
@@ -39,7 +36,9 @@ pub(super) enum Arrival {
 impl Sessions {
     pub fn arrive(&mut self, env: &mut Env, sender: Boot, submit: &Submit) -> Arrival {
         let (boot, incarnation) = submit.owner;
-        if boot != env.cx.me.boot || incarnation < self.incarnation_min {
+        if boot != env.cx.me.boot && kept("a-write-names-the-owners-boot")
+            || incarnation < self.incarnation_min
+        {
             return Arrival::Again(Some(Outcome::Lost));
         }
         let window =
@@ -49,12 +48,12 @@ impl Sessions {
         while let Some(oldest) = window.seen.first_entry().filter(|oldest| *oldest.key() < window.open_from) {
             oldest.remove();
         }
-        if submit.serial < window.open_from {
+        if submit.serial < window.open_from && kept("requests-below-the-window-are-dropped") {
             return Arrival::Again(None);
         }
         match window.seen.get(&submit.serial) {
-            Some(answer) => Arrival::Again(answer.clone()),
-            None => {
+            Some(answer) if kept("repeated-requests-are-dropped") => Arrival::Again(answer.clone()),
+            _ => {
                 window.seen.insert(submit.serial, None);
                 Arrival::First
             }
@@ -77,9 +76,10 @@ impl Sessions {
                 window.open_from = last.saturating_add(1);
             }
         }
-        if self.newer.len() >= GENERATION_LEN {
+        if self.newer.len() >= env.cx.config.tuning.session_generation_len {
             let (addr, intake) = (env.cx.me.contact.addr, env.cx.me.intake);
             env.ring.republish(env.cx, addr, intake);
+            env.cx.modes.note(Mode::SessionsForgotten);
             self.older = std::mem::take(&mut self.newer);
             self.incarnation_min = std::mem::replace(&mut self.incarnation_closed, env.cx.me.incarnation);
         }

@@ -4,17 +4,9 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::types::{Id, Time, secs};
+use crate::types::{Id, Time, Tuning, secs};
 
 const PERIOD: Duration = secs(1);
-/// Reads in a period, of all keys, that would have a member meet 2,700 strangers in half a minute. With its own
-/// requests, that fills a home router's table. It takes a ring with more nodes than the table has room for.
-const CROWD: u16 = 90;
-/// In a crowd, the keys with more reads than this are hot.
-const CROWD_SHARE: u16 = 20;
-const CROWDED_RING_MIN: usize = 4000;
-/// Reads in a period whose replies would take a tenth of a home uplink.
-const FLOOD: u16 = 800;
 const KEYS_MAX: usize = 1024;
 
 #[derive(Default)]
@@ -39,25 +31,26 @@ pub(crate) enum Level {
 }
 
 impl Heat {
-    pub fn note_read(&mut self, id: Id, now: Time, ring_size: usize) -> Level {
+    pub fn note_read(&mut self, tuning: &Tuning, id: Id, now: Time, ring_size: usize) -> Level {
         if now >= self.period_ends {
             self.period_ends = now + PERIOD;
-            self.earlier = self.counts.drain().filter(|(_, count)| *count > CROWD_SHARE).collect();
+            self.earlier = self.counts.drain().filter(|(_, count)| *count > tuning.hot_key_reads).collect();
             self.earlier_total = std::mem::take(&mut self.total);
         }
         if self.counts.len() >= KEYS_MAX {
-            self.counts.retain(|_, count| *count > CROWD_SHARE / 2);
+            self.counts.retain(|_, count| *count > tuning.hot_key_reads / 2);
         }
         self.total = self.total.saturating_add(1);
-        let is_crowded = self.total.max(self.earlier_total) > CROWD && ring_size >= CROWDED_RING_MIN;
+        let is_crowded =
+            self.total.max(self.earlier_total) > tuning.crowd_reads && ring_size >= tuning.crowded_ring_min;
         let count = self.counts.entry(id).or_default();
         *count = count.saturating_add(1);
-        if *count > 2 * FLOOD {
+        if *count > 2 * tuning.flood_reads {
             return Level::Spent;
         }
         match self.earlier.get(&id).map_or(*count, |earlier| *earlier.max(count)) {
-            count if count > FLOOD => Level::Flooded,
-            count if count > CROWD_SHARE && is_crowded => Level::Hot,
+            count if count > tuning.flood_reads => Level::Flooded,
+            count if count > tuning.hot_key_reads && is_crowded => Level::Hot,
             _ => Level::Calm,
         }
     }
@@ -69,9 +62,9 @@ mod tests {
 
     /// The level of a key after that many reads of it in one period, and of other keys.
     fn level(reads: u16, other_reads: u128, ring_size: usize) -> Level {
-        let mut heat = Heat::default();
-        (1..=other_reads).for_each(|other| _ = heat.note_read(Id(other), Time(0), ring_size));
-        (0..reads).map(|_| heat.note_read(Id(0), Time(0), ring_size)).last().unwrap()
+        let (mut heat, tuning) = (Heat::default(), Tuning::default());
+        (1..=other_reads).for_each(|other| _ = heat.note_read(&tuning, Id(other), Time(0), ring_size));
+        (0..reads).map(|_| heat.note_read(&tuning, Id(0), Time(0), ring_size)).last().unwrap()
     }
 
     #[test]

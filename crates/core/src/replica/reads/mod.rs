@@ -7,7 +7,7 @@ use self::heat::{Heat, Level};
 use self::rereads::Rereads;
 use crate::replica::env::Env;
 use crate::replica::member::{record_unless_had, state_of};
-use crate::types::{Contact, fingerprint};
+use crate::types::{Contact, Mode, fingerprint, kept};
 use crate::wire::{KeyState, Read, Report, ToEntry};
 
 #[derive(Default)]
@@ -27,8 +27,16 @@ impl Reads {
     pub fn read(&mut self, env: &mut Env, from: &Contact, read: Read) {
         let heat = match env.cx.links.is_on_one_network() {
             true => Level::Calm,
-            false => self.heat.note_read(read.id, env.cx.now, env.ring.known_peer_count()),
+            false => {
+                self.heat.note_read(&env.cx.config.tuning, read.id, env.cx.now, env.ring.known_peer_count())
+            }
         };
+        match heat {
+            Level::Calm => {}
+            Level::Hot => env.cx.modes.note(Mode::HotKey),
+            Level::Flooded => env.cx.modes.note(Mode::FloodedKey),
+            Level::Spent => env.cx.modes.note(Mode::SpentKey),
+        }
         if heat == Level::Spent && read.has_hub {
             return;
         }
@@ -46,7 +54,7 @@ impl Reads {
         let mut report = Report { tag: read.tag, state: None, record: None, route: None, is_hot, void_proof };
         let mut is_assumed_right = false;
         if let Some((_, holding)) = env.disk.slots.holding(read.id)
-            && holding.seal_state.seal.is_none()
+            && (holding.seal_state.seal.is_none() || !kept("sealed-members-report-nothing"))
             && holding.superseded.is_none()
             && holding.roster.serving
             && let Some(vote) = holding.roster.vote_of(&env.cx.me)
