@@ -225,6 +225,18 @@ impl Life {
         if let Err(fault) = closing.await.expect("closing the store panicked") {
             self.board.raise(Topic::Disk, format!("cannot set the damaged store aside: {fault}"));
         }
+        self.relink(backoff).await
+    }
+
+    /// Readies a transport for a new run, on the store as it is.
+    pub async fn renew(&self, disk: Option<Disk>, backoff: &mut Backoff) -> Link {
+        spawn_blocking(move || disk.into_iter().for_each(Disk::close))
+            .await
+            .expect("closing the store panicked");
+        self.relink(backoff).await
+    }
+
+    async fn relink(&self, backoff: &mut Backoff) -> Link {
         loop {
             backoff.wait().await;
             match self.link().await {

@@ -87,6 +87,17 @@ impl Runner {
                     return Ok(());
                 }
                 Stop::Duplicate(_) => return Err(Error::Stopped(ended)),
+                Stop::LostTime => {
+                    tracing::warn!("{ended}; it starts a new run");
+                    let Some(next) =
+                        while_down(inbox, &mut stop, Failure::Unavailable, life.renew(disk, &mut backoff))
+                            .await
+                    else {
+                        return Ok(());
+                    };
+                    link = next;
+                    continue;
+                }
                 Stop::Disk(error) => fault.insert(Fault::from(error)),
             };
             if began.elapsed() > HEALTHY_BOOT {

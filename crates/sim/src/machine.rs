@@ -116,6 +116,7 @@ impl Process {
 /// A monotonic clock with its own origin and rate.
 #[derive(Clone, Copy)]
 pub(crate) struct Clock {
+    pub has_been_wrong: bool,
     since: Micros,
     reading: Time,
     percent: u64,
@@ -123,11 +124,12 @@ pub(crate) struct Clock {
 
 impl Clock {
     pub fn starting_at(now: Micros, reading: Time) -> Clock {
-        Clock { since: now, reading, percent: 100 }
+        Clock { has_been_wrong: false, since: now, reading, percent: 100 }
     }
 
     pub fn set_rate(&mut self, now: Micros, percent: u64) {
-        *self = Clock { since: now, reading: self.read(now), percent };
+        let has_been_wrong = self.has_been_wrong || percent != 100;
+        *self = Clock { has_been_wrong, since: now, reading: self.read(now), percent };
     }
 
     pub fn read(&self, now: Micros) -> Time {

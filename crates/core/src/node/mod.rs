@@ -175,6 +175,7 @@ impl Node {
                 break;
             }
         }
+        self.replica.add_pulses(&mut self.cx, &mut self.ring);
         let timer = self.next_paced_timer();
         self.cx.pace.sleep_until(timer);
     }
@@ -205,7 +206,7 @@ impl Node {
 
     /// All that was written since the last batch, once that one has been synced.
     pub fn poll_batch(&mut self) -> Option<Batch> {
-        self.replica.disk_mut().take_batch().inspect(|_| self.syncing_since = Some(self.cx.now))
+        self.replica.take_batch(self.cx.now).inspect(|_| self.syncing_since = Some(self.cx.now))
     }
 
     fn next_tick(&self) -> Time {

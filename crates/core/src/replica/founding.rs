@@ -5,7 +5,8 @@ use std::ops::ControlFlow;
 use bytes::Bytes;
 
 use crate::context::config::Config;
-use crate::replica::disk::{Disk, Holding, Meta, Slot};
+use crate::replica::disk::{Disk, Meta};
+use crate::rules::{Holding, Slot};
 use crate::types::{
     Batch, Id, Lineage, Peer, Record, Roster, RosterInfo, Row, Span, Stamp, Store, StoreError, Table,
 };

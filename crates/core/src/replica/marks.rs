@@ -10,7 +10,8 @@ use std::time::Duration;
 use rangemap::RangeInclusiveSet;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::replica::disk::{Holding, Slots};
+use crate::replica::disk::Slots;
+use crate::rules::Holding;
 use crate::types::{
     Ballot, Boot, Id, LastWriter, Mark, PeerInfo, Postmark, Span, Time, VoidProof, kept, secs,
 };

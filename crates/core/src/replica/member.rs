@@ -1,14 +1,14 @@
-//! A member's side of the protocol: a Paxos acceptor for every key of the spans that it holds.
+//! A member's side of the protocol: it applies the acceptor's rules to each part of a span, on the disk.
 //!
 //! Each handler's effect goes into one atomic batch, and no reply leaves before what it shows is synced.
 
 use std::collections::BTreeMap;
 
-use crate::replica::disk::{Cell, Holding, Slot};
 use crate::replica::env::Env;
+use crate::rules::{self, Cell, Holding, Slot};
 use crate::types::{Ballot, Contact, Id, Notice, Record, Roster, Span, Stamp, Version, Vote, kept};
 use crate::wire::{
-    Accept, Content, Contents, Order, Refusal, Reply, SealState, Surveyed, Sweep, ToEntry, ToMember, ToOwner,
+    Accept, Content, Contents, Order, Reply, SealState, Surveyed, Sweep, ToEntry, ToMember, ToOwner,
 };
 
 /// How many full buckets of records are set aside in one step.
@@ -28,48 +28,25 @@ pub(super) fn handle(env: &mut Env, from: &Contact, message: ToMember) {
     }
 }
 
-/// A key's state: its cell if that is above the floor, and otherwise the cell's value at the floor's stamp.
-pub(super) fn state_of(cell: &Cell, floor: Stamp, hollow: bool) -> (Stamp, Content) {
-    let content = match &cell.record {
-        _ if hollow && cell.stamp <= floor && kept("a-newcomer-starts-hollow") => Content::Unknown,
-        Some(record) => Content::Present { version: record.version, len: record.len() as u32 },
-        None => Content::Absent,
-    };
-    let has_floor = cell.record.is_some() || kept("an-absent-key-has-the-floor");
-    (if has_floor { cell.stamp.max(floor) } else { cell.stamp }, content)
-}
-
 pub(super) fn record_unless_had(cell: Cell, content: Content, have: Option<Version>) -> Option<Record> {
     cell.record.filter(|record| content != Content::Unknown && Some(record.version) != have)
 }
 
 /// This node's vote on a span under a ballot. If some part rules the ballot out, the sender is told why.
 pub(crate) fn check(env: &mut Env, from: &Contact, span: Span, ballot: Ballot) -> Option<Vote> {
-    let mut vote = None;
-    let mut refused = false;
+    let (mut votes, mut is_refused) = (Vec::new(), false);
     for (part, slot) in env.disk.slots.parts(span) {
-        let reason = match slot {
-            Some(Slot::Fence(epoch)) if epoch >= ballot.epoch => Refusal::Fenced(epoch),
-            None | Some(Slot::Fence(_)) => Refusal::Behind,
-            Some(Slot::Held(holding)) => match holding.route(part).roster {
-                newest if newest.epoch > ballot.epoch => Refusal::Superseded(newest),
-                _ if holding.roster.epoch < ballot.epoch && kept("votes-need-the-same-epoch") => {
-                    Refusal::Behind
-                }
-                _ if holding.promised > ballot && kept("a-promise-is-kept") => {
-                    Refusal::Outbid(holding.promised)
-                }
-                _ => {
-                    vote = holding.roster.vote_of(&env.cx.me);
-                    continue;
-                }
-            },
-        };
-        refused = true;
-        let refusal = ToOwner::Refused { span: part, epoch: ballot.epoch, reason };
-        env.send_synced(env.disk.slots_barrier(), from, refusal);
+        match rules::check(slot.as_ref(), ballot) {
+            Ok(holding) => votes.extend(holding.vote(&env.cx.me)),
+            Err(reason) => {
+                is_refused = true;
+                let refusal = ToOwner::Refused { span: part, epoch: ballot.epoch, reason };
+                env.send_synced(env.disk.slots_barrier(), from, refusal);
+            }
+        }
     }
-    vote.filter(|_| !refused)
+    // One vote speaks for every part, so it is the weakest.
+    votes.into_iter().min_by_key(|vote| (!vote.blank, vote.fresh)).filter(|_| !is_refused)
 }
 
 /// As [`check`], and promises to take nothing lower.
@@ -80,11 +57,7 @@ pub(crate) fn admit(env: &mut Env, from: &Contact, span: Span, ballot: Ballot) -
 }
 
 pub(crate) fn promise(env: &mut Env, span: Span, ballot: Ballot) {
-    env.disk.slots.update(span, |holding| {
-        if holding.roster.epoch == ballot.epoch {
-            holding.promised = holding.promised.max(ballot);
-        }
-    });
+    env.disk.slots.update(span, |holding| holding.promise(ballot));
 }
 
 fn prepare(env: &mut Env, from: &Contact, order: Order, roster: &Roster) {
@@ -107,7 +80,8 @@ pub(crate) fn accept(env: &mut Env, from: &Contact, accept: Accept) {
     let Accept { order, id, record, receipts, .. } = accept;
     let Some((vote, size)) = store_cell(env, from, order, id, record) else { return };
     let barrier = env.disk.key_barrier(id);
-    for asked in receipts {
+    // An entry node of an earlier version would count a blank member's receipt.
+    for asked in receipts.into_iter().filter(|_| !vote.blank) {
         let receipt = ToEntry::Receipt { serial: asked.serial, size, vote, written: asked.written };
         env.send_synced(barrier, &asked.entry, receipt);
     }
@@ -124,22 +98,17 @@ pub(crate) fn store_cell(
 ) -> Option<(Vote, u8)> {
     let vote = check(env, from, Span::point(id), order.ballot)?;
     let (slot_span, holding) = env.disk.slots.holding(id)?;
-    let (floor, size) = (holding.floor, holding.roster.size());
+    let holding = holding.clone();
     if holding.seal_state.ballot < order.ballot {
-        // This owner found no chosen seal, so one that an earlier ballot left here is void.
-        env.disk.slots.update(slot_span.overlap(order.span).filter(|span| span.contains(id))?, |holding| {
-            holding.promised = order.ballot;
-            holding.seal_state = SealState { ballot: order.ballot, seal: None };
-        });
+        let found_unsealed = slot_span.overlap(order.span).filter(|span| span.contains(id))?;
+        env.disk.slots.update(found_unsealed, |holding| holding.note_write(order.ballot));
     }
     let old = env.disk.cell(id);
-    let is_above_cell = order.stamp() > old.stamp || !kept("a-late-write-keeps-the-higher-stamp");
-    let is_above_floor = order.stamp() > floor || !kept("a-late-write-stays-under-the-floor");
-    if is_above_cell && is_above_floor {
+    if holding.takes(order.stamp(), old.stamp) {
         env.disk.put_cell(id, old.record.as_ref(), Cell { stamp: order.stamp(), record });
     }
-    (order.stamp() >= old.stamp.max(floor) || kept("an-overtaken-write-is-acknowledged"))
-        .then_some((vote, size))
+    let is_overtaken = order.stamp() < old.stamp.max(holding.floor);
+    (!is_overtaken || kept("an-overtaken-write-is-acknowledged")).then_some((vote, holding.roster.size()))
 }
 
 pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
@@ -159,16 +128,9 @@ pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
     if let Err(reply) = matched {
         return env.cx.send(from, order.answer(reply));
     }
-    env.disk.remove_tombstones(order.span, |own| {
-        (own < stamp || !kept("a-sweep-keeps-newer-tombstones")) && kept("a-sweep-removes-tombstones")
-    });
-    env.disk.slots.update(order.span, |holding| {
-        if holding.floor < stamp {
-            holding.floor = stamp;
-            holding.hollow = false;
-            holding.seal_state = SealState { ballot: stamp.ballot, seal: seal.clone() };
-        }
-    });
+    let is_spent = |own| own < stamp || !kept("a-sweep-keeps-newer-tombstones");
+    env.disk.remove_tombstones(order.span, |own| is_spent(own) && kept("a-sweep-removes-tombstones"));
+    env.disk.slots.update(order.span, |holding| holding.sweep(stamp, seal.clone()));
     env.send_synced(env.disk.full_barrier(), from, order.answer(Reply::Swept(vote)));
 }
 
@@ -191,11 +153,13 @@ fn match_records(
     wanted.extend(full.into_iter().map(|record| (Id::of_key(&record.key), (record.version, Some(record)))));
 
     let is_older = |id: Id| {
+        let own_stamp = own
+            .get(&id)
+            .map(|(own_stamp, _)| *own_stamp)
+            .filter(|_| kept("a-sweep-keeps-newer-cells"))
+            .unwrap_or_default();
         order.span.contains(id)
-            && env.disk.slots.holding(id).is_some_and(|(_, holding)| holding.floor < stamp)
-            && own
-                .get(&id)
-                .is_none_or(|(own_stamp, _)| *own_stamp < stamp || !kept("a-sweep-keeps-newer-cells"))
+            && env.disk.slots.holding(id).is_some_and(|(_, held)| held.takes(stamp, own_stamp))
     };
     let own_record = |id: Id| own.get(&id).and_then(|(_, record)| record.as_ref());
     let mut changes: Vec<(Id, Option<Record>)> =
@@ -218,12 +182,9 @@ fn match_records(
     Ok(())
 }
 
-/// The parts of a span where this node was sealed into a roster and left out of it. It is then a witness:
-/// it has no vote there, but it has the first state, which hollow members lack.
+/// The parts of a span where this node is a witness of the roster with that nonce.
 fn witnessed(env: &Env, span: Span, nonce: u64) -> Vec<Span> {
-    let parts =
-        env.disk.slots.held(span).filter(|(_, held)| held.superseded.is_some() && held.is_sealed_into(nonce));
-    parts.map(|(part, _)| part).collect()
+    env.disk.slots.held(span).filter(|(_, held)| held.is_witness(nonce)).map(|(part, _)| part).collect()
 }
 
 fn fetch(env: &mut Env, from: &Contact, order: Order, nonce: u64, have: Option<Version>) {
@@ -232,12 +193,12 @@ fn fetch(env: &mut Env, from: &Contact, order: Order, nonce: u64, have: Option<V
     let (vote, (stamp, content)) = if witnessed(env, Span::point(id), nonce).is_empty() {
         let Some(vote) = check(env, from, Span::point(id), order.ballot) else { return };
         let Some((slot_span, holding)) = env.disk.slots.holding(id) else { return };
-        let state = state_of(&cell, holding.floor, holding.hollow);
+        let state = holding.state_of(&cell);
         // The span of a fetch runs from its key to the end of the claim, so one promise serves many keys.
         promise(env, Span::new(id, slot_span.last.min(order.span.last)), order.ballot);
         (Some(vote), state)
     } else {
-        (None, (Stamp::first(order.ballot.epoch), state_of(&cell, Stamp::default(), false).1))
+        (None, (Stamp::first(order.ballot.epoch), cell.content()))
     };
     let reply = Reply::Fetched { vote, stamp, content, record: record_unless_had(cell, content, have) };
     env.send_synced(env.disk.key_barrier(id), from, order.answer(reply));
@@ -279,45 +240,33 @@ fn survey(env: &mut Env, from: &Contact, order: Order, nonce: u64, list: bool) {
     env.send_synced(env.disk.full_barrier(), from, order.answer(Reply::Surveyed(surveyed)));
 }
 
-/// Takes in that a roster is installed. A member that was sealed into it has its first state already;
-/// any other starts hollow, and votes at once.
+/// Takes in that a roster is installed, whether or not it names this node.
 pub(crate) fn learn_roster(env: &mut Env, span: Span, roster: &Roster) {
     if !roster.is_well_formed() || env.archive.lineage().is_none() {
         return;
     }
     if roster.seat_of(env.cx.me.id()).is_none() {
-        return env.disk.slots.update(span, |holding| {
-            if holding.route(span).roster.epoch < roster.epoch {
-                holding.superseded = Some(roster.clone());
-            }
-        });
+        return env.disk.slots.update(span, |holding| holding.supersede(roster));
     }
     for (part, slot) in env.disk.slots.parts(span) {
-        let (part, hollow) = match slot {
-            Some(Slot::Fence(epoch)) if epoch >= roster.epoch => continue,
-            Some(Slot::Held(old)) if old.route(part).roster.epoch >= roster.epoch => continue,
-            Some(Slot::Held(old)) => {
-                let Some(part) = vacate(env, part, &old, roster) else { continue };
-                (part, !old.is_sealed_into(roster.nonce) && kept("only-the-sealed-keep-their-records"))
-            }
-            _ => (part, true),
+        let Some(new) = rules::adopt(slot.as_ref(), roster, &env.cx.me, env.disk.history.boots()) else {
+            continue;
         };
-        env.disk.slots.set(part, Slot::Held(Holding::new(roster.clone(), hollow)));
+        let part = match slot {
+            Some(Slot::Held(old)) => vacate(env, part, &old, roster),
+            _ => Some(part),
+        };
+        part.into_iter().for_each(|part| env.disk.slots.set(part, Slot::Held(new.clone())));
     }
 }
 
 fn retire(env: &mut Env, span: Span, roster: &Roster) {
-    if roster.seat_of(env.cx.me.id()).is_some() {
-        return;
-    }
     for (part, slot) in env.disk.slots.parts(span) {
         if let Some(Slot::Held(old)) = slot
-            && old.roster.epoch < roster.epoch
+            && let Some(fence) = rules::retire(&old, roster, &env.cx.me)
             && let Some(part) = vacate(env, part, &old, roster)
         {
-            env.disk
-                .slots
-                .set(part, Slot::Fence(if kept("a-retired-node-keeps-a-fence") { roster.epoch } else { 0 }));
+            env.disk.slots.set(part, fence);
         }
     }
 }

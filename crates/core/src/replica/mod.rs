@@ -13,6 +13,7 @@ mod member;
 mod owner;
 mod ranges;
 mod reads;
+mod rollback;
 
 use self::disk::Disk;
 use self::election::Election;
@@ -20,13 +21,15 @@ use self::env::Holdings;
 use self::leave::{CannotLeave, Departure, Offers};
 use self::owner::Owner;
 use self::reads::Reads;
+use self::rollback::Rollback;
 use crate::context::Context;
 use crate::ring::Overlay;
-use crate::types::{Event, Id, Lineage, Neighbourhood, Notice, RangeStatus, Sender, Span};
+use crate::types::{Batch, Event, Id, Lineage, Neighbourhood, Notice, RangeStatus, Sender, Span, Time};
 use crate::wire::{Message, Report, Route, ToMember, ToOwner};
 
 pub(crate) struct Replica {
     holdings: Holdings,
+    rollback: Rollback,
     reads: Reads,
     owner: Owner,
     election: Election,
@@ -39,6 +42,7 @@ impl Replica {
         let mut holdings = Holdings::new(cx, disk);
         holdings.env(cx, ring).outrank_own_seats(Span::ALL);
         Replica {
+            rollback: Rollback::new(&mut holdings.env(cx, ring)),
             holdings,
             reads: Reads::default(),
             owner: Owner::default(),
@@ -50,6 +54,10 @@ impl Replica {
 
     pub fn handle_message(&mut self, cx: &mut Context, ring: &mut Overlay, from: &Sender, message: Message) {
         let env = &mut self.holdings.env(cx, ring);
+        if let Message::Pulse(pulse) = message {
+            return self.rollback.handle_pulse(env, from, pulse);
+        }
+        let Some(message) = self.rollback.defer(from, message) else { return };
         message.mark().into_iter().for_each(|mark| env.marks.note_heard(from.boot, mark));
         match message {
             Message::Member(ToMember::Read(read)) => {
@@ -104,6 +112,7 @@ impl Replica {
 
     pub fn handle_timer(&mut self, cx: &mut Context, ring: &mut Overlay, has_clients: bool) {
         let env = &mut self.holdings.env(cx, ring);
+        self.rollback.follow_rosters(env);
         self.owner.handle_timer(env);
         self.election.handle_timer(env);
         let is_needed = has_clients || !self.owner.is_idle();
@@ -127,6 +136,10 @@ impl Replica {
 
     /// Does one step of the work that inputs have left. Returns whether there was any.
     pub fn advance(&mut self, cx: &mut Context, ring: &mut Overlay) -> bool {
+        if let Some(deferred) = self.rollback.pursue(&mut self.holdings.env(cx, ring)) {
+            deferred.into_iter().for_each(|(from, message)| self.handle_message(cx, ring, &from, message));
+            return true;
+        }
         let env = &mut self.holdings.env(cx, ring);
         if self.owner.advance_stirred(env) {
             return true;
@@ -135,6 +148,16 @@ impl Replica {
             return true;
         }
         self.reads.reread(env)
+    }
+
+    /// The last step before packets leave.
+    pub fn add_pulses(&mut self, cx: &mut Context, ring: &mut Overlay) {
+        self.rollback.add_pulses(&mut self.holdings.env(cx, ring));
+    }
+
+    pub fn take_batch(&mut self, now: Time) -> Option<Batch> {
+        self.rollback.save(&mut self.holdings.disk, now);
+        self.holdings.disk.take_batch()
     }
 
     pub fn tidy(&mut self, cx: &mut Context, ring: &mut Overlay) {

@@ -1,3 +1,17 @@
-//! The rules that keep data safe.
+//! The rules that keep data safe. Every key is a Paxos register, and these are its acceptor, its quorums and
+//! the decisions of its proposer and readers.
+//!
+//! They are functions of the replies and the stored state alone: no clock, ring or load reaches them. The rest
+//! of the core decides when to ask and whom, and so can cost time but not an answer. `ringkeep-model` explores
+//! this very code. Rule numbers are those of docs/replication.md.
 
+mod acceptor;
+mod promises;
 pub mod proof;
+mod quorum;
+mod recall;
+
+pub use self::acceptor::{Cell, Holding, Slot, adopt, check, retire};
+pub use self::promises::{Electorate, Promises};
+pub use self::quorum::Votes;
+pub use self::recall::Recall;

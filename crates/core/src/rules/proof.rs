@@ -1,6 +1,7 @@
 //! When members' reports alone prove a get's answer.
 
-use crate::types::{Votes, kept};
+use crate::rules::Votes;
+use crate::types::kept;
 use crate::wire::{Content, KeyState};
 
 /// The contents that the reports prove to have been the key's at some moment since they were asked for.
@@ -52,7 +53,7 @@ mod tests {
     fn answer(reports: &[(u32, u64, Content)]) -> Option<Content> {
         let state = |(seat, &(round, seq, content)): (u8, &_)| {
             let stamp = Stamp { ballot: Ballot { round, ..Ballot::first(1) }, seq };
-            KeyState { size: 3, vote: Vote { seat, fresh: true }, stamp, content }
+            KeyState { size: 3, vote: Vote { seat, fresh: true, blank: false }, stamp, content }
         };
         proven(&(0..).zip(reports).map(state).collect::<Vec<_>>()).next()
     }

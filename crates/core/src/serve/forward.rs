@@ -9,9 +9,10 @@ use super::Waiter;
 use super::search::{Search, likely_members};
 use crate::context::links::{Links, backoff};
 use crate::context::pace::RealTime;
+use crate::rules::Votes;
 use crate::serve::Env;
 use crate::types::{
-    Ballot, Boot, Contact, Id, Neighbourhood, Peer, Postmark, Sender, Time, Vote, Votes, kept, ms, secs,
+    Ballot, Boot, Contact, Id, Neighbourhood, Peer, Postmark, Sender, Time, Vote, kept, ms, secs,
 };
 use crate::wire::{Command, Read, Report, Route, Submit, ToMember, ToOwner};
 

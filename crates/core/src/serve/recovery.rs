@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use super::inquiry::RETRY;
 use super::search::Search;
+use crate::rules::Votes;
 use crate::serve::Env;
-use crate::types::{Contact, Neighbourhood, Sender, Span, Time, Vote, Votes, secs};
+use crate::types::{Contact, Neighbourhood, Sender, Span, Time, Vote, secs};
 use crate::wire::{Read, Report, Route, ToElection, ToMember};
 
 /// How long a recovery looks for holders before it concludes that there are none.
@@ -22,7 +23,7 @@ struct Part {
     began: Time,
     successor: Option<(Contact, Span)>,
     /// The latest word of each node that is a member, by its own account.
-    holders: Vec<(Sender, Route)>,
+    holders: Vec<(Contact, Vote, Route)>,
 }
 
 impl Recovery {
@@ -63,7 +64,8 @@ impl Recovery {
     pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: Report) -> bool {
         if let Some(route) = report.route.filter(|route| route.roster.is_well_formed()) {
             self.0.retain_mut(|part| {
-                !(route.span.contains(part.rest.first) && part.handle_route(env, report.tag, from, &route))
+                !(route.span.contains(part.rest.first)
+                    && part.handle_route(env, report.tag, (from, report.is_blank), &route))
             });
         }
         self.0.is_empty()
@@ -85,9 +87,9 @@ impl Part {
         let holder = self
             .holders
             .iter()
-            .max_by_key(|(holder, route)| (route.roster.epoch, std::cmp::Reverse(holder.id())));
+            .max_by_key(|(holder, _, route)| (route.roster.epoch, std::cmp::Reverse(holder.id())));
         let chosen = match holder {
-            Some((holder, _)) => Some((holder.contact, self.rest)).filter(|_| waited > 2 * RETRY),
+            Some((holder, ..)) => Some((*holder, self.rest)).filter(|_| waited > 2 * RETRY),
             None => self.successor.filter(|_| waited > HOLDER_SEARCH),
         };
         if let Some((to, span)) = chosen {
@@ -105,22 +107,23 @@ impl Part {
     }
 
     /// Returns whether this part is done.
-    fn handle_route(&mut self, env: &mut Env, tag: u64, from: &Sender, route: &Route) -> bool {
+    fn handle_route(
+        &mut self,
+        env: &mut Env,
+        tag: u64,
+        (from, blank): (&Sender, bool),
+        route: &Route,
+    ) -> bool {
         self.search.add_route(env, route);
         self.ask_the_rest(env, tag);
-        self.holders.retain(|(holder, _)| holder.id() != from.id());
+        self.holders.retain(|(holder, ..)| holder.id() != from.id());
         let roster = &route.roster;
-        if roster.seat_of(from.id()).is_none() {
-            return false;
-        }
-        self.holders.push((*from, route.clone()));
-        let same_epoch = self.holders.iter().filter(|(_, other)| other.roster.epoch == roster.epoch);
-        let vote = |(holder, _): &(Sender, Route)| {
-            let seat = roster.seat_of(holder.id())?;
-            Some(Vote { seat, fresh: roster.seats[usize::from(seat)].boot == holder.boot })
-        };
-        let is_newest = self.holders.iter().all(|(_, other)| other.roster.epoch <= roster.epoch);
-        if is_newest && same_epoch.filter_map(vote).collect::<Votes>().is_quorum(roster.size()) {
+        let Some(seat) = roster.seat_of(from.id()) else { return false };
+        let vote = Vote { seat, fresh: roster.seats[usize::from(seat)].boot == from.boot, blank };
+        self.holders.push((from.contact, vote, route.clone()));
+        let same_epoch = self.holders.iter().filter(|(.., other)| other.roster.epoch == roster.epoch);
+        let is_newest = self.holders.iter().all(|(.., other)| other.roster.epoch <= roster.epoch);
+        if is_newest && same_epoch.map(|(_, vote, _)| *vote).collect::<Votes>().is_quorum(roster.size()) {
             if route.span.last >= self.rest.last {
                 return true;
             }

@@ -1,6 +1,7 @@
 //! CBOR, for the wire and the disk. Fields are numbered, and a reader skips those that it doesn't know.
 
 use std::convert::Infallible;
+use std::hash::{Hash, Hasher};
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -28,6 +29,11 @@ pub fn encoded_len<T: Encode<()>>(value: &T) -> usize {
     counter.0
 }
 
+/// Keeps a flag that is not set off the wire and the disk.
+pub fn is_false(flag: &bool) -> bool {
+    !flag
+}
+
 /// An immutable value that is cheap to clone, and encodes as the value itself.
 #[derive(Debug, Eq)]
 pub struct Shared<T>(pub Arc<T>);
@@ -47,6 +53,12 @@ impl<T> Clone for Shared<T> {
 impl<T: PartialEq> PartialEq for Shared<T> {
     fn eq(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0) || self.0 == other.0
+    }
+}
+
+impl<T: Hash> Hash for Shared<T> {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.0.hash(state);
     }
 }
 

@@ -33,6 +33,11 @@ pub enum Notice {
              reach; bring its members back, or run `ringkeep recover` if they are gone for good"
     )]
     LeaveWaits(Id),
+    #[error(
+        "the node at {} has seen a later state of this node's disk, which must have been restored or have lost \
+         writes; this node catches up before it votes again", .0.addr
+    )]
+    OldDisk(Contact),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -48,4 +53,7 @@ pub enum Stop {
     #[error("another running node, at {}, has this node's key: its data folder was copied. \
              Empty this copy and join with an invitation", .0.addr)]
     Duplicate(Contact),
+    /// Start again at once, with a new boot, on the store as the disk has it.
+    #[error("this node has lost time, as one does that is restored from a snapshot")]
+    LostTime,
 }

@@ -31,6 +31,22 @@ impl fmt::Debug for NodeKey {
 #[cbor(transparent)]
 pub struct Boot(#[n(0)] pub u64);
 
+/// How far a node's disk has come. Within one life it only grows, unless the disk is put back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Progress {
+    #[n(0)]
+    pub life: u32,
+    /// How many have been synced.
+    #[n(1)]
+    pub batches: u64,
+}
+
+impl Progress {
+    pub fn is_beyond(self, other: Progress) -> bool {
+        self.life == other.life && self.batches > other.batches
+    }
+}
+
 /// An archive's lasting identity, drawn when it first reaches three hosts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 #[cbor(transparent)]

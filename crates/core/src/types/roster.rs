@@ -1,11 +1,12 @@
-//! Rosters, ballots, stamps and quorums: the words that the rest of the protocol is written in.
+//! Rosters, ballots, stamps and votes: the words that the rest of the protocol is written in.
 
 use std::cmp::Ordering;
 use std::fmt;
+use std::hash::{Hash, Hasher};
 
 use minicbor::{Decode, Encode};
 
-use crate::types::codec::Shared;
+use crate::types::codec::{self, Shared};
 use crate::types::{Boot, Id, Peer, PeerInfo, kept};
 
 /// The nodes that hold a span during one epoch.
@@ -53,8 +54,11 @@ impl RosterInfo {
 
     /// The vote that a node casts here, if it is a member.
     pub fn vote_of(&self, node: &PeerInfo) -> Option<Vote> {
-        self.seat_of(node.id())
-            .map(|seat| Vote { seat, fresh: self.seats[usize::from(seat)].boot == node.boot })
+        self.seat_of(node.id()).map(|seat| Vote {
+            seat,
+            fresh: self.seats[usize::from(seat)].boot == node.boot,
+            blank: false,
+        })
     }
 
     /// The member that holds a ballot, and which run of it.
@@ -68,6 +72,12 @@ impl RosterInfo {
 
     pub fn has_same_members(&self, other: &RosterInfo) -> bool {
         self.size() == other.size() && self.seats.iter().all(|seat| other.seat_of(seat.id()).is_some())
+    }
+}
+
+impl Hash for RosterInfo {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.epoch, self.nonce).hash(state);
     }
 }
 
@@ -105,6 +115,10 @@ pub struct Ballot {
 }
 
 impl Ballot {
+    fn rank(&self) -> (u64, u32, u8, Option<Boot>) {
+        (self.epoch, self.round, self.seat, kept("a-ballot-names-its-boot").then_some(self.boot))
+    }
+
     /// Nothing in the epoch is lower, so its holder has no promises to gather.
     pub fn first(epoch: u64) -> Ballot {
         Ballot { epoch, ..Ballot::default() }
@@ -113,15 +127,19 @@ impl Ballot {
 
 impl Ord for Ballot {
     fn cmp(&self, other: &Ballot) -> Ordering {
-        let rank =
-            |it: &Ballot| (it.epoch, it.round, it.seat, kept("a-ballot-names-its-boot").then_some(it.boot));
-        rank(self).cmp(&rank(other))
+        self.rank().cmp(&other.rank())
     }
 }
 
 impl PartialOrd for Ballot {
     fn partial_cmp(&self, other: &Ballot) -> Option<Ordering> {
         Some(self.cmp(other))
+    }
+}
+
+impl Hash for Ballot {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.rank().hash(state);
     }
 }
 
@@ -138,7 +156,7 @@ impl fmt::Debug for Ballot {
 }
 
 /// A write's place in its key's history.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 pub struct Stamp {
     #[n(0)]
     pub ballot: Ballot,
@@ -159,76 +177,14 @@ impl fmt::Debug for Stamp {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Vote {
     #[n(0)]
     pub seat: u8,
     /// Whether the roster names this run. A member that has restarted may have an old disk.
     #[n(1)]
     pub fresh: bool,
-}
-
-/// The members that have answered one request, each counted once.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Votes {
-    any: u32,
-    fresh: u32,
-}
-
-impl Votes {
-    fn bit(seat: u8) -> u32 {
-        1u32.checked_shl(seat.into()).unwrap_or(0)
-    }
-
-    pub fn add(&mut self, vote: Vote) {
-        self.any |= Votes::bit(vote.seat);
-        if vote.fresh {
-            self.fresh |= Votes::bit(vote.seat);
-        }
-    }
-
-    pub fn has(self, seat: u8) -> bool {
-        self.any & Votes::bit(seat) != 0
-    }
-
-    pub fn includes(self, others: Votes) -> bool {
-        self.any & others.any == others.any
-    }
-
-    /// A fresh majority, or one more of any kind. Any two quorums then share a member besides one old disk.
-    pub fn is_quorum(self, size: u8) -> bool {
-        let majority = majority(size.into()) as u32;
-        let fresh_min = if kept("a-quorum-is-a-majority") { majority } else { (majority - 1).max(1) };
-        let fresh = if kept("restarted-members-count-for-less") { self.fresh } else { self.any };
-        fresh.count_ones() >= fresh_min || self.any.count_ones() >= (majority + 1).min(size.max(1).into())
-    }
-}
-
-impl FromIterator<Vote> for Votes {
-    fn from_iter<I: IntoIterator<Item = Vote>>(iter: I) -> Votes {
-        let mut votes = Votes::default();
-        iter.into_iter().for_each(|vote| votes.add(vote));
-        votes
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn any_two_quorums_share_a_member_other_than_the_old_disk() {
-        // Seat 0 has the old disk. It may have been fresh for the earlier quorum, never for the later.
-        for size in 2..=8u8 {
-            let votes = |seats: u32, zero_fresh: bool| -> Votes {
-                let members = (0..size).filter(|seat| seats >> seat & 1 == 1);
-                members.map(|seat| Vote { seat, fresh: seat > 0 || zero_fresh }).collect()
-            };
-            for earlier in (0..1 << size).filter(|&seats| votes(seats, true).is_quorum(size)) {
-                for later in (0..1 << size).filter(|&seats| votes(seats, false).is_quorum(size)) {
-                    assert_ne!(earlier & later & !1, 0, "size {size}: {earlier:b} and {later:b}");
-                }
-            }
-        }
-    }
+    /// Whether its disk is known to have lost what an earlier run did in this seat.
+    #[cbor(n(2), default, skip_if = "codec::is_false")]
+    pub blank: bool,
 }

@@ -1,5 +1,6 @@
 //! What travels between nodes.
 
+mod pulse;
 mod replica;
 pub mod ring;
 #[cfg(test)]
@@ -7,6 +8,7 @@ mod tests;
 
 use minicbor::{Decode, Decoder, Encode};
 
+pub use self::pulse::*;
 pub use self::replica::*;
 use crate::types::{Contact, Lineage, Mark, Sender};
 use crate::wire::ring::OverlayMessage;
@@ -44,6 +46,8 @@ pub enum Message {
     /// The sender hears the receiver directly. It is never relayed, so its arrival shows that both ways work.
     #[n(7)]
     DirectPathWorks,
+    #[n(8)]
+    Pulse(#[n(0)] Pulse),
 }
 
 impl Message {

@@ -147,9 +147,11 @@ pub struct Report {
     #[n(4)] pub is_hot: bool,
     /// For an asker whose owner is silent, from the node that has taken over.
     #[n(5)] pub void_proof: Option<VoidProof>,
+    /// Why a member has reported no state, for an asker that counts who is left.
+    #[cbor(n(6), default, skip_if = "crate::types::codec::is_false")] pub is_blank: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 #[rustfmt::skip]
 pub struct KeyState {
     #[n(0)] pub size: u8,
@@ -158,7 +160,7 @@ pub struct KeyState {
     #[n(3)] pub content: Content,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 #[rustfmt::skip]
 pub enum Content {
     #[n(0)] Absent,
@@ -281,8 +283,18 @@ pub enum Reply {
     #[n(6)] Lacks(#[n(0)] Vec<Id>),
 }
 
+impl Reply {
+    pub fn vote(&self) -> Option<Vote> {
+        match self {
+            Reply::Alive { vote, .. } | Reply::Promised { vote, .. } | Reply::Swept(vote) => Some(*vote),
+            Reply::Fetched { vote, .. } | Reply::Surveyed(Surveyed { vote, .. }) => *vote,
+            Reply::Differs(_) | Reply::Lacks(_) => None,
+        }
+    }
+}
+
 /// Whether a span is sealed, according to the highest ballot that has written there.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 #[rustfmt::skip]
 pub struct SealState {
     #[n(0)] pub ballot: Ballot,

@@ -11,7 +11,7 @@ use crate::wire::{
 
 const ID: Id = Id(0x0102_0304_0506_0708_090a_0b0c_0d0e_0f10);
 const VERSION: Version = Version { boot: Boot(0x1122_3344_5566_7788), serial: 9 };
-const VOTE: Vote = Vote { seat: 2, fresh: true };
+const VOTE: Vote = Vote { seat: 2, fresh: true, blank: false };
 
 fn order() -> Order {
     let ballot = Ballot { epoch: 3, round: 4, seat: 1, boot: Boot(5) };
@@ -44,8 +44,15 @@ fn a_get() {
     };
     let content = Content::Present { version: VERSION, len: 5 };
     let state = Some(KeyState { size: 7, vote: VOTE, stamp: order().stamp(), content });
-    let report =
-        Report { tag: 1, state, record: Some(record()), route: None, is_hot: false, void_proof: None };
+    let report = Report {
+        tag: 1,
+        state,
+        record: Some(record()),
+        route: None,
+        is_hot: false,
+        void_proof: None,
+        is_blank: false,
+    };
     let frozen = [
         "078203818200818601500102030405060708090a0b0c0d0e0f100203f5821b1122334455667788098206818200818501",
         "84078202f582840304010506820182821b1122334455667788090583436b657942ff00821b112233445566778809f6f4",

@@ -238,6 +238,7 @@ impl World {
         let id = self.machines[m].id();
         trace!(self, "{id:?} STOP {stop}");
         let has_twin = self.has_twin(m);
+        let has_wrong_clocks = self.machines.iter().any(|machine| machine.clock.has_been_wrong);
         let machine = &mut self.machines[m];
         let process = machine.process.as_ref().expect("only a running node stops");
         match stop {
@@ -247,6 +248,10 @@ impl World {
             Stop::Disk(_) if machine.disk.has_failed() => {
                 self.crash(m);
                 self.replace_disk(m, self.machines[m].disk.salvage());
+            }
+            Stop::LostTime if has_wrong_clocks => {
+                self.crash(m);
+                return self.start(m);
             }
             Stop::Duplicate(_) => {
                 self.fail("the only copy of a node stopped as a duplicate", format!("{id:?}"))

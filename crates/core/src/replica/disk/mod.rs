@@ -1,6 +1,7 @@
 //! A node's durable state. Writes show at once, and reach the store in atomic batches.
 
 mod buckets;
+mod history;
 mod rows;
 mod slots;
 
@@ -10,11 +11,15 @@ use std::ops::ControlFlow;
 use minicbor::{Decode, Encode};
 
 use self::buckets::Buckets;
+use self::history::History;
 pub(crate) use self::rows::Barrier;
 use self::rows::Rows;
-pub(crate) use self::slots::{Holding, Slot, Slots};
+pub(crate) use self::slots::Slots;
 use crate::context::config::Config;
-use crate::types::{Batch, Id, Recent, Record, Span, Stamp, Store, StoreError, Summary, Table, Tuning};
+use crate::rules::Cell;
+use crate::types::{
+    Batch, Id, PeerInfo, Recent, Record, Span, Stamp, Store, StoreError, Summary, Table, Tuning,
+};
 
 const CACHE_ENTRY_COST: usize = 300;
 const SET_ASIDE_LEN_MAX: usize = 8 << 20;
@@ -45,18 +50,22 @@ pub(crate) enum Meta {
     RememberedPeers = 1,
     /// Drawn anew whenever the store starts without its other tables.
     Generation = 2,
+    Life = 3,
+    Batches = 4,
+    /// The progress of the nodes that share a roster with this one.
+    Fellows = 5,
 }
 
-/// What the disk has for one key: a record, a tombstone (no record), or nothing (the lowest stamp too).
-#[derive(Clone, Default)]
-pub(crate) struct Cell {
-    pub stamp: Stamp,
-    pub record: Option<Record>,
+impl Meta {
+    fn row(self) -> Id {
+        Id(self as u128)
+    }
 }
 
 pub(crate) struct Disk {
     rows: Rows,
     pub slots: Slots,
+    pub history: History,
     /// The batch that took the latest change to the slots.
     slots_barrier: Barrier,
     buckets: Buckets,
@@ -84,14 +93,18 @@ impl Disk {
             has_set_aside = true;
             ControlFlow::Break(())
         });
-        let row = Id(Meta::Generation as u128);
+        let row = Meta::Generation.row();
         let buckets = Buckets::load(&mut rows, config.tuning.bucket_records_max);
         if buckets.was_rebuilt() {
             rows.put(Table::Meta, row, &(config.me.boot.0 as u32));
         }
+        let slots = Slots::load(&mut rows);
+        let seats = slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats);
+        let seated = seats.filter(|seat| seat.id() == config.me.id()).map(|seat| seat.boot).collect();
         Disk {
+            history: History::open(&mut rows, config.me.boot, buckets.was_rebuilt(), seated),
             generation: rows.get(Table::Meta, row).unwrap_or_default(),
-            slots: Slots::load(&mut rows),
+            slots,
             slots_barrier: Barrier::default(),
             buckets,
             tombstones: rows.load(Table::Tombstones),
@@ -103,11 +116,11 @@ impl Disk {
     }
 
     pub fn meta<T: for<'a> Decode<'a, ()>>(&mut self, which: Meta) -> Option<T> {
-        self.rows.get(Table::Meta, Id(which as u128))
+        self.rows.get(Table::Meta, which.row())
     }
 
     pub fn set_meta<T: Encode<()>>(&mut self, which: Meta, value: &T) {
-        self.rows.put(Table::Meta, Id(which as u128), value);
+        self.rows.put(Table::Meta, which.row(), value);
     }
 
     pub fn cell(&mut self, id: Id) -> Cell {
@@ -253,10 +266,27 @@ impl Disk {
             self.buckets.touch_first();
         }
         self.buckets.write_changes(&mut self.rows);
+        if self.has_unbatched() {
+            self.history.count_batch(&mut self.rows);
+        }
         self.rows.take_batch()
     }
 
     pub fn note_synced(&mut self) {
+        if self.rows.is_syncing() {
+            self.history.note_synced();
+        }
         self.rows.note_synced();
+    }
+
+    /// Whether a row waits for the next batch.
+    pub fn has_unbatched(&self) -> bool {
+        self.rows.latest_barrier() == self.rows.open_barrier()
+    }
+
+    /// Takes in that this disk has been put back to an earlier state. Its records stay, and spare a copy.
+    pub fn unmask(&mut self, me: &PeerInfo, new_life: u32) {
+        self.history.start_anew(&mut self.rows, me.boot, new_life);
+        self.slots.update(Span::ALL, |holding| holding.unmask(me));
     }
 }

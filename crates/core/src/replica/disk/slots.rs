@@ -2,68 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use minicbor::{Decode, Encode};
 use rangemap::RangeInclusiveMap;
 
 use super::rows::Rows;
-use crate::types::{Ballot, Id, Roster, Span, Stamp, Table};
-use crate::wire::{Route, SealState};
+use crate::rules::{Holding, Slot};
+use crate::types::{Id, Span, Table};
 
 /// Beyond this many, neighbouring fences are joined.
 const FENCES_MAX: usize = 32;
-
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub(crate) enum Slot {
-    #[n(0)]
-    Held(#[n(0)] Holding),
-    /// The copy was dropped. No roster up to this epoch may be adopted, or a late message would revive it.
-    #[n(1)]
-    Fence(#[n(0)] u64),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub(crate) struct Holding {
-    #[n(0)]
-    pub roster: Roster,
-    /// At least as high as any stamp here.
-    #[n(1)]
-    pub promised: Ballot,
-    #[n(2)]
-    pub seal_state: SealState,
-    /// The stamp of every key that has no higher one of its own.
-    #[n(3)]
-    pub floor: Stamp,
-    /// The epoch's first state has yet to arrive, so records at or below the floor mean nothing.
-    #[n(4)]
-    pub hollow: bool,
-    /// A later roster, known to be installed, that leaves this node out.
-    #[n(5)]
-    pub superseded: Option<Roster>,
-}
-
-impl Holding {
-    pub fn new(roster: Roster, hollow: bool) -> Holding {
-        let floor = Stamp::first(roster.epoch);
-        let seal_state = SealState { ballot: floor.ballot, seal: None };
-        Holding { roster, promised: floor.ballot, seal_state, floor, hollow, superseded: None }
-    }
-
-    /// Whether the records here are the first state of the roster with that nonce.
-    pub fn is_sealed_into(&self, nonce: u64) -> bool {
-        self.seal_state.seal.as_ref().is_some_and(|seal| seal.nonce == nonce)
-    }
-
-    pub fn route(&self, span: Span) -> Route {
-        match &self.superseded {
-            Some(newer) => Route { span, roster: newer.clone(), ballot: Ballot::first(newer.epoch) },
-            None => Route { span, roster: self.roster.clone(), ballot: self.promised },
-        }
-    }
-
-    fn has_same_owner(&self, other: &Holding) -> bool {
-        (self.promised, &self.roster, &self.superseded) == (other.promised, &other.roster, &other.superseded)
-    }
-}
 
 pub(crate) struct Slots {
     map: RangeInclusiveMap<Id, Slot>,

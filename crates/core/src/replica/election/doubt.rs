@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use crate::context::links::backoff;
 use crate::replica::env::Env;
-use crate::replica::owner::Electorate;
-use crate::types::{Peer, Sender, Span, Time, Vote, Votes, kept, ms, secs};
+use crate::rules::{Electorate, Votes};
+use crate::types::{Peer, Sender, Span, Time, Vote, kept, ms, secs};
 use crate::wire::{Order, Route, ToElection};
 
 /// How often the owner is asked before it counts as silent.

@@ -9,10 +9,10 @@ use std::time::Duration;
 use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
 
 use self::doubt::{Doubt, patience};
-use crate::replica::disk::{Holding, Slot};
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::replica::owner::{BEAT_INTERVAL, Electorate, Owner, recovered};
+use crate::replica::owner::{BEAT_INTERVAL, Owner, recovered};
+use crate::rules::{Electorate, Holding, Slot};
 use crate::types::{
     Contact, Id, Intake, Neighbourhood, Notice, Peer, Roster, RosterInfo, Sender, Span, Time, kept, ms, secs,
 };

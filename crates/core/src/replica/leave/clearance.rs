@@ -9,7 +9,8 @@ use std::time::Duration;
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::types::{Id, Intake, Neighbourhood, Notice, Peer, Sender, Time, Vote, Votes, place, secs};
+use crate::rules::Votes;
+use crate::types::{Id, Intake, Neighbourhood, Notice, Peer, Sender, Time, Vote, place, secs};
 use crate::wire::{Read, Report, Route, ToMember};
 
 const ASKED_MAX: usize = 128;
@@ -144,10 +145,11 @@ impl Clearance {
         self.ask(env, &roster.seats);
         // A sealed member reports no state. Neither does one whose roster is too small to serve.
         let is_unsealed = report.state.is_some_and(|state| state.stamp.ballot.epoch == roster.epoch);
-        let vote = roster
-            .seat_of(from.id())
-            .filter(|_| is_unsealed || !roster.serving)
-            .map(|seat| Vote { seat, fresh: roster.seats[usize::from(seat)].boot == from.boot });
+        let vote = roster.seat_of(from.id()).filter(|_| is_unsealed || !roster.serving).map(|seat| Vote {
+            seat,
+            fresh: roster.seats[usize::from(seat)].boot == from.boot,
+            blank: report.is_blank,
+        });
         if let Some(asked) = self.asked.iter_mut().find(|asked| asked.peer.id() == from.id()) {
             asked.word = vote.map(|vote| (route.clone(), vote));
         }

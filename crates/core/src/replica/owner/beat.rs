@@ -5,7 +5,8 @@ use std::time::Duration;
 use super::claim::Claim;
 use crate::context::links::backoff;
 use crate::replica::env::Env;
-use crate::types::{Contact, Peer, Sender, Time, Vote, Votes, ms, secs};
+use crate::rules::Votes;
+use crate::types::{Contact, Peer, Sender, Time, Vote, ms, secs};
 use crate::wire::ToElection;
 
 pub(crate) const BEAT_INTERVAL: Duration = secs(4);

@@ -11,7 +11,8 @@ use super::claim::Claim;
 use crate::context::links::{Links, backoff};
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::types::{Id, Record, Span, Stamp, Summary, Time, Vote, Votes, kept, ms, secs};
+use crate::rules::Recall;
+use crate::types::{Id, Record, Span, Stamp, Summary, Time, Vote, kept, ms, secs};
 use crate::wire::{Content, Contents, Surveyed, Sweep, ToMember};
 
 const STALL_MAX: Duration = secs(10);
@@ -42,8 +43,7 @@ struct Survey {
 #[derive(Clone, Debug)]
 struct Fetch {
     tag: u64,
-    votes: Votes,
-    best: Option<(Stamp, Content, Option<Record>)>,
+    recall: Recall<Option<Record>>,
     resend_at: Time,
     tries: u32,
 }
@@ -74,13 +74,8 @@ impl CatchUp {
 
     /// Has a key fetched, which [`Claim::pursue_catch_up`] sees to.
     pub fn want(&mut self, env: &mut Env, id: Id) {
-        let new = || Fetch {
-            tag: env.cx.next_serial(),
-            votes: Votes::default(),
-            best: None,
-            resend_at: Time(0),
-            tries: 0,
-        };
+        let new =
+            || Fetch { tag: env.cx.next_serial(), recall: Recall::default(), resend_at: Time(0), tries: 0 };
         self.fetches.entry(id).or_insert_with(new);
     }
 }
@@ -141,11 +136,17 @@ impl Claim {
 
     fn suffices<'a>(&self, span: Span, replies: impl Iterator<Item = &'a Surveyed> + Clone) -> bool {
         let votes = replies.clone().filter_map(|reply| reply.vote).collect();
-        self.has_read(votes) && (self.is_recovery() || is_covered(span, replies))
+        self.electorate.has_read(votes, self.roster.size())
+            && (self.is_recovery() || is_covered(span, replies))
     }
 
-    pub fn handle_surveyed(&mut self, env: &mut Env, tag: u64, reply: Surveyed) {
+    pub fn handle_surveyed(&mut self, env: &mut Env, tag: u64, mut reply: Surveyed) {
         let Some(index) = self.catch_up.surveys.iter().position(|survey| survey.tag == tag) else { return };
+        if reply.vote.is_some_and(|vote| !self.electorate.heeds(vote)) {
+            // What it holds neither disputes the owner's copy nor vouches for any of it.
+            let summary = self.catch_up.surveys[index].own;
+            reply = Surveyed { vote: reply.vote, summary, full: Vec::new(), listing: Vec::new() };
+        }
         let replies = &mut self.catch_up.surveys[index].replies;
         replies.retain(|earlier| *earlier != reply);
         replies.push(reply);
@@ -202,29 +203,13 @@ impl Claim {
         vote: Option<Vote>,
         state: (Stamp, Content, Option<Record>),
     ) {
-        let is_recovery = self.is_recovery();
-        let Some(fetch) = self
-            .catch_up
-            .fetches
-            .get_mut(&id)
-            .filter(|fetch| fetch.tag == tag || !kept("a-fetch-counts-only-its-own-replies"))
-        else {
-            return;
-        };
-        vote.into_iter().for_each(|vote| fetch.votes.add(vote));
-        if state.1 != Content::Unknown
-            && fetch
-                .best
-                .as_ref()
-                .is_none_or(|best| state.0 > best.0 || !kept("fetch-takes-the-highest-stamp"))
-        {
-            fetch.best = Some(state);
-        }
-        let (votes, has_state) = (fetch.votes, fetch.best.is_some());
-        if !self.has_read(votes) && kept("fetch-from-a-quorum") || !(has_state || is_recovery) {
+        let is_asked = |fetch: &&mut Fetch| fetch.tag == tag || !kept("a-fetch-counts-only-its-own-replies");
+        let Some(fetch) = self.catch_up.fetches.get_mut(&id).filter(is_asked) else { return };
+        fetch.recall.add(&self.electorate, vote, state);
+        if !fetch.recall.is_complete(&self.electorate, self.roster.size()) {
             return;
         }
-        let best = self.catch_up.fetches.remove(&id).and_then(|fetch| fetch.best);
+        let best = self.catch_up.fetches.remove(&id).and_then(|fetch| fetch.recall.into_newest());
         self.catch_up.progress_at = env.cx.now;
         // A key that a survey made known meanwhile may have been written since, which voids the fetch.
         if let Some((_, content, sent)) =

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use rangemap::RangeInclusiveMap;
-
 use super::beat::Beat;
 use super::catch_up::CatchUp;
 use super::moves::Bearings;
@@ -11,8 +9,9 @@ use super::sweeps::Sweeps;
 use crate::replica::env::Env;
 use crate::replica::marks::WriterPoll;
 use crate::replica::member;
+use crate::rules::{Electorate, Promises, Votes};
 use crate::types::{
-    Ballot, Boot, Contact, Id, Peer, Roster, Sender, Span, Time, VoidProof, Vote, Votes, kept, ms, secs,
+    Ballot, Boot, Contact, Id, Peer, Roster, Sender, Span, Time, VoidProof, Vote, kept, ms, secs,
 };
 use crate::wire::{Order, Route, SealState, ToMember};
 
@@ -55,20 +54,9 @@ pub(super) enum Phase {
 #[derive(Clone, Debug)]
 pub(super) struct Preparing {
     tag: u64,
-    votes: Votes,
-    seal_states: RangeInclusiveMap<Id, SealState>,
+    promises: Promises,
     resend_at: Time,
     give_up_at: Time,
-}
-
-/// Whose word an owner needs.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(crate) enum Electorate {
-    AnyQuorum,
-    /// The quorum that showed a seal. Reading from no other makes the contents those that were first sealed.
-    Sealers(Votes),
-    /// All that are left, on an operator's word.
-    Survivors(Votes),
 }
 
 #[derive(Clone, Debug)]
@@ -87,6 +75,8 @@ pub(super) struct Follower {
     /// Whether this run of it has acknowledged a sweep of every key.
     pub in_step: bool,
     pub sweeps: Sweeps,
+    /// Whether some run of it has voted blank.
+    pub is_blank: bool,
     /// It refuses rosters up to this epoch, the present one among them.
     pub fenced: Option<u64>,
 }
@@ -118,6 +108,7 @@ impl Claim {
             unanswered_since: None,
             in_step: false,
             sweeps: Sweeps::of(span),
+            is_blank: false,
             fenced: None,
         };
         Claim {
@@ -155,8 +146,7 @@ impl Claim {
         let tag = env.cx.next_serial();
         let phase = Phase::Preparing(Preparing {
             tag,
-            votes: Votes::default(),
-            seal_states: RangeInclusiveMap::new(),
+            promises: Promises::default(),
             resend_at: env.cx.now,
             give_up_at: env.cx.now + PREPARE_TIME_MAX,
         });
@@ -171,7 +161,7 @@ impl Claim {
         let Phase::Preparing(preparing) = &mut self.phase else { return true };
         if env.cx.is_due(preparing.resend_at) {
             preparing.resend_at = env.cx.wake_after(timeout);
-            let (tag, votes) = (preparing.tag, preparing.votes);
+            let (tag, votes) = (preparing.tag, preparing.promises.votes());
             let order = Order { span: self.span, ballot: self.ballot, tag };
             for (_, follower) in (0..).zip(&self.followers).filter(|(seat, _)| !votes.has(*seat)) {
                 env.cx.send(&follower.peer.contact, ToMember::Prepare { order, roster: self.roster.clone() });
@@ -191,39 +181,15 @@ impl Claim {
         if tag != preparing.tag && kept("a-promise-answers-its-own-request") {
             return None;
         }
-        preparing.votes.add(vote);
-        self.promisers.push(from);
-        let rank = |seal_state: &SealState| (seal_state.ballot, seal_state.seal.is_some());
-        for (span, seal_state) in seal_states {
-            let overlapping = preparing.seal_states.overlapping(span.range());
-            let higher = overlapping.filter(|(_, other)| rank(other) > rank(&seal_state));
-            let higher: Vec<_> = higher.map(|(range, other)| (range.clone(), other.clone())).collect();
-            preparing.seal_states.insert(span.range(), seal_state);
-            preparing.seal_states.extend(higher);
-        }
-        let votes = preparing.votes;
-        let is_recovery = matches!(self.electorate, Electorate::Survivors(_));
-        let seals: RangeInclusiveMap<Id, Option<Roster>> = (preparing.seal_states.iter())
-            .map(|(range, seal_state)| {
-                (
-                    range.clone(),
-                    seal_state.seal.clone().filter(|_| !is_recovery && kept("a-fetched-seal-is-final")),
-                )
-            })
-            .collect();
-        if !self.has_written(votes) {
-            return None;
-        }
+        preparing.promises.add(from, vote, seal_states);
+        let parts = preparing.promises.conclude(&self.electorate, self.roster.size())?;
+        self.promisers = preparing.promises.runs();
         self.phase = Phase::Leading;
-        let part = |(range, seal): (&_, &Option<Roster>)| {
-            let mut part = self.restricted(self.span.overlap(Span::from(range))?);
-            if let Some(next) = seal.clone() {
-                part.seal = Some(Seal { next, is_own: false, chosen_at: None });
-                part.electorate = Electorate::Sealers(votes);
-            }
-            Some(part)
+        let part = |(span, next, electorate): (Span, Option<Roster>, Electorate)| {
+            let seal = next.map(|next| Seal { next, is_own: false, chosen_at: None });
+            Some(Claim { seal, electorate, ..self.restricted(self.span.overlap(span)?) })
         };
-        Some(seals.iter().filter_map(part).collect())
+        Some(parts.into_iter().filter_map(part).collect())
     }
 
     /// The same claim on less.
@@ -279,44 +245,33 @@ impl Claim {
     }
 
     pub fn has_written(&self, votes: Votes) -> bool {
-        match self.electorate {
-            Electorate::AnyQuorum | Electorate::Sealers(_) => votes.is_quorum(self.roster.size()),
-            Electorate::Survivors(all) => votes.includes(all),
-        }
+        self.electorate.has_written(votes, self.roster.size())
     }
 
-    pub fn has_read(&self, votes: Votes) -> bool {
-        match self.electorate {
-            Electorate::AnyQuorum => votes.is_quorum(self.roster.size()),
-            Electorate::Sealers(all) | Electorate::Survivors(all) => votes.includes(all),
-        }
-    }
-
-    /// A sealer that has restarted since it promised may no longer have what was sealed.
+    /// A witness is no member, and may always be read.
     pub fn may_read_from(&self, from: &Sender) -> bool {
-        let is_member = self.roster.seat_of(from.id()).is_some();
-        !matches!(self.electorate, Electorate::Sealers(_))
-            || !is_member
-            || self.promisers.contains(&from.boot)
+        self.roster.seat_of(from.id()).is_none() || self.electorate.reads_from_run(from.boot)
     }
 
     /// The members to read from, and the witnesses.
     pub fn sources(&self) -> impl Iterator<Item = &Contact> {
-        let is_source = |seat: u8| match self.electorate {
-            Electorate::AnyQuorum => true,
-            Electorate::Sealers(all) | Electorate::Survivors(all) => all.has(seat),
-        };
-        let members = (0..).zip(&self.followers).filter(move |(seat, _)| is_source(*seat));
+        let members = (0..).zip(&self.followers).filter(|(seat, _)| self.electorate.reads_from_seat(*seat));
         members.map(|(_, follower)| &follower.peer.contact).chain(&self.witnesses)
     }
 
     pub fn is_recovery(&self) -> bool {
-        matches!(self.electorate, Electorate::Survivors(_))
+        self.electorate.is_recovery()
     }
 
+    /// A blank member need only have said so. Waiting for it to be filled would hold up the roster that ends
+    /// its blankness.
     pub fn votes_of(&self, counts: impl Fn(&Follower) -> bool) -> Votes {
-        let counted = self.followers.iter().filter(|follower| counts(follower));
-        counted.filter_map(|follower| self.roster.vote_of(&follower.peer)).collect()
+        let vote = |follower: &Follower| {
+            let vote = self.roster.vote_of(&follower.peer)?;
+            let blank = follower.is_blank && !vote.fresh;
+            (counts(follower) || blank && !self.is_recovery()).then_some(Vote { blank, ..vote })
+        };
+        self.followers.iter().filter_map(vote).collect()
     }
 
     /// Whether a quorum has every record under this ballot.
@@ -339,9 +294,9 @@ impl Claim {
     pub fn describe(&self) -> String {
         let Claim { span, roster, ballot, phase, electorate, seal, catch_up, bearings, .. } = self;
         let followers = self.followers.iter().map(|follower| {
-            let Follower { peer, unanswered_since, in_step, sweeps, fenced } = follower;
+            let Follower { peer, unanswered_since, in_step, sweeps, is_blank, fenced } = follower;
             format!(
-                "\n    {:?} in_step={in_step} unanswered={unanswered_since:?} fenced={fenced:?} {sweeps:?}",
+                "\n    {:?} in_step={in_step} blank={is_blank} unanswered={unanswered_since:?} fenced={fenced:?} {sweeps:?}",
                 peer.id()
             )
         });

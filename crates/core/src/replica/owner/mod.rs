@@ -17,7 +17,6 @@ use std::collections::BTreeMap;
 
 pub(crate) use self::beat::BEAT_INTERVAL;
 use self::catch_up::CatchUp;
-pub(crate) use self::claim::Electorate;
 use self::claim::{Claim, Phase};
 use self::moves::Candidates;
 pub(crate) use self::moves::recovered;
@@ -26,6 +25,7 @@ use self::requests::{Job, Requests};
 use self::sweeps::Pacer;
 use crate::replica::env::Env;
 use crate::replica::member;
+use crate::rules::Electorate;
 use crate::types::{Contact, Id, Neighbourhood, Notice, Peer, Roster, RosterInfo, Sender, Span};
 use crate::wire::{Refusal, Reply, Route, ToMember, ToOwner};
 
@@ -82,7 +82,7 @@ impl Owner {
         let mut lost = Vec::new();
         for claim in self.overlapping(disturbed) {
             for (part, slot) in env.disk.slots.parts(claim.span) {
-                let is_kept = matches!(slot, Some(crate::replica::disk::Slot::Held(held)) if held.route(part).ballot == claim.ballot);
+                let is_kept = matches!(slot, Some(crate::rules::Slot::Held(held)) if held.route(part).ballot == claim.ballot);
                 lost.extend((!is_kept).then_some(part));
             }
         }
@@ -141,6 +141,9 @@ impl Owner {
     fn handle_reply(&mut self, env: &mut Env, from: &Sender, (at, tag): (Id, u64), reply: Reply) {
         let Some(claim) = claim_at(&mut self.claims, at) else { return };
         self.stirred.push(at);
+        if let Some(follower) = claim.follower_mut(from.id()) {
+            follower.is_blank |= reply.vote().is_some_and(|vote| vote.blank);
+        }
         match (claim.open_writer_poll(), &reply) {
             (Some(writer_poll), Reply::Promised { last_writer, .. }) => {
                 writer_poll.hear(from.boot, tag, *last_writer)

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::claim::{Claim, Electorate, Follower, Phase, Seal};
+use super::claim::{Claim, Follower, Phase, Seal};
 use super::plan::{Member, Situation};
 use super::sweeps::Sweeps;
 use crate::replica::env::Env;
 use crate::replica::member;
+use crate::rules::Electorate;
 use crate::types::{
     Ballot, Id, Intake, Neighbourhood, Peer, Roster, RosterInfo, Span, Time, hosts_min, kept, majority, ms,
     secs,

@@ -10,7 +10,8 @@ use super::requests::{Client, OVERHEAD};
 use crate::context::links::{Links, backoff};
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::types::{Ballot, Id, Mode, Record, Roster, Sender, Span, Time, Vote, Votes, Written, kept, secs};
+use crate::rules::Votes;
+use crate::types::{Ballot, Id, Mode, Record, Roster, Sender, Span, Time, Vote, Written, kept, secs};
 use crate::wire::{Accept, Outcome, ToMember};
 
 const WRITE_TIME_MAX: Duration = secs(12);

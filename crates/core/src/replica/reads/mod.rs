@@ -6,9 +6,9 @@ mod rereads;
 use self::heat::{Heat, Level};
 use self::rereads::Rereads;
 use crate::replica::env::Env;
-use crate::replica::member::{record_unless_had, state_of};
-use crate::types::{Contact, Mode, fingerprint, kept};
-use crate::wire::{KeyState, Read, Report, ToEntry};
+use crate::replica::member::record_unless_had;
+use crate::types::{Contact, Mode, fingerprint};
+use crate::wire::{Read, Report, ToEntry};
 
 #[derive(Default)]
 pub(super) struct Reads {
@@ -51,21 +51,18 @@ impl Reads {
             read.len_max as usize
         };
         let void_proof = read.owner_silent.then(|| env.marks.latest(read.id)).flatten();
-        let mut report = Report { tag: read.tag, state: None, record: None, route: None, is_hot, void_proof };
+        let holding = env.disk.slots.holding(read.id).map(|(_, holding)| holding.clone());
+        let is_blank = holding.as_ref().is_some_and(|holding| holding.blank);
+        let mut report =
+            Report { tag: read.tag, state: None, record: None, route: None, is_hot, void_proof, is_blank };
         let mut is_assumed_right = false;
-        if let Some((_, holding)) = env.disk.slots.holding(read.id)
-            && (holding.seal_state.seal.is_none() || !kept("sealed-members-report-nothing"))
-            && holding.superseded.is_none()
-            && holding.roster.serving
-            && let Some(vote) = holding.roster.vote_of(&env.cx.me)
+        if let Some(holding) = holding
+            && let Some((state, cell)) = holding.report(&env.cx.me, || env.disk.cell(read.id))
         {
             is_assumed_right = read.assumed == fingerprint(holding.roster.seats.iter().map(|seat| seat.id()));
-            let (size, floor, hollow) = (holding.roster.size(), holding.floor, holding.hollow);
-            let cell = env.disk.cell(read.id);
-            let (stamp, content) = state_of(&cell, floor, hollow);
-            report.state = Some(KeyState { size, vote, stamp, content });
+            report.state = Some(state);
             report.record =
-                record_unless_had(cell, content, read.have).filter(|record| record.len() <= len_max);
+                record_unless_had(cell, state.content, read.have).filter(|record| record.len() <= len_max);
         }
         if !is_assumed_right {
             report.route = env.known_route(read.id);

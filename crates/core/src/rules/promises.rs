@@ -1,0 +1,121 @@
+//! Paxos's first phase, for a whole span: whose promises an owner has, and whom it must then read from.
+//!
+//! A promise carries no keys. It says only whether the span is sealed, and the keys are read afterwards.
+
+use rangemap::RangeInclusiveMap;
+
+use super::Votes;
+use crate::types::{Boot, Id, Roster, Span, Vote, kept};
+use crate::wire::SealState;
+
+/// Whose word an owner needs.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Electorate {
+    AnyQuorum,
+    /// Rule 11: the runs whose promises showed a seal. Members that were sealed keep their records as the next
+    /// roster's first state, so the same contents must be sealed again, and only these are sure to have them.
+    Sealers(Votes, Vec<Boot>),
+    /// All that are left, on an operator's word.
+    Survivors(Votes),
+}
+
+impl Electorate {
+    pub fn has_written(&self, votes: Votes, size: u8) -> bool {
+        match self {
+            Electorate::AnyQuorum | Electorate::Sealers(..) => votes.is_quorum(size),
+            Electorate::Survivors(all) => votes.includes(*all),
+        }
+    }
+
+    pub fn has_read(&self, votes: Votes, size: u8) -> bool {
+        match self {
+            Electorate::AnyQuorum => votes.is_quorum(size),
+            Electorate::Sealers(all, _) | Electorate::Survivors(all) => votes.includes(*all),
+        }
+    }
+
+    pub fn reads_from_seat(&self, seat: u8) -> bool {
+        match self {
+            Electorate::AnyQuorum => true,
+            Electorate::Sealers(all, _) | Electorate::Survivors(all) => all.has(seat),
+        }
+    }
+
+    /// A sealer that has restarted since it promised may no longer have what was sealed.
+    pub fn reads_from_run(&self, boot: Boot) -> bool {
+        match self {
+            Electorate::Sealers(_, runs) => runs.contains(&boot) || !kept("sealers-are-read-by-run"),
+            Electorate::AnyQuorum | Electorate::Survivors(_) => true,
+        }
+    }
+
+    /// Whether what came with a vote is of any use. A blank member's may be all that a recovery has.
+    pub fn heeds(&self, vote: Vote) -> bool {
+        !vote.blank || self.is_recovery()
+    }
+
+    pub fn is_recovery(&self) -> bool {
+        matches!(self, Electorate::Survivors(_))
+    }
+}
+
+/// The promises made to one ballot, in order of seats.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Promises(Vec<Promise>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Promise {
+    run: Boot,
+    vote: Vote,
+    seal_states: Vec<(Span, SealState)>,
+}
+
+impl Promises {
+    /// Rule 2: one run speaks for a seat. Otherwise one run could give the vote and the seal, and the next,
+    /// with an old disk, the contents.
+    pub fn add(&mut self, run: Boot, vote: Vote, seal_states: Vec<(Span, SealState)>) {
+        if !self.votes().has(vote.seat) || !kept("one-run-speaks-for-a-seat") && !self.runs().contains(&run) {
+            let place = self.0.partition_point(|other| other.vote.seat <= vote.seat);
+            self.0.insert(place, Promise { run, vote, seal_states });
+        }
+    }
+
+    pub fn votes(&self) -> Votes {
+        self.0.iter().map(|promise| promise.vote).collect()
+    }
+
+    pub fn runs(&self) -> Vec<Boot> {
+        self.0.iter().map(|promise| promise.run).collect()
+    }
+
+    /// Rule 9: once there are enough promises, each part of the span with the seal that the highest ballot left
+    /// there, if any, and whom to read that part from. A recovery passes over seals.
+    pub fn conclude(
+        &self,
+        electorate: &Electorate,
+        size: u8,
+    ) -> Option<Vec<(Span, Option<Roster>, Electorate)>> {
+        if !electorate.has_written(self.votes(), size) {
+            return None;
+        }
+        let heeded = self.0.iter().filter(|promise| electorate.heeds(promise.vote));
+        let mut states: Vec<&(Span, SealState)> = heeded.flat_map(|promise| &promise.seal_states).collect();
+        states.sort_by_key(|(_, state)| (state.ballot, state.seal.is_some()));
+        let seals: RangeInclusiveMap<Id, Option<Roster>> = (states.into_iter())
+            .map(|(span, state)| {
+                (
+                    span.range(),
+                    state
+                        .seal
+                        .clone()
+                        .filter(|_| !electorate.is_recovery() && kept("a-fetched-seal-is-final")),
+                )
+            })
+            .collect();
+        let part = |(range, seal): (_, Option<Roster>)| {
+            let sealers = seal.is_some().then(|| Electorate::Sealers(self.votes(), self.runs()));
+            (Span::from(&range), seal, sealers.unwrap_or_else(|| electorate.clone()))
+        };
+        Some(seals.into_iter().map(part).collect())
+    }
+}

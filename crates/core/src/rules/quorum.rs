@@ -1,0 +1,102 @@
+//! Which sets of replies may decide.
+//!
+//! Plain majorities assume that an acceptor remembers what it acknowledged. A home server may come back with
+//! last week's disk or with none, so a vote says how far its memory can be trusted.
+
+use crate::types::{Vote, kept, majority};
+
+/// The seats that have answered one request. Rule 2: each counts once, however many of its runs answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Votes {
+    answered: u32,
+    /// Those of them that are not blank.
+    intact: u32,
+    fresh: u32,
+}
+
+impl Votes {
+    fn bit(seat: u8) -> u32 {
+        1u32.checked_shl(seat.into()).unwrap_or(0)
+    }
+
+    pub fn add(&mut self, vote: Vote) {
+        let seat = Votes::bit(vote.seat);
+        self.answered |= seat;
+        if !vote.blank || !kept("blank-members-count-for-nothing") {
+            self.intact |= seat;
+            self.fresh |= if vote.fresh || !kept("restarted-members-count-for-less") { seat } else { 0 };
+        }
+    }
+
+    pub fn has(self, seat: u8) -> bool {
+        self.answered & Votes::bit(seat) != 0
+    }
+
+    pub fn includes(self, others: Votes) -> bool {
+        self.answered & others.answered == others.answered
+    }
+
+    /// Rule 1. Two quorums share a member that remembers the first, though any number of disks be blank and one
+    /// be old without anyone knowing. Only when every intact member is needed to make a majority is there none
+    /// to spare for an old disk.
+    pub fn is_quorum(self, size: u8) -> bool {
+        let (size, majority) = (u32::from(size), majority(size.into()) as u32);
+        let blank = (self.answered & !self.intact).count_ones();
+        let is_everyone_intact = self.answered.count_ones() >= size.max(1) && blank < majority;
+        let fresh_min = if kept("a-quorum-is-a-majority") { majority } else { (majority - 1).max(1) };
+        self.fresh.count_ones() >= fresh_min || self.intact.count_ones() > majority || is_everyone_intact
+    }
+}
+
+impl FromIterator<Vote> for Votes {
+    fn from_iter<I: IntoIterator<Item = Vote>>(iter: I) -> Votes {
+        let mut votes = Votes::default();
+        iter.into_iter().for_each(|vote| votes.add(vote));
+        votes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The votes of the seats in a bit set.
+    fn votes(size: u8, seats: u32, restarted: u32, blank: u32) -> Votes {
+        let has = |set: u32, seat: u8| set >> seat & 1 == 1;
+        let vote = |seat| Vote { seat, fresh: !has(restarted | blank, seat), blank: has(blank, seat) };
+        (0..size).filter(|seat| has(seats, *seat)).map(vote).collect()
+    }
+
+    #[test]
+    fn any_two_quorums_share_a_member_that_remembers() {
+        // Between the two, seat 0 gets an old disk, the last seats blank ones, and perhaps all restart.
+        for size in 2..=8u8 {
+            let all = (1 << size) - 1;
+            for (blanks, restarted) in (0..size).flat_map(|blanks| [(blanks, 1), (blanks, all)]) {
+                let blank = all & !(all >> blanks);
+                let has_spare = usize::from(size - blanks) > usize::from(size) - majority(size.into()) + 1;
+                let forgetful = blank | u32::from(has_spare);
+                for earlier in (0..=all).filter(|&seats| votes(size, seats, 0, 0).is_quorum(size)) {
+                    for later in
+                        (0..=all).filter(|&seats| votes(size, seats, restarted, blank).is_quorum(size))
+                    {
+                        assert_ne!(earlier & later & !forgetful, 0, "size {size}: {earlier:b} and {later:b}");
+                    }
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn blank_members_do_not_complete_a_quorum_of_laggards() {
+        assert!(!votes(7, 0b0011111, 0b1111111, 0b0000011).is_quorum(7));
+        assert!(!votes(7, 0b0111111, 0b1111111, 0b0000011).is_quorum(7));
+        assert!(!votes(7, 0b1111111, 0b1111111, 0b0001111).is_quorum(7));
+    }
+
+    #[test]
+    fn after_a_power_cut_an_intact_majority_is_enough_once_the_rest_say_that_they_are_blank() {
+        assert!(votes(7, 0b1111111, 0b1111111, 0b0000111).is_quorum(7));
+        assert!(votes(3, 0b111, 0b111, 0b001).is_quorum(3));
+    }
+}

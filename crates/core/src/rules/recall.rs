@@ -1,0 +1,39 @@
+//! How a new owner learns one key's state, which it must before it writes that key.
+
+use super::{Electorate, Votes};
+use crate::types::{Stamp, Vote, kept};
+use crate::wire::Content;
+
+/// The replies to one fetch. `T` is what came with each state.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Recall<T> {
+    votes: Votes,
+    newest: Option<(Stamp, Content, T)>,
+}
+
+impl<T> Recall<T> {
+    /// A witness has no vote.
+    pub fn add(&mut self, electorate: &Electorate, vote: Option<Vote>, state: (Stamp, Content, T)) {
+        vote.into_iter().for_each(|vote| self.votes.add(vote));
+        let is_of_use = state.1 != Content::Unknown && vote.is_none_or(|vote| electorate.heeds(vote));
+        if is_of_use
+            && self
+                .newest
+                .as_ref()
+                .is_none_or(|newest| state.0 > newest.0 || !kept("fetch-takes-the-highest-stamp"))
+        {
+            self.newest = Some(state);
+        }
+    }
+
+    /// Rule 10: the newest state of a quorum stands, if someone is not hollow or a witness has joined in.
+    /// A recovery makes do with the owner's own records where nobody knows.
+    pub fn is_complete(&self, electorate: &Electorate, size: u8) -> bool {
+        let has_quorum = electorate.has_read(self.votes, size) || !kept("fetch-from-a-quorum");
+        has_quorum && (self.newest.is_some() || electorate.is_recovery())
+    }
+
+    pub fn into_newest(self) -> Option<(Stamp, Content, T)> {
+        self.newest
+    }
+}

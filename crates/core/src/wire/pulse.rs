@@ -1,0 +1,30 @@
+//! What nodes that share a roster tell each other of their progress, so that one which is put back finds out.
+
+use minicbor::{Decode, Encode};
+
+use crate::types::Progress;
+
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Pulse {
+    #[n(0)] pub mine: Reading,
+    #[n(1)] pub yours: Option<Recollection>,
+    /// Asks for a pulse in return, at once.
+    #[n(2)] pub is_question: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Reading {
+    #[n(0)] pub progress: Progress,
+    /// Since the run began, by its own clock.
+    #[n(1)] pub seconds: u32,
+}
+
+/// How far one run of the receiver must have come by now. `run` is the low half of its boot.
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Recollection {
+    #[n(0)] pub run: u32,
+    #[n(1)] pub least: Reading,
+}
