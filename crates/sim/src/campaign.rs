@@ -7,6 +7,8 @@ use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use ringkeep_core::Mode;
+
 use crate::run::PANIC_PLACE;
 use crate::{Options, Totals, run, seconds};
 
@@ -18,8 +20,17 @@ thread_local! {
 pub struct Summary {
     pub seeds: u64,
     pub totals: Totals,
+    /// For each of [`Mode::ALL`], how many seeds reached it.
+    pub modes: [u64; Mode::ALL.len()],
     /// For each kind of failure, each seed's detail.
     pub failures: BTreeMap<String, BTreeMap<u64, String>>,
+}
+
+impl Summary {
+    /// The modes that no seed reached, and whose code therefore went untested.
+    pub fn unreached(&self) -> Vec<Mode> {
+        Mode::ALL.iter().copied().filter(|&mode| !self.totals.modes.has(mode)).collect()
+    }
 }
 
 /// Makes panics quiet, and groups them by their place in the source. It affects the whole process.
@@ -50,6 +61,9 @@ pub fn campaign(
             let mut summary = summary.lock().expect("runs catch their own panics");
             summary.seeds += 1;
             summary.totals = summary.totals + outcome.totals;
+            for (seeds, &mode) in summary.modes.iter_mut().zip(Mode::ALL) {
+                *seeds += u64::from(outcome.totals.modes.has(mode));
+            }
             if let Err(violation) = outcome.verdict {
                 eprintln!("seed {seed} failed: {}", violation.kind);
                 summary.failures.entry(violation.kind).or_default().insert(seed, violation.detail);
@@ -71,6 +85,8 @@ impl fmt::Display for Summary {
                 failures.values().next().and_then(|detail| detail.lines().next()).unwrap_or_default();
             writeln!(f, "FAILED {} x {kind}\n    seeds {smallest:?}\n    {detail:.200}", failures.len())?;
         }
+        let modes = Mode::ALL.iter().zip(self.modes).map(|(mode, seeds)| format!("{mode:?} {seeds}"));
+        writeln!(f, "seeds that reached each mode: {}", modes.collect::<Vec<_>>().join(", "))?;
         let failed: usize = self.failures.values().map(BTreeMap::len).sum();
         write!(f, "{} seeds, {failed} failed; {}", self.seeds, self.totals)?;
         write!(f, "; {:.1} s to heal on average", seconds(self.totals.healing) / self.seeds.max(1) as f64)

@@ -1,6 +1,10 @@
 //! Draws faults one at a time, and undoes each when its time is up.
 
-use ringkeep_core::{Id, Intake, REPLICAS_DEFAULT};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::mem::discriminant;
+
+use ringkeep_core::wire::ToOwner;
+use ringkeep_core::{Id, Intake, Message, REPLICAS_DEFAULT};
 
 use crate::limits::Limits;
 use crate::queue::Queue;
@@ -11,14 +15,6 @@ use crate::{
 
 /// How far joins may grow a ring.
 const GROWTH_MAX: usize = 6;
-
-/// Words that pick out a kind of message in a trace.
-#[rustfmt::skip]
-const SNARED_KINDS: [&str; 24] = [
-    "Prepare", "Promised", "Survey {", "Surveyed", "Fetch {", "Fetched", "Accept(", "Accepted", "Sweep(", "Swept",
-    "Installed", "Retire", "Invite", "Volunteer", "Beat", "Probe", "Opinion", "Announce", "Handover", "Refused",
-    "Submit", "Outcome", "Report(Report", "Overlay(",
-];
 
 enum Undo {
     Cut(Cut),
@@ -246,11 +242,9 @@ impl<'a> Faults<'a> {
 
     fn snare(&mut self, m: usize) {
         let machines = if self.rng().u8(..3) == 0 { self.ring.present() } else { vec![m] };
-        for _ in 0..self.rng().u8(1..=3) {
-            let kind = pick(self.rng(), &SNARED_KINDS);
-            trace!(self.ring.world, "SNARE {kind:?} at machines {machines:?}");
-            machines.iter().for_each(|&m| self.ring.world.snare(m, &[kind]));
-        }
+        let salt = self.rng().u64(..);
+        trace!(self.ring.world, "SNARE at machines {machines:?}");
+        self.ring.world.screen(machines, move |message| is_picked(message, salt));
         self.later(Undo::Snares);
     }
 
@@ -384,4 +378,19 @@ pub(crate) fn draw_place(ring: &mut Ring, plan: &Plan) -> (Id, usize) {
             (id, ring.hosts - 1)
         }
     }
+}
+
+/// Whether a message is of one of the few kinds that a salt picks, so that new kinds need no listing.
+fn is_picked(message: &Message, salt: u64) -> bool {
+    let mut kind = DefaultHasher::new();
+    (salt, discriminant(message)).hash(&mut kind);
+    match message {
+        Message::Owner(ToOwner::Reply { reply, .. }) => (0, discriminant(reply)).hash(&mut kind),
+        Message::Owner(message) => discriminant(message).hash(&mut kind),
+        Message::Member(message) => discriminant(message).hash(&mut kind),
+        Message::Election(message) => discriminant(message).hash(&mut kind),
+        Message::Entry(message) => discriminant(message).hash(&mut kind),
+        _ => {}
+    }
+    kind.finish().is_multiple_of(12)
 }

@@ -21,6 +21,7 @@ mod run;
 #[cfg(feature = "scale")]
 pub mod scale;
 mod script;
+mod tuning;
 mod uplink;
 mod violation;
 mod world;

@@ -8,6 +8,9 @@ use std::time::Instant;
 use clap::{Args, Parser};
 use ringkeep_sim::{FaultKind, Options, SECOND, campaign};
 
+/// A campaign of this many seeds, with every kind of fault, must reach every mode.
+const BROAD_SEEDS_MIN: u64 = 1_000;
+
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
@@ -109,7 +112,13 @@ fn main() -> ExitCode {
             let (began, threads) = (Instant::now(), threads.unwrap_or_else(all_cores).get());
             let summary = campaign::campaign(seeds, &skip, threads, fail_fast, &mix.options());
             println!("{summary}; took {:.1?} on {threads} threads", began.elapsed());
-            summary.failures.is_empty()
+            let is_broad =
+                summary.seeds >= BROAD_SEEDS_MIN && mix.options().faults == Options::default().faults;
+            let unreached = if is_broad { summary.unreached() } else { Vec::new() };
+            if !unreached.is_empty() {
+                println!("FAILED: no seed reached {unreached:?}");
+            }
+            summary.failures.is_empty() && unreached.is_empty()
         }
         #[cfg(feature = "scale")]
         Command::Scale(options) => match ringkeep_sim::scale::measure(&options) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 
 use crate::clients::Workload;
-use crate::{Latency, MS, Micros, Noise, SECOND, Settings, log_uniform, pick};
+use crate::{Latency, MS, Micros, Noise, SECOND, Settings, log_uniform, pick, tuning};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum FaultKind {
@@ -157,6 +157,7 @@ impl Plan {
             (plan.length, plan.fault_len_max) = (4 * plan.length, 100 * SECOND);
             (plan.fault_gap, plan.workload.gap) = (3 * plan.fault_gap, 4 * plan.workload.gap);
         }
+        plan.settings.tuning = tuning::draw(rng, plan.is_graceful());
         plan.rough_start &= !plan.is_graceful();
         if plan.value_len_max > 0 {
             plan.settings.copy_rate = plan.settings.copy_rate.map(|rate| rate.max(1_000_000));
@@ -175,7 +176,7 @@ fn draw_settings(rng: &mut fastrand::Rng) -> Settings {
         replicas: pick(rng, &[1, 3, 3, 3, 3, 5, 5, 7, 7]),
         table_capacity: pick(rng, &[0, 6, 100_000]),
         copy_rate: pick(rng, &[None, Some(1_000_000), Some(4_000)]),
-        bucket_records_max: rng.u64(2..=8),
+
         deadline: Duration::from_secs(10),
         latency: if rng.u8(..3) == 0 { Latency::Wan } else { pick(rng, &latencies) },
         sync: pick(rng, &[100, MS, 10 * MS, 30 * MS]),

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::ops::Add;
 use std::panic::{self, AssertUnwindSafe};
 
-use ringkeep_core::Counters;
+use ringkeep_core::{Modes, Node};
 
 use crate::faults::{Faults, draw_place};
 use crate::report::{describe_internals, describe_nodes};
@@ -43,10 +43,13 @@ pub struct Totals {
     pub recoveries: u64,
     /// Runs in which an operator had to give nodes a new seed.
     pub introductions: u64,
+    pub modes: Modes,
 }
 
 impl Totals {
-    pub(crate) fn count(&mut self, counters: &Counters) {
+    pub(crate) fn count(&mut self, node: &mut Node) {
+        let counters = node.status().counters;
+        self.modes = self.modes | node.modes();
         self.roster_changes += counters.roster_changes;
         self.claims += counters.claims;
     }
@@ -68,6 +71,7 @@ impl Add for Totals {
             claims: self.claims + other.claims,
             recoveries: self.recoveries + other.recoveries,
             introductions: self.introductions + other.introductions,
+            modes: self.modes | other.modes,
         }
     }
 }

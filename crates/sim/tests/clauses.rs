@@ -1,24 +1,25 @@
 //! Races that one clause of the protocol decides, and that random seeds all but never stage.
 //! Each ends in a wrong answer or lost records without its clause, which `mutations/run.py` shows.
 
-use ringkeep_core::{Id, Request, Span};
-use ringkeep_sim::{Checked, Cut, MS, Ring, SECOND, Settings, Snared};
+use ringkeep_core::wire::Contents;
+use ringkeep_core::{Id, Message, Request, Span};
+use ringkeep_sim::{Checked, Cut, MS, Ring, SECOND, Settings, Snared, is};
 
-/// A ring, a key that is on machine 1 and the next two, and how a trace shows the start of that key's range.
-fn ring_and_key(seed: u64, nodes: usize) -> Checked<(Ring, String, String)> {
+/// A ring, a key that is on machine 1 and the next two, and the first ID of that key's range.
+fn ring_and_key(seed: u64, nodes: usize) -> Checked<(Ring, String, Id)> {
     with_key(Ring::formed(seed, Settings::default(), 0..nodes)?)
 }
 
 /// As [`ring_and_key`], with more members after those.
-fn wide_ring_and_key(replicas: u8) -> Checked<(Ring, String, String)> {
+fn wide_ring_and_key(replicas: u8) -> Checked<(Ring, String, Id)> {
     with_key(Ring::formed(1, Settings { replicas, ..Settings::default() }, 0..10)?)
 }
 
-fn with_key(mut ring: Ring) -> Checked<(Ring, String, String)> {
+fn with_key(mut ring: Ring) -> Checked<(Ring, String, Id)> {
     let key = ring.keys_of(1).next().unwrap();
     assert!(ring.put(1, &key)?.is_ok());
     ring.clear_away()?;
-    let start = format!("{:?}", ring.world.machines[0].id().next());
+    let start = ring.world.machines[0].id().next();
     Ok((ring, key, start))
 }
 
@@ -26,9 +27,12 @@ fn isolate(ring: &mut Ring, machines: &[usize]) {
     ring.world.cuts = vec![Cut::Apart(machines.to_vec())];
 }
 
-fn miss_writes(ring: &mut Ring, member: usize) {
-    ring.world.snare(member, &["Accept("]);
-    ring.world.snare(member, &["Sweep("]);
+fn miss_writes(ring: &mut Ring, members: impl IntoIterator<Item = usize>) {
+    ring.world.snare(members, is!(Member(Accept(_) | Sweep(_))));
+}
+
+fn sweep_from(start: Id) -> impl Fn(&Message) -> bool {
+    is!(Member(Sweep(sweep)) if sweep.order.span.first == start)
 }
 
 fn scan_of(key: &str) -> Request {
@@ -38,20 +42,23 @@ fn scan_of(key: &str) -> Request {
 #[test]
 fn a_promise_to_an_earlier_bid_does_not_hide_a_seal() -> Checked {
     let (mut ring, key, start) = ring_and_key(1, 4)?;
-    let promise = ["Promised", &format!("at: {start}")];
+    let promise = is!(Owner(Reply { at, reply: Promised { .. }, .. }) if *at == start);
     isolate(&mut ring, &[1]);
-    ring.world.snare(2, &promise);
+    ring.world.snare([2], promise);
     let earlier = ring.await_snared(2)?;
 
     // The range moves on without machine 2. Machine 3 is sealed, and hears no more.
     isolate(&mut ring, &[2]);
-    ring.world
-        .snare(3, &["Installed", &format!("span: {start}"), &format!("{:?}", ring.world.machines[0].id())]);
+    let newcomer = ring.world.machines[0].id();
+    ring.world.snare(
+        [3],
+        is!(Member(Installed { span, roster }) if span.first == start && roster.seat_of(newcomer).is_some()),
+    );
     ring.await_snared(3)?;
     isolate(&mut ring, &[2, 3]);
     assert!(ring.put(1, &key)?.is_ok());
 
-    ring.world.snare(2, &promise);
+    ring.world.snare([2], promise);
     ring.await_snared(2)?;
     ring.world.deliver(earlier);
     let _unavailable = ring.get(2, &key)?;
@@ -67,8 +74,8 @@ fn a_reply_to_an_earlier_fetch_does_not_undo_a_write() -> Checked {
         assert!(ring.put(1, &key)?.is_ok());
         isolate(&mut ring, &[1]);
         // Machine 2 must be the one that claims.
-        ring.world.snare(0, &["Opinion"]);
-        ring.world.snare(2, &["Fetched"]);
+        ring.world.snare([0], is!(Election(Opinion { .. })));
+        ring.world.snare([2], is!(Owner(Reply { reply: Fetched { .. }, .. })));
         ring.await_snared(2)
     };
     let earlier = write_past_machine_2()?;
@@ -85,10 +92,10 @@ fn two_runs_of_a_node_that_bid_for_one_round_share_no_ballot() -> Checked {
         let (mut ring, key, start) = ring_and_key(seed, 4)?;
         // A newcomer is handed the range. Its first run's promise to itself is lost with its disk.
         let heir = ring.join_at(ring.world.machines[1].id().previous(), 4);
-        ring.world.snare(heir, &["Handover", &format!("span: {start}")]);
+        ring.world.snare([heir], is!(Election(Handover { span, .. }) if span.first == start));
         let handover = ring.await_snared(heir)?;
         let backup = ring.world.machines[heir].disk.copy();
-        (1..3).for_each(|member| ring.world.snare(member, &["Sweep("]));
+        ring.world.snare(1..3, is!(Member(Sweep(_))));
         ring.world.deliver(handover.clone());
         assert!(ring.put(heir, &key)?.is_ok());
 
@@ -106,7 +113,7 @@ fn two_runs_of_a_node_that_bid_for_one_round_share_no_ballot() -> Checked {
 #[test]
 fn a_page_does_not_show_a_write_that_only_its_owner_has() -> Checked {
     let (mut ring, key, _) = ring_and_key(1, 4)?;
-    (2..4).for_each(|member| miss_writes(&mut ring, member));
+    miss_writes(&mut ring, 2..4);
     ring.begin_write(1, &key, true);
     ring.begin(1, scan_of(&key));
     ring.run_for(500 * MS)?;
@@ -118,13 +125,11 @@ fn a_page_does_not_show_a_write_that_only_its_owner_has() -> Checked {
 #[test]
 fn a_former_member_that_missed_the_seal_does_not_vouch_for_a_lagging_one() -> Checked {
     let (mut ring, key, _) = ring_and_key(1, 4)?;
-    for role in ["Member(", "Steward(", "Owner("] {
-        ring.world.snare(3, &[role]);
-    }
+    ring.world.snare([3], is!(Member(_) | Election(_) | Owner(_)));
     let newcomer = ring.join_at(ring.world.machines[3].id().previous(), 4);
     ring.run_for(10 * SECOND)?;
     assert!(ring.range_at(newcomer, &key).is_some() && ring.range_at(3, &key).is_some());
-    ring.world.snare(2, &["Accept("]);
+    ring.world.snare([2], is!(Member(Accept(_))));
     assert!(ring.put(1, &key)?.is_ok());
     ring.version(3, &key)?;
     ring.finish()
@@ -144,8 +149,8 @@ fn a_deposed_owner_shows_no_page() -> Checked {
 
 /// Machine 2 gets a sweep after a newer write that machine 3 missed, and then the owner is lost.
 fn lose_the_owner_after_a_late_sweep(mut ring: Ring, sweep: Vec<Snared>, key: &str, puts: bool) -> Checked {
-    ring.world.snare(2, &["Sweep("]);
-    miss_writes(&mut ring, 3);
+    ring.world.screen([2], is!(Member(Sweep(_))));
+    miss_writes(&mut ring, [3]);
     let write = ring.begin_write(1, key, puts);
     assert!(ring.wait_for(&[write])?[0].is_ok());
     ring.world.deliver(sweep);
@@ -161,7 +166,7 @@ fn a_late_sweep_does_not_undo_a_put() -> Checked {
     assert!(ring.put(1, &key)?.is_ok());
     ring.run_for(SECOND)?;
     ring.world.cuts.clear();
-    ring.world.snare(2, &["Sweep(", "full: [Record"]);
+    ring.world.snare([2], is!(Member(Sweep(sweep)) if matches!(&sweep.contents, Contents::Records { full, .. } if !full.is_empty())));
     let sweep = ring.await_snared(2)?;
     lose_the_owner_after_a_late_sweep(ring, sweep, &key, true)
 }
@@ -170,9 +175,9 @@ fn a_late_sweep_does_not_undo_a_put() -> Checked {
 fn a_late_sweep_does_not_undo_a_delete() -> Checked {
     let (mut ring, key, start) = ring_and_key(1, 4)?;
     assert!(ring.delete(1, &key)?.is_ok());
-    ring.world.snare(2, &["Sweep(", &format!("span: {start}")]);
+    ring.world.snare([2], sweep_from(start));
     let sweep = ring.await_snared(2)?;
-    miss_writes(&mut ring, 2);
+    miss_writes(&mut ring, [2]);
     assert!(ring.put(1, &key)?.is_ok());
     ring.world.lift_snares();
     lose_the_owner_after_a_late_sweep(ring, sweep, &key, false)
@@ -183,11 +188,11 @@ fn a_higher_ballot_does_not_vouch_for_a_write_that_it_passed_over() -> Checked {
     let (mut ring, key, start) = ring_and_key(1, 4)?;
     isolate(&mut ring, &[1]);
     ring.begin_write(1, &key, true);
-    ring.world.snare(3, &["Sweep(", &format!("span: {start}")]);
+    ring.world.snare([3], sweep_from(start));
     ring.await_snared(3)?;
     // Machine 1 has the write, machine 2 has swept it away, and machine 3 has seen neither.
     ring.world.cuts.clear();
-    [1, 3].into_iter().for_each(|m| ring.world.snare(m, &["Sweep("]));
+    ring.world.snare([1, 3], is!(Member(Sweep(_))));
     ring.version(0, &key)?;
     ring.finish()
 }
@@ -196,7 +201,7 @@ fn a_higher_ballot_does_not_vouch_for_a_write_that_it_passed_over() -> Checked {
 fn sealed_members_that_hear_no_more_give_no_stale_answer() -> Checked {
     let (mut ring, key, start) = ring_and_key(1, 4)?;
     ring.join_at(ring.world.machines[3].id().previous(), 4);
-    (2..4).for_each(|m| ring.world.snare(m, &["Installed", &format!("span: {start}")]));
+    ring.world.snare(2..4, is!(Member(Installed { span, .. }) if span.first == start));
     ring.await_snared(3)?;
     isolate(&mut ring, &[2, 3]);
     assert!(ring.put(1, &key)?.is_ok());
@@ -208,7 +213,7 @@ fn sealed_members_that_hear_no_more_give_no_stale_answer() -> Checked {
 fn a_former_member_keeps_its_copy_while_only_the_owner_has_another() -> Checked {
     let (mut ring, key, start) = ring_and_key(1, 4)?;
     let newcomer = ring.join_at(ring.world.machines[3].id().previous(), 4);
-    [2, newcomer].into_iter().for_each(|m| ring.world.snare(m, &["Sweep(", &format!("span: {start}")]));
+    ring.world.snare([2, newcomer], sweep_from(start));
     ring.run_for(5 * SECOND)?;
     assert!(ring.range_at(newcomer, &key).is_some());
     ring.world.destroy(1);
@@ -218,10 +223,10 @@ fn a_former_member_keeps_its_copy_while_only_the_owner_has_another() -> Checked 
 /// Machine 0 sends machine 1 a put, which reaches only one other member.
 fn begin_a_put_that_reaches_only(ring: &mut Ring, key: &str, member: usize) -> Checked {
     let members = 2..=usize::from(ring.world.settings.replicas);
-    for other in members.filter(|&other| other != member) {
-        miss_writes(ring, other);
-        ring.world.snare(other, &["Beat"]);
-    }
+    ring.world.snare(
+        members.filter(|&other| other != member),
+        is!(Member(Accept(_) | Sweep(_)) | Election(Beat { .. })),
+    );
     ring.begin_write(0, key, true);
     ring.run_for(60 * MS)
 }
@@ -235,7 +240,7 @@ fn lose_the_owner_and_its_last_words(ring: &mut Ring) -> Checked {
 
 /// The put's entry node hears nothing until a client has seen it applied. It must not then send it again.
 fn see_the_put_before_its_entry_node_hears(mut ring: Ring, key: &str, reader: usize) -> Checked {
-    ring.world.snare(0, &["Entry("]);
+    ring.world.screen([0], is!(Entry(_)));
     ring.run_for(4 * SECOND)?;
     ring.version(reader, key)?;
     ring.world.cuts.clear();
@@ -250,7 +255,7 @@ fn a_member_that_restarted_does_not_disown_a_write_that_its_last_run_took() -> C
     let (mut ring, key, start) = wide_ring_and_key(5)?;
     let mut beats = Vec::new();
     for member in [3, 5] {
-        ring.world.snare(member, &["Beat", &format!("span: {start}")]);
+        ring.world.snare([member], is!(Election(Beat { order, .. }) if order.span.first == start));
         beats.extend(ring.await_snared(member)?);
     }
     begin_a_put_that_reaches_only(&mut ring, &key, 3)?;
@@ -267,11 +272,11 @@ fn a_member_that_restarted_does_not_disown_a_write_that_its_last_run_took() -> C
 #[test]
 fn members_that_got_a_write_in_a_repeated_seal_do_not_disown_it() -> Checked {
     let (mut ring, key, start) = wide_ring_and_key(7)?;
-    let next_bid = format!("ballot: e{}r1", ring.range_at(1, &key).unwrap().epoch + 1);
+    let next_bid = (ring.range_at(1, &key).unwrap().epoch + 1, 1);
     let newcomer = ring.join_at(ring.world.machines[7].id().previous(), 10);
-    ring.world.snare(1, &["Volunteer"]);
+    ring.world.snare([1], is!(Owner(Volunteer(_))));
     let offer = ring.await_snared(1)?;
-    ring.world.snare(1, &["Volunteer"]);
+    ring.world.screen([1], is!(Owner(Volunteer(_))));
     begin_a_put_that_reaches_only(&mut ring, &key, 2)?;
     ring.world.deliver(offer);
     ring.run_for(30 * MS)?;
@@ -279,8 +284,8 @@ fn members_that_got_a_write_in_a_repeated_seal_do_not_disown_it() -> Checked {
 
     // Machine 2 finishes the seal, whose roster still has machine 1 as its lead, and is lost too.
     isolate(&mut ring, &[newcomer]);
-    ring.world.snare(0, &["Entry("]);
-    (3..7).for_each(|member| ring.world.snare(member, &["Prepare", &format!("span: {start}"), &next_bid]));
+    ring.world.snare([0], is!(Entry(_)));
+    ring.world.snare(3..7, is!(Member(Prepare { order, .. }) if order.span.first == start && (order.ballot.epoch, order.ballot.round) == next_bid));
     ring.await_snared(3)?;
     ring.world.destroy(2);
     see_the_put_before_its_entry_node_hears(ring, &key, 3)
@@ -293,8 +298,8 @@ fn a_write_is_not_void_while_a_later_owner_could_still_inherit_it() -> Checked {
     lose_the_owner_and_its_last_words(&mut ring)?;
     // Machine 2 takes over without the put, but never gets to sweep it away.
     isolate(&mut ring, &[5]);
-    (3..5).for_each(|member| miss_writes(&mut ring, member));
-    ring.world.snare(2, &["Submit"]);
+    miss_writes(&mut ring, 3..5);
+    ring.world.snare([2], is!(Owner(Submit(_))));
     ring.run_for(SECOND)?;
     isolate(&mut ring, &[2]);
     assert!(!ring.world.lift_snares().is_empty());

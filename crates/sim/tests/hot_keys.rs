@@ -1,6 +1,6 @@
 //! Keys with too many readers for their members.
 
-use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings};
+use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings, is};
 
 #[test]
 fn a_node_that_has_never_read_a_hot_key_goes_through_its_hub_from_the_first() -> Checked {
@@ -16,7 +16,7 @@ fn a_node_that_has_never_read_a_hot_key_goes_through_its_hub_from_the_first() ->
     let newcomer = ring.join_at(ring.world.machines[5].id().next(), 70);
     ring.run_for(10 * SECOND)?;
     // With members' reports held back, only a hub can answer.
-    ring.world.snare(newcomer, &["Report"]);
+    ring.world.screen([newcomer], is!(Entry(Report(_))));
     let asked_at = ring.world.now;
     assert_eq!(ring.version(newcomer, "k0")?, written);
     assert!(ring.world.now - asked_at < 200 * MS);

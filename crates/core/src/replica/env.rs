@@ -82,11 +82,13 @@ impl Env<'_> {
         }
     }
 
-    /// Sends a message once the disk has reached a barrier.
+    /// Sends a message once the disk has reached a barrier. Another node asks again if there is no room for it,
+    /// but an owner asks itself only once.
     pub fn send_synced(&mut self, barrier: Barrier, to: &Contact, message: impl Into<Message>) {
         if self.disk.is_synced(barrier) || !kept("a-reply-waits-for-its-sync") {
             self.cx.send(to, message);
-        } else if self.withheld.len() < self.cx.config.tuning.withheld_max {
+        } else if self.withheld.len() < self.cx.config.tuning.withheld_max || to.key == self.cx.me.contact.key
+        {
             self.withheld.push((barrier, *to, message.into()));
         } else {
             self.cx.modes.note(Mode::WithheldFull);

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use ringkeep_core::Id;
+use ringkeep_core::{Id, Tuning};
 use ringkeep_load::{Dataset, Generator, History, Workload};
 
 use super::progress::Progress;
@@ -55,7 +55,7 @@ impl Fleet {
         let settings = Settings {
             replicas: options.replicas,
             table_capacity: options.table,
-            bucket_records_max: 128,
+            tuning: Tuning::default(),
             latency: options.flat.map_or(Latency::Wan, Latency::Flat),
             wan: wan.clone(),
             sync: 2 * MS,

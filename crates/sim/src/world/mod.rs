@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use ringkeep_core::{
     Answer, Boot, Config, Contact, Failure, Id, Intake, Lineage, Node, NodeKey, PeerInfo, Request,
-    SharedRing, Time,
+    SharedRing, Time, Tuning,
 };
 use rustc_hash::FxHashMap;
 
@@ -44,7 +44,7 @@ pub struct Settings {
     pub replicas: u8,
     pub table_capacity: usize,
     pub copy_rate: Option<u64>,
-    pub bucket_records_max: u64,
+    pub tuning: Tuning,
     pub deadline: Duration,
     pub latency: Latency,
     /// Where addresses are drawn, and how far apart they are under [`Latency::Wan`].
@@ -65,7 +65,7 @@ impl Default for Settings {
             replicas: 3,
             table_capacity: 0,
             copy_rate: Some(1_000_000),
-            bucket_records_max: 4,
+            tuning: Tuning { bucket_records_max: 4, ..Tuning::default() },
             deadline: Duration::from_secs(10),
             latency: Latency::Flat(20 * MS),
             wan: WAN.clone(),
@@ -203,10 +203,7 @@ impl World {
             copy_rate: settings.copy_rate,
             table_capacity: settings.table_capacity,
             deadline: settings.deadline,
-            tuning: ringkeep_core::Tuning {
-                bucket_records_max: settings.bucket_records_max,
-                ..Default::default()
-            },
+            tuning: settings.tuning.clone(),
             ..Config::new(me, settings.replicas, self.rng.u64(..))
         }
     }
@@ -266,7 +263,7 @@ impl World {
         let batch = [["", ""], [", batch lost", ", batch kept"]][usize::from(machine.disk.is_syncing())];
         trace!(self, "{:?} DOWN{}", machine.id(), batch[usize::from(kept)]);
         self.machines[m].disk.end_sync(kept);
-        self.totals.count(&process.node.status().counters);
+        self.totals.count(&mut process.node);
         self.answers.extend(process.open.values().map(|(tag, _)| (*tag, Err(Failure::OutcomeUnknown))));
         process.paused.into_iter().flatten().chain(process.backlog).for_each(|input| self.discard(input));
     }
@@ -366,10 +363,8 @@ impl World {
     /// Includes what the running nodes have counted so far.
     pub fn totals(&mut self) -> Totals {
         let mut totals = Totals { simulated: self.now, ..self.totals };
-        self.machines
-            .iter_mut()
-            .filter_map(Machine::status)
-            .for_each(|status| totals.count(&status.counters));
+        let processes = self.machines.iter_mut().filter_map(|machine| machine.process.as_mut());
+        processes.for_each(|process| totals.count(&mut process.node));
         totals
     }
 

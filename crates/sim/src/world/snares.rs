@@ -1,17 +1,31 @@
 //! Holding chosen messages back, for races that chance would take too long to stage.
 
-use std::cell::LazyCell;
+use std::panic::Location;
 
-use ringkeep_core::{Packet, Sender};
+use ringkeep_core::{Message, Packet, Sender};
 
-use super::wire::describe;
+use super::wire::{describe, unwrap_relayed};
 use super::{World, trace};
 use crate::machine::Input;
 
-/// Catches the messages to one machine whose line in a trace has all of these words.
+/// A test of a message, written as a pattern with the names of its variants in scope:
+/// `is!(Member(Sweep(sweep)) if sweep.seal.is_some())`.
+#[macro_export]
+macro_rules! is {
+    ($pattern:pat $(if $guard:expr)?) => {
+        move |message: &ringkeep_core::Message| {
+            #[allow(unused_imports)]
+            use ringkeep_core::wire::{Message::*, Reply::*, ToElection::*, ToEntry::*, ToMember::*, ToOwner::*};
+            matches!(message, $pattern $(if $guard)?)
+        }
+    };
+}
+
 pub(super) struct Snare {
-    to: usize,
-    words: Vec<String>,
+    to: Vec<usize>,
+    catches: Box<dyn Fn(&Message) -> bool + Send>,
+    /// Where a script set it, until it has caught something.
+    unfired: Option<&'static Location<'static>>,
 }
 
 /// A message that has yet to arrive, and never will unless it is given to [`World::deliver`].
@@ -23,14 +37,32 @@ pub struct Snared {
 }
 
 impl World {
-    /// Holds back each message to a machine whose line in a trace has all of these words.
-    pub fn snare(&mut self, to: usize, words: &[&str]) {
-        self.snares.push(Snare { to, words: words.iter().map(|&word| word.into()).collect() });
+    /// Holds back each message to these machines that passes a test, relayed or not. It must catch one before it is
+    /// lifted, or the script is no longer staging the race that it tells of.
+    #[track_caller]
+    pub fn snare(
+        &mut self,
+        to: impl IntoIterator<Item = usize>,
+        catches: impl Fn(&Message) -> bool + Send + 'static,
+    ) {
+        let unfired = Some(Location::caller());
+        self.snares.push(Snare { to: to.into_iter().collect(), catches: Box::new(catches), unfired });
+    }
+
+    /// A snare for messages that may well not come.
+    pub fn screen(
+        &mut self,
+        to: impl IntoIterator<Item = usize>,
+        catches: impl Fn(&Message) -> bool + Send + 'static,
+    ) {
+        self.snares.push(Snare { to: to.into_iter().collect(), catches: Box::new(catches), unfired: None });
     }
 
     /// Removes every snare, and returns what they hold.
     pub fn lift_snares(&mut self) -> Vec<Snared> {
-        self.snares.clear();
+        if let Some(place) = std::mem::take(&mut self.snares).iter().find_map(|snare| snare.unfired) {
+            self.fail("a snare never fired", format!("it was set at {place}"));
+        }
         std::mem::take(&mut self.snared)
     }
 
@@ -50,10 +82,14 @@ impl World {
 
     /// Takes the snared messages out of a packet, and returns whether there is still a packet to deliver.
     pub(super) fn pass_snares(&mut self, to: usize, from: Sender, packet: &mut Packet) -> bool {
-        let is_caught = |message: &mut _| {
-            let line = LazyCell::new(|| describe(message));
-            let mut snares = self.snares.iter().filter(|snare| snare.to == to);
-            snares.any(|snare| snare.words.iter().all(|word| line.contains(word)))
+        let is_caught = |message: &mut Message| {
+            let mut is_caught = false;
+            for snare in self.snares.iter_mut().filter(|snare| snare.to.contains(&to)) {
+                if (snare.catches)(unwrap_relayed(message).as_ref().unwrap_or(message)) {
+                    (snare.unfired, is_caught) = (None, true);
+                }
+            }
+            is_caught
         };
         let caught: Vec<_> = packet.messages.extract_if(.., is_caught).collect();
         let is_left = caught.is_empty() || !packet.messages.is_empty();

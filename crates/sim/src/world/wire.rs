@@ -131,13 +131,16 @@ impl World {
     }
 }
 
-/// Opens up what is being relayed.
+/// What a relay carries.
+pub(super) fn unwrap_relayed(message: &Message) -> Option<Message> {
+    let (Message::Relay { message, .. } | Message::Relayed { message, .. }) = message else { return None };
+    Packet::decode(&[&codec::encode(&None::<Lineage>), &message[..]].concat()).ok()?.messages.pop()
+}
+
 pub(super) fn describe(message: &Message) -> String {
-    let (heading, inner) = match message {
-        Message::Relay { to, message } => (format!("Relay to {:?}", to.id()), message),
-        Message::Relayed { from, message } => (format!("Relayed from {:?}", from.id()), message),
-        _ => return format!("{message:?}"),
-    };
-    let packet = Packet::decode(&[&codec::encode(&None::<Lineage>), &inner[..]].concat());
-    format!("{heading} {:?}", packet.map(|packet| packet.messages).unwrap_or_default())
+    match (message, unwrap_relayed(message)) {
+        (Message::Relay { to, .. }, Some(inner)) => format!("Relay to {:?} {inner:?}", to.id()),
+        (Message::Relayed { from, .. }, Some(inner)) => format!("Relayed from {:?} {inner:?}", from.id()),
+        _ => format!("{message:?}"),
+    }
 }

@@ -1,7 +1,7 @@
 //! A node must not leave while a roster names it.
 
 use ringkeep_core::{Intake, Request, Span};
-use ringkeep_sim::{Checked, Cut, Fate, Latency, MS, Ring, Rows, SECOND, Settings};
+use ringkeep_sim::{Checked, Cut, Fate, Latency, MS, Ring, Rows, SECOND, Settings, is};
 
 /// Machine 1 comes back empty at a new address. Machine 2 has restarted, so their rosters need machine 1.
 fn wipe_and_move_beside_a_restart(ring: &mut Ring) {
@@ -63,7 +63,7 @@ fn a_wiped_node_that_hears_of_its_seats_while_leaving_stays_until_they_are_hande
 fn a_seat_that_reaches_a_node_as_it_goes_brings_it_back_on_the_ring() -> Checked {
     let mut ring = Ring::formed(1, Settings::default(), 0..4)?;
     let leaver = ring.join();
-    ring.world.snare(leaver, &["Installed"]);
+    ring.world.snare([leaver], is!(Member(Installed { .. })));
     let seat = ring.await_snared(leaver)?;
     // It loses its seats, and the disk that would have told it that this one is past.
     ring.world.replace_disk(leaver, Rows::new());
@@ -78,7 +78,7 @@ fn a_seat_that_reaches_a_node_as_it_goes_brings_it_back_on_the_ring() -> Checked
     while is_on_the_ring(&mut ring) {
         ring.run_for(10 * MS)?;
     }
-    ring.world.snare(leaver, &["Retire"]);
+    ring.world.snare([leaver], is!(Member(Retire { .. })));
     ring.world.deliver(seat);
     ring.run_for(10 * SECOND)?;
     assert!(is_on_the_ring(&mut ring));
@@ -254,7 +254,7 @@ fn a_wiped_node_that_has_moved_and_reaches_nobody_refuses_to_leave() -> Checked 
 #[test]
 fn a_starved_node_whose_offer_of_a_seat_was_never_taken_up_leaves_in_time() -> Checked {
     let mut ring = Ring::formed(1, Settings { latency: Latency::Wan, ..Settings::default() }, 0..4)?;
-    (0..4).for_each(|m| ring.world.snare(m, &["Volunteer"]));
+    ring.world.snare(0..4, is!(Owner(Volunteer(_))));
     let newcomer = ring.join();
     ring.run_for(3 * SECOND)?;
     ring.world.leave(newcomer);

@@ -1,11 +1,15 @@
 //! A recovery must find every survivor, and end by its deadline.
 
-use ringkeep_core::{Id, RangePhase, Request, Span, Table};
+use ringkeep_core::{Id, RangePhase, Request, Span, Table, Tuning};
 use ringkeep_sim::{Checked, Cut, Ring, SECOND, Settings};
 
 #[test]
 fn records_that_a_recovery_passed_over_are_all_set_aside_a_few_at_a_time() -> Checked {
-    let mut ring = Ring::formed(1, Settings { bucket_records_max: 2, ..Settings::default() }, 0..6)?;
+    let mut ring = Ring::formed(
+        1,
+        Settings { tuning: Tuning { bucket_records_max: 2, ..Tuning::default() }, ..Settings::default() },
+        0..6,
+    )?;
     ring.fill(1_000)?;
     let key = ring.keys_of(1).next().unwrap();
     ring.world.cuts = vec![Cut::Apart(vec![1, 2])];

@@ -1,7 +1,7 @@
 //! Two runs of one node, one after the other or side by side, must be told apart.
 
-use ringkeep_core::{Intake, Request};
-use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings};
+use ringkeep_core::{Intake, OverlayMessage, Request};
+use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, is};
 
 #[test]
 fn a_node_that_restarts_with_a_low_incarnation_outranks_its_old_seats() -> Checked {
@@ -93,7 +93,10 @@ fn hear_late_of_an_earlier_run(seed: u64, nodes: usize, told: &[usize]) -> Check
     }
     ring.run_for(50 * MS)?;
     ring.world.cuts = (0..nodes).filter(|m| !told.contains(m)).map(|m| Cut::OneWay(1, m)).collect();
-    told.iter().for_each(|&m| ring.world.snare(m, &["Overlay(", "incarnation"]));
+    ring.world.snare(
+        told.iter().copied(),
+        is!(Overlay(OverlayMessage::Spread(..) | OverlayMessage::Tell(_) | OverlayMessage::State(_))),
+    );
     ring.world.set_intake(1, Intake::Full);
     ring.world.crash(1);
     ring.run_for(50 * MS)?;
@@ -130,7 +133,7 @@ fn an_owner_is_told_at_once_when_an_earlier_runs_record_displaces_its_own() -> C
 fn members_follow_the_run_that_they_heard_last_while_an_earlier_runs_record_outranks_it() -> Checked {
     for seed in 0..20 {
         let (mut ring, key) = hear_late_of_an_earlier_run(seed, 3, &[0, 2])?;
-        ring.world.snare(1, &["Overlay("]);
+        ring.world.snare([1], is!(Overlay(_)));
         assert!(ring.put(1, &key)?.is_ok());
         assert_owner_stays(&mut ring, &key, seed)?;
     }
@@ -143,7 +146,7 @@ fn a_write_does_not_go_to_a_listed_run_when_another_was_heard_last() -> Checked 
     for seed in 0..5 {
         let (mut ring, key) = hear_late_of_an_earlier_run(seed, 12, &[ENTRY])?;
         // The owner is slow to learn that it must rise above that record.
-        ring.world.snare(1, &["Correct"]);
+        ring.world.snare([1], is!(Overlay(OverlayMessage::Correct { .. })));
         assert!(ring.ask(ENTRY, Request::Inspect(Some(ring.world.machines[1].contact)))?.is_ok());
         ring.run_for(1_100 * MS)?;
         assert!(ring.put(ENTRY, &key)?.is_ok(), "seed {seed}");

@@ -1,7 +1,7 @@
 //! Every range must come to rest on its rightful holders.
 
 use ringkeep_core::Intake;
-use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings};
+use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, is};
 
 #[test]
 fn three_pieces_of_one_range_do_not_chase_each_other_from_roster_to_roster() -> Checked {
@@ -45,7 +45,7 @@ fn a_holder_that_slept_through_two_moves_is_told_by_a_successor_that_is_no_membe
 fn a_newcomer_that_never_gets_its_roster_sets_off_no_storm_of_beats() -> Checked {
     let mut ring = Ring::formed(1, Settings { latency: Latency::Flat(100), ..Settings::default() }, 0..3)?;
     let newcomer = ring.join();
-    ring.world.snare(newcomer, &["Installed"]);
+    ring.world.snare([newcomer], is!(Member(Installed { .. })));
     let before = ring.world.totals().packets;
     ring.run_for(5 * SECOND)?;
     assert!(ring.world.totals().packets - before < 5_000);

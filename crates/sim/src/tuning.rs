@@ -1,0 +1,45 @@
+//! Thresholds low enough for a small ring under a light load to cross them.
+
+use std::time::Duration;
+
+use ringkeep_core::Tuning;
+
+use crate::pick;
+
+/// Each group of values is real in about half of the seeds. With `is_strict`, no request may fail, so the caps past
+/// which a node sheds load stay real.
+pub(crate) fn draw(rng: &mut fastrand::Rng, is_strict: bool) -> Tuning {
+    let mut tuning = Tuning { bucket_records_max: rng.u64(2..=8), ..Tuning::default() };
+    if rng.u8(..3) == 0 {
+        tuning.near = Duration::from_millis(pick(rng, &[0, 0, 1, 60]));
+    }
+    if rng.u8(..3) == 0 {
+        tuning.large_ring_min = pick(rng, &[1, 4, 8]);
+    }
+    if rng.bool() {
+        tuning.hub_ring_min = pick(rng, &[1, 4]);
+        tuning.hubs_min = pick(rng, &[2, 2, 4, 16]);
+        tuning.hub_listeners_max = pick(rng, &[1, 2, 800]);
+        tuning.crowded_ring_min = 1;
+        tuning.crowd_reads = pick(rng, &[0, 4]);
+        tuning.hot_key_reads = pick(rng, &[0, 1, 3]);
+    }
+    if rng.bool() {
+        tuning.short_record_max = pick(rng, &[0, 1100]);
+        tuning.entry_cache_budget = pick(rng, &[0, 600, 256 << 10]);
+        tuning.disk_cache_budget = pick(rng, &[1, 1_000]);
+        tuning.combined_writes_max = pick(rng, &[1, 2, 32]);
+        tuning.page_records_max = pick(rng, &[1, 2, 4096]);
+        tuning.surveys_in_flight_max = pick(rng, &[1, 8]);
+        tuning.fetches_in_flight_max = pick(rng, &[1, 3, 128]);
+    }
+    if !is_strict && rng.u8(..3) == 0 {
+        tuning.link_generation_len = pick(rng, &[8, 1024]);
+        tuning.hub_askers_max = pick(rng, &[1, 4096]);
+        tuning.flood_reads = pick(rng, &[2, 5, 800]);
+        tuning.session_generation_len = pick(rng, &[1, 3]);
+        tuning.disk_backlog_max = pick(rng, &[300, 2_000, 32 << 20]);
+        tuning.withheld_max = pick(rng, &[8, 1 << 15]);
+    }
+    tuning
+}
