@@ -7,6 +7,7 @@
 //! | folder | job |
 //! | --- | --- |
 //! | `types` | IDs, peers, rosters, ballots and requests |
+//! | `placement` | Which nodes should hold a range |
 //! | `wire` | The messages, and how they are packed |
 //! | `rules` | What keeps data safe, with no clock or ring in it. The model checker explores this code. |
 //! | `context` | A role's inputs (time, settings, round trips) and its effects (messages, events, a deadline) |
@@ -16,6 +17,7 @@
 
 mod context;
 mod node;
+pub mod placement;
 mod replica;
 mod ring;
 pub mod rules;

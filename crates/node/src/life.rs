@@ -95,6 +95,7 @@ impl Life {
             host: self.args.host.clone().unwrap_or_else(|| format!("machine-{:012x}", link.machine >> 16)),
             machine: self.args.host.is_none().then_some(link.machine),
             intake: Intake::Open,
+            profile: Some(Default::default()),
         };
         let defaults = Config::new(me, link.replicas, fastrand::u64(..));
         let table_capacity = self.args.table_capacity.unwrap_or(defaults.table_capacity);

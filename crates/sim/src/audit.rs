@@ -1,6 +1,6 @@
 //! Compares what the nodes say, and what their disks hold, with what the ring calls for.
 
-use ringkeep_core::{Id, Peer, RangePhase, RangeStatus, Status, Table, place};
+use ringkeep_core::{Id, Peer, RangePhase, RangeStatus, Status, Table, placement};
 
 use crate::violation::demand;
 use crate::{Checked, Fate, Violation, World};
@@ -96,7 +96,7 @@ impl Audit {
         for first in 0..count {
             let (start, end) = (self.nth(first + count - 1).me.id(), self.nth(first).me.id());
             let successors = (first..first + count).map(|place| &self.nth(place).me);
-            let holders = ids(&place(successors, self.replicas, |_| true));
+            let holders = ids(&placement::replicas(successors, self.replicas, |_| true));
             let mut held = Vec::with_capacity(holders.len());
             for &id in &holders {
                 let place = self.place_of(id);

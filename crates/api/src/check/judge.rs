@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 
 use rangemap::RangeInclusiveSet;
-use ringkeep_core::{Id, Intake, Peer, RangePhase, RangeStatus, Span, place};
+use ringkeep_core::{Id, Intake, Peer, RangePhase, RangeStatus, Span, placement};
 
 use super::walk::{Seen, Walk};
 use crate::json::{self, Check, Finding, FindingKind, InvitationUse, LostRange, RingId, Survivor};
@@ -153,7 +153,7 @@ impl Judge<'_> {
     ) {
         let holders: Vec<&Peer> = replicas.iter().map(Replica::node).collect();
         let holds = |peer: &Peer| holders.iter().any(|holder| holder.id() == peer.id());
-        let rightful = place(clockwise, self.check.replicas.into(), |peer| match peer.intake {
+        let rightful = placement::replicas(clockwise, self.check.replicas.into(), |peer| match peer.intake {
             Intake::Open => true,
             Intake::Full => holds(peer),
             Intake::Closed | Intake::Spent => false,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ringkeep_core::{
     Boot, Contact, Counters, Failure, Id, Intake, Located, NodeKey, Peer, PeerInfo, RangePhase, RangeStatus,
-    Request, Response, Status, place,
+    Request, Response, Status, placement,
 };
 use ringkeep_node::{Command, Handle};
 use tokio::time::{Instant, sleep};
@@ -32,6 +32,7 @@ fn settled_ring(nodes: usize, hosts: usize, replicas: u8) -> Ring {
             host,
             machine: None,
             intake: Intake::Open,
+            profile: None,
         })
     };
     let mut peers: Vec<Peer> = (0..nodes).map(new_peer).collect();
@@ -55,7 +56,7 @@ fn settled_ring(nodes: usize, hosts: usize, replicas: u8) -> Ring {
     };
     let mut ring: Ring = (0..nodes).map(|at| (peers[at].id(), status(at))).collect();
     for (at, owner) in peers.iter().enumerate() {
-        let members = place(clockwise(at), replicas.into(), |_| true);
+        let members = placement::replicas(clockwise(at), replicas.into(), |_| true);
         for member in &members {
             ring.get_mut(&member.id()).unwrap().ranges.push(RangeStatus {
                 start: before(at).id(),

@@ -224,7 +224,8 @@ fn problems(status: &core::Status) -> Vec<String> {
     let in_phase = |phase| status.ranges.iter().any(|range| range.phase == phase);
     let founding = in_phase(RangePhase::Founding);
     let hosts_needed = core::hosts_min(status.replicas);
-    let open_hosts = core::place(&status.successors, hosts_needed, |peer| !peer.intake.is_closed());
+    let open_hosts =
+        core::placement::distinct_hosts(&status.successors, hosts_needed, |peer| !peer.intake.is_closed());
     // A list that is merely short may be one that is being mended.
     let is_stuck =
         open_hosts.len() < hosts_needed && status.successors.iter().any(|peer| peer.intake.is_closed());

@@ -125,7 +125,15 @@ impl Bench {
     pub fn new() -> Bench {
         use crate::{Boot, Config, Intake, PeerInfo, Time};
         let (boot, host, intake) = (Boot(1), "a".into(), Intake::Open);
-        let me = PeerInfo { contact: Bench::contact(1), boot, incarnation: 1, host, machine: None, intake };
+        let me = PeerInfo {
+            contact: Bench::contact(1),
+            boot,
+            incarnation: 1,
+            host,
+            machine: None,
+            intake,
+            profile: Some(Default::default()),
+        };
         let config = Config::new(me, 3, 0);
         let disk = Disk::open(Box::new(crate::replica::founding::EmptyStore), &config);
         let mut cx = Context::new(config, Time(0));

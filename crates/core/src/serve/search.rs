@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use crate::placement;
 use crate::serve::Env;
-use crate::types::{Contact, Id, Neighbourhood, Peer, Sender, Time, fingerprint, place};
+use crate::types::{Contact, Id, Neighbourhood, Peer, Sender, Time, fingerprint};
 use crate::wire::Route;
 
 /// More nodes than this are never asked for one key, whatever they say of each other.
@@ -29,7 +30,7 @@ pub(super) struct Search {
 }
 
 pub(super) fn likely_members(env: &Env, around: &Neighbourhood) -> Vec<Peer> {
-    place(&around.successors, env.cx.config.replicas.into(), |peer| !peer.intake.is_closed())
+    placement::replicas(&around.successors, env.cx.config.replicas.into(), |peer| !peer.intake.is_closed())
 }
 
 impl Search {

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 
 use minicbor::{Decode, Encode};
 
-use crate::types::Id;
 use crate::types::codec::Shared;
+use crate::types::{Features, Id, Profile};
 
 /// A node's public key, which is also its name.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -112,8 +112,8 @@ impl Intake {
     }
 }
 
-/// What a node says about itself.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+/// What a node says about itself: its record.
+#[derive(Clone, Debug, Eq, Encode, Decode)]
 pub struct PeerInfo {
     #[n(0)]
     pub contact: Contact,
@@ -130,6 +130,20 @@ pub struct PeerInfo {
     pub machine: Option<u64>,
     #[n(5)]
     pub intake: Intake,
+    /// `None` if the node is of the first release, or if such a node has passed the record on.
+    #[n(6)]
+    pub profile: Option<Profile>,
+}
+
+/// A record is the same with its profile stripped, as the first release strips it. Rosters and successor
+/// lists would otherwise differ by the path that they had taken.
+impl PartialEq for PeerInfo {
+    fn eq(&self, other: &PeerInfo) -> bool {
+        let PeerInfo { contact, boot, incarnation, host, machine, intake, profile: _ } = self;
+        (contact, boot, incarnation, intake)
+            == (&other.contact, &other.boot, &other.incarnation, &other.intake)
+            && (host, machine) == (&other.host, &other.machine)
+    }
 }
 
 pub type Peer = Shared<PeerInfo>;
@@ -139,6 +153,11 @@ impl PeerInfo {
         self.contact.id()
     }
 
+    /// False also if the record's profile was stripped on its way, so the node may yet have them.
+    pub fn supports(&self, features: Features) -> bool {
+        self.profile.as_ref().is_some_and(|profile| profile.features.includes(features))
+    }
+
     /// Whether one failure could take both nodes.
     pub fn shares_host(&self, other: &PeerInfo) -> bool {
         match (self.machine, other.machine) {
@@ -146,22 +165,4 @@ impl PeerInfo {
             _ => self.host == other.host,
         }
     }
-}
-
-/// A range's rightful holders: the first `replicas` of `successors` that are wanted, on distinct hosts.
-pub fn place<'a>(
-    successors: impl IntoIterator<Item = &'a Peer>,
-    replicas: usize,
-    is_wanted: impl Fn(&Peer) -> bool,
-) -> Vec<Peer> {
-    let mut chosen: Vec<Peer> = Vec::with_capacity(replicas);
-    for peer in successors {
-        if chosen.len() == replicas {
-            break;
-        }
-        if is_wanted(peer) && !chosen.iter().any(|other| other.shares_host(peer)) {
-            chosen.push(peer.clone());
-        }
-    }
-    chosen
 }

@@ -93,6 +93,7 @@ fn a_seal() {
         host: "host".into(),
         machine: Some(2),
         intake: Intake::Full,
+        profile: None,
     })];
     let next = RosterInfo { epoch: 4, nonce: 8, seats, lead: 0, anchor: ID, serving: true, recovered_at: 2 };
     let sweep = Sweep {
@@ -108,4 +109,33 @@ fn a_seal() {
         "0a0b0c0d0e0f10f502",
     ];
     assert_means(&frozen, vec![ToMember::Sweep(sweep).into()]);
+}
+
+/// A record as the first release declares it.
+#[derive(minicbor::Encode, minicbor::Decode)]
+struct FirstRecord(
+    #[n(0)] Contact,
+    #[n(1)] Boot,
+    #[n(2)] u64,
+    #[n(3)] String,
+    #[n(4)] Option<u64>,
+    #[n(5)] Intake,
+);
+
+#[test]
+fn a_record_that_the_first_release_has_passed_on_lacks_only_its_profile() {
+    let record = PeerInfo {
+        contact: Contact { key: NodeKey([1; 32]), addr: ([192, 0, 2, 1], 7402).into() },
+        boot: Boot(5),
+        incarnation: 1,
+        host: "host".into(),
+        machine: None,
+        intake: Intake::Full,
+        profile: Some(Default::default()),
+    };
+    let sent = minicbor::to_vec([&record, &record]).unwrap();
+    let held: Vec<FirstRecord> = minicbor::decode(&sent).unwrap();
+    let passed_on: Vec<PeerInfo> = minicbor::decode(&minicbor::to_vec(held).unwrap()).unwrap();
+    assert_eq!(passed_on, [record.clone(), record]);
+    assert_eq!(passed_on[1].profile, None);
 }

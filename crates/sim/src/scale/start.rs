@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use ringkeep_core::{
-    Boot, Config, Id, Lineage, Peer, PlacedRange, Record, SharedRing, Span, Version, found_ranges, place,
+    Boot, Config, Id, Lineage, Peer, PlacedRange, Record, SharedRing, Span, Version, found_ranges, placement,
 };
 use ringkeep_load::Dataset;
 use ringkeep_load::dataset::PRELOADED;
@@ -32,7 +32,8 @@ pub(super) fn converged(options: &Options, wan: &Arc<Wan>) -> Fleet {
     // By holder: where each of its ranges starts, and its members.
     let mut held: FxHashMap<Id, Vec<(Id, Vec<Peer>)>> = FxHashMap::default();
     for owner in count..2 * count {
-        let members = place((owner..owner + count).map(|n| &peers[n % count]), replicas, |_| true);
+        let members =
+            placement::replicas((owner..owner + count).map(|n| &peers[n % count]), replicas, |_| true);
         for member in &members {
             held.entry(member.id()).or_default().push((peers[(owner - 1) % count].id(), members.clone()));
         }

@@ -195,6 +195,7 @@ impl World {
             host: format!("h{}", machine.host),
             machine: None,
             intake: Intake::Open,
+            profile: Some(Default::default()),
         };
         Config {
             lineage: self.lineage,

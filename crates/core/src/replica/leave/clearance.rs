@@ -7,10 +7,11 @@
 use std::time::Duration;
 
 use crate::context::links::backoff;
+use crate::placement;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::Votes;
-use crate::types::{Id, Intake, Neighbourhood, Notice, Peer, Sender, Time, Vote, place, secs};
+use crate::types::{Id, Intake, Neighbourhood, Notice, Peer, Sender, Time, Vote, secs};
 use crate::wire::{Read, Report, Route, ToMember};
 
 const ASKED_MAX: usize = 128;
@@ -129,7 +130,7 @@ impl Clearance {
     fn is_too_far(&self, env: &Env, around: &Neighbourhood) -> bool {
         let (replicas, reach) = (env.cx.config.replicas.into(), self.at.distance_to(env.cx.me.id()));
         let comes_first = |peer: &Peer| peer.intake == Intake::Open && self.at.distance_to(peer.id()) < reach;
-        place(&around.successors, replicas + 1, comes_first).len() > replicas
+        placement::distinct_hosts(&around.successors, replicas + 1, comes_first).len() > replicas
     }
 
     pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: &Report) {

@@ -8,8 +8,9 @@ use rustc_hash::FxHashMap;
 
 use self::clearance::Clearance;
 use crate::context::routes::ROUTE_LIFE;
+use crate::placement;
 use crate::replica::env::Env;
-use crate::types::{Id, Intake, Peer, Span, Stop, Time, hosts_min, ms, place, secs};
+use crate::types::{Id, Intake, Peer, Span, Stop, Time, hosts_min, ms, secs};
 
 /// How long a node that is shutting down waits for others to take its claims, and then for its clients.
 const SHUTDOWN_PATIENCE: Duration = ms(1500);
@@ -147,5 +148,5 @@ fn count_other_hosts(env: &Env, limit: usize) -> usize {
     let seats = env.disk.slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats);
     let heard = seats.filter(|seat| env.cx.links.heard_within(seat.id(), env.cx.now, HEARD_LIFE).is_some());
     let peers: Vec<Peer> = heard.map(|seat| env.latest(seat)).chain(env.ring.known_peers()).collect();
-    place(&peers, limit, |peer| !peer.intake.is_closed() && !env.cx.is_me(peer)).len()
+    placement::distinct_hosts(&peers, limit, |peer| !peer.intake.is_closed() && !env.cx.is_me(peer)).len()
 }

@@ -3,7 +3,8 @@
 //! New members start hollow. A step therefore keeps a majority that has the records, so that the loss of
 //! any minority leaves both a quorum and a full copy.
 
-use crate::types::{Id, Intake, Peer, hosts_min, majority, place};
+use crate::placement;
+use crate::types::{Id, Intake, Peer, hosts_min, majority};
 
 pub(super) struct Member {
     pub peer: Peer,
@@ -34,7 +35,7 @@ impl Situation<'_> {
         let mut nodes: Vec<&Peer> =
             members.map(|member| &member.peer).chain(successors.iter().filter(is_candidate)).collect();
         nodes.sort_by_key(|peer| first.distance_to(peer.id()));
-        place(nodes, self.replicas.into(), |_| true)
+        placement::replicas(nodes, self.replicas.into(), |_| true)
     }
 
     pub fn newcomers<'a>(&self, wanted: &'a [Peer]) -> Vec<&'a Peer> {
@@ -109,6 +110,7 @@ mod tests {
             host: host.into(),
             machine: None,
             intake: Intake::Open,
+            profile: Some(Default::default()),
         })
     }
 

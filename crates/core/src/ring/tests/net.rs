@@ -102,6 +102,7 @@ impl Net {
             host: format!("host-{index}"),
             machine: None,
             intake: Intake::Open,
+            profile: Some(Default::default()),
         };
         Config {
             table_capacity: self.table_capacity,

@@ -1,0 +1,40 @@
+//! The part of a node's record that the first release doesn't know.
+
+use minicbor::{Decode, Encode};
+
+/// What a node's version can do beyond wire version 1, one bit each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Features(#[n(0)] pub u64);
+
+impl Features {
+    /// Its leave looks for seats as far back as any placement reaches.
+    pub const WIDE_PLACEMENT: Features = Features(1 << 0);
+
+    /// All that this version has.
+    pub const CURRENT: Features = Features::all_of(&[]);
+
+    pub const fn all_of(list: &[Features]) -> Features {
+        match list {
+            [] => Features(0),
+            [first, rest @ ..] => Features(first.0 | Features::all_of(rest).0),
+        }
+    }
+
+    pub fn includes(self, others: Features) -> bool {
+        self.0 & others.0 == others.0
+    }
+}
+
+/// Like the rest of a record, it changes only together with the incarnation or the boot.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Profile {
+    #[n(0)]
+    pub features: Features,
+}
+
+impl Default for Profile {
+    fn default() -> Profile {
+        Profile { features: Features::CURRENT }
+    }
+}
