@@ -7,11 +7,11 @@ use clap::Args;
 use serde_json::{Value, json};
 
 use super::spread;
-use super::trial::{SETTLE_LIMIT, Setup, Shape, Trial};
-use crate::cli::values;
+use super::trial::{Network, SETTLE_LIMIT, Setup, Shape, Trial};
+use crate::cli::values::{self, NetworkFile};
 use crate::clock::{self, Micros, SECOND};
 use crate::summary::Figures;
-use crate::{Key, LoadOptions, Record, Workload, ring};
+use crate::{Key, LoadOptions, Record, Workload};
 
 const PROBE_KEYS: usize = 50;
 const BEFORE_KILL: Duration = Duration::from_secs(4);
@@ -28,23 +28,30 @@ pub struct Failover {
     #[arg(long, value_parser = values::rate)]
     probe_rate: Option<f64>,
     #[command(flatten)]
+    network: NetworkFile,
+    #[command(flatten)]
     setup: Setup,
 }
 
 impl Failover {
     pub fn run(self) -> Result<Value> {
-        let shape = match self.wan {
-            true => Shape { emulation: Some(ring::wan()), seconds: 12, ..Shape::default() },
+        let wan = self.wan || self.network.is_given();
+        let shape = match wan {
+            true => Shape {
+                network: Network::Emulated(self.network.emulation()),
+                seconds: 12,
+                ..Shape::default()
+            },
             false => Shape { nodes: 16, rate: Some(10_000.0), seconds: 8, ..Shape::default() },
         };
-        let probe_rate = self.probe_rate.unwrap_or(if self.wan { 25.0 } else { 200.0 });
+        let probe_rate = self.probe_rate.unwrap_or(if wan { 25.0 } else { 200.0 });
         self.setup.run(shape, |trial| {
             let kills =
                 (0..self.kills).map(|_| kill_an_owner(trial, probe_rate)).collect::<Result<Vec<_>>>()?;
             let over_kills =
                 |name: &str| spread(kills.iter().map(|kill| kill[name].as_f64().unwrap_or(f64::INFINITY)));
             Ok(json!({
-                "wan": self.wan,
+                "wan": wan,
             "probe_rate": probe_rate,
                 "writes_resumed_ms": over_kills("writes_resumed_ms"),
                 "get_wait_max_ms": over_kills("get_wait_max_ms"),

@@ -7,20 +7,28 @@ use clap::Args;
 use serde_json::{Value, json};
 
 use super::spread;
-use super::trial::{SETTLE_LIMIT, Setup, Shape, Trial};
-use crate::cli::values;
+use super::trial::{Network, SETTLE_LIMIT, Setup, Shape, Trial};
+use crate::cli::values::{self, NetworkFile};
 use crate::clock::{self, Micros};
 use crate::ring::Emulation;
 use crate::ring::status::Range;
-use crate::{LoadOptions, Workload, ring};
+use crate::{Key, LoadOptions, Workload};
 
 /// Loopback has no cap unless one is given.
 const USUAL_UPLOAD: &[&str] = &["--max-upload", "8"];
 const COPY_LIMIT: Duration = Duration::from_secs(3600);
 
 /// Filling ranges through 10 Mbit/s uplinks would take far longer than the measurement.
-fn liftable_wan() -> Emulation {
-    Emulation { watch: true, ..ring::wan() }
+fn liftable(wan: bool, network: &NetworkFile) -> Network {
+    match wan || network.is_given() {
+        true => Network::Emulated(Emulation { watch: true, ..network.emulation() }),
+        false => Network::Loopback,
+    }
+}
+
+/// Half gets and half writes, spread evenly over these keys.
+pub fn writes_to(keys: &[Key]) -> Workload {
+    Workload { write_share: 0.5, delete_share: 0.1, ranking: Some(keys.into()), ..Workload::uniform() }
 }
 
 /// One range is filled, and its owner leaves. `--seconds` of load come before that.
@@ -32,19 +40,21 @@ pub struct Handoff {
     #[arg(long)]
     wan: bool,
     #[command(flatten)]
+    network: NetworkFile,
+    #[command(flatten)]
     setup: Setup,
 }
 
 impl Handoff {
     pub fn run(self) -> Result<Value> {
-        let emulation = self.wan.then(liftable_wan);
+        let network = liftable(self.wan, &self.network);
         let shape = Shape {
             nodes: 16,
             keys: 1,
             rate: Some(100.0),
             seconds: 5,
             node_args: USUAL_UPLOAD,
-            emulation,
+            network,
             ..Shape::default()
         };
         self.setup.run(shape, |trial| {
@@ -52,17 +62,11 @@ impl Handoff {
             let keys = trial.fill(&trial.range_of(owner)?, self.range_keys)?;
             trial.ring.wait_whole(SETTLE_LIMIT)?;
             let range = trial.range_of(owner)?;
-            let workload = Workload {
-                write_share: 0.5,
-                delete_share: 0.1,
-                ranking: Some(keys[..].into()),
-                ..Workload::uniform()
-            };
-            let load = trial.start(LoadOptions { workload, ..trial.options.clone() });
+            let load = trial.start(LoadOptions { workload: writes_to(&keys), ..trial.options.clone() });
             trial.watch(trial.seconds, None)?;
             let left = trial.note(&format!("leave node {owner}"));
             trial.ring.leave(owner)?;
-            let moves = follow(trial, owner, vec![range.clone()], left)?;
+            let moves = follow(trial, owner, std::slice::from_ref(&range), left, COPY_LIMIT)?;
             trial.ring.wait_exit(owner, COPY_LIMIT)?;
             let exited = trial.note("exited");
             let waits = trial.figures(load, left);
@@ -88,18 +92,20 @@ pub struct Repair {
     #[arg(long, default_value = "1", value_parser = values::count)]
     kills: usize,
     #[command(flatten)]
+    network: NetworkFile,
+    #[command(flatten)]
     setup: Setup,
 }
 
 impl Repair {
     pub fn run(self) -> Result<Value> {
-        let emulation = self.wan.then(liftable_wan);
+        let network = liftable(self.wan, &self.network);
         let shape = Shape {
             nodes: 16,
             keys: 1_600_000,
             seconds: 5,
             node_args: USUAL_UPLOAD,
-            emulation,
+            network,
             ..Shape::default()
         };
         self.setup.run(shape, |trial| {
@@ -117,7 +123,7 @@ impl Repair {
                 let ranges = trial.ring.status(victim)?.ranges;
                 let killed = trial.note(&format!("kill node {victim}"));
                 trial.ring.kill(victim);
-                moves.extend(follow(trial, victim, ranges, killed)?);
+                moves.extend(follow(trial, victim, &ranges, killed, COPY_LIMIT)?);
             }
             let waits = trial.figures(load, from);
             trial.read_back(trial.history.keys_written())?;
@@ -135,7 +141,7 @@ impl Repair {
 }
 
 #[derive(Default, serde::Serialize)]
-struct Move {
+pub struct Move {
     keys: u64,
     bytes: u64,
     /// Until some member has a roster without the node that went.
@@ -143,11 +149,17 @@ struct Move {
     /// Until the full count of nodes have such a roster, so that the replacement votes.
     all_seated_s: Option<f64>,
     /// Until the full count of nodes have the range settled, on such a roster.
-    full_copy_s: Option<f64>,
+    pub full_copy_s: Option<f64>,
 }
 
-/// Polls every node until each of the ranges that `gone` held is whole without it.
-fn follow(trial: &mut Trial, gone: usize, ranges: Vec<Range>, since: Micros) -> Result<Vec<Move>> {
+/// Polls every node until each of the ranges that `gone` held is whole without it, or `limit` has passed.
+pub fn follow(
+    trial: &mut Trial,
+    gone: usize,
+    ranges: &[Range],
+    since: Micros,
+    limit: Duration,
+) -> Result<Vec<Move>> {
     let (gone, replicas) = (trial.ring.nodes[gone].spec.peer, usize::from(trial.ring.options.replicas));
     ensure!(
         trial.hosts > replicas,
@@ -156,8 +168,8 @@ fn follow(trial: &mut Trial, gone: usize, ranges: Vec<Range>, since: Micros) -> 
     let begin = |range: &Range| Move { keys: range.keys, bytes: range.bytes, ..Move::default() };
     let mut moves: Vec<Move> = ranges.iter().map(begin).collect();
     trial.measuring(|trial| {
-        trial.ring.wait_until(COPY_LIMIT, |ring| {
-            let statuses = ring.members().into_iter().filter_map(|node| ring.status(node).ok());
+        trial.ring.wait_until(Duration::MAX, |ring| {
+            let statuses = ring.statuses().into_iter();
             let mut held: Vec<Range> = statuses.flat_map(|status| status.ranges).collect();
             held.retain(|copy| {
                 !copy.members.is_empty() && copy.members.iter().all(|member| member.addr != gone)
@@ -177,7 +189,7 @@ fn follow(trial: &mut Trial, gone: usize, ranges: Vec<Range>, since: Micros) -> 
                 }
             }
             let left = moves.iter().filter(|times| times.full_copy_s.is_none()).count();
-            ensure!(left == 0, "{left} ranges lack a copy");
+            ensure!(left == 0 || elapsed > limit.as_secs_f64(), "{left} ranges lack a copy");
             Ok(())
         })
     })?;

@@ -7,17 +7,19 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Args;
 use ringkeep_core::Id;
+use ringkeep_wan::Lateness;
 use serde_json::{Value, json};
 
 use super::RATE_PER_NODE;
 use crate::churn::{self, Churn};
 use crate::cli::values;
 use crate::clock::{self, Micros};
+use crate::links::Conditions;
 use crate::load::until_answered;
 use crate::ring::Emulation;
 use crate::ring::status::Range;
 use crate::summary::{FINE, Figures};
-use crate::targets::Targets;
+use crate::targets::{Endpoint, Targets};
 use crate::{
     Dataset, History, Intent, Key, Load, LoadOptions, Protocol, Ring, RingOptions, Summary, Workload,
 };
@@ -41,7 +43,7 @@ pub struct Setup {
     #[arg(long)]
     keep: bool,
     #[arg(long, value_parser = values::count)]
-    nodes: Option<usize>,
+    pub(super) nodes: Option<usize>,
     #[arg(long, value_parser = values::count)]
     hosts: Option<usize>,
     #[arg(long)]
@@ -81,10 +83,19 @@ pub struct Shape {
     pub rate: Option<f64>,
     pub seconds: u64,
     pub protocol: Protocol,
-    /// If it has `watch` set, it is lifted for the preload and for [`Trial::fill`].
-    pub emulation: Option<Emulation>,
+    pub network: Network,
     pub cpus: Option<String>,
     pub node_args: &'static [&'static str],
+}
+
+pub enum Network {
+    Loopback,
+    /// If it has `watch` set, it is lifted for the preload and for [`Trial::fill`].
+    Emulated(Emulation),
+    /// They start out [lifted](Conditions::lifted).
+    Links(Conditions),
+    /// The ring runs on other machines, with these client ports.
+    Elsewhere(Vec<Endpoint>),
 }
 
 impl Default for Shape {
@@ -98,7 +109,7 @@ impl Default for Shape {
             rate: None,
             seconds: 60,
             protocol: Protocol::Http,
-            emulation: None,
+            network: Network::Loopback,
             cpus: None,
             node_args: &[],
         }
@@ -117,6 +128,8 @@ pub struct Trial {
     events: String,
     /// For each measurement, the share of the machine's CPU time that anything used.
     busy: Vec<f64>,
+    /// For each measurement on an emulated network.
+    late: Vec<Lateness>,
 }
 
 impl Setup {
@@ -154,12 +167,15 @@ impl Setup {
         let options = LoadOptions {
             protocol: self.protocol.unwrap_or(shape.protocol),
             threads: 2,
-            window: if shape.emulation.is_some() { 8 * nodes } else { 2048 },
+            window: match shape.network {
+                Network::Loopback => 2048,
+                Network::Emulated(_) | Network::Elsewhere(_) => 8 * nodes,
+                Network::Links(_) => BULK_WINDOW_PER_NODE * nodes,
+            },
             ..LoadOptions::new(dataset, Workload::catalog(), rate)
         };
-        let ring_options = RingOptions {
+        let mut ring_options = RingOptions {
             replicas: self.replicas.unwrap_or(shape.replicas),
-            emulation: shape.emulation,
             cpus: shape.cpus.into_iter().collect(),
             args: shape
                 .node_args
@@ -172,8 +188,16 @@ impl Setup {
         let (began, busy_before) =
             (clock::now(), busy_during(|| std::thread::sleep(Duration::from_millis(500))).1);
         eprintln!("starting {nodes} nodes in {}", ring_options.dir.display());
+        match &shape.network {
+            Network::Emulated(emulation) => ring_options.emulation = Some(emulation.clone()),
+            Network::Links(conditions) => ring_options.links = Some(conditions.lifted()),
+            Network::Loopback | Network::Elsewhere(_) => {}
+        }
         let mut trial = Trial {
-            ring: Ring::start(ring_options, nodes, hosts)?,
+            ring: match &shape.network {
+                Network::Elsewhere(endpoints) => Ring::elsewhere(ring_options, endpoints)?,
+                _ => Ring::start(ring_options, nodes, hosts)?,
+            },
             hosts,
             seconds: self.seconds.unwrap_or(Duration::from_secs(shape.seconds)),
             history: History::new(dataset),
@@ -181,6 +205,7 @@ impl Setup {
             began,
             events: String::new(),
             busy: Vec::new(),
+            late: Vec::new(),
         };
         trial.ring.wait_whole(SETTLE_LIMIT)?;
         let formed = trial.note("formed");
@@ -197,6 +222,10 @@ impl Setup {
         let mut report = figures?;
         report["passed"] = passed.into();
         report["check"] = verdict.to_json();
+        if let Some(max_ms) = trial.late.iter().map(|late| late.max_ms).max() {
+            let seconds: u64 = trial.late.iter().map(|late| late.seconds).sum();
+            report["emulation_late"] = json!({ "max_ms": max_ms, "seconds": seconds });
+        }
         report["setup"] = json!({
             "nodes": nodes,
             "hosts": hosts,
@@ -220,6 +249,8 @@ impl Trial {
         let mut options = self.options.clone();
         if usual.is_some() {
             self.ring.emulate(|emulation| emulation.wan = None)?;
+        }
+        if usual.is_some() || self.ring.nodes[0].remote().is_some() {
             options.window = BULK_WINDOW_PER_NODE * self.ring.nodes.len();
         }
         self.history.extend(write(&self.ring.targets(), &options)?);
@@ -229,6 +260,13 @@ impl Trial {
         // The nodes must learn the round trips again.
         std::thread::sleep(WARM_UP);
         Ok(())
+    }
+
+    /// Goes back to the easy conditions that real links started with, if they are this machine's.
+    pub fn lift_links(&self) {
+        if let Some((links, lifted)) = self.ring.links.as_ref().zip(self.ring.options.links.clone()) {
+            links.internet.set(lifted);
+        }
     }
 
     /// Returns the time.
@@ -270,9 +308,11 @@ impl Trial {
         })
     }
 
-    /// Notes how busy the machine was meanwhile.
+    /// Notes how busy the machine was meanwhile, and how late the emulation ran.
     pub fn measuring<T>(&mut self, work: impl FnOnce(&mut Trial) -> T) -> T {
+        self.ring.take_lateness();
         let (result, busy) = busy_during(|| work(self));
+        self.late.extend(self.ring.take_lateness().inspect(warn_if_late));
         self.busy.push(busy);
         result
     }
@@ -318,6 +358,14 @@ impl Trial {
         summary.save_series(&dir.join("series.jsonl"))?;
         std::fs::write(dir.join("events"), &self.events)?;
         self.history.save(&dir.join("history"))
+    }
+}
+
+fn warn_if_late(Lateness { seconds, max_ms, .. }: &Lateness) {
+    if *seconds > 0 {
+        eprintln!(
+            "warning: in {seconds} of those seconds the emulated network ran late, by up to {max_ms} ms"
+        );
     }
 }
 

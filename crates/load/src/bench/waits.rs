@@ -8,11 +8,11 @@ use rand::seq::IndexedRandom;
 use serde_json::{Value, json};
 
 use super::spread;
-use super::trial::{Setup, Shape, WARM_UP};
+use super::trial::{Network, Setup, Shape, WARM_UP};
 use crate::churn::{Churn, Style};
-use crate::cli::values::{self, WorkloadName};
+use crate::cli::values::{self, NetworkFile, WorkloadName};
 use crate::clock::{self, SECOND};
-use crate::ring::{self, Emulation};
+use crate::ring;
 use crate::summary::Figures;
 use crate::{LoadOptions, Workload};
 
@@ -26,37 +26,43 @@ pub struct Wan {
     #[arg(long, value_enum, default_value = "catalog")]
     workload: WorkloadName,
     #[command(flatten)]
+    network: NetworkFile,
+    #[command(flatten)]
     setup: Setup,
 }
 
 impl Wan {
     pub fn run(self) -> Result<Value> {
-        let mut emulation = ring::wan();
+        let mut emulation = self.network.emulation();
         self.churn.impair(&mut emulation);
-        self.setup.run(Shape { emulation: Some(emulation), seconds: 150, ..Shape::default() }, |trial| {
-            let load = trial.start(LoadOptions { workload: self.workload.into(), ..trial.options.clone() });
-            trial.watch(WARM_UP, None)?;
-            let from = trial.note("measuring");
-            let mut churn = Churn::new(self.churn, trial.options.dataset.seed);
-            trial.watch(trial.seconds / 2, Some(&mut churn))?;
-            // Steady churn takes one of 500 nodes every 144 s, and a short run must not miss it.
-            if churn.departures == 0 && self.churn != Style::None {
-                churn.depart(&mut trial.ring).map(|event| trial.note(&event));
-            }
-            trial.watch(trial.seconds / 2, Some(&mut churn))?;
-            let ring = &trial.ring;
-            let met = ring
-                .members()
-                .into_iter()
-                .filter_map(|node| ring.metric(node, "ringkeep_peer_addresses_met").ok());
-            Ok(json!({
-                "addresses_met_in_30s": spread(met),
-                "churn": self.churn,
-                "departures": churn.departures,
-                "workload": self.workload,
-                "waits": trial.figures(load, from),
-            }))
-        })
+        self.setup.run(
+            Shape { network: Network::Emulated(emulation), seconds: 150, ..Shape::default() },
+            |trial| {
+                let load =
+                    trial.start(LoadOptions { workload: self.workload.into(), ..trial.options.clone() });
+                trial.watch(WARM_UP, None)?;
+                let from = trial.note("measuring");
+                let mut churn = Churn::new(self.churn, trial.options.dataset.seed);
+                trial.watch(trial.seconds / 2, Some(&mut churn))?;
+                // Steady churn takes one of 500 nodes every 144 s, and a short run must not miss it.
+                if churn.departures == 0 && self.churn != Style::None {
+                    churn.depart(&mut trial.ring).map(|event| trial.note(&event));
+                }
+                trial.watch(trial.seconds / 2, Some(&mut churn))?;
+                let ring = &trial.ring;
+                let met = ring
+                    .members()
+                    .into_iter()
+                    .filter_map(|node| ring.metric(node, "ringkeep_peer_addresses_met").ok());
+                Ok(json!({
+                    "addresses_met_in_30s": spread(met),
+                    "churn": self.churn,
+                    "departures": churn.departures,
+                    "workload": self.workload,
+                    "waits": trial.figures(load, from),
+                }))
+            },
+        )
     }
 }
 
@@ -68,9 +74,8 @@ pub struct Flat {
 
 impl Flat {
     pub fn run(self) -> Result<Value> {
-        let wan = ring::Wan { share: vec![1.0], round_trip_ms: vec![vec![80.0]], ..ring::Wan::default() };
-        let emulation = Some(Emulation { wan: Some(wan), ..Emulation::default() });
-        self.setup.run(Shape { nodes: 1000, seconds: 30, emulation, ..Shape::default() }, |trial| {
+        let network = Network::Emulated(ring::emulation_of(ring::Wan::flat(80.0)));
+        self.setup.run(Shape { nodes: 1000, seconds: 30, network, ..Shape::default() }, |trial| {
             let load = trial.start(trial.options.clone());
             trial.watch(WARM_UP, None)?;
             let from = trial.note("measuring");
@@ -104,49 +109,55 @@ pub struct Hot {
     #[arg(long, default_value = "3", value_parser = values::count)]
     hot_keys: usize,
     #[command(flatten)]
+    network: NetworkFile,
+    #[command(flatten)]
     setup: Setup,
 }
 
 impl Hot {
     pub fn run(self) -> Result<Value> {
-        self.setup.run(Shape { emulation: Some(ring::wan()), seconds: 30, ..Shape::default() }, |trial| {
-            let (whole, hot_keys): (Workload, _) = (self.workload.into(), self.hot_keys as u64);
-            let gets = (1.0 - whole.write_share)
-                * (1.0 - whole.missing_share)
-                * head_share(hot_keys, whole.get_skew);
-            let writes = whole.write_share * (1.0 - whole.new_share) * head_share(hot_keys, whole.write_skew);
-            let hot = Workload {
-                write_share: writes / (gets + writes),
-                missing_share: 0.0,
-                new_share: 0.0,
-                // A deleted key is answered without a value, which would be the easy case.
-                delete_share: 0.0,
-                ranking: Some((0..hot_keys).collect()),
-                ..whole.clone()
-            };
-            let rest = Some((hot_keys..trial.options.dataset.keys).collect());
-            let cold = Workload { get_skew: 0.0, write_skew: 0.0, ranking: rest, ..whole };
-            let rate = ARCHIVE_RATE * (gets + writes);
-            let cold = trial.start(LoadOptions { workload: cold, ..trial.options.clone() });
-            let hot = trial.start(LoadOptions {
-                workload: hot,
-                rate,
-                threads: 4,
-                generator: 1,
-                ..trial.options.clone()
-            });
-            trial.watch(WARM_UP.min(trial.seconds).max(Duration::from_secs(1)), None)?;
-            let from = clock::now();
-            trial.watch(trial.seconds, None)?;
-            cold.cease();
-            let (hot, cold) = (trial.figures(hot, from), trial.figures(cold, from));
-            Ok(json!({
-                "workload": self.workload,
-                "hot_rate": rate.round(),
-                "hot": { "gets": hot.gets, "writes": hot.writes, "failures": hot.failures },
-                "cold": { "gets": cold.gets, "writes": cold.writes, "failures": cold.failures },
-            }))
-        })
+        self.setup.run(
+            Shape { network: Network::Emulated(self.network.emulation()), seconds: 30, ..Shape::default() },
+            |trial| {
+                let (whole, hot_keys): (Workload, _) = (self.workload.into(), self.hot_keys as u64);
+                let gets = (1.0 - whole.write_share)
+                    * (1.0 - whole.missing_share)
+                    * head_share(hot_keys, whole.get_skew);
+                let writes =
+                    whole.write_share * (1.0 - whole.new_share) * head_share(hot_keys, whole.write_skew);
+                let hot = Workload {
+                    write_share: writes / (gets + writes),
+                    missing_share: 0.0,
+                    new_share: 0.0,
+                    // A deleted key is answered without a value, which would be the easy case.
+                    delete_share: 0.0,
+                    ranking: Some((0..hot_keys).collect()),
+                    ..whole.clone()
+                };
+                let rest = Some((hot_keys..trial.options.dataset.keys).collect());
+                let cold = Workload { get_skew: 0.0, write_skew: 0.0, ranking: rest, ..whole };
+                let rate = ARCHIVE_RATE * (gets + writes);
+                let cold = trial.start(LoadOptions { workload: cold, ..trial.options.clone() });
+                let hot = trial.start(LoadOptions {
+                    workload: hot,
+                    rate,
+                    threads: 4,
+                    generator: 1,
+                    ..trial.options.clone()
+                });
+                trial.watch(WARM_UP.min(trial.seconds).max(Duration::from_secs(1)), None)?;
+                let from = clock::now();
+                trial.watch(trial.seconds, None)?;
+                cold.cease();
+                let (hot, cold) = (trial.figures(hot, from), trial.figures(cold, from));
+                Ok(json!({
+                    "workload": self.workload,
+                    "hot_rate": rate.round(),
+                    "hot": { "gets": hot.gets, "writes": hot.writes, "failures": hot.failures },
+                    "cold": { "gets": cold.gets, "writes": cold.writes, "failures": cold.failures },
+                }))
+            },
+        )
     }
 }
 

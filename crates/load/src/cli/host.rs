@@ -1,22 +1,25 @@
 //! Runs one machine's nodes: a whole local ring, or a part of a ring on many machines.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::Write;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::Args;
 use serde_json::{Value, json};
 use tokio::signal::unix::SignalKind;
 
-use super::values;
+use super::values::{self, NetworkFile};
 use crate::churn::{self, Churn, Style};
 use crate::clock::{self, Micros};
 use crate::load::Prober;
-use crate::ring::{self, Emulation, Ring, RingOptions};
+use crate::relay::Listeners;
+use crate::ring::{Emulation, Ring, RingOptions};
+use crate::targets::Endpoint;
 
 #[derive(Args)]
 pub struct Host {
@@ -30,7 +33,7 @@ pub struct Host {
     #[arg(long, value_name = "FILE", requires = "join")]
     invite: Option<PathBuf>,
     /// Peer addresses of seeds. Each node is given three of them at random
-    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = resolve)]
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = values::address)]
     join: Vec<SocketAddr>,
     /// Run this folder, which `ringkeep init` made, as node 0
     #[arg(long, value_name = "DIR", requires = "invite")]
@@ -48,11 +51,17 @@ pub struct Host {
     /// Node i has HTTP on port P+3i, the Redis protocol on P+3i+1 and peers on P+3i+2, if those are free
     #[arg(long, value_name = "P", default_value_t = 7400)]
     base_port: u16,
+    /// Relay this address and the next port to the first node's client ports, for `bench links --at`. Whoever
+    /// reaches them can do all that you can to the ring, so use a private network
+    #[arg(long, value_name = "IP:PORT", value_parser = values::endpoint)]
+    expose: Option<Endpoint>,
     /// Emulate the delays, loss and uplinks of an internet of eight regions
     #[arg(long)]
     wan: bool,
+    #[command(flatten)]
+    network: NetworkFile,
     /// Pass emulated datagrams between machines in bundles, on this UDP port. Give every machine the same
-    #[arg(long, value_name = "PORT", requires = "wan", value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     bundle_port: Option<u16>,
     /// Spread the nodes' starts over this time
     #[arg(long, value_name = "SECONDS", default_value = "5", value_parser = values::seconds)]
@@ -70,15 +79,11 @@ pub struct Host {
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = values::seconds)]
     burst_over: Duration,
     /// The one seed that a burst joins through [default: the first of --join, or else the oldest node here]
-    #[arg(long, value_name = "HOST:PORT", value_parser = resolve)]
+    #[arg(long, value_name = "HOST:PORT", value_parser = values::address)]
     burst_seed: Option<SocketAddr>,
     /// Passed to every `ringkeep node`
     #[arg(last = true)]
     node_args: Vec<String>,
-}
-
-fn resolve(text: &str) -> Result<SocketAddr> {
-    text.to_socket_addrs()?.min().context("it has no address")
 }
 
 fn phase(text: &str) -> Result<(Option<Micros>, Style)> {
@@ -119,7 +124,8 @@ impl Host {
             stagger(self.nodes - ring.nodes.len(), self.start_over).map(|at| (at, None)).collect();
         let mut awaited = Some(Prober::start(&ring.targets(), None));
         let mut churn = Churn::new(Style::None, rand::random());
-        let mut crashes = 0;
+        let (mut crashes, mut _relay) = (0, None);
+        let (mut late_max_ms, mut late_seconds) = (0, HashSet::new());
         self.churn.sort_by_key(|(time, _)| *time);
         while stops.load(Relaxed) == 0 {
             std::thread::sleep(churn::TICK);
@@ -130,6 +136,10 @@ impl Host {
                     ring.nodes[node].spec.join = vec![seed];
                 }
                 ring.restart(node)?;
+            }
+            if let Some((at, first)) = self.expose.take_if(|_| !ring.nodes.is_empty()).zip(ring.nodes.first())
+            {
+                _relay = Some(Listeners::bind(at)?.relay(first.spec.endpoint)?);
             }
             let live = ring.targets().live();
             if awaited.take_if(|_| starts.is_empty() && live.iter().all(|(_, ready)| *ready)).is_some() {
@@ -153,22 +163,34 @@ impl Host {
                 note(&format!("churn {style:?}").to_lowercase())?;
             }
             churn.tick(&mut ring, now)?.iter().try_for_each(|event| note(event))?;
+            if let Some(late) = ring.take_lateness().filter(|late| late.seconds > 0) {
+                late_max_ms = late_max_ms.max(late.max_ms);
+                if late_seconds.insert(now / clock::SECOND) {
+                    note(&format!("emulation late by {} ms", late.max_ms))?;
+                }
+            }
             if let Err(error) = ring.ensure_no_crash() {
                 crashes += 1;
                 note(&format!("crash {error}"))?;
                 ensure!(!ring.members().is_empty() || !starts.is_empty(), "every node has ended");
             }
         }
-        Ok(
-            json!({ "passed": crashes == 0, "nodes": ring.members().len(), "departures": churn.departures, "crashes": crashes }),
-        )
+        Ok(json!({
+            "passed": crashes == 0,
+            "nodes": ring.members().len(),
+            "departures": churn.departures,
+            "crashes": crashes,
+            "emulation_late": { "max_ms": late_max_ms, "seconds": late_seconds.len() },
+        }))
     }
 
     fn open(&self) -> Result<Ring> {
         let is_new = self.dir.read_dir().map_or(true, |mut entries| entries.next().is_none());
         ensure!(is_new, "{} is not empty; give a new --dir", self.dir.display());
+        let is_wan = self.wan || self.network.is_given();
+        ensure!(is_wan || self.bundle_port.is_none(), "--bundle-port needs --wan or --network");
         let watch = self.churn.iter().any(|(_, style)| *style == Style::Rough);
-        let network = self.wan.then(ring::wan).or(watch.then(Emulation::default));
+        let network = is_wan.then(|| self.network.emulation()).or(watch.then(Emulation::default));
         let options = RingOptions {
             replicas: self.replicas,
             ip: self.ip,

@@ -76,6 +76,8 @@ enum Bench {
     Handoff(bench::Handoff),
     /// The times from a crash to new rosters and to full copies
     Repair(bench::Repair),
+    /// Waits, long values and copying on real links: in network namespaces here, or between machines
+    Links(Box<bench::Links>),
     /// Five minutes of joins, leaves and kills under load, then a kill of every node. Nothing may be lost
     Acceptance(bench::Acceptance),
 }
@@ -116,12 +118,13 @@ fn run(command: Command) -> Result<Value> {
         Command::Bench(Bench::Storm(bench)) => bench.run(),
         Command::Bench(Bench::Handoff(bench)) => bench.run(),
         Command::Bench(Bench::Repair(bench)) => bench.run(),
+        Command::Bench(Bench::Links(bench)) => bench.run(),
         Command::Bench(Bench::Acceptance(bench)) => bench.run(),
     }
 }
 
 /// Catches these signals from now on, and counts them.
-fn count_signals(kinds: &[SignalKind]) -> Result<Arc<AtomicUsize>> {
+pub(crate) fn count_signals(kinds: &[SignalKind]) -> Result<Arc<AtomicUsize>> {
     let (count, runtime) = (Arc::new(AtomicUsize::new(0)), crate::http::runtime());
     for kind in kinds {
         let (mut signals, count) = (runtime.block_on(async { signal(*kind) })?, count.clone());

@@ -1,12 +1,16 @@
 //! Values that several commands take.
 
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use ringkeep_wan::Wan;
 
 use crate::clock::{self, Micros};
 use crate::dataset::{Dataset, VALUE_LEN_MAX, VALUE_LEN_MIN};
+use crate::ring::{self, Emulation};
+use crate::targets::Endpoint;
 use crate::workload::Workload;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
@@ -36,6 +40,28 @@ impl From<WorkloadName> for Workload {
             WorkloadName::Conditional => Workload::conditional(),
             WorkloadName::Uniform => Workload::uniform(),
         }
+    }
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct NetworkFile {
+    /// The internet to emulate: a JSON file of regions, shares, round trips, jitter, loss and uplink. It implies
+    /// --wan [default: eight assumed regions]
+    #[arg(long, value_name = "FILE", value_parser = |path: &str| Wan::read(path))]
+    network: Option<Wan>,
+}
+
+impl NetworkFile {
+    pub fn is_given(&self) -> bool {
+        self.network.is_some()
+    }
+
+    pub fn emulation(&self) -> Emulation {
+        ring::emulation_of(self.wan())
+    }
+
+    pub fn wan(&self) -> Wan {
+        self.network.clone().unwrap_or_else(Wan::assumed)
     }
 }
 
@@ -75,6 +101,22 @@ pub fn rate(text: &str) -> Result<f64> {
     let rate = text.parse()?;
     ensure!((0.001..=1e8).contains(&rate), "it must be 0.001 to 100,000,000 requests a second");
     Ok(rate)
+}
+
+/// Zero means no cap.
+pub fn mbit_s(text: &str) -> Result<f64> {
+    let rate = text.parse()?;
+    ensure!(rate == 0.0 || (0.001..=1e6).contains(&rate), "it must be 0, or 0.001 to 1,000,000 Mbit/s");
+    Ok(rate)
+}
+
+pub fn address(text: &str) -> Result<SocketAddr> {
+    text.to_socket_addrs()?.min().context("it has no address")
+}
+
+/// An HTTP address, with the Redis protocol on the next port.
+pub fn endpoint(text: &str) -> Result<Endpoint> {
+    address(text)?.to_string().parse()
 }
 
 pub fn count(text: &str) -> Result<usize> {

@@ -2,6 +2,7 @@
 
 mod observe;
 mod process;
+mod remote;
 pub mod status;
 mod usage;
 
@@ -16,6 +17,9 @@ use rand::seq::IndexedRandom;
 use ringkeep_net::{DELAY_LINE_ENV, DelayLine, EMULATE_ENV, Ports};
 pub use ringkeep_net::{Emulation, Wan};
 
+use crate::links::{Conditions, Links};
+use crate::priority::urgently;
+use crate::relay::Relay;
 use crate::targets::{Endpoint, Targets};
 pub use process::{NodeSpec, Process, Signal};
 pub use usage::Usage;
@@ -25,9 +29,7 @@ const SEEDS: usize = 3;
 const JOIN_LIMIT: Duration = Duration::from_secs(120);
 const JOIN_WAVE_MAX: usize = 64;
 
-/// An assumed internet: eight regions, with jitter, loss and 10 Mbit/s uplinks.
-pub fn wan() -> Emulation {
-    let wan = serde_json::from_str(include_str!("../../data/wan.json")).expect("wan.json is valid");
+pub fn emulation_of(wan: Wan) -> Emulation {
     Emulation { wan: Some(wan), ..Emulation::default() }
 }
 
@@ -45,6 +47,8 @@ pub struct RingOptions {
     pub base_port: u16,
     /// Set `watch` in it if it is to change, as it does for [`Ring::cut`].
     pub emulation: Option<Emulation>,
+    /// Gives each node a network namespace of its own, and links with these conditions.
+    pub links: Option<Conditions>,
     /// Where the [`DelayLine`] of each machine takes bundles from the others.
     pub bundle_port: Option<u16>,
     pub args: Vec<String>,
@@ -65,6 +69,7 @@ impl RingOptions {
             client_ip: None,
             base_port: 15000,
             emulation: None,
+            links: None,
             bundle_port: None,
             args: Vec::new(),
             env: Vec::new(),
@@ -80,6 +85,15 @@ pub struct Node {
     pub process: Option<Process>,
     /// Whether it was told to stop or to leave.
     dismissed: bool,
+    /// If it runs on another machine: its address there, and the way to it from `spec.endpoint`.
+    remote: Option<(Endpoint, Relay)>,
+}
+
+impl Node {
+    /// And not killed since.
+    fn was_started(&self) -> bool {
+        self.process.is_some() || self.remote.is_some()
+    }
 }
 
 /// Nodes are numbered in the order they were made, and keep their numbers. Dropping it kills them all.
@@ -87,6 +101,7 @@ pub struct Ring {
     pub options: RingOptions,
     pub nodes: Vec<Node>,
     pub invitation: PathBuf,
+    pub links: Option<Links>,
     /// Nodes elsewhere. If there are none, newcomers join through this ring's own.
     seeds: Vec<SocketAddr>,
     targets: Targets,
@@ -132,11 +147,13 @@ impl Ring {
         std::fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
         let (next_port, targets) = (*base_port, Targets::default());
         let is_wan = options.emulation.as_ref().is_some_and(|emulation| emulation.wan.is_some());
-        let delay_line =
-            is_wan.then(|| DelayLine::start(&dir.join(DELAY_LINE_PIPE), options.ip, options.bundle_port));
+        let delay_line = is_wan.then(|| {
+            urgently(|| DelayLine::start(&dir.join(DELAY_LINE_PIPE), options.ip, options.bundle_port))
+        });
         let delay_line =
             delay_line.transpose().with_context(|| format!("cannot start a delay line on {}", options.ip))?;
         let ring = Ring {
+            links: options.links.clone().map(Links::new),
             options,
             nodes: Vec::new(),
             invitation,
@@ -165,7 +182,7 @@ impl Ring {
     /// A new node whose spec can be altered before [`Ring::restart`] starts it.
     pub fn create(&mut self, host: &str) -> Result<usize> {
         let index = self.nodes.len();
-        let (endpoint, peer) = self.take_ports()?;
+        let (endpoint, peer, namespace) = self.take_addresses()?;
         let mut join = self.seeds.clone();
         if join.is_empty() {
             join = self.members().into_iter().map(|node| self.nodes[node].spec.peer).collect();
@@ -189,8 +206,9 @@ impl Ring {
             args: args.clone(),
             env: env.iter().cloned().chain(emulate).chain(line).collect(),
             cpus: cpus.iter().cycle().nth(index).cloned(),
+            namespace,
         };
-        self.nodes.push(Node { spec, process: None, dismissed: false });
+        self.nodes.push(Node { spec, process: None, dismissed: false, remote: None });
         Ok(index)
     }
 
@@ -205,7 +223,9 @@ impl Ring {
 
     pub fn restart_at_new_address(&mut self, node: usize) -> Result<()> {
         self.kill(node);
-        (self.nodes[node].spec.endpoint, self.nodes[node].spec.peer) = self.take_ports()?;
+        let addresses = self.take_addresses()?;
+        let spec = &mut self.nodes[node].spec;
+        (spec.endpoint, spec.peer, spec.namespace) = addresses;
         self.restart(node)
     }
 
@@ -217,14 +237,14 @@ impl Ring {
     /// Signals them all before it waits for any.
     pub fn kill_all(&mut self, nodes: &[usize]) {
         for &node in nodes {
-            if let Node { spec, process: Some(_), .. } = &self.nodes[node] {
-                self.targets.mark_killed(spec.endpoint);
+            if self.nodes[node].was_started() {
+                self.targets.mark_killed(self.nodes[node].spec.endpoint);
             }
         }
         // A generator must find the mark by the time that its connection breaks.
         let _ = self.publish();
         nodes.iter().for_each(|&node| self.signal(node, Signal::KILL));
-        nodes.iter().for_each(|&node| self.nodes[node].process = None);
+        nodes.iter().for_each(|&node| (self.nodes[node].process, self.nodes[node].remote) = (None, None));
     }
 
     /// Load goes on entering through it until a probe of its readiness fails.
@@ -245,7 +265,7 @@ impl Ring {
     /// Runs `ringkeep leave` in the background.
     pub fn leave(&mut self, node: usize) -> Result<()> {
         self.dismiss(node);
-        let log = std::fs::File::options().append(true).open(&self.nodes[node].spec.log)?;
+        let log = std::fs::File::options().create(true).append(true).open(&self.nodes[node].spec.log)?;
         let mut command = Process::command();
         command.arg(&self.options.binary).args(["leave", "--node", &self.url(node)]);
         command.stdout(log.try_clone()?).stderr(log);
@@ -281,7 +301,7 @@ impl Ring {
 
     /// The nodes that were started, and not killed or told to stop since.
     pub fn members(&self) -> Vec<usize> {
-        self.all().filter(|&n| self.nodes[n].process.is_some() && !self.nodes[n].dismissed).collect()
+        self.all().filter(|&n| self.nodes[n].was_started() && !self.nodes[n].dismissed).collect()
     }
 
     pub fn on_host(&self, host: &str) -> Vec<usize> {
@@ -334,6 +354,14 @@ impl Ring {
     fn write_emulation(&self) -> Result<()> {
         let Some(emulation) = &self.options.emulation else { return Ok(()) };
         emulation.write(&self.emulation_path()).context("cannot write the emulation file")
+    }
+
+    /// For clients and for peers, and the namespace that they are in.
+    fn take_addresses(&mut self) -> Result<(Endpoint, SocketAddr, Option<PathBuf>)> {
+        let (endpoint, peer) = self.take_ports()?;
+        let Some(links) = &mut self.links else { return Ok((endpoint, peer, None)) };
+        let home = links.add_home(endpoint)?;
+        Ok((endpoint, (home.ip, peer.port()).into(), Some(home.namespace)))
     }
 
     fn take_ports(&mut self) -> Result<(Endpoint, SocketAddr)> {

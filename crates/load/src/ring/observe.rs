@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use rand::seq::IndexedRandom;
+use ringkeep_wan::Lateness;
 
 use super::Ring;
 use super::status::{Location, Status};
@@ -16,6 +17,14 @@ impl Ring {
         http::get_json(self.nodes[node].spec.endpoint.http, "/v1/status")
     }
 
+    /// Of the members that answer. They are asked all at once.
+    pub fn statuses(&self) -> Vec<Status> {
+        let addrs = self.members().into_iter().map(|node| self.nodes[node].spec.endpoint.http);
+        let asked: Vec<_> =
+            addrs.map(|addr| std::thread::spawn(move || http::get_json(addr, "/v1/status"))).collect();
+        asked.into_iter().filter_map(|answer| answer.join().ok()?.ok()).collect()
+    }
+
     /// `name` must need no escaping.
     pub fn locate(&self, via: usize, name: &str) -> Result<Location> {
         http::get_json(self.nodes[via].spec.endpoint.http, &format!("/v1/locate/{name}"))
@@ -24,6 +33,12 @@ impl Ring {
     /// The member with this peer address.
     pub fn node_at(&self, peer: std::net::SocketAddr) -> Option<usize> {
         self.members().into_iter().find(|&node| self.nodes[node].spec.peer == peer)
+    }
+
+    /// Of the emulated network, since the last call.
+    pub fn take_lateness(&self) -> Option<Lateness> {
+        let of_links = self.links.as_ref().map(|links| links.internet.take_lateness());
+        of_links.or_else(|| Some(self.delay_line.as_ref()?.take_lateness()))
     }
 
     pub fn any_member(&self) -> Result<usize> {

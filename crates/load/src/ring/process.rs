@@ -30,6 +30,8 @@ pub struct NodeSpec {
     pub env: Vec<(String, String)>,
     /// A list for `taskset -c`.
     pub cpus: Option<String>,
+    /// A network namespace to run in.
+    pub namespace: Option<PathBuf>,
 }
 
 impl NodeSpec {
@@ -39,6 +41,9 @@ impl NodeSpec {
         let mut command = Process::command();
         if let Some(cpus) = &self.cpus {
             command.args(["taskset", "-c", cpus]);
+        }
+        if let Some(namespace) = &self.namespace {
+            command.arg("nsenter").arg(format!("--net={}", namespace.display()));
         }
         command.arg(&self.binary).arg("node").arg("--data").arg(&self.data).args(["--host", &self.host]);
         let Endpoint { http, resp } = self.endpoint;

@@ -14,6 +14,7 @@ pub struct Peer {
 #[derive(Clone, Debug, Deserialize)]
 pub struct Status {
     pub id: String,
+    pub addr: SocketAddr,
     pub predecessor: Option<Peer>,
     pub successors: Vec<Peer>,
     pub ranges: Vec<Range>,

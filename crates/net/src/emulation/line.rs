@@ -10,9 +10,12 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use ringkeep_wan::Lateness;
 use rustc_hash::FxHashMap;
 use rustix::fs::{Mode, OFlags};
 use rustix::time::{ClockId, clock_gettime};
@@ -97,6 +100,7 @@ impl Inlet {
 /// Runs until it is dropped. Only a node that emulates a network can read what it sends.
 pub struct DelayLine {
     _stop: mpsc::Sender<()>,
+    lateness: Arc<Mutex<Lateness>>,
 }
 
 impl DelayLine {
@@ -111,11 +115,10 @@ impl DelayLine {
         let pipe = rustix::fs::open(path, OFlags::RDWR | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?;
         // With a shorter pipe, nodes only hold more datagrams themselves.
         let _ = rustix::pipe::fcntl_setpipe_size(&pipe, PIPE_LEN);
-        let mut line = Line { socket, ip, bundle_port, held: Held::default(), bundles: FxHashMap::default() };
+        let (held, bundles, lateness) = Default::default();
+        let mut line = Line { socket, ip, bundle_port, held, bundles, lateness: Arc::clone(&lateness) };
         let (stop, stopped) = mpsc::channel();
         std::thread::Builder::new().name("delay line".into()).spawn(move || {
-            // A network does not wait its turn behind busy nodes. This takes privilege.
-            let _ = rustix::process::nice(-20);
             let (pipe, mut unread, mut buffer) = (File::from(pipe), Vec::new(), vec![0; 1 << 16]);
             while stopped.recv_timeout(Duration::from_micros(TICK)) == Err(RecvTimeoutError::Timeout) {
                 if line.held.bytes < HELD_BYTES_MAX {
@@ -125,7 +128,12 @@ impl DelayLine {
                 line.send_due();
             }
         })?;
-        Ok(DelayLine { _stop: stop })
+        Ok(DelayLine { _stop: stop, lateness })
+    }
+
+    /// Since the last call.
+    pub fn take_lateness(&self) -> Lateness {
+        std::mem::take(&mut self.lateness.lock())
     }
 }
 
@@ -163,6 +171,7 @@ struct Line {
     bundle_port: Option<u16>,
     held: Held,
     bundles: FxHashMap<SocketAddr, Bundle>,
+    lateness: Arc<Mutex<Lateness>>,
 }
 
 impl Line {
@@ -208,7 +217,9 @@ impl Line {
         for (line, bundle) in self.bundles.extract_if(|_, bundle| bundle.first_due <= horizon + TICK) {
             send_bundle(&self.socket, line, &bundle);
         }
+        let mut lateness = self.lateness.lock();
         while let Some(letter) = self.held.pop_due(horizon) {
+            lateness.record(Duration::from_micros(now()), Duration::from_micros(letter.due));
             send(&self.socket, letter.to, &letter.labelled);
         }
     }

@@ -13,7 +13,9 @@ use std::time::{Duration, SystemTime};
 use line::Inlet;
 pub use line::{DELAY_LINE_ENV, DelayLine, unlabel};
 use parking_lot::{Mutex, MutexGuard};
-pub use plan::{EMULATE_ENV, Emulation, Ports, RegionBy, Wan};
+pub use plan::{EMULATE_ENV, Emulation, Ports, RegionBy};
+use ringkeep_wan::Queue;
+pub use ringkeep_wan::Wan;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
@@ -36,7 +38,8 @@ struct State {
     plan: Emulation,
     stamp: (u64, SystemTime),
     checked: Instant,
-    uplink_free: Instant,
+    origin: Instant,
+    uplink: Queue,
     delayed: BTreeMap<(Instant, u64), (SocketAddr, Vec<u8>)>,
     serial: u64,
 }
@@ -63,23 +66,19 @@ impl State {
     fn one_way(&self, from: SocketAddr, to: SocketAddr) -> Duration {
         let plan = &self.plan;
         let slow = if plan.is_slow(from) { plan.slow_ms } else { 0.0 };
-        let round_trip = plan.wan.as_ref().map_or(0.0, |wan| {
-            wan.round_trip_ms[plan.region_of(from)][plan.region_of(to)] + wan.jitter_ms * fastrand::f64()
-        });
-        Duration::from_secs_f64((slow + round_trip / 2.0) / 1000.0)
+        let across = |wan: &Wan| wan.one_way(plan.region_of(from), plan.region_of(to), fastrand::f64());
+        Duration::from_secs_f64(slow / 1000.0) + plan.wan.as_ref().map_or(Duration::ZERO, across)
     }
 
     fn is_lost(&self) -> bool {
-        self.plan.wan.as_ref().is_some_and(|wan| fastrand::f64() * 100.0 < wan.loss_percent)
+        self.plan.wan.as_ref().is_some_and(|wan| wan.loses(fastrand::f64()))
     }
 
     /// When the last of these bytes has left the node.
     fn occupy_uplink(&mut self, len: usize, now: Instant) -> Instant {
-        let Some(wan) = self.plan.wan.as_ref().filter(|wan| wan.uplink_mbit_s > 0.0) else { return now };
-        let bits = 8 * (len + HEADERS_LEN * len.div_ceil(SEGMENT_LEN));
-        self.uplink_free =
-            self.uplink_free.max(now) + Duration::from_secs_f64(bits as f64 / wan.uplink_mbit_s / 1e6);
-        self.uplink_free
+        let mbit_s = self.plan.wan.as_ref().map_or(0.0, |wan| wan.uplink_mbit_s);
+        self.origin
+            + self.uplink.push(now - self.origin, len + HEADERS_LEN * len.div_ceil(SEGMENT_LEN), mbit_s)
     }
 }
 
@@ -90,8 +89,16 @@ impl Emulator {
         let named = blame(EMULATE_ENV, &path);
         let (stamp, plan) = (stamp(&path).map_err(named)?, Emulation::read(&path).map_err(named)?);
         let now = Instant::now();
-        let state =
-            State { path, plan, stamp, checked: now, uplink_free: now, delayed: BTreeMap::new(), serial: 0 };
+        let state = State {
+            path,
+            plan,
+            stamp,
+            checked: now,
+            origin: now,
+            uplink: Queue::default(),
+            delayed: BTreeMap::new(),
+            serial: 0,
+        };
         Ok(Emulator { state: Mutex::new(state), sooner: Notify::new(), line })
     }
 
@@ -113,7 +120,7 @@ impl Emulator {
     /// Drops or keeps a datagram. Returns true if it should be sent at once instead.
     pub fn passes(&self, from: SocketAddr, to: SocketAddr, datagram: &[u8]) -> bool {
         let (mut state, now) = (self.current(), Instant::now());
-        if state.plan.is_blocked(from, to) || state.uplink_free > now + UPLINK_QUEUE {
+        if state.plan.is_blocked(from, to) || state.uplink.wait(now - state.origin) > UPLINK_QUEUE {
             return false;
         }
         let due = state.occupy_uplink(datagram.len(), now) + state.one_way(from, to);

@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::Path;
 
+use ringkeep_wan::{DELAY_MS_MAX, Wan};
 use serde::{Deserialize, Serialize};
 
 /// Names the file of an [`Emulation`]. Without it, nothing is emulated.
@@ -23,20 +24,6 @@ pub struct Emulation {
     pub blocked: Vec<(Ports, Ports)>,
     /// Whether to follow changes to the file, which then take up to 100 ms.
     pub watch: bool,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct Wan {
-    pub regions: Vec<String>,
-    pub share: Vec<f64>,
-    pub round_trip_ms: Vec<Vec<f64>>,
-    /// A round trip takes up to this much longer: up to half of it each way.
-    pub jitter_ms: f64,
-    /// Of datagrams, each way.
-    pub loss_percent: f64,
-    /// For each node. Zero means no cap.
-    pub uplink_mbit_s: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,35 +67,17 @@ impl Emulation {
     }
 
     fn check(&self) -> Result<(), &'static str> {
-        let is_delay = |ms: &f64| (0.0..=600_000.0).contains(ms);
-        let Some(wan) = &self.wan else {
-            return is_delay(&self.slow_ms).then_some(()).ok_or("slow_ms must be 0 to 600,000");
-        };
-        let count = wan.share.len();
-        if count == 0
-            || wan.round_trip_ms.len() != count
-            || wan.round_trip_ms.iter().any(|row| row.len() != count)
-        {
-            return Err("round_trip_ms needs a row and a column for each share");
+        if !(0.0..=DELAY_MS_MAX).contains(&self.slow_ms) {
+            return Err("slow_ms must be 0 to 600,000");
         }
-        if !wan.round_trip_ms.iter().flatten().chain([&wan.jitter_ms, &self.slow_ms]).all(is_delay) {
-            return Err("delays must be 0 to 600,000 ms");
-        }
-        (wan.uplink_mbit_s == 0.0 || wan.uplink_mbit_s >= 0.001)
-            .then_some(())
-            .ok_or("uplink_mbit_s must be 0, or 0.001 or more")
+        self.wan.as_ref().map_or(Ok(()), Wan::check)
     }
 
     /// The index in [`Wan::regions`] of the node with this peer address, or 0 if there is no `wan`.
     pub fn region_of(&self, addr: SocketAddr) -> usize {
         let Some(wan) = &self.wan else { return 0 };
         let port = if self.region_by == RegionBy::Ip { 0 } else { addr.port() };
-        let mut left = draw(0, &[SocketAddr::new(addr.ip(), port)]) * wan.share.iter().sum::<f64>();
-        let found = wan.share.iter().position(|share| {
-            left -= share;
-            left < 0.0
-        });
-        found.unwrap_or(0)
+        wan.region(draw(0, &[SocketAddr::new(addr.ip(), port)]))
     }
 
     pub fn is_slow(&self, addr: SocketAddr) -> bool {

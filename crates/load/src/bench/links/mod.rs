@@ -1,0 +1,177 @@
+//! Requests, long values and copying on real links: those of [`crate::links`], or those between machines.
+
+mod copying;
+mod span;
+mod values;
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::{Args, ValueEnum};
+use serde_json::{Value, json};
+use tokio::signal::unix::SignalKind;
+
+use super::trial::{Network, SETTLE_LIMIT, Setup, Shape, Trial};
+use crate::cli::values::{self as parse, NetworkFile};
+use crate::links::Conditions;
+use crate::{Endpoint, churn};
+use span::Span;
+
+const NODES: usize = 16;
+const KEYS: u64 = 20_000;
+/// When the whole ring's ranges are copied, and not one that was filled for the purpose.
+const KEYS_PER_NODE: u64 = 25_000;
+/// Of the preloaded keys that were not written again.
+const READ_BACK_SAMPLE: u64 = 20_000;
+
+/// In the order in which they run.
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Phase {
+    /// Waits with nothing else going on
+    #[value(alias = "t2")]
+    Calm,
+    /// Puts of 64 KiB, then of 1 MiB, and other keys' waits meanwhile
+    #[value(alias = "t16")]
+    Long,
+    /// The owner of a range of --range-keys leaves, under writes to that range
+    #[value(alias = "t11")]
+    Handoff,
+    /// A new node joins
+    Join,
+    /// A node is killed
+    #[value(alias = "t12")]
+    Crash,
+}
+
+#[derive(Args)]
+pub struct Links {
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "calm,long,handoff")]
+    measure: Vec<Phase>,
+    #[command(flatten)]
+    network: NetworkFile,
+    /// Mbit/s, or 0 for no cap [default: the network's]
+    #[arg(long, value_name = "MBIT", value_parser = parse::mbit_s)]
+    uplink: Option<f64>,
+    /// Mbit/s, or 0 for no cap [default: five times the uplink]
+    #[arg(long, value_name = "MBIT", value_parser = parse::mbit_s)]
+    downlink: Option<f64>,
+    /// How much each uplink and downlink queues before it drops
+    #[arg(long, value_name = "MS", default_value_t = 100)]
+    buffer_ms: u32,
+    /// Percent of packets, each way [default: the network's]
+    #[arg(long, value_name = "PERCENT")]
+    loss: Option<f64>,
+    #[arg(long, default_value = "100000", value_parser = parse::count)]
+    range_keys: usize,
+    /// Long puts a second [default: one for every 48 nodes]
+    #[arg(long, value_parser = parse::rate)]
+    long_rate: Option<f64>,
+    /// A copy that takes longer is reported as null, and ends the run
+    #[arg(long, value_name = "SECONDS", default_value = "600", value_parser = parse::seconds)]
+    give_up: Duration,
+    /// Measure the ring at these HTTP addresses, each a `host --expose`, and start no nodes. Conditions, the
+    /// join and the crash are then up to you, when it asks. --uplink and --downlink only set the floors
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = parse::endpoint)]
+    at: Vec<Endpoint>,
+    /// With --at: where the node that joins will be
+    #[arg(long, value_name = "HOST:PORT", requires = "at", value_parser = parse::endpoint)]
+    newcomer: Option<Endpoint>,
+    #[command(flatten)]
+    setup: Setup,
+}
+
+impl Links {
+    pub fn run(self) -> Result<Value> {
+        let conditions = self.conditions()?;
+        let (nodes, network) = match self.at.len() {
+            0 => (self.setup.nodes.unwrap_or(NODES), Network::Links(conditions.clone())),
+            nodes => (nodes, Network::Elsewhere(self.at.clone())),
+        };
+        ensure!(
+            self.at.is_empty() || self.newcomer.is_some() || !self.measure.contains(&Phase::Join),
+            "to measure a join with --at, pass --newcomer"
+        );
+        let copies_all = self.measure.contains(&Phase::Join) || self.measure.contains(&Phase::Crash);
+        let keys = if copies_all { KEYS_PER_NODE * nodes as u64 } else { KEYS };
+        self.setup.run(Shape { nodes, keys, network, ..Shape::default() }, |trial| {
+            let mut report = self.measure(trial, &conditions)?;
+            let (preloaded, mut keys) = (trial.options.dataset.keys, trial.history.keys_written());
+            keys.extend((0..preloaded).step_by(preloaded.div_ceil(READ_BACK_SAMPLE) as usize));
+            keys.sort_unstable();
+            keys.dedup();
+            trial.lift_links();
+            trial.read_back(keys)?;
+            report["links"] = json!({
+                "separate_machines": !self.at.is_empty(),
+                "uplink_mbit_s": conditions.wan.uplink_mbit_s,
+                "downlink_mbit_s": conditions.downlink_mbit_s,
+                "buffer_ms": self.at.is_empty().then_some(self.buffer_ms),
+                "loss_percent": self.at.is_empty().then_some(conditions.wan.loss_percent),
+            });
+            Ok(report)
+        })
+    }
+
+    fn conditions(&self) -> Result<Conditions> {
+        let mut wan = self.network.wan();
+        wan.uplink_mbit_s = self.uplink.unwrap_or(wan.uplink_mbit_s);
+        wan.loss_percent = self.loss.unwrap_or(wan.loss_percent);
+        wan.check().map_err(anyhow::Error::msg)?;
+        let downlink_mbit_s = self.downlink.unwrap_or(5.0 * wan.uplink_mbit_s);
+        Ok(Conditions { wan, downlink_mbit_s, buffer: Duration::from_millis(self.buffer_ms.into()) })
+    }
+
+    fn measure(&self, trial: &mut Trial, conditions: &Conditions) -> Result<Value> {
+        let filled = self.measure.contains(&Phase::Handoff).then(|| copying::fill(trial, self.range_keys));
+        let mut filled = filled.transpose()?;
+        trial.ring.wait_whole(SETTLE_LIMIT)?;
+        impose(trial, conditions)?;
+        let mut report = json!({});
+        for phase in Phase::value_variants().iter().filter(|phase| self.measure.contains(phase)) {
+            let figures = match phase {
+                Phase::Calm => {
+                    let span = Span::begin(trial, "calm");
+                    trial.watch(trial.seconds, None)?;
+                    span.end(trial, json!({}))
+                }
+                Phase::Long => values::measure(trial, self.long_rate)?,
+                Phase::Handoff => {
+                    copying::handoff(trial, filled.take().expect("it was filled"), self.give_up)?
+                }
+                Phase::Join => copying::join(trial, self.newcomer, self.give_up)?,
+                Phase::Crash => copying::crash(trial, conditions, self.give_up)?,
+            };
+            let name = phase.to_possible_value().expect("no phase is hidden").get_name().to_owned();
+            trial.note(&format!("{name}: {figures}"));
+            let gave_up = figures.get("all_copies_s").is_some_and(Value::is_null);
+            if figures["passed"] == false {
+                report["passed"] = false.into();
+            }
+            report[name] = figures;
+            if gave_up {
+                break;
+            }
+        }
+        Ok(report)
+    }
+}
+
+/// Ends the preload's easy conditions, and lets the nodes get used to the real ones.
+fn impose(trial: &mut Trial, conditions: &Conditions) -> Result<()> {
+    if let Some(links) = &trial.ring.links {
+        links.internet.set(conditions.clone());
+    } else {
+        let signals = crate::cli::count_signals(&[SignalKind::user_defined1()])?;
+        trial.note(&format!("waiting: set the links' conditions, then `kill -USR1 {}`", std::process::id()));
+        while signals.load(Relaxed) == 0 {
+            std::thread::sleep(churn::TICK);
+        }
+        trial.ring.wait_whole(SETTLE_LIMIT)?;
+    }
+    let load = trial.start(trial.options.clone());
+    trial.watch(super::trial::WARM_UP, None)?;
+    trial.stop(load);
+    Ok(())
+}
