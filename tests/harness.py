@@ -118,6 +118,7 @@ class Node:
 class Ring:
     folder: Path
     nodes: list[Node]
+    pid: int
 
     @contextmanager
     def joined(self, host: str, *flags: object) -> Iterator[tuple[Node, subprocess.Popen[bytes]]]:
@@ -137,6 +138,11 @@ class Ring:
         with running(command, data.with_suffix(".log")) as process:
             yield node, process
 
+    def pids(self) -> list[int]:
+        """The nodes' processes, in order."""
+        children = Path(f"/proc/{self.pid}/task/{self.pid}/children").read_text()
+        return [int(pid) for pid in children.split()]
+
     def wait_until_sound(self, nodes: int) -> None:
         def is_sound() -> bool:
             check = self.nodes[0].http("GET", "/v1/check").json
@@ -152,4 +158,4 @@ def dev_ring(folder: Path, nodes: int, replicas: int, *node_flags: object) -> It
     with running([RINGKEEP, "dev", *flags, "--", *node_flags], log) as process:
         wait_for(lambda: "\nready" in log.read_text() or process.poll() is not None, f"`ready` in {log}")
         assert process.poll() is None, log.read_text()
-        yield Ring(folder, [Node(base + 3 * index) for index in range(nodes)])
+        yield Ring(folder, [Node(base + 3 * index) for index in range(nodes)], process.pid)

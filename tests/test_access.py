@@ -38,6 +38,21 @@ def test_http_on_the_redis_port_runs_nothing(node: Node, key: str) -> None:
     assert node.redis().get(key) is None
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+def test_without_tokens_other_users_may_only_read(node: Node, key: str) -> None:
+    def as_stranger(*command: object) -> str:
+        words = [str(word) for word in command]
+        return subprocess.run(words, user=65534, cwd="/", capture_output=True, text=True, timeout=30).stdout
+
+    assert node.redis().set(key, "v")
+    for method, path in [("PUT", f"keys/{key}"), ("DELETE", f"keys/{key}"), ("POST", "batch/put"), ("POST", "leave")]:
+        assert '"read_only"' in as_stranger("curl", "-s", "-X", method, f"{node.url}/v1/{path}")
+    for words in (["SET", key, "w"], ["DEL", key], ["--user", "default", "--pass", "any", "GETDEL", key]):
+        assert "NOPERM only root" in as_stranger("redis-cli", "-p", node.resp_port, *words)
+    assert as_stranger("curl", "-s", f"{node.url}/v1/keys/{key}") == "v"
+    assert as_stranger("redis-cli", "-p", node.resp_port, "GET", key) == "v\n"
+
+
 def test_http_tokens(locked: Node, key: str) -> None:
     path = f"/v1/keys/{key}"
     assert locked.http("PUT", path, b"v", bearer(WRITE_TOKEN) | {"Host": "archive.example"}).status == 201
@@ -86,14 +101,18 @@ def test_tls_on_both_ports(small_ring: Ring, token_flags: list[str], tmp_path: P
     [
         ({"RINGKEEP_HTTP": "0.0.0.0:0"}, "add --token-file"),
         ({"RINGKEEP_RESP": "[::]:0"}, "add --token-file"),
+        ({"RINGKEEP_HTTP": "0.0.0.0:0", "RINGKEEP_TOKEN_FILE": "long"}, "--allow-plaintext"),
+        ({"RINGKEEP_RESP": "0.0.0.0:0", "RINGKEEP_READ_TOKEN_FILE": "short"}, "line 2 is too short"),
         ({"RINGKEEP_TOKEN_FILE": os.devnull}, "it is empty"),
         ({"RINGKEEP_TLS_CERT": os.devnull, "RINGKEEP_TLS_KEY": os.devnull}, "for TLS"),
     ],
 )
 def test_unsafe_settings_stop_the_node(tmp_path: Path, environment: dict[str, str], complaint: str) -> None:
     run(RINGKEEP, "init", "--data", tmp_path)
+    (tmp_path / "long").write_text(WRITE_TOKEN)
+    (tmp_path / "short").write_text(f"{WRITE_TOKEN}\nsesame\n")
     command = [str(RINGKEEP), "node", f"--data={tmp_path}", f"--listen=127.0.0.1:{free_ports(1)}"]
     environment = {"RINGKEEP_HTTP": "off", "RINGKEEP_RESP": "off"} | environment
-    ended = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=30)
+    ended = subprocess.run(command, env=environment, cwd=tmp_path, capture_output=True, text=True, timeout=30)
     assert ended.returncode != 0
     assert complaint in ended.stderr

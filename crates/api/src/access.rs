@@ -1,4 +1,4 @@
-//! Which tokens may do what.
+//! Who may do what.
 
 use std::collections::HashMap;
 
@@ -25,9 +25,19 @@ impl Tokens {
         !self.0.is_empty()
     }
 
-    pub fn right_of(&self, token: Option<&[u8]>) -> Right {
+    /// Why a client that may read may not write.
+    pub fn why_read_only(&self) -> &'static str {
+        if self.are_needed() {
+            "this token may only read"
+        } else {
+            "only root and the node's own user may change anything here; use sudo, or give the node a --token-file"
+        }
+    }
+
+    /// With no tokens, the port is on loopback: anyone there may read, and the node's owner may write.
+    pub fn right_of(&self, token: Option<&[u8]>, is_owner: bool) -> Right {
         if !self.are_needed() {
-            return Right::Write;
+            return if is_owner { Right::Write } else { Right::Read };
         }
         let right = token.and_then(|token| self.0.get::<[u8; 32]>(&Sha256::digest(token).into()));
         right.copied().unwrap_or(Right::None)

@@ -1,12 +1,13 @@
 //! The flags of the client ports.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "client-ports")]
 #[command(next_help_heading = "Client ports")]
 pub struct Args {
-    /// Where to serve HTTP, or `off`. Any address but loopback needs --token-file
+    /// Where to serve HTTP, or `off`. Any address but loopback needs --token-file and TLS
     #[arg(long, env = "RINGKEEP_HTTP", value_name = "ADDR", default_value = "127.0.0.1:7400")]
     pub http: String,
 
@@ -29,6 +30,16 @@ pub struct Args {
     /// The PEM private key of --tls-cert
     #[arg(long, env = "RINGKEEP_TLS_KEY", value_name = "FILE", requires = "tls_cert")]
     pub tls_key: Option<PathBuf>,
+
+    /// Serve other machines without TLS, on a network that you trust with tokens and records
+    #[arg(long, env = "RINGKEEP_ALLOW_PLAINTEXT")]
+    pub allow_plaintext: bool,
+
+    /// The longest that a Redis command may take, if --deadline is no shorter. Keep it below the clients' timeout,
+    /// after which they send a write again
+    #[arg(long, env = "RINGKEEP_RESP_DEADLINE", value_name = "TIME", default_value = "4s",
+          value_parser = ringkeep_node::parse_deadline)]
+    pub resp_deadline: Duration,
 
     /// The most connections that each client port keeps open
     #[arg(long, env = "RINGKEEP_MAX_CLIENTS", value_name = "N", default_value_t = 4096,

@@ -2,10 +2,12 @@
 
 mod access;
 mod args;
+mod arrival;
 mod check;
 mod http;
 pub mod json;
 mod listener;
+mod local_user;
 mod memory;
 mod metrics;
 mod readiness;

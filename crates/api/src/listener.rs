@@ -4,19 +4,22 @@
 //! When memory runs short, those that sit on it are closed likewise.
 
 use std::collections::HashMap;
+use std::future::poll_fn;
 use std::io;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::{self, AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 
+use crate::arrival::{Arrival, Backlog, Dated, Pulse};
+use crate::local_user::LocalUsers;
 use crate::memory::Pool;
 use crate::metrics::PortMetrics;
 
@@ -38,6 +41,9 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 pub(crate) struct Client {
     pub stream: Box<dyn Stream>,
+    pub arrival: Arrival,
+    /// Whether it is root or the node's own user, on a port with no tokens.
+    pub is_owner: bool,
     pub activity: Activity,
     /// For bytes that wait on the client: requests half sent, and replies not yet taken.
     pub pool: Pool,
@@ -79,6 +85,9 @@ impl Activity {
 
 pub(crate) struct Listener {
     pub tls: Option<TlsAcceptor>,
+    /// Present on a port with no tokens.
+    pub local_users: Option<LocalUsers>,
+    pub pulse: Pulse,
     pub clients_max: usize,
     pub pool: Pool,
     pub metrics: PortMetrics,
@@ -104,6 +113,7 @@ impl Listener {
         };
         let (announce_stop, stopping) = watch::channel(());
         let (mut tasks, mut open) = (JoinSet::new(), Open::new());
+        let mut backlog = Backlog::new(self.pulse.clone());
         let next_strain = || async {
             self.pool.strained().await;
             sleep(HOARDER_SEARCH_INTERVAL).await;
@@ -123,9 +133,13 @@ impl Listener {
                     open.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
                     continue;
                 }
-                accepted = socket.accept() => accepted,
+                accepted = poll_fn(|cx| {
+                    let poll = socket.poll_accept(cx);
+                    backlog.note(&poll);
+                    poll
+                }) => accepted,
             };
-            let Ok((stream, _)) = accepted else {
+            let Ok((stream, from)) = accepted else {
                 // Most likely the process is out of file descriptors.
                 self.metrics.shed.inc();
                 close_idlest(&mut open);
@@ -138,13 +152,17 @@ impl Listener {
                     continue;
                 }
             }
+            let is_owner = (self.local_users.as_ref())
+                .is_some_and(|users| stream.local_addr().is_ok_and(|port| users.is_owner(from, port)));
+            let stream = backlog.date(stream);
             let activity = Activity(Arc::new(Mutex::new(Use::NeverServed(Instant::now()))));
             let (pool, tls, serve) = (self.pool.for_new_borrower(), self.tls.clone(), serve.clone());
             let parts = (activity.clone(), pool.clone(), stopping.clone());
             let task = tasks.spawn(async move {
                 let (activity, pool, stopping) = parts;
+                let arrival = stream.arrival.clone();
                 if let Ok(stream) = prepare(stream, tls).await {
-                    serve(Client { stream, activity, pool, stopping }).await;
+                    serve(Client { stream, arrival, is_owner, activity, pool, stopping }).await;
                 }
             });
             open.insert(task.id(), Connection { activity, pool, task });
@@ -185,7 +203,7 @@ fn close_hoarders(open: &mut Open, mut excess: usize) -> u64 {
     closed
 }
 
-async fn prepare(stream: TcpStream, tls: Option<TlsAcceptor>) -> io::Result<Box<dyn Stream>> {
+async fn prepare(stream: Dated, tls: Option<TlsAcceptor>) -> io::Result<Box<dyn Stream>> {
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(PATIENCE));
     let stream = Box::pin(stream);

@@ -8,16 +8,14 @@ use std::collections::{HashMap, VecDeque};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use ringkeep_core::{Answer, Change, Failure, Request, Response, Version, Write};
-use ringkeep_node::Call;
+use ringkeep_core::{Answer, Change, Request, Response, Version, Write};
+use ringkeep_node::{Call, Deadline};
 use smallvec::{SmallVec, smallvec};
 use tokio::task::coop::{Unconstrained, unconstrained};
-use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::metrics::Operation;
 use crate::service::{Service, value_bytes};
@@ -28,8 +26,6 @@ const CALLS_MAX: usize = 1024;
 /// Fewer calls run at once when values are large, so that their answers come to about this much.
 const WINDOW_BYTES: usize = 8 << 20;
 const VALUE_BYTES_FIRST_GUESS: usize = 64 << 10;
-/// A step that waited longer than this for its turn can't rely on the call's own deadline.
-const WAIT_NEGLIGIBLE: Duration = Duration::from_millis(50);
 
 /// Names a request to whoever submitted it.
 pub(crate) type Tag = (u64, u32);
@@ -72,7 +68,7 @@ enum State {
 struct Step {
     action: Action,
     tags: SmallVec<[Tag; 1]>,
-    arrived: Instant,
+    deadline: Deadline,
     state: State,
     /// Whether it started before the step ahead of it had ended.
     overlapped: bool,
@@ -129,7 +125,7 @@ impl Sequencer {
     }
 
     /// Nothing starts until the next poll, so that what arrives together can merge.
-    pub fn submit(&mut self, tag: Tag, action: Action, arrived: Instant) {
+    pub fn submit(&mut self, tag: Tag, action: Action, deadline: Deadline) {
         self.unanswered += 1;
         let steps = &mut self.lanes.entry(action.key().clone()).or_default().steps;
         if let Some(last @ Step { state: State::Waiting, .. }) = steps.back_mut()
@@ -147,7 +143,7 @@ impl Sequencer {
         steps.push_back(Step {
             action,
             tags: smallvec![tag],
-            arrived,
+            deadline,
             state: State::Waiting,
             overlapped: false,
         });
@@ -165,44 +161,30 @@ impl Sequencer {
             {
                 self.start(&key);
             }
-            if self.answers.is_empty() {
-                let Some((key, serial, answer)) = ready!(self.running.poll_next_unpin(cx)) else {
-                    return Poll::Ready(None);
-                };
-                self.finish(key, serial, answer);
-            }
+            let Some((key, serial, answer)) = ready!(self.running.poll_next_unpin(cx)) else {
+                return Poll::Ready(None);
+            };
+            self.finish(key, serial, answer);
         }
     }
 
     fn start(&mut self, key: &Bytes) {
         let Some(lane) = self.lanes.get_mut(key) else { return };
-        let (deadline, mut gave_up) = (self.service.node.deadline(), false);
         for (place, step) in lane.steps.iter_mut().enumerate() {
             let is_get = step.action.is_get();
             if matches!(step.state, State::Waiting) && (is_get || place == 0) {
-                let waited = step.arrived.elapsed();
-                if waited > self.service.wait_max() {
-                    step.state = State::Answered(Err(Failure::Unavailable));
-                    gave_up = true;
-                } else {
-                    self.serial += 1;
-                    (step.state, step.overlapped) = (State::Running { serial: self.serial }, place > 0);
-                    self.running.push(Running {
-                        key: key.clone(),
-                        serial: self.serial,
-                        call: unconstrained(self.service.node.call(step.action.request())),
-                        expiry: (waited > WAIT_NEGLIGIBLE)
-                            .then(|| Box::pin(sleep_until(step.arrived + deadline))),
-                        on_expiry: if is_get { Failure::Unavailable } else { Failure::OutcomeUnknown },
-                    });
-                }
+                self.serial += 1;
+                (step.state, step.overlapped) = (State::Running { serial: self.serial }, place > 0);
+                let call = self.service.node.call_by(step.action.request(), step.deadline);
+                self.running.push(Running {
+                    key: key.clone(),
+                    serial: self.serial,
+                    call: unconstrained(call),
+                });
             }
             if !is_get {
                 break;
             }
-        }
-        if gave_up {
-            self.deliver(key.clone());
         }
     }
 
@@ -236,7 +218,7 @@ impl Sequencer {
             } else if !step.action.is_get() {
                 lane.last_read = None;
             }
-            let (operation, wait) = (Operation::of_action(&step.action), step.arrived.elapsed());
+            let (operation, wait) = (Operation::of_action(&step.action), step.deadline.arrived.elapsed());
             let copies = std::iter::repeat_n(answer, step.tags.len());
             for (place, (&tag, mut answer)) in step.tags.iter().zip(copies).enumerate() {
                 if let Ok(Response::Written(written)) = &mut answer {
@@ -260,21 +242,13 @@ struct Running {
     serial: u64,
     /// Tokio's task budget would make a large set of ready calls spin, and the socket already yields.
     call: Unconstrained<Call>,
-    expiry: Option<Pin<Box<Sleep>>>,
-    on_expiry: Failure,
 }
 
 impl Future for Running {
     type Output = (Bytes, u64, Answer);
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
-        let answer = match self.call.poll_unpin(cx) {
-            Poll::Ready(answer) => answer,
-            Poll::Pending if self.expiry.as_mut().is_some_and(|expiry| expiry.poll_unpin(cx).is_ready()) => {
-                Err(self.on_expiry)
-            }
-            Poll::Pending => return Poll::Pending,
-        };
+        let answer = ready!(self.call.poll_unpin(cx));
         Poll::Ready((std::mem::take(&mut self.key), self.serial, answer))
     }
 }

@@ -15,12 +15,16 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use crate::access::{Right, Tokens};
+use crate::arrival::Pulse;
 use crate::listener::Listener;
+use crate::local_user::LocalUsers;
 use crate::service::Service;
 use crate::{Args, http, resp};
 
 const RESP_DEFAULT: &str = "127.0.0.1:7401";
 const BACKLOG: i32 = 1024;
+/// For a port that other machines can reach, and so can guess at.
+const TOKEN_LEN_MIN: usize = 16;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -31,6 +35,13 @@ pub enum StartError {
          add --token-file, or use a loopback address"
     )]
     NeedsToken { flag: &'static str, addr: SocketAddr },
+    #[error(
+        "{flag} {addr} can be reached from other machines, and tokens would cross the network in the clear; \
+         add --tls-cert and --tls-key, or --allow-plaintext on a network that you trust"
+    )]
+    NeedsTls { flag: &'static str, addr: SocketAddr },
+    #[error("cannot tell this machine's users apart ({0}); allow netlink sockets, or add --token-file")]
+    LocalUsers(io::Error),
     #[error("cannot listen on {addr} ({cause}); choose another address with {flag}")]
     Bind { flag: &'static str, addr: SocketAddr, cause: io::Error },
     #[error("cannot use the token file {}: {cause}", path.display())]
@@ -41,26 +52,49 @@ pub enum StartError {
 
 /// The client ports, bound but not yet answering.
 pub struct Server {
-    http: Option<TcpListener>,
-    resp: Option<TcpListener>,
+    http: Option<Bound>,
+    resp: Option<Bound>,
     tokens: Tokens,
     tls: Option<TlsAcceptor>,
     args: Args,
 }
 
+struct Bound {
+    socket: TcpListener,
+    local_users: Option<LocalUsers>,
+}
+
 impl Server {
     /// Checks the flags and binds the ports. Call it before the node starts, so that a mistake costs nothing.
     pub fn bind(args: &Args) -> Result<Server, StartError> {
+        let http = resolve("--http", &args.http)?;
+        let resp = resolve("--resp", args.resp.as_deref().unwrap_or(RESP_DEFAULT))?;
+        let mut ports = http.into_iter().chain(resp);
+        let exposed = ports.find(|(_, addr)| !addr.ip().to_canonical().is_loopback());
+        let token_len_min = if exposed.is_some() { TOKEN_LEN_MIN } else { 1 };
         let mut tokens = Tokens::default();
         for (path, right) in [(&args.token_file, Right::Write), (&args.read_token_file, Right::Read)] {
             let Some(path) = path else { continue };
-            read_tokens(path, right, &mut tokens)
+            read_tokens(path, right, token_len_min, &mut tokens)
                 .map_err(|cause| StartError::Tokens { path: path.clone(), cause })?;
         }
         let tls = args.tls_cert.as_deref().zip(args.tls_key.as_deref());
         let tls = tls.map(|(chain, key)| read_tls(chain, key)).transpose()?;
-        let http = bind_port("--http", &args.http, &tokens)?;
-        let resp = match bind_port("--resp", args.resp.as_deref().unwrap_or(RESP_DEFAULT), &tokens) {
+        if let Some((flag, addr)) = exposed {
+            if !tokens.are_needed() {
+                return Err(StartError::NeedsToken { flag, addr });
+            }
+            if tls.is_none() && !args.allow_plaintext {
+                return Err(StartError::NeedsTls { flag, addr });
+            }
+        }
+        let bind = |(flag, addr)| {
+            let socket = listen(addr).map_err(|cause| StartError::Bind { flag, addr, cause })?;
+            let local_users = (!tokens.are_needed()).then(LocalUsers::open).transpose();
+            Ok(Bound { socket, local_users: local_users.map_err(StartError::LocalUsers)? })
+        };
+        let http = http.map(bind).transpose()?;
+        let resp = match resp.map(bind).transpose() {
             // A second node on one machine should start without naming a port that it won't use.
             Err(StartError::Bind { cause, .. })
                 if args.resp.is_none() && cause.kind() == ErrorKind::AddrInUse =>
@@ -76,40 +110,48 @@ impl Server {
     }
 
     pub fn http_addr(&self) -> Option<SocketAddr> {
-        self.http.as_ref()?.local_addr().ok()
+        self.http.as_ref()?.socket.local_addr().ok()
     }
 
     pub fn resp_addr(&self) -> Option<SocketAddr> {
-        self.resp.as_ref()?.local_addr().ok()
+        self.resp.as_ref()?.socket.local_addr().ok()
     }
 
     /// Serves clients until `stop` resolves, then gives replies under way a moment to go out.
     pub async fn serve(self, node: Handle, stop: impl Future<Output = ()>) {
-        let service = Arc::new(Service::new(node, self.tokens));
+        let service = Arc::new(Service::new(node, self.tokens, self.args.resp_deadline));
+        let pulse = Pulse::new(service.resp_limit.margin);
         let stop = stop.shared();
-        let listener = |protocol| Listener {
+        let listener = |protocol, local_users| Listener {
+            local_users,
+            pulse: pulse.clone(),
             tls: self.tls.clone(),
             clients_max: self.args.max_clients as usize,
             pool: service.pool.clone(),
             metrics: service.metrics.port(protocol),
         };
         let http = async {
-            let Some(socket) = self.http else { return };
+            let Some(Bound { socket, local_users }) = self.http else { return };
             let port = http::Port::new(service.clone(), &self.args.http);
-            listener("http").run(socket, move |client| port.clone().serve(client), stop.clone()).await;
+            listener("http", local_users)
+                .run(socket, move |client| port.clone().serve(client), stop.clone())
+                .await;
         };
         let resp = async {
-            let Some(socket) = self.resp else { return };
+            let Some(Bound { socket, local_users }) = self.resp else { return };
             let service = service.clone();
-            listener("resp")
+            listener("resp", local_users)
                 .run(socket, move |client| resp::serve(service.clone(), client), stop.clone())
                 .await;
         };
-        tokio::join!(http, resp, stop.clone());
+        tokio::select! {
+            _ = async { tokio::join!(http, resp, stop.clone()) } => {}
+            () = pulse.beat() => {}
+        }
     }
 }
 
-fn bind_port(flag: &'static str, addr: &str, tokens: &Tokens) -> Result<Option<TcpListener>, StartError> {
+fn resolve(flag: &'static str, addr: &str) -> Result<Option<(&'static str, SocketAddr)>, StartError> {
     if addr == "off" {
         return Ok(None);
     }
@@ -118,10 +160,7 @@ fn bind_port(flag: &'static str, addr: &str, tokens: &Tokens) -> Result<Option<T
         .to_socket_addrs()
         .and_then(|found| found.min_by_key(SocketAddr::is_ipv6).ok_or_else(|| ErrorKind::NotFound.into()));
     let addr = resolved.map_err(|cause| StartError::Address { flag, addr: addr.to_owned(), cause })?;
-    if !addr.ip().to_canonical().is_loopback() && !tokens.are_needed() {
-        return Err(StartError::NeedsToken { flag, addr });
-    }
-    listen(addr).map(Some).map_err(|cause| StartError::Bind { flag, addr, cause })
+    Ok(Some((flag, addr)))
 }
 
 fn listen(addr: SocketAddr) -> io::Result<TcpListener> {
@@ -136,7 +175,7 @@ fn listen(addr: SocketAddr) -> io::Result<TcpListener> {
     Ok(socket.into())
 }
 
-fn read_tokens(path: &Path, right: Right, tokens: &mut Tokens) -> Result<(), String> {
+fn read_tokens(path: &Path, right: Right, len_min: usize, tokens: &mut Tokens) -> Result<(), String> {
     let text = std::fs::read_to_string(path).map_err(|error| error.to_string())?;
     let text = text.trim_start_matches('\u{feff}');
     if text.trim().is_empty() {
@@ -145,6 +184,12 @@ fn read_tokens(path: &Path, right: Right, tokens: &mut Tokens) -> Result<(), Str
     for (token, line) in text.lines().map(str::trim).zip(1..).filter(|(token, _)| !token.is_empty()) {
         if !token.bytes().all(|byte| byte.is_ascii_graphic()) {
             return Err(format!("line {line} must be one token of printable ASCII, with no spaces"));
+        }
+        if token.len() < len_min {
+            return Err(format!(
+                "line {line} is too short for a port that other machines can reach; \
+                 use {len_min} characters or more, such as the output of `openssl rand -hex 32`"
+            ));
         }
         if !tokens.grant(token.as_bytes(), right) {
             return Err(format!("line {line} is also in --token-file; keep each token in one file"));

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ringkeep_core::{
-    Answer, Change, Condition, Failure, KEY_LEN_MAX, Located, Page, Record, Request, Response, Span, Status,
-    Write, Written,
+    Answer, Change, Condition, Failure, KEY_LEN_MAX, Located, Page, Record, Request, Response, Status, Write,
+    Written,
 };
-use ringkeep_node::Handle;
+use ringkeep_node::{Deadline, Handle};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
@@ -21,9 +21,33 @@ use crate::readiness::Readiness;
 /// Three quarters of the requests that a node takes on, so that imports leave room for other clients.
 const BATCHED_MAX: usize = 12_288;
 
+const MARGIN_MAX: Duration = Duration::from_secs(1);
+
+/// How long a port's requests may take.
+#[derive(Clone, Copy)]
+pub(crate) struct TimeLimit {
+    whole: Duration,
+    /// No request begins with less than this left. Such a write would most likely end as "unknown", and this
+    /// way it is "not applied". It also covers the error in a request's date.
+    pub margin: Duration,
+}
+
+impl TimeLimit {
+    /// The longest that a request waits before it begins.
+    pub fn wait_max(self) -> Duration {
+        self.whole - self.margin
+    }
+
+    pub fn counted_from(self, arrived: Instant) -> Deadline {
+        Deadline { arrived, begin_by: arrived + self.wait_max(), answer_by: arrived + self.whole }
+    }
+}
+
 pub(crate) struct Service {
     pub node: Handle,
     pub tokens: Tokens,
+    pub http_limit: TimeLimit,
+    pub resp_limit: TimeLimit,
     pub pool: Pool,
     pub metrics: Metrics,
     pub checker: Checker,
@@ -33,8 +57,12 @@ pub(crate) struct Service {
 }
 
 impl Service {
-    pub fn new(node: Handle, tokens: Tokens) -> Service {
+    pub fn new(node: Handle, tokens: Tokens, resp_deadline: Duration) -> Service {
+        let resp_deadline = resp_deadline.min(node.deadline());
+        let margin = MARGIN_MAX.min(resp_deadline / 4);
         Service {
+            http_limit: TimeLimit { whole: node.deadline(), margin },
+            resp_limit: TimeLimit { whole: resp_deadline, margin },
             node,
             tokens,
             pool: Pool::default(),
@@ -45,22 +73,12 @@ impl Service {
         }
     }
 
-    /// The longest that a request waits before it starts. A later write would most likely end as "unknown",
-    /// and this way it is "not applied".
-    pub fn wait_max(&self) -> Duration {
-        self.node.deadline().mul_f32(0.9)
-    }
-
     /// Makes a request for a client, and counts it.
-    pub async fn call<T: Expected>(&self, request: Request) -> Result<T, Failure> {
+    pub async fn call<T: Expected>(&self, request: Request, deadline: Deadline) -> Result<T, Failure> {
         let (operation, started) = (Operation::of(&request), Instant::now());
-        let answer = self.node.call(request).await;
+        let answer = self.node.call_by(request, deadline).await;
         self.metrics.record(operation, &answer, started.elapsed());
         expect(answer)
-    }
-
-    pub async fn scan(&self, span: Span, limit: u32, keys_only: bool) -> Result<Page, Failure> {
-        self.call(Request::Scan { span, limit, keys_only }).await
     }
 }
 

@@ -223,7 +223,7 @@ async fn large_requests_wait_their_turn_in_a_crowd_that_never_reads() {
 
 #[tokio::test]
 async fn time_in_line_for_memory_counts_against_the_deadline() {
-    let (ports, value) = (start(&[]), "x".repeat(1 << 20));
+    let (ports, value) = (start(&["--resp-deadline", "10s"]), "x".repeat(1 << 20));
     let stuck = || ports.archive.lock().unwrap().stuck.len();
     let until_stuck = async |count| {
         while stuck() < count {
@@ -301,4 +301,32 @@ async fn a_limit_is_enforced_before_the_bytes_arrive() {
         stream.read_line(&mut line).await.unwrap();
         assert!(line.starts_with(reply), "{line}");
     }
+}
+
+#[tokio::test]
+async fn codings_and_queries_that_the_node_would_not_heed_are_refused() {
+    let ports = start(&[]);
+    let (chunked, whole) = ("\r\n1\r\nv\r\n0\r\n\r\n", "Content-Length: 1\r\n\r\nv");
+    for (headers, body, status) in [
+        ("Transfer-Encoding: gzip, chunked", chunked, 501),
+        ("Transfer-Encoding: gzip\r\nTransfer-Encoding: chunked", chunked, 501),
+        ("Transfer-Encoding: chunked, chunked", chunked, 501),
+        ("Transfer-Encoding: gzip", whole, 400),
+        ("Content-Encoding: identity\r\nContent-Encoding: gzip", whole, 415),
+        ("Content-Encoding: identity, br", whole, 415),
+        ("Content-Encoding: Identity\r\nTransfer-Encoding: Chunked", chunked, 201),
+    ] {
+        let reply = exchange(ports.http, format!("PUT /v1/keys/a HTTP/1.1\r\n{headers}\r\n{body}")).await;
+        assert!(reply.starts_with(&format!("HTTP/1.1 {status}")), "{headers}: {reply}");
+    }
+    for line in [
+        "GET /v1/keys/a?b",
+        "HEAD /v1/keys/a?",
+        "DELETE /v1/keys/a?b",
+        "GET /v1/locate/a?b",
+        "POST /v1/leave?dry_run=true",
+    ] {
+        assert!(http(&ports, line, "").await.starts_with("HTTP/1.1 400"), "{line}");
+    }
+    assert_eq!(ports.archive.lock().unwrap().calls, 1);
 }

@@ -53,7 +53,7 @@ pub struct Args {
     /// The IP address at which peers reach this host [default: what peers see]
     #[arg(long, env = "RINGKEEP_ADVERTISE_IP", value_name = "IP")]
     advertise_ip: Option<IpAddr>,
-    /// The IP address of the client ports. Any but loopback needs `-- --token-file FILE`
+    /// The IP address of the client ports. Any but loopback needs `-- --token-file FILE`, and TLS or --allow-plaintext
     #[arg(long, env = "RINGKEEP_CLIENT_IP", value_name = "IP", default_value = "127.0.0.1")]
     client_ip: IpAddr,
     /// The pause between the starts of nodes that have yet to join

@@ -63,7 +63,7 @@ pub struct Args {
 
     /// The longest that a request may take
     #[arg(long, env = "RINGKEEP_DEADLINE", value_name = "TIME", default_value = "10s", help_heading = "Tuning",
-          value_parser = deadline)]
+          value_parser = parse_deadline)]
     pub deadline: Duration,
 }
 
@@ -92,7 +92,7 @@ fn disk_cap(text: &str) -> Result<u64, String> {
     cap.ok_or_else(|| format!("expected a size of at least {}, such as 20GB", ByteSize(DISK_CAP_MIN)))
 }
 
-fn deadline(text: &str) -> Result<Duration, &'static str> {
+pub fn parse_deadline(text: &str) -> Result<Duration, &'static str> {
     let deadline = humantime::parse_duration(text).ok().filter(|time| (1..=600).contains(&time.as_secs()));
     deadline.ok_or("expected a time from 1s to 10m")
 }

@@ -208,8 +208,9 @@ impl<'a> Driver<'a> {
     }
 
     fn handle_command(&mut self, now: Time, command: Command) {
+        let Some(command) = command.unless_overdue() else { return };
         match command {
-            Command::Call(request, reply) => {
+            Command::Call(request, _, reply) => {
                 drop(self.replies.insert(self.core.handle_request(now, request), reply))
             }
             Command::KnownPeers(reply) => drop(reply.send(self.core.known_peers())),

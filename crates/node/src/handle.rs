@@ -17,10 +17,24 @@ const QUEUED_MAX: usize = 16_384;
 /// How long a question about this node alone may take. Only a hung disk makes it slow.
 const LOCAL_DEADLINE: Duration = Duration::from_secs(1);
 
+/// A request's times, counted from when it reached this machine.
+#[derive(Clone, Copy, Debug)]
+pub struct Deadline {
+    pub arrived: Instant,
+    pub begin_by: Instant,
+    pub answer_by: Instant,
+}
+
+impl Deadline {
+    pub fn is_too_late(&self) -> bool {
+        Instant::now() > self.begin_by
+    }
+}
+
 /// What a [`Handle`] asks of the driver.
 #[derive(Debug)]
 pub enum Command {
-    Call(Request, oneshot::Sender<Answer>),
+    Call(Request, Deadline, oneshot::Sender<Answer>),
     KnownPeers(oneshot::Sender<Vec<Peer>>),
     Leave(oneshot::Sender<Result<(), LeaveError>>),
     /// Checks the authority's signature on an order to recover a span.
@@ -72,10 +86,25 @@ impl Inbox {
 }
 
 impl Command {
+    /// Refuses a command that has waited so long, as behind a hung disk, that its caller may have moved on.
+    pub(crate) fn unless_overdue(self) -> Option<Command> {
+        let is_overdue = match &self {
+            Command::Call(_, deadline, _) => deadline.is_too_late(),
+            Command::Leave(reply) => reply.is_closed(),
+            Command::Announce(_, reply) => reply.is_closed(),
+            _ => false,
+        };
+        if is_overdue {
+            self.refuse(Failure::Unavailable);
+            return None;
+        }
+        Some(self)
+    }
+
     /// Answers for a protocol that is not running.
     pub(crate) fn refuse(self, failure: Failure) {
         match self {
-            Command::Call(_, reply) => drop(reply.send(Err(failure))),
+            Command::Call(.., reply) => drop(reply.send(Err(failure))),
             Command::CheckRecovery(.., reply) | Command::Announce(_, reply) => {
                 drop(reply.send(Err(failure.into())));
             }
@@ -92,22 +121,27 @@ impl Handle {
         (Handle { commands: sender, board: Arc::clone(&board), deadline }, Inbox { commands, board })
     }
 
+    /// For a request that the node itself has just made up.
+    pub fn call(&self, request: Request) -> Call {
+        let wait = if request == Request::Inspect(None) { LOCAL_DEADLINE } else { self.deadline };
+        let arrived = Instant::now();
+        self.call_by(request, Deadline { arrived, begin_by: arrived + wait, answer_by: arrived + wait })
+    }
+
     /// Submits the request now, not when the future is first polled, so calls reach the node in order.
     ///
     /// [`Request::Recover`] belongs in [`Handle::recover`], which checks the operator's authority.
-    pub fn call(&self, request: Request) -> Call {
-        let (unanswered, wait) = match request {
-            Request::Write(_) | Request::Recover(_) => (Failure::OutcomeUnknown, self.deadline),
-            Request::Inspect(None) => (Failure::Unavailable, LOCAL_DEADLINE),
-            _ => (Failure::Unavailable, self.deadline),
-        };
+    pub fn call_by(&self, request: Request, deadline: Deadline) -> Call {
+        let changes_something = matches!(request, Request::Write(_) | Request::Recover(_));
         let (reply, answer) = oneshot::channel();
-        let unanswered = match self.commands.try_send(Command::Call(request, reply)) {
-            Ok(()) => unanswered,
-            Err(TrySendError::Full(_)) => Failure::Overloaded,
-            Err(TrySendError::Closed(_)) => Failure::Stopping,
+        let command = Command::Call(request, deadline, reply).unless_overdue();
+        let unanswered = match command.map(|command| self.commands.try_send(command)) {
+            Some(Ok(())) if changes_something => Failure::OutcomeUnknown,
+            Some(Ok(())) | None => Failure::Unavailable,
+            Some(Err(TrySendError::Full(_))) => Failure::Overloaded,
+            Some(Err(TrySendError::Closed(_))) => Failure::Stopping,
         };
-        Call { answer, unanswered, expiry: Instant::now() + wait, timer: None }
+        Call { answer, unanswered, expiry: deadline.answer_by, timer: None }
     }
 
     pub fn deadline(&self) -> Duration {
@@ -216,6 +250,17 @@ mod tests {
         let (write, get) = (handle.call(delete()), handle.call(Request::Get { key: "k".into() }));
         assert_eq!((write.await, get.await), (Err(Failure::OutcomeUnknown), Err(Failure::Unavailable)));
         assert_eq!(began.elapsed(), DEADLINE);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_driver_that_wakes_begins_nothing_that_was_given_up_on() {
+        let (handle, mut inbox) = Handle::new(DEADLINE);
+        let _ = tokio::join!(handle.call(delete()), handle.leave(), handle.announce(Vec::new()));
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        let _fresh = handle.call(delete());
+        let queued = std::iter::from_fn(|| inbox.commands.try_recv().ok());
+        let begun: Vec<_> = queued.map(|command| command.unless_overdue().is_some()).collect();
+        assert_eq!(begun, [false, false, false, true]);
     }
 
     #[tokio::test]

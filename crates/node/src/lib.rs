@@ -20,10 +20,10 @@ mod seeds;
 mod storage;
 mod trim;
 
-pub use args::Args;
+pub use args::{Args, parse_deadline};
 pub use error::Error;
 pub use folder::Folder;
-pub use handle::{Call, Command, Handle, Inbox, LeaveError, OrderError};
+pub use handle::{Call, Command, Deadline, Handle, Inbox, LeaveError, OrderError};
 pub use placing::{Site, choose_site};
 pub use report::{Report, Traffic};
 pub use runner::Runner;

@@ -119,7 +119,7 @@ async fn say_left(inbox: &mut Inbox) {
     let answering = async {
         while let Some(command) = inbox.commands.recv().await {
             match (command, &status) {
-                (Command::Call(Request::Inspect(None), reply), Some(status)) => {
+                (Command::Call(Request::Inspect(None), _, reply), Some(status)) => {
                     let _ = reply.send(Ok(Response::Status(Box::new(status.clone()))));
                 }
                 (command, _) => command.refuse(Failure::Stopping),

@@ -111,7 +111,7 @@ async fn check_while(ring: Ring, live: fn(&mut Status, Duration)) -> Check {
     tokio::spawn(async move {
         while let Some(command) = inbox.commands.recv().await {
             match command {
-                Command::Call(request, reply) => {
+                Command::Call(request, _, reply) => {
                     let answer = answer(request);
                     tokio::spawn(async move { reply.send(answer.await) });
                 }

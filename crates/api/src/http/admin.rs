@@ -1,20 +1,20 @@
 //! Questions about the ring, and the operator's commands.
 
-use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, Uri, header};
 use axum::response::IntoResponse;
+use axum::{Extension, Json};
 use bytes::Bytes;
 use ringkeep_core::{self as core, Failure, Id, Located, Request, Span};
-use ringkeep_node::Report;
+use ringkeep_node::{Deadline, Report};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
-use super::Shared;
 use super::keys::key_of;
 use super::openapi::KeyParam;
 use super::problem::parse_json;
+use super::{Due, Shared};
 use crate::json::{Check, Location, Order, Peer, Peers, Problem, Recover, RingId, Status};
 use crate::service::{Service, expect};
 
@@ -42,10 +42,11 @@ type MaybeId = Result<Path<RingId>, PathRejection>;
     responses((status = 200, description = "The key's owner and replicas.", body = Location)))]
 pub(super) async fn locate_key(
     State(service): Shared,
+    Extension(deadline): Due,
     uri: Uri,
     query: MaybeQuery,
 ) -> Result<Json<Location>, Problem> {
-    locate(&service, Id::of_key(&key_of(&uri)?), query).await
+    locate(&service, Id::of_key(&key_of(&uri)?), query, deadline).await
 }
 
 /// Find who holds an ID
@@ -53,15 +54,21 @@ pub(super) async fn locate_key(
     responses((status = 200, description = "The ID's owner and replicas.", body = Location)))]
 pub(super) async fn locate_id(
     State(service): Shared,
+    Extension(deadline): Due,
     id: MaybeId,
     query: MaybeQuery,
 ) -> Result<Json<Location>, Problem> {
-    locate(&service, id?.0.0, query).await
+    locate(&service, id?.0.0, query, deadline).await
 }
 
-async fn locate(service: &Service, id: Id, query: MaybeQuery) -> Result<Json<Location>, Problem> {
+async fn locate(
+    service: &Service,
+    id: Id,
+    query: MaybeQuery,
+    deadline: Deadline,
+) -> Result<Json<Location>, Problem> {
     let by_fingers = query?.route == Some(Route::Fingers);
-    let located: Located = service.call(Request::Locate { id, by_fingers }).await?;
+    let located: Located = service.call(Request::Locate { id, by_fingers }, deadline).await?;
     Ok(Json(Location {
         key_id: RingId(id),
         owner: Peer::from(&located.owner),
@@ -117,14 +124,18 @@ pub(super) async fn peers(State(service): Shared) -> Json<Peers> {
         (status = 200, description = "What that node says of itself.", body = Status),
         (status = 404, description = "No live node has this ID."),
     ))]
-pub(super) async fn peer_status(State(service): Shared, id: MaybeId) -> Result<Json<Status>, Problem> {
+pub(super) async fn peer_status(
+    State(service): Shared,
+    Extension(deadline): Due,
+    id: MaybeId,
+) -> Result<Json<Status>, Problem> {
     let Path(RingId(id)) = id?;
-    let Located { owner, .. } = service.call(Request::Locate { id, by_fingers: false }).await?;
+    let Located { owner, .. } = service.call(Request::Locate { id, by_fingers: false }, deadline).await?;
     if owner.id() != id {
         let detail = "no live node has this ID; /v1/peers lists those that this node knows";
         return Err(Problem::new(StatusCode::NOT_FOUND, "no_such_node", detail));
     }
-    let status: Box<core::Status> = service.call(Request::Inspect(Some(owner.contact))).await?;
+    let status: Box<core::Status> = service.call(Request::Inspect(Some(owner.contact)), deadline).await?;
     Ok(Json(Status::from(&*status)))
 }
 

@@ -3,17 +3,18 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 
-use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
+use axum::{Extension, Json};
 use bytes::Bytes;
 use ringkeep_core::{Answer, Change, Condition, Failure, Record, VALUE_LEN_MAX, Written};
-use tokio::time::{Instant, timeout};
+use ringkeep_node::Deadline;
+use tokio::time::timeout;
 
-use super::Shared;
 use super::conditions::parse_version;
 use super::keys::{put_status, valid_key};
 use super::problem::parse_json;
+use super::{Due, Shared};
 use crate::json::{BATCH_ITEMS_MAX, BatchGet, BatchPut, BatchReply, Blob, Outcome, Problem, Put};
 use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer};
 use crate::service::{Service, expect, write};
@@ -28,11 +29,15 @@ const WAIT_PARTS: u32 = 4;
 /// remaining items get 503 and can be asked for again.
 #[utoipa::path(post, path = "/v1/batch/get", operation_id = "batch_get", tag = "records", request_body = BatchGet,
     responses((status = 200, description = "An outcome for each key.", body = BatchReply)))]
-pub(super) async fn get(State(service): Shared, body: Bytes) -> Result<Json<BatchReply>, Problem> {
+pub(super) async fn get(
+    State(service): Shared,
+    Extension(deadline): Due,
+    body: Bytes,
+) -> Result<Json<BatchReply>, Problem> {
     let BatchGet { keys } = parse_json(&body)?;
     let (mut lease, mut held) = (service.pool.lease(), 0);
     let actions = keys.into_iter().map(|Blob(key)| valid_key(key).map(Action::Get));
-    run(service, actions, |answer| {
+    run(service, deadline, actions, |answer| {
         let record = expect::<Option<Record>>(answer)?.ok_or_else(Problem::no_such_key)?;
         if held + record.value.len() > REPLY_VALUE_BYTES_MAX {
             let detail = "the reply is full; ask for this key again";
@@ -53,10 +58,14 @@ pub(super) async fn get(State(service): Shared, body: Bytes) -> Result<Json<Batc
 /// Not atomic: check every outcome. If the request as a whole is refused, nothing was written.
 #[utoipa::path(post, path = "/v1/batch/put", operation_id = "batch_put", tag = "records", request_body = BatchPut,
     responses((status = 200, description = "An outcome for each record.", body = BatchReply)))]
-pub(super) async fn put(State(service): Shared, body: Bytes) -> Result<Json<BatchReply>, Problem> {
+pub(super) async fn put(
+    State(service): Shared,
+    Extension(deadline): Due,
+    body: Bytes,
+) -> Result<Json<BatchReply>, Problem> {
     let BatchPut { records } = parse_json(&body)?;
     drop(body);
-    run(service, records.into_iter().map(put_action), |answer| {
+    run(service, deadline, records.into_iter().map(put_action), |answer| {
         let written: Written = expect(answer)?;
         let version = written.version.map(|version| version.to_string());
         Ok(Outcome { status: put_status(&written)?.as_u16(), version, ..Outcome::default() })
@@ -76,6 +85,7 @@ fn put_action(Put { key, value, if_version, if_absent }: Put) -> Result<Action, 
 
 async fn run(
     service: Arc<Service>,
+    deadline: Deadline,
     actions: impl ExactSizeIterator<Item = Result<Action, Problem>>,
     mut outcome: impl FnMut(Answer) -> Result<Outcome, Problem>,
 ) -> Result<Json<BatchReply>, Problem> {
@@ -90,7 +100,6 @@ async fn run(
     let failed =
         |problem: Problem| Outcome { status: problem.status, problem: Some(problem), ..Outcome::default() };
     let mut results = vec![Outcome::default(); actions.len()];
-    let arrived = Instant::now();
     let room = service.batch_room.clone().acquire_many_owned(actions.len() as u32);
     let Ok(Ok(mut room)) = timeout(service.node.deadline() / WAIT_PARTS, room).await else {
         return Err(Failure::Overloaded.into());
@@ -98,7 +107,7 @@ async fn run(
     let mut sequencer = Sequencer::new(service);
     for (place, action) in actions.enumerate() {
         match action {
-            Ok(action) => sequencer.submit((0, place as u32), action, arrived),
+            Ok(action) => sequencer.submit((0, place as u32), action, deadline),
             Err(problem) => results[place] = failed(problem),
         }
     }

@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
+use axum::http::request::Parts;
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, Method, Request, StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -12,10 +13,12 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::service::Service as _;
 use ringkeep_core::{Failure, VALUE_LEN_MAX};
+use ringkeep_node::Deadline;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{Port, site};
 use crate::access::Right;
+use crate::arrival::Arrival;
 use crate::json::{BATCH_BODY_MAX, Problem};
 use crate::listener::{Activity, PATIENCE};
 use crate::memory::{ALLOWANCE, Lease};
@@ -28,13 +31,20 @@ const SAFE_HEADERS: [(&str, &str); 4] = [
     ("cache-control", "no-store"),
 ];
 
+/// What is known of a connection.
+pub(super) struct Caller {
+    pub activity: Activity,
+    pub arrival: Arrival,
+    pub is_owner: bool,
+}
+
 pub(super) async fn handle(
     port: &Port,
-    activity: &Activity,
+    caller: &Caller,
     lease: Lease,
     request: Request<Incoming>,
 ) -> Response {
-    let mut response = pass(port, activity, lease, request).await.unwrap_or_else(Problem::into_response);
+    let mut response = pass(port, caller, lease, request).await.unwrap_or_else(Problem::into_response);
     for (name, value) in SAFE_HEADERS {
         response.headers_mut().entry(name).or_insert(HeaderValue::from_static(value));
     }
@@ -43,42 +53,61 @@ pub(super) async fn handle(
 
 async fn pass(
     port: &Port,
-    activity: &Activity,
+    caller: &Caller,
     mut lease: Lease,
     request: Request<Incoming>,
 ) -> Result<Response, Problem> {
-    let (head, body) = request.into_parts();
+    let (mut head, body) = request.into_parts();
     let needs = right_needed(&head.method, head.uri.path());
-    admit(port, &head.headers, needs).inspect_err(|_| port.service.metrics.denied.inc())?;
+    admit(port, caller, &head.headers, needs).inspect_err(|_| port.service.metrics.denied.inc())?;
+    refuse_unread_parts(&head)?;
 
-    let wait_max = port.service.wait_max();
-    let (body, waited) = match head.method {
-        _ if needs == Right::None || body.is_end_stream() => (Bytes::new(), None),
-        Method::POST => read_body(body, &head.headers, BATCH_BODY_MAX, &mut lease, wait_max).await?,
-        _ => read_body(body, &head.headers, VALUE_LEN_MAX, &mut lease, wait_max).await?,
+    let (limit, arrival) = (port.service.http_limit, &caller.arrival);
+    let (body, arrived) = match head.method {
+        _ if needs == Right::None || body.is_end_stream() => (Bytes::new(), arrival.of_latest_read()),
+        Method::POST => read_body(body, BATCH_BODY_MAX, &mut lease, arrival, limit.wait_max()).await?,
+        _ => read_body(body, VALUE_LEN_MAX, &mut lease, arrival, limit.wait_max()).await?,
     };
+    let deadline = limit.counted_from(arrived);
+    if needs == Right::Write && deadline.is_too_late() {
+        let detail = "the request waited too long for this node, and was not begun; send it again";
+        return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", detail));
+    }
+    head.extensions.insert(deadline);
 
-    let mark_busy = |busy| (needs > Right::None).then(|| activity.set_busy(busy));
+    let mark_busy = |busy| (needs > Right::None).then(|| caller.activity.set_busy(busy));
     mark_busy(true);
     let request = Request::from_parts(head, body);
     // The replies to writes are small, and must not be turned into "not applied".
-    let answer = async {
-        match needs {
-            Right::Read => read(port, request, lease).await,
-            _ => Ok(route(port, request).await),
-        }
-    };
-    let response = match waited {
-        None => answer.await,
-        // Time in line counts against the deadline.
-        Some(waited) => {
-            let late = if needs == Right::Read { Failure::Unavailable } else { Failure::OutcomeUnknown };
-            let time_left = port.service.node.deadline().saturating_sub(waited);
-            timeout(time_left, answer).await.unwrap_or_else(|_| Err(late.into()))
-        }
+    let response = match needs {
+        Right::Read => read(port, request, lease, deadline).await,
+        _ => Ok(route(port, request).await),
     };
     mark_busy(false);
     response
+}
+
+/// What the node doesn't act on must not change a request's meaning unseen.
+fn refuse_unread_parts(head: &Parts) -> Result<(), Problem> {
+    // A request meant for the key `a?b` would reach `a`.
+    if head.uri.query().is_some() && (!head.method.is_safe() || head.uri.path().starts_with("/v1/keys/")) {
+        return Err(Problem::bad_request("this request takes no query; write a ? in a key as %3F"));
+    }
+    // Hyper undoes one `chunked`, and passes on bytes in any other coding as they are.
+    let codings = |name| {
+        let lines = head.headers.get_all(name).into_iter();
+        lines.flat_map(|line| line.as_bytes().split(|&byte| byte == b',')).map(<[u8]>::trim_ascii)
+    };
+    let is_plain = |coding: &[u8]| coding.is_empty() || coding.eq_ignore_ascii_case(b"identity");
+    if !codings(header::CONTENT_ENCODING).all(is_plain) {
+        let detail = "send the body without a Content-Encoding";
+        return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "bad_encoding", detail));
+    }
+    if codings(header::TRANSFER_ENCODING).filter(|coding| !is_plain(coding)).count() > 1 {
+        let detail = "send the body with no Transfer-Encoding but chunked";
+        return Err(Problem::new(StatusCode::NOT_IMPLEMENTED, "bad_encoding", detail));
+    }
+    Ok(())
 }
 
 async fn route(port: &Port, request: Request<Bytes>) -> Response {
@@ -87,9 +116,14 @@ async fn route(port: &Port, request: Request<Bytes>) -> Response {
 }
 
 /// A reply that finds no memory can't be kept while it waits for some, so it is dropped and read again.
-async fn read(port: &Port, request: Request<Bytes>, mut lease: Lease) -> Result<Response, Problem> {
+async fn read(
+    port: &Port,
+    request: Request<Bytes>,
+    mut lease: Lease,
+    deadline: Deadline,
+) -> Result<Response, Problem> {
     let size = |response: &Response| response.body().size_hint().lower() as usize;
-    let expiry = Instant::now() + port.service.node.deadline();
+    let expiry = deadline.answer_by;
     let mut response = route(port, request.clone()).await;
     if size(&response) <= ALLOWANCE {
         return Ok(response);
@@ -98,7 +132,7 @@ async fn read(port: &Port, request: Request<Bytes>, mut lease: Lease) -> Result<
         let wanted = size(&response);
         drop(response);
         lease.resize(request.body().len().min(wanted));
-        if !lease.resize_in_turn(wanted, expiry).await {
+        if !lease.resize_in_turn(wanted, deadline.begin_by).await {
             return Err(Failure::Overloaded.into());
         }
         response = timeout_at(expiry, route(port, request.clone())).await.map_err(|_| Failure::Overloaded)?;
@@ -128,7 +162,7 @@ fn right_needed(method: &Method, path: &str) -> Right {
     }
 }
 
-fn admit(port: &Port, headers: &HeaderMap, needs: Right) -> Result<(), Problem> {
+fn admit(port: &Port, caller: &Caller, headers: &HeaderMap, needs: Right) -> Result<(), Problem> {
     let tokens = &port.service.tokens;
     if !tokens.are_needed() && is_foreign(headers, &port.name, needs) {
         let detail =
@@ -138,13 +172,13 @@ fn admit(port: &Port, headers: &HeaderMap, needs: Right) -> Result<(), Problem> 
     let credentials =
         headers.get(header::AUTHORIZATION).and_then(|value| value.as_bytes().split_at_checked(7));
     let token = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case(b"bearer "));
-    match tokens.right_of(token.map(|(_, token)| token.trim_ascii())) {
+    match tokens.right_of(token.map(|(_, token)| token.trim_ascii()), caller.is_owner) {
         right if right >= needs => Ok(()),
         Right::None => {
             let detail = "send a valid token, as `Authorization: Bearer TOKEN`";
             Err(Problem::new(StatusCode::UNAUTHORIZED, "bad_token", detail))
         }
-        _ => Err(Problem::new(StatusCode::FORBIDDEN, "read_only", "this token may only read")),
+        _ => Err(Problem::new(StatusCode::FORBIDDEN, "read_only", tokens.why_read_only())),
     }
 }
 
@@ -170,14 +204,15 @@ fn is_foreign(headers: &HeaderMap, own_name: &str, needs: Right) -> bool {
 }
 
 /// Takes memory as bytes arrive, so that announcing a large body reserves nothing. With none to spare, it waits for
-/// enough to finish, and says how long that took.
+/// enough to finish. Returns when the body arrived: at its last byte, less the longest that a part of it has
+/// waited for the node.
 async fn read_body(
     mut body: Incoming,
-    headers: &HeaderMap,
     max: usize,
     lease: &mut Lease,
+    arrival: &Arrival,
     wait_max: Duration,
-) -> Result<(Bytes, Option<Duration>), Problem> {
+) -> Result<(Bytes, Instant), Problem> {
     let too_large = || {
         Problem::new(
             StatusCode::PAYLOAD_TOO_LARGE,
@@ -188,13 +223,10 @@ async fn read_body(
     if body.size_hint().lower() > max as u64 {
         return Err(too_large());
     }
-    if headers.get(header::CONTENT_ENCODING).is_some_and(|coding| coding != "identity") {
-        let detail = "send the body without a Content-Encoding";
-        return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "bad_encoding", detail));
-    }
     let read = async {
         let whole = body.size_hint().exact().map_or(max, |length| length as usize);
-        let (mut bytes, mut waited) = (Vec::new(), None);
+        let (mut bytes, mut has_had_turn) = (Vec::new(), false);
+        let mut waited = arrival.of_latest_read().elapsed();
         while let Some(frame) = body.frame().await {
             let frame =
                 frame.map_err(|error| Problem::bad_request(format!("the body broke off: {error}")))?;
@@ -202,16 +234,17 @@ async fn read_body(
             if bytes.len() + data.len() > max {
                 return Err(too_large());
             }
-            if waited.is_none() && !lease.resize(bytes.len() + data.len()) {
-                let since = Instant::now();
-                if !lease.resize_in_turn(whole, since + wait_max).await {
+            let arrived = arrival.of_latest_read();
+            if !has_had_turn && !lease.resize(bytes.len() + data.len()) {
+                if !lease.resize_in_turn(whole, arrived + wait_max).await {
                     return Err(Failure::Overloaded.into());
                 }
-                waited = Some(since.elapsed());
+                has_had_turn = true;
             }
+            waited = waited.max(arrived.elapsed());
             bytes.extend_from_slice(data);
         }
-        Ok((bytes.into_boxed_slice().into(), waited))
+        Ok((bytes.into_boxed_slice().into(), (Instant::now() - waited).min(arrival.of_latest_read())))
     };
     timeout(PATIENCE, read).await.unwrap_or_else(|_| {
         let detail = format!("the body took over {} s to arrive; send less at a time", PATIENCE.as_secs());

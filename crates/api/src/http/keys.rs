@@ -1,18 +1,19 @@
 //! One record at a time, and the listing.
 
-use axum::Json;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request as HttpRequest, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderName, StatusCode, Uri, header};
 use axum::response::{AppendHeaders, IntoResponse, Response};
+use axum::{Extension, Json};
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
-use ringkeep_core::{Change, Condition, Id, Record, Request, Span, Version, Written};
+use ringkeep_core::{Change, Condition, Id, Page, Record, Request, Span, Version, Written};
+use ringkeep_node::Deadline;
 
-use super::Shared;
 use super::conditions::Preconditions;
 use super::openapi::{ConditionParams, KeyParam};
+use super::{Due, Shared};
 use crate::json::{self, Blob, LIST_LIMIT_MAX, ListQuery, Listing, Problem, RingId};
 use crate::service::{Service, check_key, write};
 
@@ -59,9 +60,13 @@ pub(super) fn put_status(written: &Written) -> Result<StatusCode, Problem> {
         (status = 404, description = "No record has this key."),
         (status = 412, description = "`If-Match` does not name the record's version."),
     ))]
-pub(super) async fn get(State(service): Shared, request: HttpRequest) -> Result<Response, Problem> {
+pub(super) async fn get(
+    State(service): Shared,
+    Extension(deadline): Due,
+    request: HttpRequest,
+) -> Result<Response, Problem> {
     let (key, conditions) = (key_of(request.uri())?, Preconditions::parse(request.headers())?);
-    let record: Option<Record> = service.call(Request::Get { key }).await?;
+    let record: Option<Record> = service.call(Request::Get { key }, deadline).await?;
     let record = record.ok_or_else(Problem::no_such_key)?;
     let fails =
         |condition: Option<Condition>| condition.is_some_and(|condition| !condition.holds(Some(&record)));
@@ -84,11 +89,16 @@ pub(super) async fn get(State(service): Shared, request: HttpRequest) -> Result<
         (status = 204, description = "Saved.", headers(("ETag" = String))),
         (status = 412, description = "A condition failed, and nothing was written."),
     ))]
-pub(super) async fn put(State(service): Shared, head: Parts, value: Bytes) -> Result<Response, Problem> {
+pub(super) async fn put(
+    State(service): Shared,
+    Extension(deadline): Due,
+    head: Parts,
+    value: Bytes,
+) -> Result<Response, Problem> {
     if head.headers.contains_key(header::CONTENT_RANGE) {
         return Err(Problem::bad_request("a put replaces the whole value; send it without Content-Range"));
     }
-    let written = apply(&service, &head, Change::Put(value)).await?;
+    let written = apply(&service, &head, Change::Put(value), deadline).await?;
     Ok((etag(written.version), put_status(&written)).into_response())
 }
 
@@ -99,21 +109,26 @@ pub(super) async fn put(State(service): Shared, head: Parts, value: Bytes) -> Re
         (status = 204, description = "The key is gone, or was never there."),
         (status = 412, description = "A condition failed, and nothing was deleted."),
     ))]
-pub(super) async fn delete(State(service): Shared, head: Parts) -> Result<Response, Problem> {
-    let written = apply(&service, &head, Change::Delete).await?;
+pub(super) async fn delete(
+    State(service): Shared,
+    Extension(deadline): Due,
+    head: Parts,
+) -> Result<Response, Problem> {
+    let written = apply(&service, &head, Change::Delete, deadline).await?;
     Ok(match written.applied {
         true => StatusCode::NO_CONTENT.into_response(),
         false => (etag(written.version), Problem::condition_failed()).into_response(),
     })
 }
 
-async fn apply(service: &Service, head: &Parts, change: Change) -> Result<Written, Problem> {
-    // Otherwise a write meant for the key `a?b` would land on `a`.
-    if head.uri.query().is_some() {
-        return Err(Problem::bad_request("a write takes no query; write a ? in a key as %3F"));
-    }
+async fn apply(
+    service: &Service,
+    head: &Parts,
+    change: Change,
+    deadline: Deadline,
+) -> Result<Written, Problem> {
     let write = write(key_of(&head.uri)?, change, Preconditions::parse(&head.headers)?.all());
-    Ok(service.call(Request::Write(write)).await?)
+    Ok(service.call(Request::Write(write), deadline).await?)
 }
 
 /// List records
@@ -124,6 +139,7 @@ async fn apply(service: &Service, head: &Parts, change: Change) -> Result<Writte
     responses((status = 200, description = "One page.", body = Listing)))]
 pub(super) async fn list(
     State(service): Shared,
+    Extension(deadline): Due,
     query: Result<Query<ListQuery>, QueryRejection>,
 ) -> Result<Json<Listing>, Problem> {
     let Query(ListQuery { cursor, last, limit, values }) = query?;
@@ -135,7 +151,8 @@ pub(super) async fn list(
     if !(1..=LIST_LIMIT_MAX).contains(&limit) {
         return Err(Problem::bad_request(format!("`limit` is 1 to {LIST_LIMIT_MAX}")));
     }
-    let page = service.scan(Span::new(first, last), limit, !values).await?;
+    let scan = Request::Scan { span: Span::new(first, last), limit, keys_only: !values };
+    let page: Page = service.call(scan, deadline).await?;
     let records = page.records.into_iter().map(|record| json::Record {
         key: Blob(record.key),
         value: values.then_some(Blob(record.value)),

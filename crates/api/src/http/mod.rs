@@ -30,6 +30,8 @@ const HEADER_WAIT: Duration = Duration::from_secs(60);
 const HEADER_BYTES_MAX: usize = 64 << 10;
 
 type Shared = axum::extract::State<Arc<Service>>;
+/// Set by `guard`, from when the request arrived.
+type Due = axum::Extension<ringkeep_node::Deadline>;
 
 pub(crate) struct Port {
     service: Arc<Service>,
@@ -77,9 +79,14 @@ impl Port {
 
     pub async fn serve(self: Arc<Port>, mut client: Client) {
         let mut stopping = client.stopping.clone();
+        let caller = guard::Caller {
+            activity: client.activity.clone(),
+            arrival: client.arrival.clone(),
+            is_owner: client.is_owner,
+        };
         let handler = service_fn(|request| {
-            let (port, activity, lease) = (self.clone(), client.activity.clone(), client.pool.lease());
-            async move { Ok::<_, Infallible>(guard::handle(&port, &activity, lease, request).await) }
+            let (port, caller, lease) = (&self, &caller, client.pool.lease());
+            async move { Ok::<_, Infallible>(guard::handle(port, caller, lease, request).await) }
         });
         {
             let connection = http1::Builder::new()

@@ -38,7 +38,7 @@ pub(crate) async fn serve(service: Arc<Service>, client: Client) {
     let mut stopping = client.stopping.clone();
     let mut stopping = pin!(stopping.changed());
     let mut connection = Connection {
-        session: Session::new(service.clone()),
+        session: Session::new(service.clone(), client.is_owner),
         pipeline: Pipeline::new(service.clone(), client.pool.clone()),
         parser: Parser::default(),
         input: BytesMut::new(),
@@ -46,6 +46,7 @@ pub(crate) async fn serve(service: Arc<Service>, client: Client) {
         input_lease: client.pool.lease(),
         output_lease: client.pool.lease(),
         turn: Turn::Unused,
+        waited: Duration::ZERO,
         read_size: READ_MIN,
         needs_input: true,
         closing: false,
@@ -69,7 +70,6 @@ enum Turn {
     Awaited(BoxFuture<'static, (Lease, Turn)>),
     Taken {
         bytes: usize,
-        /// It counts against the command's deadline.
         waited: Duration,
     },
 }
@@ -85,6 +85,8 @@ struct Connection {
     input_lease: Lease,
     output_lease: Lease,
     turn: Turn,
+    /// The longest that any part of the command being read has waited for the node. It counts against the deadline.
+    waited: Duration,
     read_size: usize,
     /// Whether the parser has taken all that it can.
     needs_input: bool,
@@ -101,6 +103,9 @@ impl Connection {
             let read = self.read(cx)?;
             let parsed = self.parse(&mut commands_left);
             let answered = self.pipeline.advance(cx, &mut self.output);
+            if answered {
+                self.client.arrival.note_answer(self.service.resp_limit.wait_max());
+            }
             let (wrote, flushed) = self.write(cx)?;
             if (parsed || answered) && self.session.right > Right::None {
                 self.client.activity.set_busy(!self.pipeline.is_empty());
@@ -177,7 +182,7 @@ impl Connection {
         }
         let mut lease = std::mem::replace(&mut self.input_lease, self.client.pool.lease());
         let (bytes, since, wait_max) =
-            (held + VALUE_LEN_MAX + READ_MAX, Instant::now(), self.service.wait_max());
+            (held + VALUE_LEN_MAX + READ_MAX, Instant::now(), self.service.resp_limit.wait_max());
         self.turn = Turn::Awaited(Box::pin(async move {
             let is_granted = lease.resize_in_turn(bytes, since + wait_max).await;
             (lease, Turn::Taken { bytes: if is_granted { bytes } else { 0 }, waited: since.elapsed() })
@@ -190,16 +195,22 @@ impl Connection {
         if self.needs_input || backlog > BACKLOG_ASSURED && !self.may_pile_up() {
             return false;
         }
-        let waited = if let Turn::Taken { waited, .. } = self.turn { waited } else { Duration::ZERO };
-        let (arrived, mut parsed_any) = (Instant::now() - waited, false);
+        if let Turn::Taken { waited, .. } = self.turn {
+            self.waited = self.waited.max(waited);
+        }
+        let (now, read_arrived, mut parsed_any) =
+            (Instant::now(), self.client.arrival.of_latest_read(), false);
         while *commands_left > 0 && !self.closing && self.pipeline.has_room() {
             match self.parser.parse(&mut self.input) {
                 Ok(Some(parsed)) => {
                     let plan = self.session.plan(parsed);
-                    self.push(plan, arrived);
+                    self.push(plan, read_arrived.min(now - self.waited));
                 }
                 Ok(None) => {
                     self.needs_input = true;
+                    if self.owes_bytes() {
+                        self.waited = self.waited.max(now - read_arrived);
+                    }
                     return true;
                 }
                 Err(error) => self.quit(format!("ERR Protocol error: {error}")),
@@ -216,7 +227,7 @@ impl Connection {
 
     fn push(&mut self, plan: Plan, arrived: Instant) {
         self.closing |= matches!(plan, Plan::Quit(_));
-        self.turn = Turn::Unused;
+        (self.turn, self.waited) = (Turn::Unused, Duration::ZERO);
         if self.session.right > Right::None {
             self.stall = None;
         }
@@ -246,9 +257,12 @@ impl Connection {
         Ok((wrote, !self.output.has_remaining() && stream.poll_flush(cx)?.is_ready()))
     }
 
+    fn owes_bytes(&self) -> bool {
+        self.needs_input && (self.parser.is_inside_command() || !self.input.is_empty())
+    }
+
     fn poll_stall(&mut self, cx: &mut Context<'_>) -> Poll<io::Error> {
-        let owes_bytes = self.needs_input && (self.parser.is_inside_command() || !self.input.is_empty());
-        if !owes_bytes && self.session.right > Right::None {
+        if !self.owes_bytes() && self.session.right > Right::None {
             self.stall = None;
             return Poll::Pending;
         }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use ringkeep_core::{Change, Condition, Failure, Request, VALUE_LEN_MAX};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use super::commands::Plan;
 use super::output::Output;
@@ -76,6 +76,7 @@ impl Pipeline {
     }
 
     pub fn push(&mut self, plan: Plan, dialect: Dialect, arrived: Instant) {
+        let deadline = self.service.resp_limit.counted_from(arrived);
         self.lone_get = match &plan {
             Plan::Keys(Shape::Value, actions) if self.is_empty() => Some((actions[0].key().clone(), arrived)),
             _ => None,
@@ -85,7 +86,7 @@ impl Pipeline {
                 let bytes = reply.size();
                 (Progress::Done(reply), bytes)
             }
-            Plan::Scan(scan) => (Progress::Alone(scan.run(self.service.clone()).boxed()), 0),
+            Plan::Scan(scan) => (Progress::Alone(scan.run(self.service.clone(), deadline).boxed()), 0),
             Plan::Keys(shape, actions) => {
                 let bytes = actions.iter().map(cost).sum();
                 // With one key, nearly all of that has been leased as input.
@@ -96,7 +97,7 @@ impl Pipeline {
                 let gathering = Gathering::new(shape, actions.len());
                 let number = self.first + self.slots.len() as u64;
                 for (action, place) in actions.into_iter().zip(0..) {
-                    self.sequencer.submit((number, place), action, arrived);
+                    self.sequencer.submit((number, place), action, deadline);
                 }
                 (Progress::Gathering(gathering), bytes)
             }
@@ -157,10 +158,9 @@ impl Pipeline {
 }
 
 async fn get_in_turn(service: Arc<Service>, mut lease: Lease, key: Bytes, arrived: Instant) -> Reply {
-    let expiry = arrived + service.node.deadline();
-    if lease.resize_in_turn(VALUE_LEN_MAX, expiry).await
-        && let Ok(answer) = timeout_at(expiry, service.node.call(Request::Get { key })).await
-    {
+    let deadline = service.resp_limit.counted_from(arrived);
+    if lease.resize_in_turn(VALUE_LEN_MAX, deadline.begin_by).await {
+        let answer = service.node.call_by(Request::Get { key }, deadline).await;
         return Shape::Value.part(answer).unwrap_or_else(Reply::from);
     }
     Failure::Overloaded.into()

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ringkeep_core::{Failure, Id, KEY_LEN_MAX, Span};
-use tokio::time::{Instant, timeout};
+use ringkeep_core::{Failure, Id, KEY_LEN_MAX, Page, Request, Span};
+use ringkeep_node::Deadline;
+use tokio::time::Instant;
 
 use super::glob::glob_matches;
 use super::parser::parse_number;
@@ -52,17 +53,17 @@ impl Scan {
         Ok(scan)
     }
 
-    pub async fn run(self, service: Arc<Service>) -> Reply {
-        let page = timeout(service.node.deadline(), self.page(&service)).await;
-        page.unwrap_or(Err(Failure::Unavailable)).unwrap_or_else(Reply::from)
+    pub async fn run(self, service: Arc<Service>, deadline: Deadline) -> Reply {
+        self.page(&service, deadline).await.unwrap_or_else(Reply::from)
     }
 
-    async fn page(&self, service: &Service) -> Result<Reply, Failure> {
+    async fn page(&self, service: &Service, deadline: Deadline) -> Result<Reply, Failure> {
         let (started, mut keys) = (Instant::now(), Vec::new());
         let mut from = Id(u128::from(self.cursor) << 64);
         let cursor = loop {
             let limit = self.count.saturating_sub(keys.len()) + 1;
-            let page = service.scan(Span::new(from, Id::MAX), limit as u32, true).await?;
+            let scan = Request::Scan { span: Span::new(from, Id::MAX), limit: limit as u32, keys_only: true };
+            let page: Page = service.call(scan, deadline).await?;
             keys.extend(page.records.into_iter().map(|record| record.key));
             let Some(next) = page.next else { break 0 };
             // A page may end among the IDs that the old cursor stands for, and the cursor must move.

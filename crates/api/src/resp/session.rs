@@ -31,6 +31,7 @@ pub(super) struct Session {
     service: Arc<Service>,
     pub dialect: Dialect,
     pub right: Right,
+    is_owner: bool,
     id: i64,
     name: Option<Bytes>,
     /// Clients send a transaction whole, without waiting to hear that `MULTI` was refused.
@@ -38,11 +39,12 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn new(service: Arc<Service>) -> Session {
+    pub fn new(service: Arc<Service>, is_owner: bool) -> Session {
         static NEXT_ID: AtomicI64 = AtomicI64::new(1);
         Session {
             dialect: Dialect::Resp2,
-            right: service.tokens.right_of(None),
+            right: service.tokens.right_of(None, is_owner),
+            is_owner,
             id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
             name: None,
             in_refused_transaction: false,
@@ -69,8 +71,8 @@ impl Session {
         if command.map_or(Right::Read, |command| command.needs) > self.right {
             self.service.metrics.denied.inc();
             return Err(Reply::error(match self.right {
-                Right::None => "NOAUTH Authentication required.",
-                _ => "NOPERM this token may only read",
+                Right::None => "NOAUTH Authentication required.".to_owned(),
+                _ => format!("NOPERM {}", self.service.tokens.why_read_only()),
             }));
         }
         if is("exec") || is("discard") {
@@ -111,7 +113,7 @@ impl Session {
     }
 
     fn log_in(&mut self, user: &[u8], token: &[u8]) -> Result<(), Reply> {
-        let right = self.service.tokens.right_of(Some(token));
+        let right = self.service.tokens.right_of(Some(token), self.is_owner);
         if user != b"default" || right == Right::None {
             self.service.metrics.denied.inc();
             return Err(Reply::error("WRONGPASS invalid username-password pair or user is disabled."));
@@ -222,7 +224,7 @@ impl Session {
     }
 
     pub fn reset(&mut self, _: &[Bytes]) -> Planned {
-        *self = Session { id: self.id, ..Session::new(self.service.clone()) };
+        *self = Session { id: self.id, ..Session::new(self.service.clone(), self.is_owner) };
         Ok(Plan::Reply(Reply::Simple("RESET")))
     }
 

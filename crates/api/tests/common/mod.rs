@@ -96,7 +96,7 @@ pub fn start(flags: &[&str]) -> Ports {
     let archive = ports.archive.clone();
     tokio::spawn(async move {
         let mut random = fastrand::Rng::with_seed(1);
-        while let Some(Command::Call(request, reply)) = inbox.commands.recv().await {
+        while let Some(Command::Call(request, _, reply)) = inbox.commands.recv().await {
             if let Request::Get { key } | Request::Write(Write { key, .. }) = &request
                 && key.starts_with(b"stuck")
             {
