@@ -45,7 +45,12 @@ def test_without_tokens_other_users_may_only_read(node: Node, key: str) -> None:
         return subprocess.run(words, user=65534, cwd="/", capture_output=True, text=True, timeout=30).stdout
 
     assert node.redis().set(key, "v")
-    for method, path in [("PUT", f"keys/{key}"), ("DELETE", f"keys/{key}"), ("POST", "batch/put"), ("POST", "leave")]:
+    for method, path in [
+        ("PUT", f"keys/{key}"),
+        ("DELETE", f"keys/{key}"),
+        ("POST", "batch/put"),
+        ("POST", "leave"),
+    ]:
         assert '"read_only"' in as_stranger("curl", "-s", "-X", method, f"{node.url}/v1/{path}")
     for words in (["SET", key, "w"], ["DEL", key], ["--user", "default", "--pass", "any", "GETDEL", key]):
         assert "NOPERM only root" in as_stranger("redis-cli", "-p", node.resp_port, *words)

@@ -14,7 +14,7 @@ import pytest
 import redis
 from harness import RINGKEEP, ROOT, Ring, dev_ring, run, running, wait_for
 
-IOREDIS = "ioredis@5.8.2"
+IOREDIS = "ioredis@6.2.0"
 CLAIM = {
     "python": """
 archive.ping()

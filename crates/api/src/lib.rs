@@ -5,7 +5,6 @@ mod args;
 mod arrival;
 mod check;
 mod http;
-pub mod json;
 mod listener;
 mod local_user;
 mod memory;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use common::{Ports, exchange, start};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use ringkeep_api::json::BatchReply;
+use ringkeep_json::BatchReply;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::sleep;

@@ -5,8 +5,8 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use ringkeep_api::json::{Blob, Order};
 use ringkeep_client::{Client, ConnectOptions, Request};
+use ringkeep_json::{Blob, Order};
 use ringkeep_net::{Authority, Decree, Notice};
 use ringkeep_node::Folder;
 

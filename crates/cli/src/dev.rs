@@ -8,9 +8,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use ringkeep_api::json::Status;
 use ringkeep_client::Client;
 use ringkeep_core::REPLICAS_DEFAULT;
+use ringkeep_json::Status;
 use ringkeep_net::Identity;
 use ringkeep_node::Folder;
 use serde::{Deserialize, Serialize};

@@ -4,9 +4,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use ringkeep_api::json::{Location, RingId, Status};
 use ringkeep_client::{Client, HttpError, Request, walk};
 use ringkeep_core::{Id, Span};
+use ringkeep_json::{Location, RingId, Status};
 use ringkeep_net::{Decree, Invitation, InvitationId, Subject};
 use tokio::time::{sleep, timeout};
 

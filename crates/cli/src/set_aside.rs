@@ -4,7 +4,7 @@ use std::io::{self, BufWriter, Write};
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 
-use ringkeep_api::json::Blob;
+use ringkeep_json::Blob;
 use ringkeep_node::Folder;
 
 use crate::process::say;

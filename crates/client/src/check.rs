@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use ringkeep_api::json::{Check, FindingKind, LostRange};
+use ringkeep_json::{Check, FindingKind, LostRange};
 
 use crate::Exit;
 use crate::http::{Client, HttpError, Request};
@@ -17,6 +17,9 @@ pub struct Args {
     /// Walk again until all is well, for at most this long
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     wait: u32,
+    /// Pass if every range has a quorum. In a large ring, some range is always on the move
+    #[arg(long)]
+    quorum_only: bool,
 }
 
 pub async fn walk(client: &Client) -> Result<Check, HttpError> {
@@ -25,12 +28,13 @@ pub async fn walk(client: &Client) -> Result<Check, HttpError> {
 
 pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
     let give_up = Instant::now() + Duration::from_secs(args.wait.into());
+    let passes = |check: &Check| check.ok || args.quorum_only && check.no_quorum.is_empty();
     let mut progress = Progress::spinner();
     progress.update(None, "walking the ring".into());
     let check = loop {
         let may_wait = || Instant::now() < give_up;
         match walk(&client).await {
-            Ok(check) if !check.ok && may_wait() => {
+            Ok(check) if !passes(&check) && may_wait() => {
                 progress
                     .update(None, format!("waiting for {} to clear", count(check.problem_count, "problem")));
             }
@@ -41,16 +45,20 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     };
     progress.finish();
     if json { print_json(&check) } else { print_lines(&describe(&check)) }?;
-    Ok(if check.ok { Exit::Done } else { Exit::Problems })
+    Ok(if passes(&check) { Exit::Done } else { Exit::Problems })
 }
 
 fn describe(check: &Check) -> Vec<String> {
     let mut lines = vec![format!(
-        "{} on {} answered, holding {}.",
+        "{} on {} answered, holding {}{}.",
         count(check.nodes, "node"),
         count(check.hosts, "host"),
+        if check.totals_are_partial { "at least " } else { "" },
         words::records(check.keys, check.bytes)
     )];
+    if check.totals_are_partial {
+        lines.push("That total is partial: some ranges could not be counted.".into());
+    }
     if check.ok {
         let hosts = check.hosts.min(check.replicas.into());
         lines.push(format!("The ring is whole, and every range is in step on {}.", count(hosts, "host")));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use hyper::Method;
-use ringkeep_api::json::Status;
+use ringkeep_json::Status;
 use serde_json::json;
 
 use crate::Exit;

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use hyper::Method;
 use hyper::header::{HeaderName, HeaderValue, IF_MATCH, IF_NONE_MATCH};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
-use ringkeep_api::json::{Blob, Location, Record};
 use ringkeep_core::{KEY_LEN_MAX, VALUE_LEN_MAX, Version};
+use ringkeep_json::{Blob, Location, Record};
 use serde_json::json;
 
 use crate::Exit;

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use ringkeep_api::json::{Blob, LostRange, Recover, RingId};
 use ringkeep_core::{Boot, Span, codec};
+use ringkeep_json::{Blob, LostRange, Recover, RingId};
 use ringkeep_net::Authority;
 use serde_json::json;
 

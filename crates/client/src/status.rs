@@ -1,6 +1,6 @@
 //! `status`: one node, in plain words.
 
-use ringkeep_api::json::{Phase, Range, Status};
+use ringkeep_json::{Phase, Range, Status};
 
 use crate::Exit;
 use crate::http::{Client, Request};

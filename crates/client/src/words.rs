@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 
 use indicatif::{HumanBytes, HumanCount};
-use ringkeep_api::json::{Peer, RingId};
+use ringkeep_json::{Peer, RingId};
 use serde::Serialize;
 
 /// Escapes control characters, and those that reorder text.
@@ -43,6 +43,10 @@ pub fn print_json(value: &impl Serialize) -> io::Result<()> {
 /// A line on standard error. There is nowhere to report a failure to write it.
 pub fn note(line: &str) {
     let _ = io::stderr().write_all((inert(line) + "\n").as_bytes());
+}
+
+pub fn quoted(key: &[u8]) -> String {
+    format!("{:?}", String::from_utf8_lossy(key))
 }
 
 pub fn count(number: u64, noun: &str) -> String {

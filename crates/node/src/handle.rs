@@ -134,12 +134,14 @@ impl Handle {
     pub fn call_by(&self, request: Request, deadline: Deadline) -> Call {
         let changes_something = matches!(request, Request::Write(_) | Request::Recover(_));
         let (reply, answer) = oneshot::channel();
-        let command = Command::Call(request, deadline, reply).unless_overdue();
-        let unanswered = match command.map(|command| self.commands.try_send(command)) {
-            Some(Ok(())) if changes_something => Failure::OutcomeUnknown,
-            Some(Ok(())) | None => Failure::Unavailable,
-            Some(Err(TrySendError::Full(_))) => Failure::Overloaded,
-            Some(Err(TrySendError::Closed(_))) => Failure::Stopping,
+        let unanswered = match Command::Call(request, deadline, reply).unless_overdue() {
+            None => Failure::Unavailable,
+            Some(command) => match self.commands.try_send(command) {
+                Ok(()) if changes_something => Failure::OutcomeUnknown,
+                Ok(()) => Failure::Unavailable,
+                Err(TrySendError::Full(_)) => Failure::Overloaded,
+                Err(TrySendError::Closed(_)) => Failure::Stopping,
+            },
         };
         Call { answer, unanswered, expiry: deadline.answer_by, timer: None }
     }

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, HashSet};
 
 use rangemap::RangeInclusiveSet;
 use ringkeep_core::{Id, Intake, Peer, RangePhase, RangeStatus, Span, placement};
+use ringkeep_json::{self as json, Check, Finding, FindingKind, InvitationUse, LostRange, RingId, Survivor};
 
 use super::walk::{Seen, Walk};
-use crate::json::{self, Check, Finding, FindingKind, InvitationUse, LostRange, RingId, Survivor};
 
 /// The IDs after the first, up to and including the second.
 type Bounds = (Id, Id);
@@ -66,6 +66,7 @@ pub(super) fn judge(walk: &Walk) -> Check {
     };
     let mut judge = Judge { walk, check, lost: RangeInclusiveSet::new() };
     judge.find_lost(&held);
+    judge.count_records(&held);
     let lost = judge.check.no_quorum.iter().flat_map(|range| Span::of_arc(range.start.0, range.end.0));
     judge.lost = lost.map(Span::range).collect();
     for (at, seen) in walk.seen.values().enumerate() {
@@ -79,9 +80,6 @@ pub(super) fn judge(walk: &Walk) -> Check {
         let holders: Vec<_> = replicas.iter().map(Replica::node).collect();
         let detail = format!("is not the range of any one live node, but is held by {}", names(&holders));
         judge.report(FindingKind::StrayCopy, Some(bounds), detail, &holders);
-        if judge.is_lost(bounds) {
-            judge.count_records(&replicas);
-        }
     }
     let mut check = judge.check;
     check.problems.sort_by_key(|found| found.kind);
@@ -184,14 +182,27 @@ impl Judge<'_> {
         }
         let is_sound = self.check.problems.len() == problems_before && !self.is_lost(bounds);
         self.check.healthy_ranges += u64::from(!replicas.is_empty() && is_sound);
-        self.count_records(replicas);
     }
 
-    fn count_records(&mut self, replicas: &[Replica]) {
-        if let Some(fullest) = replicas.iter().max_by_key(|copy| copy.range.keys) {
-            self.check.keys += fullest.range.keys;
-            self.check.bytes += fullest.range.bytes;
+    /// Counts each ID's records once. While ranges move they overlap, and the live nodes' own come first.
+    fn count_records(&mut self, held: &BTreeMap<Bounds, Vec<Replica>>) {
+        let has_owner = |(start, end): &Bounds| [start, end].iter().all(|id| self.walk.seen.contains_key(id));
+        let mut ranges: Vec<_> = held.iter().collect();
+        ranges.sort_by_key(|(bounds, _)| !has_owner(bounds));
+        let mut counted = RangeInclusiveSet::new();
+        for (&(start, end), replicas) in ranges {
+            let spans = || Span::of_arc(start, end).into_iter().map(Span::range);
+            let whole_copies = replicas.iter().filter(|copy| copy.range.phase != RangePhase::Copying);
+            if let Some(fullest) = whole_copies.max_by_key(|copy| copy.range.keys)
+                && !spans().any(|span| counted.overlaps(&span))
+            {
+                counted.extend(spans());
+                self.check.keys += fullest.range.keys;
+                self.check.bytes += fullest.range.bytes;
+            }
         }
+        self.check.totals_are_partial =
+            !self.check.no_quorum.is_empty() || counted.gaps(&Span::ALL.range()).next().is_some();
     }
 
     fn find_lost(&mut self, held: &BTreeMap<Bounds, Vec<Replica>>) {

@@ -8,11 +8,11 @@ mod walk;
 use std::time::Duration;
 
 use ringkeep_core::Failure;
+use ringkeep_json::{Check, FindingKind};
 use ringkeep_node::Handle;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::json::{Check, FindingKind};
 use judge::judge;
 use walk::Walk;
 

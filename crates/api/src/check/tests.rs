@@ -8,11 +8,11 @@ use ringkeep_core::{
     Boot, Contact, Counters, Failure, Id, Intake, Located, NodeKey, Peer, PeerInfo, RangePhase, RangeStatus,
     Request, Response, Status, placement,
 };
+use ringkeep_json::{Check, FindingKind};
 use ringkeep_node::{Command, Handle};
 use tokio::time::{Instant, sleep};
 
 use super::Checker;
-use crate::json::{Check, FindingKind};
 
 const ROUND_TRIP: Duration = Duration::from_millis(150);
 const LOOKUP_HOPS: u32 = 7;

@@ -7,15 +7,16 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use bytes::Bytes;
 use ringkeep_core::{self as core, Failure, Id, Located, Request, Span};
+use ringkeep_json::{Check, Location, Order, Peer, Peers, Process, Recover, RingId, Status};
 use ringkeep_node::{Deadline, Report};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
 use super::keys::key_of;
 use super::openapi::KeyParam;
-use super::problem::parse_json;
+use super::refusal::Refusal;
+use super::refusal::parse_json;
 use super::{Due, Shared};
-use crate::json::{Check, Location, Order, Peer, Peers, Problem, Recover, RingId, Status};
 use crate::service::{Service, expect};
 
 #[derive(Deserialize, IntoParams)]
@@ -45,7 +46,7 @@ pub(super) async fn locate_key(
     Extension(deadline): Due,
     uri: Uri,
     query: MaybeQuery,
-) -> Result<Json<Location>, Problem> {
+) -> Result<Json<Location>, Refusal> {
     locate(&service, Id::of_key(&key_of(&uri)?), query, deadline).await
 }
 
@@ -57,7 +58,7 @@ pub(super) async fn locate_id(
     Extension(deadline): Due,
     id: MaybeId,
     query: MaybeQuery,
-) -> Result<Json<Location>, Problem> {
+) -> Result<Json<Location>, Refusal> {
     locate(&service, id?.0.0, query, deadline).await
 }
 
@@ -66,7 +67,7 @@ async fn locate(
     id: Id,
     query: MaybeQuery,
     deadline: Deadline,
-) -> Result<Json<Location>, Problem> {
+) -> Result<Json<Location>, Refusal> {
     let by_fingers = query?.route == Some(Route::Fingers);
     let located: Located = service.call(Request::Locate { id, by_fingers }, deadline).await?;
     Ok(Json(Location {
@@ -94,19 +95,27 @@ async fn own_status(service: &Service) -> (Result<core::Status, Failure>, Report
 fn describe(status: &core::Status, report: &Report) -> Status {
     let mut described = Status::from(status);
     described.problems.splice(..0, report.problems.iter().cloned());
-    described.process = Some(report.into());
+    described.process = Some(Process {
+        version: report.version.to_owned(),
+        uptime_seconds: report.uptime.as_secs(),
+        gateway: report.gateway,
+        disk_bytes: report.disk_bytes,
+        disk_free_bytes: report.disk_free_bytes,
+        disk_cap_bytes: report.disk_cap,
+        upload_cap_bytes_per_second: report.upload_cap,
+    });
     described
 }
 
 /// Describe this node
 #[utoipa::path(get, path = "/v1/status", tag = "ring",
     responses((status = 200, description = "Its neighbours, ranges and problems.", body = Status)))]
-pub(super) async fn status(State(service): Shared) -> Result<Json<Status>, Problem> {
+pub(super) async fn status(State(service): Shared) -> Result<Json<Status>, Refusal> {
     match own_status(&service).await {
         (Ok(status), report) => Ok(Json(describe(&status, &report))),
         (Err(failure), report) if report.problems.is_empty() => Err(failure.into()),
         (Err(_), report) => {
-            Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", report.problems.join(" ")))
+            Err(Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", report.problems.join(" ")))
         }
     }
 }
@@ -128,12 +137,12 @@ pub(super) async fn peer_status(
     State(service): Shared,
     Extension(deadline): Due,
     id: MaybeId,
-) -> Result<Json<Status>, Problem> {
+) -> Result<Json<Status>, Refusal> {
     let Path(RingId(id)) = id?;
     let Located { owner, .. } = service.call(Request::Locate { id, by_fingers: false }, deadline).await?;
     if owner.id() != id {
         let detail = "no live node has this ID; /v1/peers lists those that this node knows";
-        return Err(Problem::new(StatusCode::NOT_FOUND, "no_such_node", detail));
+        return Err(Refusal::new(StatusCode::NOT_FOUND, "no_such_node", detail));
     }
     let status: Box<core::Status> = service.call(Request::Inspect(Some(owner.contact)), deadline).await?;
     Ok(Json(Status::from(&*status)))
@@ -144,7 +153,7 @@ pub(super) async fn peer_status(
 /// Asks every node for its state. One walk runs at a time, and those who wait share the next.
 #[utoipa::path(get, path = "/v1/check", tag = "ring",
     responses((status = 200, description = "What the walk found, good or bad.", body = Check)))]
-pub(super) async fn check(State(service): Shared) -> Result<Json<Check>, Problem> {
+pub(super) async fn check(State(service): Shared) -> Result<Json<Check>, Refusal> {
     Ok(Json(service.checker.check(&service.node).await?))
 }
 
@@ -154,20 +163,20 @@ pub(super) async fn check(State(service): Shared) -> Result<Json<Check>, Problem
         (status = 202, description = "The handover has begun. The node exits when it is done.", body = Status),
         (status = 409, description = "The node cannot leave now."),
     ))]
-pub(super) async fn leave(State(service): Shared) -> Result<(StatusCode, Json<Status>), Problem> {
+pub(super) async fn leave(State(service): Shared) -> Result<(StatusCode, Json<Status>), Refusal> {
     // Read first, since a node that holds little may be gone a moment later.
     let Json(before) = status(State(service.clone())).await?;
-    service.node.leave().await.map_err(|error| Problem::new(StatusCode::CONFLICT, "cannot_leave", error))?;
+    service.node.leave().await.map_err(|error| Refusal::new(StatusCode::CONFLICT, "cannot_leave", error))?;
     Ok((StatusCode::ACCEPTED, Json(Status { leaving: true, leave_waits: true, ..before })))
 }
 
 /// Recover a span that has lost its quorum
 #[utoipa::path(post, path = "/v1/recover", tag = "operations", request_body = Recover,
     responses((status = 204, description = "The span is served again.")))]
-pub(super) async fn recover(State(service): Shared, body: Bytes) -> Result<StatusCode, Problem> {
+pub(super) async fn recover(State(service): Shared, body: Bytes) -> Result<StatusCode, Refusal> {
     let Recover { first, last, order } = parse_json(&body)?;
     if first > last {
-        return Err(Problem::bad_request("`first` is after `last`; recover a range that wraps as two spans"));
+        return Err(Refusal::bad_request("`first` is after `last`; recover a range that wraps as two spans"));
     }
     service.node.recover(Span::new(first.0, last.0), order.0.into()).await?;
     Ok(StatusCode::NO_CONTENT)
@@ -176,7 +185,7 @@ pub(super) async fn recover(State(service): Shared, body: Bytes) -> Result<Statu
 /// Spread an order that the authority signed
 #[utoipa::path(post, path = "/v1/announce", tag = "operations", request_body = Order,
     responses((status = 204, description = "This node has applied it, and is passing it on.")))]
-pub(super) async fn announce(State(service): Shared, body: Bytes) -> Result<StatusCode, Problem> {
+pub(super) async fn announce(State(service): Shared, body: Bytes) -> Result<StatusCode, Refusal> {
     let Order { order } = parse_json(&body)?;
     service.node.announce(order.0.into()).await?;
     Ok(StatusCode::NO_CONTENT)
@@ -185,7 +194,7 @@ pub(super) async fn announce(State(service): Shared, body: Bytes) -> Result<Stat
 /// List the orders that have been announced
 #[utoipa::path(get, path = "/v1/notices", tag = "operations",
     responses((status = 200, description = "Each as the authority signed it.", body = Vec<Object>)))]
-pub(super) async fn notices(State(service): Shared) -> Result<impl IntoResponse, Problem> {
+pub(super) async fn notices(State(service): Shared) -> Result<impl IntoResponse, Refusal> {
     Ok(Json(service.node.notices().await?))
 }
 

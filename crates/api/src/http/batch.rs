@@ -8,14 +8,15 @@ use axum::http::StatusCode;
 use axum::{Extension, Json};
 use bytes::Bytes;
 use ringkeep_core::{Answer, Change, Condition, Failure, Record, VALUE_LEN_MAX, Written};
+use ringkeep_json::{BATCH_ITEMS_MAX, BatchGet, BatchPut, BatchReply, Blob, Outcome, Put};
 use ringkeep_node::Deadline;
 use tokio::time::timeout;
 
 use super::conditions::parse_version;
 use super::keys::{put_status, valid_key};
-use super::problem::parse_json;
+use super::refusal::Refusal;
+use super::refusal::parse_json;
 use super::{Due, Shared};
-use crate::json::{BATCH_ITEMS_MAX, BatchGet, BatchPut, BatchReply, Blob, Outcome, Problem, Put};
 use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer};
 use crate::service::{Service, expect, write};
 
@@ -33,15 +34,15 @@ pub(super) async fn get(
     State(service): Shared,
     Extension(deadline): Due,
     body: Bytes,
-) -> Result<Json<BatchReply>, Problem> {
+) -> Result<Json<BatchReply>, Refusal> {
     let BatchGet { keys } = parse_json(&body)?;
     let (mut lease, mut held) = (service.pool.lease(), 0);
     let actions = keys.into_iter().map(|Blob(key)| valid_key(key).map(Action::Get));
     run(service, deadline, actions, |answer| {
-        let record = expect::<Option<Record>>(answer)?.ok_or_else(Problem::no_such_key)?;
+        let record = expect::<Option<Record>>(answer)?.ok_or_else(Refusal::no_such_key)?;
         if held + record.value.len() > REPLY_VALUE_BYTES_MAX {
             let detail = "the reply is full; ask for this key again";
-            return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "reply_full", detail));
+            return Err(Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "reply_full", detail));
         }
         if !lease.resize(held + record.value.len()) {
             return Err(Failure::Overloaded.into());
@@ -62,7 +63,7 @@ pub(super) async fn put(
     State(service): Shared,
     Extension(deadline): Due,
     body: Bytes,
-) -> Result<Json<BatchReply>, Problem> {
+) -> Result<Json<BatchReply>, Refusal> {
     let BatchPut { records } = parse_json(&body)?;
     drop(body);
     run(service, deadline, records.into_iter().map(put_action), |answer| {
@@ -73,7 +74,7 @@ pub(super) async fn put(
     .await
 }
 
-fn put_action(Put { key, value, if_version, if_absent }: Put) -> Result<Action, Problem> {
+fn put_action(Put { key, value, if_version, if_absent }: Put) -> Result<Action, Refusal> {
     if value.0.len() > VALUE_LEN_MAX {
         return Err(Failure::ValueLength.into());
     }
@@ -86,19 +87,19 @@ fn put_action(Put { key, value, if_version, if_absent }: Put) -> Result<Action, 
 async fn run(
     service: Arc<Service>,
     deadline: Deadline,
-    actions: impl ExactSizeIterator<Item = Result<Action, Problem>>,
-    mut outcome: impl FnMut(Answer) -> Result<Outcome, Problem>,
-) -> Result<Json<BatchReply>, Problem> {
+    actions: impl ExactSizeIterator<Item = Result<Action, Refusal>>,
+    mut outcome: impl FnMut(Answer) -> Result<Outcome, Refusal>,
+) -> Result<Json<BatchReply>, Refusal> {
     if actions.len() > BATCH_ITEMS_MAX {
         let detail = format!("a batch is at most {BATCH_ITEMS_MAX} items; split it up");
-        return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", detail));
+        return Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", detail));
     }
     let mut lease = service.pool.lease();
     if !lease.resize_if_next(actions.len() * BOOKKEEPING_BYTES) {
         return Err(Failure::Overloaded.into());
     }
     let failed =
-        |problem: Problem| Outcome { status: problem.status, problem: Some(problem), ..Outcome::default() };
+        |Refusal(problem)| Outcome { status: problem.status, problem: Some(problem), ..Outcome::default() };
     let mut results = vec![Outcome::default(); actions.len()];
     let room = service.batch_room.clone().acquire_many_owned(actions.len() as u32);
     let Ok(Ok(mut room)) = timeout(service.node.deadline() / WAIT_PARTS, room).await else {

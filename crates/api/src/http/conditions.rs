@@ -3,7 +3,7 @@
 use axum::http::{HeaderMap, HeaderName, header};
 use ringkeep_core::{Condition, Version};
 
-use crate::json::Problem;
+use super::refusal::Refusal;
 
 /// They travel with the write, in what is usually one datagram.
 const TAGS_MAX: usize = 64;
@@ -14,7 +14,7 @@ pub(super) struct Preconditions {
 }
 
 impl Preconditions {
-    pub fn parse(headers: &HeaderMap) -> Result<Preconditions, Problem> {
+    pub fn parse(headers: &HeaderMap) -> Result<Preconditions, Refusal> {
         let if_match = tags(headers, header::IF_MATCH)?.map(|tags| match tags {
             Tags::Any => Condition::Present,
             Tags::Listed { strong, .. } => Condition::VersionIn(strong),
@@ -43,13 +43,13 @@ enum Tags {
     Listed { strong: Vec<Version>, weak: Vec<Version> },
 }
 
-fn tags(headers: &HeaderMap, name: HeaderName) -> Result<Option<Tags>, Problem> {
+fn tags(headers: &HeaderMap, name: HeaderName) -> Result<Option<Tags>, Refusal> {
     let lines: Vec<&[u8]> = headers.get_all(&name).iter().map(|line| line.as_bytes()).collect();
     if lines.is_empty() {
         return Ok(None);
     }
     parse_list(&lines.join(&b',')).map(Some).ok_or_else(|| {
-        Problem::bad_request(format!("{name} takes * or up to {TAGS_MAX} ETags, each with its double quotes"))
+        Refusal::bad_request(format!("{name} takes * or up to {TAGS_MAX} ETags, each with its double quotes"))
     })
 }
 

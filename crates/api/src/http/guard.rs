@@ -13,13 +13,14 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::service::Service as _;
 use ringkeep_core::{Failure, VALUE_LEN_MAX};
+use ringkeep_json::BATCH_BODY_MAX;
 use ringkeep_node::Deadline;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::refusal::Refusal;
 use super::{Port, site};
 use crate::access::Right;
 use crate::arrival::Arrival;
-use crate::json::{BATCH_BODY_MAX, Problem};
 use crate::listener::{Activity, PATIENCE};
 use crate::memory::{ALLOWANCE, Lease};
 
@@ -44,7 +45,7 @@ pub(super) async fn handle(
     lease: Lease,
     request: Request<Incoming>,
 ) -> Response {
-    let mut response = pass(port, caller, lease, request).await.unwrap_or_else(Problem::into_response);
+    let mut response = pass(port, caller, lease, request).await.unwrap_or_else(Refusal::into_response);
     for (name, value) in SAFE_HEADERS {
         response.headers_mut().entry(name).or_insert(HeaderValue::from_static(value));
     }
@@ -56,7 +57,7 @@ async fn pass(
     caller: &Caller,
     mut lease: Lease,
     request: Request<Incoming>,
-) -> Result<Response, Problem> {
+) -> Result<Response, Refusal> {
     let (mut head, body) = request.into_parts();
     let needs = right_needed(&head.method, head.uri.path());
     admit(port, caller, &head.headers, needs).inspect_err(|_| port.service.metrics.denied.inc())?;
@@ -71,7 +72,7 @@ async fn pass(
     let deadline = limit.counted_from(arrived);
     if needs == Right::Write && deadline.is_too_late() {
         let detail = "the request waited too long for this node, and was not begun; send it again";
-        return Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", detail));
+        return Err(Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", detail));
     }
     head.extensions.insert(deadline);
 
@@ -88,10 +89,10 @@ async fn pass(
 }
 
 /// What the node doesn't act on must not change a request's meaning unseen.
-fn refuse_unread_parts(head: &Parts) -> Result<(), Problem> {
+fn refuse_unread_parts(head: &Parts) -> Result<(), Refusal> {
     // A request meant for the key `a?b` would reach `a`.
     if head.uri.query().is_some() && (!head.method.is_safe() || head.uri.path().starts_with("/v1/keys/")) {
-        return Err(Problem::bad_request("this request takes no query; write a ? in a key as %3F"));
+        return Err(Refusal::bad_request("this request takes no query; write a ? in a key as %3F"));
     }
     // Hyper undoes one `chunked`, and passes on bytes in any other coding as they are.
     let codings = |name| {
@@ -101,11 +102,11 @@ fn refuse_unread_parts(head: &Parts) -> Result<(), Problem> {
     let is_plain = |coding: &[u8]| coding.is_empty() || coding.eq_ignore_ascii_case(b"identity");
     if !codings(header::CONTENT_ENCODING).all(is_plain) {
         let detail = "send the body without a Content-Encoding";
-        return Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "bad_encoding", detail));
+        return Err(Refusal::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "bad_encoding", detail));
     }
     if codings(header::TRANSFER_ENCODING).filter(|coding| !is_plain(coding)).count() > 1 {
         let detail = "send the body with no Transfer-Encoding but chunked";
-        return Err(Problem::new(StatusCode::NOT_IMPLEMENTED, "bad_encoding", detail));
+        return Err(Refusal::new(StatusCode::NOT_IMPLEMENTED, "bad_encoding", detail));
     }
     Ok(())
 }
@@ -121,7 +122,7 @@ async fn read(
     request: Request<Bytes>,
     mut lease: Lease,
     deadline: Deadline,
-) -> Result<Response, Problem> {
+) -> Result<Response, Refusal> {
     let size = |response: &Response| response.body().size_hint().lower() as usize;
     let expiry = deadline.answer_by;
     let mut response = route(port, request.clone()).await;
@@ -162,12 +163,12 @@ fn right_needed(method: &Method, path: &str) -> Right {
     }
 }
 
-fn admit(port: &Port, caller: &Caller, headers: &HeaderMap, needs: Right) -> Result<(), Problem> {
+fn admit(port: &Port, caller: &Caller, headers: &HeaderMap, needs: Right) -> Result<(), Refusal> {
     let tokens = &port.service.tokens;
     if !tokens.are_needed() && is_foreign(headers, &port.name, needs) {
         let detail =
             "without --token-file, this port answers only to localhost, and to no other site's pages";
-        return Err(Problem::new(StatusCode::FORBIDDEN, "foreign_origin", detail));
+        return Err(Refusal::new(StatusCode::FORBIDDEN, "foreign_origin", detail));
     }
     let credentials =
         headers.get(header::AUTHORIZATION).and_then(|value| value.as_bytes().split_at_checked(7));
@@ -176,9 +177,9 @@ fn admit(port: &Port, caller: &Caller, headers: &HeaderMap, needs: Right) -> Res
         right if right >= needs => Ok(()),
         Right::None => {
             let detail = "send a valid token, as `Authorization: Bearer TOKEN`";
-            Err(Problem::new(StatusCode::UNAUTHORIZED, "bad_token", detail))
+            Err(Refusal::new(StatusCode::UNAUTHORIZED, "bad_token", detail))
         }
-        _ => Err(Problem::new(StatusCode::FORBIDDEN, "read_only", tokens.why_read_only())),
+        _ => Err(Refusal::new(StatusCode::FORBIDDEN, "read_only", tokens.why_read_only())),
     }
 }
 
@@ -212,9 +213,9 @@ async fn read_body(
     lease: &mut Lease,
     arrival: &Arrival,
     wait_max: Duration,
-) -> Result<(Bytes, Instant), Problem> {
+) -> Result<(Bytes, Instant), Refusal> {
     let too_large = || {
-        Problem::new(
+        Refusal::new(
             StatusCode::PAYLOAD_TOO_LARGE,
             "too_large",
             format!("this body may be at most {max} bytes"),
@@ -229,7 +230,7 @@ async fn read_body(
         let mut waited = arrival.of_latest_read().elapsed();
         while let Some(frame) = body.frame().await {
             let frame =
-                frame.map_err(|error| Problem::bad_request(format!("the body broke off: {error}")))?;
+                frame.map_err(|error| Refusal::bad_request(format!("the body broke off: {error}")))?;
             let Some(data) = frame.data_ref() else { continue };
             if bytes.len() + data.len() > max {
                 return Err(too_large());
@@ -248,6 +249,6 @@ async fn read_body(
     };
     timeout(PATIENCE, read).await.unwrap_or_else(|_| {
         let detail = format!("the body took over {} s to arrive; send less at a time", PATIENCE.as_secs());
-        Err(Problem::new(StatusCode::REQUEST_TIMEOUT, "slow_body", detail))
+        Err(Refusal::new(StatusCode::REQUEST_TIMEOUT, "slow_body", detail))
     })
 }

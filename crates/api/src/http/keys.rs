@@ -9,31 +9,32 @@ use axum::{Extension, Json};
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
 use ringkeep_core::{Change, Condition, Id, Page, Record, Request, Span, Version, Written};
+use ringkeep_json::{self as json, Blob, LIST_LIMIT_MAX, ListQuery, Listing, RingId};
 use ringkeep_node::Deadline;
 
 use super::conditions::Preconditions;
 use super::openapi::{ConditionParams, KeyParam};
+use super::refusal::Refusal;
 use super::{Due, Shared};
-use crate::json::{self, Blob, LIST_LIMIT_MAX, ListQuery, Listing, Problem, RingId};
 use crate::service::{Service, check_key, write};
 
 const LIST_LIMIT_DEFAULT: u32 = 1000;
 
 /// The key in a path such as `/v1/keys/{key}`.
-pub(super) fn key_of(uri: &Uri) -> Result<Bytes, Problem> {
+pub(super) fn key_of(uri: &Uri) -> Result<Bytes, Refusal> {
     let encoded = uri.path().splitn(4, '/').nth(3).unwrap_or_default();
     let is_escape =
         |rest: &str| rest.as_bytes().get(..2).is_some_and(|pair| pair.iter().all(u8::is_ascii_hexdigit));
     if !encoded.split('%').skip(1).all(is_escape) {
-        return Err(Problem::bad_request("the key has a stray %; write it as %25"));
+        return Err(Refusal::bad_request("the key has a stray %; write it as %25"));
     }
     valid_key(percent_decode_str(encoded).collect())
 }
 
-pub(super) fn valid_key(key: Bytes) -> Result<Bytes, Problem> {
+pub(super) fn valid_key(key: Bytes) -> Result<Bytes, Refusal> {
     match check_key(&key) {
         Ok(()) => Ok(key),
-        Err(failure) if key.is_empty() => Err(Problem::new(StatusCode::BAD_REQUEST, "key_length", failure)),
+        Err(failure) if key.is_empty() => Err(Refusal::new(StatusCode::BAD_REQUEST, "key_length", failure)),
         Err(failure) => Err(failure.into()),
     }
 }
@@ -42,9 +43,9 @@ fn etag(version: Option<Version>) -> AppendHeaders<Option<(HeaderName, String)>>
     AppendHeaders(version.map(|version| (header::ETAG, format!("\"{version}\""))))
 }
 
-pub(super) fn put_status(written: &Written) -> Result<StatusCode, Problem> {
+pub(super) fn put_status(written: &Written) -> Result<StatusCode, Refusal> {
     match (written.applied, written.existed) {
-        (false, _) => Err(Problem::condition_failed()),
+        (false, _) => Err(Refusal::condition_failed()),
         (true, Some(false)) => Ok(StatusCode::CREATED),
         (true, _) => Ok(StatusCode::NO_CONTENT),
     }
@@ -64,15 +65,15 @@ pub(super) async fn get(
     State(service): Shared,
     Extension(deadline): Due,
     request: HttpRequest,
-) -> Result<Response, Problem> {
+) -> Result<Response, Refusal> {
     let (key, conditions) = (key_of(request.uri())?, Preconditions::parse(request.headers())?);
     let record: Option<Record> = service.call(Request::Get { key }, deadline).await?;
-    let record = record.ok_or_else(Problem::no_such_key)?;
+    let record = record.ok_or_else(Refusal::no_such_key)?;
     let fails =
         |condition: Option<Condition>| condition.is_some_and(|condition| !condition.holds(Some(&record)));
     let headers = (etag(Some(record.version)), [(header::CACHE_CONTROL, "private, no-cache")]);
     Ok(if fails(conditions.if_match) {
-        (headers, Problem::condition_failed()).into_response()
+        (headers, Refusal::condition_failed()).into_response()
     } else if fails(conditions.if_none_match) {
         (StatusCode::NOT_MODIFIED, headers).into_response()
     } else {
@@ -94,9 +95,9 @@ pub(super) async fn put(
     Extension(deadline): Due,
     head: Parts,
     value: Bytes,
-) -> Result<Response, Problem> {
+) -> Result<Response, Refusal> {
     if head.headers.contains_key(header::CONTENT_RANGE) {
-        return Err(Problem::bad_request("a put replaces the whole value; send it without Content-Range"));
+        return Err(Refusal::bad_request("a put replaces the whole value; send it without Content-Range"));
     }
     let written = apply(&service, &head, Change::Put(value), deadline).await?;
     Ok((etag(written.version), put_status(&written)).into_response())
@@ -113,11 +114,11 @@ pub(super) async fn delete(
     State(service): Shared,
     Extension(deadline): Due,
     head: Parts,
-) -> Result<Response, Problem> {
+) -> Result<Response, Refusal> {
     let written = apply(&service, &head, Change::Delete, deadline).await?;
     Ok(match written.applied {
         true => StatusCode::NO_CONTENT.into_response(),
-        false => (etag(written.version), Problem::condition_failed()).into_response(),
+        false => (etag(written.version), Refusal::condition_failed()).into_response(),
     })
 }
 
@@ -126,7 +127,7 @@ async fn apply(
     head: &Parts,
     change: Change,
     deadline: Deadline,
-) -> Result<Written, Problem> {
+) -> Result<Written, Refusal> {
     let write = write(key_of(&head.uri)?, change, Preconditions::parse(&head.headers)?.all());
     Ok(service.call(Request::Write(write), deadline).await?)
 }
@@ -141,15 +142,15 @@ pub(super) async fn list(
     State(service): Shared,
     Extension(deadline): Due,
     query: Result<Query<ListQuery>, QueryRejection>,
-) -> Result<Json<Listing>, Problem> {
+) -> Result<Json<Listing>, Refusal> {
     let Query(ListQuery { cursor, last, limit, values }) = query?;
     let (first, last) = (cursor.map_or(Id::MIN, |id| id.0), last.map_or(Id::MAX, |id| id.0));
     if first > last {
-        return Err(Problem::bad_request("`cursor` is after `last`; list a range that wraps as two spans"));
+        return Err(Refusal::bad_request("`cursor` is after `last`; list a range that wraps as two spans"));
     }
     let limit = limit.unwrap_or(LIST_LIMIT_DEFAULT);
     if !(1..=LIST_LIMIT_MAX).contains(&limit) {
-        return Err(Problem::bad_request(format!("`limit` is 1 to {LIST_LIMIT_MAX}")));
+        return Err(Refusal::bad_request(format!("`limit` is 1 to {LIST_LIMIT_MAX}")));
     }
     let scan = Request::Scan { span: Span::new(first, last), limit, keys_only: !values };
     let page: Page = service.call(scan, deadline).await?;

@@ -6,7 +6,7 @@ mod conditions;
 mod guard;
 mod keys;
 mod openapi;
-mod problem;
+mod refusal;
 mod site;
 
 use std::convert::Infallible;
@@ -21,7 +21,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 
-use crate::json::Problem;
+use self::refusal::Refusal;
 use crate::listener::Client;
 use crate::service::Service;
 
@@ -62,10 +62,10 @@ impl Port {
             .route("/metrics", get(admin::metrics))
             .merge(site::routes())
             .fallback(async || {
-                Problem::new(StatusCode::NOT_FOUND, "no_such_route", "no such path; /openapi.json lists them")
+                Refusal::new(StatusCode::NOT_FOUND, "no_such_route", "no such path; /openapi.json lists them")
             })
             .method_not_allowed_fallback(async || {
-                Problem::new(
+                Refusal::new(
                     StatusCode::METHOD_NOT_ALLOWED,
                     "bad_method",
                     "use a method from the Allow header",

@@ -1,12 +1,12 @@
 //! The OpenAPI description, put together from the handlers and the types that they use.
 
+use ringkeep_json::Problem;
 use utoipa::openapi::path::Operation;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, RefOr, Response};
 use utoipa::{IntoParams, OpenApi};
 
-use super::{admin, batch, keys, problem, site};
-use crate::json::Problem;
+use super::{admin, batch, keys, refusal, site};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -75,7 +75,7 @@ fn add_errors(operation: &mut Operation) {
     for (_, response) in responses.range_mut("400".to_owned()..) {
         if let RefOr::T(response) = response {
             let problem = Content::new(Some(Ref::from_schema_name("Problem")));
-            response.content.insert(problem::MEDIA_TYPE.to_owned(), problem);
+            response.content.insert(refusal::MEDIA_TYPE.to_owned(), problem);
         }
     }
 }

@@ -10,8 +10,8 @@ use axum::routing::get;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
+use super::refusal::Refusal;
 use super::{Shared, openapi};
-use crate::json::Problem;
 use crate::service::Service;
 
 const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
@@ -78,7 +78,7 @@ pub(super) struct ReadyQuery {
 pub(super) async fn readyz(
     State(service): Shared,
     query: Result<Query<ReadyQuery>, QueryRejection>,
-) -> Result<&'static str, Problem> {
+) -> Result<&'static str, Refusal> {
     let is_local = query?.local;
     let detail = if !service.node.is_ready() {
         "this node takes no requests now; `ringkeep status` says why"
@@ -87,5 +87,5 @@ pub(super) async fn readyz(
     } else {
         return Ok("ready\n");
     };
-    Err(Problem::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", detail))
+    Err(Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", detail))
 }

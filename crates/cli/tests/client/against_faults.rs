@@ -1,4 +1,5 @@
-use std::fs;
+use std::fs::{self, File};
+use std::time::{Duration, SystemTime};
 
 use ringkeep_core::Id;
 
@@ -102,6 +103,61 @@ fn a_failed_export_leaves_no_backup_and_carries_on_later() {
 }
 
 #[test]
+fn an_export_that_stopped_long_ago_starts_over() {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 2000)).exits(0);
+    let stop_a_month_ago = || {
+        node.world().lost_from = Some(Id(u128::MAX / 2));
+        shell.run("export --out all --retry-for 1").exits(2);
+        node.world().lost_from = None;
+        let partial = File::options().write(true).open(shell.path("all.partial")).unwrap();
+        partial.set_modified(SystemTime::now() - Duration::from_secs(30 * 86_400)).unwrap();
+    };
+    stop_a_month_ago();
+    node.world().records.pop_first();
+    shell.run("export --out all").exits(0).says("Starting over");
+    assert_eq!(shell.read("all"), shell.run("export").exits(0).text());
+    stop_a_month_ago();
+    shell.run("export --out all --resume").exits(0).says("Carrying on");
+}
+
+#[test]
+fn an_emptied_ring_does_not_replace_a_good_backup() {
+    for (name, count, left) in [("all", 100, 0), ("all", 100, 10), ("all.gz", 1, 0)] {
+        let (node, shell) = StandIn::start();
+        shell.run_with_input("import", records("k", count)).exits(0);
+        shell.run(&format!("export --out {name}")).exits(0);
+        let good = fs::read(shell.path(name)).unwrap();
+        (left..count).for_each(|_| drop(node.world().records.pop_first()));
+        shell.run(&format!("export --out {name}")).exits(2).says("--allow-shrink");
+        assert_eq!(fs::read(shell.path(name)).unwrap(), good);
+        shell.run(&format!("export --out {name} --allow-shrink")).exits(0);
+        shell.run(&format!("export --out {name}")).exits(0);
+    }
+}
+
+#[test]
+fn keys_that_collide_or_look_mangled_are_reported() {
+    let (node, shell) = StandIn::start();
+    shell.write("in.csv", "id,title\n1.5E+12,A\n7,B\n1.5E+12,C\n7,B\n8 ,D\n");
+    for flags in ["", " --dry-run"] {
+        let ran = shell.run(&format!("import --key-field id in.csv{flags}")).exits(0);
+        let ran = ran.says("line 2 is replaced: line 4").says("collided: 1 record ");
+        ran.says(r#"line 6: the key "8 " ends in a space"#).says("spreadsheet rounded");
+    }
+    shell.run("import --key-field id in.csv").says("Imported 5 records under 3 keys");
+    assert_eq!(node.world().records.len(), 3);
+}
+
+#[test]
+fn an_import_whose_earlier_line_may_yet_win_does_not_exit_zero() {
+    let (node, shell) = StandIn::start();
+    node.world().refuse_put = Some(|nth, _| (nth == 1).then_some(504));
+    let rows = format!("{}{{\"key\":\"k0\",\"value\":\"last\"}}\n", records("k", 1));
+    shell.run_with_input("import", rows).exits(3).says("from line 2 on");
+}
+
+#[test]
 fn the_parts_of_an_export_add_up_to_the_whole() {
     let (_node, shell) = StandIn::start();
     shell.run_with_input("import", records("k", 3000)).exits(0);
@@ -140,4 +196,5 @@ fn only_a_missing_key_exits_one() {
     drop(node);
     shell.run("get k").exits(2).says("can't reach");
     shell.run("put k v").exits(2);
+    shell.run("check --quorum-only").exits(2);
 }

@@ -114,6 +114,8 @@ fn recover_rebuilds_what_check_says_has_no_quorum() {
     thread::scope(|scope| {
         scope
             .spawn(|| shell.run("check").exits(4).says("has no quorum").says("waits for").says("on host n1"));
+        scope
+            .spawn(|| shell.run("check --quorum-only").exits(4).says("at least 200 records").says("partial"));
         scope.spawn(|| shell.run("export --retry-for 0").exits(2).says("not complete"));
         scope.spawn(|| shell.run("recover --data n0").exits(2).says("are lost").says("nothing was changed"));
         scope.spawn(|| shell.run("recover --data stranger --yes").exits(2).says("authority"));

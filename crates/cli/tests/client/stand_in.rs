@@ -1,14 +1,16 @@
 //! A node's HTTP port over a map, which fails when a test tells it to.
 
 use std::collections::BTreeMap;
+use std::net::{Shutdown, TcpStream};
+use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use axum::extract::{DefaultBodyLimit, Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use ringkeep_api::json::{BatchPut, BatchReply, ListQuery, Listing, Outcome, Problem, Put, Record, RingId};
 use ringkeep_core::Id;
+use ringkeep_json::{BatchPut, BatchReply, ListQuery, Listing, Outcome, Problem, Put, Record, RingId};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
@@ -34,7 +36,15 @@ type Reply<T> = Result<Json<T>, (StatusCode, Json<Problem>)>;
 
 pub struct StandIn {
     world: Shared,
+    socket: TcpStream,
     _runtime: Runtime,
+}
+
+/// Closing is not enough: a child that another test has just forked keeps the socket listening.
+impl Drop for StandIn {
+    fn drop(&mut self) {
+        let _ = self.socket.shutdown(Shutdown::Both);
+    }
 }
 
 impl StandIn {
@@ -46,14 +56,15 @@ impl StandIn {
             .route("/v1/keys", get(list))
             .route("/v1/keys/{key}", axum::routing::put(async || refusal(504)))
             .route("/v1/batch/put", post(put))
-            .layer(DefaultBodyLimit::max(ringkeep_api::json::BATCH_BODY_MAX))
+            .layer(DefaultBodyLimit::max(ringkeep_json::BATCH_BODY_MAX))
             .with_state(Arc::clone(&world));
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
         let shell = Shell::new(listener.local_addr().unwrap().to_string());
+        let socket = listener.as_fd().try_clone_to_owned().unwrap().into();
         runtime.spawn(axum::serve(listener, routes).into_future());
-        (StandIn { world, _runtime: runtime }, shell)
+        (StandIn { world, socket, _runtime: runtime }, shell)
     }
 
     pub fn world(&self) -> MutexGuard<'_, World> {

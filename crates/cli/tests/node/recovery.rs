@@ -1,4 +1,4 @@
-use ringkeep_api::json::Check;
+use ringkeep_json::Check;
 
 use crate::harness::Place;
 

@@ -11,8 +11,8 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use flate2::Compression;
 use flate2::write::GzEncoder;
-use ringkeep_api::json::RingId;
 use ringkeep_core::{Id, Span};
+use ringkeep_json::RingId;
 use serde_json::json;
 
 use crate::Exit;
@@ -20,7 +20,7 @@ use crate::http::Client;
 use crate::progress::Progress;
 use crate::retry::{Interrupts, Patience};
 use crate::words::{self, count, print_json};
-use output::{Output, Position};
+use output::{Output, Position, Safeguards};
 pub use walk::write_line;
 use walk::{Source, Walk};
 
@@ -37,9 +37,8 @@ pub struct Args {
     /// Leave the values out
     #[arg(long)]
     keys_only: bool,
-    /// Start over, even if an interrupted export could carry on
-    #[arg(long, requires = "out")]
-    restart: bool,
+    #[command(flatten)]
+    safeguards: Safeguards,
     #[command(flatten)]
     patience: Patience,
 }
@@ -84,7 +83,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     let contents = if keys_only { "keys" } else { "records" };
     let job = format!("{contents} of ring {ring}, part {}/{}", part.number, part.of);
     let (output, position) =
-        name.as_ref().map(|name| Output::open(name, job, args.restart)).transpose()?.unzip();
+        name.as_ref().map(|name| Output::open(name, job, args.safeguards)).transpose()?.unzip();
     let mut export = Export { span: part.span(), output, position: position.unwrap_or_default() };
     if export.position.through.is_some() {
         words::note(&format!("Carrying on after {}.", count(export.position.records, "record")));
@@ -95,7 +94,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     let result = export.copy(source).await;
     let Export { output, position, .. } = export;
     match (&result, output) {
-        (Ok(Exit::Done), Some(output)) => output.finish()?,
+        (Ok(Exit::Done), Some(output)) => output.finish(&position)?,
         (_, Some(output)) => match output.save(&position) {
             Ok(()) => words::note("The export is not complete. The same command carries on from here."),
             Err(error) => words::note(&format!("The export is not complete: {error:#}")),

@@ -3,12 +3,31 @@
 use std::fs::{self, File};
 use std::io::{Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, ensure};
-use ringkeep_api::json::RingId;
+use anyhow::{Context, bail, ensure};
+use indicatif::{HumanBytes, HumanDuration};
+use ringkeep_json::RingId;
 use serde::{Deserialize, Serialize};
 
-use crate::checkpoint;
+use crate::{checkpoint, words};
+
+/// An export may always have stood still for this long, and a longer one for as long as it has run. Past that,
+/// its first records are too old to pass for part of today's backup.
+const IDLE_ALLOWED: Duration = Duration::from_secs(3600);
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Safeguards {
+    /// Start over, even if an interrupted export could carry on
+    #[arg(long, requires = "out")]
+    restart: bool,
+    /// Carry on with an interrupted export, however long ago it stopped
+    #[arg(long, requires = "out", conflicts_with = "restart")]
+    resume: bool,
+    /// Replace FILE even with an export that is empty, or under half its size
+    #[arg(long, requires = "out")]
+    allow_shrink: bool,
+}
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Position {
@@ -23,12 +42,28 @@ struct Saved {
     /// Which ring and which part, so that two exports never mix in one file.
     job: String,
     position: Position,
+    /// Missing in the files of release 0.1.0.
+    began: Option<SystemTime>,
+    #[serde(default)]
+    worked: Duration,
+}
+
+impl Saved {
+    fn idle_time(&self, last_written: SystemTime) -> Duration {
+        let since = |time: SystemTime| time.elapsed().unwrap_or_default();
+        since(last_written).max(self.began.map(since).unwrap_or_default().saturating_sub(self.worked))
+    }
 }
 
 pub struct Output {
     file: File,
     name: PathBuf,
     job: String,
+    allows_shrink: bool,
+    began: SystemTime,
+    /// By earlier runs.
+    worked: Duration,
+    opened: Instant,
 }
 
 fn partial(name: &Path) -> PathBuf {
@@ -40,7 +75,7 @@ fn progress(name: &Path) -> PathBuf {
 }
 
 impl Output {
-    pub fn open(name: &Path, job: String, restart: bool) -> anyhow::Result<(Output, Position)> {
+    pub fn open(name: &Path, job: String, safeguards: Safeguards) -> anyhow::Result<(Output, Position)> {
         ensure!(
             fs::metadata(name).map_or(true, |existing| existing.is_file()),
             "--out {} is not a regular file; leave --out off to write to standard output",
@@ -55,8 +90,20 @@ impl Output {
             .with_context(|| format!("can't write {}", path.display()))?;
         file.try_lock().with_context(|| format!("is another export writing {}?", path.display()))?;
 
-        let length = file.metadata()?.len();
-        let saved = if restart || length == 0 { None } else { checkpoint::load::<Saved>(&progress(name))? };
+        let (length, last_written) = (file.metadata()?.len(), file.metadata()?.modified()?);
+        let mut saved = if safeguards.restart || length == 0 {
+            None
+        } else {
+            checkpoint::load::<Saved>(&progress(name))?
+        };
+        let is_stale = |saved: &mut Saved| saved.idle_time(last_written) > saved.worked.max(IDLE_ALLOWED);
+        if let Some(stale) = saved.take_if(|saved| !safeguards.resume && is_stale(saved)) {
+            let idle = HumanDuration(stale.idle_time(last_written));
+            words::note(&format!("Starting over: the interrupted export has stood still for {idle}."));
+        }
+        let (began, worked) = saved.as_ref().map_or((SystemTime::now(), Duration::ZERO), |saved| {
+            (saved.began.unwrap_or(last_written), saved.worked)
+        });
         let position = match saved {
             None => {
                 checkpoint::remove(&progress(name))?;
@@ -75,7 +122,8 @@ impl Output {
         };
         file.set_len(position.bytes)?;
         file.seek(SeekFrom::End(0))?;
-        Ok((Output { file, name: name.into(), job }, position))
+        let (allows_shrink, opened) = (safeguards.allow_shrink, Instant::now());
+        Ok((Output { file, name: name.into(), job, allows_shrink, began, worked, opened }, position))
     }
 
     pub fn write(&mut self, bytes: &[u8]) -> anyhow::Result<()> {
@@ -84,10 +132,28 @@ impl Output {
 
     pub fn save(&self, position: &Position) -> anyhow::Result<()> {
         self.file.sync_data()?;
-        checkpoint::save(&progress(&self.name), &Saved { job: self.job.clone(), position: position.clone() })
+        let (began, worked) = (Some(self.began), self.worked + self.opened.elapsed());
+        checkpoint::save(
+            &progress(&self.name),
+            &Saved { job: self.job.clone(), position: position.clone(), began, worked },
+        )
     }
 
-    pub fn finish(self) -> anyhow::Result<()> {
+    pub fn finish(self, position: &Position) -> anyhow::Result<()> {
+        let old_len = fs::metadata(&self.name).map_or(0, |old| old.len());
+        if !self.allows_shrink
+            && (position.bytes < old_len / 2 || position.records == 0 && position.bytes < old_len)
+        {
+            checkpoint::remove(&progress(&self.name))?;
+            bail!(
+                "{} was kept: it has {}, and this export only {}, left in {}. Is --node in the right ring? \
+                 To replace the file all the same, pass --allow-shrink",
+                self.name.display(),
+                HumanBytes(old_len),
+                words::records(position.records, position.bytes),
+                partial(&self.name).display()
+            );
+        }
         self.file.sync_data()?;
         fs::rename(partial(&self.name), &self.name)?;
         checkpoint::remove(&progress(&self.name))?;

@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use ringkeep_api::json::{Blob, Listing, RingId};
 use ringkeep_core::{Id, Span};
+use ringkeep_json::{Blob, Listing, RingId};
 use serde::Serialize;
 use tokio::task::JoinHandle;
 

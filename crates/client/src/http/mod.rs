@@ -13,7 +13,7 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, ETAG, HeaderName, HeaderValue};
 use hyper::{Method, Uri};
-use ringkeep_api::json::{Problem, Status};
+use ringkeep_json::{Problem, Status};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -150,25 +150,23 @@ pub struct Client {
 
 impl Client {
     pub fn new(options: &ConnectOptions) -> anyhow::Result<Client> {
+        let timeout = Duration::from_secs(options.timeout.into());
         let nodes = options.node.iter().map(|uri| {
             let url = uri.to_string().trim_end_matches('/').to_owned();
-            Ok(Node { url, transport: Transport::new(uri, options.ca_file.as_deref())? })
+            Ok(Node { url, transport: Transport::new(uri, options.ca_file.as_deref(), timeout)? })
         });
         Ok(Client {
             nodes: nodes.collect::<anyhow::Result<_>>()?,
             authorization: authorization(options)?,
-            timeout: Duration::from_secs(options.timeout.into()),
+            timeout,
         })
     }
 
     /// For a node that serves plain HTTP and needs no token.
     pub fn at(address: SocketAddr) -> Client {
-        let node = Node { url: format!("http://{address}"), transport: Transport::plain() };
-        Client {
-            nodes: Arc::new([node]),
-            authorization: None,
-            timeout: Duration::from_secs(TIMEOUT_SECONDS.into()),
-        }
+        let timeout = Duration::from_secs(TIMEOUT_SECONDS.into());
+        let node = Node { url: format!("http://{address}"), transport: Transport::plain(timeout) };
+        Client { nodes: Arc::new([node]), authorization: None, timeout }
     }
 
     pub fn node_count(&self) -> usize {

@@ -31,21 +31,21 @@ pub enum Transport {
 }
 
 impl Transport {
-    pub fn plain() -> Transport {
-        Transport::Plain(pool().build(tcp()))
+    pub fn plain(timeout: Duration) -> Transport {
+        Transport::Plain(pool().build(tcp(timeout)))
     }
 
-    pub fn new(node: &Uri, ca_file: Option<&Path>) -> anyhow::Result<Transport> {
+    pub fn new(node: &Uri, ca_file: Option<&Path>, timeout: Duration) -> anyhow::Result<Transport> {
         // A proxy could read the token in plain HTTP, so that never goes through one.
         if node.scheme_str() != Some("https") {
-            return Ok(Transport::plain());
+            return Ok(Transport::plain(timeout));
         }
         let tls =
             HttpsConnectorBuilder::new().with_tls_config(tls_config(ca_file)?).https_only().enable_http1();
         Ok(match Matcher::from_env().intercept(node).filter(|_| !is_loopback(node)) {
-            None => Transport::Tls(pool().build(tls.wrap_connector(tcp()))),
+            None => Transport::Tls(pool().build(tls.wrap_connector(tcp(timeout)))),
             Some(proxy) => {
-                let mut tunnel = Tunnel::new(proxy.uri().clone(), tcp());
+                let mut tunnel = Tunnel::new(proxy.uri().clone(), tcp(timeout));
                 if let Some(credentials) = proxy.basic_auth() {
                     tunnel = tunnel.with_auth(credentials.clone());
                 }
@@ -63,11 +63,13 @@ impl Transport {
     }
 }
 
-fn tcp() -> HttpConnector {
+fn tcp(timeout: Duration) -> HttpConnector {
     let mut tcp = HttpConnector::new();
     tcp.enforce_http(false);
     tcp.set_nodelay(true);
     tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
+    // Or the kernel would deliver an abandoned write whenever a cut link came back.
+    tcp.set_tcp_user_timeout(Some(timeout));
     tcp
 }
 

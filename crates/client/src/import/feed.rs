@@ -5,11 +5,13 @@ use std::io::{self, IsTerminal, Read};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread::JoinHandle;
 
 use anyhow::{Context, ensure};
 use tokio::sync::mpsc;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::audit::Audit;
 use super::ledger::{Entry, Mark, Trouble};
 use crate::input::{InputOptions, Pair, Parsed, Reader};
 use crate::progress::Progress;
@@ -59,6 +61,7 @@ pub struct Feed {
     tally: Arc<Tally>,
     progress: Progress,
     mark: Mark,
+    pub audit: Audit,
 }
 
 impl Feed {
@@ -71,13 +74,14 @@ impl Feed {
         let tally = Arc::clone(&source.tally);
         let reader =
             Reader::new(source, name, options).with_context(|| format!("can't import {}", name.display()))?;
-        Ok(Feed { reader, tally, progress, mark: Mark::default() })
+        Ok(Feed { reader, tally, progress, mark: Mark::default(), audit: Audit::new() })
     }
 
     pub fn next(&mut self) -> anyhow::Result<Option<Entry>> {
         while let Some((line, parsed)) = self.reader.next_line()? {
             let (counter, verdict, why) = match parsed {
                 Parsed::Record(Pair { key, value }) => {
+                    self.audit.add(line, &key, xxh3_64(&value), &self.progress);
                     let mark = self.mark;
                     let hash = xxh3_64_with_seed(&value, xxh3_64_with_seed(&key, mark.hash));
                     self.mark = Mark { records: mark.records + 1, hash };
@@ -98,9 +102,9 @@ impl Feed {
     }
 
     /// Passes on the records after `start`, having checked that those before it are the ones stored.
-    pub fn spawn(mut self, start: Mark) -> mpsc::Receiver<anyhow::Result<Fed>> {
+    pub fn spawn(mut self, start: Mark) -> (mpsc::Receiver<anyhow::Result<Fed>>, JoinHandle<Audit>) {
         let (sender, receiver) = mpsc::channel(QUEUED_RECORDS_MAX);
-        std::thread::spawn(move || {
+        let reading = std::thread::spawn(move || {
             let mut feed = || {
                 while self.mark.records < start.records && self.next()?.is_some() {}
                 ensure!(
@@ -118,8 +122,9 @@ impl Feed {
             if let Err(error) = feed() {
                 let _ = sender.blocking_send(Err(error));
             }
+            self.audit
         });
-        receiver
+        (receiver, reading)
     }
 }
 

@@ -1,8 +1,10 @@
 //! `import`: a [`feed`] reads records, a [`ledger`] orders them, and a [`pump`] stores them.
 
+mod audit;
 mod feed;
 mod ledger;
 mod pump;
+mod repeats;
 mod resume;
 mod window;
 
@@ -13,7 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use indicatif::HumanCount;
-use ringkeep_api::json::Blob;
+use ringkeep_json::Blob;
 use serde_json::json;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{MissedTickBehavior, interval};
@@ -24,6 +26,7 @@ use crate::progress::Progress;
 use crate::retry::{Interrupts, Patience};
 use crate::words::{self, count, print_json, print_lines};
 use crate::{Exit, export};
+use audit::Findings;
 use feed::{Fed, Feed, Source, Tally};
 use ledger::{Ledger, Mark};
 use pump::Pump;
@@ -68,15 +71,21 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
 
     let mut import =
         Import { pump, resume, progress, tally, size, start, read: start, began: Instant::now() };
-    let result = import.drive(feed.spawn(start)).await;
+    let (fed, reading) = feed.spawn(start);
+    let result = import.drive(fed).await;
     import.progress.finish();
     if !matches!(result, Ok(Exit::Done)) {
         import.report_stop();
         return result;
     }
     import.resume.as_ref().map(Resume::finish).transpose()?;
-    import.report(json)?;
-    Ok(verdict(&import.tally))
+    let findings = reading.join().expect("the reader has ended well").report();
+    // An unanswered write can undo only a later line for its key.
+    let may_repeat = findings.repeats.as_ref().is_none_or(|found| found.lost > 0);
+    let line_at_risk = import.pump.ledger.line_at_risk.filter(|_| may_repeat);
+    import.report(json, &findings, line_at_risk)?;
+    let exit = verdict(&import.tally);
+    Ok(if line_at_risk.is_some() { Exit::OutcomeUnknown } else { exit })
 }
 
 fn dry_run(source: Source, args: &Args) -> anyhow::Result<Exit> {
@@ -91,6 +100,7 @@ fn dry_run(source: Source, args: &Args) -> anyhow::Result<Exit> {
         stdout.write_all(&line)?;
     }
     stdout.flush()?;
+    feed.audit.report();
     Ok(verdict(&tally))
 }
 
@@ -191,9 +201,9 @@ impl Import {
         ));
     }
 
-    fn report(&self, json: bool) -> io::Result<()> {
+    fn report(&self, json: bool, findings: &Findings, line_at_risk: Option<u64>) -> io::Result<()> {
         let (records, seconds) = (self.read.records, self.began.elapsed().as_secs_f64());
-        let line_at_risk = self.pump.ledger.line_at_risk;
+        let keys = findings.repeats.as_ref().map(|found| records - found.replaced);
         if let Some(line) = line_at_risk {
             words::note(&format!(
                 "Writes that got no answer may still land, and undo later lines for their keys, from line {line} on. \
@@ -202,13 +212,18 @@ impl Import {
         }
         if !json {
             let rate = self.rate(records);
+            let fewer_keys = keys.filter(|&keys| keys < records);
+            let under = fewer_keys.map_or(String::new(), |keys| format!(" under {}", count(keys, "key")));
             return print_lines(&[format!(
-                "Imported {} in {seconds:.1} s, {rate} a second.",
+                "Imported {}{under} in {seconds:.1} s, {rate} a second.",
                 count(records, "record")
             )]);
         }
         print_json(&json!({
             "records": records,
+            "keys": keys,
+            "collisions": findings.repeats.as_ref().map(|found| found.lost),
+            "odd_keys": findings.odd_keys,
             "resumed_after": self.start.records,
             "bad_lines": self.tally.bad_lines.load(Relaxed),
             "skipped_lines": self.tally.skipped_lines.load(Relaxed),

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
-use ringkeep_api::json::{BatchPut, BatchReply, Blob, Put};
+use ringkeep_json::{BatchPut, BatchReply, Blob, Put};
 use tokio::task::JoinSet;
 
 use super::ledger::{Entry, Ledger};

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::fmt;
 
-use ringkeep_api::json::Blob;
+use ringkeep_json::Blob;
 use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 

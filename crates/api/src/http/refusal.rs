@@ -5,46 +5,48 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use ringkeep_core::Failure;
+use ringkeep_json::Problem;
 use ringkeep_node::OrderError;
 use serde::de::DeserializeOwned;
-
-use crate::json::Problem;
 
 pub(super) const MEDIA_TYPE: &str = "application/problem+json";
 /// A parser's complaint may quote its whole input.
 const DETAIL_MAX: usize = 400;
 
-impl Problem {
-    pub(super) fn new(status: StatusCode, code: &str, detail: impl ToString) -> Problem {
-        Problem {
+/// A [`Problem`] on its way to being the reply.
+pub(super) struct Refusal(pub Problem);
+
+impl Refusal {
+    pub(super) fn new(status: StatusCode, code: &str, detail: impl ToString) -> Refusal {
+        Refusal(Problem {
             status: status.as_u16(),
             title: status.canonical_reason().unwrap_or_default().to_owned(),
             detail: detail.to_string().chars().take(DETAIL_MAX).collect(),
             code: code.to_owned(),
-        }
+        })
     }
 
-    pub(super) fn bad_request(detail: impl ToString) -> Problem {
-        Problem::new(StatusCode::BAD_REQUEST, "bad_request", detail)
+    pub(super) fn bad_request(detail: impl ToString) -> Refusal {
+        Refusal::new(StatusCode::BAD_REQUEST, "bad_request", detail)
     }
 
-    pub(super) fn no_such_key() -> Problem {
-        Problem::new(StatusCode::NOT_FOUND, "no_such_key", "no record has this key")
+    pub(super) fn no_such_key() -> Refusal {
+        Refusal::new(StatusCode::NOT_FOUND, "no_such_key", "no record has this key")
     }
 
-    pub(super) fn condition_failed() -> Problem {
+    pub(super) fn condition_failed() -> Refusal {
         let detail = "the record is not as the condition requires; read it again";
-        Problem::new(StatusCode::PRECONDITION_FAILED, "condition_failed", detail)
+        Refusal::new(StatusCode::PRECONDITION_FAILED, "condition_failed", detail)
     }
 }
 
-pub(super) fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
+pub(super) fn parse_json<T: DeserializeOwned>(body: &[u8]) -> Result<T, Refusal> {
     serde_json::from_slice(body)
-        .map_err(|error| Problem::bad_request(format!("the body is not valid: {error}")))
+        .map_err(|error| Refusal::bad_request(format!("the body is not valid: {error}")))
 }
 
-impl From<Failure> for Problem {
-    fn from(failure: Failure) -> Problem {
+impl From<Failure> for Refusal {
+    fn from(failure: Failure) -> Refusal {
         let not_applied = StatusCode::SERVICE_UNAVAILABLE;
         let (status, code) = match failure {
             Failure::KeyLength => (StatusCode::URI_TOO_LONG, "key_length"),
@@ -57,35 +59,35 @@ impl From<Failure> for Problem {
             Failure::Stopping => (not_applied, "stopping"),
             Failure::OutcomeUnknown => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown"),
         };
-        Problem::new(status, code, failure)
+        Refusal::new(status, code, failure)
     }
 }
 
-impl From<OrderError> for Problem {
-    fn from(error: OrderError) -> Problem {
+impl From<OrderError> for Refusal {
+    fn from(error: OrderError) -> Refusal {
         match error {
             OrderError::Failed(failure) => failure.into(),
-            refusal => Problem::new(StatusCode::FORBIDDEN, "bad_order", refusal),
+            refusal => Refusal::new(StatusCode::FORBIDDEN, "bad_order", refusal),
         }
     }
 }
 
-impl From<QueryRejection> for Problem {
-    fn from(rejection: QueryRejection) -> Problem {
-        Problem::bad_request(rejection.body_text())
+impl From<QueryRejection> for Refusal {
+    fn from(rejection: QueryRejection) -> Refusal {
+        Refusal::bad_request(rejection.body_text())
     }
 }
 
-impl From<PathRejection> for Problem {
-    fn from(rejection: PathRejection) -> Problem {
-        Problem::bad_request(rejection.body_text())
+impl From<PathRejection> for Refusal {
+    fn from(rejection: PathRejection) -> Refusal {
+        Refusal::bad_request(rejection.body_text())
     }
 }
 
-impl IntoResponse for Problem {
+impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
-        let status = StatusCode::from_u16(self.status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
-        let mut response = (status, [(header::CONTENT_TYPE, MEDIA_TYPE)], Json(self)).into_response();
+        let status = StatusCode::from_u16(self.0.status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+        let mut response = (status, [(header::CONTENT_TYPE, MEDIA_TYPE)], Json(self.0)).into_response();
         let (name, value) = match status {
             StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Bearer realm=\"ringkeep\""),
             StatusCode::SERVICE_UNAVAILABLE => (header::RETRY_AFTER, "1"),

@@ -18,6 +18,9 @@ pub struct Check {
     /// Live records, each counted once.
     pub keys: u64,
     pub bytes: u64,
+    /// Whether `keys` and `bytes` may fall short, as some range has no quorum or could not be counted.
+    #[serde(default)]
+    pub totals_are_partial: bool,
     pub elapsed_ms: u64,
     pub problem_count: u64,
     /// The first 1,000 problems, the gravest first.

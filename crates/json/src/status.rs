@@ -1,7 +1,6 @@
 //! What a node says about itself and its peers.
 
 use ringkeep_core::{self as core, Intake, RangePhase};
-use ringkeep_node::Report;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -80,20 +79,6 @@ pub struct Process {
     pub upload_cap_bytes_per_second: Option<u64>,
 }
 
-impl From<&Report> for Process {
-    fn from(report: &Report) -> Process {
-        Process {
-            version: report.version.to_owned(),
-            uptime_seconds: report.uptime.as_secs(),
-            gateway: report.gateway,
-            disk_bytes: report.disk_bytes,
-            disk_free_bytes: report.disk_free_bytes,
-            disk_cap_bytes: report.disk_cap,
-            upload_cap_bytes_per_second: report.upload_cap,
-        }
-    }
-}
-
 /// The IDs after `start`, up to and including `end`. Equal bounds mean the whole ring.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Range {
@@ -152,7 +137,7 @@ impl From<&core::Peer> for Peer {
 }
 
 impl Peer {
-    pub(crate) fn list<'a>(peers: impl IntoIterator<Item = &'a core::Peer>) -> Vec<Peer> {
+    pub fn list<'a>(peers: impl IntoIterator<Item = &'a core::Peer>) -> Vec<Peer> {
         peers.into_iter().map(Peer::from).collect()
     }
 }
