@@ -1,0 +1,76 @@
+//! How much may happen in one exploration. The states multiply with each bound, so each scenario spends on a few.
+
+/// How many times each thing may yet happen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Bounds {
+    pub replicas: u8,
+    /// Nodes beyond the first roster.
+    pub spares: u8,
+    pub puts: u8,
+    /// At most one, as an absent key doesn't say which delete it is.
+    pub deletes: u8,
+    pub sweeps: u8,
+    /// New owners' bids.
+    pub bids: u8,
+    /// Next rosters drawn up.
+    pub moves: u8,
+    /// Copies dropped by former members.
+    pub retirements: u8,
+    pub restarts: u8,
+    /// Restarts on a disk that keeps nothing but the record.
+    pub wipes: u8,
+    /// Restarts on a copy of the disk from any earlier moment, which nothing gives away. The promises allow one.
+    pub old_disks: u8,
+    /// Restarts under another node's host label.
+    pub relabellings: u8,
+    /// Gets that hear from one member at a time. Gets that take no time are made in every state.
+    pub slow_gets: u8,
+}
+
+pub struct Scenario {
+    pub name: &'static str,
+    pub bounds: Bounds,
+    /// Whether it is small enough for the tests.
+    pub is_quick: bool,
+}
+
+const ONE_PUT: Bounds = Bounds {
+    replicas: 3,
+    spares: 0,
+    puts: 1,
+    deletes: 0,
+    sweeps: 0,
+    bids: 0,
+    moves: 0,
+    retirements: 0,
+    restarts: 0,
+    wipes: 0,
+    old_disks: 0,
+    relabellings: 0,
+    slow_gets: 0,
+};
+
+const fn quick(name: &'static str, bounds: Bounds) -> Scenario {
+    Scenario { name, bounds, is_quick: true }
+}
+
+const fn long(name: &'static str, bounds: Bounds) -> Scenario {
+    Scenario { name, bounds, is_quick: false }
+}
+
+pub const SCENARIOS: &[Scenario] = &[
+    quick("late-messages", Bounds { puts: 2, deletes: 1, sweeps: 1, ..ONE_PUT }),
+    quick("slow-get", Bounds { deletes: 1, sweeps: 1, slow_gets: 1, ..ONE_PUT }),
+    quick("rival-owners", Bounds { puts: 2, bids: 1, sweeps: 1, ..ONE_PUT }),
+    quick("delete-and-bid", Bounds { deletes: 1, bids: 1, sweeps: 1, ..ONE_PUT }),
+    quick("blank-disks", Bounds { puts: 2, bids: 1, wipes: 2, ..ONE_PUT }),
+    quick("two-moves", Bounds { spares: 1, moves: 2, retirements: 1, ..ONE_PUT }),
+    quick("move-and-old-disk", Bounds { moves: 1, bids: 1, old_disks: 1, ..ONE_PUT }),
+    quick("move-and-bid", Bounds { spares: 1, moves: 1, bids: 1, ..ONE_PUT }),
+    long("two-bids", Bounds { puts: 2, bids: 2, sweeps: 1, ..ONE_PUT }),
+    long("two-bids-and-old-disk", Bounds { puts: 2, bids: 2, old_disks: 1, ..ONE_PUT }),
+    long("two-moves-and-bid", Bounds { spares: 1, moves: 2, bids: 1, ..ONE_PUT }),
+    long("two-moves-and-old-disk", Bounds { spares: 1, moves: 2, old_disks: 1, restarts: 1, ..ONE_PUT }),
+    long("two-moves-and-blank-disks", Bounds { spares: 1, moves: 2, wipes: 2, ..ONE_PUT }),
+    long("five-with-old-and-blank", Bounds { replicas: 5, bids: 1, old_disks: 1, wipes: 1, ..ONE_PUT }),
+];

@@ -1,0 +1,139 @@
+//! One node as an acceptor of the one key. It makes the same calls as the core's `replica/member.rs`.
+
+use std::hash::{Hash, Hasher};
+
+use ringkeep_core::rules::{self, Cell, Holding, Slot};
+use ringkeep_core::wire::{Content, KeyState, SealState};
+use ringkeep_core::{Ballot, Boot, Contact, Intake, NodeKey, Peer, PeerInfo, Roster, Stamp, Vote};
+
+use crate::clients::Value;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Disk {
+    pub slot: Option<Slot>,
+    pub stamp: Stamp,
+    pub value: Option<Value>,
+    pub boots: Vec<Boot>,
+}
+
+/// A request that changes a key, and so matters however late it comes.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Proposal {
+    pub stamp: Stamp,
+    pub value: Option<Value>,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Kind {
+    Write,
+    Sweep { seal: Option<Roster> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Member {
+    pub me: Peer,
+    pub disk: Disk,
+}
+
+impl Hash for Member {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.me.boot, &self.me.host, &self.disk).hash(state);
+    }
+}
+
+impl Member {
+    /// On a host of its own, with an empty disk.
+    pub fn new(index: u8) -> Member {
+        let contact = Contact { key: NodeKey([index; 32]), addr: ([127, 0, 0, 1], index.into()).into() };
+        let boot = Boot(100 * u64::from(index + 1));
+        let host = index.to_string();
+        let me = PeerInfo {
+            contact,
+            boot,
+            incarnation: 0,
+            host,
+            machine: None,
+            intake: Intake::Open,
+            profile: None,
+        };
+        Member { me: Peer::new(me), disk: Disk { boots: vec![boot], ..Disk::default() } }
+    }
+
+    pub fn restart(&mut self, host: String) {
+        self.me = Peer::new(PeerInfo { boot: Boot(self.me.boot.0 + 1), host, ..(*self.me).clone() });
+        self.disk.boots.push(self.me.boot);
+    }
+
+    pub fn holding(&self) -> Option<&Holding> {
+        match &self.disk.slot {
+            Some(Slot::Held(holding)) => Some(holding),
+            _ => None,
+        }
+    }
+
+    fn cell(&self) -> Cell {
+        Cell { stamp: self.disk.stamp, record: self.disk.value.map(Value::record) }
+    }
+
+    /// Changes the holding, if it lets the ballot in.
+    fn under<T>(&mut self, ballot: Ballot, act: impl FnOnce(&mut Holding) -> T) -> Option<(Vote, T)> {
+        let mut holding = rules::check(self.disk.slot.as_ref(), ballot).ok()?.clone();
+        let reply = (holding.vote(&self.me)?, act(&mut holding));
+        self.disk.slot = Some(Slot::Held(holding));
+        Some(reply)
+    }
+
+    pub fn prepare(&mut self, ballot: Ballot) -> Option<(Vote, SealState)> {
+        self.under(ballot, |holding| {
+            holding.promise(ballot);
+            holding.seal_state.clone()
+        })
+    }
+
+    pub fn fetch(&mut self, ballot: Ballot, nonce: u64) -> Option<(Option<Vote>, (Stamp, Content))> {
+        let cell = self.cell();
+        if self.holding()?.is_witness(nonce) {
+            return Some((None, (Stamp::first(ballot.epoch), cell.content())));
+        }
+        let (vote, _) = self.prepare(ballot)?;
+        Some((Some(vote), self.holding()?.state_of(&cell)))
+    }
+
+    pub fn take(&mut self, Proposal { stamp, value, kind }: &Proposal) -> Option<Vote> {
+        let own = self.disk.stamp;
+        let (vote, is_taken) = self.under(stamp.ballot, |holding| {
+            let is_taken = holding.takes(*stamp, own);
+            match kind {
+                Kind::Write => holding.note_write(stamp.ballot),
+                Kind::Sweep { seal } => holding.sweep(*stamp, seal.clone()),
+            }
+            is_taken
+        })?;
+        if is_taken {
+            // What a sweep brings has no stamp but the floor.
+            (self.disk.stamp, self.disk.value) =
+                (if *kind == Kind::Write { *stamp } else { Stamp::default() }, *value);
+        }
+        Some(vote)
+    }
+
+    pub fn learn(&mut self, roster: &Roster) {
+        match (rules::adopt(self.disk.slot.as_ref(), roster, &self.me, &self.disk.boots), &mut self.disk.slot)
+        {
+            (Some(holding), slot) => *slot = Some(Slot::Held(holding)),
+            (None, Some(Slot::Held(old))) if roster.seat_of(self.me.id()).is_none() => old.supersede(roster),
+            _ => {}
+        }
+    }
+
+    pub fn retire(&mut self, roster: &Roster) -> Option<()> {
+        self.disk.slot = Some(rules::retire(self.holding()?, roster, &self.me)?);
+        (self.disk.stamp, self.disk.value) = (Stamp::default(), None);
+        Some(())
+    }
+
+    pub fn report(&self) -> Option<KeyState> {
+        self.holding()?.report(&self.me, || self.cell()).map(|(state, _)| state)
+    }
+}

@@ -1,0 +1,284 @@
+//! The whole state of a small ring, and each thing that can happen to it next.
+
+use ringkeep_core::rules::{self, Holding, Slot};
+use ringkeep_core::{Ballot, Id, Peer, Roster, RosterInfo, Stamp};
+
+use crate::bounds::Bounds;
+use crate::clients::{Clients, Value};
+use crate::member::{Disk, Kind, Member, Proposal};
+use crate::owner::{Chosen, Owner};
+
+/// An index into the nodes.
+type Node = usize;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Event {
+    Bid {
+        node: Node,
+        round: u32,
+    },
+    Ask {
+        owner: Node,
+        member: Node,
+    },
+    Conclude(Node),
+    Put(Node),
+    Delete(Node),
+    Sweep(Node),
+    /// `seats` has a bit for each node of the next roster.
+    Move {
+        owner: Node,
+        seats: u8,
+    },
+    Deliver {
+        proposal: usize,
+        member: Node,
+    },
+    Learn {
+        roster: usize,
+        member: Node,
+    },
+    Retire {
+        roster: usize,
+        member: Node,
+    },
+    SlowGet(Node),
+    Restart(Node),
+    Wipe(Node),
+    Relabel {
+        node: Node,
+        like: Node,
+    },
+    CopyDisk(Node),
+    RestoreDisk,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct World {
+    left: Bounds,
+    members: Vec<Member>,
+    owners: Vec<Option<Owner>>,
+    /// All that were ever sent, in order of stamps.
+    proposals: Vec<Proposal>,
+    installed: Vec<Roster>,
+    copy: Option<(Node, Disk)>,
+    pub clients: Clients,
+}
+
+fn spend(left: &mut u8) -> Option<()> {
+    *left = left.checked_sub(1)?;
+    Some(())
+}
+
+impl World {
+    /// The key has a value, and node 0 owns it.
+    pub fn new(bounds: Bounds) -> World {
+        let mut members: Vec<Member> = (0..bounds.replicas + bounds.spares).map(Member::new).collect();
+        let seats = members.iter().take(bounds.replicas.into()).map(|member| member.me.clone()).collect();
+        let first = RosterInfo {
+            epoch: 1,
+            nonce: 0,
+            seats,
+            lead: 0,
+            anchor: Id::MIN,
+            serving: true,
+            recovered_at: 0,
+        };
+        let roster = Roster::new(first);
+        for member in &mut members[..bounds.replicas.into()] {
+            member.disk.slot = Some(Slot::Held(Holding::new(roster.clone(), false)));
+            member.disk.value = Some(Value::default());
+        }
+        let mut owners = vec![None; members.len()];
+        owners[0] = Some(Owner::inaugurate(roster.clone(), Value::default()));
+        let (proposals, installed) = (Vec::new(), vec![roster]);
+        World { left: bounds, members, owners, proposals, installed, copy: None, clients: Clients::default() }
+    }
+
+    pub fn list_events(&self, events: &mut Vec<Event>) {
+        let (nodes, left) = (0..self.members.len(), self.left);
+        let mut offer = |is_possible: bool, event| events.extend(is_possible.then_some(event));
+        offer(self.copy.is_some(), Event::RestoreDisk);
+        for node in nodes.clone() {
+            let is_leading = self.owners[node].as_ref().is_some_and(|owner| owner.tip().is_some());
+            let is_asking = self.owners[node].is_some() && !is_leading;
+            offer(left.restarts > 0, Event::Restart(node));
+            offer(left.wipes > 0, Event::Wipe(node));
+            offer(left.old_disks > 0 && self.copy.is_none(), Event::CopyDisk(node));
+            offer(left.slow_gets > 0 || self.clients.is_getting(), Event::SlowGet(node));
+            offer(is_leading && left.puts > 0, Event::Put(node));
+            offer(is_leading && left.deletes > 0, Event::Delete(node));
+            offer(is_leading && left.sweeps > 0, Event::Sweep(node));
+            offer(is_asking, Event::Conclude(node));
+            self.rounds(node).for_each(|round| offer(left.bids > 0, Event::Bid { node, round }));
+            for other in nodes.clone() {
+                offer(is_asking, Event::Ask { owner: node, member: other });
+                offer(left.relabellings > 0 && other < node, Event::Relabel { node, like: other });
+            }
+            for seats in (0..1u8 << nodes.len()).filter(|_| is_leading && left.moves > 0) {
+                offer(
+                    seats >> node & 1 == 1 && seats.count_ones() == u32::from(left.replicas),
+                    Event::Move { owner: node, seats },
+                );
+            }
+            (0..self.proposals.len())
+                .for_each(|proposal| offer(true, Event::Deliver { proposal, member: node }));
+            for roster in 0..self.installed.len() {
+                offer(true, Event::Learn { roster, member: node });
+                offer(left.retirements > 0, Event::Retire { roster, member: node });
+            }
+        }
+    }
+
+    /// A bid is just above the bidder's own promise, or above any that a refusal could have told it of.
+    fn rounds(&self, node: Node) -> impl Iterator<Item = u32> {
+        let promised = self.members.iter().filter_map(|member| Some(member.holding()?.promised.round));
+        let own = self.members[node].holding().map_or(0, |holding| holding.promised.round);
+        own + 1..=promised.max().unwrap_or(0) + 1
+    }
+
+    pub fn after(&self, event: Event) -> Option<World> {
+        let mut next = self.clone();
+        next.apply(event)?;
+        if next.members != self.members {
+            let reports: Vec<_> = next.members.iter().filter_map(Member::report).collect();
+            next.clients.get_at_once(&reports);
+        }
+        Some(next)
+    }
+
+    fn apply(&mut self, event: Event) -> Option<()> {
+        match event {
+            Event::Bid { node, round } => self.bid(node, round)?,
+            Event::Ask { owner, member } => self.owners[owner].as_mut()?.ask(&mut self.members[member])?,
+            Event::Conclude(node) => {
+                let proposal = self.owners[node].as_mut()?.conclude(&mut self.clients)?;
+                proposal.into_iter().for_each(|proposal| self.send(proposal));
+            }
+            Event::Put(node) | Event::Delete(node) => {
+                let (owner, is_delete) = (self.owners[node].as_mut()?, event == Event::Delete(node));
+                spend(if is_delete { &mut self.left.deletes } else { &mut self.left.puts })?;
+                let tip = self.clients.write(owner.tip()?, is_delete);
+                let proposal = owner.propose(&self.clients, tip, Kind::Write);
+                self.send(proposal);
+            }
+            Event::Sweep(node) => {
+                spend(&mut self.left.sweeps)?;
+                let owner = self.owners[node].as_mut()?;
+                let proposal = owner.propose(&self.clients, owner.tip()?, Kind::Sweep { seal: None });
+                self.send(proposal);
+            }
+            Event::Move { owner, seats } => self.seal(owner, seats)?,
+            Event::Deliver { proposal, member } => self.deliver(proposal, member)?,
+            Event::Learn { roster, member } => self.members[member].learn(&self.installed[roster]),
+            Event::Retire { roster, member } => {
+                spend(&mut self.left.retirements)?;
+                self.members[member].retire(&self.installed[roster])?;
+            }
+            Event::SlowGet(node) => {
+                self.left.slow_gets = 0;
+                self.clients.hear(self.members[node].report()?)?;
+            }
+            Event::Restart(node) => {
+                spend(&mut self.left.restarts)?;
+                self.restart(node, node);
+            }
+            Event::Wipe(node) => {
+                spend(&mut self.left.wipes)?;
+                let disk = &mut self.members[node].disk;
+                *disk = Disk { value: disk.value, ..Disk::default() };
+                self.restart(node, node);
+            }
+            Event::Relabel { node, like } => {
+                spend(&mut self.left.relabellings)?;
+                self.restart(node, like);
+            }
+            Event::CopyDisk(node) => self.copy = Some((node, self.members[node].disk.clone())),
+            Event::RestoreDisk => {
+                spend(&mut self.left.old_disks)?;
+                let (node, disk) = self.copy.take()?;
+                self.members[node].disk = disk;
+                self.restart(node, node);
+            }
+        }
+        Some(())
+    }
+
+    fn restart(&mut self, node: Node, on_host_of: Node) {
+        let host = self.members[on_host_of].me.host.clone();
+        self.members[node].restart(host);
+        self.owners[node] = None;
+    }
+
+    fn send(&mut self, proposal: Proposal) {
+        let place = self.proposals.partition_point(|other| other.stamp < proposal.stamp);
+        self.proposals.insert(place, proposal);
+    }
+
+    fn bid(&mut self, node: Node, round: u32) -> Option<()> {
+        spend(&mut self.left.bids)?;
+        let member = &mut self.members[node];
+        let roster = member.holding()?.roster.clone();
+        let ballot = Ballot {
+            epoch: roster.epoch,
+            round,
+            seat: roster.seat_of(member.me.id())?,
+            boot: member.me.boot,
+        };
+        member.prepare(ballot)?;
+        self.owners[node] = Some(Owner::bid(roster, ballot));
+        Some(())
+    }
+
+    fn seal(&mut self, node: Node, chosen: u8) -> Option<()> {
+        spend(&mut self.left.moves)?;
+        let owner = self.owners[node].as_mut()?;
+        let chosen_members = (0..).zip(&self.members).filter(|(index, _)| chosen >> index & 1 == 1);
+        let seats: Vec<Peer> = chosen_members.map(|(_, member)| member.me.clone()).collect();
+        let lead = seats.iter().position(|seat| *seat == self.members[node].me)? as u8;
+        // States are told apart by their rosters' nonces, so a nonce spells out all that was drawn.
+        let drawn = seats.iter().map(|seat| seat.boot.0).chain([lead.into(), self.left.moves.into()]);
+        let nonce = drawn.fold(1, |nonce, part| nonce * 1000 + part);
+        let next = RosterInfo { epoch: owner.roster.epoch + 1, nonce, seats, lead, ..*owner.roster };
+        let proposal = owner.seal(&self.clients, owner.tip()?, Roster::new(next), true);
+        self.send(proposal);
+        Some(())
+    }
+
+    fn deliver(&mut self, proposal: usize, member: Node) -> Option<()> {
+        let (stamp, vote): (Stamp, _) =
+            (self.proposals[proposal].stamp, self.members[member].take(&self.proposals[proposal])?);
+        for node in 0..self.owners.len() {
+            match self.owners[node].as_mut().and_then(|owner| owner.acknowledge(stamp, vote)) {
+                None => {}
+                Some(Chosen::Value(value)) => self.clients.show(value),
+                Some(Chosen::Seal { tip, next, is_own }) => {
+                    self.clients.show(tip);
+                    self.owners[node] = is_own.then(|| Owner::inaugurate(next.clone(), tip));
+                    self.install(next);
+                }
+            }
+        }
+        Some(())
+    }
+
+    fn install(&mut self, roster: Roster) {
+        match self.installed.iter().find(|other| other.epoch == roster.epoch) {
+            None => self.installed.push(roster),
+            Some(other) if *other != roster => self.clients.broken = Some("one epoch has two rosters"),
+            Some(_) => {}
+        }
+    }
+
+    /// Whether every bound is used up, and the newest roster can answer a get.
+    pub fn is_complete(&self) -> bool {
+        let Bounds { puts, deletes, sweeps, bids, moves, restarts, wipes, old_disks, relabellings, .. } =
+            self.left;
+        let is_spent =
+            [puts, deletes, sweeps, bids, moves, restarts, old_disks, relabellings, wipes] == [0; 9];
+        let newest = self.installed.last().map(|roster| roster.epoch);
+        let reports = self.members.iter().filter_map(Member::report);
+        let reports = reports.filter(|report| Some(report.stamp.ballot.epoch) == newest);
+        is_spent && rules::proof::proven(&reports.collect::<Vec<_>>()).next().is_some()
+    }
+}

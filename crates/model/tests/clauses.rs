@@ -1,0 +1,49 @@
+use ringkeep_core::remove_clause;
+use ringkeep_model::{SCENARIOS, explore};
+
+/// Each clause of the rules, under a scenario that goes wrong without it.
+const NEEDED: &[(&str, &[&str])] = &[
+    ("late-messages", &["a-late-write-keeps-the-higher-stamp", "a-late-write-stays-under-the-floor"]),
+    (
+        "rival-owners",
+        &[
+            "a-get-is-chosen",
+            "a-get-is-chosen-in-one-ballot",
+            "a-get-is-not-stale",
+            "a-promise-is-kept",
+            "a-quorum-is-a-majority",
+            "fetch-from-a-quorum",
+            "fetch-takes-the-highest-stamp",
+        ],
+    ),
+    ("delete-and-bid", &["an-absent-key-has-the-floor"]),
+    ("blank-disks", &["an-unknown-boot-is-blank", "blank-members-count-for-nothing"]),
+    (
+        "two-moves",
+        &[
+            "a-get-counts-one-epoch",
+            "a-newcomer-starts-hollow",
+            "a-retired-node-keeps-a-fence",
+            "only-the-sealed-keep-their-records",
+            "sealed-members-report-nothing",
+            "votes-need-the-same-epoch",
+        ],
+    ),
+    ("move-and-bid", &["a-fetched-seal-is-final"]),
+    (
+        "move-and-old-disk",
+        &["one-run-speaks-for-a-seat", "restarted-members-count-for-less", "sealers-are-read-by-run"],
+    ),
+    ("two-bids-and-old-disk", &["a-ballot-names-its-boot"]),
+];
+
+#[test]
+fn a_promise_breaks_without_any_one_clause() {
+    for (name, clauses) in NEEDED {
+        let scenario = SCENARIOS.iter().find(|scenario| scenario.name == *name).expect("a scenario");
+        for clause in *clauses {
+            let finding = explore(scenario.bounds, 1, || remove_clause(Some(clause)));
+            assert!(finding.fault.is_some(), "{name} is safe without {clause}");
+        }
+    }
+}
