@@ -1,5 +1,6 @@
 //! What every part of a node shares: the time, randomness, and the way out.
 
+mod backlog;
 pub(crate) mod config;
 pub(crate) mod links;
 pub(crate) mod pace;
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use self::backlog::Backlog;
 use self::pace::RealTime;
 use self::resends::Resends;
 use crate::context::config::Config;
@@ -23,6 +25,7 @@ pub(crate) struct Context {
     /// By the protocol's own clock.
     pub now: Time,
     pub pace: Pace,
+    pub backlog: Backlog,
     /// This node as it is now. Only the overlay replaces it.
     pub me: Peer,
     pub config: Config,
@@ -49,6 +52,7 @@ impl Context {
         Context {
             now,
             pace: Pace::new(now),
+            backlog: Backlog::default(),
             me: Peer::new(config.me.clone()),
             // A random start keeps a late reply to an earlier run from matching a request of this one.
             serial: rng.u64(..1 << 62),

@@ -21,6 +21,16 @@ const HALVING: Duration = ms(2000);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct RealTime(Time);
 
+impl RealTime {
+    pub fn from_micros(micros: u64) -> RealTime {
+        RealTime(Time(micros))
+    }
+
+    pub fn as_micros(self) -> u64 {
+        self.0.0
+    }
+}
+
 impl Add<Duration> for RealTime {
     type Output = RealTime;
 

@@ -82,9 +82,11 @@ impl Node {
 
     /// Takes the driver's time, and gives the protocol's.
     fn set_time(&mut self, real: Time) -> Time {
+        let awake_at = self.cx.pace.real_now();
         let has_pace_changed = self.cx.pace.advance(real);
         let now = self.cx.pace.now();
         if now > self.cx.now.max(self.next_tick()) + PAUSE_MIN {
+            self.cx.backlog.note_pause(awake_at, self.cx.pace.real_now());
             self.replica.note_pause();
         }
         self.cx.now = now;
@@ -107,8 +109,14 @@ impl Node {
         self.ring.add_seed(&mut self.cx, seed);
     }
 
-    /// Exactly one [`Event::Answer`] follows, by the deadline.
+    /// Takes a request with the longest deadline, [`Config::deadline`].
     pub fn handle_request(&mut self, now: Time, request: Request) -> Ticket {
+        self.handle_request_by(now, request, Time::NEVER)
+    }
+
+    /// Exactly one [`Event::Answer`] follows by the deadline, and no node begins a write after it.
+    pub fn handle_request_by(&mut self, now: Time, request: Request, deadline: Time) -> Ticket {
+        let time_left = (deadline - now).min(self.cx.config.deadline);
         let now = self.set_time(now);
         self.tickets += 1;
         let ticket = Ticket(self.tickets);
@@ -117,7 +125,7 @@ impl Node {
             _ if self.replica.departure().is_some_and(|departure| departure.refuses_clients(now)) => {
                 Some(Err(Failure::Stopping))
             }
-            request => self.serve(|entry, env| entry.submit(env, ticket, request)).err().map(Err),
+            request => self.serve(|entry, env| entry.submit(env, ticket, request, time_left)).err().map(Err),
         };
         self.cx.events.extend(answer.map(|answer| Event::Answer(ticket, answer)));
         ticket
@@ -140,6 +148,9 @@ impl Node {
         if now >= self.ring.next_timer() {
             self.ring.handle_timer(&mut self.cx);
         }
+        if now >= self.entry.next_timer() {
+            self.serve(Entry::handle_timer);
+        }
         if now < self.next_tick() {
             return;
         }
@@ -157,7 +168,7 @@ impl Node {
         if let Some(peers) = self.ring.poll_remembered() {
             self.replica.disk_mut().set_meta(Meta::RememberedPeers, &peers);
         }
-        self.serve(Entry::handle_timer);
+        self.serve(Entry::handle_tick);
         self.replica.handle_timer(&mut self.cx, &mut self.ring, !self.entry.is_idle());
     }
 
@@ -171,7 +182,7 @@ impl Node {
                 self.handle_message(&me, message);
             } else if let Some(event) = self.ring.poll_event() {
                 self.handle_overlay_event(event);
-            } else if !self.replica.advance(&mut self.cx, &mut self.ring) && !self.serve(Entry::admit) {
+            } else if !self.replica.advance(&mut self.cx, &mut self.ring) && !self.serve(Entry::advance) {
                 break;
             }
         }
@@ -214,7 +225,7 @@ impl Node {
     }
 
     fn next_paced_timer(&self) -> Time {
-        self.next_tick().min(self.ring.next_timer())
+        self.next_tick().min(self.ring.next_timer()).min(self.entry.next_timer())
     }
 
     pub fn next_timer(&self) -> Time {

@@ -3,7 +3,7 @@
 use crate::context::Context;
 use crate::context::routes::Routes;
 use crate::ring::Overlay;
-use crate::types::{Contact, Id, Peer};
+use crate::types::{Contact, Failure, Id, Peer};
 use crate::wire::Route;
 
 /// What the node's own replica can tell without being sent a message.
@@ -29,6 +29,12 @@ impl Env<'_> {
 
     pub fn latest_contact(&self, seat: &Peer) -> Contact {
         self.ring.latest_contact(self.cx, seat)
+    }
+
+    /// Why a key's request has had no answer.
+    pub fn why_unavailable(&self, id: Id) -> Failure {
+        let is_short = self.likely_route(id).is_some_and(|route| !route.roster.serving);
+        if is_short { Failure::TooFewHosts } else { Failure::Unavailable }
     }
 
     pub fn likely_route(&self, id: Id) -> Option<Route> {

@@ -1,83 +1,58 @@
-//! An entry node's side of the protocol: it sees each client request through, and answers by the deadline.
+//! Serving clients: the node that a request enters by sees it through, and answers by its deadline.
+//!
+//! A request waits in [`admission`] until there is room. A get then joins one of its key's [`rounds`], which
+//! [`hot`] sends to a hub or leaves to [`read`]. A write or a scan is forwarded to the key's owner by [`write`],
+//! and an operator's request is for [`admin`]. No part calls another: each takes inputs, says when to wake it,
+//! and reports its progress to this file, which passes it on.
 
+mod admin;
 mod admission;
-mod attempts;
+mod agenda;
+#[cfg(test)]
+mod bench;
 mod env;
-mod forward;
-mod get;
-mod hubs;
-mod inquiry;
-mod recovery;
+mod hot;
+mod paths;
+mod read;
 mod rounds;
 mod search;
-mod subscribers;
+mod write;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
-use rustc_hash::FxHashMap;
-
-use self::admission::{Admission, Decision};
+use self::admin::{Inquiries, Inquiry};
+use self::admission::{Admission, Decision, Queued};
 pub(crate) use self::env::{Env, LocalReplica};
-use self::forward::Forward;
-use self::get::Get;
-use self::hubs::Hubs;
-use self::inquiry::Inquiry;
-use self::recovery::Recovery;
-use self::rounds::Cached;
-use self::subscribers::Subscribers;
-use crate::context::pace::RealTime;
+use self::hot::Gets;
+use self::rounds::{Reader, Rounds};
+use self::write::Forwards;
 use crate::types::{
-    Answer, Change, Contact, Event, Failure, Id, KEY_LEN_MAX, Neighbourhood, Recent, Request, Response,
-    Sender, Ticket, Time, VALUE_LEN_MAX, Version, Write, ms,
+    Answer, Event, Failure, Id, KEY_LEN_MAX, Neighbourhood, Record, Request, Response, Sender, Ticket, Time,
+    VALUE_LEN_MAX, Write, ms,
 };
 use crate::wire::{Command, Report, ToEntry};
 
 /// Requests are given up this long before their deadline, to leave time for the answer.
 const DEADLINE_MARGIN: Duration = ms(100);
-/// The most bytes that writes in flight may hold.
-const WRITES_LEN_MAX: usize = 64 << 20;
 
-/// Who is waiting for a get or a forward.
-enum Waiter {
+/// Who has had a request forwarded to its key's owner.
+enum Forwarder {
     Client(Ticket),
-    /// With the key, to be sure that no other key has its ID.
-    Reader(Ticket, Bytes),
-    /// A reader that came while its key was being read, and so needed no admission.
-    Rider(Ticket, Bytes),
-    /// Another node's get, by its tag, and the version that it holds.
-    Asker(Contact, u64, Option<Version>),
-    /// A write whose owner fell silent, by its serial.
-    ReadBack(u64),
-    /// A get that has asked the owner, by its tag.
-    Get(u64),
+    /// A round whose members' reports disagree, by its tag.
+    Round(u64),
 }
 
 #[derive(Default)]
 pub(crate) struct Entry {
     admission: Admission,
-    gets: FxHashMap<u64, Get>,
-    latest_gets: FxHashMap<Id, u64>,
-    unbegun: Vec<u64>,
-    hubs: Hubs,
-    subscribers: Subscribers,
-    /// Other nodes' gets that this one holds as their hub.
-    askers: usize,
-    /// Records read lately. They spare bytes, never a round of reads.
-    cache: Recent<Id, Cached>,
-    /// By the serial of the latest attempt.
-    forwards: BTreeMap<u64, Forward>,
-    inquiries: BTreeMap<u64, (Inquiry, Ticket, Time, RealTime)>,
+    rounds: Rounds,
+    gets: Gets,
+    forwards: Forwards<Forwarder>,
+    inquiries: Inquiries,
+    /// The requests that have been taken and not yet answered.
     clients: usize,
-    writes_len: usize,
-}
-
-fn value_len(request: &Request) -> usize {
-    match request {
-        Request::Write(Write { change: Change::Put(value), .. }) => value.len(),
-        _ => 0,
-    }
+    /// Other nodes' gets that this one holds as their hub.
+    peers: usize,
 }
 
 fn validate(request: &Request) -> Result<(), Failure> {
@@ -87,14 +62,9 @@ fn validate(request: &Request) -> Result<(), Failure> {
         {
             Err(Failure::KeyLength)
         }
-        _ if value_len(request) > VALUE_LEN_MAX => Err(Failure::ValueLength),
+        _ if admission::value_len(request) > VALUE_LEN_MAX => Err(Failure::ValueLength),
         _ => Ok(()),
     }
-}
-
-fn why_unavailable(env: &Env, id: Id) -> Failure {
-    let is_short = env.likely_route(id).is_some_and(|route| !route.roster.serving);
-    if is_short { Failure::TooFewHosts } else { Failure::Unavailable }
 }
 
 impl Entry {
@@ -102,90 +72,178 @@ impl Entry {
         self.clients == 0
     }
 
-    pub fn submit(&mut self, env: &mut Env, ticket: Ticket, request: Request) -> Result<(), Failure> {
+    /// Takes a request that must be answered within `time_left`, or refuses it at once.
+    pub fn submit(
+        &mut self,
+        env: &mut Env,
+        ticket: Ticket,
+        request: Request,
+        time_left: Duration,
+    ) -> Result<(), Failure> {
         validate(&request)?;
         let needs_archive = matches!(request, Request::Get { .. } | Request::Write(_) | Request::Scan { .. });
         if let Request::Recover(_) = request {
             env.ring.stand_alone_if_only_node(env.cx);
         }
+        let held_len = self.admission.held_len + self.forwards.held_len;
         if !env.ring.is_joined() {
             return Err(Failure::NotJoined);
         } else if needs_archive && !env.replica.has_lineage() {
             return Err(Failure::TooFewHosts);
-        } else if self.clients >= env.cx.config.requests_max || self.writes_len > WRITES_LEN_MAX {
+        } else if self.clients >= env.cx.config.requests_max
+            || held_len > env.cx.config.tuning.entry_held_len_max
+        {
             return Err(Failure::Overloaded);
         }
         self.clients += 1;
-        self.writes_len += value_len(&request);
-        self.admission.enqueue(ticket, request, env.cx.pace.real_now());
+        let arrived = env.cx.pace.real_now();
+        let deadline = arrived + (time_left - DEADLINE_MARGIN.min(time_left / 4));
+        env.cx.has_passed(deadline);
+        self.admission.enqueue(Queued { ticket, request, arrived, deadline });
         Ok(())
     }
 
-    /// Starts the requests that there is room for. Returns whether there were any.
-    pub fn admit(&mut self, env: &mut Env) -> bool {
-        let mut has_started = false;
-        let time_allowed = env.cx.config.deadline.saturating_sub(DEADLINE_MARGIN);
-        loop {
-            // It costs the ring nothing, and must not take the place of a request for another key.
-            let is_rider =
-                matches!(self.admission.peek(), Some(Request::Get { key }) if self.is_being_read(env, key));
-            let Some((decision, ticket, request, arrived)) = self.admission.poll(env, is_rider) else {
-                break;
-            };
-            self.writes_len -= value_len(&request);
-            match (decision, request) {
-                (Decision::Start, Request::Get { key }) if is_rider => {
-                    self.start_get(env, Id::of_key(&key), Waiter::Rider(ticket, key), arrived + time_allowed);
-                }
-                (Decision::Start, request) => {
-                    self.start(env, ticket, request, arrived + time_allowed);
-                    has_started = true;
-                }
-                (Decision::Refuse, _) => {
-                    self.clients -= 1;
-                    env.cx.events.push_back(Event::Answer(ticket, Err(Failure::Overloaded)));
-                }
-            }
-        }
-        self.begin_gets(env) || has_started
+    /// Does the work that inputs have left. Returns whether there was any.
+    pub fn advance(&mut self, env: &mut Env) -> bool {
+        self.follow_progress(env) | self.admit(env) | self.begin_rounds(env)
     }
 
-    fn start(&mut self, env: &mut Env, ticket: Ticket, request: Request, deadline: RealTime) {
-        env.cx.has_passed(deadline);
-        let client = Waiter::Client(ticket);
-        match request {
+    fn admit(&mut self, env: &mut Env) -> bool {
+        let mut has_decided = false;
+        loop {
+            // Such a get must not take the place of a request for another key.
+            let is_free = matches!(self.admission.peek(), Some(Request::Get { key }) if self.rounds.is_pacing(env, key));
+            match self.admission.poll(env, is_free) {
+                None => return has_decided,
+                Some((Decision::Start, queued)) => self.start(env, queued, !is_free),
+                Some((Decision::Refuse(failure), queued)) => self.deliver(env, queued.ticket, Err(failure)),
+            }
+            has_decided = true;
+        }
+    }
+
+    fn start(&mut self, env: &mut Env, Queued { ticket, request, deadline, .. }: Queued, is_counted: bool) {
+        let mut forward = |command| self.forwards.begin(env, Forwarder::Client(ticket), command, deadline);
+        let inquiry = match request {
             Request::Get { key } => {
-                self.start_get(env, Id::of_key(&key), Waiter::Reader(ticket, key), deadline)
-            }
-            Request::Write(write) => self.start_forward(env, Command::Write(write), client, deadline),
-            Request::Scan { span, limit, keys_only } => {
-                self.start_forward(env, Command::Scan { span, limit, keys_only }, client, deadline);
-            }
-            Request::Locate { id, by_fingers } => {
-                self.start_inquiry(
+                return self.rounds.join(
                     env,
-                    Inquiry::Locate { id, by_fingers, is_looking_up: false },
-                    ticket,
+                    Id::of_key(&key),
+                    Reader::Client { ticket, key, is_counted },
                     deadline,
                 );
             }
-            Request::Inspect(contact) => {
-                let contact = contact.unwrap_or(env.cx.me.contact);
-                self.start_inquiry(env, Inquiry::Inspect { contact, tries: 0 }, ticket, deadline);
+            Request::Write(write) => return forward(Command::Write(write)),
+            Request::Scan { span, limit, keys_only } => {
+                return forward(Command::Scan { span, limit, keys_only });
             }
-            Request::Recover(span) => {
-                let recovery = Recovery::new(span, env.cx.now);
-                self.start_inquiry(env, Inquiry::Recover(recovery), ticket, deadline);
+            Request::Locate { id, by_fingers } => Inquiry::locate(id, by_fingers),
+            Request::Inspect(contact) => Inquiry::inspect(contact.unwrap_or(env.cx.me.contact)),
+            Request::Recover(span) => Inquiry::recover(span, env.cx.now),
+        };
+        self.inquiries.begin(env, ticket, inquiry, deadline);
+    }
+
+    fn begin_rounds(&mut self, env: &mut Env) -> bool {
+        let mut has_begun = false;
+        while let Some((tag, round, cached)) = self.rounds.begin_next(env.cx.now) {
+            self.gets.begin(env, (tag, round.id), cached, round.serves_peers());
+            has_begun = true;
+        }
+        has_begun
+    }
+
+    fn follow_progress(&mut self, env: &mut Env) -> bool {
+        let mut has_followed = false;
+        loop {
+            if let Some((tag, progress)) = self.gets.poll(env) {
+                self.follow_get(env, tag, progress);
+            } else if let Some(progress) = self.forwards.poll() {
+                self.follow_forward(env, progress);
+            } else if let Some((ticket, answer)) = self.inquiries.poll() {
+                self.answer(env, ticket, answer);
+            } else {
+                return has_followed;
+            }
+            has_followed = true;
+        }
+    }
+
+    fn follow_get(&mut self, env: &mut Env, tag: u64, progress: hot::Progress) {
+        let Some(round) = self.rounds.get(tag) else { return };
+        match progress {
+            hot::Progress::NeedsOwner => {
+                self.forwards.begin(
+                    env,
+                    Forwarder::Round(tag),
+                    Command::Get(round.id),
+                    round.last_deadline(),
+                );
+            }
+            hot::Progress::Done { record, is_hot } => {
+                self.gets.note_heat(round.id, is_hot, env.cx.now);
+                self.finish_round(env, tag, record, is_hot);
             }
         }
     }
 
+    fn follow_forward(&mut self, env: &mut Env, progress: write::Progress<Forwarder>) {
+        match progress {
+            write::Progress::ReadBack { serial, id, deadline } => {
+                self.rounds.join(env, id, Reader::ReadBack(serial), deadline);
+            }
+            write::Progress::Done(Forwarder::Client(ticket), answer) => self.answer(env, ticket, answer),
+            write::Progress::Done(Forwarder::Round(tag), Ok(Response::Written(written))) => {
+                self.finish_round(env, tag, written.previous, false);
+            }
+            write::Progress::Done(Forwarder::Round(_), _) => {}
+        }
+    }
+
+    fn finish_round(&mut self, env: &mut Env, tag: u64, record: Option<Record>, is_hot: bool) {
+        self.gets.cancel(tag);
+        let Some(round) = self.rounds.finish(env, tag, record.as_ref()) else { return };
+        // A key with many readers here is hot, though sharing hides that from its members.
+        let is_hot = is_hot || round.readers.len() > 2;
+        for (reader, _) in round.readers {
+            self.answer_reader(env, reader, round.id, Ok(record.as_ref()), is_hot);
+        }
+    }
+
+    fn answer_reader(
+        &mut self,
+        env: &mut Env,
+        reader: Reader,
+        id: Id,
+        found: Result<Option<&Record>, Failure>,
+        is_hot: bool,
+    ) {
+        match reader {
+            Reader::Client { ticket, key, is_counted } => {
+                let answer = found.map(|record| Response::Value(record.filter(|it| it.key == key).cloned()));
+                if is_counted { self.answer(env, ticket, answer) } else { self.deliver(env, ticket, answer) }
+            }
+            Reader::Peer { contact, tag, have } => {
+                self.peers -= 1;
+                if let Ok(record) = found {
+                    self.gets.tell(env, (contact, tag, have), (id, record), is_hot);
+                }
+            }
+            Reader::ReadBack(serial) => self.forwards.handle_read_back(env, serial, found.ok().flatten()),
+        }
+    }
+
+    /// Answers a request that has a place in the admission window.
     fn answer(&mut self, env: &mut Env, ticket: Ticket, answer: Answer) {
-        self.clients -= 1;
         self.admission.note_finished(ticket);
         if answer.is_ok() {
             env.cx.resends.note_success();
         }
+        self.deliver(env, ticket, answer);
+    }
+
+    fn deliver(&mut self, env: &mut Env, ticket: Ticket, answer: Answer) {
+        self.clients -= 1;
         env.cx.events.push_back(Event::Answer(ticket, answer));
     }
 
@@ -193,97 +251,74 @@ impl Entry {
         match message {
             ToEntry::Report(report) => self.handle_report(env, from, report),
             ToEntry::Receipt { serial, size, vote, written } => {
-                if self.forwards.get_mut(&serial).is_some_and(|forward| forward.handle_receipt(size, vote)) {
-                    self.finish_forward(env, serial, Ok(Response::Written(written)));
+                self.forwards.handle_receipt(env, serial, size, vote, written);
+            }
+            ToEntry::Outcome { serial, outcome } => self.forwards.handle_outcome(env, from, serial, outcome),
+            ToEntry::Inspected { tag, status } => self.inquiries.finish(tag, Ok(Response::Status(status))),
+            ToEntry::Ask { tag, id, have } => {
+                if self.peers < env.cx.config.tuning.hub_askers_max && env.ring.is_joined() {
+                    self.peers += 1;
+                    let deadline = env.cx.pace.real_now() + env.cx.config.deadline;
+                    self.rounds.join(env, id, Reader::Peer { contact: from.contact, tag, have }, deadline);
                 }
             }
-            ToEntry::Outcome { serial, outcome } => self.handle_outcome(env, from, serial, outcome),
-            ToEntry::Inspected { tag, status } => self.finish_inquiry(env, tag, Ok(Response::Status(status))),
-            ToEntry::Ask { tag, id, have }
-                if self.askers < env.cx.config.tuning.hub_askers_max && env.ring.is_joined() =>
-            {
-                self.askers += 1;
-                self.start_get(
-                    env,
-                    id,
-                    Waiter::Asker(from.contact, tag, have),
-                    env.cx.pace.real_now() + env.cx.config.deadline,
-                );
-            }
-            ToEntry::Told { tag, told, is_hot } => {
-                if let Some(progress) = self.gets.get_mut(&tag).map(|get| get.handle_told(told, is_hot)) {
-                    self.advance_get(env, tag, progress);
-                }
-            }
-            ToEntry::Hail { tag } if self.subscribers.has_room_for(env, &from.contact) => {
-                env.cx.send(&from.contact, ToEntry::Hailed { tag })
-            }
-            ToEntry::Enlist => self.subscribers.handle_enlist(env, &from.contact),
-            ToEntry::HubFull => self.hubs.handle_full(env, &from.contact),
-            ToEntry::FoundHot(id) => self.subscribers.note_hot(env, id),
-            ToEntry::HotKeys(ids) => ids.into_iter().for_each(|id| self.hubs.note_heat(id, true, env.cx.now)),
-            ToEntry::Hailed { tag } => self.hubs.handle_hailed(env, &from.contact, tag),
-            ToEntry::Inspect { .. } | ToEntry::Ask { .. } | ToEntry::Hail { .. } => {}
+            message => self.gets.handle(env, from, message),
         }
     }
 
     fn handle_report(&mut self, env: &mut Env, from: &Sender, report: Report) {
         let tag = report.tag;
-        // One that nobody awaits may be very late, or meant for an earlier run.
-        let is_awaited = self.gets.contains_key(&tag)
-            || self.forwards.contains_key(&tag)
-            || self.inquiries.contains_key(&tag);
-        if let Some(route) = report.route.as_ref().filter(|_| is_awaited) {
-            env.hints.learn(route, env.cx.now);
-        }
-        if let Some(get) = self.gets.get_mut(&tag) {
-            if report.is_hot {
-                self.hubs.pass_on_heat(env, get.id);
-                self.subscribers.note_hot(env, get.id);
-            }
-            let progress = get.handle_report(env, from, report);
-            self.advance_get(env, tag, progress);
-        } else if let Some(forward) = self.forwards.get_mut(&tag) {
-            let progress = forward.handle_report(env, tag, from, report);
-            self.advance_forward(env, tag, progress);
-        } else if let Some((inquiry, ..)) = self.inquiries.get_mut(&tag)
-            && let Some(response) = inquiry.handle_report(env, from, report)
-        {
-            self.finish_inquiry(env, tag, Ok(response));
+        // One that nobody awaits may be very late, or meant for an earlier run, so its route is not believed.
+        let learn_route =
+            |env: &mut Env| report.route.iter().for_each(|route| env.hints.learn(route, env.cx.now));
+        if self.gets.awaits_reports(tag) {
+            learn_route(env);
+            self.gets.handle_report(env, from, report);
+        } else if self.forwards.awaits(tag) {
+            learn_route(env);
+            self.forwards.handle_report(env, from, &report);
+        } else if self.inquiries.awaits(tag) {
+            learn_route(env);
+            self.inquiries.handle_report(env, from, report);
         }
     }
 
+    /// The end of a lookup, which may be for none of these.
     pub fn handle_found(&mut self, env: &mut Env, tag: u64, found: &Option<Neighbourhood>, hops: u32) {
-        if let Some(get) = self.gets.get_mut(&tag) {
-            get.handle_found(env, found);
-        } else if let Some((&serial, forward)) =
-            self.forwards.range_mut(tag..).find(|(_, forward)| forward.awaits_lookup(tag))
-        {
-            let progress = forward.handle_found(env, serial, found);
-            self.advance_forward(env, serial, progress);
-        } else if let Some((inquiry, ..)) = self.inquiries.get_mut(&tag)
-            && let Some(response) = inquiry.handle_found(env, tag, found, hops)
-        {
-            self.finish_inquiry(env, tag, Ok(response));
-        }
+        self.gets.handle_found(env, tag, found);
+        self.forwards.handle_found(env, tag, found);
+        self.inquiries.handle_found(env, tag, found, hops);
+    }
+
+    /// When some request will next have something to send.
+    pub fn next_timer(&self) -> Time {
+        let timers = [self.rounds.next_timer(), self.gets.next_timer(), self.forwards.next_timer()];
+        timers.into_iter().fold(self.inquiries.next_timer(), Time::min)
     }
 
     pub fn handle_timer(&mut self, env: &mut Env) {
-        self.hubs.handle_timer(env);
-        self.subscribers.handle_timer(env);
-        for tag in self.gets.keys().copied().collect::<Vec<_>>() {
-            let Some(get) = self.gets.get_mut(&tag) else { continue };
-            if env.cx.has_passed(get.deadline) {
-                let failure = why_unavailable(env, get.id);
-                self.finish_get(env, tag, Err(failure));
-            } else {
-                let progress = get.handle_timer(env);
-                self.advance_get(env, tag, progress);
+        self.gets.handle_timer(env);
+        self.forwards.handle_timer(env);
+        self.inquiries.handle_timer(env);
+    }
+
+    /// Answers whatever has reached its deadline. The node's alarm is set for the next.
+    pub fn handle_tick(&mut self, env: &mut Env) {
+        self.gets.handle_tick(env);
+        for ticket in self.admission.expire(env) {
+            self.deliver(env, ticket, Err(Failure::Overloaded));
+        }
+        for (tag, id, reader) in self.rounds.expire(env) {
+            if self.rounds.get(tag).is_none() {
+                self.gets.cancel(tag);
             }
+            let failure = env.why_unavailable(id);
+            self.answer_reader(env, reader, id, Err(failure), false);
         }
-        self.pursue_forwards(env);
-        for tag in self.inquiries.keys().copied().collect::<Vec<_>>() {
-            self.pursue_inquiry(env, tag);
-        }
+        self.forwards.expire(env, |forwarder| match forwarder {
+            Forwarder::Client(_) => true,
+            Forwarder::Round(tag) => self.rounds.get(*tag).is_some(),
+        });
+        self.inquiries.expire(env);
     }
 }

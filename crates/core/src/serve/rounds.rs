@@ -1,147 +1,163 @@
-//! Shares each round of reads among all of a key's readers that arrived before it began.
+//! Shares one get of a key, a *round*, among all the readers that arrived before it began.
+//!
+//! A reader never joins a round that is under way: its reports may be older than a write that was
+//! acknowledged before the reader came.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 
-use super::get::{self, Get};
-use super::{Entry, Waiter};
+use super::Env;
+use super::agenda::{Agenda, Timed};
 use crate::context::pace::RealTime;
-use crate::serve::Env;
-use crate::types::{Event, Failure, Id, Mode, Record, Response, Time, Version, Written, kept, ms};
-use crate::wire::{Command, ToEntry, Told};
+use crate::types::{Contact, Id, Recent, Record, Ticket, Time, Version, kept, ms};
 
 /// However many clients ask for one key, its members get about this many reads from this node in one timeout.
-const HOT_ROUNDS_PER_TIMEOUT: u32 = 8;
+const ROUNDS_PER_TIMEOUT: u32 = 8;
 /// A key that keeps changing gets one round in this time for each of its bytes, within a limit.
 const CHANGING_GAP_PER_BYTE: Duration = Duration::from_micros(200);
 const CHANGING_LIFE: Duration = ms(2000);
 const CHANGING_GAP_MAX: Duration = ms(150);
 const CACHE_ENTRY_COST: usize = 150;
 
-pub(super) struct Cached {
+/// Who waits for a key's record.
+#[derive(Debug, PartialEq)]
+pub(super) enum Reader {
+    /// With the key itself, to be sure that no other key has its ID.
+    Client { ticket: Ticket, key: Bytes, is_counted: bool },
+    /// Another node's get, and the version that it holds.
+    Peer { contact: Contact, tag: u64, have: Option<Version> },
+    /// A put whose owner fell silent, by its serial.
+    ReadBack(u64),
+}
+
+pub(super) struct Round {
+    pub id: Id,
+    pub readers: Vec<(Reader, RealTime)>,
+    begin_at: Time,
+    has_begun: bool,
+}
+
+impl Round {
+    pub fn serves_peers(&self) -> bool {
+        self.readers.iter().any(|(reader, _)| matches!(reader, Reader::Peer { .. }))
+    }
+
+    pub fn last_deadline(&self) -> RealTime {
+        self.readers.iter().map(|(_, deadline)| *deadline).max().unwrap_or_default()
+    }
+}
+
+impl Timed for Round {
+    fn wake_at(&self) -> Time {
+        if self.has_begun { Time::NEVER } else { self.begin_at }
+    }
+}
+
+struct Cached {
     record: Record,
-    /// When a get last found it changed. Soon after that, the next will likely have every member send it too.
+    /// When a get last found it changed. Soon after that, the next will likely have members send it too.
     changed_at: Option<Time>,
 }
 
-impl Entry {
-    /// Whether a get of a key would share rounds that are paced already.
-    pub(super) fn is_being_read(&self, env: &Env, key: &[u8]) -> bool {
-        !env.cx.links.is_on_one_network() && self.latest_gets.contains_key(&Id::of_key(key))
+#[derive(Default)]
+pub(super) struct Rounds {
+    rounds: Agenda<Round>,
+    /// Each key's last round, begun or not.
+    latest: FxHashMap<Id, u64>,
+    /// Records read lately. They spare bytes, never a round.
+    cache: Recent<Id, Cached>,
+}
+
+impl Rounds {
+    pub fn get(&self, tag: u64) -> Option<&Round> {
+        self.rounds.get(tag)
     }
 
-    pub(super) fn start_get(&mut self, env: &mut Env, id: Id, waiter: Waiter, deadline: RealTime) {
-        let mut begin_at = env.cx.now;
-        match self.latest_gets.get(&id).and_then(|tag| self.gets.get_mut(tag)) {
-            Some(get)
-                if !get.has_begun()
-                    || !kept("a-hub-reads-after-the-question") && matches!(waiter, Waiter::Asker(..)) =>
-            {
-                get.waiters.push(waiter);
-                get.deadline = get.deadline.min(deadline);
+    /// Whether a get of a key would share rounds that are paced already, and so cost the ring nothing.
+    pub fn is_pacing(&self, env: &Env, key: &[u8]) -> bool {
+        !env.cx.links.is_on_one_network() && self.latest.contains_key(&Id::of_key(key))
+    }
+
+    pub fn join(&mut self, env: &mut Env, id: Id, reader: Reader, deadline: RealTime) {
+        let latest = self.latest.get(&id).and_then(|tag| Some((*tag, self.rounds.get(*tag)?)));
+        let may_be_stale = !kept("a-hub-reads-after-the-question") && matches!(reader, Reader::Peer { .. });
+        let begin_at = match latest {
+            Some((tag, round)) if !round.has_begun || may_be_stale => {
+                self.rounds.update(tag, |round| round.readers.push((reader, deadline)));
                 return;
             }
-            Some(_) if env.cx.links.is_on_one_network() => {}
-            Some(get) => {
-                let changing_len = self
-                    .cache
-                    .peek(&id)
-                    .filter(|cached| cached.changed_at.is_some_and(|at| env.cx.now - at < CHANGING_LIFE))
-                    .map_or(0, |cached| cached.record.len());
-                let gap = (CHANGING_GAP_PER_BYTE * changing_len as u32).min(CHANGING_GAP_MAX);
-                begin_at = get.begin_at + gap.max(env.cx.links.stranger_timeout() / HOT_ROUNDS_PER_TIMEOUT);
-            }
-            None => {}
-        }
+            Some((_, round)) if !env.cx.links.is_on_one_network() => round.begin_at + self.gap(env, id),
+            _ => env.cx.now,
+        };
         let tag = env.cx.next_serial();
-        self.latest_gets.insert(id, tag);
-        self.gets.insert(tag, Get::new(tag, id, waiter, deadline, begin_at));
-        self.unbegun.push(tag);
+        self.latest.insert(id, tag);
+        self.rounds.insert(tag, Round { id, readers: vec![(reader, deadline)], begin_at, has_begun: false });
     }
 
-    pub(super) fn begin_gets(&mut self, env: &mut Env) -> bool {
-        let count = self.unbegun.len();
-        self.unbegun.retain(|tag| {
-            let Some(get) = self.gets.get_mut(tag) else { return false };
-            if env.cx.is_due(get.begin_at) {
-                let cached = self.cache.peek(&get.id).map(|cached| cached.record.clone());
-                get.begin(env, cached, self.hubs.nearest, self.hubs.is_hot(get.id, env.cx.now));
-            }
-            !get.has_begun()
-        });
-        self.unbegun.len() < count
+    fn gap(&self, env: &Env, id: Id) -> Duration {
+        let is_changing =
+            |cached: &&Cached| cached.changed_at.is_some_and(|at| env.cx.now - at < CHANGING_LIFE);
+        let changing_len = self.cache.peek(&id).filter(is_changing).map_or(0, |cached| cached.record.len());
+        let for_bytes = (CHANGING_GAP_PER_BYTE * changing_len as u32).min(CHANGING_GAP_MAX);
+        for_bytes.max(env.cx.links.stranger_timeout() / ROUNDS_PER_TIMEOUT)
     }
 
-    pub(super) fn advance_get(&mut self, env: &mut Env, tag: u64, progress: get::Progress) {
-        match progress {
-            get::Progress::Waiting => {}
-            get::Progress::Done(record) => self.finish_get(env, tag, Ok(record)),
-            get::Progress::NeedsOwner => {
-                if let Some(&Get { id, deadline, .. }) = self.gets.get(&tag) {
-                    self.start_forward(env, Command::Get(id), Waiter::Get(tag), deadline);
-                }
-            }
-        }
+    /// Closes a round whose time has come to new readers. The caller must now get its key.
+    pub fn begin_next(&mut self, now: Time) -> Option<(u64, &Round, Option<Record>)> {
+        let tag = self.rounds.first_due(now)?;
+        self.rounds.update(tag, |round| round.has_begun = true);
+        let round = self.rounds.get(tag)?;
+        Some((tag, round, self.cache.peek(&round.id).map(|cached| cached.record.clone())))
     }
 
-    pub(super) fn finish_get(&mut self, env: &mut Env, tag: u64, result: Result<Option<Record>, Failure>) {
-        let Some(get) = self.gets.remove(&tag) else { return };
-        if self.latest_gets.get(&get.id) == Some(&tag) {
-            self.latest_gets.remove(&get.id);
-        }
-        if let Ok(Some(record)) = &result
+    pub fn finish(&mut self, env: &Env, tag: u64, record: Option<&Record>) -> Option<Round> {
+        let round = self.remove(tag)?;
+        let budget = env.cx.config.tuning.entry_cache_budget;
+        if let Some(record) = record.filter(|record| record.len() < budget / 8)
             && !env.cx.links.is_on_one_network()
-            && record.len() < env.cx.config.tuning.entry_cache_budget / 8
         {
             let new = || Cached { record: record.clone(), changed_at: None };
-            let cached = self.cache.touch(get.id, env.cx.config.tuning.entry_cache_budget, new, |cached| {
-                cached.record.len() + CACHE_ENTRY_COST
-            });
+            let cached = self.cache.touch(round.id, budget, new, |it| it.record.len() + CACHE_ENTRY_COST);
             if cached.record.version != record.version {
                 *cached = Cached { record: record.clone(), changed_at: Some(env.cx.now) };
             }
         }
-        // Silence is no sign that a key has cooled. It is what a swamped member sounds like.
-        if result.is_ok() || get.is_hot {
-            self.hubs.note_heat(get.id, get.is_hot, env.cx.now);
+        Some(round)
+    }
+
+    fn remove(&mut self, tag: u64) -> Option<Round> {
+        let round = self.rounds.remove(tag)?;
+        if self.latest.get(&round.id) == Some(&tag) {
+            self.latest.remove(&round.id);
         }
-        // A key that is hot here stays so, though the combining hides that from its members.
-        let is_hot = get.is_hot || get.waiters.len() > 2 || self.subscribers.is_hot(get.id);
-        let value_of = |key: &Bytes| {
-            result.clone().map(|record| Response::Value(record.filter(|record| record.key == key)))
-        };
-        for waiter in get.waiters {
-            match waiter {
-                Waiter::Asker(asker, tag, have) => {
-                    self.askers -= 1;
-                    let told = match &result {
-                        Ok(Some(record)) if Some(record.version) == have => Told::Unchanged,
-                        Ok(record) => Told::Value(record.clone()),
-                        Err(_) => continue,
-                    };
-                    env.cx.modes.note(Mode::HubAnswer);
-                    env.cx.send(&asker, ToEntry::Told { tag, told, is_hot });
-                }
-                Waiter::Reader(ticket, key) => self.answer(env, ticket, value_of(&key)),
-                Waiter::Rider(ticket, key) => {
-                    self.clients -= 1;
-                    env.cx.events.push_back(Event::Answer(ticket, value_of(&key)));
-                }
-                Waiter::ReadBack(serial) => {
-                    let version = Some(Version { boot: env.cx.me.boot, serial });
-                    let is_there = result
-                        .as_ref()
-                        .is_ok_and(|record| record.as_ref().map(|record| record.version) == version);
-                    let written = Written { applied: true, version, existed: None, previous: None };
-                    self.finish_forward(
-                        env,
-                        serial,
-                        if is_there { Ok(Response::Written(written)) } else { Err(Failure::OutcomeUnknown) },
-                    );
-                }
-                Waiter::Client(_) | Waiter::Get(_) => unreachable!("they wait for forwards"),
+        Some(round)
+    }
+
+    /// Takes out the readers whose own deadlines have passed, each with its round's tag and key. A round
+    /// ends with its last reader.
+    pub fn expire(&mut self, env: &mut Env) -> Vec<(u64, Id, Reader)> {
+        let mut is_late = |deadline: RealTime| env.cx.has_passed(deadline);
+        let mut late_rounds = Vec::new();
+        for (tag, round) in self.rounds.iter() {
+            late_rounds.extend(round.readers.iter().any(|(_, deadline)| is_late(*deadline)).then_some(tag));
+        }
+        let mut expired = Vec::new();
+        for tag in late_rounds {
+            let is_deserted = self.rounds.update(tag, |round| {
+                let late = round.readers.extract_if(.., |(_, deadline)| is_late(*deadline));
+                expired.extend(late.map(|(reader, _)| (tag, round.id, reader)));
+                round.readers.is_empty()
+            });
+            if is_deserted == Some(true) {
+                self.remove(tag);
             }
         }
+        expired
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.rounds.next_timer()
     }
 }

@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use crate::placement;
-use crate::serve::Env;
+use crate::serve::{Env, paths};
 use crate::types::{Contact, Id, Neighbourhood, Peer, Sender, Time, fingerprint};
-use crate::wire::Route;
+use crate::wire::{Read, Route};
 
 /// More nodes than this are never asked for one key, whatever they say of each other.
 const ASKED_MAX: usize = 48;
 
 #[derive(Clone, Copy)]
-pub(super) struct Asked {
+pub(super) struct Candidate {
     pub contact: Contact,
     /// In the current round.
     pub is_awaited: bool,
@@ -19,10 +19,26 @@ pub(super) struct Asked {
     pub first_asked_at: Option<Time>,
 }
 
+impl Candidate {
+    pub fn id(&self) -> Id {
+        self.contact.id()
+    }
+
+    pub fn is_unasked(&self) -> bool {
+        !self.is_awaited && !self.has_answered
+    }
+
+    pub fn ask(&mut self, env: &mut Env, read: Read) {
+        env.cx.send(&self.contact, read);
+        self.is_awaited = true;
+        self.first_asked_at.get_or_insert(env.cx.now);
+    }
+}
+
 /// The nodes that one request has reason to ask about its key.
 #[derive(Default)]
 pub(super) struct Search {
-    pub nodes: Vec<Asked>,
+    pub nodes: Vec<Candidate>,
     /// The fingerprint of the latest likely roster.
     pub assumed: u32,
     /// The tag of the lookup under way.
@@ -38,7 +54,7 @@ impl Search {
         self.assumed = fingerprint(members.clone().map(|contact| contact.id()));
         for contact in members {
             if self.nodes.len() < ASKED_MAX && !self.nodes.iter().any(|node| node.contact == contact) {
-                self.nodes.push(Asked {
+                self.nodes.push(Candidate {
                     contact,
                     is_awaited: false,
                     has_answered: false,
@@ -91,19 +107,24 @@ impl Search {
         }
     }
 
-    /// A node that has answered, to pass messages on to one that has not.
-    pub fn relay(&self, env: &mut Env, to: Id) -> Option<Contact> {
-        let me = env.cx.me.id();
-        let relays =
-            self.nodes.iter().filter(|node| node.has_answered && ![to, me].contains(&node.contact.id()));
-        env.cx.rng.choice(relays.map(|node| node.contact).collect::<Vec<_>>())
+    /// Asks the chosen nodes for their routes.
+    pub fn canvass(&mut self, env: &mut Env, read: Read, is_chosen: impl Fn(&Candidate) -> bool) {
+        for node in self.nodes.iter_mut().filter(|node| is_chosen(node)) {
+            node.is_awaited = true;
+            env.cx.send(&node.contact, read);
+        }
+    }
+
+    /// The nodes that can be reached, and so may pass messages on to those that can't.
+    pub fn answered(&self) -> impl Iterator<Item = Contact> {
+        self.nodes.iter().filter(|node| node.has_answered).map(|node| node.contact)
     }
 
     /// How long the slowest of the awaited nodes should take.
     pub fn timeout(&self, env: &Env) -> Duration {
         let awaited =
             self.nodes.iter().filter(|node| node.is_awaited && node.contact.key != env.cx.me.contact.key);
-        let slowest = awaited.map(|node| env.cx.links.timeout(node.contact.id())).max();
+        let slowest = awaited.map(|node| paths::timeout(env, node.id())).max();
         slowest.unwrap_or_else(|| env.cx.links.stranger_timeout())
     }
 }

@@ -214,7 +214,7 @@ pub enum Failure {
     #[error("this node is stopping; use another node")]
     Stopping,
     #[error(
-        "the key's owner fell silent, and the write may or may not take effect; read the key to find out"
+        "the key's owner fell silent, and the write may yet take effect, even after a read; a conditional write settles it"
     )]
     OutcomeUnknown,
 }

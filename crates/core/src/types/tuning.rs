@@ -33,6 +33,10 @@ pub struct Tuning {
     pub short_record_max: u32,
     /// The bytes of records that an entry node keeps, so that members need not send them again.
     pub entry_cache_budget: usize,
+    /// The most bytes that an entry node's writes may hold, queued or in flight.
+    pub entry_held_len_max: usize,
+    /// How many requests an entry node has in flight before it has seen what the ring can take.
+    pub admission_window: usize,
 
     /// An owner forgets the senders of writes in two generations of this size.
     pub session_generation_len: usize,
@@ -71,6 +75,8 @@ impl Default for Tuning {
             flood_reads: 800,
             short_record_max: 1100,
             entry_cache_budget: 256 << 10,
+            entry_held_len_max: 64 << 20,
+            admission_window: 256,
 
             session_generation_len: 1 << 15,
             combined_writes_max: 32,

@@ -80,6 +80,12 @@ message_from!(
     Entry(ToEntry)
 );
 
+impl From<Read> for Message {
+    fn from(read: Read) -> Message {
+        ToMember::Read(read).into()
+    }
+}
+
 /// Messages for one node. Each stands alone, so a transport may spread them over several packets,
 /// and may lose, repeat or reorder them. It should keep them in order when it can.
 #[derive(Clone, Debug, PartialEq)]

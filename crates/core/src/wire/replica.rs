@@ -124,14 +124,14 @@ pub struct Read {
     #[n(4)] pub owner_silent: bool,
     /// A version whose bytes the asker holds.
     #[n(5)] pub have: Option<Version>,
-    /// The asker could go through a hub instead, so a flooded member may leave the record out.
-    #[n(6)] #[cbor(default)] pub has_hub: bool,
+    /// The asker has another way to the answer, so a flooded member may leave the record out, or not reply.
+    #[n(6)] #[cbor(default)] pub may_be_shed: bool,
 }
 
 impl Read {
     /// Assuming nothing makes every member send its route.
     pub(crate) fn of_route(tag: u64, id: Id, owner_silent: bool) -> Read {
-        Read { tag, id, assumed: 0, len_max: 0, owner_silent, have: None, has_hub: false }
+        Read { tag, id, assumed: 0, len_max: 0, owner_silent, have: None, may_be_shed: false }
     }
 }
 
@@ -180,6 +180,17 @@ pub struct Submit {
     #[n(2)] pub owner: (Boot, u64),
     #[n(3)] pub command: Command,
     #[n(4)] pub postmark: Option<Postmark>,
+    #[n(5)] pub expiry: Option<Expiry>,
+}
+
+/// When a write's client stops waiting. The owner must not begin it after that.
+#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub enum Expiry {
+    /// The time that was left when this copy was sent, and the deadline by the sender's wall clock.
+    #[n(0)] Estimated { #[n(0)] left_ms: u32, #[n(1)] wall_clock: Mark },
+    /// Reckoned from the reading in an [`Outcome::Expired`].
+    #[n(1)] OnOwnersClock(#[n(0)] u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -216,6 +227,8 @@ pub enum Outcome {
     #[n(3)] Lost,
     /// Refused, and no other node would take it either: a member is at its disk cap.
     #[n(4)] NoRoom,
+    /// Refused, as it may be past its expiry. `clock` is the owner's, in microseconds from any origin.
+    #[n(8)] Expired { #[n(0)] clock: u64 },
 }
 
 /// One key's new state. The order's span is the claim, which the owner has found unsealed.

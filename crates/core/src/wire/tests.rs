@@ -40,7 +40,7 @@ fn a_get() {
         len_max: 3,
         owner_silent: true,
         have: Some(VERSION),
-        has_hub: false,
+        may_be_shed: false,
     };
     let content = Content::Present { version: VERSION, len: 5 };
     let state = Some(KeyState { size: 7, vote: VOTE, stamp: order().stamp(), content });
@@ -66,7 +66,8 @@ fn a_put() {
     let conditions = vec![Condition::VersionIn(vec![VERSION])];
     let command =
         Command::Write(Write { key, change: Change::Put(value), conditions, wants_previous: false });
-    let submit = Submit { serial: 9, open_from: 8, owner: (Boot(5), 1), command, postmark: None };
+    let submit =
+        Submit { serial: 9, open_from: 8, owner: (Boot(5), 1), command, postmark: None, expiry: None };
     let accept = Accept { order: order(), id: ID, record: Some(record()), receipts: Vec::new(), mark: None };
     let written = Written { applied: true, version: Some(VERSION), existed: Some(false), previous: None };
     let messages = vec![

@@ -6,6 +6,7 @@
 mod beat;
 mod catch_up;
 mod claim;
+mod expiry;
 mod moves;
 mod plan;
 mod proposals;

@@ -6,15 +6,17 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::claim::Claim;
+use super::expiry::expires_at;
 use super::proposals::{Proposals, Trouble};
 use super::sessions::{Arrival, Sessions};
 use super::sweeps::PASS_AFTER_WRITE;
+use crate::context::pace::RealTime;
 use crate::replica::env::Env;
 use crate::types::{
     Ballot, Change, Id, Mode, Page, Postmark, Record, Sender, Span, Time, Version, Vote, Write, Written,
     kept, secs,
 };
-use crate::wire::{Accept, Command, Outcome, ReceiptOrder, Submit, ToEntry};
+use crate::wire::{Accept, Command, Expiry, Outcome, ReceiptOrder, Submit, ToEntry};
 
 /// A request that has waited this long is refused, while that can still be said.
 const WAIT_MAX: Duration = secs(2);
@@ -35,6 +37,8 @@ pub(super) struct Job {
     postmark: Option<Postmark>,
     len: usize,
     refuse_at: Time,
+    expiry: Option<Expiry>,
+    expires_at: RealTime,
 }
 
 /// Tips that become an answer once they are chosen, and a quorum has confirmed the ballot since they were read.
@@ -74,6 +78,8 @@ impl Requests {
             command,
             postmark: submit.postmark,
             refuse_at: env.cx.now + WAIT_MAX,
+            expiry: submit.expiry,
+            expires_at: expires_at(env.cx, submit.expiry),
         })
     }
 
@@ -89,6 +95,14 @@ impl Requests {
     /// Runs a job under the claim on its key, or makes it wait for that claim, or refuses it.
     /// Returns false if the claim has more to do for it.
     pub fn dispatch(&mut self, env: &mut Env, claim: Option<&mut Claim>, job: Job) -> bool {
+        let now = env.cx.pace.real_now();
+        if now >= job.expires_at && kept("no-write-begins-after-its-deadline") {
+            match job.expiry {
+                Some(_) => self.answer(env, job.client, Outcome::Expired { clock: now.as_micros() }),
+                None => self.refuse(env, job.client, job.id),
+            }
+            return true;
+        }
         let has_room = self.held_len + self.proposals.held_len < env.cx.config.tuning.owner_held_len_max
             && !env.disk.is_congested();
         if !has_room {

@@ -37,7 +37,7 @@ impl Reads {
             Level::Flooded => env.cx.modes.note(Mode::FloodedKey),
             Level::Spent => env.cx.modes.note(Mode::SpentKey),
         }
-        if heat == Level::Spent && read.has_hub {
+        if heat == Level::Spent && read.may_be_shed {
             return;
         }
         let is_hot = heat >= Level::Hot;
@@ -45,7 +45,7 @@ impl Reads {
             self.rereads.note(&env.disk.slots, from, read, env.cx.now);
         }
         // Each reader asks one member for the record whatever its length, and that is enough.
-        let len_max = if heat == Level::Flooded && read.has_hub && read.len_max < u32::MAX {
+        let len_max = if heat == Level::Flooded && read.may_be_shed && read.len_max < u32::MAX {
             0
         } else {
             read.len_max as usize
@@ -80,8 +80,8 @@ mod tests {
     #[test]
     fn a_swamped_member_ignores_the_crowd_and_answers_hubs() {
         let (mut bench, mut reads) = (Bench::new(), Reads::default());
-        let mut is_answered = |has_hub| {
-            let read = Read { has_hub, ..Read::of_route(1, Id(7), false) };
+        let mut is_answered = |may_be_shed| {
+            let read = Read { may_be_shed, ..Read::of_route(1, Id(7), false) };
             reads.read(&mut bench.env(), &Bench::contact(2), read);
             bench.cx.outbox.drain().count() > 0
         };

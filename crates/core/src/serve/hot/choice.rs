@@ -1,12 +1,11 @@
-//! Gets of hot keys go through a nearby *hub*, which makes one round of reads for all that have arrived.
+//! Choosing a hub.
 //!
 //! A hub is any node that succeeds one of a few evenly spaced IDs, so all agree on them without a word.
-//! It answers only from reads that began after the question came, so its answers are as fresh as any.
 
 use std::time::Duration;
 
 use crate::serve::Env;
-use crate::types::{Contact, Id, Recent, Time, secs};
+use crate::types::{Contact, Id, Time, secs};
 use crate::wire::ToEntry;
 
 const NODES_PER_HUB: usize = 400;
@@ -14,31 +13,23 @@ const NODES_PER_HUB: usize = 400;
 const HAILS: usize = 16;
 const HAIL_INTERVAL: Duration = secs(5);
 pub(super) const CHOICE_LIFE: Duration = secs(600);
-const HOT_KEYS_MAX: usize = 256;
-const HOT_LIFE: Duration = secs(900);
 
 #[derive(Default)]
-pub(super) struct Hubs {
-    /// When each key was last said to be hot.
-    hot: Recent<Id, Time>,
-    pub nearest: Option<Contact>,
+pub(super) struct Choice {
+    nearest: Option<Contact>,
     /// How many hubs there were to choose from.
     count: usize,
     hail: Option<u64>,
     hail_at: Time,
 }
 
-impl Hubs {
-    pub fn note_heat(&mut self, id: Id, is_hot: bool, now: Time) {
-        if is_hot {
-            *self.hot.touch(id, HOT_KEYS_MAX, Time::default, |_| 1) = now;
-        } else {
-            self.hot.remove(&id, |_| 1);
-        }
+impl Choice {
+    pub fn hub(&self) -> Option<Contact> {
+        self.nearest
     }
 
     /// Chooses a hub now and then, before it is needed: a flash crowd leaves no time.
-    pub fn handle_timer(&mut self, env: &mut Env) {
+    pub fn handle_tick(&mut self, env: &mut Env) {
         if self.nearest.take_if(|hub| env.cx.links.is_unresponsive(hub.id(), env.cx.now)).is_some() {
             self.hail_at = env.cx.now;
         }
@@ -70,17 +61,5 @@ impl Hubs {
         if self.nearest == Some(*from) {
             self.hail_at = env.cx.now + env.cx.jitter(HAIL_INTERVAL);
         }
-    }
-
-    /// A member has called a key hot. If that is news here, it may be to the hub too.
-    pub fn pass_on_heat(&mut self, env: &mut Env, id: Id) {
-        if !self.is_hot(id, env.cx.now) {
-            self.note_heat(id, true, env.cx.now);
-            self.nearest.iter().for_each(|hub| env.cx.send(hub, ToEntry::FoundHot(id)));
-        }
-    }
-
-    pub fn is_hot(&self, id: Id, now: Time) -> bool {
-        self.hot.peek(&id).is_some_and(|at| now - *at < HOT_LIFE)
     }
 }

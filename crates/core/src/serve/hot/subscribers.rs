@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::hubs::CHOICE_LIFE;
+use super::choice::CHOICE_LIFE;
 use crate::serve::Env;
 use crate::types::{Contact, Id, Mode, Time, ms, secs};
 use crate::wire::ToEntry;
@@ -60,7 +60,7 @@ impl Subscribers {
         self.hot.contains_key(&id)
     }
 
-    pub fn handle_timer(&mut self, env: &mut Env) {
+    pub fn handle_tick(&mut self, env: &mut Env) {
         let now = env.cx.now;
         if now >= self.tidy_at {
             self.tidy_at = now + HEAT_LIFE / 4;

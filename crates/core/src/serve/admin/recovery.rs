@@ -2,19 +2,19 @@
 
 use std::time::Duration;
 
-use super::inquiry::RETRY;
-use super::search::Search;
+use super::RETRY;
 use crate::rules::Votes;
 use crate::serve::Env;
+use crate::serve::search::Search;
 use crate::types::{Contact, Neighbourhood, Sender, Span, Time, Vote, secs};
-use crate::wire::{Read, Report, Route, ToElection, ToMember};
+use crate::wire::{Read, Report, Route, ToElection};
 
 /// How long a recovery looks for holders before it concludes that there are none.
 const HOLDER_SEARCH: Duration = secs(4);
 const PARTS_MAX: usize = 64;
 
 /// Each part takes seconds, so the parts in different nodes' ranges go on side by side. They share one tag.
-pub(super) struct Recovery(Vec<Part>);
+pub(in crate::serve) struct Recovery(Vec<Part>);
 
 /// Works through a span from its start, until all of it has a new roster or turns out to have a quorum.
 struct Part {
@@ -99,11 +99,7 @@ impl Part {
 
     /// Asks each node that this round has yet to ask.
     fn ask_the_rest(&mut self, env: &mut Env, tag: u64) {
-        let read = Read::of_route(tag, self.rest.first, true);
-        for node in self.search.nodes.iter_mut().filter(|node| !node.is_awaited) {
-            node.is_awaited = true;
-            env.cx.send(&node.contact, ToMember::Read(read));
-        }
+        self.search.canvass(env, Read::of_route(tag, self.rest.first, true), |node| !node.is_awaited);
     }
 
     /// Returns whether this part is done.

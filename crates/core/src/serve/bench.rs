@@ -1,0 +1,100 @@
+//! One entry node and a range of seven imagined members, for the tests of a single state machine.
+
+use super::{Env, LocalReplica};
+use crate::context::Context;
+use crate::context::routes::Routes;
+use crate::ring::Overlay;
+use crate::types::{Ballot, Id, Peer, Record, Roster, RosterInfo, Sender, Span, Stamp, Version, Vote};
+use crate::wire::{Content, KeyState, Message, Report, Route};
+use crate::{Boot, Config, Contact, Intake, NodeKey, PeerInfo, Time};
+
+pub(super) const KEY: &str = "key";
+pub(super) const TAG: u64 = 77;
+const SEATS: u8 = 7;
+
+pub(super) struct Bench {
+    pub cx: Context,
+    ring: Overlay,
+    hints: Routes,
+}
+
+struct NoReplica;
+
+impl LocalReplica for NoReplica {
+    fn has_lineage(&self) -> bool {
+        true
+    }
+
+    fn known_route(&self, _: &Context, _: Id) -> Option<Route> {
+        Some(route(Ballot::first(1)))
+    }
+}
+
+fn peer(number: u8) -> PeerInfo {
+    let contact = Contact { key: NodeKey([number; 32]), addr: ([127, 0, 0, 1], number.into()).into() };
+    let (host, intake) = (number.to_string(), Intake::Open);
+    PeerInfo {
+        contact,
+        boot: Boot(100 + u64::from(number)),
+        incarnation: 1,
+        host,
+        machine: None,
+        intake,
+        profile: Some(Default::default()),
+    }
+}
+
+pub(super) fn key() -> Id {
+    Id::of_key(KEY.as_bytes())
+}
+
+/// The node with that number. The first seven are the members, and the very first is the owner.
+pub(super) fn node(number: u8) -> Sender {
+    Sender { contact: peer(number).contact, boot: peer(number).boot }
+}
+
+pub(super) fn route(ballot: Ballot) -> Route {
+    let seats = (0..SEATS).map(|seat| Peer::new(peer(seat))).collect();
+    let roster =
+        RosterInfo { epoch: 1, nonce: 1, seats, lead: 0, anchor: Id(0), serving: true, recovered_at: 0 };
+    Route { span: Span::ALL, roster: Roster::new(roster), ballot }
+}
+
+/// What the key holds after that many writes.
+pub(super) fn record(seq: u64) -> Record {
+    Record { key: KEY.into(), value: seq.to_string().into(), version: Version { boot: Boot(1), serial: seq } }
+}
+
+/// A member's report of [`record`], without the bytes.
+pub(super) fn report(seat: u8, seq: u64) -> Report {
+    let content = Content::Present { version: record(seq).version, len: 4 };
+    let (vote, stamp) = (Vote { seat, fresh: true, blank: false }, Stamp { ballot: Ballot::first(1), seq });
+    let state = Some(KeyState { size: SEATS, vote, stamp, content });
+    Report { tag: TAG, state, record: None, route: None, is_hot: false, void_proof: None, is_blank: false }
+}
+
+impl Bench {
+    pub fn new() -> Bench {
+        let mut cx = Context::new(Config::new(peer(99), SEATS, 0), Time(0));
+        Bench { ring: Overlay::new(&mut cx, Vec::new(), false), cx, hints: Routes::default() }
+    }
+
+    pub fn env(&mut self) -> Env<'_> {
+        Env { cx: &mut self.cx, ring: &mut self.ring, hints: &mut self.hints, replica: &NoReplica }
+    }
+
+    pub fn go_to(&mut self, time: Time) {
+        self.cx.pace.advance(time);
+        self.cx.now = time;
+    }
+
+    /// What has been sent since the last call, by the receivers' numbers.
+    pub fn sent(&mut self) -> Vec<(u8, Message)> {
+        let mut sent = Vec::new();
+        for ((to, _), messages) in self.cx.outbox.drain() {
+            sent.extend(messages.into_iter().map(|message| (to.key.0[0], message)));
+        }
+        sent.sort_by_key(|(to, _)| *to);
+        sent
+    }
+}

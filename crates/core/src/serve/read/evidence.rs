@@ -1,0 +1,94 @@
+//! What a get has heard from the members, and what follows from it.
+
+use crate::rules::proof::proven;
+use crate::types::{Ballot, Contact, Record, Version, majority};
+use crate::wire::{Content, KeyState};
+
+const REPORTS_MAX: usize = 64;
+
+/// Every state here was read after the get began, so those of all its tries count together. Each keeps the
+/// vote of the run that reported it: a member that restarts between two reports lends neither to the other.
+#[derive(Default)]
+pub(super) struct Evidence {
+    states: Vec<KeyState>,
+    /// Who gave each of the states.
+    reporters: Vec<Contact>,
+    /// A version names one value for ever, so these may come from anywhere and any time.
+    records: Vec<Record>,
+    /// The highest ballot that is known to be on its way to the members.
+    front: Ballot,
+}
+
+#[derive(Debug, PartialEq)]
+pub(super) enum Finding {
+    Unproven,
+    /// The answer is known, but nobody has sent its bytes.
+    Lacking(Content),
+    Proven(Option<Record>),
+}
+
+impl Evidence {
+    pub fn add_record(&mut self, record: Record) {
+        if self.record(record.version).is_none() {
+            self.records.push(record);
+        }
+    }
+
+    pub fn add_state(&mut self, reporter: Contact, state: KeyState) {
+        if self.states.len() == REPORTS_MAX {
+            self.states.remove(0);
+            self.reporters.remove(0);
+        }
+        self.expect(state.stamp.ballot);
+        self.states.push(state);
+        self.reporters.push(reporter);
+    }
+
+    /// Notes that the members will soon have this ballot, or a higher.
+    pub fn expect(&mut self, ballot: Ballot) {
+        self.front = self.front.max(ballot);
+    }
+
+    fn record(&self, version: Version) -> Option<&Record> {
+        self.records.iter().find(|record| record.version == version)
+    }
+
+    /// The version that members need not send.
+    pub fn have(&self) -> Option<Version> {
+        self.records.last().map(|record| record.version)
+    }
+
+    pub fn finding(&self) -> Finding {
+        let mut finding = Finding::Unproven;
+        for content in proven(&self.states) {
+            let Content::Present { version, .. } = content else { return Finding::Proven(None) };
+            match self.record(version) {
+                Some(record) => return Finding::Proven(Some(record.clone())),
+                None => finding = Finding::Lacking(content),
+            }
+        }
+        finding
+    }
+
+    fn reports(&self) -> impl Iterator<Item = (Contact, &KeyState)> {
+        self.reporters.iter().copied().zip(&self.states)
+    }
+
+    pub fn reporters(&self) -> &[Contact] {
+        &self.reporters
+    }
+
+    pub fn holders(&self, content: Content) -> impl Iterator<Item = Contact> {
+        self.reports().filter(move |(_, state)| state.content == content).map(|(holder, _)| holder)
+    }
+
+    /// The members whose reports will soon be out of date, and can't be counted with the newest.
+    pub fn laggards(&self) -> impl Iterator<Item = Contact> {
+        self.reports().filter(|(_, state)| state.stamp.ballot < self.front).map(|(laggard, _)| laggard)
+    }
+
+    /// Whether there are reports enough for a proof, so that only their disagreement stands in its way.
+    pub fn is_contested(&self) -> bool {
+        self.states.first().is_some_and(|state| self.states.len() >= majority(state.size.into()))
+    }
+}

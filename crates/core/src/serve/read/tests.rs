@@ -1,0 +1,97 @@
+//! A get's transitions.
+
+use super::get::{Get, Standing, State, Step};
+use crate::serve::agenda::Timed;
+use crate::serve::bench::{Bench, TAG, key, node, record, report};
+use crate::types::{Boot, Record, Sender, Time};
+use crate::wire::{Message, Report, ToMember};
+
+fn begin(cached: Option<Record>, standing: Standing) -> (Bench, Get) {
+    let mut bench = Bench::new();
+    let get = Get::begin(&mut bench.env(), (TAG, key()), cached, standing, false);
+    (bench, get)
+}
+
+/// Gives the get these seats' reports of one write, and returns what the last leads to.
+fn hear(bench: &mut Bench, get: &mut Get, seats: &[u8], seq: u64) -> Step {
+    let steps = seats.iter().map(|&seat| get.handle_report(&mut bench.env(), &node(seat), report(seat, seq)));
+    steps.fold(Step::Waiting, |earlier, step| {
+        assert_eq!(earlier, Step::Waiting);
+        step
+    })
+}
+
+fn time_out(bench: &mut Bench, get: &mut Get) -> Step {
+    bench.go_to(get.wake_at());
+    get.handle_timer(&mut bench.env())
+}
+
+/// Who has been sent a read, and whether for the record however long it is.
+fn reads(bench: &mut Bench) -> Vec<(u8, bool)> {
+    let read = |(to, message)| match message {
+        Message::Member(ToMember::Read(read)) => Some((to, read.len_max == u32::MAX)),
+        _ => None,
+    };
+    bench.sent().into_iter().filter_map(read).collect()
+}
+
+#[test]
+fn a_quorum_that_agrees_ends_the_get() {
+    let (mut bench, mut get) = begin(Some(record(1)), Standing::Plain);
+    assert_eq!((get.state, reads(&mut bench).len()), (State::Asking, 7));
+    assert_eq!(hear(&mut bench, &mut get, &[0, 1, 1, 2, 3], 1), Step::Done(Some(record(1))));
+}
+
+#[test]
+fn a_proven_record_that_nobody_sent_is_fetched_from_a_holder() {
+    let (mut bench, mut get) = begin(Some(record(1)), Standing::Plain);
+    let (source, _) = reads(&mut bench).into_iter().find(|(_, is_source)| *is_source).unwrap();
+    let holders: Vec<u8> = (0..7).filter(|seat| *seat != source).take(4).collect();
+    hear(&mut bench, &mut get, &[source], 1);
+    assert_eq!(hear(&mut bench, &mut get, &holders, 2), Step::Waiting);
+    let (holder, _) = reads(&mut bench).into_iter().find(|(_, is_source)| *is_source).unwrap();
+    assert!(holders.contains(&holder) && matches!(get.state, State::Fetching { .. }));
+    let with_bytes = Report { record: Some(record(2)), ..report(holder, 2) };
+    assert_eq!(get.handle_report(&mut bench.env(), &node(holder), with_bytes), Step::Done(Some(record(2))));
+}
+
+#[test]
+fn a_restarted_member_lends_its_earlier_vote_to_no_later_report() {
+    let (mut bench, mut get) = begin(Some(record(1)), Standing::Plain);
+    hear(&mut bench, &mut get, &[0], 2);
+    let mut of_old_disk = report(0, 1);
+    of_old_disk.state.as_mut().unwrap().vote.fresh = false;
+    get.handle_report(&mut bench.env(), &Sender { boot: Boot(5), ..node(0) }, of_old_disk);
+    assert_eq!(hear(&mut bench, &mut get, &[1, 2, 3], 1), Step::Waiting);
+}
+
+#[test]
+fn a_disagreement_that_outlasts_two_retries_goes_to_the_owner_once() {
+    let (mut bench, mut get) = begin(Some(record(1)), Standing::Plain);
+    hear(&mut bench, &mut get, &[0, 1], 1);
+    hear(&mut bench, &mut get, &[2, 3], 2);
+    let steps: Vec<Step> = (0..6).map(|_| time_out(&mut bench, &mut get)).collect();
+    assert_eq!(steps.iter().filter(|step| **step == Step::NeedsOwner).count(), 1);
+    assert_eq!((&steps[0], get.state), (&Step::Waiting, State::Retrying));
+    assert!(bench.sent().iter().any(|(_, message)| matches!(message, Message::Relay { .. })));
+}
+
+#[test]
+fn a_replaceable_get_gives_way_to_silence_but_still_listens() {
+    let (mut bench, mut get) = begin(Some(record(1)), Standing::Replaceable);
+    bench.sent();
+    assert_eq!(time_out(&mut bench, &mut get), Step::Waiting);
+    assert_eq!(time_out(&mut bench, &mut get), Step::Swamped);
+    assert_eq!((get.state, get.wake_at(), reads(&mut bench)), (State::Suspended, Time::NEVER, vec![]));
+    assert_eq!(hear(&mut bench, &mut get, &[0, 1, 2, 3], 1), Step::Done(Some(record(1))));
+}
+
+#[test]
+fn a_resumed_get_never_gives_way_again() {
+    let (mut bench, mut get) = begin(None, Standing::Replaceable);
+    while time_out(&mut bench, &mut get) != Step::Swamped {}
+    bench.sent();
+    get.resume(&mut bench.env());
+    assert_eq!((get.state, reads(&mut bench).len()), (State::Retrying, 7));
+    assert!((0..5).all(|_| time_out(&mut bench, &mut get) == Step::Waiting));
+}

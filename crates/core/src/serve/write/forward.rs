@@ -1,0 +1,320 @@
+//! A request that goes to the key's owner: a write, a page of a scan, or a get that reads could not settle.
+//!
+//! A write is applied at most once. Each attempt names one run of one node, and there is another attempt
+//! only after that run has refused it, or its successor has shown the attempt void.
+
+use std::time::Duration;
+
+use super::attempt::Attempt;
+use super::target::Target;
+use crate::context::links::{Links, backoff};
+use crate::context::pace::RealTime;
+use crate::serve::agenda::Timed;
+use crate::serve::search::Search;
+use crate::serve::{Env, paths};
+use crate::types::{
+    Answer, Change, Failure, Id, Neighbourhood, Response, Sender, Time, Vote, Written, kept, ms,
+};
+use crate::wire::{Command, Outcome, Read, Report, Submit, ToOwner};
+
+/// What one member's answer to a canvass weighs, with its roster.
+const CANVASS_LEN: usize = 300;
+const RETRY_MAX: Duration = ms(500);
+
+#[derive(Debug)]
+pub(super) enum State {
+    /// No attempt is open, so giving up means "not applied".
+    Seeking {
+        /// The node that refused the last attempt. It is not asked again before the next timeout.
+        refuser: Option<Id>,
+        /// The likely owner, if it has just answered in person.
+        vouched: Option<Sender>,
+    },
+    /// The owner may have applied it, so giving up means "outcome unknown".
+    Sent(Attempt),
+    /// The owner will never say. A get is finding out whether the key shows this put's version.
+    ReadingBack(Attempt),
+}
+
+#[derive(Debug, PartialEq)]
+pub(super) enum Step {
+    Waiting,
+    /// An owner has been found. The forward needs a new serial, and then [`Forward::send`].
+    Ready(Target, Option<u64>),
+    ReadBack,
+    Done(Answer),
+}
+
+/// The serial of the latest attempt, and the lowest that any of this node's forwards still uses.
+#[derive(Clone, Copy)]
+pub(super) struct Serials {
+    pub own: u64,
+    pub open_from: u64,
+}
+
+pub(super) struct Forward {
+    pub id: Id,
+    pub command: Command,
+    pub deadline: RealTime,
+    pub state: State,
+    wake_at: Time,
+    search: Search,
+    /// The timeouts in this state.
+    tries: u32,
+    canvasses: u32,
+    is_late: bool,
+}
+
+impl Timed for Forward {
+    fn wake_at(&self) -> Time {
+        self.wake_at
+    }
+}
+
+impl Forward {
+    pub fn begin(env: &mut Env, tag: u64, command: Command, deadline: RealTime) -> (Forward, Step) {
+        let mut forward = Forward {
+            id: command.id(),
+            command,
+            deadline,
+            state: State::Seeking { refuser: None, vouched: None },
+            wake_at: Time::NEVER,
+            search: Search::default(),
+            tries: 0,
+            canvasses: 0,
+            is_late: false,
+        };
+        let step = forward.seek(env, tag);
+        (forward, step)
+    }
+
+    fn is_write(&self) -> bool {
+        matches!(self.command, Command::Write(_))
+    }
+
+    /// What the client is told if the forward ends here.
+    pub fn failure(&self, env: &Env) -> Failure {
+        match self.state {
+            State::Sent(_) | State::ReadingBack(_) if self.is_write() => Failure::OutcomeUnknown,
+            _ => env.why_unavailable(self.id),
+        }
+    }
+
+    fn choose_owner(&self, env: &Env) -> Step {
+        let State::Seeking { refuser, vouched } = &self.state else { return Step::Waiting };
+        let owner = Target::likely_owner(env, self.id).filter(|owner| Some(owner.id()) != *refuser);
+        match (owner, vouched) {
+            (Some(mut owner), Some(run)) if owner.is(run) => {
+                owner.follow(run);
+                Step::Ready(owner, None)
+            }
+            (Some(owner), _) if owner.seems_alive(env) => Step::Ready(owner, None),
+            _ => Step::Waiting,
+        }
+    }
+
+    fn seek(&mut self, env: &mut Env, tag: u64) -> Step {
+        let step = self.choose_owner(env);
+        if step == Step::Waiting {
+            self.canvass(env, tag, self.tries > 0);
+            self.wake_at = env.cx.now + backoff(self.search.timeout(env), self.tries / 16).min(RETRY_MAX);
+            if let Some(owner) = Target::likely_owner(env, self.id).filter(|_| self.tries > 0) {
+                let read = Read::of_route(tag, self.id, false);
+                paths::send_by_relay(env, self.search.answered(), &owner.contact, read);
+            }
+            self.tries += 1;
+        }
+        step
+    }
+
+    /// Asks the members who the owner is. If it has been silent, that also makes them check on it.
+    fn canvass(&mut self, env: &mut Env, tag: u64, owner_silent: bool) {
+        let has_hint = self.search.recall(env, self.id);
+        self.canvasses += 1;
+        if !has_hint || self.canvasses.is_multiple_of(2) {
+            self.search.look_up(env, tag, self.id);
+        }
+        self.search.canvass(env, Read::of_route(tag, self.id, owner_silent), |_| true);
+    }
+
+    fn canvass_the_rest(&mut self, env: &mut Env, tag: u64) {
+        self.search.canvass(env, Read::of_route(tag, self.id, false), |member| member.is_unasked());
+    }
+
+    /// Begins an attempt, unless the deadline has passed.
+    pub fn send(&mut self, env: &mut Env, attempt: Attempt, serials: Serials) -> Step {
+        if env.cx.pace.real_now() >= self.deadline {
+            return Step::Done(Err(self.failure(env)));
+        }
+        (self.state, self.tries) = (State::Sent(attempt), 0);
+        self.submit(env, serials);
+        Step::Waiting
+    }
+
+    fn submit(&mut self, env: &mut Env, serials: Serials) {
+        let is_write = self.is_write();
+        let State::Sent(attempt) = &mut self.state else { return };
+        attempt.resent_at = env.cx.now;
+        let Target { peer, boot, contact, .. } = &attempt.owner;
+        let submit = ToOwner::Submit(Submit {
+            serial: serials.own,
+            open_from: serials.open_from,
+            owner: (*boot, peer.incarnation),
+            command: self.command.clone(),
+            postmark: Some(attempt.postmark),
+            expiry: is_write.then(|| attempt.expiry(env, self.deadline)),
+        });
+        if self.tries > 0 {
+            paths::send_by_relay(env, self.search.answered(), contact, submit.clone());
+        }
+        env.cx.send(contact, submit);
+        let timeout = env.cx.links.write_timeout(peer.id());
+        let transfer = Links::transfer_time(self.command.len()) * u32::from(env.cx.config.replicas);
+        self.wake_at = env.cx.now + backoff(timeout, self.tries / 3).min(RETRY_MAX.max(timeout)) + transfer;
+    }
+
+    /// A quorum of receipts is as good as the owner's word, and comes half a round trip sooner.
+    pub fn handle_receipt(&mut self, size: u8, vote: Vote, written: Written) -> Step {
+        let (State::Sent(attempt) | State::ReadingBack(attempt)) = &mut self.state else {
+            return Step::Waiting;
+        };
+        attempt.receipts.add(vote);
+        if attempt.receipts.is_quorum(size) || !kept("receipts-need-a-quorum") {
+            Step::Done(Ok(Response::Written(written)))
+        } else {
+            Step::Waiting
+        }
+    }
+
+    pub fn handle_outcome(&mut self, env: &mut Env, tag: u64, from: &Sender, outcome: Outcome) -> Step {
+        let is_write = self.is_write();
+        let (State::Sent(attempt) | State::ReadingBack(attempt)) = &self.state else { return Step::Waiting };
+        // Another run of that node can't know what the one that was asked has done with a write.
+        let is_from_another_run = attempt.owner.id() == from.id() && !attempt.owner.is(from);
+        match outcome {
+            _ if attempt.owner.id() != from.id() => Step::Waiting,
+            _ if is_from_another_run && is_write => self.abandon(env, tag),
+            Outcome::Written(written) => Step::Done(Ok(Response::Written(written))),
+            Outcome::Page(page) => Step::Done(Ok(Response::Page(page))),
+            Outcome::NoRoom => Step::Done(Err(Failure::NoRoom)),
+            Outcome::Lost => self.abandon(env, tag),
+            Outcome::Refused(route) => {
+                route.iter().for_each(|route| env.hints.learn(route, env.cx.now));
+                self.start_over(env, tag, None)
+            }
+            Outcome::Expired { clock } => {
+                // The owner read its clock before now, so this is no later than the true deadline.
+                let left = self.deadline - env.cx.pace.real_now();
+                let owner = attempt.owner.clone();
+                self.state = State::Seeking { refuser: None, vouched: None };
+                Step::Ready(owner, Some(clock.saturating_add(left.as_micros() as u64)))
+            }
+        }
+    }
+
+    /// The attempt has had no effect, and never will.
+    fn start_over(&mut self, env: &mut Env, tag: u64, vouched: Option<Sender>) -> Step {
+        let (State::Sent(attempt) | State::ReadingBack(attempt)) = &self.state else { return Step::Waiting };
+        env.cx.counters.redirected_writes += 1;
+        // An owner that has won its span back wants its new ballot named, and may be asked again at once.
+        let has_new_ballot = Target::likely_owner(env, self.id)
+            .is_some_and(|owner| owner.boot == attempt.owner.boot && owner.ballot > attempt.postmark.ballot);
+        let refuser = (!has_new_ballot).then(|| attempt.owner.id());
+        (self.state, self.tries) = (State::Seeking { refuser, vouched }, 0);
+        self.seek(env, tag)
+    }
+
+    /// No answer will come from the owner. What only reads can go to another. A put is done if the key shows
+    /// its version, and of any other write nothing can be told.
+    fn abandon(&mut self, env: &mut Env, tag: u64) -> Step {
+        let Command::Write(write) = &self.command else { return self.start_over(env, tag, None) };
+        if write.wants_previous || write.change == Change::Delete {
+            return Step::Done(Err(Failure::OutcomeUnknown));
+        }
+        let State::Sent(attempt) = &self.state else { return Step::Waiting };
+        (self.state, self.wake_at) = (State::ReadingBack(attempt.clone()), Time::NEVER);
+        Step::ReadBack
+    }
+
+    /// Each attempt has a new serial, and a lookup may outlast several.
+    pub fn awaits_lookup(&self, tag: u64) -> bool {
+        self.search.lookup == Some(tag)
+    }
+
+    pub fn handle_found(&mut self, env: &mut Env, tag: u64, found: &Option<Neighbourhood>) -> Step {
+        self.search.add_found(env, found);
+        // The successor has just answered in person, and is most likely the owner.
+        if let Some(successor) = found.as_ref().and_then(|around| around.successors.first())
+            && let State::Seeking { refuser: None, .. } = self.state
+            && env.likely_route(self.id).is_none()
+        {
+            return Step::Ready(Target::of(successor), None);
+        }
+        self.canvass_the_rest(env, tag);
+        Step::Waiting
+    }
+
+    pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: &Report) -> Step {
+        self.search.note_answer(env, from);
+        if let Some(route) = report.route.as_ref().filter(|route| route.roster.is_well_formed()) {
+            self.search.add_route(env, route);
+            self.canvass_the_rest(env, report.tag);
+        }
+        match &mut self.state {
+            State::Seeking { vouched, .. } => {
+                if Target::likely_owner(env, self.id).is_some_and(|owner| owner.id() == from.id()) {
+                    *vouched = Some(*from);
+                }
+                self.choose_owner(env)
+            }
+            State::Sent(attempt) => match attempt.handle_report(env, from, report) {
+                true => self.start_over(env, report.tag, Some(*from)),
+                false => Step::Waiting,
+            },
+            State::ReadingBack(_) => Step::Waiting,
+        }
+    }
+
+    pub fn handle_timer(&mut self, env: &mut Env, serials: Serials) -> Step {
+        if env.cx.pace.real_now() >= self.deadline {
+            return Step::Done(Err(self.failure(env)));
+        }
+        env.cx.resends.late_requests += u64::from(!std::mem::replace(&mut self.is_late, true));
+        let len = self.command.len() + CANVASS_LEN * usize::from(env.cx.config.replicas);
+        if !env.cx.may_resend(&mut self.wake_at, 1, len) {
+            return Step::Waiting;
+        }
+        match &mut self.state {
+            State::Seeking { refuser, .. } => {
+                *refuser = refuser.filter(|_| self.tries == 0);
+                self.seek(env, serials.own)
+            }
+            State::Sent(_) => self.resend(env, serials),
+            State::ReadingBack(_) => Step::Waiting,
+        }
+    }
+
+    fn resend(&mut self, env: &mut Env, serials: Serials) -> Step {
+        let State::Sent(attempt) = &self.state else { return Step::Waiting };
+        if self.tries > 2 && attempt.is_deserted(env) {
+            env.ring.suspect(env.cx, &attempt.owner.peer);
+            if !self.is_write() || attempt.is_past_hope(env) {
+                if !kept("no-second-owner-after-silence") {
+                    return self.start_over(env, serials.own, None);
+                }
+                return self.abandon(env, serials.own);
+            }
+        }
+        let is_silent = attempt.heard_at(env) <= attempt.resent_at;
+        if is_silent && !env.cx.is_me(&attempt.owner.peer) {
+            env.cx.links.note_unanswered(attempt.owner.id(), env.cx.now);
+        }
+        self.tries += 1;
+        // An owner that is heard from but slow is most likely overloaded, and needs no canvass on top.
+        if is_silent || self.tries.is_multiple_of(4) {
+            self.canvass(env, serials.own, true);
+        }
+        self.submit(env, serials);
+        Step::Waiting
+    }
+}

@@ -1,0 +1,85 @@
+//! Whom to send a write to. One that goes to a dead owner may end in doubt, so the choice is wary.
+
+use std::time::Duration;
+
+use crate::serve::Env;
+use crate::serve::search::likely_members;
+use crate::types::{Ballot, Boot, Contact, Id, Peer, Sender, ms, secs};
+use crate::wire::Route;
+
+/// A node heard this lately is taken to be there still. On one network, checking costs nothing.
+const NEAR_TRUST: Duration = ms(50);
+const FAR_TRUST: Duration = secs(1);
+/// For this long, a run that was heard outweighs a record of another, which may be a late one.
+const RUN_MEMORY: Duration = secs(20);
+
+/// One run of one node.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Target {
+    pub peer: Peer,
+    pub boot: Boot,
+    /// Where that run was last known to be. The record may be another run's, or from before a move.
+    pub contact: Contact,
+    /// The ballot that it is thought to hold.
+    pub ballot: Option<Ballot>,
+}
+
+impl Target {
+    pub fn of(peer: &Peer) -> Target {
+        Target { peer: peer.clone(), boot: peer.boot, contact: peer.contact, ballot: None }
+    }
+
+    /// The holder of the highest ballot that this node has heard of, or else the key's successor.
+    pub fn likely_owner(env: &Env, key: Id) -> Option<Target> {
+        match env.likely_route(key) {
+            Some(route) => Some(Target::owner_of(env, &route)),
+            None => likely_members(env, &env.ring.guess(env.cx, key)?).first().map(Target::of),
+        }
+    }
+
+    fn owner_of(env: &Env, route: &Route) -> Target {
+        let (seat, boot) = route.roster.owner(route.ballot);
+        let latest = env.latest(seat);
+        let peer = if latest.boot != boot && seat.boot == boot { seat } else { &latest };
+        Target { boot, ballot: Some(route.ballot), ..Target::of(peer) }
+    }
+
+    pub fn id(&self) -> Id {
+        self.peer.id()
+    }
+
+    /// Whether a message came from this very run.
+    pub fn is(&self, sender: &Sender) -> bool {
+        (self.id(), self.boot) == (sender.id(), sender.boot)
+    }
+
+    /// The run's own word on where it is outweighs any record.
+    pub fn follow(&mut self, sender: &Sender) {
+        if self.is(sender) {
+            self.contact = sender.contact;
+        }
+    }
+
+    /// Whether this run is very likely alive, without asking it.
+    pub fn seems_alive(&self, env: &Env) -> bool {
+        let (id, now, links) = (self.id(), env.cx.now, &env.cx.links);
+        let listed = env.ring.peer(id).map(|peer| peer.boot == self.boot);
+        let heard_within = |age: Duration| links.heard_within(id, now, age).map(|boot| boot == self.boot);
+        if env.cx.is_me(&self.peer) {
+            self.boot == env.cx.me.boot
+        } else if listed == Some(false)
+            || heard_within(RUN_MEMORY) == Some(false)
+            || links.has_changed_run_within(id, now, FAR_TRUST)
+            || links.is_unresponsive(id, now)
+            || env.ring.dead_since(id).is_some()
+        {
+            false
+        } else if links.is_near(id) {
+            heard_within(NEAR_TRUST) == Some(true)
+        } else {
+            // News of a node that this one reaches only by a relay may well have been lost.
+            let is_watched = env.ring.is_watching(id, now) && links.detour(id, now).is_none();
+            heard_within(FAR_TRUST).or(listed.filter(|_| is_watched)) == Some(true)
+        }
+    }
+}

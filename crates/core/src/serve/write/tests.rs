@@ -1,0 +1,134 @@
+//! A forwarded write's transitions.
+
+use super::{Forwards, Progress};
+use crate::context::pace::RealTime;
+use crate::serve::bench::{Bench, KEY, node, record, report};
+use crate::types::{
+    Boot, Change, Failure, Record, Response, Sender, Time, Version, Vote, Write, Written, secs,
+};
+use crate::wire::{Command, Expiry, Message, Outcome, Report, Submit, ToMember, ToOwner};
+
+const WRITTEN: Written = Written { applied: true, version: None, existed: None, previous: None };
+
+struct Case {
+    bench: Bench,
+    forwards: Forwards<()>,
+}
+
+impl Case {
+    /// A write with ten seconds to go, whose owner has just been heard if it `is_known`.
+    fn begin(change: Change, is_known: bool) -> Case {
+        let (mut bench, mut forwards) = (Bench::new(), Forwards::default());
+        if is_known {
+            bench.cx.links.note_heard_directly(&node(0), Time(0));
+        }
+        let write = Write { key: KEY.into(), change, conditions: Vec::new(), wants_previous: false };
+        forwards.begin(&mut bench.env(), (), Command::Write(write), RealTime::default() + secs(10));
+        Case { bench, forwards }
+    }
+
+    fn put() -> (Case, Submit) {
+        let mut case = Case::begin(Change::Put("value".into()), true);
+        let submit = case.submit().unwrap();
+        (case, submit)
+    }
+
+    fn submit(&mut self) -> Option<Submit> {
+        self.bench.sent().into_iter().find_map(|(_, message)| match message {
+            Message::Owner(ToOwner::Submit(submit)) => Some(submit),
+            _ => None,
+        })
+    }
+
+    fn hear(&mut self, from: Sender, submit: &Submit, outcome: Outcome) -> Option<Progress<()>> {
+        self.forwards.handle_outcome(&mut self.bench.env(), &from, submit.serial, outcome);
+        self.forwards.poll()
+    }
+
+    fn expire(&mut self) -> Option<Progress<()>> {
+        self.bench.go_to(Time(0) + secs(10));
+        self.forwards.expire(&mut self.bench.env(), |()| true);
+        self.forwards.poll()
+    }
+}
+
+fn failed(failure: Failure) -> Option<Progress<()>> {
+    Some(Progress::Done((), Err(failure)))
+}
+
+#[test]
+fn an_owner_that_may_be_dead_is_asked_before_it_is_sent_the_write() {
+    let mut case = Case::begin(Change::Delete, false);
+    let sent = case.bench.sent();
+    let [(0, Message::Member(ToMember::Read(read))), ..] = sent[..] else { panic!("{sent:?}") };
+    assert!(sent.iter().all(|(_, message)| !matches!(message, Message::Owner(_))));
+    let answer = Report { tag: read.tag, ..report(0, 1) };
+    case.forwards.handle_report(&mut case.bench.env(), &Sender { boot: Boot(5), ..node(0) }, &answer);
+    assert_eq!(case.submit(), None);
+    case.forwards.handle_report(&mut case.bench.env(), &node(0), &answer);
+    assert_eq!(case.submit().unwrap().owner.0, node(0).boot);
+}
+
+#[test]
+fn only_a_write_that_was_sent_can_end_in_doubt() {
+    assert_eq!(Case::begin(Change::Delete, false).expire(), failed(Failure::Unavailable));
+    assert_eq!(Case::put().0.expire(), failed(Failure::OutcomeUnknown));
+    let (mut case, submit) = Case::put();
+    case.hear(node(0), &submit, Outcome::Refused(None));
+    assert_eq!(case.expire(), failed(Failure::Unavailable));
+}
+
+#[test]
+fn a_timeout_sends_the_same_attempt_again() {
+    let (mut case, first) = Case::put();
+    case.bench.go_to(case.forwards.next_timer());
+    case.forwards.handle_timer(&mut case.bench.env());
+    let second = case.submit().unwrap();
+    assert_eq!((second.serial, second.owner, second.postmark), (first.serial, first.owner, first.postmark));
+}
+
+#[test]
+fn a_quorum_of_receipts_ends_the_write() {
+    let (mut case, submit) = Case::put();
+    for seat in [0, 1, 1, 2, 3] {
+        assert_eq!(case.forwards.poll(), None);
+        let vote = Vote { seat, fresh: true, blank: false };
+        case.forwards.handle_receipt(&mut case.bench.env(), submit.serial, 7, vote, WRITTEN);
+    }
+    assert_eq!(case.forwards.poll(), Some(Progress::Done((), Ok(Response::Written(WRITTEN)))));
+}
+
+#[test]
+fn another_run_of_the_owner_cannot_refuse_a_write() {
+    let mut case = Case::begin(Change::Delete, true);
+    let submit = case.submit().unwrap();
+    assert_eq!(case.hear(node(1), &submit, Outcome::Refused(None)), None);
+    let other_run = Sender { boot: Boot(5), ..node(0) };
+    assert_eq!(case.hear(other_run, &submit, Outcome::Refused(None)), failed(Failure::OutcomeUnknown));
+}
+
+#[test]
+fn a_lost_put_succeeds_only_if_the_key_shows_its_version() {
+    for is_there in [false, true] {
+        let (mut case, submit) = Case::put();
+        assert!(matches!(case.hear(node(0), &submit, Outcome::Lost), Some(Progress::ReadBack { .. })));
+        let own = Version { boot: case.bench.cx.me.boot, serial: submit.serial };
+        let found = if is_there { Record { version: own, ..record(1) } } else { record(1) };
+        case.forwards.handle_read_back(&mut case.bench.env(), submit.serial, Some(&found));
+        let Some(Progress::Done((), answer)) = case.forwards.poll() else { panic!() };
+        assert_eq!(answer.err(), (!is_there).then_some(Failure::OutcomeUnknown));
+    }
+}
+
+#[test]
+fn a_write_that_is_called_late_goes_again_by_the_owners_clock_while_it_has_time() {
+    let (mut case, first) = Case::put();
+    case.bench.go_to(Time(0) + secs(4));
+    case.hear(node(0), &first, Outcome::Expired { clock: 500 });
+    let second = case.submit().unwrap();
+    assert!(second.serial > first.serial);
+    assert_eq!(second.expiry, Some(Expiry::OnOwnersClock(6_000_500)));
+    case.bench.go_to(Time(0) + secs(10));
+    assert_eq!(case.hear(node(0), &second, Outcome::Expired { clock: 900 }), failed(Failure::Unavailable));
+    assert_eq!(case.submit(), None);
+}

@@ -1,0 +1,42 @@
+//! No write is begun after its deadline, wherever it was held up.
+
+use ringkeep_core::Failure;
+use ringkeep_sim::{Checked, Ring, SECOND, Settings, Violation, is};
+
+/// Lets a put through machine 0 run out of time between `hold` and `release`. Machine 1 owns its key.
+fn abandon_a_put(mut ring: Ring, hold: impl Fn(&mut Ring), release: impl Fn(&mut Ring)) -> Checked {
+    let key = ring.keys_of(1).next().unwrap();
+    assert!(ring.put(0, &key)?.is_ok());
+    let before = ring.version(0, &key)?;
+    hold(&mut ring);
+    assert_eq!(ring.put(0, &key)?.err(), Some(Failure::OutcomeUnknown));
+    // The entry node may have given up sooner than it had to.
+    ring.run_for(ring.world.settings.deadline.as_micros() as u64)?;
+    release(&mut ring);
+    ring.run_for(5 * SECOND)?;
+    if ring.version(0, &key)? != before {
+        return Err(Violation::new("promise 4: a write began after its deadline", key));
+    }
+    ring.finish()
+}
+
+#[test]
+fn a_write_that_was_held_up_on_the_way_is_not_begun() -> Checked {
+    let release = |ring: &mut Ring| {
+        let held = ring.world.lift_snares();
+        ring.world.deliver(held);
+    };
+    let ring = Ring::formed(1, Settings::default(), 0..4)?;
+    abandon_a_put(ring, |ring| ring.world.snare([1], is!(Owner(Submit(_)))), release)
+}
+
+#[test]
+fn a_woken_owner_begins_no_abandoned_write_however_wrong_its_wall_clock() -> Checked {
+    for seed in 0..8 {
+        // With one replica nobody takes the range over, so only the deadline stands in the write's way.
+        let settings = Settings { replicas: 1, wall_clock_error: 600 * SECOND, ..Settings::default() };
+        let ring = Ring::formed(seed, settings, 0..4)?;
+        abandon_a_put(ring, |ring| ring.world.pause(1), |ring| ring.world.resume(1))?;
+    }
+    Ok(())
+}
