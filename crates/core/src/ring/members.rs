@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use super::seen::Seen;
 use super::{Overlay, OverlayEvent};
 use crate::context::Context;
 use crate::types::{Id, Peer, Sender, Time, ms, secs};
@@ -39,10 +40,13 @@ pub(super) struct Members {
     /// With when each was last of use.
     records: FxHashMap<Id, (Peer, Time)>,
     pub graves: FxHashMap<Id, Grave>,
+    /// Nodes that were lately told of two runs with one incarnation.
+    ties_reported: Seen,
 }
 
 impl Members {
     pub fn expire(&mut self, now: Time) {
+        self.ties_reported.age();
         self.records.retain(|_, (_, used)| now - *used < RECORD_LIFE);
         self.graves.retain(|_, grave| grave.until > now);
         self.records.shrink_to(2 * self.records.len());
@@ -102,6 +106,13 @@ impl Overlay {
         if (newest.boot, newest.incarnation) == (peer.boot, peer.incarnation) && newest != peer {
             // One of the two is false. Only a new incarnation displaces it from wherever it has spread.
             cx.send(&peer.contact, OverlayMessage::Correct { record: None, buried: Some(peer.incarnation) });
+        }
+        let is_tie = newest.incarnation == peer.incarnation && newest.boot != peer.boot;
+        if is_tie && self.members.ties_reported.is_new((id, peer.incarnation)) {
+            // Neither run's record would ever displace the other's. Whichever is still there rises above both.
+            for (to, rival) in [(newest, peer), (peer, newest)] {
+                cx.send(&to.contact, OverlayMessage::Correct { record: Some(rival.clone()), buried: None });
+            }
         }
         if is_kept {
             self.members.keep(newest, cx.now);

@@ -7,7 +7,7 @@ mod table;
 use std::time::Duration;
 
 use self::net::{Net, flat};
-use crate::types::{Event, Intake, Stop, ms, secs};
+use crate::types::{Boot, Event, Intake, Peer, PeerInfo, Stop, ms, secs};
 
 /// Runs a story on settled rings of `count` nodes. `RING_SEEDS` asks for more seeds.
 fn on_rings(count: usize, story: impl Fn(&mut Net)) {
@@ -311,4 +311,26 @@ fn of_two_processes_with_one_key_the_later_stops() {
             converges(net, secs(10));
         }
     });
+}
+
+#[test]
+fn a_run_rises_above_a_past_run_with_its_incarnation_that_only_strangers_hold() {
+    for is_same_address in [true, false] {
+        let mut net = Net::settled(1, 0, 40);
+        net.run(secs(2));
+        let ring = net.members();
+        let (node, stranger) = (ring[0], ring[25]);
+        let present = net.peer(node);
+        let mut past = PeerInfo { boot: Boot(7), ..(*present).clone() };
+        if !is_same_address {
+            past.contact.addr = net.peer(ring[1]).contact.addr;
+        }
+        net.with(stranger, |overlay, cx| {
+            // The stranger has heard nothing from the node itself, so it can't tell which record is true.
+            overlay.learn(cx, &Peer::new(past));
+            overlay.learn(cx, &present);
+        });
+        net.run(ms(300));
+        assert!(net.peer(node).incarnation > present.incarnation);
+    }
 }
