@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::types::{Boot, Contact, Id, Recent, Sender, Time, Tuning, ms, secs};
+use crate::types::{Boot, Contact, Id, PeerInfo, Position, Recent, Sender, Time, Tuning, ms, secs};
 
 const DETOUR_LIFE: Duration = secs(20);
 const REPLY_DETOUR_LIFE: Duration = ms(500);
@@ -96,6 +96,8 @@ struct Vouching {
 pub(crate) struct Links {
     links: Recent<Id, Link>,
     tuning: Tuning,
+    /// This node's own, as the ring has last set it.
+    pub position: Option<Position>,
     /// Over all peers, for strangers.
     overall: Option<Estimate>,
     /// The mean of each peer's shortest round trip, which load does not move.
@@ -231,6 +233,25 @@ impl Links {
     /// How long to wait for a node's reply before asking again.
     pub fn timeout(&self, id: Id) -> Duration {
         self.get(id).estimate.map_or_else(|| self.stranger_timeout(), |own| own.timeout(4))
+    }
+
+    /// As [`Links::timeout`], but a near stranger is told from a far one by its position.
+    pub fn timeout_for(&self, peer: &PeerInfo) -> Duration {
+        match self.predict(peer).filter(|_| self.get(peer.id()).estimate.is_none()) {
+            Some(predicted) => (predicted * 5 / 4 + 2 * TIMEOUT_MIN).min(TIMEOUT_MAX),
+            None => self.timeout(peer.id()),
+        }
+    }
+
+    /// The round trip to another node: as measured, or else as the two positions have it.
+    #[allow(dead_code)]
+    pub fn round_trip(&self, peer: &PeerInfo) -> Option<Duration> {
+        let measured = self.get(peer.id()).estimate.map(|own| Duration::from_micros(own.mean.into()));
+        measured.or_else(|| self.predict(peer))
+    }
+
+    fn predict(&self, peer: &PeerInfo) -> Option<Duration> {
+        Some(self.position?.round_trip_to(peer.position()?))
     }
 
     /// A write takes up to two round trips and a sync, however steady each round trip is.

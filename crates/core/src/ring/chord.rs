@@ -117,7 +117,7 @@ impl Overlay {
         let (me, id) = (cx.me.id(), peer.id());
         let is_best = self.ring.candidate.as_ref().is_none_or(|(asked, ..)| is_between(id, me, asked.id()));
         if is_best && self.is_closer(id) {
-            self.ring.candidate = Some((peer.clone(), cx.now, cx.now + cx.links.timeout(id)));
+            self.ring.candidate = Some((peer.clone(), cx.now, cx.now + cx.links.timeout_for(peer)));
             self.send_stabilize(cx, peer);
         }
     }

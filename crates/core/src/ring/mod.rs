@@ -86,6 +86,7 @@ impl Overlay {
     /// `remembered` is what [`Overlay::poll_remembered`] last gave. A node is joined from the start
     /// only if it `may_stand_alone` (it holds ranges), and then still looks for its remembered peers.
     pub fn new(cx: &mut Context, remembered: Vec<Contact>, may_stand_alone: bool) -> Overlay {
+        cx.links.position = cx.me.position();
         let mut overlay = Overlay {
             me: cx.me.clone(),
             is_gateway: cx.config.gateway,

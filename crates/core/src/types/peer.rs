@@ -2,11 +2,12 @@
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 
 use crate::types::codec::Shared;
-use crate::types::{Features, Id, Profile};
+use crate::types::{Features, Id, Position, Profile};
 
 /// A node's public key, which is also its name.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -156,6 +157,19 @@ impl PeerInfo {
     /// False also if the record's profile was stripped on its way, so the node may yet have them.
     pub fn supports(&self, features: Features) -> bool {
         self.profile.as_ref().is_some_and(|profile| profile.features.includes(features))
+    }
+
+    pub fn position(&self) -> Option<Position> {
+        self.profile.as_ref()?.position
+    }
+
+    pub fn zone(&self) -> Option<&str> {
+        self.profile.as_ref()?.zone.as_deref()
+    }
+
+    /// As the two nodes' positions have it, if both have one.
+    pub fn round_trip_to(&self, other: &PeerInfo) -> Option<Duration> {
+        Some(self.position()?.round_trip_to(other.position()?))
     }
 
     /// Whether one failure could take both nodes.

@@ -2,6 +2,8 @@
 
 use minicbor::{Decode, Encode};
 
+use crate::types::Position;
+
 /// What a node's version can do beyond wire version 1, one bit each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
@@ -31,10 +33,16 @@ impl Features {
 pub struct Profile {
     #[n(0)]
     pub features: Features,
+    /// `None` until the node has measured it.
+    #[n(1)]
+    pub position: Option<Position>,
+    /// The label of a failure domain that is wider than a host.
+    #[n(2)]
+    pub zone: Option<Box<str>>,
 }
 
 impl Default for Profile {
     fn default() -> Profile {
-        Profile { features: Features::CURRENT }
+        Profile { features: Features::CURRENT, position: None, zone: None }
     }
 }
