@@ -131,15 +131,9 @@ fn read_up_to(source: &mut impl Read, len: u64) -> std::io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-impl History {
-    pub fn save(&self, path: &Path) -> Result<()> {
-        let save = || Writer::new(File::create(path)?, &self.dataset)?.write_records(&self.records);
-        save().with_context(|| format!("cannot write {}", path.display()))
-    }
-
-    pub fn load(path: &Path) -> Result<History> {
-        Ok(Archive::load(&[path.to_owned()])?.history)
-    }
+pub fn save(history: &History, path: &Path) -> Result<()> {
+    let save = || Writer::new(File::create(path)?, &history.dataset)?.write_records(&history.records);
+    save().with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// The files of one run, put together. A record that was sent to a collector twice counts once.

@@ -18,13 +18,9 @@
 
 pub mod archive;
 pub mod bench;
-pub mod check;
 pub mod churn;
 pub mod cli;
-pub mod clock;
 pub mod collect;
-pub mod dataset;
-pub mod history;
 pub mod http;
 pub mod links;
 pub mod load;
@@ -33,13 +29,9 @@ pub mod relay;
 pub mod ring;
 pub mod summary;
 pub mod targets;
-pub mod workload;
 
-pub use check::{Verdict, check};
-pub use dataset::{Dataset, Key, WriteId};
-pub use history::{Action, Failure, History, Outcome, Record};
 pub use load::{Load, LoadOptions, Protocol, preload, read_back, run_script};
 pub use ring::{NodeSpec, Ring, RingOptions};
+pub use ringkeep_history::*;
 pub use summary::Summary;
 pub use targets::{Endpoint, Targets};
-pub use workload::{Generator, Intent, Request, Workload};

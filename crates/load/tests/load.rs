@@ -112,7 +112,7 @@ fn writes_of_a_lost_generator_are_presumed_and_nothing_else_is() {
 
     let passes = |ended: bool| {
         let dir = tempfile::tempdir().unwrap();
-        reads.save(&dir.path().join("reads")).unwrap();
+        ringkeep_load::archive::save(&reads, &dir.path().join("reads")).unwrap();
         let mut writer = Writer::create(&dir.path().join("lost"), &options.dataset).unwrap();
         writer.write(&Frame::Plan(plan.clone())).unwrap();
         writer.write_records(&records[..500]).unwrap();
@@ -189,8 +189,8 @@ fn generators_are_checked_together_through_collectors() {
 fn bad_input_is_named() {
     let scratch = tempfile::tempdir().unwrap();
     let dir = scratch.path();
-    History::new(Dataset::new(1, 1)).save(&dir.join("one")).unwrap();
-    History::new(Dataset::new(2, 1)).save(&dir.join("two")).unwrap();
+    ringkeep_load::archive::save(&History::new(Dataset::new(1, 1)), &dir.join("one")).unwrap();
+    ringkeep_load::archive::save(&History::new(Dataset::new(2, 1)), &dir.join("two")).unwrap();
     let whole = std::fs::read(dir.join("one")).unwrap();
     std::fs::write(dir.join("torn"), [&whole[..], &[9, 0, 0, 0, 1]].concat()).unwrap();
     std::fs::write(dir.join("junk"), "junk").unwrap();

@@ -67,7 +67,7 @@ impl Trial {
             }
         }
         if !report.is_empty() {
-            let _ = self.history.save(&self.path("history"));
+            let _ = ringkeep_load::archive::save(&self.history, &self.path("history"));
             let heading = format!("Seconds from Unix time {:.2}:", clock::seconds(self.started));
             let _ = std::fs::write(self.path("report.txt"), format!("{report}\n{heading}\n{}", self.diary));
         }

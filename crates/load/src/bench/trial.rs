@@ -357,7 +357,7 @@ impl Trial {
         summary.record(&self.history.records);
         summary.save_series(&dir.join("series.jsonl"))?;
         std::fs::write(dir.join("events"), &self.events)?;
-        self.history.save(&dir.join("history"))
+        crate::archive::save(&self.history, &dir.join("history"))
     }
 }
 
