@@ -1,4 +1,4 @@
-//! Every use of a cryptographic primitive: X25519, HKDF-SHA-256, AES-256-GCM, HMAC-SHA-256 and Ed25519.
+//! Every use of a cryptographic primitive: X25519, HKDF-SHA-256, AES-256-GCM and GCM-SIV, HMAC-SHA-256 and Ed25519.
 
 use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use aws_lc_rs::{aead, agreement, constant_time, digest, hkdf, hmac};
@@ -38,6 +38,7 @@ pub enum Purpose {
     Challenge = 8,
     Cookie = 9,
     Admitted = 10,
+    Pair = 11,
 }
 
 impl Purpose {
@@ -135,30 +136,45 @@ impl MacKey {
     }
 }
 
-/// The caller never seals twice with one key and counter.
+/// A session and a counter.
+pub type Nonce = (u64, u32);
+
 pub struct Cipher(aead::LessSafeKey);
 
 impl Cipher {
-    pub fn new(key: &Secret) -> Cipher {
-        Cipher(aead::LessSafeKey::new(
-            aead::UnboundKey::new(&aead::AES_256_GCM, &key.0).expect("a 32-byte key"),
-        ))
+    /// Sealing twice with one nonce gives away both texts, and lets others forge.
+    pub fn gcm(key: &Secret) -> Cipher {
+        Cipher::new(&aead::AES_256_GCM, key)
+    }
+
+    /// Sealing twice with one nonce shows only whether the texts were the same (RFC 8452).
+    pub fn siv(key: &Secret) -> Cipher {
+        Cipher::new(&aead::AES_256_GCM_SIV, key)
+    }
+
+    fn new(algorithm: &'static aead::Algorithm, key: &Secret) -> Cipher {
+        Cipher(aead::LessSafeKey::new(aead::UnboundKey::new(algorithm, &key.0).expect("a 32-byte key")))
+    }
+
+    pub fn survives_repeated_nonces(&self) -> bool {
+        self.0.algorithm() == &aead::AES_256_GCM_SIV
     }
 
     /// Encrypts what follows the header, and appends a tag that covers both.
-    pub fn seal(&self, counter: u32, bytes: &mut Vec<u8>, header_len: usize) {
+    pub fn seal(&self, nonce: Nonce, bytes: &mut Vec<u8>, header_len: usize) {
         let (header, body) = bytes.split_at_mut(header_len);
-        let tag = self.0.seal_in_place_separate_tag(nonce(counter), aead::Aad::from(header), body);
-        bytes.extend_from_slice(tag.expect("within AES-GCM's size limit").as_ref());
+        let tag = self.0.seal_in_place_separate_tag(nonce_bytes(nonce), aead::Aad::from(header), body);
+        bytes.extend_from_slice(tag.expect("within the cipher's size limit").as_ref());
     }
 
-    pub fn open<'a>(&self, counter: u32, header: &[u8], body: &'a mut [u8]) -> Option<&'a [u8]> {
-        self.0.open_in_place(nonce(counter), aead::Aad::from(header), body).ok().map(|plain| &*plain)
+    pub fn open<'a>(&self, nonce: Nonce, header: &[u8], body: &'a mut [u8]) -> Option<&'a [u8]> {
+        self.0.open_in_place(nonce_bytes(nonce), aead::Aad::from(header), body).ok().map(|plain| &*plain)
     }
 }
 
-fn nonce(counter: u32) -> aead::Nonce {
+fn nonce_bytes((session, counter): Nonce) -> aead::Nonce {
     let mut bytes = [0; aead::NONCE_LEN];
+    bytes[..8].copy_from_slice(&session.to_be_bytes());
     bytes[8..].copy_from_slice(&counter.to_be_bytes());
     aead::Nonce::assume_unique_for_key(bytes)
 }

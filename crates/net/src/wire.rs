@@ -54,7 +54,34 @@ pub enum Lane {
     Probe,
 }
 
-/// All that a stranger needs to open a session.
+/// The last six bytes of a salt, which a node of version 1 draws at random and never reads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SaltMark {
+    /// The sender reads version 2.
+    Upgraded,
+    /// So does the receiver, and this stream is sealed with AES-GCM-SIV.
+    Siv,
+}
+
+impl SaltMark {
+    fn bytes(self) -> &'static [u8; 6] {
+        match self {
+            SaltMark::Upgraded => b"reads2",
+            SaltMark::Siv => b"gcmsiv",
+        }
+    }
+
+    pub fn put_on(self, mut salt: Salt) -> Salt {
+        salt[10..].copy_from_slice(self.bytes());
+        salt
+    }
+
+    pub fn on(salt: &Salt) -> Option<SaltMark> {
+        [SaltMark::Upgraded, SaltMark::Siv].into_iter().find(|mark| salt.ends_with(mark.bytes()))
+    }
+}
+
+/// All that a stranger needs to open a stream, or a session of version 1.
 #[derive(Clone, Copy)]
 pub struct Introduction {
     pub salt: Salt,

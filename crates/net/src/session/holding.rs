@@ -10,6 +10,8 @@ const LIFE: Tick = 3 * TICKS_A_SECOND;
 const PARKED_MAX: usize = 512;
 const PARKED_BYTES_MAX: usize = 512 << 10;
 const PARTIALS_MAX: usize = 256;
+/// Nodes of version 1 send datagrams this long.
+const PIECE_LEN_MAX: usize = 1400;
 
 pub const FRAGMENTS_MAX: usize = 6;
 /// The kind of the whole, the fragment's index, and the count of fragments.
@@ -18,7 +20,7 @@ pub const FRAGMENT_HEADER_LEN: usize = 3;
 pub struct ParkedDatagram {
     pub source: SocketAddr,
     pub bytes: Vec<u8>,
-    session: SessionId,
+    subject: u64,
     since: Tick,
 }
 
@@ -29,9 +31,9 @@ pub struct Parked {
 }
 
 impl Parked {
-    pub fn park(&mut self, session: SessionId, source: SocketAddr, bytes: &[u8], now: Tick) {
+    pub fn park(&mut self, subject: u64, source: SocketAddr, bytes: &[u8], now: Tick) {
         self.bytes += bytes.len();
-        self.datagrams.push_back(ParkedDatagram { source, bytes: bytes.to_vec(), session, since: now });
+        self.datagrams.push_back(ParkedDatagram { source, bytes: bytes.to_vec(), subject, since: now });
         while let Some(oldest) = self.datagrams.front()
             && (self.bytes > PARKED_BYTES_MAX
                 || self.datagrams.len() > PARKED_MAX
@@ -42,9 +44,9 @@ impl Parked {
         }
     }
 
-    pub fn release(&mut self, session: SessionId, source: SocketAddr, now: Tick) -> VecDeque<ParkedDatagram> {
+    pub fn release(&mut self, subject: u64, source: SocketAddr, now: Tick) -> VecDeque<ParkedDatagram> {
         let live = self.datagrams.drain(..).filter(|parked| parked.since + LIFE >= now);
-        let (released, kept) = live.partition(|parked| parked.session == session && parked.source == source);
+        let (released, kept) = live.partition(|parked| parked.subject == subject && parked.source == source);
         self.datagrams = kept;
         self.bytes = self.datagrams.iter().map(|parked| parked.bytes.len()).sum();
         released
@@ -71,7 +73,7 @@ impl Fragments {
         now: Tick,
     ) -> Option<(u8, Vec<u8>)> {
         let (&[kind, index, count], piece) = fragment.split_first_chunk()?;
-        if index >= count || usize::from(count) > FRAGMENTS_MAX || piece.len() > super::DATAGRAM_LEN_MAX {
+        if index >= count || usize::from(count) > FRAGMENTS_MAX || piece.len() > PIECE_LEN_MAX {
             return None;
         }
         while self.0.len() > PARTIALS_MAX || self.0.front().is_some_and(|oldest| oldest.since + LIFE < now) {

@@ -5,12 +5,13 @@
 
 use std::net::SocketAddr;
 
-use ringkeep_core::{Contact, Sender, codec};
+use ringkeep_core::{Boot, Contact, Sender, codec};
 
-use super::datagram::{Challenge, Header, SessionId, session_id};
-use super::{Inbound, ReplayWindow, Sessions, Tick, slot};
-use crate::crypto::{Cipher, MAC_LEN, Purpose};
-use crate::wire::{Control, Introduction, addr_bytes, addr_from, frame, ip_bytes, take};
+use super::datagram::{Challenge, Header, SessionId, name_of};
+use super::{ReplayWindow, Sessions, Tick, version1};
+use crate::crypto::{MAC_LEN, Mac, Purpose};
+use crate::keys::Credential;
+use crate::wire::{Control, addr_bytes, addr_from, frame, ip_bytes, take};
 
 /// What comes of a datagram.
 pub enum Output<'a> {
@@ -27,67 +28,151 @@ pub enum Output<'a> {
     },
 }
 
+/// What either version makes of a datagram that is not rejected outright.
+pub(super) enum Unsealed<'a> {
+    Doubtful { subject: u64, cookie: Mac },
+    Authentic(Authentic<'a>),
+}
+
+pub(super) struct Authentic<'a> {
+    pub from: Sender,
+    /// As in a [`Challenge`].
+    pub subject: u64,
+    pub session: SessionId,
+    pub counter: u32,
+    /// Whether datagrams from its source may be parked, waiting for this one.
+    pub ends_doubt: bool,
+    pub is_proof: bool,
+    /// The digest of notices, the frame's kind and the payload.
+    pub plain: &'a [u8],
+}
+
 impl Sessions {
     /// `None` means that the datagram was forged, replayed, or meant for another node.
     pub fn open(
         &mut self,
         source: SocketAddr,
-        datagram: &mut [u8],
+        datagram: &[u8],
         now: Tick,
-        out: &mut impl FnMut(Output),
+        out: &mut dyn FnMut(Output),
     ) -> Option<()> {
         if let Some(challenge) = Challenge::read(datagram) {
             return self.answer(&challenge, datagram, now, out);
         }
-        let header = Header::read(datagram)?;
-        let ip = ip_bytes(source.ip());
-        let held = self.inbound.peek(header.session).map(|(inbound, _)| inbound);
-        let was_proven = held.is_some_and(|inbound| inbound.addr[..16] == ip);
-        if held.is_some_and(|inbound| !inbound.window.is_fresh(header.counter)) {
-            return None;
-        }
-        let mut is_proven = was_proven;
-        if let Some(introduction) = &header.introduction {
-            let (covered, mac) = datagram[..header.len].split_at(header.len - MAC_LEN);
-            let is_mine = introduction.credential.node() == self.me.key;
-            let is_for_me =
-                self.membership.ring_mac()?.matches(Purpose::Datagrams, &[&self.me.key.0, covered], mac);
-            if !is_for_me || (is_mine && introduction.boot == self.boot) {
-                return None;
+        // A failed opening wipes its bytes, and the datagram may still have to be parked.
+        let mut copy = std::mem::take(&mut self.opened);
+        copy.clear();
+        copy.extend_from_slice(datagram);
+        let unsealed = match version1::Header::read(datagram) {
+            Some(header) => self.unseal_version1(&header, source, &mut copy, now),
+            None => Header::read(datagram).and_then(|header| self.unseal(&header, source, &mut copy, now)),
+        };
+        let result = unsealed.and_then(|unsealed| match unsealed {
+            Unsealed::Authentic(authentic) => self.deliver(authentic, now, out),
+            Unsealed::Doubtful { subject, cookie } => {
+                let mut bytes = Challenge { from: name_of(&self.me.key), subject, cookie }.to_bytes();
+                let mac = self.membership.ring_mac()?.mac(Purpose::Challenge, &[&bytes]);
+                bytes.extend(mac);
+                self.parked.park(subject, source, datagram, now);
+                out(Output::Datagram { to: source, bytes: &bytes });
+                Some(())
             }
-            // A twin of this node must prove that it is alive, or a recording could pose as one.
-            is_proven |= !is_mine && introduction.addr.ip() == source.ip();
-            let bound = [&header.session.to_be_bytes()[..], &ip];
-            is_proven |=
-                header.cookie.is_some_and(|cookie| self.cookies.matches(Purpose::Cookie, &bound, &cookie));
-        }
-        if !is_proven {
-            return self.challenge(header.session, source, datagram, now, out);
-        }
+        });
+        self.opened = copy;
+        result
+    }
+
+    fn unseal<'a>(
+        &mut self,
+        header: &Header,
+        source: SocketAddr,
+        datagram: &'a mut [u8],
+        now: Tick,
+    ) -> Option<Unsealed<'a>> {
+        let (subject, ip) = (header.sender, ip_bytes(source.ip()));
+        let held = self.peers.peek(subject).map(|(peer, _)| peer).filter(|peer| peer.inbound != 0);
+        let held_session = held.map_or(0, |peer| peer.inbound);
+        let session = header.opening.as_ref().map_or(held_session, |opening| opening.session);
+        let was_proven = held.is_some_and(|peer| session == peer.inbound && peer.heard_from[..16] == ip);
+        // The cookie covers the session that it replaces, so a recorded proof is soon worthless.
+        let bound = [&subject.to_be_bytes()[..], &held_session.to_be_bytes(), &ip];
+        let doubt = |this: &Sessions| Unsealed::Doubtful {
+            subject,
+            cookie: this.cookies.mac(Purpose::Cookie, &bound),
+        };
 
         let (clear, sealed) = datagram.split_at_mut(header.len);
-        let mut plain = match held {
-            Some(inbound) if self.membership.is_shut_out(&inbound.from, Some(inbound.invitation)) => {
-                return None;
+        let key = if let Some(opening) = &header.opening {
+            self.check_addressee(clear, &opening.credential, opening.boot)?;
+            let key = opening.credential.node();
+            // A twin of this node must prove that it is alive, or a recording could pose as one.
+            let is_plausible = key != self.me.key
+                && opening.addr.ip() == source.ip()
+                && self.retired.peek(session).is_none();
+            let has_cookie =
+                header.cookie.is_some_and(|it| self.cookies.matches(Purpose::Cookie, &bound, &it));
+            if !(was_proven || is_plausible || has_cookie) {
+                return Some(doubt(self));
             }
-            Some(inbound) => Cipher::new(&inbound.key).open(header.counter, clear, sealed)?,
-            None => {
-                let inbound = self.introduce(header.introduction.as_ref()?, now)?;
-                let plain = Cipher::new(&inbound.key).open(header.counter, clear, sealed)?;
-                self.inbound.insert(header.session, inbound, now);
-                plain
-            }
+            self.admit(&opening.credential, now)?.key
+        } else if let Some(peer) = held.filter(|_| was_proven) {
+            let key = peer.key;
+            self.peer(&key, now)?.key
+        } else {
+            return Some(doubt(self));
         };
-        let acknowledged = u64::from_be_bytes(take(&mut plain)?);
-        let digest = u32::from_be_bytes(take(&mut plain)?);
-        let [kind] = take(&mut plain)?;
-        let from = self.record(&header, source, acknowledged, now)?;
 
-        if !was_proven {
-            for mut parked in self.parked.release(header.session, source, now) {
-                self.open(parked.source, &mut parked.bytes, now, out);
+        let peer = self.peers.touch(subject, now)?;
+        let cipher = self.ciphers.shared_with(&self.me.key, peer);
+        let Some(plain) = cipher.open((session, header.counter), clear, sealed) else {
+            // A short datagram may belong to a session whose opening was lost.
+            return header.opening.is_none().then(|| doubt(self));
+        };
+        if session != peer.inbound {
+            self.retired.insert(peer.inbound, (), now);
+            (peer.inbound, peer.window) = (session, ReplayWindow::default());
+        }
+        peer.window.is_fresh(header.counter).then(|| peer.window.mark(header.counter))?;
+        if let Some(opening) = &header.opening {
+            (peer.boot, peer.listen_port) = (opening.boot, opening.addr.port());
+        }
+        // Only a peer that has heard us sends short datagrams.
+        peer.is_acknowledged = header.opening.as_ref().is_none_or(|it| it.acknowledged == peer.session);
+        (peer.is_upgraded, peer.heard, peer.heard_from) = (true, now, addr_bytes(source));
+        Some(Unsealed::Authentic(Authentic {
+            from: Sender { contact: Contact { key, addr: source }, boot: peer.boot },
+            subject,
+            session,
+            counter: header.counter,
+            ends_doubt: !was_proven || header.cookie.is_some(),
+            is_proof: header.cookie.is_some(),
+            plain,
+        }))
+    }
+
+    /// Turns away outsiders, datagrams for other nodes, and this run's own, for the price of a hash.
+    pub(super) fn check_addressee(&self, header: &[u8], credential: &Credential, boot: Boot) -> Option<()> {
+        let (covered, mac) = header.split_at(header.len() - MAC_LEN);
+        let is_for_me =
+            self.membership.ring_mac()?.matches(Purpose::Datagrams, &[&self.me.key.0, covered], mac);
+        (is_for_me && (credential.node(), boot) != (self.me.key, self.boot)).then_some(())
+    }
+
+    fn deliver(&mut self, authentic: Authentic, now: Tick, out: &mut dyn FnMut(Output)) -> Option<()> {
+        let Authentic { from, mut plain, .. } = authentic;
+        let (digest, [kind]) = (u32::from_be_bytes(take(&mut plain)?), take(&mut plain)?);
+        let source = from.contact.addr;
+        if authentic.ends_doubt {
+            for parked in self.parked.release(authentic.subject, source, now) {
+                // One that is still in doubt is dropped, or it would earn challenges without end.
+                let mut frames_only = |output: Output| {
+                    if matches!(output, Output::Frame { .. }) {
+                        out(output);
+                    }
+                };
+                self.open(parked.source, &parked.bytes, now, &mut frames_only);
             }
-            if header.cookie.is_some() {
+            if authentic.is_proof {
                 let seen = codec::encode(&Control::Seen(source.ip()));
                 let emit = |bytes: &[u8]| out(Output::Datagram { to: source, bytes });
                 self.seal(&from.contact, (frame::CONTROL, &seen), super::DATAGRAM_LEN_MAX, now, emit);
@@ -95,57 +180,11 @@ impl Sessions {
         }
         if kind != frame::FRAGMENT {
             out(Output::Frame { from, kind, payload: plain, digest });
-        } else if let Some((kind, whole)) = self.fragments.add(header.session, header.counter, plain, now) {
+        } else if let Some((kind, whole)) =
+            self.fragments.add(authentic.session, authentic.counter, plain, now)
+        {
             out(Output::Frame { from, kind, payload: &whole, digest });
         }
-        Some(())
-    }
-
-    fn introduce(&mut self, introduction: &Introduction, now: Tick) -> Option<Inbound> {
-        Some(Inbound {
-            key: self.session_key(Purpose::Datagrams, introduction, now)?,
-            from: introduction.credential.node(),
-            boot: introduction.boot,
-            invitation: introduction.credential.invitation(),
-            window: ReplayWindow::default(),
-            listen_port: introduction.addr.port(),
-            addr: addr_bytes(introduction.addr),
-        })
-    }
-
-    /// Notes an authentic datagram.
-    fn record(
-        &mut self,
-        header: &Header,
-        source: SocketAddr,
-        acknowledged: SessionId,
-        now: Tick,
-    ) -> Option<Sender> {
-        let inbound = self.inbound.touch(header.session, now)?;
-        inbound.window.mark(header.counter);
-        inbound.addr = addr_bytes(source);
-        let (key, boot, invitation) = (inbound.from, inbound.boot, inbound.invitation);
-        let pair = self.pair(&key, now)?;
-        pair.inbound = header.session;
-        pair.invitation = Some(invitation);
-        pair.acknowledged = if acknowledged == session_id(&pair.salt) { now } else { 0 };
-        Some(Sender { contact: Contact { key, addr: source }, boot })
-    }
-
-    fn challenge(
-        &mut self,
-        session: SessionId,
-        source: SocketAddr,
-        datagram: &[u8],
-        now: Tick,
-        out: &mut impl FnMut(Output),
-    ) -> Option<()> {
-        let cookie = self.cookies.mac(Purpose::Cookie, &[&session.to_be_bytes(), &ip_bytes(source.ip())]);
-        let mut bytes = Challenge { from: slot(&self.me.key), session, cookie }.to_bytes();
-        let mac = self.membership.ring_mac()?.mac(Purpose::Challenge, &[&bytes]);
-        bytes.extend(mac);
-        self.parked.park(session, source, datagram, now);
-        out(Output::Datagram { to: source, bytes: &bytes });
         Some(())
     }
 
@@ -155,21 +194,24 @@ impl Sessions {
         challenge: &Challenge,
         bytes: &[u8],
         now: Tick,
-        out: &mut impl FnMut(Output),
+        out: &mut dyn FnMut(Output),
     ) -> Option<()> {
         let (covered, mac) = bytes.split_at(Challenge::LEN);
         self.membership.ring_mac()?.matches(Purpose::Challenge, &[covered], mac).then_some(())?;
-        let pair = self
-            .pairs
-            .touch(challenge.from, now)
-            .filter(|pair| session_id(&pair.salt) == challenge.session)?;
-        pair.acknowledged = 0;
-        if std::mem::replace(&mut pair.proved, now) != now {
-            let to = Contact { key: pair.key, addr: addr_from(pair.addr) };
-            self.renew(&to.key, now)?;
-            let ping = codec::encode(&Control::Ping);
-            let bytes = self.seal_one(&to, Some(challenge.cookie), &[frame::CONTROL], &ping, now)?;
-            out(Output::Datagram { to: to.addr, bytes });
+        let is_version1 = self.version1.doubt(challenge.from, challenge.subject, now);
+        let peer = self.peers.touch(challenge.from, now)?;
+        (is_version1 || peer.is_upgraded && challenge.subject == name_of(&self.me.key)).then_some(())?;
+        peer.is_acknowledged &= is_version1;
+        if std::mem::replace(&mut peer.proved, now) != now {
+            let to = Contact { key: peer.key, addr: addr_from(peer.sent_to) };
+            let (cookie, ping) = (Some(challenge.cookie), codec::encode(&Control::Ping));
+            self.prepare(&to, now)?;
+            let bytes = if is_version1 {
+                self.seal_version1(&to.key, cookie, &[frame::CONTROL], &ping, now)
+            } else {
+                self.seal_one(&to, cookie, &[frame::CONTROL], &ping, now)
+            };
+            out(Output::Datagram { to: to.addr, bytes: bytes? });
         }
         Some(())
     }

@@ -3,6 +3,8 @@
 use ringkeep_core::Sender;
 use tempfile::TempDir;
 
+use ringkeep_core::NodeKey;
+
 use super::*;
 use crate::keys::{Authority, Identity, Terms};
 
@@ -58,7 +60,7 @@ impl Sessions {
 
     fn hear(&mut self, source: SocketAddr, datagram: &[u8]) -> Outcome {
         let mut outcome = Outcome::default();
-        let opened = self.open(source, &mut datagram.to_vec(), 1, &mut |output| match output {
+        let opened = self.open(source, datagram, 1, &mut |output| match output {
             Output::Frame { from, kind: frame::PACKET, payload, .. } => {
                 outcome.packets.push((from, payload.to_vec()))
             }
@@ -82,7 +84,10 @@ impl Outcome {
 fn warm_pair(ring: &Ring) -> (Sessions, Sessions) {
     let (mut a, mut b) = (ring.start(1), ring.start(2));
     assert_eq!(b.hear(a.me.addr, &a.one(b.me, b"ask")).payloads(), [b"ask"]);
-    assert_eq!(a.hear(b.me.addr, &b.one(a.me, b"reply")).payloads(), [b"reply"]);
+    for _ in 0..2 {
+        assert_eq!(a.hear(b.me.addr, &b.one(a.me, b"reply")).payloads(), [b"reply"]);
+        assert_eq!(b.hear(a.me.addr, &a.one(b.me, b"again")).payloads(), [b"again"]);
+    }
     (a, b)
 }
 
@@ -96,10 +101,67 @@ fn after_proof(from: &mut Sessions, source: SocketAddr, to: &mut Sessions, datag
 }
 
 #[test]
-fn introductions_stop_once_acknowledged_and_return_after_a_silence() {
+fn introductions_stop_for_good_once_acknowledged() {
     let (mut a, b) = warm_pair(&Ring::new());
-    assert_eq!(a.one(b.me, b"").len(), 42);
-    assert_eq!(a.sealed(b.me, b"", 2 + WARM_FOR)[0].len(), 284);
+    assert_eq!(a.one(b.me, b"").len(), 34);
+    assert_eq!(a.sealed(b.me, b"", 1_000_000)[0].len(), 34);
+}
+
+/// Has two nodes take each other for ones of version 1, at every turn.
+fn as_version_1(a: &mut Sessions, b: &mut Sessions, payload: &[u8]) -> Vec<u8> {
+    a.peer(&b.me.key, 1).unwrap().is_upgraded = false;
+    let datagram = a.one(b.me, payload);
+    assert_eq!(b.hear(a.me.addr, &datagram).payloads(), [payload]);
+    datagram
+}
+
+#[test]
+fn a_session_of_version_1_warms_up_and_takes_a_new_key_after_a_lapse() {
+    let ring = Ring::new();
+    let (mut a, mut b) = (ring.start(1), ring.start(2));
+    let first = as_version_1(&mut a, &mut b, b"");
+    assert_eq!([first.len(), as_version_1(&mut b, &mut a, b"").len()], [284, 284]);
+    assert_eq!(as_version_1(&mut a, &mut b, b"").len(), 42);
+    assert_eq!(a.sealed(b.me, b"", 2 + version1::WARM_FOR)[0].len(), 284);
+    a.drop_version1_keys(7);
+    let renewed = as_version_1(&mut a, &mut b, b"");
+    assert!(renewed.len() == 284 && renewed[1..5] == [0; 4] && renewed[5..13] != first[5..13]);
+}
+
+fn xor(left: &[u8], right: &[u8]) -> Vec<u8> {
+    left.iter().zip(right).map(|(left, right)| left ^ right).collect()
+}
+
+#[test]
+fn a_repeated_counter_repeats_no_keystream() {
+    let (mut a, b) = warm_pair(&Ring::new());
+    let datagrams = [[1; 64], [2; 64]].map(|payload| {
+        a.peer(&b.me.key, 1).unwrap().counter = 9;
+        a.one(b.me, &payload)
+    });
+    assert_eq!(datagrams[0][..13], datagrams[1][..13]);
+    let (_, cipher) = a.begin_stream(&b.me.key, 1).unwrap();
+    let frames = [[1; 64], [2; 64]].map(|payload| {
+        let mut frame = payload.to_vec();
+        cipher.seal((0, 9), &mut frame, 0);
+        frame
+    });
+    for [one, other] in [datagrams, frames] {
+        assert!(!xor(&one, &other).windows(8).any(|window| window == [1 ^ 2; 8]));
+    }
+}
+
+#[test]
+fn a_recording_does_not_bring_back_a_replaced_session() {
+    let ring = Ring::new();
+    let (mut a, mut b) = warm_pair(&ring);
+    a.peer(&b.me.key, 1).unwrap().is_acknowledged = false;
+    let recorded = a.one(b.me, b"old");
+    a.peer(&b.me.key, 1).unwrap().renew_session();
+    assert_eq!(b.hear(a.me.addr, &a.one(b.me, b"new")).payloads(), [b"new"]);
+    let challenged = b.hear(a.me.addr, &recorded);
+    let proof = a.hear(b.me.addr, &challenged.sent[0].1).sent.remove(0).1;
+    assert!(challenged.packets.is_empty() && b.hear(a.me.addr, &proof).packets.is_empty());
 }
 
 #[test]
@@ -135,7 +197,7 @@ fn reordered_datagrams_arrive_once_each() {
 #[test]
 fn a_reflected_or_misdirected_datagram_is_not_delivered() {
     let ring = Ring::new();
-    let (mut a, mut b, mut c) = (ring.start(1), ring.start(2), ring.start(3));
+    let (mut a, b, mut c) = (ring.start(1), ring.start(2), ring.start(3));
     let first = a.one(b.me, b"x");
     assert!(a.hear(b.me.addr, &first).is_ignored());
     assert!(c.hear(a.me.addr, &first).is_ignored());
@@ -143,8 +205,7 @@ fn a_reflected_or_misdirected_datagram_is_not_delivered() {
     let to_itself = a.one(a.me, b"x");
     assert!(a.hear(a.me.addr, &to_itself).is_ignored());
 
-    b.hear(a.me.addr, &first);
-    a.hear(b.me.addr, &b.one(a.me, b"y"));
+    let (mut a, mut b) = warm_pair(&ring);
     let warm = a.one(b.me, b"x");
     let reflected = a.hear(b.me.addr, &warm);
     assert!(reflected.packets.is_empty() && b.hear(a.me.addr, &reflected.sent[0].1).is_ignored());
@@ -199,13 +260,13 @@ fn a_recording_of_a_twin_is_not_taken_for_a_live_one() {
 }
 
 #[test]
-fn restarts_forgetting_and_spent_counters_each_bring_a_new_key() {
+fn restarts_forgetting_and_lapses_each_bring_a_new_key() {
     let ring = Ring::new();
     let (mut a, mut b) = (ring.start(1), ring.start(2));
     let mut datagrams = vec![a.one(b.me, &[0; 32]), ring.start(1).one(b.me, &[0; 32])];
     a.forget_all();
     datagrams.push(a.one(b.me, &[0; 32]));
-    a.pair(&b.me.key, 1).unwrap().counter = DATAGRAMS_A_SESSION;
+    a.drop_version1_keys(0);
     datagrams.push(a.one(b.me, &[0; 32]));
     let mut keystreams = std::collections::BTreeSet::new();
     for datagram in &datagrams {
@@ -229,7 +290,7 @@ fn neither_the_ring_secret_nor_an_invitation_is_enough_alone() {
 fn fragments_fit_the_link_and_join_in_any_order() {
     let (mut a, mut b) = warm_pair(&Ring::new());
     let payload: Vec<u8> = (0..FRAGMENTS_MAX * FRAGMENT_LEN).map(|at| at as u8).collect();
-    for now in [1, 2 + WARM_FOR] {
+    for now in [1, 2 + version1::WARM_FOR] {
         let mut datagrams = [a.sealed(b.me, &payload, now), a.sealed(b.me, &payload[1..], now)].concat();
         assert!(datagrams.iter().all(|datagram| datagram.len() <= DATAGRAM_LEN_MAX));
         fastrand::shuffle(&mut datagrams);
@@ -247,9 +308,8 @@ fn a_key_of_small_order_gets_no_session() {
 }
 
 #[test]
-fn full_tables_hold_six_megabytes() {
-    let entry = |value: usize| value + size_of::<(u64, Tick)>();
-    assert!(PAIRS_MAX * entry(size_of::<Pair>()) + INBOUND_MAX * entry(size_of::<Inbound>()) < 6_000_000);
+fn a_full_table_holds_five_megabytes() {
+    assert!(PEERS_MAX * (size_of::<Peer>() + size_of::<(u64, Tick)>()) < 5_500_000);
 }
 
 /// Pins the layout and the key derivation. The key in the fixture was made for this test alone.

@@ -37,6 +37,7 @@ impl Shared {
     }
 
     pub fn send_frame(self: &Arc<Self>, state: &mut State, to: Contact, kind: u8, payload: Vec<u8>) {
+        state.count_lapses();
         let (len_max, now, me) = (self.datagram_len_max(to.addr), self.now(), state.sessions.me.addr);
         if !state.sessions.fits(&to, payload.len(), len_max, now) {
             return self.enqueue(state, to, Lane::Requests, kind, payload);
@@ -110,8 +111,9 @@ impl Shared {
     }
 
     pub fn read_datagram(self: &Arc<Self>, state: &mut State) -> io::Result<()> {
+        let (len, source) = self.sockets.udp.get_ref().recv_from(&mut state.buffer)?;
+        state.count_lapses();
         let State { sessions, inbox, meter, votes, buffer, .. } = state;
-        let (len, source) = self.sockets.udp.get_ref().recv_from(buffer)?;
         let datagram = &mut buffer[..len];
         let (source, datagram) =
             if self.emulator.is_some() { unlabel(source, datagram) } else { (source, datagram) };

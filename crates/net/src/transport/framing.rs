@@ -75,20 +75,24 @@ impl FrameCipher {
         self.counter >= 1 << 22 || self.sealed_bytes >= 1 << 36
     }
 
+    pub fn survives_repeated_nonces(&self) -> bool {
+        self.cipher.survives_repeated_nonces()
+    }
+
     pub fn seal(&mut self, kind: u8, payload: &[u8]) -> Vec<u8> {
         let len = 1 + payload.len() + TAG_LEN;
         let mut frame = Vec::with_capacity(4 + len);
         frame.extend((len as u32).to_be_bytes());
         frame.push(kind);
         frame.extend_from_slice(payload);
-        self.cipher.seal(self.counter, &mut frame, 4);
+        self.cipher.seal((0, self.counter), &mut frame, 4);
         self.counter += 1;
         self.sealed_bytes += len as u64;
         frame
     }
 
     pub fn open<'a>(&mut self, frame: &'a mut [u8]) -> io::Result<(u8, &'a [u8])> {
-        let plain = self.cipher.open(self.counter, &(frame.len() as u32).to_be_bytes(), frame);
+        let plain = self.cipher.open((0, self.counter), &(frame.len() as u32).to_be_bytes(), frame);
         let (kind, payload) =
             plain.and_then(<[u8]>::split_first).ok_or_else(|| invalid("a frame is not authentic"))?;
         self.counter = self.counter.checked_add(1).ok_or_else(|| invalid("a stream is too long"))?;

@@ -17,7 +17,7 @@ use tokio::net::TcpStream;
 use super::framing::{self, OPENING_TIMEOUT, SEALED_LEN_MAX, invalid, read_frame, with_len, within};
 use super::reach::ProbeRequest;
 use super::{Shared, State};
-use crate::crypto::{Cipher, MAC_LEN, Purpose, Secret, random};
+use crate::crypto::{Cipher, MAC_LEN, Purpose, Secret, fingerprint, random};
 use crate::keys::{Credential, Membership, Notice, Refusal, RingId};
 use crate::wire::{WIRE_VERSION, canonical};
 
@@ -123,8 +123,8 @@ impl Shared {
                 let (key, me) = (credential.node(), state.sessions.me.key);
                 let secret = state.sessions.membership.welcome_secret(&key);
                 let cipher =
-                    secret.map(|secret| Cipher::new(&secret.derive(Purpose::Welcome, &key, &me, &*nonce)));
-                let plain = cipher.and_then(|cipher| cipher.open(0, &request.hello, &mut sealed));
+                    secret.map(|secret| Cipher::gcm(&secret.derive(Purpose::Welcome, &key, &me, &*nonce)));
+                let plain = cipher.and_then(|cipher| cipher.open((0, 0), &request.hello, &mut sealed));
                 let welcome: Welcome = decode(plain.ok_or_else(|| invalid("the reply is not authentic"))?)?;
                 let seen = welcome.seen;
                 self.take_welcome(state, &credential, welcome)?;
@@ -202,9 +202,11 @@ impl Shared {
             membership.welcome_secret(&caller.node()).ok_or_else(|| invalid("a key of small order"))?;
         let notices = membership.identity().notices().to_vec();
         let welcome = codec::encode(&Welcome { ring_secret: ring_secret.0.into(), seen: ip, notices });
-        let (nonce, mut sealed) = (random(), [&request.hello[..], &welcome].concat());
+        let mut sealed = [&request.hello[..], &welcome].concat();
+        // Even if the random bytes repeat, two different texts never share a key.
+        let nonce = fingerprint(&[&random::<32>()[..], &secret.0, &sealed].concat());
         let key = secret.derive(Purpose::Welcome, &me.key, &caller.node(), &nonce);
-        Cipher::new(&key).seal(0, &mut sealed, request.hello.len());
+        Cipher::gcm(&key).seal((0, 0), &mut sealed, request.hello.len());
         let sealed = sealed.split_off(request.hello.len()).into();
         let credential = own_credential(membership);
 

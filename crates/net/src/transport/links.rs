@@ -255,11 +255,18 @@ impl Shared {
     }
 
     /// Ends when the connection is idle, broken, or closed by the peer.
-    async fn write_stream(&self, claim: &Claim, outlet: Outlet, has_sent: &mut bool) -> io::Result<()> {
+    async fn write_stream(
+        &self,
+        claim: &Claim,
+        outlet: Outlet,
+        is_worth_redialling: &mut bool,
+    ) -> io::Result<()> {
         let Outlet { mut half, is_dialled, mut activity } = outlet;
+        let lapses = self.state.lock().count_lapses();
         let begun = self.state.lock().sessions.begin_stream(&claim.to.key, self.now());
         let (preface, cipher) = begun.ok_or(io::ErrorKind::PermissionDenied)?;
         let mut cipher = FrameCipher::new(cipher);
+        let good_for = (!cipher.survives_repeated_nonces()).then_some(lapses);
         let banner = if is_dialled { framing::banner(framing::STREAM) } else { Vec::new() };
         let opening = [banner, preface, cipher.seal(frame::CONTROL, &codec::encode(&claim.lane))].concat();
 
@@ -269,9 +276,9 @@ impl Shared {
             let in_flight = in_flight;
             self.pace(claim, opening.into(), Instant::now(), &in_flight).await;
             while !cipher.is_spent()
-                && let Some(queued) = self.next_queued(claim, &mut activity).await
+                && let Some(queued) =
+                    self.next_queued(claim, &mut activity, good_for, is_worth_redialling).await
             {
-                *has_sent = true;
                 let frame = cipher.seal(queued.kind, &queued.payload).into();
                 self.pace(claim, frame, queued.since, &in_flight).await;
             }
@@ -290,14 +297,25 @@ impl Shared {
         tokio::try_join!(seal, write).map(|_| ())
     }
 
-    async fn next_queued(&self, claim: &Claim, activity: &mut watch::Receiver<Instant>) -> Option<Queued> {
+    /// `None` ends the stream, as it must once the count of lapses is no longer the one that its key is `good_for`.
+    async fn next_queued(
+        &self,
+        claim: &Claim,
+        activity: &mut watch::Receiver<Instant>,
+        good_for: Option<u64>,
+        is_worth_redialling: &mut bool,
+    ) -> Option<Queued> {
         let since = Instant::now();
         loop {
             activity.has_changed().ok()?;
             {
                 let state = &mut *self.state.lock();
                 let me = state.sessions.me.addr;
-                state.links.claimed(claim)?;
+                let has_work = !state.links.claimed(claim)?.queue.is_empty();
+                *is_worth_redialling |= has_work;
+                if has_work && good_for.is_some_and(|lapses| lapses != state.count_lapses()) {
+                    return None;
+                }
                 while let Some(queued) = state.links.pop(claim) {
                     let is_cut =
                         self.emulator.as_ref().is_some_and(|it| it.round_trip(me, claim.to.addr).is_none());

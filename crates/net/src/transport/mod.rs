@@ -8,6 +8,7 @@ mod datagrams;
 mod framing;
 mod hello;
 mod inbox;
+mod lapses;
 mod links;
 mod notices;
 mod reach;
@@ -25,6 +26,7 @@ use std::task::{Context, Poll};
 use address::AddressVotes;
 pub use hello::{Greeting, HelloError};
 use inbox::Inbox;
+use lapses::Lapses;
 use links::Links;
 use parking_lot::Mutex;
 pub use reach::Reachability;
@@ -110,6 +112,7 @@ struct Shared {
 struct State {
     sessions: Sessions,
     inbox: Inbox,
+    lapses: Lapses,
     links: Links,
     meter: Meter,
     votes: AddressVotes,
@@ -159,6 +162,7 @@ impl Transport {
         let state = State {
             sessions: Sessions::new(Membership::new(config.identity), config.boot, addr),
             inbox,
+            lapses: Lapses::new(),
             links: Links::new(config.bulk_rate),
             meter: Meter::new(),
             votes: AddressVotes::new(config.advertise.is_none() && !addr.ip().is_loopback()),

@@ -13,6 +13,8 @@ use crate::wire::canonical;
 
 /// The system may grant less.
 const UDP_BUFFER_LEN: usize = 4 << 20;
+/// Fits 1,280 bytes under IPv6, so that a narrow path needs no ICMP.
+const SEGMENT_LEN_MAX: u32 = 1220;
 /// macOS refuses longer ones by default.
 const LOOPBACK_DATAGRAM_LEN_MAX: usize = if cfg!(target_os = "linux") { 60_000 } else { 9000 };
 
@@ -29,6 +31,9 @@ fn bound(addr: SocketAddr, kind: Type) -> io::Result<Socket> {
         socket.set_only_v6(false)?;
     }
     socket.set_reuse_address(kind == Type::STREAM)?;
+    if kind == Type::STREAM {
+        socket.set_tcp_mss(SEGMENT_LEN_MAX)?;
+    }
     socket.set_nonblocking(true)?;
     socket.bind(&addr.into())?;
     Ok(socket)
@@ -72,6 +77,7 @@ impl Sockets {
     /// Dials from the listening address, so that peers see streams and datagrams come from one place.
     pub async fn connect(&self, to: SocketAddr) -> io::Result<TcpStream> {
         let socket = if to.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        SockRef::from(&socket).set_tcp_mss(SEGMENT_LEN_MAX)?;
         if !self.local.ip().is_unspecified() {
             // Lets a node that starts meanwhile listen on the port that this happens to draw.
             socket.set_reuseaddr(true)?;

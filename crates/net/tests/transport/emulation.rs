@@ -24,7 +24,7 @@ async fn datagrams_fragments_and_streams_are_delayed_and_capped() {
     let (ring, node, _folder) =
         emulated_pair(&Emulation { wan: flat(100.0, 8.0), ..Emulation::default() }).await;
     // Half a round trip, and a microsecond a byte. A new stream adds a round trip.
-    for (len, least_ms, datagrams) in [(10, 50, 1), (5000, 55, 5), (300_000, 450, 1)] {
+    for (len, least_ms, datagrams) in [(10, 50, 1), (5000, 55, 6), (300_000, 450, 1)] {
         let (start, before) = (Instant::now(), node.traffic().datagrams_sent);
         node.deliver(&ring.founder, &packet(len)).await;
         assert!(start.elapsed() >= Duration::from_millis(least_ms), "{len} bytes took {:?}", start.elapsed());

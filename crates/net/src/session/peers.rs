@@ -1,0 +1,135 @@
+//! What is kept for each peer. There is room for a whole ring, so that a pair pays for its key
+//! agreement, signature checks and introductions once.
+
+use std::net::SocketAddr;
+
+use ringkeep_core::{Boot, Contact, NodeKey};
+
+use super::datagram::{SessionId, name_of};
+use super::{ReplayWindow, Sessions, TICKS_A_SECOND, Tick};
+use crate::crypto::{Secret, random};
+use crate::keys::{Acquaintance, Credential, InvitationId};
+use crate::wire::{AddrBytes, addr_from};
+
+pub const PEERS_MAX: usize = 28_000;
+/// How long a silent NAT is sure to keep a port open.
+const MAPPING_LIFE: Tick = 25 * TICKS_A_SECOND;
+
+pub struct Peer {
+    pub key: NodeKey,
+    pub secret: Secret,
+    /// Set once the peer's credential has been checked.
+    pub invitation: Option<InvitationId>,
+    /// Whether it reads wire version 2.
+    pub is_upgraded: bool,
+
+    /// Our session to the peer.
+    pub session: SessionId,
+    pub counter: u32,
+    /// Whether the peer at `sent_to` has shown that it holds our session.
+    pub is_acknowledged: bool,
+    pub sent_to: AddrBytes,
+    pub proved: Tick,
+
+    /// The peer's session to us.
+    pub inbound: SessionId,
+    pub window: ReplayWindow,
+    pub boot: Boot,
+    pub heard: Tick,
+    /// Its IP address is one that the peer named itself, or proved.
+    pub heard_from: AddrBytes,
+    pub listen_port: u16,
+}
+
+impl Peer {
+    pub fn renew_session(&mut self) {
+        (self.session, self.counter) = (u64::from_ne_bytes(random()).max(1), 0);
+        self.is_acknowledged = false;
+    }
+}
+
+impl Sessions {
+    pub(super) fn known(&self, key: &NodeKey) -> Option<&Peer> {
+        self.peers.peek(name_of(key)).map(|(peer, _)| peer).filter(|peer| peer.key == *key)
+    }
+
+    /// `None` if this node is not admitted yet, or the peer is shut out.
+    pub(super) fn peer(&mut self, key: &NodeKey, now: Tick) -> Option<&mut Peer> {
+        if self.known(key).is_none() {
+            let mut peer = Peer {
+                key: *key,
+                secret: self.membership.pair_secret(key)?,
+                invitation: None,
+                is_upgraded: false,
+                session: 0,
+                counter: 0,
+                is_acknowledged: false,
+                sent_to: AddrBytes::default(),
+                proved: 0,
+                inbound: 0,
+                window: ReplayWindow::default(),
+                boot: Boot(0),
+                heard: 0,
+                heard_from: AddrBytes::default(),
+                listen_port: 0,
+            };
+            peer.renew_session();
+            self.first_contacts += 1;
+            self.peers.insert(name_of(key), peer, now);
+        }
+        self.peers.touch(name_of(key), now).filter(|peer| !self.membership.is_shut_out(key, peer.invitation))
+    }
+
+    /// The member that a credential names. Its signatures are checked once.
+    pub(super) fn admit(&mut self, credential: &Credential, now: Tick) -> Option<&mut Peer> {
+        let (key, invitation) = (credential.node(), Some(credential.invitation()));
+        if self.membership.is_shut_out(&key, invitation) {
+            return None;
+        }
+        if self.known(&key).is_none_or(|peer| peer.invitation != invitation) {
+            self.membership.verify(credential)?;
+        }
+        let peer = self.peer(&key, now)?;
+        peer.invitation = invitation;
+        Some(peer)
+    }
+
+    pub fn is_upgraded(&self, key: &NodeKey) -> bool {
+        self.known(key).is_some_and(|peer| peer.is_upgraded)
+    }
+
+    /// Where a peer's datagrams came from just now, which behind a NAT is not its own port.
+    pub fn source_of(&self, key: &NodeKey, now: Tick) -> Option<(SocketAddr, Boot)> {
+        let peer = self.known(key).filter(|peer| peer.heard != 0 && peer.heard + MAPPING_LIFE >= now)?;
+        Some((addr_from(peer.heard_from), peer.boot))
+    }
+
+    /// Other nodes that were heard lately, in random order.
+    pub fn live_peers(&self, now: Tick) -> Vec<Contact> {
+        self.heard_since(now.saturating_sub(MAPPING_LIFE)).map(|(peer, _)| peer).collect()
+    }
+
+    /// The same from a given time on, at the ports that they listen on.
+    pub fn listeners_since(&self, since: Tick) -> impl Iterator<Item = Contact> {
+        self.heard_since(since)
+            .map(|(peer, port)| Contact { addr: SocketAddr::new(peer.addr.ip(), port), ..peer })
+    }
+
+    fn heard_since(&self, since: Tick) -> impl Iterator<Item = (Contact, u16)> {
+        let is_wanted = |peer: &&Peer| peer.key != self.me.key && peer.heard >= since.max(1);
+        let mut heard: Vec<&Peer> = self.peers.used_since(since).filter(is_wanted).collect();
+        fastrand::shuffle(&mut heard);
+        heard.into_iter().map(|it| (Contact { key: it.key, addr: addr_from(it.heard_from) }, it.listen_port))
+    }
+
+    pub fn acquaintances(&self) -> Vec<Acquaintance> {
+        let met = self.peers.used_since(0).filter_map(|peer| Some((peer.key, peer.invitation?)));
+        let nodes = met.chain([(self.me.key, self.membership.credential().invitation())]);
+        let describe = |(key, invitation): (NodeKey, _)| Acquaintance {
+            id: key.id(),
+            invitation,
+            is_revoked: self.membership.is_revoked(&key, invitation),
+        };
+        nodes.map(describe).collect()
+    }
+}

@@ -1,0 +1,40 @@
+//! The keys of streams. Each direction begins with a preface, whose salt also says which cipher follows.
+
+use ringkeep_core::NodeKey;
+
+use super::{Sessions, Tick};
+use crate::crypto::{Cipher, MAC_LEN, Purpose, Secret};
+use crate::wire::{Introduction, Salt, SaltMark};
+
+pub const PREFACE_LEN: usize = Introduction::LEN + MAC_LEN;
+
+fn cipher(secret: &Secret, from: &NodeKey, to: &NodeKey, salt: &Salt) -> Cipher {
+    let key = secret.derive(Purpose::Stream, from, to, salt);
+    if SaltMark::on(salt) == Some(SaltMark::Siv) { Cipher::siv(&key) } else { Cipher::gcm(&key) }
+}
+
+impl Sessions {
+    /// The preface and key for our direction of a stream.
+    pub fn begin_stream(&mut self, to: &NodeKey, now: Tick) -> Option<(Vec<u8>, Cipher)> {
+        let mark = if self.is_upgraded(to) { SaltMark::Siv } else { SaltMark::Upgraded };
+        let (salt, me, credential) = (self.version1.draw_salt(mark), self.me, self.membership.credential());
+        let cipher = cipher(&self.peer(to, now)?.secret, &me.key, to, &salt);
+        let mut preface = Vec::new();
+        Introduction { salt, credential, boot: self.boot, addr: me.addr }.write(&mut preface);
+        let mac = self.membership.ring_mac()?.mac(Purpose::Stream, &[&to.0, &preface]);
+        preface.extend(mac);
+        Some((preface, cipher))
+    }
+
+    pub fn accept_stream(
+        &mut self,
+        preface: &[u8; PREFACE_LEN],
+        now: Tick,
+    ) -> Option<(Introduction, Cipher)> {
+        let ((covered, mac), me) = (preface.split_at(Introduction::LEN), self.me.key);
+        self.membership.ring_mac()?.matches(Purpose::Stream, &[&me.0, covered], mac).then_some(())?;
+        let introduction = Introduction::read(&mut &*covered).filter(|it| it.credential.node() != me)?;
+        let peer = self.admit(&introduction.credential, now)?;
+        Some((introduction, cipher(&peer.secret, &peer.key, &me, &introduction.salt)))
+    }
+}
