@@ -299,7 +299,7 @@ fn a_write_is_not_void_while_a_later_owner_could_still_inherit_it() -> Checked {
     // Machine 2 takes over without the put, but never gets to sweep it away.
     isolate(&mut ring, &[5]);
     miss_writes(&mut ring, 3..5);
-    ring.world.snare([2], is!(Owner(Submit(_))));
+    ring.world.screen([2], is!(Owner(Submit(_))));
     ring.run_for(SECOND)?;
     isolate(&mut ring, &[2]);
     assert!(!ring.world.lift_snares().is_empty());

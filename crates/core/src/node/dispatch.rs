@@ -68,9 +68,11 @@ impl Node {
     pub(super) fn handle_message(&mut self, from: &Sender, message: Message) {
         match message {
             Message::Overlay(message) => self.ring.handle_message(&mut self.cx, from, message),
-            Message::Member(_) | Message::Election(_) | Message::Owner(_) | Message::Pulse(_) => {
-                self.replica.handle_message(&mut self.cx, &mut self.ring, from, message)
-            }
+            Message::Member(_)
+            | Message::Election(_)
+            | Message::Owner(_)
+            | Message::Transfer(_)
+            | Message::Pulse(_) => self.replica.handle_message(&mut self.cx, &mut self.ring, from, message),
             Message::Entry(ToEntry::Inspect { tag }) => {
                 let status = Box::new(self.status());
                 self.cx.send(&from.contact, ToEntry::Inspected { tag, status });

@@ -5,6 +5,7 @@ use crate::context::routes::Routes;
 use crate::replica::archive::Archive;
 use crate::replica::disk::{Barrier, Disk};
 use crate::replica::marks::Marks;
+use crate::replica::transfer::Pacer;
 use crate::ring::Overlay;
 use crate::types::{Contact, Id, Mode, Peer, Span, kept};
 use crate::wire::{Message, Route};
@@ -16,6 +17,7 @@ pub(crate) struct Holdings {
     pub marks: Marks,
     /// The routes that holders have announced to this node.
     pub announced: Routes,
+    pacer: Pacer,
     /// Replies that show state which is not yet synced.
     withheld: Vec<(Barrier, Contact, Message)>,
 }
@@ -27,6 +29,7 @@ pub(crate) struct Env<'a> {
     pub archive: &'a mut Archive,
     pub marks: &'a mut Marks,
     pub announced: &'a mut Routes,
+    pub pacer: &'a mut Pacer,
     withheld: &'a mut Vec<(Barrier, Contact, Message)>,
 }
 
@@ -38,13 +41,14 @@ impl Holdings {
             archive,
             marks: Marks::default(),
             announced: Routes::default(),
+            pacer: Pacer::default(),
             withheld: Vec::new(),
         }
     }
 
     pub fn env<'a>(&'a mut self, cx: &'a mut Context, ring: &'a mut Overlay) -> Env<'a> {
-        let Holdings { disk, archive, marks, announced, withheld } = self;
-        Env { cx, ring, disk, archive, marks, announced, withheld }
+        let Holdings { disk, archive, marks, announced, pacer, withheld } = self;
+        Env { cx, ring, disk, archive, marks, announced, pacer, withheld }
     }
 
     pub fn known_route(&self, cx: &Context, id: Id) -> Option<Route> {

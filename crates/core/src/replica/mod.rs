@@ -14,6 +14,7 @@ mod owner;
 mod ranges;
 mod reads;
 mod rollback;
+mod transfer;
 
 use self::disk::Disk;
 use self::election::Election;
@@ -22,6 +23,7 @@ use self::leave::{CannotLeave, Departure, Offers};
 use self::owner::Owner;
 use self::reads::Reads;
 use self::rollback::Rollback;
+use self::transfer::Transfer;
 use crate::context::Context;
 use crate::ring::Overlay;
 use crate::types::{Batch, Event, Id, Lineage, Neighbourhood, Notice, RangeStatus, Sender, Span, Time};
@@ -33,6 +35,7 @@ pub(crate) struct Replica {
     reads: Reads,
     owner: Owner,
     election: Election,
+    transfer: Transfer,
     offers: Offers,
     departure: Option<Departure>,
 }
@@ -47,6 +50,7 @@ impl Replica {
             reads: Reads::default(),
             owner: Owner::default(),
             election: Election::new(cx.now),
+            transfer: Transfer::default(),
             offers: Offers::default(),
             departure: None,
         }
@@ -79,6 +83,7 @@ impl Replica {
                 member::handle(env, &from.contact, message);
             }
             Message::Election(message) => self.election.handle(env, &mut self.owner, from, message),
+            Message::Transfer(message) => self.transfer.handle(env, from, message),
             Message::Owner(message) => self.owner.handle(env, from, message),
             _ => {}
         }
@@ -115,6 +120,7 @@ impl Replica {
         self.rollback.follow_rosters(env);
         self.owner.handle_timer(env);
         self.election.handle_timer(env);
+        self.transfer.handle_timer(env);
         let is_needed = has_clients || !self.owner.is_idle();
         let stop = self.departure.as_mut().and_then(|going| going.advance(env, &self.offers, is_needed));
         env.cx.events.extend(stop.map(Event::Stop));
@@ -124,6 +130,7 @@ impl Replica {
         let lineage = |holdings: &Holdings| holdings.archive.synced_lineage(&holdings.disk);
         let known_before = lineage(&self.holdings);
         self.holdings.note_synced(cx);
+        self.transfer.note_synced();
         if let (None, Some(lineage)) = (known_before, lineage(&self.holdings)) {
             cx.notify(Notice::LineageKnown(lineage));
         }
@@ -147,7 +154,7 @@ impl Replica {
             self.election.advance(env, &mut self.owner);
             return true;
         }
-        self.reads.reread(env)
+        self.reads.reread(env) || self.transfer.advance(env)
     }
 
     /// The last step before packets leave.
@@ -224,6 +231,6 @@ impl Replica {
     pub fn describe(&self) -> String {
         let slots: String =
             self.disk().slots.parts(Span::ALL).iter().map(|slot| format!("  {slot:?}\n")).collect();
-        slots + &self.owner.describe() + &self.election.describe()
+        slots + &self.owner.describe() + &self.election.describe() + &self.transfer.describe()
     }
 }

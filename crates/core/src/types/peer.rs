@@ -180,3 +180,11 @@ impl PeerInfo {
         }
     }
 }
+
+/// A node whose key, ID and port are all made of one byte.
+#[cfg(test)]
+pub(crate) fn test_peer(key: u8, host: &str) -> Peer {
+    let contact = Contact { key: NodeKey([key; 32]), addr: ([127, 0, 0, 1], key.into()).into() };
+    let (boot, host, intake, profile) = (Boot(1), host.into(), Intake::Open, Some(Profile::default()));
+    Peer::new(PeerInfo { contact, boot, incarnation: 1, host, machine: None, intake, profile })
+}

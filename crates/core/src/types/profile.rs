@@ -12,9 +12,11 @@ pub struct Features(#[n(0)] pub u64);
 impl Features {
     /// Its leave looks for seats as far back as any placement reaches.
     pub const WIDE_PLACEMENT: Features = Features(1 << 0);
+    /// It fetches records for itself, and serves others that do.
+    pub const PULLS: Features = Features(1 << 3);
 
     /// All that this version has.
-    pub const CURRENT: Features = Features::all_of(&[]);
+    pub const CURRENT: Features = Features::all_of(&[Features::PULLS]);
 
     pub const fn all_of(list: &[Features]) -> Features {
         match list {

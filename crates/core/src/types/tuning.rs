@@ -47,6 +47,10 @@ pub struct Tuning {
     pub page_records_max: u32,
     pub surveys_in_flight_max: usize,
     pub fetches_in_flight_max: usize,
+    /// To one member.
+    pub sweeps_in_flight_max: usize,
+    /// A copy that can wait goes at the upload cap divided by this.
+    pub gentle_copy_slowdown: usize,
 
     /// A bucket of the digest index splits above this many records.
     pub bucket_records_max: u64,
@@ -84,6 +88,8 @@ impl Default for Tuning {
             page_records_max: 4096,
             surveys_in_flight_max: 8,
             fetches_in_flight_max: 128,
+            sweeps_in_flight_max: 32,
+            gentle_copy_slowdown: 8,
 
             bucket_records_max: 128,
             disk_cache_budget: 16 << 20,

@@ -5,11 +5,13 @@ mod replica;
 pub mod ring;
 #[cfg(test)]
 mod tests;
+mod transfer;
 
 use minicbor::{Decode, Decoder, Encode};
 
 pub use self::pulse::*;
 pub use self::replica::*;
+pub use self::transfer::*;
 use crate::types::{Contact, Lineage, Mark, Sender};
 use crate::wire::ring::OverlayMessage;
 
@@ -46,6 +48,8 @@ pub enum Message {
     /// The sender hears the receiver directly. It is never relayed, so its arrival shows that both ways work.
     #[n(7)]
     DirectPathWorks,
+    #[n(10)]
+    Transfer(#[n(0)] ToTransfer),
     #[n(8)]
     Pulse(#[n(0)] Pulse),
 }
@@ -77,7 +81,8 @@ message_from!(
     Member(ToMember),
     Election(ToElection),
     Owner(ToOwner),
-    Entry(ToEntry)
+    Entry(ToEntry),
+    Transfer(ToTransfer)
 );
 
 impl From<Read> for Message {

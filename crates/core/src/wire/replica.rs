@@ -229,6 +229,8 @@ pub enum Outcome {
     #[n(4)] NoRoom,
     /// Refused, as it may be past its expiry. `clock` is the owner's, in microseconds from any origin.
     #[n(8)] Expired { #[n(0)] clock: u64 },
+    /// Refused, because the members are on fewer than three hosts.
+    #[n(5)] TooFewHosts,
 }
 
 /// One key's new state. The order's span is the claim, which the owner has found unsealed.
@@ -294,6 +296,8 @@ pub enum Reply {
     #[n(5)] Differs(#[n(0)] Summary),
     /// To a sweep that only named these records.
     #[n(6)] Lacks(#[n(0)] Vec<Id>),
+    /// To a [`super::Fill`]. The sender refuses rosters up to the epoch `fence` somewhere in the span.
+    #[n(10)] Filling { #[n(0)] is_done: bool, #[n(1)] fence: u64 },
 }
 
 impl Reply {
@@ -301,7 +305,7 @@ impl Reply {
         match self {
             Reply::Alive { vote, .. } | Reply::Promised { vote, .. } | Reply::Swept(vote) => Some(*vote),
             Reply::Fetched { vote, .. } | Reply::Surveyed(Surveyed { vote, .. }) => *vote,
-            Reply::Differs(_) | Reply::Lacks(_) => None,
+            Reply::Differs(_) | Reply::Lacks(_) | Reply::Filling { .. } => None,
         }
     }
 }

@@ -223,7 +223,6 @@ impl Disk {
 
     pub fn tidy(&mut self) {
         self.cache.age();
-        self.slots.tidy();
         self.buckets.tidy(|id| self.slots.is_bound(id));
     }
 
@@ -245,6 +244,11 @@ impl Disk {
 
     pub fn is_synced(&self, barrier: Barrier) -> bool {
         self.rows.is_synced(barrier)
+    }
+
+    /// The bytes that wait for the next batch.
+    pub fn backlog(&self) -> usize {
+        self.rows.backlog()
     }
 
     pub fn is_congested(&self) -> bool {

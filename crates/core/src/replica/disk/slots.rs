@@ -8,9 +8,6 @@ use super::rows::Rows;
 use crate::rules::{Holding, Slot};
 use crate::types::{Id, Span, Table};
 
-/// Beyond this many, neighbouring fences are joined.
-const FENCES_MAX: usize = 32;
-
 pub(crate) struct Slots {
     map: RangeInclusiveMap<Id, Slot>,
     /// The rows as last written.
@@ -18,13 +15,15 @@ pub(crate) struct Slots {
     changed: bool,
     /// Spans whose roster or owner has changed, until someone takes them.
     pub disturbed: Vec<Span>,
+    /// Spans that have been let go, until someone takes them.
+    pub released: Vec<Span>,
 }
 
 impl Slots {
     pub(super) fn load(rows: &mut Rows) -> Slots {
         let written: BTreeMap<Id, (Id, Slot)> = rows.load(Table::Slots);
         let map = written.iter().map(|(first, (last, slot))| (*first..=*last, slot.clone())).collect();
-        Slots { map, written, changed: false, disturbed: Vec::new() }
+        Slots { map, written, changed: false, disturbed: Vec::new(), released: Vec::new() }
     }
 
     pub fn holding(&self, id: Id) -> Option<(Span, &Holding)> {
@@ -84,6 +83,7 @@ impl Slots {
     }
 
     pub fn set(&mut self, span: Span, slot: Slot) {
+        self.released.extend(matches!(slot, Slot::Fence(_)).then_some(span));
         self.map.insert(span.range(), slot);
         self.changed = true;
         self.disturbed.push(span);
@@ -110,25 +110,13 @@ impl Slots {
         self.map.clear();
         self.changed = true;
         self.disturbed.push(Span::ALL);
+        self.released.push(Span::ALL);
     }
 
-    /// Refusing more is always safe, and an owner that meets a fence too high for it moves to a later epoch.
-    pub(super) fn tidy(&mut self) {
-        let mut runs: Vec<(Span, u64)> = Vec::new();
-        let mut fences = 0;
-        for (part, slot) in self.within(Span::ALL) {
-            let Slot::Fence(epoch) = *slot else { continue };
-            fences += 1;
-            match runs.last_mut() {
-                Some((run, highest)) if self.held(Span::new(run.last, part.first)).next().is_none() => {
-                    (run.last, *highest) = (part.last, epoch.max(*highest));
-                }
-                _ => runs.push((part, epoch)),
-            }
-        }
-        if fences > FENCES_MAX + runs.len() {
-            runs.into_iter().for_each(|(run, epoch)| self.set(run, Slot::Fence(epoch)));
-        }
+    /// The highest epoch that a fence in a span refuses, or zero.
+    pub fn fence_max(&self, span: Span) -> u64 {
+        let fence = |(_, slot): (Span, &Slot)| if let Slot::Fence(epoch) = slot { *epoch } else { 0 };
+        self.within(span).map(fence).max().unwrap_or(0)
     }
 
     pub(super) fn has_changed(&self) -> bool {

@@ -1,29 +1,27 @@
 //! Looks after the spans that a node holds but does not own: finds them an owner when they have none,
 //! and says where they are until they may be dropped. It affects when things happen, never what is true.
 
+mod bids;
 mod doubt;
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use rangemap::{RangeInclusiveMap, RangeInclusiveSet};
 
+use self::bids::Bids;
 use self::doubt::{Doubt, patience};
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::replica::owner::{BEAT_INTERVAL, Owner, recovered};
 use crate::rules::{Electorate, Holding, Slot};
 use crate::types::{
-    Contact, Id, Intake, Neighbourhood, Notice, Peer, Roster, RosterInfo, Sender, Span, Time, kept, ms, secs,
+    Contact, Id, Neighbourhood, Notice, Peer, Roster, RosterInfo, Sender, Span, Time, kept, ms, secs,
 };
 use crate::wire::{Order, Reply, Route, ToElection, ToMember};
 
 const SILENCE_MAX: Duration = BEAT_INTERVAL.saturating_mul(2);
 const ANNOUNCE_INTERVAL: Duration = secs(1);
-/// How long the records of a dropped span are kept, in case it comes back.
-const PURGE_DELAY: Duration = secs(30);
 const LOOKUPS_MAX: usize = 256;
-const PURGE_STEP: usize = 512;
 
 pub(crate) struct Election {
     /// The latest sign of a working owner.
@@ -31,10 +29,10 @@ pub(crate) struct Election {
     /// Where the owner's latest beat said that nothing is left to do.
     settled: RangeInclusiveSet<Id>,
     doubts: Vec<Doubt>,
+    bids: Bids,
     announce_at: Time,
     /// Spans to announce to whichever node a lookup finds.
     lookups: Vec<(u64, Span)>,
-    purges: VecDeque<(Span, Time)>,
     /// The newcomers that seals named at the last announcement.
     awaited: Vec<Contact>,
     pub is_stirred: bool,
@@ -46,9 +44,9 @@ impl Election {
             heard: RangeInclusiveMap::new(),
             settled: RangeInclusiveSet::new(),
             doubts: Vec::new(),
+            bids: Bids::default(),
             announce_at: now,
             lookups: Vec::new(),
-            purges: [(Span::ALL, now + PURGE_DELAY)].into(),
             awaited: Vec::new(),
             is_stirred: true,
         }
@@ -87,8 +85,6 @@ impl Election {
         self.is_stirred = true;
         if env.disk.slots.held(span).any(|(_, holding)| holding.superseded.is_some()) {
             self.announce_at = self.announce_at.min(env.cx.wake_after(wait));
-        } else if env.disk.slots.held(span).next().is_none() {
-            self.purges.push_back((span, env.cx.now + PURGE_DELAY));
         }
     }
 
@@ -229,7 +225,9 @@ impl Election {
         self.raise_doubts(env, owner);
         self.is_stirred = false;
         for doubt in &mut self.doubts {
-            if let Some(electorate) = doubt.pursue(env) {
+            if let Some(electorate) = doubt.pursue(env)
+                && self.bids.permit(env.cx, doubt.span())
+            {
                 owner.claim(env, doubt.route.clone(), electorate);
             }
         }
@@ -243,8 +241,8 @@ impl Election {
                 self.announce(env);
             }
             self.remind_newcomers(env);
+            self.bids.tidy(env.cx.now);
         }
-        self.purge(env);
     }
 
     /// Spans that have moved on are announced to their new members, who may need them or retire them.
@@ -305,36 +303,6 @@ impl Election {
             env.cx.send(&successor.contact, ToElection::Announce { route, held_epoch });
         }
         span.without(told).for_each(|rest| self.find_successors(env, rest));
-    }
-
-    /// Deletes, a little at a time, the records of spans that this node no longer holds.
-    fn purge(&mut self, env: &mut Env) {
-        let Some(&(span, _)) = self.purges.front().filter(|(_, at)| *at <= env.cx.now) else { return };
-        // Records under no slot at all were salvaged, and may be the only copy until other ranges arrive.
-        // None will arrive at a node that they have filled.
-        let is_crowded = env.cx.me.intake != Intake::Open && env.ring.successors().len() >= 3;
-        let has_spares = env.cx.config.replicas > 1 && (env.disk.slots.holds_any() || is_crowded);
-        for (part, slot) in env.disk.slots.parts(span) {
-            if matches!(slot, Some(Slot::Fence(_))) || slot.is_none() && has_spares {
-                env.disk.remove_tombstones(part, |_| true);
-                if env.disk.summary(part).count > 0 {
-                    let records = env.disk.records_up_to(part, PURGE_STEP, 1 << 20);
-                    records
-                        .iter()
-                        .for_each(|(id, _, record)| env.disk.replace_record(*id, Some(record), None));
-                    if !records.is_empty() {
-                        env.cx.wake_after(ms(20));
-                        return;
-                    }
-                }
-            }
-        }
-        self.purges.pop_front();
-        if !has_spares && env.cx.config.replicas > 1 && span == Span::ALL {
-            // The first seat may be long in coming.
-            self.purges.push_back((span, env.cx.now + PURGE_DELAY));
-        }
-        env.cx.wake_after(ms(20));
     }
 
     /// Obeys an operator. Where this node is a member, it calls the roll of survivors. Where nobody is,

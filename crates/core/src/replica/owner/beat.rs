@@ -91,7 +91,10 @@ impl Claim {
     fn follow_overlay(&mut self, env: &mut Env) {
         for follower in &mut self.followers {
             let latest = env.latest(&follower.peer);
-            let is_newer = latest.incarnation > follower.peer.incarnation;
+            // Two runs may have chosen one incarnation.
+            let is_other_run =
+                latest.incarnation == follower.peer.incarnation && latest.boot != follower.peer.boot;
+            let is_newer = latest.incarnation > follower.peer.incarnation || is_other_run;
             // The run that answers is the right one, even while an earlier run's record outranks its own.
             let patience = env.cx.links.timeout(latest.id());
             let is_overdue = follower.unanswered_since.is_some_and(|since| env.cx.now - since > patience);

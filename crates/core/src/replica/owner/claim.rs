@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
+use super::bearings::Bearings;
 use super::beat::Beat;
 use super::catch_up::CatchUp;
-use super::moves::Bearings;
+use super::fills::Fills;
+use super::phase::Phase;
+use super::seal::Seal;
 use super::sweeps::Sweeps;
 use crate::replica::env::Env;
 use crate::replica::marks::WriterPoll;
@@ -26,29 +29,17 @@ pub(super) struct Claim {
     pub electorate: Electorate,
     /// The runs that promised the ballot.
     promisers: Vec<Boot>,
-    pub seal: Option<Seal>,
     /// One for each seat, this node's too.
     pub followers: Vec<Follower>,
     /// Former members that hold the roster's first state.
     pub witnesses: Vec<Contact>,
     pub catch_up: CatchUp,
     writer_poll: Option<WriterPoll>,
+    pub fills: Fills,
     pub beat: Beat,
     pub bearings: Bearings,
     /// When to sweep the whole span again.
     pub pass_at: Time,
-}
-
-#[derive(Clone, Debug)]
-pub(super) enum Phase {
-    Preparing(Preparing),
-    Leading,
-    /// Finishing the writes in flight, so that `heir` can claim without leaving any in doubt.
-    Draining {
-        heir: Contact,
-        resend_at: Time,
-        give_up_at: Time,
-    },
 }
 
 #[derive(Clone, Debug)]
@@ -57,14 +48,6 @@ pub(super) struct Preparing {
     promises: Promises,
     resend_at: Time,
     give_up_at: Time,
-}
-
-#[derive(Clone, Debug)]
-pub(super) struct Seal {
-    pub next: Roster,
-    /// Whether this claim drew the roster up, and did not just find it.
-    pub is_own: bool,
-    pub chosen_at: Option<Time>,
 }
 
 #[derive(Clone, Debug)]
@@ -119,10 +102,10 @@ impl Claim {
             phase,
             electorate: Electorate::AnyQuorum,
             promisers: Vec::new(),
-            seal: None,
             witnesses: Vec::new(),
             catch_up,
             writer_poll: None,
+            fills: Fills::default(),
             beat: Beat::default(),
             bearings: Bearings::new(env.cx.now),
             pass_at: Time::NEVER,
@@ -184,10 +167,14 @@ impl Claim {
         preparing.promises.add(from, vote, seal_states);
         let parts = preparing.promises.conclude(&self.electorate, self.roster.size())?;
         self.promisers = preparing.promises.runs();
-        self.phase = Phase::Leading;
         let part = |(span, next, electorate): (Span, Option<Roster>, Electorate)| {
-            let seal = next.map(|next| Seal { next, is_own: false, chosen_at: None });
-            Some(Claim { seal, electorate, ..self.restricted(self.span.overlap(span)?) })
+            let mut part = Claim { electorate, ..self.restricted(self.span.overlap(span)?) };
+            part.enter(match next {
+                Some(next) => Phase::Sealing(Seal::found(next)),
+                None if part.is_recovery() => Phase::Recovering,
+                None => Phase::Leading,
+            });
+            Some(part)
         };
         Some(parts.into_iter().filter_map(part).collect())
     }
@@ -287,12 +274,11 @@ impl Claim {
 
     pub fn takes_requests(&self) -> bool {
         matches!(self.phase, Phase::Leading)
-            && (self.seal.is_none() || !kept("no-writes-after-a-seal"))
-            && !self.is_recovery()
+            || self.sealed_into().is_some() && !kept("no-writes-after-a-seal")
     }
 
     pub fn describe(&self) -> String {
-        let Claim { span, roster, ballot, phase, electorate, seal, catch_up, bearings, .. } = self;
+        let Claim { span, roster, ballot, phase, electorate, fills, catch_up, bearings, .. } = self;
         let followers = self.followers.iter().map(|follower| {
             let Follower { peer, unanswered_since, in_step, sweeps, is_blank, fenced } = follower;
             format!(
@@ -302,7 +288,7 @@ impl Claim {
         });
         let (followers, at_rest): (String, _) = (followers.collect(), bearings.is_at_rest);
         format!(
-            "{span:?} {roster:?} {ballot:?} {phase:?} {electorate:?} {seal:?} at_rest={at_rest} {catch_up:?}{followers}"
+            "{span:?} {roster:?} {ballot:?} {phase:?} {electorate:?} {fills:?} at_rest={at_rest} {catch_up:?}{followers}"
         )
     }
 

@@ -3,31 +3,36 @@
 //! The owner is whichever member holds the highest ballot. Nothing here outlives the process, and a claim
 //! lasts only while this node's own disk still promises its ballot.
 
+mod bearings;
 mod beat;
+mod candidates;
 mod catch_up;
 mod claim;
 mod expiry;
-mod moves;
+mod fills;
+mod merge;
+mod phase;
 mod plan;
 mod proposals;
 mod requests;
+mod seal;
 mod sessions;
+mod steer;
 mod sweeps;
 
 use std::collections::BTreeMap;
 
 pub(crate) use self::beat::BEAT_INTERVAL;
-use self::catch_up::CatchUp;
-use self::claim::{Claim, Phase};
-use self::moves::Candidates;
-pub(crate) use self::moves::recovered;
+use self::candidates::Candidates;
+use self::claim::Claim;
+use self::phase::{Fate, Office, Phase};
 use self::proposals::Trouble;
 use self::requests::{Job, Requests};
-use self::sweeps::Pacer;
+pub(crate) use self::seal::recovered;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::Electorate;
-use crate::types::{Contact, Id, Neighbourhood, Notice, Peer, Roster, RosterInfo, Sender, Span};
+use crate::types::{Contact, Id, Neighbourhood, Sender, Span};
 use crate::wire::{Refusal, Reply, Route, ToMember, ToOwner};
 
 const WITNESSES_MAX: usize = 16;
@@ -38,7 +43,6 @@ pub(crate) struct Owner {
     claims: BTreeMap<Id, Claim>,
     requests: Requests,
     candidates: Candidates,
-    pacer: Pacer,
     /// Claims to advance before the node next sleeps, each by some ID in it.
     stirred: Vec<Id>,
     /// Hands every claim to any member that can take it, and makes no new ones.
@@ -171,6 +175,9 @@ impl Owner {
                 claim.handle_fetched(env, (at, tag), vote, (stamp, content, record));
             }
             Reply::Surveyed(surveyed) => claim.handle_surveyed(env, tag, surveyed),
+            Reply::Filling { is_done, fence } => {
+                claim.fills.handle_progress(from, tag, is_done, fence, env.cx.now)
+            }
             Reply::Swept(_) | Reply::Differs(_) | Reply::Lacks(_) => {
                 claim.handle_swept(env, from, (at, tag), reply)
             }
@@ -251,6 +258,7 @@ impl Owner {
     pub fn tidy(&mut self, env: &mut Env) {
         self.requests.sessions.tidy(env);
         self.candidates.tidy(env.cx.now);
+        self.claims.values_mut().for_each(|claim| claim.fills.forget_idle(env.cx.now));
     }
 
     /// Advances the claims that something has happened to. Returns whether there were any.
@@ -261,9 +269,21 @@ impl Owner {
         firsts.sort_unstable();
         firsts.dedup();
         for first in firsts {
-            let Some(claim) = self.claims.remove(&first) else { continue };
-            let span = claim.span;
-            self.advance(env, claim);
+            let Some(claim) = self.claims.get_mut(&first) else { continue };
+            let (span, is_resigning) = (claim.span, self.is_resigning);
+            let office =
+                Office { requests: &mut self.requests, candidates: &mut self.candidates, is_resigning };
+            match claim.advance(env, office) {
+                Fate::GoesOn => {}
+                Fate::Replaced(successors) => {
+                    self.claims.remove(&first);
+                    successors.into_iter().for_each(|claim| self.insert(claim));
+                }
+                Fate::GivenUp => {
+                    self.claims.remove(&first);
+                    self.relinquish(env, span);
+                }
+            }
             self.release(env, span);
             if let Some(claim) = self.claims.get_mut(&first).filter(|claim| claim.takes_requests()) {
                 // For the keys that the requests just released are waiting on.
@@ -272,83 +292,6 @@ impl Owner {
             self.merge(env, first);
         }
         !stirred.is_empty()
-    }
-
-    /// Does all that can be done for a claim now, and puts back what remains of it.
-    fn advance(&mut self, env: &mut Env, mut claim: Claim) {
-        let is_alive = match claim.phase {
-            Phase::Preparing(_) => claim.pursue_promises(env),
-            _ => claim.pursue_catch_up(env),
-        };
-        let is_under_way = !matches!(claim.phase, Phase::Preparing(_));
-        if is_alive && is_under_way && claim.catch_up.is_done() {
-            env.marks.note_owned(claim.span);
-            claim.publish_void_proof(env);
-            if claim.takes_requests() && self.is_resigning {
-                let others = claim.followers.iter().map(|follower| follower.peer.clone());
-                let heirs: Vec<Peer> =
-                    others.filter(|peer| !env.cx.is_me(peer) && !peer.intake.is_closed()).collect();
-                claim.offer_to(env, &heirs);
-            } else if claim.takes_requests()
-                && let Some(around) = claim.neighbourhood(env)
-            {
-                if let Some(parts) = claim.split(env, &around) {
-                    return parts.into_iter().for_each(|part| self.insert(part));
-                }
-                claim.steer(env, &mut self.candidates, &around);
-            } else if claim.is_recovery() && claim.seal.is_none() && claim.is_in_step() {
-                claim.seal_recovery(env);
-            }
-            claim.pursue_sweeps(env, &mut self.pacer);
-            if claim.is_ready_to_install(env) {
-                self.requests.note_sealed(env, claim.span, claim.ballot);
-                if claim.is_recovery() {
-                    env.cx.notify(Notice::Recovered(claim.span));
-                }
-                return claim.install(env).into_iter().for_each(|next| self.insert(next));
-            }
-            if matches!(claim.phase, Phase::Draining { .. }) {
-                claim.pursue_handover(env, self.requests.has_writes_in_flight(claim.span));
-            }
-            self.requests.release_snapshots(env, &mut claim);
-        }
-        if is_alive && (!is_under_way || claim.keep_beating(env)) {
-            self.claims.insert(claim.span.first, claim);
-        } else {
-            self.relinquish(env, claim.span);
-        }
-    }
-
-    /// Joins two claims on one node's range. If their rosters or ballots differ, both first move to one roster.
-    fn merge(&mut self, env: &mut Env, first: Id) {
-        // A claim that went on to a third roster would leave its partner behind, and the three would never meet.
-        let around: Vec<&Claim> = self.claims.range(first..).take(3).map(|(_, claim)| claim).collect();
-        let before = self.claims.range(..first).next_back().map(|(_, claim)| claim);
-        let is_spoken_for = before.zip(around.first()).is_some_and(|(before, left)| before.is_joining(left))
-            || matches!(around[..], [_, right, after] if right.is_joining(after));
-        let mut pair = self.claims.range_mut(first..).map(|(_, claim)| claim);
-        let (Some(left), Some(right)) = (pair.next(), pair.next()) else { return };
-        if !left.belongs_with(right, env.cx.now) {
-            return;
-        }
-        let (gone, is_alike) = (right.span, (left.ballot, &left.roster) == (right.ballot, &right.roster));
-        if is_spoken_for && !is_alike {
-            return;
-        }
-        self.stirred.extend([left.span.first, gone.first]);
-        if is_alike {
-            *left = left.restricted(Span::new(left.span.first, gone.last));
-            left.catch_up = CatchUp::done(left.span);
-            left.pass_at = env.cx.now;
-            self.claims.remove(&gone.first);
-        } else {
-            let later = if left.roster.epoch > right.roster.epoch { &*left } else { &*right };
-            let seats = later.followers.iter().map(|follower| follower.peer.clone()).collect();
-            let recovered_at = left.roster.recovered_at.max(right.roster.recovered_at);
-            let next = Roster::new(RosterInfo { recovered_at, ..later.draw_up(env, seats) });
-            left.seal_into(next.clone());
-            right.seal_into(next);
-        }
     }
 
     pub fn describe(&self) -> String {

@@ -1,10 +1,13 @@
-//! Chooses the next step from a roster toward the one that the ring calls for.
+//! Chooses the next step from a roster toward the one that the ring calls for. It reads nothing but its arguments.
 //!
-//! New members start hollow. A step therefore keeps a majority that has the records, so that the loss of
-//! any minority leaves both a quorum and a full copy.
+//! A node that has just joined is the likeliest to die, so it takes a working member's seat only once it has
+//! fetched the records. A broken member's seat it takes at once, since any vote is better than none. Either way it
+//! is hollow until swept, so a step keeps a majority that has the records.
 
 use crate::placement;
-use crate::types::{Id, Intake, Peer, hosts_min, majority};
+use crate::rules::succession::count_hosts;
+use crate::types::{Id, Peer, hosts_min, kept, majority};
+use crate::wire::Priority;
 
 pub(super) struct Member {
     pub peer: Peer,
@@ -12,6 +15,15 @@ pub(super) struct Member {
     pub is_ready: bool,
     /// It has been dead for long enough to be worth a copy.
     pub is_lost: bool,
+    /// It is lost, or its disk takes no more writes.
+    pub is_broken: bool,
+}
+
+/// A node that has just agreed to take a seat.
+pub(super) struct Volunteer {
+    pub peer: Peer,
+    /// It has fetched the records, or is of a version that can't until it is seated.
+    pub is_filled: bool,
 }
 
 pub(super) struct Situation<'a> {
@@ -28,10 +40,9 @@ impl Situation<'_> {
 
     /// The nodes that should hold a span that starts at `first`, in ring order. A member counts until it is
     /// lost, whatever the ring says, so neither a restart nor a poor view of the ring costs a copy.
-    pub fn wanted(&self, first: Id, successors: &[Peer], is_shunned: impl Fn(&Peer) -> bool) -> Vec<Peer> {
+    pub fn wanted(&self, first: Id, successors: &[Peer], is_available: impl Fn(&Peer) -> bool) -> Vec<Peer> {
         let members = self.members.iter().filter(|member| !member.is_lost && !member.peer.intake.is_closed());
-        let is_candidate =
-            |peer: &&Peer| self.member(peer).is_none() && peer.intake == Intake::Open && !is_shunned(peer);
+        let is_candidate = |peer: &&Peer| self.member(peer).is_none() && is_available(peer);
         let mut nodes: Vec<&Peer> =
             members.map(|member| &member.peer).chain(successors.iter().filter(is_candidate)).collect();
         nodes.sort_by_key(|peer| first.distance_to(peer.id()));
@@ -42,14 +53,23 @@ impl Situation<'_> {
         wanted.iter().filter(|peer| self.member(peer).is_none()).collect()
     }
 
+    /// Ranges with fewer copies that will stay go first. Among equals, a newcomer's own range does, as writes
+    /// to it take a detour until then.
+    pub fn priority(&self, is_successor: bool) -> Priority {
+        let staying = self.members.iter().filter(|member| member.is_ready && !member.peer.intake.is_closed());
+        Priority(2 * staying.count() as u8 + u8::from(!is_successor))
+    }
+
+    fn count_ready(&self, seats: &[Peer]) -> usize {
+        seats.iter().filter(|seat| self.member(seat).is_some_and(|member| member.is_ready)).count()
+    }
+
     fn is_safe(&self, seats: &[Peer]) -> bool {
-        let ready =
-            seats.iter().filter(|seat| self.member(seat).is_some_and(|member| member.is_ready)).count();
-        ready >= majority(seats.len())
+        self.count_ready(seats) >= majority(seats.len())
     }
 
     /// The next roster's seats, if some change is both wanted and safe now. It always keeps this node.
-    pub fn next_seats(&self, wanted: &[Peer], volunteers: &[Peer]) -> Option<Vec<Peer>> {
+    pub fn next_seats(&self, wanted: &[Peer], volunteers: &[Volunteer]) -> Option<Vec<Peer>> {
         let current: Vec<Peer> = self.members.iter().map(|member| member.peer.clone()).collect();
         let is_wanted = |peer: &Peer| wanted.iter().any(|other| other.id() == peer.id());
         let mut surplus: Vec<&Member> = self
@@ -57,120 +77,146 @@ impl Situation<'_> {
             .iter()
             .filter(|member| !is_wanted(&member.peer) && member.peer.id() != self.me)
             .collect();
-        surplus.sort_by_key(|member| (!member.is_lost, member.is_ready));
-        let without = |seats: &[Peer], gone: &Member| -> Vec<Peer> {
-            seats.iter().filter(|seat| seat.id() != gone.peer.id()).cloned().collect()
-        };
+        surplus.sort_by_key(|member| (!member.is_lost, !member.is_broken, member.is_ready));
+        // One that has the records already is the best replacement for a broken member.
+        let mut volunteers: Vec<&Volunteer> = volunteers.iter().collect();
+        volunteers.sort_by_key(|volunteer| !volunteer.is_filled);
 
         let mut seats = current.clone();
-        for volunteer in volunteers {
-            let rival = surplus.iter().position(|member| member.peer.shares_host(volunteer));
-            let victim = rival.or((!surplus.is_empty()).then_some(0));
-            let mut trial = victim.map_or_else(|| seats.clone(), |index| without(&seats, surplus[index]));
-            let fits =
-                trial.len() < self.replicas.into() && !trial.iter().any(|seat| seat.shares_host(volunteer));
-            trial.push(volunteer.clone());
-            if fits && (self.is_safe(&trial) || !self.serving && trial.len() <= hosts_min(self.replicas)) {
-                seats = trial;
-                victim.map(|index| surplus.remove(index));
-            }
+        for volunteer in &volunteers {
+            self.admit(&mut seats, &mut surplus, volunteer);
         }
-        // One or two members are too few to swap one out, so the roster grows first and shrinks later.
-        if seats == current
-            && current.len() <= 2
-            && self.serving
-            && self.members.iter().all(|member| member.is_ready)
-        {
-            let may_grow = current.len() <= self.replicas.into();
-            seats.extend(volunteers.first().filter(|_| may_grow).cloned());
+        if seats == current {
+            seats.extend(
+                volunteers.first().filter(|first| self.must_grow_for(first)).map(|it| it.peer.clone()),
+            );
         }
         for member in surplus {
             let trial = without(&seats, member);
-            let keeps_hosts = trial.len() >= hosts_min(self.replicas)
-                || trial.iter().any(|seat| seat.shares_host(&member.peer));
-            if trial.len() >= wanted.len() && keeps_hosts && self.is_safe(&trial) {
+            if trial.len() >= wanted.len() && self.may_shrink(&seats, &trial) {
                 seats = trial;
             }
         }
         (seats != current).then_some(seats)
     }
+
+    /// Gives a volunteer the seat of the surplus member on its own host, or of the worst one, or a new seat.
+    fn admit(&self, seats: &mut Vec<Peer>, surplus: &mut Vec<&Member>, volunteer: &Volunteer) {
+        let rival = surplus.iter().position(|member| member.peer.shares_host(&volunteer.peer));
+        let victim = rival.or((!surplus.is_empty()).then_some(0));
+        let mut trial = victim.map_or_else(|| seats.clone(), |index| without(seats, surplus[index]));
+        let has_seat =
+            trial.len() < self.replicas.into() || victim.is_some_and(|index| surplus[index].is_broken);
+        let fits = has_seat && !trial.iter().any(|seat| seat.shares_host(&volunteer.peer));
+        trial.push(volunteer.peer.clone());
+        let is_due = volunteer.is_filled
+            || victim.is_some_and(|index| surplus[index].is_broken)
+            || !self.serving
+            || !kept("copy-first-and-swap-after");
+        let is_founding = !self.serving && trial.len() <= hosts_min(self.replicas);
+        if fits && is_due && (self.is_safe(&trial) || is_founding) {
+            *seats = trial;
+            victim.map(|index| surplus.remove(index));
+        }
+    }
+
+    /// One or two members are too few to swap one out, so the roster grows first and shrinks later.
+    fn must_grow_for(&self, volunteer: &Volunteer) -> bool {
+        self.serving
+            && self.members.len() <= usize::from(self.replicas).min(2)
+            && self.members.iter().all(|member| member.is_ready)
+            && (volunteer.is_filled || self.members.iter().any(|member| member.is_broken))
+    }
+
+    /// Neither the seats, the full copies nor the hosts may drop below three, or any further below.
+    fn may_shrink(&self, from: &[Peer], to: &[Peer]) -> bool {
+        let keeps = |count: &dyn Fn(&[Peer]) -> usize| count(to) >= count(from).min(hosts_min(self.replicas));
+        let keeps_copies = keeps(&<[Peer]>::len) && keeps(&|seats| self.count_ready(seats));
+        (keeps_copies || !kept("three-copies-stay-three"))
+            && keeps(&|seats| count_hosts(seats))
+            && self.is_safe(to)
+    }
+}
+
+fn without(seats: &[Peer], gone: &Member) -> Vec<Peer> {
+    seats.iter().filter(|seat| seat.id() != gone.peer.id()).cloned().collect()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::types::{Boot, Contact, NodeKey, PeerInfo};
+    use crate::types::{Intake, test_peer};
 
-    fn peer(id: u8, host: &str) -> Peer {
-        let contact = Contact { key: NodeKey([id; 32]), addr: ([127, 0, 0, 1], id.into()).into() };
-        Peer::new(PeerInfo {
-            contact,
-            boot: Boot(1),
-            incarnation: 1,
-            host: host.into(),
-            machine: None,
-            intake: Intake::Open,
-            profile: Some(Default::default()),
-        })
+    /// A node is its host and its place on the ring, as in `a10`. After a member, `!` is lost and `?` is hollow.
+    /// After another node, `+` has fetched the records. The first member is this node.
+    fn step(replicas: u8, members: &str, others: &str) -> Option<String> {
+        let peer =
+            |name: &str| test_peer(name[1..].trim_end_matches(['!', '?', '+']).parse().unwrap(), &name[..1]);
+        let member = |name: &str| {
+            let is_lost = name.ends_with('!');
+            Member { peer: peer(name), is_ready: !name.ends_with(['!', '?']), is_lost, is_broken: is_lost }
+        };
+        let members: Vec<Member> = members.split_whitespace().map(member).collect();
+        let ring: Vec<Peer> = others.split_whitespace().map(peer).collect();
+        let situation = Situation { me: members[0].peer.id(), members: &members, replicas, serving: true };
+        let wanted = situation.wanted(Id::MIN, &ring, |peer| peer.intake == Intake::Open);
+        let volunteer = |name: &str| Volunteer { peer: peer(name), is_filled: name.ends_with('+') };
+        let volunteers: Vec<Volunteer> =
+            others.split_whitespace().map(volunteer).filter(|it| wanted.contains(&it.peer)).collect();
+        let seats = situation.next_seats(&wanted, &volunteers)?;
+        let names = seats.iter().map(|seat| format!("{}{}", seat.host, seat.contact.addr.port()));
+        Some(names.collect::<Vec<_>>().join(" "))
     }
 
-    /// The hosts of the next roster, for ready members of which the first is this node.
-    fn step(replicas: u8, members: &[Peer], ring: &[Peer]) -> Option<String> {
-        let members: Vec<_> = members
-            .iter()
-            .map(|peer| Member { peer: peer.clone(), is_ready: true, is_lost: false })
-            .collect();
-        let situation = Situation { me: members[0].peer.id(), members: &members, replicas, serving: true };
-        let wanted = situation.wanted(Id::MIN, ring, |_| false);
-        let volunteers: Vec<Peer> = situation.newcomers(&wanted).into_iter().cloned().collect();
-        let seats = situation.next_seats(&wanted, &volunteers)?;
-        Some(
-            seats
-                .iter()
-                .map(|seat| format!("{}{}", seat.host, seat.contact.addr.port()))
-                .collect::<Vec<_>>()
-                .join(" "),
-        )
+    #[test]
+    fn a_living_member_gives_way_only_to_a_newcomer_that_has_the_records() {
+        assert_eq!(step(3, "a10 b20 c30", "x1"), None);
+        assert_eq!(step(3, "a10 b20 c30?", "x1"), None);
+        assert_eq!(step(3, "a10 b20 c30", "x1+").unwrap(), "a10 b20 x1");
+    }
+
+    #[test]
+    fn a_lost_member_is_replaced_at_once_whoever_is_joining() {
+        assert_eq!(step(3, "a10 b20! c30", "d40").unwrap(), "a10 c30 d40");
+        assert_eq!(step(3, "a10 b20! c30", "x1 y2").unwrap(), "a10 c30 x1");
+        assert_eq!(step(3, "a10 b20! c30", "x1 y2+").unwrap(), "a10 c30 y2");
+        assert_eq!(step(3, "a10 b20! c30", "c11 d40").unwrap(), "a10 c30 d40");
     }
 
     #[test]
     fn only_a_minority_is_replaced_at_once() {
-        let members = [peer(10, "a"), peer(20, "b"), peer(30, "c")];
-        assert_eq!(step(3, &members, &[peer(1, "x"), peer(2, "y")]).as_deref(), Some("a10 c30 x1"));
+        assert_eq!(step(3, "a10 b20 c30", "x1+ y2+").unwrap(), "a10 c30 x1");
     }
 
     #[test]
     fn a_newcomer_replaces_the_member_on_its_own_host() {
-        let members = [peer(10, "a"), peer(20, "b"), peer(30, "c")];
-        assert_eq!(step(3, &members, &[peer(11, "c")]).as_deref(), Some("a10 b20 c11"));
-        assert_eq!(step(3, &members, &[peer(11, "a")]), None);
+        assert_eq!(step(3, "a10 b20 c30", "c11+").unwrap(), "a10 b20 c11");
+        assert_eq!(step(3, "a10 b20 c30", "a11+"), None);
     }
 
     #[test]
     fn a_lone_member_grows_before_it_gives_way() {
-        assert_eq!(step(1, &[peer(10, "a")], &[peer(1, "x")]).as_deref(), Some("a10 x1"));
-        assert_eq!(step(1, &[peer(1, "x"), peer(10, "a")], &[]).as_deref(), Some("x1"));
+        assert_eq!(step(1, "a10", "x1"), None);
+        assert_eq!(step(1, "a10", "x1+").unwrap(), "a10 x1");
+        assert_eq!(step(1, "x1 a10", "").unwrap(), "x1");
     }
 
     #[test]
     fn a_lost_member_is_replaced_before_a_short_roster_grows() {
-        let member = |peer: Peer, is_lost: bool| Member { peer, is_ready: !is_lost, is_lost };
-        let members =
-            [member(peer(10, "a"), false), member(peer(20, "b"), false), member(peer(30, "c"), true)];
-        let situation = Situation { me: members[0].peer.id(), members: &members, replicas: 7, serving: true };
-        let newcomer = [peer(40, "d")];
-        let seats = situation.next_seats(&situation.wanted(Id::MIN, &newcomer, |_| false), &newcomer);
-        assert_eq!(seats, Some(vec![peer(10, "a"), peer(20, "b"), peer(40, "d")]));
+        assert_eq!(step(7, "a10 b20 c30!", "d40").unwrap(), "a10 b20 d40");
     }
 
     #[test]
-    fn a_second_member_on_one_host_is_dropped() {
-        assert_eq!(step(2, &[peer(1, "a"), peer(10, "a")], &[]).as_deref(), Some("a1"));
+    fn a_second_member_on_one_host_is_dropped_only_while_three_copies_stay() {
+        assert_eq!(step(7, "a1 a10 b20 c30", "").unwrap(), "a1 b20 c30");
+        assert_eq!(step(7, "a1 a10 b20 c30!", ""), None);
+        assert_eq!(step(3, "a1 a10 b20", ""), None);
+        assert_eq!(step(3, "a1 a10 a20", ""), None);
+        assert_eq!(step(3, "a1 a10 b20", "c30+").unwrap(), "a1 b20 c30");
     }
 
     #[test]
     fn a_poor_view_of_the_ring_shrinks_nothing() {
-        let members = [peer(10, "a"), peer(20, "b"), peer(30, "c"), peer(40, "d"), peer(50, "e")];
-        assert_eq!(step(5, &members, &members[..1]), None);
+        assert_eq!(step(5, "a10 b20 c30 d40 e50", ""), None);
     }
 }

@@ -125,6 +125,13 @@ impl Requests {
                 self.refuse(env, job.client, job.id);
                 return true;
             }
+            Command::Write(_) if is_open && claim.lacks_hosts(env) => {
+                // The first release doesn't know this outcome, and goes by the refusal.
+                let (serial, outcome) = (job.client.serial, Outcome::TooFewHosts);
+                env.cx.send(&job.client.sender.contact, ToEntry::Outcome { serial, outcome });
+                self.refuse(env, job.client, job.id);
+                return true;
+            }
             Command::Write(Write { change: Change::Put(_), .. }) if is_open && claim.lacks_room(env) => {
                 self.answer(env, job.client, Outcome::NoRoom);
                 return true;

@@ -1,18 +1,22 @@
 //! Bringing each member into step: compare digests, narrow down what differs, and send it at a capped rate.
 //!
+//! A member that differs is first told to fetch what it can from all the others, and is swept once it has. So a
+//! sweep carries records only for small repairs, and to members of the first release, which don't fetch.
+//!
 //! Nothing here is kept on disk. After an interruption, the parts already sent match by digest.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::claim::Claim;
+use super::fills::pulls;
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::member;
+use crate::replica::transfer::Lead;
 use crate::types::{Id, Record, Sender, Span, Time, ms, secs};
 use crate::wire::{Contents, Reply, Sweep, ToMember};
 
-const IN_FLIGHT_MAX: usize = 16;
 /// How long records may take to arrive, behind others on a slow uplink.
 const RECORDS_TIMEOUT: Duration = secs(5);
 /// How soon a pass follows a write, to remove tombstones and mend what was lost on the way.
@@ -28,6 +32,15 @@ pub(super) struct Sweeps {
     in_flight: Vec<Flight>,
     timeouts: u32,
     needed_repair: bool,
+    fetching: Fetching,
+}
+
+/// A member fetches records for itself at most once in a pass.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fetching {
+    NotYet,
+    UnderWay,
+    Over,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -47,28 +60,6 @@ struct Flight {
     resend_at: Time,
 }
 
-/// Spaces out the records that a node copies to others.
-#[derive(Default)]
-pub(super) struct Pacer {
-    /// When all that has been sent would have left at the capped rate.
-    clear_at: Time,
-}
-
-impl Pacer {
-    /// Small repairs may run further ahead than copies, so that a long copy doesn't hold them up.
-    fn permits(&self, env: &mut Env, means: &Means) -> bool {
-        let lead = if *means == Means::Copy { ms(30) } else { secs(1) };
-        env.cx.is_due(Time(self.clear_at.0.saturating_sub(lead.as_micros() as u64)))
-    }
-
-    fn charge(&mut self, env: &Env, len: usize) {
-        if let Some(rate) = env.cx.config.copy_rate {
-            self.clear_at =
-                self.clear_at.max(env.cx.now) + Duration::from_micros(len as u64 * 1_000_000 / rate.max(1));
-        }
-    }
-}
-
 impl Sweeps {
     pub fn of(span: Span) -> Sweeps {
         Sweeps {
@@ -76,11 +67,16 @@ impl Sweeps {
             in_flight: Vec::new(),
             timeouts: 0,
             needed_repair: false,
+            fetching: Fetching::NotYet,
         }
     }
 
     pub fn is_done(&self) -> bool {
         self.owed.is_empty() && self.in_flight.is_empty()
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.timeouts > 1
     }
 
     pub fn restrict(&mut self, span: Span) {
@@ -106,8 +102,8 @@ impl Sweeps {
     }
 
     /// The next sweep that the window and the pacer allow.
-    fn next(&mut self, env: &mut Env, pacer: &Pacer, is_urgent: bool) -> Option<(Span, Means, Contents)> {
-        let window = if self.timeouts > 0 { 1 } else { IN_FLIGHT_MAX };
+    fn next(&mut self, env: &mut Env, is_urgent: bool) -> Option<(Span, Means, Contents)> {
+        let window = if self.timeouts > 0 { 1 } else { env.cx.config.tuning.sweeps_in_flight_max };
         while self.in_flight.len() < window {
             let (span, means) = self.owed.pop_front()?;
             let summary = env.disk.summary(span);
@@ -116,7 +112,9 @@ impl Sweeps {
                 return Some((span, means, Contents::Digest(summary)));
             } else if buckets > 1 && span.first < span.last {
                 self.owe_parts(span, buckets, &means);
-            } else if is_urgent || pacer.permits(env, &means) {
+            } else if is_urgent
+                || env.pacer.permits(env.cx, if means == Means::Copy { Lead::Copy } else { Lead::Repair })
+            {
                 let (mut named, mut full) = (Vec::new(), Vec::new());
                 for (id, _, record) in env.disk.records(span) {
                     match &means {
@@ -143,20 +141,36 @@ impl Claim {
         }
     }
 
-    pub fn pursue_sweeps(&mut self, env: &mut Env, pacer: &mut Pacer) {
-        if self.pass_at <= env.cx.now && self.seal.is_none() {
+    /// Keeps a member fetching, and returns whether its sweeps must wait for that.
+    fn awaits_fetch(&mut self, env: &mut Env, index: usize) -> bool {
+        if self.followers[index].sweeps.fetching != Fetching::UnderWay {
+            return false;
+        }
+        let (peer, priority) = (self.followers[index].peer.clone(), self.repair_priority(env));
+        let is_done = self.fill(env, &peer, priority).is_some_and(|progress| progress.is_done);
+        if is_done {
+            self.followers[index].sweeps.fetching = Fetching::Over;
+            self.fills.forget(peer.id());
+        }
+        !is_done
+    }
+
+    pub fn pursue_sweeps(&mut self, env: &mut Env) {
+        if self.pass_at <= env.cx.now && self.sealed_into().is_none() {
             self.begin_pass();
         }
         self.pass_at = self.pass_at.min(env.cx.now + PASS_WHEN_IDLE);
         // No write comes between these sweeps, so they share a stamp, and members' floors come out equal.
         let tag = env.cx.next_serial();
-        let seal = self.seal.as_ref().map(|seal| seal.next.clone());
+        let seal = self.sealed_into().cloned();
         // Requests wait on a seal, so only it may outrun the cap, and only to members that were in step.
         for index in 0..self.followers.len() {
+            if self.awaits_fetch(env, index) {
+                continue;
+            }
             let is_urgent = seal.is_some() && self.followers[index].in_step;
             self.followers[index].sweeps.requeue_overdue(env);
-            while let Some((span, means, contents)) = self.followers[index].sweeps.next(env, pacer, is_urgent)
-            {
+            while let Some((span, means, contents)) = self.followers[index].sweeps.next(env, is_urgent) {
                 let mark = Some(env.marks.own_mark(env.cx.mark()));
                 let sweep = Sweep { order: self.order(span, tag), contents, seal: seal.clone(), mark };
                 let follower = &mut self.followers[index];
@@ -168,7 +182,7 @@ impl Claim {
                     timeout = RECORDS_TIMEOUT;
                 } else if let Contents::Records { full, .. } = &sweep.contents {
                     env.cx.counters.copied_bytes_sent += full.iter().map(Record::len).sum::<usize>() as u64;
-                    pacer.charge(env, crate::types::codec::encoded_len(&sweep));
+                    env.pacer.charge(env.cx, crate::types::codec::encoded_len(&sweep));
                     if means == Means::Copy && !is_urgent {
                         timeout += RECORDS_TIMEOUT;
                         env.cx.send_bulk(&to, ToMember::Sweep(sweep));
@@ -206,7 +220,12 @@ impl Claim {
             Reply::Differs(theirs) => {
                 let (own, records_max) = (env.disk.summary(span), env.cx.config.tuning.bucket_records_max);
                 let buckets = own.buckets(records_max).max(theirs.buckets(records_max));
-                if theirs.count <= own.count / 8 && own.count > 0 {
+                let may_fetch =
+                    !follower.in_step && !env.cx.is_me(&follower.peer) && pulls(env, &follower.peer);
+                if may_fetch && buckets > 1 && sweeps.fetching == Fetching::NotYet {
+                    sweeps.fetching = Fetching::UnderWay;
+                    sweeps.owed.push_front((span, Means::Digest));
+                } else if theirs.count <= own.count / 8 && own.count > 0 {
                     sweeps.owed.push_front((span, Means::Copy));
                 } else if buckets > 1 && span.first < span.last {
                     sweeps.owe_parts(span, buckets, &Means::Digest);

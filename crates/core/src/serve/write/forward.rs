@@ -197,6 +197,7 @@ impl Forward {
             Outcome::Written(written) => Step::Done(Ok(Response::Written(written))),
             Outcome::Page(page) => Step::Done(Ok(Response::Page(page))),
             Outcome::NoRoom => Step::Done(Err(Failure::NoRoom)),
+            Outcome::TooFewHosts => Step::Done(Err(Failure::TooFewHosts)),
             Outcome::Lost => self.abandon(env, tag),
             Outcome::Refused(route) => {
                 route.iter().for_each(|route| env.hints.learn(route, env.cx.now));

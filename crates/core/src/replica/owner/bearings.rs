@@ -1,0 +1,102 @@
+//! Where a claim lies on the ring. It is split when it reaches over several nodes' ranges.
+
+use std::time::Duration;
+
+use super::claim::Claim;
+use crate::replica::env::Env;
+use crate::types::{Neighbourhood, Span, Time, ms, secs};
+use crate::wire::ToElection;
+
+const LOOKUP_INTERVAL: Duration = ms(700);
+const NEIGHBOURHOOD_LIFE: Duration = secs(2);
+
+/// What a claim knows of its place on the ring.
+#[derive(Clone, Debug)]
+pub(super) struct Bearings {
+    pub lookup: Option<u64>,
+    lookup_at: Time,
+    neighbourhood: Option<(Neighbourhood, Time)>,
+    /// Keeps two nodes that disagree about the ring from passing a claim back and forth at full speed.
+    pub handover_at: Time,
+    /// The roster is the one that the ring calls for, in step, and this node its rightful owner.
+    pub is_at_rest: bool,
+    /// Keeps two views of the ring from splitting and merging a claim at full speed.
+    pub merge_at: Time,
+    /// Keeps rosters from following one another with no time between.
+    pub steer_at: Time,
+    pub is_ring_short_of_hosts: bool,
+}
+
+impl Bearings {
+    pub fn new(now: Time) -> Bearings {
+        Bearings {
+            lookup: None,
+            lookup_at: now,
+            neighbourhood: None,
+            handover_at: now + ms(100),
+            is_at_rest: false,
+            merge_at: now,
+            steer_at: now + ms(5),
+            is_ring_short_of_hosts: false,
+        }
+    }
+
+    /// For the claim that follows a seal.
+    pub fn inherit(&mut self, old: &Bearings) {
+        (self.neighbourhood, self.is_ring_short_of_hosts) =
+            (old.neighbourhood.clone(), old.is_ring_short_of_hosts);
+    }
+
+    pub fn forget(&mut self) {
+        (self.lookup, self.lookup_at, self.is_at_rest) = (None, Time(0), false);
+    }
+}
+
+impl Claim {
+    /// The neighbourhood of the span's middle, so that a wide span halves with each split.
+    pub fn neighbourhood(&mut self, env: &mut Env) -> Option<Neighbourhood> {
+        // A founder seals the whole ring at once: a copy of its disk then has all of the lineage or none.
+        let at = if env.archive.lineage().is_some() { self.span.middle() } else { env.cx.me.id() };
+        if let Some(own) = env.ring.own_neighbourhood(env.cx, at) {
+            return Some(own);
+        }
+        let bearings = &mut self.bearings;
+        if bearings.lookup.is_none() && env.ring.is_joined() && env.cx.is_due(bearings.lookup_at) {
+            let tag = env.cx.next_serial();
+            (bearings.lookup, bearings.lookup_at) = (Some(tag), env.cx.wake_after(LOOKUP_INTERVAL));
+            env.ring.lookup(env.cx, tag, at, false);
+        }
+        let (found, when) = bearings.neighbourhood.as_ref()?;
+        let is_good = env.cx.now - *when < NEIGHBOURHOOD_LIFE
+            && at.is_within(found.predecessor, found.successors[0].id());
+        is_good.then(|| found.clone())
+    }
+
+    pub fn handle_found(&mut self, env: &mut Env, found: Option<Neighbourhood>) {
+        self.bearings.lookup = None;
+        let Some(found) = found else { return };
+        // Requests come to the ring successor, which must know where to send them.
+        if let Some(successor) =
+            found.successors.first().filter(|peer| self.roster.seat_of(peer.id()).is_none())
+        {
+            env.cx.send(
+                &successor.contact,
+                ToElection::Announce { route: self.route(), held_epoch: self.roster.epoch },
+            );
+        }
+        self.bearings.neighbourhood =
+            Some((found, env.cx.now)).filter(|(found, _)| !found.successors.is_empty());
+    }
+
+    /// The claim's parts, if it reaches over more than one node's range.
+    pub fn split(&self, env: &Env, around: &Neighbourhood) -> Option<Vec<Claim>> {
+        let inner = self.span.part_in(around, self.span.middle())?;
+        let part = |span: Span| {
+            let mut part = self.restricted(span);
+            part.bearings.merge_at = env.cx.now + secs(1);
+            part
+        };
+        let parts = || self.span.without(inner).chain([inner]).map(part).collect();
+        (inner != self.span && env.archive.lineage().is_some()).then(parts)
+    }
+}

@@ -1,0 +1,72 @@
+//! Asking a node whether it is there, and willing, just before it is given a seat.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use crate::replica::env::Env;
+use crate::types::{Id, Peer, Time, ms, secs};
+use crate::wire::ToMember;
+
+/// How long a volunteer's word is good for.
+const VOLUNTEER_LIFE: Duration = secs(1);
+const INVITE_PATIENCE: Duration = secs(5);
+const SHUN_TIME: Duration = secs(15);
+
+/// The nodes that this one has asked to take a seat.
+#[derive(Default)]
+pub(super) struct Candidates(FxHashMap<Id, Candidate>);
+
+struct Candidate {
+    unanswered_since: Option<Time>,
+    asked_at: Time,
+    answer: Option<(Peer, Time)>,
+}
+
+impl Candidates {
+    /// A seal can't be undone, so a seat goes only to a node that has just answered.
+    pub fn volunteer(&mut self, env: &mut Env, peer: &Peer) -> Option<Peer> {
+        let now = env.cx.now;
+        let candidate = self.0.entry(peer.id()).or_insert(Candidate {
+            unanswered_since: None,
+            asked_at: Time(0),
+            answer: None,
+        });
+        if let Some((answer, _)) = candidate.answer.as_ref().filter(|(_, at)| now - *at < VOLUNTEER_LIFE) {
+            return Some(answer.clone());
+        }
+        let timeout = env.cx.links.timeout(peer.id()).max(ms(100));
+        if candidate.unanswered_since.is_none() || env.cx.is_due(candidate.asked_at + timeout) {
+            // A gap in the asking is not the candidate's silence.
+            let since = candidate
+                .unanswered_since
+                .filter(|_| now - candidate.asked_at < INVITE_PATIENCE)
+                .unwrap_or(now);
+            if now - since > 2 * timeout {
+                env.ring.suspect(env.cx, peer);
+            }
+            (candidate.unanswered_since, candidate.asked_at) = (Some(since), now);
+            env.cx.wake_after(timeout);
+            env.cx.send(&peer.contact, ToMember::Invite);
+        }
+        None
+    }
+
+    pub fn handle_volunteer(&mut self, env: &mut Env, peer: Peer) {
+        if let Some(candidate) = self.0.get_mut(&peer.id()) {
+            env.ring.learn(env.cx, &peer);
+            (candidate.unanswered_since, candidate.answer) = (None, Some((peer, env.cx.now)));
+        }
+    }
+
+    pub fn is_shunned(&self, id: Id, now: Time) -> bool {
+        self.0.get(&id).is_some_and(|asked| {
+            asked.unanswered_since.is_some_and(|since| asked.asked_at - since > INVITE_PATIENCE)
+                && now - asked.asked_at < SHUN_TIME
+        })
+    }
+
+    pub fn tidy(&mut self, now: Time) {
+        self.0.retain(|_, candidate| now - candidate.asked_at < SHUN_TIME);
+    }
+}

@@ -1,0 +1,155 @@
+//! A claim's life, as a state machine. [`Claim::advance`] is all that an owner does besides answering.
+//!
+//! | phase | what the owner does | next |
+//! | --- | --- | --- |
+//! | `Preparing` | Gathers promises. | `Leading`; `Sealing` if they show a seal; `Recovering` on an operator's word |
+//! | `Leading` | Orders writes, and steers toward the roster that the ring calls for. | `Sealing`, `HandingOver` |
+//! | `Recovering` | Gives the survivors their newest state. | `Sealing` |
+//! | `Sealing` | Holds requests, and sweeps with the next roster's name. | A new claim under that roster |
+//! | `HandingOver` | Finishes its writes, and asks an heir to claim. | Outbid by the heir; `Leading` if it never does |
+//!
+//! A higher ballot, or a long silence of the members, ends a claim in any phase. After `Preparing`, the owner first
+//! makes its own copy the newest (`catch_up.rs`), and only requests for single keys are served until it has.
+
+use std::time::Duration;
+
+use super::candidates::Candidates;
+use super::claim::{Claim, Preparing};
+use super::requests::Requests;
+use super::seal::Seal;
+use crate::replica::env::Env;
+use crate::types::{Contact, Notice, Peer, Time, secs};
+use crate::wire::ToElection;
+
+const HANDOVER_TIME_MAX: Duration = secs(3);
+
+#[derive(Clone, Debug)]
+pub(super) enum Phase {
+    Preparing(Preparing),
+    Leading,
+    Recovering,
+    Sealing(Seal),
+    HandingOver(Handover),
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Handover {
+    heir: Contact,
+    resend_at: Time,
+    give_up_at: Time,
+}
+
+/// What a claim has come to.
+pub(super) enum Fate {
+    GoesOn,
+    /// These take its place: its parts, or the claim under the next roster.
+    Replaced(Vec<Claim>),
+    GivenUp,
+}
+
+/// What all of a node's claims share.
+pub(super) struct Office<'a> {
+    pub requests: &'a mut Requests,
+    pub candidates: &'a mut Candidates,
+    pub is_resigning: bool,
+}
+
+impl Phase {
+    /// Nothing follows a seal: members may have taken it, so it can only be seen through.
+    fn may_become(&self, next: &Phase) -> bool {
+        use Phase::*;
+        matches!(
+            (self, next),
+            (Preparing(_), Leading | Recovering | Sealing(_))
+                | (Leading, Sealing(_) | HandingOver(_))
+                | (Recovering, Sealing(_))
+                | (HandingOver(_), Leading)
+        )
+    }
+}
+
+impl Claim {
+    pub fn enter(&mut self, next: Phase) {
+        assert!(self.phase.may_become(&next), "a claim went from {:?} to {next:?}", self.phase);
+        self.phase = next;
+    }
+
+    /// Does all that can be done for a claim now.
+    pub fn advance(&mut self, env: &mut Env, office: Office) -> Fate {
+        if matches!(self.phase, Phase::Preparing(_)) {
+            return if self.pursue_promises(env) { Fate::GoesOn } else { Fate::GivenUp };
+        } else if !self.pursue_catch_up(env) {
+            return Fate::GivenUp;
+        } else if self.catch_up.is_done()
+            && let Some(successors) = self.act(env, office)
+        {
+            return Fate::Replaced(successors);
+        }
+        if self.keep_beating(env) { Fate::GoesOn } else { Fate::GivenUp }
+    }
+
+    /// For an owner whose copy is the newest. Returns the claims that replace this one, if any do.
+    fn act(&mut self, env: &mut Env, office: Office) -> Option<Vec<Claim>> {
+        env.marks.note_owned(self.span);
+        self.publish_void_proof(env);
+        match self.phase {
+            Phase::Leading if office.is_resigning => self.resign(env),
+            Phase::Leading => {
+                if let Some(around) = self.neighbourhood(env) {
+                    if let parts @ Some(_) = self.split(env, &around) {
+                        return parts;
+                    }
+                    self.steer(env, office.candidates, &around);
+                }
+            }
+            Phase::Recovering if self.is_in_step() => self.seal_recovery(env),
+            _ => {}
+        }
+        self.pursue_sweeps(env);
+        if self.is_ready_to_install(env) {
+            office.requests.note_sealed(env, self.span, self.ballot);
+            if self.is_recovery() {
+                env.cx.notify(Notice::Recovered(self.span));
+            }
+            return Some(self.install(env).into_iter().collect());
+        }
+        self.pursue_handover(env, office.requests);
+        office.requests.release_snapshots(env, self);
+        None
+    }
+
+    fn resign(&mut self, env: &mut Env) {
+        let others = self.followers.iter().map(|follower| follower.peer.clone());
+        let heirs: Vec<Peer> =
+            others.filter(|peer| !env.cx.is_me(peer) && !peer.intake.is_closed()).collect();
+        self.offer_to(env, &heirs);
+    }
+
+    /// Starts to hand over to the first of `heirs` that could take over at once, unless that is this node.
+    pub fn offer_to(&mut self, env: &mut Env, heirs: &[Peer]) -> bool {
+        let follower_of =
+            |heir: &Peer| self.followers.iter().find(|follower| follower.peer.id() == heir.id());
+        let heir = heirs.iter().filter_map(follower_of).find(|follower| self.could_own(env, follower));
+        let Some(heir) = heir.filter(|heir| !env.cx.is_me(&heir.peer)).map(|heir| heir.peer.contact) else {
+            return false;
+        };
+        if !env.cx.is_due(self.bearings.handover_at) {
+            return false;
+        }
+        let give_up_at = env.cx.wake_after(HANDOVER_TIME_MAX);
+        self.bearings.handover_at = give_up_at + HANDOVER_TIME_MAX;
+        self.enter(Phase::HandingOver(Handover { heir, resend_at: env.cx.now, give_up_at }));
+        true
+    }
+
+    /// The heir is asked only once no write is in flight, so that its claim leaves none in doubt.
+    fn pursue_handover(&mut self, env: &mut Env, requests: &Requests) {
+        let Phase::HandingOver(Handover { heir, resend_at, give_up_at }) = &mut self.phase else { return };
+        if env.cx.is_due(*give_up_at) {
+            self.enter(Phase::Leading);
+        } else if !requests.has_writes_in_flight(self.span) && env.cx.is_due(*resend_at) {
+            *resend_at = env.cx.wake_after(env.cx.links.timeout(heir.id()));
+            env.cx.send(heir, ToElection::Handover { span: self.span, ballot: self.ballot });
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Ending one roster and beginning the next.
+//!
+//! The seal is a Paxos value like any other: a sweep of every key that also names the next roster. Once a quorum
+//! has it, no owner can write under the old roster again, and what was sealed is the new roster's first state.
+
+use super::claim::{Claim, Follower};
+use super::phase::Phase;
+use super::sweeps::Sweeps;
+use crate::replica::env::Env;
+use crate::replica::member;
+use crate::rules::{Electorate, succession};
+use crate::types::{Id, Peer, Roster, RosterInfo, Time, hosts_min, kept, majority};
+use crate::wire::ToMember;
+
+/// Far above any epoch that the missing members can reach by themselves.
+const RECOVERY_LEAP: u64 = 1 << 44;
+
+#[derive(Clone, Debug)]
+pub(super) struct Seal {
+    pub next: Roster,
+    /// Whether this claim drew the roster up, and did not just find it.
+    is_own: bool,
+    chosen_at: Option<Time>,
+}
+
+impl Seal {
+    /// One that an earlier owner began.
+    pub fn found(next: Roster) -> Seal {
+        Seal { next, is_own: false, chosen_at: None }
+    }
+}
+
+impl Claim {
+    pub fn sealed_into(&self) -> Option<&Roster> {
+        match &self.phase {
+            Phase::Sealing(seal) => Some(&seal.next),
+            _ => None,
+        }
+    }
+
+    /// The roster after this one, with other seats. Its epoch is above every fence that they are known to have.
+    pub fn draw_up(&self, env: &mut Env, seats: Vec<Peer>) -> RosterInfo {
+        let fences = self.followers.iter().filter_map(|follower| follower.fenced);
+        RosterInfo {
+            epoch: fences
+                .fold(self.roster.epoch.max(self.fills.fence_of(&seats)), u64::max)
+                .saturating_add(1),
+            nonce: env.cx.rng.u64(..),
+            lead: seats.iter().position(|seat| env.cx.is_me(seat)).expect("an owner keeps its seat") as u8,
+            seats,
+            ..*self.roster
+        }
+    }
+
+    /// Seals the survivors' newest state into a roster of the survivors alone. It then grows as any other does.
+    pub fn seal_recovery(&mut self, env: &mut Env) {
+        let Electorate::Survivors(survivors) = self.electorate else { return };
+        let seats = (0..).zip(&self.followers).filter(|(seat, _)| survivors.has(*seat));
+        let next = self.draw_up(env, seats.map(|(_, follower)| follower.peer.clone()).collect());
+        let next = recovered(env, next);
+        self.seal_into(env, next);
+    }
+
+    pub fn seal_into(&mut self, env: &Env, next: Roster) {
+        let has_records = |id: Id| {
+            id == env.cx.me.id()
+                || self.followers.iter().any(|member| member.peer.id() == id && member.in_step)
+        };
+        let verdict = succession::check(&self.roster, &next, env.cx.config.replicas, has_records);
+        if verdict.is_err() && !self.is_recovery() {
+            // A planner's mistake leaves the range where it is. Tests make it fatal.
+            debug_assert!(false, "{next:?} may not follow {:?}: {verdict:?}", self.roster);
+            return;
+        }
+        self.enter(Phase::Sealing(Seal { next, is_own: true, chosen_at: None }));
+        self.bearings.is_at_rest = false;
+        self.followers.iter_mut().for_each(|follower| follower.sweeps = Sweeps::of(self.span));
+    }
+
+    /// Rule 16: whether a quorum has acknowledged the seal. It then waits a little for a majority of the next
+    /// roster to have done so, as those members need no copy.
+    pub fn is_ready_to_install(&mut self, env: &mut Env) -> bool {
+        if self.sealed_into().is_none() {
+            return false;
+        }
+        let has_sealed = |follower: &Follower| follower.sweeps.is_done();
+        let is_chosen = self.has_written(self.votes_of(has_sealed)) || !kept("install-after-a-quorum");
+        let patience = 2 * self.timeout(env);
+        let Phase::Sealing(seal) = &mut self.phase else { return false };
+        if !is_chosen && seal.chosen_at.is_none() {
+            return false;
+        }
+        let staying =
+            || self.followers.iter().filter(|follower| seal.next.seat_of(follower.peer.id()).is_some());
+        let enough = majority(seal.next.seats.len()).min(staying().count());
+        staying().filter(|follower| has_sealed(follower)).count() >= enough
+            || env.cx.is_due(*seal.chosen_at.get_or_insert(env.cx.now) + patience)
+    }
+
+    /// Tells old and new members of the next roster, and returns this node's claim under it, if any.
+    pub fn install(&mut self, env: &mut Env) -> Option<Claim> {
+        let Phase::Sealing(Seal { next, is_own, .. }) = self.phase.clone() else { return None };
+        let newcomers = next.seats.iter().filter(|seat| self.roster.seat_of(seat.id()).is_none());
+        for peer in self.followers.iter().map(|follower| &follower.peer).chain(newcomers) {
+            env.cx.send(&peer.contact, ToMember::Installed { span: self.span, roster: next.clone() });
+        }
+        member::learn_roster(env, self.span, &next);
+        env.cx.counters.roster_changes += 1;
+        let mut claim = match is_own {
+            true => Claim::inaugurate(env, self.span, next),
+            false => {
+                let route = env.disk.slots.holding(self.span.first)?.1.route(self.span);
+                Claim::prepare(env, route, Electorate::AnyQuorum)?
+            }
+        };
+        for old in &self.followers {
+            if let Some(follower) = claim.follower_mut(old.peer.id()) {
+                follower.unanswered_since = old.unanswered_since;
+            }
+        }
+        claim.bearings.inherit(&self.bearings);
+        claim.fills = self.fills.without_seated(&claim.roster);
+        Some(claim)
+    }
+}
+
+/// Lifts a roster to an epoch that neither the missing members nor another recovery will reach.
+pub(crate) fn recovered(env: &mut Env, roster: RosterInfo) -> Roster {
+    let epoch = roster.epoch + RECOVERY_LEAP + env.cx.rng.u64(..RECOVERY_LEAP);
+    let serving = roster.seats.len() >= hosts_min(env.cx.config.replicas);
+    Roster::new(RosterInfo { epoch, recovered_at: epoch, serving, ..roster })
+}

@@ -1,0 +1,165 @@
+//! What a leading claim does about its members: it weighs them, asks `plan.rs` for the next step, and takes it.
+
+use std::time::Duration;
+
+use super::candidates::Candidates;
+use super::claim::{Claim, Follower};
+use super::fills::pulls;
+use super::plan::{Member, Situation, Volunteer};
+use crate::replica::env::Env;
+use crate::rules::succession::{self, count_hosts};
+use crate::types::{Intake, Neighbourhood, Peer, Roster, RosterInfo, hosts_min, secs};
+use crate::wire::Priority;
+
+/// How long a dead member keeps its seat. A restart within this costs no copy.
+const GRACE: Duration = secs(6);
+
+impl Follower {
+    pub fn is_ready(&self, env: &Env) -> bool {
+        self.in_step && !self.is_silent(env) && self.fenced.is_none()
+    }
+
+    fn assess(&self, env: &Env) -> Member {
+        let (is_ready, intake) = (self.is_ready(env), self.peer.intake);
+        let dead_since = env.ring.dead_since(self.peer.id());
+        let missing_since = dead_since.map(|dead| dead.min(self.unanswered_since.unwrap_or(dead)));
+        let is_lost = self.is_silent(env) && missing_since.is_some_and(|since| env.cx.now - since > GRACE);
+        // A node that is leaving is closed too, but goes on syncing.
+        let is_stalled = intake.is_closed() && (self.sweeps.is_overdue() || self.is_silent(env));
+        let is_broken = is_lost || is_stalled || intake == Intake::Spent;
+        Member { peer: self.peer.clone(), is_ready, is_lost, is_broken }
+    }
+}
+
+impl Claim {
+    /// A spent member loses its seat in one step, so this lasts only while no other node can take its place.
+    pub fn lacks_room(&self, env: &Env) -> bool {
+        self.followers
+            .iter()
+            .any(|follower| follower.peer.intake == Intake::Spent && !follower.is_silent(env))
+    }
+
+    /// Whether the members are on too few hosts to take writes. A raised replica count binds a roster of one or
+    /// two only once there are no more hosts to grow onto.
+    pub fn lacks_hosts(&self, env: &Env) -> bool {
+        let members = || self.followers.iter().map(|follower| &follower.peer);
+        !succession::may_write(members(), env.cx.config.replicas)
+            && (count_hosts(members()) < self.followers.len() || self.bearings.is_ring_short_of_hosts)
+    }
+
+    pub fn could_own(&self, env: &Env, follower: &Follower) -> bool {
+        follower.is_ready(env)
+            && self.roster.vote_of(&follower.peer).is_some_and(|vote| vote.fresh)
+            && env.ring.dead_since(follower.peer.id()).is_none_or(|since| env.cx.now - since > GRACE)
+    }
+
+    /// How urgent it is to fill a member that lacks records.
+    pub fn repair_priority(&self, env: &Env) -> Priority {
+        let members: Vec<Member> = self.followers.iter().map(|follower| follower.assess(env)).collect();
+        self.situation(env, &members).priority(true)
+    }
+
+    fn situation<'a>(&self, env: &Env, members: &'a [Member]) -> Situation<'a> {
+        Situation {
+            me: env.cx.me.id(),
+            members,
+            replicas: env.cx.config.replicas,
+            serving: self.roster.serving,
+        }
+    }
+
+    /// Takes the next step, if any, toward the roster and the owner that the ring calls for.
+    pub fn steer(&mut self, env: &mut Env, candidates: &mut Candidates, around: &Neighbourhood) {
+        if !env.cx.is_due(self.bearings.steer_at) {
+            return;
+        }
+        self.follow_news(around);
+        let members: Vec<Member> = self.followers.iter().map(|follower| follower.assess(env)).collect();
+        let situation = self.situation(env, &members);
+        // These very records may have made it full, and giving up would only empty it again.
+        let is_willing = |peer: &Peer| {
+            peer.intake == Intake::Open || peer.intake == Intake::Full && self.fills.is_under_way(peer.id())
+        };
+        let is_available = |peer: &Peer| is_willing(peer) && !candidates.is_shunned(peer.id(), env.cx.now);
+        let wanted = situation.wanted(self.span.first, &around.successors, is_available);
+        self.bearings.is_ring_short_of_hosts = wanted.len() < hosts_min(situation.replicas);
+        self.bearings.is_at_rest = false;
+
+        let is_wanted = wanted.iter().any(|peer| env.cx.is_me(peer));
+        let rightful = &wanted[..if is_wanted { 1 } else { wanted.len() }];
+        if self.roster.serving && self.offer_to(env, rightful) {
+            return;
+        }
+
+        let newcomers = situation.newcomers(&wanted);
+        let recruit =
+            |peer: &&Peer| self.recruit(env, candidates, peer, situation.priority(**peer == wanted[0]));
+        let volunteers: Vec<Volunteer> = newcomers.iter().filter_map(recruit).collect();
+        if !self.has_written(self.votes_of(|follower| follower.is_ready(env))) {
+            return;
+        }
+        let ready = members.iter().filter(|member| member.is_ready).map(|member| &member.peer);
+        let serving = self.roster.serving || count_hosts(ready) >= hosts_min(situation.replicas);
+        let is_whole = members.iter().all(|member| member.is_ready) && newcomers.is_empty();
+        let anchor = around.successors[0].id();
+        let is_outdated = self.has_stale_seat() || anchor != self.roster.anchor && is_whole;
+        let same_seats = || members.iter().map(|member| member.peer.clone()).collect();
+        let next_seats = match serving == self.roster.serving {
+            true => situation.next_seats(&wanted, &volunteers).or_else(|| is_outdated.then(same_seats)),
+            false => Some(same_seats()),
+        };
+        match next_seats {
+            Some(seats) if env.archive.lineage().is_none() && seats.len() < hosts_min(situation.replicas) => {
+            }
+            Some(mut seats) => {
+                if env.archive.lineage().is_none() {
+                    env.archive.found(env.cx, env.disk);
+                }
+                seats.sort_by_key(|seat| self.span.first.distance_to(seat.id()));
+                let next = RosterInfo { anchor, serving, ..self.draw_up(env, seats) };
+                self.seal_into(env, Roster::new(next));
+            }
+            None => {
+                let is_placed = is_whole && wanted.len() == members.len();
+                self.bearings.is_at_rest = is_placed && self.roster.serving && env.cx.is_me(&wanted[0]);
+            }
+        }
+    }
+
+    /// Takes members' newer records from the ring, such as one that says that its node is leaving.
+    fn follow_news(&mut self, around: &Neighbourhood) {
+        for news in &around.successors {
+            let is_older = |known: &&mut Follower| {
+                known.peer.boot == news.boot && known.peer.incarnation < news.incarnation
+            };
+            if let Some(follower) = self.follower_mut(news.id()).filter(is_older) {
+                follower.peer = news.clone();
+            }
+        }
+    }
+
+    /// Invites a node and has it fetch the records. It may be seated once the same run has answered both.
+    fn recruit(
+        &mut self,
+        env: &mut Env,
+        candidates: &mut Candidates,
+        peer: &Peer,
+        priority: Priority,
+    ) -> Option<Volunteer> {
+        let progress = self.fill(env, peer, priority);
+        let peer = candidates.volunteer(env, peer)?;
+        if !pulls(env, &peer) {
+            return (peer.intake == Intake::Open).then_some(Volunteer { peer, is_filled: true });
+        }
+        let progress = progress.filter(|progress| progress.boot == peer.boot && !peer.intake.is_closed())?;
+        Some(Volunteer { peer, is_filled: progress.is_done })
+    }
+
+    /// Whether a member refuses this roster, or has caught up after a restart or a move.
+    fn has_stale_seat(&self) -> bool {
+        self.followers.iter().zip(&self.roster.seats).any(|(follower, seat)| {
+            let has_changed = (follower.peer.boot, follower.peer.contact) != (seat.boot, seat.contact);
+            follower.fenced.is_some() || follower.in_step && has_changed
+        })
+    }
+}

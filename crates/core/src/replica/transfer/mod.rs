@@ -1,0 +1,76 @@
+//! Copying records, apart from everything that decides who holds them.
+//!
+//! An owner tells a node to *fill* a span, and names the members that have it. The node pulls the span in
+//! *chunks*, from all of those *sources* at once. What arrives is *loose*: it has no stamp, so no get or vote
+//! rests on it, and it may be out of date or mixed from several moments. The owner's next sweep compares
+//! digests, mends what differs, and only then makes the records count. So nothing here can make an answer
+//! wrong, provided that `loose.rs` leaves alone the records that count already.
+//!
+//! Nothing is kept on disk but the records. After any interruption, the chunks that have arrived match by digest.
+
+mod loose;
+mod pacer;
+mod packing;
+mod puller;
+mod purge;
+mod source;
+#[cfg(test)]
+mod tests;
+mod window;
+
+pub(crate) use self::pacer::{Lead, Pacer};
+use self::puller::Puller;
+use self::purge::Purge;
+use self::source::Source;
+use crate::replica::env::Env;
+use crate::types::Sender;
+use crate::wire::ToTransfer;
+
+#[derive(Default)]
+pub(crate) struct Transfer {
+    puller: Puller,
+    source: Source,
+    purge: Purge,
+    is_stirred: bool,
+}
+
+impl Transfer {
+    pub fn handle(&mut self, env: &mut Env, from: &Sender, message: ToTransfer) {
+        self.is_stirred = true;
+        match message {
+            ToTransfer::Fill(fill) => {
+                self.purge.put_off(fill.route.span);
+                self.puller.handle_fill(env, from, *fill);
+            }
+            ToTransfer::Compare { tag, chunks } => source::compare(env, &from.contact, tag, &chunks),
+            ToTransfer::Compared { tag, alike } => self.puller.handle_compared(tag, &alike),
+            ToTransfer::Pull(pull) => self.source.handle_pull(env, from.contact, pull),
+            ToTransfer::Coming { tag, len } => self.puller.handle_coming(tag, len),
+            ToTransfer::Chunk(chunk) => self.puller.handle_chunk(env, chunk),
+        }
+    }
+
+    pub fn handle_timer(&mut self, env: &mut Env) {
+        self.is_stirred = true;
+        self.purge.pursue(env, self.puller.spans());
+    }
+
+    /// The puller may have been waiting for the disk.
+    pub fn note_synced(&mut self) {
+        self.is_stirred |= self.puller.spans().next().is_some();
+    }
+
+    /// Sends what the inputs have made possible. Returns whether there were any.
+    pub fn advance(&mut self, env: &mut Env) -> bool {
+        let is_stirred = std::mem::take(&mut self.is_stirred);
+        if is_stirred {
+            self.puller.pursue(env);
+            self.source.pursue(env);
+        }
+        is_stirred
+    }
+
+    pub fn describe(&self) -> String {
+        self.puller.describe()
+    }
+}

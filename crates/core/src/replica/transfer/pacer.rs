@@ -1,0 +1,38 @@
+//! Holds all the records that a node sends to others, pulled or swept, to its upload cap.
+
+use std::time::Duration;
+
+use crate::context::Context;
+use crate::types::{Time, ms, secs};
+
+/// How far a message may run ahead of the cap.
+#[derive(Clone, Copy)]
+pub(crate) enum Lead {
+    Copy,
+    /// Further than a copy, so that a long copy doesn't hold small repairs up.
+    Repair,
+}
+
+#[derive(Default)]
+pub(crate) struct Pacer {
+    /// When all that has been sent would have left at the capped rate.
+    clear_at: Time,
+}
+
+impl Pacer {
+    /// If not, the alarm is set for when it does.
+    pub fn permits(&self, cx: &mut Context, lead: Lead) -> bool {
+        let lead = match lead {
+            Lead::Copy => ms(30),
+            Lead::Repair => secs(1),
+        };
+        cx.is_due(Time(self.clear_at.0.saturating_sub(lead.as_micros() as u64)))
+    }
+
+    pub fn charge(&mut self, cx: &Context, len: usize) {
+        if let Some(rate) = cx.config.copy_rate {
+            let takes = Duration::from_micros(len as u64 * 1_000_000 / rate.max(1));
+            self.clear_at = self.clear_at.max(cx.now) + takes;
+        }
+    }
+}

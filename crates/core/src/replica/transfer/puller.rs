@@ -1,0 +1,347 @@
+//! The receiving side of a copy: cuts each span into chunks, and keeps every source busy with them.
+
+use std::time::Duration;
+
+use rangemap::RangeInclusiveMap;
+use rustc_hash::FxHashMap;
+
+use super::source::{CHUNK_LEN_MAX, COMPARED_MAX, QUEUE_LIFE, read_chunk};
+use super::window::Window;
+use super::{Lead, Pacer, loose, packing};
+use crate::replica::env::Env;
+use crate::types::{Contact, Id, Intake, Record, Sender, Span, Time, secs};
+use crate::wire::{Chunk, Fill, Priority, Pull, Reply, ToOwner, ToTransfer};
+
+/// A job that no owner has asked for in this long is given up. It outlasts a change of owner.
+const JOB_LIFE: Duration = secs(10);
+const JOBS_MAX: usize = 256;
+/// From all sources together.
+const ON_ORDER_MAX: usize = 8 << 20;
+const FLIGHTS_MAX: usize = 512;
+/// Nothing more is pulled while this much waits for the disk, since clients' writes share its syncs.
+const DISK_BACKLOG_MAX: usize = 2 << 20;
+/// The bytes a second at which a long chunk is still waited for.
+const RATE_MIN: u32 = 32 << 10;
+
+/// One span that an owner wants filled.
+#[derive(Clone, Debug)]
+struct Job {
+    span: Span,
+    owner: Contact,
+    /// How the owner names it: the start of its claim, and a tag.
+    name: (Id, u64),
+    sources: Vec<Contact>,
+    priority: Priority,
+    /// A seated node is sent every write. One that has just been seated missed some, so it goes over the span again.
+    is_seated: bool,
+    /// Chunks end at multiples of two to this power, as buckets do.
+    chunk_bits: u32,
+    /// What a chunk should hold, as keys are spread evenly.
+    chunk_len: usize,
+    is_reported_done: bool,
+    expires_at: Time,
+}
+
+/// What is next for a part that has yet to arrive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Step {
+    Compare,
+    Pull,
+    Wait,
+}
+
+/// A request that a source has yet to answer.
+#[derive(Clone, Debug)]
+struct Flight {
+    tag: u64,
+    source: Id,
+    span: Span,
+    /// For a comparison. A pull has none.
+    chunks: Vec<Span>,
+    /// The bytes expected.
+    len: usize,
+    priority: Priority,
+    sent_at: Time,
+    give_up_at: Time,
+    /// Whether a second source may be asked as well.
+    may_double: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Puller {
+    /// They never overlap, and are in order of priority.
+    jobs: Vec<Job>,
+    missing: RangeInclusiveMap<Id, Step>,
+    flights: Vec<Flight>,
+    windows: FxHashMap<Id, Window>,
+    gentle_pace: Pacer,
+}
+
+impl Job {
+    /// Cuts the start of a span into chunks.
+    fn chunks(&self, span: Span) -> impl Iterator<Item = Span> {
+        let low_bits = (1u128 << self.chunk_bits) - 1;
+        let chunk_from = move |first: Id| Span::new(first, Id(first.0 | low_bits).min(span.last));
+        let next = move |chunk: &Span| (chunk.last < span.last).then(|| chunk_from(chunk.last.next()));
+        std::iter::successors(Some(chunk_from(span.first)), next)
+    }
+}
+
+impl Puller {
+    pub fn spans(&self) -> impl Iterator<Item = Span> {
+        self.jobs.iter().map(|job| job.span)
+    }
+
+    pub fn handle_fill(&mut self, env: &mut Env, from: &Sender, fill: Fill) {
+        let Fill { tag, route, sources, summary, priority } = fill;
+        let (span, roster) = (route.span, &route.roster);
+        let is_seated = roster.seat_of(env.cx.me.id()).is_some();
+        let (is_under_way, intake) = (self.spans().any(|other| other.covers(span)), env.cx.me.intake);
+        let is_willing = is_seated || intake == Intake::Open || intake == Intake::Full && is_under_way;
+        if !is_willing || !roster.is_well_formed() || self.jobs.len() >= JOBS_MAX && !is_under_way {
+            return;
+        }
+        // Requests come here already, from those who go by the ring.
+        env.announced.learn(&route, env.cx.now);
+        loose::mark_as_spare(env, span);
+
+        let width = span.last.0 - span.first.0;
+        let buckets = summary.buckets(env.cx.config.tuning.bucket_records_max).max(1);
+        let chunk_bits = (width / u128::from(buckets)).saturating_mul(2).max(1).ilog2();
+        let chunk_len = summary.bytes / u64::try_from(width >> chunk_bits).unwrap_or(u64::MAX).max(1);
+        let seats =
+            sources.iter().take(roster.seats.len()).filter_map(|seat| roster.seats.get(usize::from(*seat)));
+        let contact_of = |seat| env.latest_contact(seat);
+        let sources = seats.map(contact_of).map(|to| if to.id() == from.id() { from.contact } else { to });
+        let job = Job {
+            span,
+            owner: from.contact,
+            name: (span.first, tag),
+            sources: sources.collect(),
+            priority,
+            is_seated,
+            chunk_bits,
+            chunk_len: (chunk_len as usize).min(CHUNK_LEN_MAX),
+            is_reported_done: false,
+            expires_at: env.cx.now + JOB_LIFE,
+        };
+
+        let own = env.disk.summary(span);
+        let first_step =
+            if buckets > 1 && own.count > summary.count / 8 { Step::Compare } else { Step::Pull };
+        let mut begun = rangemap::RangeInclusiveSet::new();
+        begun.extend(self.jobs.iter().filter(|old| old.is_seated == is_seated).map(|old| old.span.range()));
+        for new in begun.gaps(&span.range()) {
+            self.missing.insert(new, first_step);
+        }
+        self.flights.iter().for_each(|flight| restep(&mut self.missing, flight.span, Step::Wait));
+        let mut open = rangemap::RangeInclusiveSet::new();
+        open.extend(
+            loose::open_parts(env, span).iter().filter(|_| own != summary).map(|(part, _)| part.range()),
+        );
+        open.gaps(&span.range()).for_each(|needless| self.missing.remove(needless));
+
+        let rest = |old: Job| old.span.without(span).map(move |span| Job { span, ..old.clone() });
+        let place = self.jobs.iter().position(|old| old.span.overlap(span).is_some());
+        self.jobs = std::mem::take(&mut self.jobs).into_iter().flat_map(rest).collect();
+        let is_reported_done = self.report(env, &job);
+        self.jobs.insert(place.unwrap_or(self.jobs.len()), Job { is_reported_done, ..job });
+        self.jobs.sort_by_key(|job| job.priority);
+    }
+
+    /// Tells the owner whether a job is done, and returns that.
+    fn report(&self, env: &mut Env, job: &Job) -> bool {
+        let ((at, tag), is_done) = (job.name, !self.missing.overlaps(&job.span.range()));
+        let reply = Reply::Filling { is_done, fence: env.disk.slots.fence_max(job.span) };
+        env.cx.send(&job.owner, ToOwner::Reply { at, tag, reply });
+        is_done
+    }
+
+    fn land(&mut self, tag: u64) -> Option<Flight> {
+        self.flights.extract_if(.., |flight| flight.tag == tag).next()
+    }
+
+    pub fn handle_compared(&mut self, tag: u64, alike: &[u8]) {
+        let Some(flight) = self.land(tag) else { return };
+        restep(&mut self.missing, flight.span, Step::Pull);
+        for chunk in alike.iter().filter_map(|place| flight.chunks.get(usize::from(*place))) {
+            self.missing.remove(chunk.range());
+        }
+    }
+
+    pub fn handle_coming(&mut self, tag: u64, len: u32) {
+        if let Some(flight) =
+            self.flights.iter_mut().find(|flight| flight.tag == tag && flight.len < len as usize)
+        {
+            flight.give_up_at = flight.give_up_at + secs((len / RATE_MIN).min(60).into());
+            (flight.len, flight.may_double) = (len as usize, false);
+        }
+    }
+
+    /// A chunk that was given up on is as good as any other.
+    pub fn handle_chunk(&mut self, env: &mut Env, chunk: Chunk) {
+        let Chunk { tag, span, stale, records, is_deflated } = chunk;
+        if let Some(flight) = self.land(tag) {
+            let on_order = flight.len + self.on_order(flight.source, Priority::GENTLE);
+            if let Some(window) = self.windows.get_mut(&flight.source) {
+                let round_trip = env.cx.links.timeout(flight.source);
+                window.note_chunk(flight.len, on_order, env.cx.now - flight.sent_at, round_trip);
+            }
+            if flight.priority == Priority::GENTLE {
+                self.gentle_pace.charge(env.cx, records.len() * env.cx.config.tuning.gentle_copy_slowdown);
+            }
+            restep(&mut self.missing, flight.span, Step::Pull);
+        }
+        let Some(records) = packing::unpack(&records, is_deflated) else { return };
+        env.cx.counters.copied_bytes_received += records.iter().map(Record::len).sum::<usize>() as u64;
+        if self.missing.overlaps(&span.range()) && stale.len() <= CHUNK_LEN_MAX / 4 {
+            let jobs: Vec<Span> = self.spans().filter_map(|job| job.overlap(span)).collect();
+            jobs.into_iter().for_each(|part| loose::store(env, part, &records, &stale));
+            self.missing.remove(span.range());
+        }
+    }
+
+    /// The bytes that a source owes, apart from those that it would send after a pull of this priority.
+    fn on_order(&self, source: Id, priority: Priority) -> usize {
+        let ahead =
+            self.flights.iter().filter(|flight| flight.source == source && flight.priority <= priority);
+        ahead.map(|flight| flight.len).sum()
+    }
+
+    /// Gives up what is overdue, asks for what the windows allow, and reports the jobs that have just ended.
+    pub fn pursue(&mut self, env: &mut Env) {
+        for job in self.jobs.extract_if(.., |job| job.expires_at <= env.cx.now) {
+            self.missing.remove(job.span.range());
+        }
+        for flight in self.flights.extract_if(.., |flight| env.cx.is_due(flight.give_up_at)) {
+            self.windows.entry(flight.source).and_modify(Window::note_timeout);
+            restep(
+                &mut self.missing,
+                flight.span,
+                if flight.chunks.is_empty() { Step::Pull } else { Step::Compare },
+            );
+        }
+        if self.jobs.is_empty() {
+            self.windows = FxHashMap::default();
+        }
+        for index in 0..self.jobs.len() {
+            if self.missing.overlaps(&self.jobs[index].span.range()) {
+                let job = self.jobs[index].clone();
+                while self.may_ask(env, &job) && (self.ask_next(env, &job) || self.double_overdue(env, &job))
+                {
+                }
+            } else if !self.jobs[index].is_reported_done {
+                self.jobs[index].is_reported_done = self.report(env, &self.jobs[index]);
+            }
+        }
+    }
+
+    fn may_ask(&self, env: &mut Env, job: &Job) -> bool {
+        let is_gentle = job.priority == Priority::GENTLE;
+        let ahead = || self.flights.iter().filter(|flight| flight.priority <= job.priority);
+        env.disk.backlog() < DISK_BACKLOG_MAX
+            && self.flights.len() < FLIGHTS_MAX
+            && ahead().map(|flight| flight.len).sum::<usize>() < ON_ORDER_MAX
+            && (!is_gentle || self.flights.is_empty() && self.gentle_pace.permits(env.cx, Lead::Copy))
+    }
+
+    /// The source with the most room in its window. Any source is given one request, however small its window.
+    fn choose_source(&mut self, env: &mut Env, job: &Job, besides: Option<Id>) -> Option<(Contact, Window)> {
+        let mut best = None;
+        for source in job.sources.iter().filter(|source| Some(source.id()) != besides) {
+            let (id, on_order) = (source.id(), self.on_order(source.id(), job.priority));
+            let window = *self.windows.entry(id).or_insert_with(|| Window::new(env.cx.links.timeout(id)));
+            let rank = ((on_order + job.chunk_len) * 1024 / window.len.max(1), env.cx.rng.u8(..));
+            if (on_order == 0 || on_order < window.len) && best.is_none_or(|(_, _, other)| rank < other) {
+                best = Some((*source, window, rank));
+            }
+        }
+        best.map(|(source, window, _)| (source, window))
+    }
+
+    fn ask_next(&mut self, env: &mut Env, job: &Job) -> bool {
+        let next = self.missing.overlapping(job.span.range()).find(|(_, step)| **step != Step::Wait);
+        let Some((part, step)) = next.and_then(|(part, step)| Some((job.span.overlap(part.into())?, *step)))
+        else {
+            return false;
+        };
+        let Some((source, window)) = self.choose_source(env, job, None) else { return false };
+        let count = if step == Step::Compare { COMPARED_MAX } else { 1 };
+        let last = job.chunks(part).take(count).last().map_or(part.last, |chunk| chunk.last);
+        self.ask(env, job, (source, window), Span::new(part.first, last), step);
+        true
+    }
+
+    /// Near the end, one slow source or one lost request would hold the whole job up. So a source with room is
+    /// also asked for what another has taken twice as long over as it would have.
+    fn double_overdue(&mut self, env: &mut Env, job: &Job) -> bool {
+        let is_open = |flight: &&Flight| {
+            flight.may_double
+                && flight.span.overlap(job.span).is_some_and(|part| self.missing.overlaps(&part.range()))
+        };
+        let Some(oldest) = self.flights.iter().find(is_open).cloned() else { return false };
+        let Some((source, window)) = self.choose_source(env, job, Some(oldest.source)) else { return false };
+        if !env.cx.is_due(oldest.sent_at + 2 * window.latency + env.cx.links.timeout(source.id())) {
+            return false;
+        }
+        self.flights
+            .iter_mut()
+            .filter(|flight| flight.tag == oldest.tag)
+            .for_each(|it| it.may_double = false);
+        let step = if oldest.chunks.is_empty() { Step::Pull } else { Step::Compare };
+        oldest
+            .span
+            .overlap(job.span)
+            .into_iter()
+            .for_each(|span| self.ask(env, job, (source, window), span, step));
+        true
+    }
+
+    fn ask(&mut self, env: &mut Env, job: &Job, (source, window): (Contact, Window), span: Span, step: Step) {
+        let (tag, priority) = (env.cx.next_serial(), job.priority);
+        let round_trip = env.cx.links.timeout(source.id());
+        let (mut span, mut chunks, mut len) = (span, Vec::new(), job.chunk_len / 16 + 1);
+        let patience = if step == Step::Compare {
+            chunks.extend(job.chunks(span).take(COMPARED_MAX));
+            let digests =
+                chunks.iter().map(|chunk| (*chunk, env.disk.summary(*chunk).digest as u64)).collect();
+            env.cx.send(&source, ToTransfer::Compare { tag, chunks: digests });
+            2 * round_trip + window.latency
+        } else {
+            let own;
+            (span, own) = read_chunk(env, span);
+            len = len.max(job.chunk_len.saturating_sub(own.iter().map(|(_, record)| record.len()).sum()));
+            let have = own.into_iter().map(|(print, _)| print).collect();
+            env.cx.send(&source, ToTransfer::Pull(Pull { tag, span, have, priority }));
+            QUEUE_LIFE + round_trip + 2 * window.latency
+        };
+        restep(&mut self.missing, span, Step::Wait);
+        let (source, sent_at, give_up_at) = (source.id(), env.cx.now, env.cx.wake_after(patience));
+        self.flights.push(Flight {
+            tag,
+            source,
+            span,
+            chunks,
+            len,
+            priority,
+            sent_at,
+            give_up_at,
+            may_double: true,
+        });
+    }
+
+    pub fn describe(&self) -> String {
+        let jobs = self.jobs.iter().map(|job| {
+            let missing: Vec<_> = self.missing.overlapping(job.span.range()).collect();
+            format!("  {job:?} missing {missing:?}\n")
+        });
+        jobs.collect()
+    }
+}
+
+/// Changes the step of the parts of a span that are still missing.
+fn restep(missing: &mut RangeInclusiveMap<Id, Step>, span: Span, step: Step) {
+    let parts: Vec<Span> =
+        missing.overlapping(span.range()).filter_map(|(part, _)| span.overlap(part.into())).collect();
+    parts.into_iter().for_each(|part| missing.insert(part.range(), step));
+}

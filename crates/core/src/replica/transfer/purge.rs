@@ -1,0 +1,64 @@
+//! Deletes loose records that nobody wants any more: those of spans that have moved away, and of copies given up.
+
+use std::time::Duration;
+
+use rangemap::RangeInclusiveMap;
+
+use crate::replica::env::Env;
+use crate::rules::Slot;
+use crate::types::{Id, Intake, Span, Time, ms, secs};
+
+/// How long loose records are kept, in case their span comes back.
+const DELAY: Duration = secs(30);
+const LOOK_INTERVAL: Duration = secs(1);
+const STEP_RECORDS: usize = 512;
+const STEP_LEN: usize = 1 << 20;
+const STEP_INTERVAL: Duration = ms(20);
+
+#[derive(Default)]
+pub(super) struct Purge {
+    /// When to delete what is in each span that is neither held nor being filled. Never, once it is empty.
+    due: RangeInclusiveMap<Id, Time>,
+    look_at: Time,
+}
+
+impl Purge {
+    /// Starts the delay anew, for a span that may have gained records.
+    pub fn put_off(&mut self, span: Span) {
+        self.due.remove(span.range());
+    }
+
+    /// Deletes a little at a time.
+    pub fn pursue(&mut self, env: &mut Env, filling: impl Iterator<Item = Span>) {
+        let now = env.cx.now;
+        env.disk.slots.released.drain(..).for_each(|span| self.put_off(span));
+        if now < self.look_at {
+            return;
+        }
+        self.look_at = now + LOOK_INTERVAL;
+        for gap in self.due.gaps(&Span::ALL.range()).collect::<Vec<_>>() {
+            self.due.insert(gap, now + DELAY);
+        }
+        for in_use in env.disk.slots.held(Span::ALL).map(|(span, _)| span).chain(filling) {
+            self.due.remove(in_use.range());
+        }
+        // Records under no slot at all may have been salvaged, and be the only copy until other ranges arrive.
+        // None will arrive at a node that they have filled.
+        let is_crowded = env.cx.me.intake != Intake::Open && env.ring.successors().len() >= 3;
+        let has_spares = env.cx.config.replicas > 1 && (env.disk.slots.holds_any() || is_crowded);
+        let due = self.due.iter().filter(|(_, at)| **at <= now);
+        let parts: Vec<_> = due.flat_map(|(span, _)| env.disk.slots.parts(span.into())).collect();
+        for (part, _) in
+            parts.into_iter().filter(|(_, slot)| has_spares || matches!(slot, Some(Slot::Fence(_))))
+        {
+            env.disk.remove_tombstones(part, |_| true);
+            let records = env.disk.records_up_to(part, STEP_RECORDS, STEP_LEN);
+            if !records.is_empty() {
+                records.iter().for_each(|(id, _, record)| env.disk.replace_record(*id, Some(record), None));
+                self.look_at = env.cx.wake_after(STEP_INTERVAL);
+                return;
+            }
+            self.due.insert(part.range(), Time::NEVER);
+        }
+    }
+}

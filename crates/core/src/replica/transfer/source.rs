@@ -1,0 +1,88 @@
+//! The sending side of a copy: answers pulls within the upload cap, the range nearest to loss first.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::loose::fingerprint;
+use super::{Lead, packing};
+use crate::replica::env::Env;
+use crate::rules::Slot;
+use crate::types::{BUCKET_LEN_MAX, Contact, Record, Span, Time, secs};
+use crate::wire::{Chunk, Pull, ToTransfer};
+
+/// A pull that has waited this long is dropped, as its sender is about to ask elsewhere.
+pub(super) const QUEUE_LIFE: Duration = secs(2);
+const QUEUE_LEN_MAX: usize = 1024;
+/// The most that a chunk holds, apart from its last record. Pullers aim at two buckets or less.
+pub(super) const CHUNK_BUCKETS_MAX: u64 = 3;
+pub(super) const CHUNK_LEN_MAX: usize = (CHUNK_BUCKETS_MAX * BUCKET_LEN_MAX) as usize;
+/// As many as fit in one datagram.
+pub(super) const COMPARED_MAX: usize = 24;
+
+#[derive(Default)]
+pub(super) struct Source {
+    /// In order of priority, and then of arrival.
+    queue: Vec<(Contact, Pull, Time)>,
+}
+
+fn has_every_record(env: &Env, span: Span) -> bool {
+    env.disk.slots.parts(span).iter().all(|(_, slot)| matches!(slot, Some(Slot::Held(held)) if !held.hollow))
+}
+
+pub(super) fn compare(env: &mut Env, from: &Contact, tag: u64, chunks: &[(Span, u64)]) {
+    let is_alike = |(_, (span, digest)): &(u8, &(Span, u64))| {
+        has_every_record(env, *span) && env.disk.summary(*span).digest as u64 == *digest
+    };
+    let alike = (0..COMPARED_MAX as u8).zip(chunks).filter(is_alike).map(|(place, _)| place).collect();
+    env.cx.send(from, ToTransfer::Compared { tag, alike });
+}
+
+impl Source {
+    pub fn handle_pull(&mut self, env: &Env, from: Contact, pull: Pull) {
+        let is_repeat = self.queue.iter().any(|(other, queued, _)| (*other, queued.tag) == (from, pull.tag));
+        if !is_repeat && pull.have.len() <= CHUNK_LEN_MAX / 4 {
+            let place = self.queue.partition_point(|(_, queued, _)| queued.priority <= pull.priority);
+            self.queue.insert(place, (from, pull, env.cx.now));
+            self.queue.truncate(QUEUE_LEN_MAX);
+        }
+    }
+
+    pub fn pursue(&mut self, env: &mut Env) {
+        self.queue.retain(|(.., since)| env.cx.now - *since < QUEUE_LIFE);
+        while !self.queue.is_empty() && env.pacer.permits(env.cx, Lead::Copy) {
+            let (to, pull, _) = self.queue.remove(0);
+            if has_every_record(env, pull.span) {
+                send_chunk(env, &to, pull);
+            }
+        }
+    }
+}
+
+/// The first records of a span, no more than a chunk holds, and the part of the span that they cover.
+pub(super) fn read_chunk(env: &mut Env, span: Span) -> (Span, Vec<(u32, Record)>) {
+    let limit = (CHUNK_BUCKETS_MAX * env.cx.config.tuning.bucket_records_max) as usize;
+    let found = env.disk.records_up_to(span, limit, CHUNK_LEN_MAX);
+    let is_cut_short =
+        found.len() == limit || found.iter().map(|(.., record)| record.len()).sum::<usize>() >= CHUNK_LEN_MAX;
+    let last = found.last().filter(|_| is_cut_short).map_or(span.last, |(id, ..)| *id);
+    let records = found.into_iter().map(|(id, _, record)| (fingerprint(id, &record), record)).collect();
+    (Span::new(span.first, last), records)
+}
+
+fn send_chunk(env: &mut Env, to: &Contact, Pull { tag, span, have, .. }: Pull) {
+    let (span, own) = read_chunk(env, span);
+    let mut stale: BTreeSet<u32> = have.into_iter().collect();
+    let lacking: Vec<Record> =
+        own.into_iter().filter(|(print, _)| !stale.remove(print)).map(|(_, record)| record).collect();
+    env.cx.counters.copied_bytes_sent += lacking.iter().map(Record::len).sum::<usize>() as u64;
+    // With no cap and one network, the processor is slower than the link.
+    let may_deflate = env.cx.config.copy_rate.is_some() || !env.cx.links.is_near(to.id());
+    let (records, is_deflated) = packing::pack(&lacking, may_deflate);
+    let len = records.len();
+    env.pacer.charge(env.cx, len);
+    if len > CHUNK_LEN_MAX {
+        env.cx.send(to, ToTransfer::Coming { tag, len: len as u32 });
+    }
+    let stale = stale.into_iter().collect();
+    env.cx.send_bulk(to, ToTransfer::Chunk(Chunk { tag, span, stale, records, is_deflated }));
+}

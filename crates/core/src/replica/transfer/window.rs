@@ -1,0 +1,65 @@
+//! How many bytes a puller keeps on order from one source.
+//!
+//! Enough must be on order to keep a long path full, and a chunk that waits at a slow source is one that a fast
+//! source could have sent. So the window grows while chunks come back within a round trip and a little more, and
+//! shrinks when they queue. Each source's share then follows its speed, which nobody has to know.
+
+use std::time::Duration;
+
+use crate::types::ms;
+
+const FIRST: usize = 384 << 10;
+const MAX: usize = 4 << 20;
+/// A wait at the source that is shorter than this may mean that it is sometimes idle.
+const QUEUEING_LOW: Duration = ms(250);
+const QUEUEING_HIGH: Duration = ms(700);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Window {
+    pub len: usize,
+    /// From a pull to its chunk, smoothed.
+    pub latency: Duration,
+}
+
+impl Window {
+    pub fn new(round_trip: Duration) -> Window {
+        Window { len: FIRST, latency: round_trip + QUEUEING_LOW }
+    }
+
+    /// `on_order` is what the source owed, this chunk included.
+    pub fn note_chunk(&mut self, len: usize, on_order: usize, took: Duration, round_trip: Duration) {
+        self.latency = (3 * self.latency + took) / 4;
+        if took > round_trip + QUEUEING_HIGH {
+            self.len = self.len.saturating_sub(len / 2);
+        } else if took < round_trip + QUEUEING_LOW && 2 * on_order >= self.len {
+            self.len = (self.len + len).min(MAX);
+        }
+    }
+
+    pub fn note_timeout(&mut self) {
+        self.len /= 2;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The window once it has settled on a path that carries `rate` bytes a second.
+    fn settled(rate: usize, round_trip: Duration) -> usize {
+        let mut window = Window::new(round_trip);
+        for _ in 0..500 {
+            let took = round_trip.max(ms((window.len * 1000 / rate) as u64));
+            window.note_chunk(64 << 10, window.len, took, round_trip);
+        }
+        window.len
+    }
+
+    #[test]
+    fn a_window_fills_its_path_and_queues_under_a_second() {
+        for (rate, round_trip_ms) in [(125_000, 20), (1_000_000, 20), (1_000_000, 300), (10_000_000, 300)] {
+            let on_order_ms = settled(rate, ms(round_trip_ms)) * 1000 / rate;
+            assert!((round_trip_ms..round_trip_ms + 1000).contains(&(on_order_ms as u64)), "{rate}");
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Which roster may follow which. An owner checks this before it seals, as a seal can't be undone.
+
+use crate::types::{Id, Peer, RosterInfo, hosts_min, kept, majority};
+
+/// Why a roster may not follow another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Breach {
+    /// Members order rosters by epoch alone.
+    EpochNotHigher,
+    /// One node would have two votes.
+    NodeSeatedTwice,
+    /// The lead writes without reading first, so it must have the first state.
+    LeadLacksRecords,
+    /// Rule 15: the loss of a minority must leave both a quorum and a full copy.
+    TooFewHaveRecords,
+    /// Rule 18: a range that has had three copies keeps three, whatever its hosts are called.
+    TooFewSeats,
+    /// Rule 18: a range begins to serve only once three hosts have its records, and never stops.
+    ServingChanged,
+}
+
+/// How many of these nodes can fail apart from one another.
+pub fn count_hosts<'a>(nodes: impl IntoIterator<Item = &'a Peer>) -> usize {
+    let mut hosts: Vec<&Peer> = Vec::new();
+    for node in nodes {
+        if !hosts.iter().any(|other| other.shares_host(node)) {
+            hosts.push(node);
+        }
+    }
+    hosts.len()
+}
+
+/// Rule 19: with three replicas or more, a range takes writes only while its members are on three hosts. One
+/// failure could otherwise take every disk that acknowledged a write.
+pub fn may_write<'a>(members: impl IntoIterator<Item = &'a Peer>, replicas: u8) -> bool {
+    replicas < 3 || count_hosts(members) >= hosts_min(replicas) || !kept("writes-need-three-hosts")
+}
+
+/// `has_records` says which members of `old` have every record. A recovery is outside this rule.
+pub fn check(
+    old: &RosterInfo,
+    next: &RosterInfo,
+    replicas: u8,
+    has_records: impl Fn(Id) -> bool,
+) -> Result<(), Breach> {
+    let is_full = |seat: &&Peer| old.seat_of(seat.id()).is_some() && has_records(seat.id());
+    let full: Vec<&Peer> = next.seats.iter().filter(is_full).collect();
+    let (size, least) = (next.seats.len(), hosts_min(replicas));
+    // One or two members are too few to swap one out, so they grow by one first. They survive no loss either way.
+    let is_first_growth = full.len() == old.seats.len() && size == old.seats.len() + 1;
+    let is_reseating = next.has_same_members(old);
+    let is_founding = !old.serving && size <= least;
+    let may_serve = old.serving || count_hosts(full.iter().copied()) >= least;
+
+    let demand = |holds: bool, breach| if holds { Ok(()) } else { Err(breach) };
+    demand(next.epoch > old.epoch, Breach::EpochNotHigher)?;
+    demand(
+        (0..).zip(&next.seats).all(|(n, seat)| next.seat_of(seat.id()) == Some(n)),
+        Breach::NodeSeatedTwice,
+    )?;
+    demand(next.seats.get(usize::from(next.lead)).iter().any(is_full), Breach::LeadLacksRecords)?;
+    demand(
+        full.len() >= majority(size) || is_first_growth || is_reseating || is_founding,
+        Breach::TooFewHaveRecords,
+    )?;
+    demand(size >= least.min(old.seats.len()) || !kept("three-copies-stay-three"), Breach::TooFewSeats)?;
+    demand(if next.serving { may_serve } else { !old.serving }, Breach::ServingChanged)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::test_peer;
+
+    /// Each letter is a node, on the host of that letter in lower case.
+    fn roster(epoch: u64, nodes: &str) -> RosterInfo {
+        let seats = nodes.bytes().map(|node| test_peer(node, &char::from(node).to_lowercase().to_string()));
+        RosterInfo {
+            epoch,
+            nonce: 0,
+            seats: seats.collect(),
+            lead: 0,
+            anchor: Id(0),
+            serving: true,
+            recovered_at: 0,
+        }
+    }
+
+    fn follow(old: &str, next: &str, full: &str) -> Result<(), Breach> {
+        check(&roster(1, old), &roster(2, next), 3, |id| roster(1, full).seat_of(id).is_some())
+    }
+
+    #[test]
+    fn a_majority_of_the_next_roster_has_the_records() {
+        assert_eq!(follow("abc", "abx", "ab"), Ok(()));
+        assert_eq!(follow("abc", "abx", "ac"), Err(Breach::TooFewHaveRecords));
+        assert_eq!(follow("abc", "axy", "abc"), Err(Breach::TooFewHaveRecords));
+        assert_eq!(follow("a", "ax", "a"), Ok(()));
+        assert_eq!(follow("a", "axy", "a"), Err(Breach::TooFewHaveRecords));
+    }
+
+    #[test]
+    fn three_copies_stay_three_even_on_one_host() {
+        assert_eq!(follow("aAb", "ab", "aAb"), Err(Breach::TooFewSeats));
+        assert_eq!(follow("aAbc", "abc", "aAbc"), Ok(()));
+    }
+
+    #[test]
+    fn a_roster_is_later_and_well_made() {
+        assert_eq!(check(&roster(2, "abc"), &roster(2, "abc"), 3, |_| true), Err(Breach::EpochNotHigher));
+        assert_eq!(follow("abc", "aab", "abc"), Err(Breach::NodeSeatedTwice));
+        assert_eq!(follow("abc", "xab", "abc"), Err(Breach::LeadLacksRecords));
+    }
+
+    #[test]
+    fn a_range_first_serves_on_three_hosts_and_writes_only_there() {
+        let begin =
+            |nodes| check(&RosterInfo { serving: false, ..roster(1, nodes) }, &roster(2, nodes), 3, |_| true);
+        assert_eq!((begin("abc"), begin("aAb")), (Ok(()), Err(Breach::ServingChanged)));
+        let writes = |nodes, replicas| may_write(&roster(1, nodes).seats, replicas);
+        assert_eq!((writes("abc", 7), writes("aAb", 3), writes("aA", 2)), (true, false, true));
+    }
+}

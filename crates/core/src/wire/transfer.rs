@@ -1,0 +1,69 @@
+//! The messages that copy records. None of them carries any authority: only a sweep makes a record count.
+
+use bytes::Bytes;
+use minicbor::{Decode, Encode};
+
+use crate::types::{Span, Summary};
+use crate::wire::Route;
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub enum ToTransfer {
+    #[n(0)] Fill(#[n(0)] Box<Fill>),
+    /// Asks a source which of these chunks it has with another digest.
+    #[n(1)] Compare { #[n(0)] tag: u64, #[n(1)] chunks: Vec<(Span, u64)> },
+    /// The chunks that are alike, by their places in the question.
+    #[n(2)] Compared { #[n(0)] tag: u64, #[n(1)] alike: Vec<u8> },
+    #[n(3)] Pull(#[n(0)] Pull),
+    /// Goes ahead of a long chunk, so that the puller waits for it and asks nobody else.
+    #[n(4)] Coming { #[n(0)] tag: u64, #[n(1)] len: u32 },
+    #[n(5)] Chunk(#[n(0)] Chunk),
+}
+
+/// Which copy goes first. The lowest is that of the range with the fewest copies left.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Priority(#[n(0)] pub u8);
+
+impl Priority {
+    /// For a range that loses nothing by waiting. Its copy is also held to a low rate.
+    pub const GENTLE: Priority = Priority(u8::MAX);
+}
+
+/// From an owner: fetch the route's span. It is repeated for as long as the records are wanted there.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Fill {
+    #[n(0)] pub tag: u64,
+    #[n(1)] pub route: Route,
+    /// The seats that have every record.
+    #[n(2)] pub sources: Vec<u8>,
+    /// Of the owner's copy.
+    #[n(3)] pub summary: Summary,
+    #[n(4)] pub priority: Priority,
+}
+
+/// Asks a source for the records of a span.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Pull {
+    #[n(0)] pub tag: u64,
+    #[n(1)] pub span: Span,
+    /// The fingerprints of the records that the puller has there.
+    #[n(2)] pub have: Vec<u32>,
+    #[n(3)] pub priority: Priority,
+}
+
+/// How a source's records differ from the puller's.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Chunk {
+    #[n(0)] pub tag: u64,
+    /// What was asked for, or its start if the whole would be too long.
+    #[n(1)] pub span: Span,
+    /// The puller's fingerprints that match no record of the source in that span.
+    #[n(2)] pub stale: Vec<u32>,
+    /// The records that the puller lacks, as a CBOR array.
+    #[cbor(n(3), with = "crate::types::codec::blob")] pub records: Bytes,
+    #[n(4)] pub is_deflated: bool,
+}
