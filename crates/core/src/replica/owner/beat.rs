@@ -84,7 +84,9 @@ impl Claim {
             }
         }
         // Counting tries too keeps a pause of this process from passing for the members' silence.
-        self.beat.is_confirmed() || self.beat.tries < 4 || now - self.beat.started < QUORUM_WAIT_MAX
+        self.beat.is_confirmed()
+            || !is_complete && self.beat.tries < 4
+            || now - self.beat.started < QUORUM_WAIT_MAX
     }
 
     /// Trades news of members with the overlay, which hears of deaths and restarts sooner than beats do.
@@ -135,6 +137,7 @@ impl Claim {
             env.ring.learn(env.cx, &peer);
             follower.update(peer, span);
         }
+        follower.is_blank |= vote.blank;
         if !self.beat.votes.has(vote.seat) {
             env.cx.note_reply(from, self.beat.started);
         }

@@ -146,9 +146,6 @@ impl Owner {
     fn handle_reply(&mut self, env: &mut Env, from: &Sender, (at, tag): (Id, u64), reply: Reply) {
         let Some(claim) = claim_at(&mut self.claims, at) else { return };
         self.stirred.push(at);
-        if let Some(follower) = claim.follower_mut(from.id()) {
-            follower.is_blank |= reply.vote().is_some_and(|vote| vote.blank);
-        }
         match (claim.open_writer_poll(), &reply) {
             (Some(writer_poll), Reply::Promised { last_writer, .. }) => {
                 writer_poll.hear(from.boot, tag, *last_writer)

@@ -214,6 +214,7 @@ impl Claim {
         let Some(Flight { span, means, .. }) = sweeps.in_flight.extract_if(.., is_answered).next() else {
             return;
         };
+        follower.is_blank |= reply.vote().is_some_and(|vote| vote.blank);
         sweeps.timeouts = 0;
         sweeps.needed_repair |= !matches!(reply, Reply::Swept(_));
         match reply {

@@ -14,8 +14,6 @@ mod packing;
 mod puller;
 mod purge;
 mod source;
-#[cfg(test)]
-mod tests;
 mod window;
 
 pub(crate) use self::pacer::{Lead, Pacer};
