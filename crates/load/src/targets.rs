@@ -39,6 +39,8 @@ impl FromStr for Endpoint {
 enum State {
     Unready,
     Ready,
+    /// Another store's server, which is taken to be ready.
+    Unprobed,
     Killed,
 }
 
@@ -68,6 +70,10 @@ impl Targets {
         self.change(|nodes| nodes.insert(endpoint, State::Unready));
     }
 
+    pub fn add_unprobed(&self, endpoint: Endpoint) {
+        self.change(|nodes| nodes.insert(endpoint, State::Unprobed));
+    }
+
     /// No more requests go to this node. Any that it then fails still count as failures.
     pub fn remove(&self, endpoint: Endpoint) {
         self.change(|nodes| nodes.remove(&endpoint));
@@ -78,15 +84,17 @@ impl Targets {
         self.change(|nodes| nodes.insert(endpoint, State::Killed));
     }
 
-    /// Every node that has not been killed or removed, and whether it was ready when last probed.
+    /// Every node that is to be probed, and whether it was ready when last probed.
     pub fn live(&self) -> Vec<(Endpoint, bool)> {
         let nodes = self.nodes.lock();
-        let live = nodes.iter().filter(|(_, state)| **state != State::Killed);
+        let live = nodes.iter().filter(|(_, state)| matches!(state, State::Ready | State::Unready));
         live.map(|(endpoint, state)| (*endpoint, *state == State::Ready)).collect()
     }
 
     pub fn ready(&self) -> Vec<Endpoint> {
-        self.live().into_iter().filter_map(|(endpoint, ready)| ready.then_some(endpoint)).collect()
+        let nodes = self.nodes.lock();
+        let ready = nodes.iter().filter(|(_, state)| matches!(state, State::Ready | State::Unprobed));
+        ready.map(|(endpoint, _)| *endpoint).collect()
     }
 
     /// Replaces the file in one step, so that a reader never sees half of it.

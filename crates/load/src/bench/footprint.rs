@@ -1,17 +1,13 @@
 //! What a node costs a volunteer.
 
-use std::time::Instant;
-
 use anyhow::Result;
 use clap::Args;
 use serde_json::{Value, json};
 
 use super::spread;
-use super::trial::{Setup, Shape, Trial};
-use crate::{LoadOptions, Workload, clock};
-
-/// IPv4 and UDP.
-const PACKET_HEADER_LEN: f64 = 28.0;
+use super::trial::{Setup, Shape};
+use crate::ring::Cost;
+use crate::{LoadOptions, Workload};
 
 /// The ring rests for `--seconds`, and is then measured for as long.
 #[derive(Args)]
@@ -24,32 +20,11 @@ impl Idle {
     pub fn run(self) -> Result<Value> {
         self.setup.run(Shape { keys: 1000, seconds: 30, ..Shape::default() }, |trial| {
             trial.watch(trial.seconds, None)?;
-            let (traffic_before, before, start) = (traffic(trial)?, trial.ring.usage()?, Instant::now());
+            let before = trial.ring.readings();
             trial.watch(trial.seconds, None)?;
-            let (after, seconds) = (trial.ring.usage()?, start.elapsed().as_secs_f64());
-            let traffic = traffic(trial)?;
-            let rates = || traffic.iter().zip(&traffic_before).map(|(to, from)| [1, 2].map(|n| (to[n] - from[n]) / (to[0] - from[0])));
-            let cpu = after.iter().zip(&before).map(|(to, from)| (to.cpu_seconds - from.cpu_seconds) / seconds);
-            Ok(json!({
-                "sent_bytes_per_second": spread(rates().map(|[bytes, packets]| bytes + packets * PACKET_HEADER_LEN)),
-                "sent_payload_bytes_per_second": spread(rates().map(|[bytes, _]| bytes)),
-                "sent_packets_per_second": spread(rates().map(|[_, packets]| packets)),
-                "cpu_percent": spread(cpu.map(|share| share * 100.0)),
-                "rss_mib": spread(after.iter().map(|usage| usage.rss_mib)),
-                "pss_mib": spread(after.iter().map(|usage| usage.pss_mib)),
-                "anonymous_mib": spread(after.iter().map(|usage| usage.anonymous_mib)),
-            }))
+            Ok(Cost::spreads(&trial.ring.costs_since(&before)))
         })
     }
-}
-
-/// For each node: the time, and the bytes and packets that it has sent.
-fn traffic(trial: &Trial) -> Result<Vec<[f64; 3]>> {
-    let sample = |node| {
-        let sent = |unit| trial.ring.metric(node, &format!("ringkeep_peer_sent_{unit}_total"));
-        Ok([clock::seconds(clock::now()), sent("bytes")?, sent("packets")?])
-    };
-    trial.ring.members().into_iter().map(sample).collect()
 }
 
 /// Three nodes with three copies, so that each holds every record.

@@ -1,7 +1,7 @@
 //! What every benchmark shares: its ring, its history, and the report of how it was run.
 
 use std::fmt::Write as _;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -31,7 +31,7 @@ const BULK_WINDOW_PER_NODE: usize = 256;
 const CHOSEN_KEYS_FROM: Key = 1 << 50;
 
 /// Where one of these is not given, the benchmark has its own default, which its report shows.
-#[derive(Args)]
+#[derive(Args, Default)]
 pub struct Setup {
     /// The ringkeep program [default: the one beside this one]
     #[arg(long, value_name = "FILE")]
@@ -132,20 +132,28 @@ pub struct Trial {
     late: Vec<Lateness>,
 }
 
+/// The folder is removed afterwards if the report says `passed`.
+pub fn in_new_folder(parent: &Path, keep: bool, run: impl FnOnce(&Path) -> Result<Value>) -> Result<Value> {
+    let dir =
+        std::fs::create_dir_all(parent).and_then(|()| tempfile::TempDir::with_prefix_in("bench-", parent));
+    let mut dir = dir.with_context(|| format!("cannot make a folder in {}", parent.display()))?;
+    let report = run(dir.path());
+    if keep || !report.as_ref().is_ok_and(|report| report["passed"] == true) {
+        dir.disable_cleanup(true);
+        eprintln!("kept {}", dir.path().display());
+    }
+    report
+}
+
 impl Setup {
+    /// With every default of the benchmark.
+    pub fn plain(binary: Option<PathBuf>, dir: PathBuf) -> Setup {
+        Setup { binary, dir, ..Setup::default() }
+    }
+
     /// Forms and preloads a ring, runs `measure`, and checks all that it added to the history.
     pub fn run(&self, shape: Shape, measure: impl FnOnce(&mut Trial) -> Result<Value>) -> Result<Value> {
-        let make = || {
-            std::fs::create_dir_all(&self.dir)
-                .and_then(|()| tempfile::TempDir::with_prefix_in("bench-", &self.dir))
-        };
-        let mut dir = make().with_context(|| format!("cannot make a folder in {}", self.dir.display()))?;
-        let report = self.run_in(dir.path().to_owned(), shape, measure);
-        if self.keep || !report.as_ref().is_ok_and(|report| report["passed"] == true) {
-            dir.disable_cleanup(true);
-            eprintln!("kept {}", dir.path().display());
-        }
-        report
+        in_new_folder(&self.dir, self.keep, |dir| self.run_in(dir.to_owned(), shape, measure))
     }
 
     fn run_in(

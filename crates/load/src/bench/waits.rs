@@ -7,12 +7,11 @@ use clap::Args;
 use rand::seq::IndexedRandom;
 use serde_json::{Value, json};
 
-use super::spread;
 use super::trial::{Network, Setup, Shape, WARM_UP};
 use crate::churn::{Churn, Style};
 use crate::cli::values::{self, NetworkFile, WorkloadName};
 use crate::clock::{self, SECOND};
-use crate::ring;
+use crate::ring::{self, Cost};
 use crate::summary::Figures;
 use crate::{LoadOptions, Workload};
 
@@ -42,6 +41,7 @@ impl Wan {
                     trial.start(LoadOptions { workload: self.workload.into(), ..trial.options.clone() });
                 trial.watch(WARM_UP, None)?;
                 let from = trial.note("measuring");
+                let before = trial.ring.readings();
                 let mut churn = Churn::new(self.churn, trial.options.dataset.seed);
                 trial.watch(trial.seconds / 2, Some(&mut churn))?;
                 // Steady churn takes one of 500 nodes every 144 s, and a short run must not miss it.
@@ -49,13 +49,14 @@ impl Wan {
                     churn.depart(&mut trial.ring).map(|event| trial.note(&event));
                 }
                 trial.watch(trial.seconds / 2, Some(&mut churn))?;
-                let ring = &trial.ring;
-                let met = ring
-                    .members()
-                    .into_iter()
-                    .filter_map(|node| ring.metric(node, "ringkeep_peer_addresses_met").ok());
+                let costs = trial.ring.costs_since(&before);
+                let (cost, cores) =
+                    (Cost::spreads(&costs), costs.iter().map(|it| it.cpu_percent / 100.0).sum::<f64>());
+                let share = costs.len() as f64 / trial.ring.members().len() as f64;
                 Ok(json!({
-                    "addresses_met_in_30s": spread(met),
+                    "addresses_met_in_30s": cost["addresses_met_in_30s"],
+                    "each_node": cost,
+                    "server_cpu_us_per_request": (1e6 * cores / share / trial.options.rate).round(),
                     "churn": self.churn,
                     "departures": churn.departures,
                     "workload": self.workload,

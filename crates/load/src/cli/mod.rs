@@ -47,8 +47,8 @@ enum Command {
 
 #[derive(Subcommand)]
 enum Bench {
-    /// Waits across an emulated internet under churn, and the addresses that a node meets
-    #[command(visible_aliases = ["t1", "t2", "t3", "t9"])]
+    /// Waits across an emulated internet under churn, and what a node meets, sends and computes
+    #[command(visible_aliases = ["t1", "t2", "t3", "t9", "t15"])]
     Wan(bench::Wan),
     /// How gets and writes fare when a key's owner is killed
     #[command(visible_alias = "t4")]
@@ -62,6 +62,8 @@ enum Bench {
     /// The highest rate at which nothing fails and p99 is under 100 ms
     #[command(visible_alias = "t7")]
     Throughput(bench::Throughput),
+    /// That rate in four settings, beside etcd's and Valkey's
+    Rivals(bench::Rivals),
     /// An idle node's traffic, CPU and memory
     #[command(visible_alias = "t8")]
     Idle(bench::Idle),
@@ -113,6 +115,7 @@ fn run(command: Command) -> Result<Value> {
         Command::Bench(Bench::Flat(bench)) => bench.run(),
         Command::Bench(Bench::Hot(bench)) => bench.run(),
         Command::Bench(Bench::Throughput(bench)) => bench.run(),
+        Command::Bench(Bench::Rivals(bench)) => bench.run(),
         Command::Bench(Bench::Idle(bench)) => bench.run(),
         Command::Bench(Bench::Memory(bench)) => bench.run(),
         Command::Bench(Bench::Storm(bench)) => bench.run(),

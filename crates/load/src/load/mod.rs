@@ -1,5 +1,6 @@
 //! Sends requests and records what came of them: open-loop load, and scripts such as a preload.
 
+mod etcd;
 mod http;
 mod plan;
 mod prober;
@@ -36,6 +37,12 @@ pub enum Protocol {
     Http,
     /// The Redis protocol, pipelined.
     Resp,
+    /// For comparison. Only gets and puts.
+    #[value(skip)]
+    Etcd,
+    /// For comparison. The targets are the primaries, in the order of their equal shares of the slots.
+    #[value(skip)]
+    ValkeyCluster,
 }
 
 #[derive(Clone, Debug)]

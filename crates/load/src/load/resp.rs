@@ -10,6 +10,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::Notify;
 
+use super::Protocol;
 use super::worker::{Pending, Worker};
 use crate::clock;
 use crate::dataset::VALUE_LEN_MAX;
@@ -20,6 +21,16 @@ const LINE_LEN_MAX: u64 = 4096;
 const WATCH_EVERY: Duration = Duration::from_millis(500);
 /// Short, so that a request never races with a node closing an idle connection.
 const IDLE_MAX: Duration = Duration::from_secs(10);
+
+const CLUSTER_SLOTS: usize = 16384;
+/// Valkey answers this with two counts, once the writes before it are synced there and on one replica.
+const AWAIT_SYNCS: [&[u8]; 4] = [b"WAITAOF", b"1", b"1", b"5000"];
+
+/// Which of a Valkey cluster's primaries has this key.
+pub fn shard(key: &str, shards: usize) -> usize {
+    let slot = usize::from(crc16::State::<crc16::XMODEM>::calculate(key.as_bytes())) % CLUSTER_SLOTS;
+    (2 * slot + 1) * shards / (2 * CLUSTER_SLOTS)
+}
 
 /// Connections by node, and by whether they carry gets.
 #[derive(Default)]
@@ -32,6 +43,10 @@ struct Pipe {
     unsent: RefCell<Vec<u8>>,
     waiting: RefCell<VecDeque<Pending>>,
     last_sent: Cell<clock::Micros>,
+    /// Whether each batch ends with [`AWAIT_SYNCS`].
+    awaits_syncs: bool,
+    /// Writes that were answered, but whose syncs were not yet.
+    unsynced: RefCell<Vec<(Pending, Outcome)>>,
     wake: Notify,
     closed: Cell<bool>,
 }
@@ -61,12 +76,18 @@ fn choose_pipe(worker: &Rc<Worker>, entry: Endpoint, for_gets: bool) -> Rc<Pipe>
     let mut pool = worker.resp.0.borrow_mut();
     let pipes = pool.entry((entry, for_gets)).or_default();
     pipes.retain(|pipe| !pipe.closed.get());
-    let cost =
-        |pipe: &Pipe| if pipe.unsent.borrow().is_empty() { pipe.waiting.borrow().len() + 1 } else { 0 };
+    let cost = |pipe: &Pipe| {
+        if pipe.unsent.borrow().is_empty() {
+            pipe.waiting.borrow().len() + pipe.unsynced.borrow().len() + 1
+        } else {
+            0
+        }
+    };
     match pipes.iter().min_by_key(|pipe| cost(pipe)) {
         Some(pipe) if cost(pipe) <= 1 || pipes.len() >= worker.options.connections => pipe.clone(),
         _ => {
-            let pipe = Rc::new(Pipe::default());
+            let awaits_syncs = !for_gets && worker.options.protocol == Protocol::ValkeyCluster;
+            let pipe = Rc::new(Pipe { awaits_syncs, ..Pipe::default() });
             tokio::task::spawn_local(serve(worker.clone(), entry, pipe.clone()));
             pipes.push(pipe.clone());
             pipe
@@ -91,7 +112,7 @@ async fn serve(worker: Rc<Worker>, entry: Endpoint, pipe: Rc<Pipe>) {
         () = watch(&pipe, worker.options.timeout) => Failure::TimedOut,
     };
     pipe.closed.set(true);
-    for pending in pipe.waiting.take() {
+    for pending in pipe.unsynced.take().into_iter().map(|(pending, _)| pending).chain(pipe.waiting.take()) {
         worker.finish(entry, pending, Outcome::Failed(failure), None);
     }
 }
@@ -128,6 +149,9 @@ async fn write_commands(mut writer: OwnedWriteHalf, pipe: &Pipe) -> Result<(), F
     loop {
         pipe.wake.notified().await;
         std::mem::swap(&mut batch, &mut pipe.unsent.borrow_mut());
+        if pipe.awaits_syncs && !batch.is_empty() {
+            encode(&mut batch, &AWAIT_SYNCS);
+        }
         writer.write_all(&batch).await.map_err(|_| Failure::Disconnected)?;
         batch.clear();
     }
@@ -141,6 +165,15 @@ async fn read_replies(
 ) -> Result<(), Failure> {
     loop {
         let reply = replies.next().await?;
+        if pipe.awaits_syncs && matches!(reply, Reply::Line(b"*2")) {
+            let here = matches!(replies.next().await?, Reply::Line(b":1"));
+            let elsewhere = !matches!(replies.next().await?, Reply::Line(b":0"));
+            for (pending, outcome) in pipe.unsynced.take() {
+                let outcome = if here && elsewhere { outcome } else { Outcome::Failed(Failure::Unknown) };
+                worker.finish(entry, pending, outcome, None);
+            }
+            continue;
+        }
         let pending = pipe.waiting.borrow_mut().pop_front().ok_or(Failure::Unexpected)?;
         let conditional = matches!(pending.action, Action::PutIfAbsent(_) | Action::PutIfValue { .. });
         let outcome = match (reply, pending.action) {
@@ -154,7 +187,11 @@ async fn read_replies(
             (Reply::Line(line), _) if line.starts_with(b"-UNKNOWN") => Outcome::Failed(Failure::Unknown),
             _ => Outcome::Failed(Failure::Unexpected),
         };
-        worker.finish(entry, pending, outcome, None);
+        if pipe.awaits_syncs {
+            pipe.unsynced.borrow_mut().push((pending, outcome));
+        } else {
+            worker.finish(entry, pending, outcome, None);
+        }
     }
 }
 

@@ -54,14 +54,15 @@ pub fn read_back(
     until_answered(targets, options, keys, Intent::Get)
 }
 
-/// Sends one request for each key over the Redis protocol, and again for those that failed.
+/// Sends one request for each key, and again for those that failed. The Redis protocol stands in for HTTP.
 pub fn until_answered(
     targets: &Targets,
     options: &LoadOptions,
     keys: impl IntoIterator<Item = Key>,
     intent: Intent,
 ) -> Result<History> {
-    let options = LoadOptions { protocol: Protocol::Resp, connections: 2, ..options.clone() };
+    let protocol = if options.protocol == Protocol::Http { Protocol::Resp } else { options.protocol };
+    let options = LoadOptions { protocol, connections: 2, ..options.clone() };
     let mut requests: Vec<Request> = keys.into_iter().map(|key| Request { key, intent }).collect();
     let mut history = History::new(options.dataset);
     let mut progressed = Instant::now();

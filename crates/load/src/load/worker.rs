@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 use tokio::sync::Notify;
 use tokio::task::LocalSet;
 
-use super::{LoadOptions, Protocol, http, resp};
+use super::{LoadOptions, Protocol, etcd, http, resp};
 use crate::clock::{self, Micros};
 use crate::dataset::{Key, WriteId};
 use crate::history::{Action, Failure, Outcome, Record};
@@ -34,6 +34,7 @@ pub struct Pending {
 
 pub struct Worker {
     pub options: LoadOptions,
+    pub etcd: etcd::Pool,
     pub http: http::Pool,
     pub resp: resp::Pool,
     /// Told of each outcome.
@@ -50,11 +51,12 @@ impl Worker {
     pub fn run<T>(targets: Targets, options: LoadOptions, job: impl AsyncFnOnce(&Rc<Worker>) -> T) -> T {
         let sockets_max = match options.protocol {
             Protocol::Http => HTTP_IN_FLIGHT_MAX / options.threads,
-            Protocol::Resp => IN_FLIGHT_MAX,
+            _ => IN_FLIGHT_MAX,
         };
         let worker = Rc::new(Worker {
             in_flight_max: sockets_max.min(IN_FLIGHT_BYTES_MAX / options.dataset.value_len_max),
             options,
+            etcd: etcd::Pool::default(),
             http: http::Pool::default(),
             resp: resp::Pool::default(),
             progress: Notify::new(),
@@ -89,18 +91,22 @@ impl Worker {
         if self.in_flight.replace(self.in_flight.get() + 1) >= self.in_flight_max {
             return self.record(&pending, None, Outcome::Failed(Failure::Shed));
         }
-        match (self.draw_entry(), self.options.protocol) {
+        match (self.choose_entry(pending.key), self.options.protocol) {
             (None, _) => self.record(&pending, None, Outcome::Failed(Failure::Unreachable)),
             (Some(entry), Protocol::Http) => http::send(self, entry, pending),
-            (Some(entry), Protocol::Resp) => resp::send(self, entry, pending),
+            (Some(entry), Protocol::Resp | Protocol::ValkeyCluster) => resp::send(self, entry, pending),
+            (Some(entry), Protocol::Etcd) => etcd::send(self, entry, pending),
         }
     }
 
-    fn draw_entry(&self) -> Option<Endpoint> {
+    fn choose_entry(&self, key: Key) -> Option<Endpoint> {
         let mut ready = self.ready.borrow_mut();
         let changes = self.targets.changes();
         if ready.0 != changes {
             *ready = (changes, self.targets.ready());
+        }
+        if self.options.protocol == Protocol::ValkeyCluster {
+            return ready.1.get(resp::shard(&self.options.dataset.name(key), ready.1.len())).copied();
         }
         ready.1.choose(&mut rand::rng()).copied()
     }

@@ -22,7 +22,7 @@ use crate::priority::urgently;
 use crate::relay::Relay;
 use crate::targets::{Endpoint, Targets};
 pub use process::{NodeSpec, Process, Signal};
-pub use usage::Usage;
+pub use usage::{Cost, Reading, Usage};
 
 const DELAY_LINE_PIPE: &str = "delay-line";
 const SEEDS: usize = 3;
@@ -33,13 +33,18 @@ pub fn emulation_of(wan: Wan) -> Emulation {
     Emulation { wan: Some(wan), ..Emulation::default() }
 }
 
+/// A random one, so that clusters side by side never meet.
+pub fn own_loopback() -> Ipv4Addr {
+    Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1)
+}
+
 #[derive(Clone, Debug)]
 pub struct RingOptions {
     pub binary: PathBuf,
     /// Holds `nodeN/` and `nodeN.log` for each node. It is left in place afterwards.
     pub dir: PathBuf,
     pub replicas: u8,
-    /// Of the peer ports. By default a random loopback address, so that rings side by side never meet.
+    /// Of the peer ports. By default [`own_loopback`].
     pub ip: IpAddr,
     /// Of the client ports. By default `ip` if that is a loopback address, or else 127.0.0.1.
     pub client_ip: Option<IpAddr>,
@@ -65,7 +70,7 @@ impl RingOptions {
             binary: binary.into(),
             dir: dir.into(),
             replicas: 7,
-            ip: Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1).into(),
+            ip: own_loopback().into(),
             client_ip: None,
             base_port: 15000,
             emulation: None,

@@ -1,11 +1,17 @@
 //! What a node costs its machine.
 
+use std::collections::BTreeMap;
 use std::fs;
+use std::time::Instant;
 
 use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
 
 use super::Ring;
 use crate::http;
+
+/// IPv4 and UDP.
+const PACKET_HEADER_LEN: f64 = 28.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Usage {
@@ -43,6 +49,68 @@ impl Usage {
     }
 }
 
+/// A node's counters at one time.
+pub struct Reading {
+    time: Instant,
+    pid: u32,
+    usage: Usage,
+    metrics: String,
+}
+
+/// What one node cost between two readings.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Cost {
+    /// With IP and UDP headers.
+    pub sent_bytes_per_second: f64,
+    pub sent_payload_bytes_per_second: f64,
+    pub sent_packets_per_second: f64,
+    /// Part of the payload.
+    pub copied_bytes_per_second: f64,
+    pub addresses_met_in_30s: f64,
+    pub cpu_percent: f64,
+    pub rss_mib: f64,
+    pub pss_mib: f64,
+    pub anonymous_mib: f64,
+}
+
+impl Reading {
+    fn metric(&self, name: &str) -> Option<f64> {
+        self.metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
+    }
+
+    /// `None` if the node was restarted meanwhile.
+    fn since(&self, before: &Reading) -> Option<Cost> {
+        let seconds = (self.time - before.time).as_secs_f64();
+        let rate = |name| Some((self.metric(name)? - before.metric(name)?) / seconds);
+        let (bytes, packets) =
+            (rate("ringkeep_peer_sent_bytes_total")?, rate("ringkeep_peer_sent_packets_total")?);
+        (self.pid == before.pid).then_some(Cost {
+            sent_bytes_per_second: bytes + packets * PACKET_HEADER_LEN,
+            sent_payload_bytes_per_second: bytes,
+            sent_packets_per_second: packets,
+            copied_bytes_per_second: rate("ringkeep_copy_sent_bytes_total")?,
+            addresses_met_in_30s: self.metric("ringkeep_peer_addresses_met")?,
+            cpu_percent: 100.0 * (self.usage.cpu_seconds - before.usage.cpu_seconds) / seconds,
+            rss_mib: self.usage.rss_mib,
+            pss_mib: self.usage.pss_mib,
+            anonymous_mib: self.usage.anonymous_mib,
+        })
+    }
+}
+
+impl Cost {
+    /// The median, mean and greatest of each figure.
+    pub fn spreads(costs: &[Cost]) -> serde_json::Value {
+        let mut columns = BTreeMap::<String, Vec<f64>>::new();
+        for cost in costs {
+            let figures: BTreeMap<String, f64> =
+                serde_json::from_value(serde_json::json!(cost)).unwrap_or_default();
+            figures.into_iter().for_each(|(name, figure)| columns.entry(name).or_default().push(figure));
+        }
+        columns.into_iter().map(|(name, figures)| (name, crate::bench::spread(figures))).collect()
+    }
+}
+
 impl Ring {
     /// Of each member.
     pub fn usage(&self) -> Result<Vec<Usage>> {
@@ -50,10 +118,18 @@ impl Ring {
         processes.map(|process| Usage::of(process.pid())).collect()
     }
 
-    /// A figure without labels from `/metrics`.
-    pub fn metric(&self, node: usize, name: &str) -> Result<f64> {
-        let page = http::get_text(self.nodes[node].spec.endpoint.http, "/metrics")?;
-        let value = page.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok());
-        value.with_context(|| format!("/metrics has no {name}"))
+    /// Of each member that answers.
+    pub fn readings(&self) -> BTreeMap<usize, Reading> {
+        let read = |node: usize| {
+            let pid = self.nodes[node].process.as_ref()?.pid();
+            let metrics = http::get_text(self.nodes[node].spec.endpoint.http, "/metrics").ok()?;
+            Some((node, Reading { time: Instant::now(), pid, usage: Usage::of(pid).ok()?, metrics }))
+        };
+        self.members().into_iter().filter_map(read).collect()
+    }
+
+    /// Of each member that has run since those readings.
+    pub fn costs_since(&self, before: &BTreeMap<usize, Reading>) -> Vec<Cost> {
+        self.readings().iter().filter_map(|(node, reading)| reading.since(before.get(node)?)).collect()
     }
 }
