@@ -25,6 +25,8 @@ pub struct Bounds {
     pub relabellings: u8,
     /// Gets that hear from one member at a time. Gets that take no time are made in every state.
     pub slow_gets: u8,
+    /// Gets and scans that an owner answers from its own copy.
+    pub own_reads: u8,
 }
 
 pub struct Scenario {
@@ -48,6 +50,7 @@ const ONE_PUT: Bounds = Bounds {
     old_disks: 0,
     relabellings: 0,
     slow_gets: 0,
+    own_reads: 0,
 };
 
 const fn quick(name: &'static str, bounds: Bounds) -> Scenario {
@@ -67,10 +70,14 @@ pub const SCENARIOS: &[Scenario] = &[
     quick("two-moves", Bounds { spares: 1, moves: 2, retirements: 1, ..ONE_PUT }),
     quick("move-and-old-disk", Bounds { moves: 1, bids: 1, old_disks: 1, ..ONE_PUT }),
     quick("move-and-bid", Bounds { spares: 1, moves: 1, bids: 1, ..ONE_PUT }),
+    quick("own-read", Bounds { bids: 1, sweeps: 1, own_reads: 1, ..ONE_PUT }),
+    quick("changed-labels", Bounds { spares: 1, moves: 1, relabellings: 1, ..ONE_PUT }),
+    long("own-read-move-and-bid", Bounds { spares: 1, moves: 1, bids: 1, own_reads: 1, ..ONE_PUT }),
+    long("own-read-and-old-disk", Bounds { bids: 1, old_disks: 1, own_reads: 1, ..ONE_PUT }),
     long("two-bids", Bounds { puts: 2, bids: 2, sweeps: 1, ..ONE_PUT }),
     long("two-bids-and-old-disk", Bounds { puts: 2, bids: 2, old_disks: 1, ..ONE_PUT }),
     long("two-moves-and-bid", Bounds { spares: 1, moves: 2, bids: 1, ..ONE_PUT }),
     long("two-moves-and-old-disk", Bounds { spares: 1, moves: 2, old_disks: 1, restarts: 1, ..ONE_PUT }),
     long("two-moves-and-blank-disks", Bounds { spares: 1, moves: 2, wipes: 2, ..ONE_PUT }),
-    long("five-with-old-and-blank", Bounds { replicas: 5, bids: 1, old_disks: 1, wipes: 1, ..ONE_PUT }),
+    long("five-with-old-and-blank", Bounds { replicas: 5, puts: 2, old_disks: 1, wipes: 1, ..ONE_PUT }),
 ];

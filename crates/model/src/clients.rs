@@ -68,13 +68,21 @@ impl Clients {
         }
     }
 
-    fn answer(&mut self, reports: &[KeyState], shown_before: Value) {
+    pub fn shown(&self) -> Value {
+        self.shown
+    }
+
+    pub fn answer(&mut self, value: Value, shown_before: Value) {
+        self.show(value);
+        if !value.follows(shown_before) {
+            self.broken = Some("a get is stale");
+        }
+    }
+
+    fn answer_from(&mut self, reports: &[KeyState], shown_before: Value) {
         for content in rules::proof::proven(reports) {
             let value = self.value_of(content);
-            self.show(value);
-            if !value.follows(shown_before) {
-                self.broken = Some("a get is stale");
-            }
+            self.answer(value, shown_before);
         }
     }
 
@@ -83,7 +91,7 @@ impl Clients {
         let shown_before = self.shown;
         for subset in (0..1u32 << reports.len()).filter(|subset| subset.count_ones() > 1) {
             let heard = (0..).zip(reports).filter(|(index, _)| subset >> index & 1 == 1);
-            self.answer(&heard.map(|(_, report)| *report).collect::<Vec<_>>(), shown_before);
+            self.answer_from(&heard.map(|(_, report)| *report).collect::<Vec<_>>(), shown_before);
         }
     }
 
@@ -100,7 +108,7 @@ impl Clients {
         }
         get.reports.push(report);
         get.reports.sort_by_key(|report| (report.vote.seat, report.stamp));
-        self.answer(&get.reports, get.shown_before);
+        self.answer_from(&get.reports, get.shown_before);
         self.slow_get = Some(get);
         Some(())
     }

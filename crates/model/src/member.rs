@@ -91,6 +91,10 @@ impl Member {
         })
     }
 
+    pub fn heartbeat(&mut self, ballot: Ballot) -> Option<Vote> {
+        self.under(ballot, |_| ()).map(|(vote, ())| vote)
+    }
+
     pub fn fetch(&mut self, ballot: Ballot, nonce: u64) -> Option<(Option<Vote>, (Stamp, Content))> {
         let cell = self.cell();
         if self.holding()?.is_witness(nonce) {

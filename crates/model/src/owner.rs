@@ -2,7 +2,7 @@
 //!
 //! Unlike the real owner it never hears that it has been deposed, which only allows it more.
 
-use ringkeep_core::rules::{Electorate, Promises, Recall, Votes};
+use ringkeep_core::rules::{self, Electorate, Promises, Recall, Votes};
 use ringkeep_core::{Ballot, Roster, Span, Stamp, Vote};
 
 use crate::clients::{Clients, Value};
@@ -15,7 +15,19 @@ pub struct Owner {
     /// That of its latest proposal. Acknowledgements of earlier ones add nothing.
     seq: u64,
     votes: Votes,
+    /// The sequence number of its latest proposal that has a quorum. An epoch's first state counts as zero.
+    chosen: Option<u64>,
     phase: Phase,
+    read: Option<OwnRead>,
+}
+
+/// A read of the owner's own copy, which waits for a round of heartbeats.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct OwnRead {
+    value: Value,
+    seq: u64,
+    shown_before: Value,
+    confirmations: Votes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -35,23 +47,36 @@ pub enum Chosen {
 impl Owner {
     /// For the run that drew the roster up.
     pub fn inaugurate(roster: Roster, tip: Value) -> Owner {
-        Owner {
-            ballot: Ballot::first(roster.epoch),
-            roster,
-            seq: 0,
-            votes: Votes::default(),
-            phase: Phase::Leading(tip),
-        }
+        let ballot = Ballot::first(roster.epoch);
+        Owner { chosen: Some(0), phase: Phase::Leading(tip), ..Owner::bid(roster, ballot) }
     }
 
     pub fn bid(roster: Roster, ballot: Ballot) -> Owner {
-        Owner {
-            roster,
-            ballot,
-            seq: 0,
-            votes: Votes::default(),
-            phase: Phase::Preparing(Promises::default()),
-        }
+        let phase = Phase::Preparing(Promises::default());
+        Owner { roster, ballot, seq: 0, votes: Votes::default(), chosen: None, phase, read: None }
+    }
+
+    pub fn read_own_copy(&mut self, clients: &Clients) -> Option<()> {
+        let (value, seq) = (self.chosen.and(self.tip())?, self.seq);
+        self.read =
+            Some(OwnRead { value, seq, shown_before: clients.shown(), confirmations: Votes::default() });
+        Some(())
+    }
+
+    pub fn is_reading(&self) -> bool {
+        self.read.is_some()
+    }
+
+    pub fn confirm(&mut self, member: &mut Member) -> Option<()> {
+        self.read.as_mut()?.confirmations.add(member.heartbeat(self.ballot)?);
+        Some(())
+    }
+
+    pub fn answer_from_own_copy(&mut self, clients: &mut Clients) -> Option<()> {
+        let read = self.read.take()?;
+        let confirmed = read.seq + u64::from(read.confirmations.is_quorum(self.roster.size()));
+        let stands = rules::proof::owners_copy_stands(read.seq, confirmed, || self.chosen < Some(read.seq));
+        stands.then(|| clients.answer(read.value, read.shown_before))
     }
 
     /// The key's state, if this owner may write it.
@@ -118,6 +143,9 @@ impl Owner {
             return None;
         }
         self.votes.add(vote);
+        if self.votes.is_quorum(size) {
+            self.chosen = Some(self.seq);
+        }
         match self.phase.clone() {
             Phase::Leading(tip) if self.votes.is_quorum(size) => Some(Chosen::Value(tip)),
             Phase::Sealing { tip, next, is_own } if self.votes.is_quorum(size) => {

@@ -1,12 +1,16 @@
 //! The whole state of a small ring, and each thing that can happen to it next.
 
-use ringkeep_core::rules::{self, Holding, Slot};
+use std::collections::BTreeSet;
+
+use ringkeep_core::rules::{self, Holding, Slot, succession};
 use ringkeep_core::{Ballot, Id, Peer, Roster, RosterInfo, Stamp};
 
 use crate::bounds::Bounds;
 use crate::clients::{Clients, Value};
 use crate::member::{Disk, Kind, Member, Proposal};
 use crate::owner::{Chosen, Owner};
+
+const HOSTS_MIN: usize = 3;
 
 /// An index into the nodes.
 type Node = usize;
@@ -43,6 +47,12 @@ pub enum Event {
         member: Node,
     },
     SlowGet(Node),
+    ReadOwnCopy(Node),
+    Confirm {
+        owner: Node,
+        member: Node,
+    },
+    AnswerFromOwnCopy(Node),
     Restart(Node),
     Wipe(Node),
     Relabel {
@@ -102,6 +112,7 @@ impl World {
         for node in nodes.clone() {
             let is_leading = self.owners[node].as_ref().is_some_and(|owner| owner.tip().is_some());
             let is_asking = self.owners[node].is_some() && !is_leading;
+            let is_reading = self.owners[node].as_ref().is_some_and(Owner::is_reading);
             offer(left.restarts > 0, Event::Restart(node));
             offer(left.wipes > 0, Event::Wipe(node));
             offer(left.old_disks > 0 && self.copy.is_none(), Event::CopyDisk(node));
@@ -110,14 +121,17 @@ impl World {
             offer(is_leading && left.deletes > 0, Event::Delete(node));
             offer(is_leading && left.sweeps > 0, Event::Sweep(node));
             offer(is_asking, Event::Conclude(node));
+            offer(is_leading && left.own_reads > 0, Event::ReadOwnCopy(node));
+            offer(is_reading, Event::AnswerFromOwnCopy(node));
             self.rounds(node).for_each(|round| offer(left.bids > 0, Event::Bid { node, round }));
             for other in nodes.clone() {
+                offer(is_reading, Event::Confirm { owner: node, member: other });
                 offer(is_asking, Event::Ask { owner: node, member: other });
                 offer(left.relabellings > 0 && other < node, Event::Relabel { node, like: other });
             }
             for seats in (0..1u8 << nodes.len()).filter(|_| is_leading && left.moves > 0) {
                 offer(
-                    seats >> node & 1 == 1 && seats.count_ones() == u32::from(left.replicas),
+                    seats >> node & 1 == 1 && seats.count_ones() <= u32::from(left.replicas),
                     Event::Move { owner: node, seats },
                 );
             }
@@ -158,6 +172,15 @@ impl World {
             Event::Put(node) | Event::Delete(node) => {
                 let (owner, is_delete) = (self.owners[node].as_mut()?, event == Event::Delete(node));
                 spend(if is_delete { &mut self.left.deletes } else { &mut self.left.puts })?;
+                let seated = self
+                    .members
+                    .iter()
+                    .map(|member| &member.me)
+                    .filter(|me| owner.roster.seat_of(me.id()).is_some());
+                succession::may_write(seated.clone(), self.left.replicas).then_some(())?;
+                if seated.map(|me| &me.host).collect::<BTreeSet<_>>().len() < HOSTS_MIN {
+                    self.clients.broken = Some("a write is taken on fewer than three hosts");
+                }
                 let tip = self.clients.write(owner.tip()?, is_delete);
                 let proposal = owner.propose(&self.clients, tip, Kind::Write);
                 self.send(proposal);
@@ -178,6 +201,16 @@ impl World {
             Event::SlowGet(node) => {
                 self.left.slow_gets = 0;
                 self.clients.hear(self.members[node].report()?)?;
+            }
+            Event::ReadOwnCopy(node) => {
+                spend(&mut self.left.own_reads)?;
+                self.owners[node].as_mut()?.read_own_copy(&self.clients)?;
+            }
+            Event::Confirm { owner, member } => {
+                self.owners[owner].as_mut()?.confirm(&mut self.members[member])?
+            }
+            Event::AnswerFromOwnCopy(node) => {
+                self.owners[node].as_mut()?.answer_from_own_copy(&mut self.clients)?
             }
             Event::Restart(node) => {
                 spend(&mut self.left.restarts)?;
@@ -240,6 +273,8 @@ impl World {
         let drawn = seats.iter().map(|seat| seat.boot.0).chain([lead.into(), self.left.moves.into()]);
         let nonce = drawn.fold(1, |nonce, part| nonce * 1000 + part);
         let next = RosterInfo { epoch: owner.roster.epoch + 1, nonce, seats, lead, ..*owner.roster };
+        // Taking every member for full only allows more.
+        succession::check(&owner.roster, &next, self.left.replicas, |_| true).ok()?;
         let proposal = owner.seal(&self.clients, owner.tip()?, Roster::new(next), true);
         self.send(proposal);
         Some(())
@@ -264,6 +299,9 @@ impl World {
 
     fn install(&mut self, roster: Roster) {
         match self.installed.iter().find(|other| other.epoch == roster.epoch) {
+            None if roster.seats.len() < HOSTS_MIN => {
+                self.clients.broken = Some("a range has fewer than three copies")
+            }
             None => self.installed.push(roster),
             Some(other) if *other != roster => self.clients.broken = Some("one epoch has two rosters"),
             Some(_) => {}

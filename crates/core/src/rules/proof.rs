@@ -1,4 +1,4 @@
-//! When members' reports alone prove a get's answer.
+//! When a get's answer is proven: by members' reports alone, or by an owner's copy and a round of heartbeats.
 
 use crate::rules::Votes;
 use crate::types::kept;
@@ -38,6 +38,17 @@ pub fn proven(reports: &[KeyState]) -> impl Iterator<Item = Content> {
         .filter(|report| report.content != Content::Unknown)
         .filter(is_proven)
         .map(|report| report.content)
+}
+
+/// Rule 12: whether what an owner read from its own copy may be shown. The owner had a quorum in step with it,
+/// and took the sequence number `read_at`.
+///
+/// `confirmed` is the number of the latest round of heartbeats that a quorum answered. One that began after the
+/// read shows that no other ballot had written anything. The owner's own writes are in its copy before they are
+/// chosen, so those that the read saw must be chosen too.
+pub fn owners_copy_stands(read_at: u64, confirmed: u64, saw_unchosen: impl FnOnce() -> bool) -> bool {
+    (confirmed > read_at || !kept("a-page-waits-for-its-ballot"))
+        && (!saw_unchosen() || !kept("a-page-waits-for-its-writes"))
 }
 
 #[cfg(test)]
