@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use ringkeep_core::Mode;
 
 use crate::run::PANIC_PLACE;
-use crate::{Options, Totals, run, seconds};
+use crate::{Options, Plight, Totals, run, seconds};
 
 thread_local! {
  static SEED: Cell<u64> = const { Cell::new(0) };
@@ -20,16 +20,16 @@ thread_local! {
 pub struct Summary {
     pub seeds: u64,
     pub totals: Totals,
-    /// For each of [`Mode::ALL`], how many seeds reached it.
-    pub modes: [u64; Mode::ALL.len()],
+    /// How many seeds reached each [`Mode`] and each [`Plight`], by name.
+    pub reached: BTreeMap<String, u64>,
     /// For each kind of failure, each seed's detail.
     pub failures: BTreeMap<String, BTreeMap<u64, String>>,
 }
 
 impl Summary {
-    /// The modes that no seed reached, and whose code therefore went untested.
-    pub fn unreached(&self) -> Vec<Mode> {
-        Mode::ALL.iter().copied().filter(|&mode| !self.totals.modes.has(mode)).collect()
+    /// The modes and plights that no seed reached, and whose code therefore went untested.
+    pub fn unreached(&self) -> Vec<&str> {
+        self.reached.iter().filter(|(_, seeds)| **seeds == 0).map(|(name, _)| name.as_str()).collect()
     }
 }
 
@@ -61,8 +61,11 @@ pub fn campaign(
             let mut summary = summary.lock().expect("runs catch their own panics");
             summary.seeds += 1;
             summary.totals = summary.totals + outcome.totals;
-            for (seeds, &mode) in summary.modes.iter_mut().zip(Mode::ALL) {
-                *seeds += u64::from(outcome.totals.modes.has(mode));
+            let Totals { modes, plights, .. } = outcome.totals;
+            let modes = Mode::ALL.iter().map(|&mode| (format!("{mode:?}"), modes.has(mode)));
+            for (name, is_reached) in modes.chain(Plight::ALL.map(|it| (format!("{it:?}"), plights.has(it))))
+            {
+                *summary.reached.entry(name).or_default() += u64::from(is_reached);
             }
             if let Err(violation) = outcome.verdict {
                 eprintln!("seed {seed} failed: {}", violation.kind);
@@ -85,8 +88,8 @@ impl fmt::Display for Summary {
                 failures.values().next().and_then(|detail| detail.lines().next()).unwrap_or_default();
             writeln!(f, "FAILED {} x {kind}\n    seeds {smallest:?}\n    {detail:.200}", failures.len())?;
         }
-        let modes = Mode::ALL.iter().zip(self.modes).map(|(mode, seeds)| format!("{mode:?} {seeds}"));
-        writeln!(f, "seeds that reached each mode: {}", modes.collect::<Vec<_>>().join(", "))?;
+        let reached = self.reached.iter().map(|(name, seeds)| format!("{name} {seeds}"));
+        writeln!(f, "seeds that reached: {}", reached.collect::<Vec<_>>().join(", "))?;
         let failed: usize = self.failures.values().map(BTreeMap::len).sum();
         write!(f, "{} seeds, {failed} failed; {}", self.seeds, self.totals)?;
         write!(f, "; {:.1} s to heal on average", seconds(self.totals.healing) / self.seeds.max(1) as f64)

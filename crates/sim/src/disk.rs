@@ -6,9 +6,20 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use bytes::Bytes;
+use ringkeep_core::rules::{Holding, Slot};
 use ringkeep_core::{Batch, Id, Row, Span, Store, StoreError, Table};
 
 pub type Rows = BTreeMap<Row, Bytes>;
+
+pub(crate) fn holding_in(row: &Row, value: &[u8]) -> Option<(Span, Holding)> {
+    if row.table != Table::Slots {
+        return None;
+    }
+    match minicbor::decode(value).expect("a row of slots is a last ID and a slot") {
+        (last, Slot::Held(holding)) => Some((Span::new(row.id, last), holding)),
+        _ => None,
+    }
+}
 
 #[derive(Default)]
 struct Platter {
@@ -153,6 +164,12 @@ impl Disk {
         let mut rows = self.copy();
         rows.retain(|row, _| matches!(row.table, Table::Records | Table::SetAside | Table::Meta));
         rows
+    }
+
+    /// The spans that it holds, synced or not.
+    pub fn holdings(&self) -> Vec<(Span, Holding)> {
+        let all = Row { table: Table::Slots, id: Id::MIN }..=Row { table: Table::Slots, id: Id::MAX };
+        self.reader.read().rows.range(all).filter_map(|(row, value)| holding_in(row, value)).collect()
     }
 
     pub fn ids(&self, table: Table) -> Vec<Id> {

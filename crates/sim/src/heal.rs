@@ -1,10 +1,10 @@
 //! The end of a story: faults stop, and the ring must mend itself in time and still hold every key.
 
-use ringkeep_core::{Id, Intake, RangeStatus, Request, Response, Span};
+use ringkeep_core::{Id, Intake, Peer, Request, Response, Span, majority};
 
 use crate::audit::{Audit, covers};
 use crate::violation::demand;
-use crate::world::trace;
+use crate::world::{Ledger, trace};
 use crate::{Checked, Fate, MS, Machine, Micros, Noise, Ring, SECOND, Violation};
 
 /// From promises 7 and 8.
@@ -12,6 +12,7 @@ const HEAL: Micros = 30 * SECOND;
 const LOOK_EVERY: Micros = 500 * MS;
 /// How long an operator waits before doing what the promises leave to one.
 const PATIENCE: Micros = 15 * SECOND;
+const PULSES_GO_ROUND: Micros = 20 * SECOND;
 const CLEAR_AWAY: Micros = 120 * SECOND;
 
 impl Ring {
@@ -28,6 +29,8 @@ impl Ring {
             machine.disk.set_damaged(false);
             self.world.set_clock_rate(m, 100);
             self.world.resume(m);
+            self.world.end_quarantine(m);
+            self.world.stop_sharing_address(m);
             self.world.tell_replicas(m);
             self.world.set_intake(m, Intake::Open);
             self.restart_if_stopped(m);
@@ -54,7 +57,7 @@ impl Ring {
 
     /// As [`Ring::settle`], with an operator who does only what the promises' limits leave to one.
     pub(crate) fn settle_with_operator(&mut self, may_be_strangers: bool) -> Checked {
-        let mut began = self.world.now;
+        let (stopped_at, mut began) = (self.world.now, self.world.now);
         if may_be_strangers && self.wait_until(began + PATIENCE, Ring::check_routing)?.is_err() {
             self.introduce_all();
             self.world.totals.introductions += 1;
@@ -71,6 +74,12 @@ impl Ring {
         let deadline = began + HEAL + self.copying_time();
         self.insist(deadline, placed)?;
         self.world.totals.healing += self.world.now - began;
+        if self.world.machines.iter().any(|machine| machine.clock.has_been_wrong) {
+            // A node whose clock ran slow has lost time, and starts a new run when its fellows next tell it so.
+            self.run_until(stopped_at + PULSES_GO_ROUND)?;
+            self.insist(deadline, Ring::check_routing)?;
+            self.insist(deadline, placed)?;
+        }
         Ok(())
     }
 
@@ -176,12 +185,18 @@ impl Ring {
     fn recover_lost_ranges(&mut self) -> Checked<bool> {
         let audit = Audit::take(&mut self.world);
         let mut bounds: Vec<Id> = audit.ranges().flat_map(|range| [range.start, range.end]).collect();
+        bounds.extend(self.world.ledger.iter().flat_map(Ledger::bounds));
         bounds.sort_unstable();
         bounds.dedup();
         let mut recovered = false;
         for (place, &end) in bounds.iter().enumerate() {
-            let newest = audit.ranges().filter(|range| covers(range, end)).max_by_key(|range| range.epoch);
-            let Some(lossy) = newest.map_or(Some(true), |range| self.lost_quorum(&audit, range)) else {
+            // A roster that only lost disks have seen installed can be installed again by the one before it.
+            let held = audit.ranges().filter(|range| covers(range, end)).max_by_key(|range| range.epoch);
+            let newest =
+                self.world.newest_roster(end).and_then(|roster| self.lost_quorum(&audit, &roster.seats));
+            let Some(lossy) =
+                held.map_or(Some(true), |range| self.lost_quorum(&audit, &range.members)).max(newest)
+            else {
                 continue;
             };
             for span in Span::of_arc(bounds[(place + bounds.len() - 1) % bounds.len()], end) {
@@ -198,14 +213,24 @@ impl Ring {
         Ok(recovered)
     }
 
-    /// If destroyed members have left the roster with no quorum, whether acknowledged writes may be gone too.
-    fn lost_quorum(&self, audit: &Audit, range: &RangeStatus) -> Option<bool> {
-        let is_destroyed = |id| self.world.machines.iter().any(|m| m.id() == id && m.fate == Fate::Destroyed);
-        let seats = range.members.len();
-        let left = range.members.iter().filter(|member| !is_destroyed(member.id())).count();
-        let fresh = range.members.iter().filter(|member| audit.is_fresh(member)).count();
-        let majority = seats / 2 + 1;
-        let is_lost = fresh < majority && left < seats.min(majority + 1);
-        is_lost.then_some(left < majority || self.world.disks_replaced > 0)
+    /// If lost disks may have left the roster with no quorum, whether acknowledged writes may be gone too.
+    fn lost_quorum(&self, audit: &Audit, seats: &[Peer]) -> Option<bool> {
+        let (mut left, mut intact, mut fresh) = (0, 0, 0);
+        for seat in seats {
+            let machines = self.world.select(|machine| machine.id() == seat.id());
+            if machines.iter().any(|&m| self.world.machines[m].fate == Fate::Destroyed) {
+                continue;
+            }
+            // A node whose copy has run further passes for one with an old disk.
+            let remembers =
+                matches!(machines[..], [m] if self.world.machines[m].boots_on_disk.contains(&seat.boot));
+            left += 1;
+            intact += usize::from(remembers || audit.is_fresh(seat));
+            fresh += usize::from(audit.is_fresh(seat));
+        }
+        let majority = majority(seats.len());
+        let has_quorum =
+            fresh >= majority || intact > majority || left == seats.len() && left - intact < majority;
+        (!has_quorum).then_some(intact < majority || self.world.has_had_old_disks)
     }
 }

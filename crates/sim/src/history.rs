@@ -1,4 +1,6 @@
 //! What clients saw of one key, and whether some order of it explains every answer.
+//!
+//! Seeds need more than `ringkeep_history` models: conditions on versions, previous values and pages of scans.
 
 use porcupine_rs::{Model, Operation};
 

@@ -10,15 +10,14 @@ mod disk;
 mod faults;
 mod heal;
 mod history;
-mod limits;
 mod machine;
 mod network;
 mod plan;
+mod plight;
 mod queue;
 mod report;
 mod ring;
 mod run;
-#[cfg(feature = "scale")]
 pub mod scale;
 mod script;
 mod tuning;
@@ -29,12 +28,13 @@ mod world;
 pub use clients::Workload;
 pub use disk::{Disk, Rows};
 pub use machine::{Fate, Machine};
-pub use network::{Cut, Latency, Noise, Wan};
+pub use network::{Cut, Latency, Noise};
 pub use plan::{FaultKind, Plan};
+pub use plight::{Plight, Plights};
 pub use ring::Ring;
 pub use run::{Options, Outcome, Totals, run};
 pub use violation::{Checked, Violation};
-pub use world::{Settings, Snared, World};
+pub use world::{Clocks, Settings, Snapshot, Snared, World};
 
 /// Simulated time, and lengths of it.
 pub type Micros = u64;

@@ -1,10 +1,11 @@
 //! One node's surroundings: its key, address, disk and clock, and its process if that is running.
 
-use ringkeep_core::{Contact, Id, Intake, Node, Packet, Request, Sender, Status, Ticket, Time};
+use bytes::Bytes;
+use ringkeep_core::{Boot, Contact, Id, Intake, Node, Packet, Request, Sender, Status, Ticket, Time};
 use rustc_hash::FxHashMap;
 
 use crate::uplink::Uplink;
-use crate::{Disk, Micros};
+use crate::{Clocks, Disk, Micros, Rows};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
@@ -28,6 +29,10 @@ pub struct Machine {
     pub sync_extra: Micros,
     pub(crate) uplink: Option<Uplink>,
     pub(crate) starts: u64,
+    /// The runs since its disk was last replaced.
+    pub(crate) boots_on_disk: Vec<Boot>,
+    /// What a run in quarantine does to its own disk is undone too, unless a peer gives it away.
+    pub(crate) disk_before_quarantine: Option<Rows>,
     pub(crate) clock: Clock,
     pub(crate) process: Option<Process>,
 }
@@ -44,6 +49,8 @@ impl Machine {
             sync_extra: 0,
             uplink: None,
             starts: 0,
+            disk_before_quarantine: None,
+            boots_on_disk: Vec::new(),
             clock: Clock::starting_at(0, Time(0)),
             process: None,
         }
@@ -90,7 +97,7 @@ pub(crate) enum Input {
 
 pub(crate) struct Process {
     pub node: Node,
-    pub boot: ringkeep_core::Boot,
+    pub boot: Boot,
     /// The inputs that wait for a paused process.
     pub paused: Option<Vec<Input>>,
     /// The inputs that wait for a processor.
@@ -104,6 +111,10 @@ pub(crate) struct Process {
     pub spins: u32,
     /// Each open request's tag, and its deadline by the node's clock.
     pub open: FxHashMap<Ticket, (u64, Time)>,
+    /// By value. No pause excuses these.
+    pub put_deadlines: FxHashMap<Bytes, Time>,
+    /// Set if this run has gone back to a snapshot.
+    pub reverted: Option<Clocks>,
 }
 
 impl Process {

@@ -51,7 +51,6 @@ enum Command {
         mix: Mix,
     },
     /// Measure a large ring under load and churn, and print JSON
-    #[cfg(feature = "scale")]
     Scale(ringkeep_sim::scale::Options),
 }
 
@@ -120,7 +119,6 @@ fn main() -> ExitCode {
             }
             summary.failures.is_empty() && unreached.is_empty()
         }
-        #[cfg(feature = "scale")]
         Command::Scale(options) => match ringkeep_sim::scale::measure(&options) {
             Ok(report) => {
                 println!("{}", serde_json::to_string_pretty(&report).expect("a report is plain data"));

@@ -3,47 +3,17 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::{Arc, LazyLock};
 
+use ringkeep_wan::Wan;
+
 use crate::{MS, Micros, SECOND, Settings, log_uniform};
 
-/// Regions, their shares of the nodes, and the round trips between them.
-#[derive(Debug, serde::Deserialize)]
-pub struct Wan {
-    pub(crate) regions: Vec<String>,
-    share: Vec<f64>,
-    round_trip_ms: Vec<Vec<f64>>,
-    jitter_ms: f64,
-    pub(crate) loss_percent: f32,
-    pub(crate) uplink_mbit_s: u64,
-}
+pub(crate) static WAN: LazyLock<Arc<Wan>> = LazyLock::new(|| Arc::new(Wan::assumed()));
+const PORT_FIRST: u16 = 7000;
+pub(crate) const REGIONS_MAX: usize = (u16::MAX - PORT_FIRST) as usize;
 
-pub(crate) static WAN: LazyLock<Arc<Wan>> = LazyLock::new(|| {
-    serde_json::from_str(include_str!("../../load/data/wan.json"))
-        .map(Arc::new)
-        .expect("wan.json is well formed")
-});
-
-impl Wan {
-    pub(crate) fn read(path: &std::path::Path) -> Result<Wan, Box<dyn std::error::Error>> {
-        let wan: Wan = serde_json::from_slice(&std::fs::read(path)?)?;
-        let count = wan.regions.len();
-        let is_square =
-            wan.round_trip_ms.len() == count && wan.round_trip_ms.iter().all(|row| row.len() == count);
-        if count == 0 || count > usize::from(u16::MAX - PORT_FIRST) || wan.share.len() != count || !is_square
-        {
-            return Err("each region needs a share, and a round trip to every region".into());
-        }
-        Ok(wan)
-    }
-
-    /// Machine `serial`'s address, in a region drawn by the regions' shares. The port names the region.
-    pub(crate) fn draw_address(&self, rng: &mut fastrand::Rng, serial: u32) -> SocketAddr {
-        let mut left = rng.f64();
-        let region = self.share.iter().position(|share| {
-            left -= share;
-            left < 0.0
-        });
-        (Ipv4Addr::from_bits((10 << 24) + serial), PORT_FIRST + region.unwrap_or(0) as u16).into()
-    }
+/// Machine `serial`'s address. The port names the region.
+pub(crate) fn address(serial: u32, region: usize) -> SocketAddr {
+    (Ipv4Addr::from_bits((10 << 24) + serial), PORT_FIRST + region as u16).into()
 }
 
 pub(crate) fn region_of(addr: SocketAddr) -> usize {
@@ -56,8 +26,6 @@ pub(crate) fn serial_of(addr: SocketAddr) -> u32 {
         SocketAddr::V6(_) => unreachable!("every simulated address is IPv4"),
     }
 }
-
-const PORT_FIRST: u16 = 7000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Latency {
@@ -78,13 +46,10 @@ impl Settings {
     }
 
     pub(crate) fn one_way(&self, rng: &mut fastrand::Rng, from: SocketAddr, to: SocketAddr) -> Micros {
-        let (round_trip, jitter) = match self.latency {
-            Latency::Flat(round_trip) => (round_trip, round_trip / 20),
-            Latency::Wan => {
-                (micros(self.wan.round_trip_ms[region_of(from)][region_of(to)]), micros(self.wan.jitter_ms))
-            }
-        };
-        (round_trip + rng.u64(..=jitter)) / 2
+        match self.latency {
+            Latency::Flat(round_trip) => (round_trip + rng.u64(..=round_trip / 20)) / 2,
+            Latency::Wan => self.wan.one_way(region_of(from), region_of(to), rng.f64()).as_micros() as Micros,
+        }
     }
 }
 

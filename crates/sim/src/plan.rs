@@ -35,12 +35,16 @@ pub enum FaultKind {
     SlowDisk,
     /// A node's disk fills, so that it takes no ranges, hands its own over, or refuses puts
     FullDisk,
-    /// Every node crashes at once
+    /// Every node crashes at once, and some disks may be damaged
     PowerCut,
+    /// A minority of a roster crashes and misses writes. Then the rest crash, and the first back have lost their disks
+    Blackout,
     /// A node shuts down in good order and starts again
     Restart,
     /// A node gets a new address, or two swap theirs
     Move,
+    /// A node restarts under another host's label or a new one, or comes to share another's IP address
+    Relabel,
     /// A node's clock runs at a tenth to ten times the true rate
     Clock,
     /// A node or a gateway joins
@@ -55,9 +59,11 @@ pub enum FaultKind {
     Disaster,
     /// A node restarts from an old copy of its disk
     OldDisk,
-    /// A node restarts with its key and an empty disk, or only its records
+    /// A node goes back to a snapshot of its disk and memory
+    Revert,
+    /// A node or a row of neighbours restarts with an empty disk, or only its records
     Wipe,
-    /// A node's records fail their checksums
+    /// The records of a node or a row of neighbours fail their checksums
     Damage,
     /// A node's folder is copied, and both copies run
     Twin,
@@ -105,6 +111,8 @@ pub struct Plan {
     pub rough_start: bool,
     /// Whether the run waits for tombstones and moved records to go.
     pub lingers: bool,
+    /// Whether most of a roster's disks, or all, may be emptied or damaged at once.
+    pub is_ruinous: bool,
 }
 
 impl Plan {
@@ -151,6 +159,7 @@ impl Plan {
             length: rng.u64(10..=30) * SECOND,
             rough_start: rng.u8(..8) == 0,
             lingers: rng.u8(..8) == 0,
+            is_ruinous: rng.u8(..4) == 0,
         };
         if rng.u8(..16) == 0 {
             // Faults that outlast every timer, few enough that the run costs little more.
@@ -183,6 +192,7 @@ fn draw_settings(rng: &mut fastrand::Rng) -> Settings {
         gather: pick(rng, &[0, 0, 0, 200, 3 * MS]),
         wall_clock_error: pick(rng, &[0, 20 * MS, 2 * SECOND, 20 * SECOND]),
         datagram_len: (rng.u8(..8) == 0).then(|| pick(rng, &[1, 1_200])),
+        names_hosts: rng.u8(..3) > 0,
         ..Settings::default()
     }
 }

@@ -8,7 +8,7 @@ use ringkeep_core::{Modes, Node};
 
 use crate::faults::{Faults, draw_place};
 use crate::report::{describe_internals, describe_nodes};
-use crate::{Checked, FaultKind, MS, Micros, Plan, Ring, SECOND, Violation, pick};
+use crate::{Checked, FaultKind, MS, Micros, Plan, Plights, Ring, SECOND, Violation, pick};
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -44,6 +44,7 @@ pub struct Totals {
     /// Runs in which an operator had to give nodes a new seed.
     pub introductions: u64,
     pub modes: Modes,
+    pub plights: Plights,
 }
 
 impl Totals {
@@ -72,6 +73,7 @@ impl Add for Totals {
             recoveries: self.recoveries + other.recoveries,
             introductions: self.introductions + other.introductions,
             modes: self.modes | other.modes,
+            plights: self.plights | other.plights,
         }
     }
 }
@@ -92,11 +94,11 @@ thread_local! {
 /// The same seed and the same kinds of fault give the same run.
 pub fn run(seed: u64, options: &Options) -> Outcome {
     let mut rng = fastrand::Rng::with_seed(seed);
-    let plan = Plan::draw(&mut rng, &options.faults);
-    let mut ring = Ring::new(rng.u64(..), plan.settings.clone());
+    let story = Story { plan: Plan::draw(&mut rng, &options.faults), seed: rng.u64(..) };
+    let mut ring = story.new_ring();
     ring.world.trace_from = options.trace_from.unwrap_or(Micros::MAX);
     let finished = panic::catch_unwind(AssertUnwindSafe(|| {
-        let verdict = tell(&mut ring, &plan);
+        let verdict = story.tell(&mut ring);
         let describes = verdict.is_err() && options.describes;
         let mut nodes =
             if describes && options.dumps { describe_internals(&ring.world) } else { String::new() };
@@ -110,33 +112,55 @@ pub fn run(seed: u64, options: &Options) -> Outcome {
         let violation = Violation::new(format!("panic {}", PANIC_PLACE.take()), text.unwrap_or_default());
         (Err(violation), Totals { simulated: ring.world.now, ..ring.world.totals }, String::new())
     });
-    Outcome { plan, verdict, totals, nodes }
+    Outcome { plan: story.plan, verdict, totals, nodes }
 }
 
-fn tell(ring: &mut Ring, plan: &Plan) -> Checked {
-    ring.clients.value_len_max = plan.value_len_max;
-    if plan.rough_start {
-        ring.world.noise = plan.noise;
-        ring.workload = Some(plan.workload.clone());
+struct Story {
+    plan: Plan,
+    seed: u64,
+}
+
+impl Story {
+    fn new_ring(&self) -> Ring {
+        Ring::new(self.seed, self.plan.settings.clone())
     }
-    let join_gap = pick(&mut ring.world.rng, &[1, 50 * MS, 500 * MS]);
-    for _ in 0..plan.nodes {
-        let (id, host) = draw_place(ring, plan);
-        ring.join_at(id, host);
-        ring.run_for(join_gap)?;
+
+    fn tell(&self, ring: &mut Ring) -> Checked {
+        let may_be_strangers = self.form_and_suffer(ring, None)?;
+        ring.stop_faults();
+        ring.workload = None;
+        ring.settle_with_operator(may_be_strangers)?;
+        ring.read_back()?;
+        if self.plan.lingers { ring.clear_away() } else { Ok(()) }
     }
-    if !plan.rough_start {
-        ring.settle().map_err(|v| Violation { kind: format!("while forming, {}", v.kind), ..v })?;
-        ring.workload = Some(plan.workload.clone());
-        ring.forbid_failures(plan.is_graceful());
-        ring.run_for(SECOND)?;
+
+    /// Returns whether some node may be left with no address that answers.
+    fn form_and_suffer(&self, ring: &mut Ring, halt_at: Option<u64>) -> Checked<bool> {
+        let plan = &self.plan;
+        ring.clients.value_len_max = plan.value_len_max;
+        if plan.rough_start {
+            ring.world.noise = plan.noise;
+            ring.workload = Some(plan.workload.clone());
+        }
+        let join_gap = pick(&mut ring.world.rng, &[1, 50 * MS, 500 * MS]);
+        for _ in 0..plan.nodes {
+            let (id, host) = draw_place(ring, plan);
+            ring.join_at(id, host);
+            ring.run_for(join_gap)?;
+        }
+        if !plan.rough_start {
+            ring.settle().map_err(|v| Violation { kind: format!("while forming, {}", v.kind), ..v })?;
+            ring.workload = Some(plan.workload.clone());
+            ring.forbid_failures(plan.is_graceful());
+            ring.run_for(SECOND)?;
+        }
+        let replay = |fault| {
+            let mut ring = self.new_ring();
+            self.form_and_suffer(&mut ring, Some(fault)).expect("a seed replays exactly");
+            ring.world
+        };
+        let mut faults = Faults::new(ring, plan, &replay);
+        faults.run(halt_at)?;
+        Ok(faults.may_be_strangers)
     }
-    let mut faults = Faults::new(ring, plan);
-    faults.run()?;
-    let may_be_strangers = faults.may_be_strangers;
-    ring.stop_faults();
-    ring.workload = None;
-    ring.settle_with_operator(may_be_strangers)?;
-    ring.read_back()?;
-    if plan.lingers { ring.clear_away() } else { Ok(()) }
 }

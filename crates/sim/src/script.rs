@@ -70,6 +70,17 @@ impl Ring {
         Ok(self.world.lift_snares().into_iter().filter(|snared| snared.to == to).collect())
     }
 
+    /// Runs until something holds, which it must within a minute.
+    #[track_caller]
+    pub fn wait(&mut self, mut holds: impl FnMut(&mut Ring) -> bool) -> Checked {
+        let (give_up, place) = (self.world.now + 60 * SECOND, std::panic::Location::caller());
+        while !holds(self) {
+            demand!(self.world.now < give_up, "a scripted moment never came", "at {place}");
+            self.run_for(10 * MS)?;
+        }
+        Ok(())
+    }
+
     /// Tells the checks that a recovery may lose any write.
     pub fn allow_loss(&mut self) {
         self.clients.forfeit(ringkeep_core::Span::ALL);

@@ -18,7 +18,8 @@ const BUFFER: Micros = 250 * MS;
 
 #[derive(Default)]
 pub(crate) struct Uplink {
-    pub mbit_s: u64,
+    /// Zero means no cap.
+    pub mbit_s: f64,
     /// Added to everything that it sends.
     pub delay: Micros,
     pub bytes: u64,
@@ -33,7 +34,7 @@ pub(crate) struct Uplink {
 }
 
 impl Uplink {
-    pub fn new(mbit_s: u64) -> Uplink {
+    pub fn new(mbit_s: f64) -> Uplink {
         Uplink { mbit_s, ..Uplink::default() }
     }
 
@@ -53,7 +54,7 @@ impl Uplink {
             self.overflows += 1;
             return None;
         }
-        let takes = bytes * 8 / self.mbit_s;
+        let takes = if self.mbit_s > 0.0 { (bytes as f64 * 8.0 / self.mbit_s) as Micros } else { 0 };
         self.bulk_free_at = self.bulk_free_at.max(now) + takes;
         if !bulk {
             self.free_at = self.free_at.max(now) + takes;
@@ -68,7 +69,7 @@ mod tests {
 
     #[test]
     fn requests_pass_bulk_and_overflow_is_dropped() {
-        let (mut uplink, to) = (Uplink::new(8), "10.0.0.1:7000".parse().unwrap());
+        let (mut uplink, to) = (Uplink::new(8.0), "10.0.0.1:7000".parse().unwrap());
         assert_eq!(uplink.send(0, to, 725, false), Some(1_000));
         assert!(uplink.send(0, to, 1_000_000, true) > Some(1_000 * MS));
         assert_eq!(uplink.send(0, to, 925, false), Some(2_000));

@@ -7,7 +7,7 @@ use ringkeep_sim::{Options, run};
 fn the_first_seeds_keep_every_promise() {
     let summary = campaign(0..300, &[], 2, false, &Options::default());
     assert!(summary.failures.is_empty(), "{summary}");
-    assert_eq!(summary.unreached(), [], "{summary}");
+    assert_eq!(summary.unreached(), [""; 0], "{summary}");
     let totals = summary.totals;
     assert!(
         totals.roster_changes > 3_000 && totals.failed_requests > 0 && totals.recoveries > 0,

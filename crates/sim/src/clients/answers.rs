@@ -1,14 +1,16 @@
 //! Turns answers into history, and checks what can be judged from one answer alone.
 
 use ringkeep_core::{
-    Answer, Failure, Id, Page, Record, Request, Response, Row, Span, Table, Version, Write, Written,
+    Answer, Failure, Id, Page, Record, Request, Response, Roster, Row, Span, Table, Version, Write, Written,
+    majority,
 };
+use rustc_hash::FxHashSet;
 
 use super::Clients;
 use crate::history::{Entry, Step, Test, Value};
 use crate::violation::demand;
 use crate::world::trace;
-use crate::{Checked, Machine, Violation, World};
+use crate::{Checked, Machine, Plight, Violation, World};
 
 const MALFORMED: &str = "promise 1: an answer contradicts itself or its request";
 
@@ -50,6 +52,9 @@ impl Clients {
 
     fn take_failure(&mut self, world: &mut World, tag: u64, failure: Failure) -> Checked {
         world.totals.failed_requests += 1;
+        if failure == Failure::TooFewHosts {
+            world.totals.plights.note(Plight::TooFewHosts);
+        }
         let call = &mut self.calls[tag as usize];
         let machine = &world.machines[call.entry];
         let turned_away = failure == Failure::Stopping && !machine.is_staying();
@@ -156,7 +161,8 @@ impl Clients {
         Ok(())
     }
 
-    /// A put that nothing can have overwritten must by now be synced on a majority of some roster's hosts.
+    /// A put that nothing can have overwritten must by now be synced, on distinct hosts, by a majority of a roster that its
+    /// key has had since the put began.
     fn check_saved(&self, world: &mut World, key: usize, tag: u64) -> Checked {
         let (call, key) = (&self.calls[tag as usize], &self.keys[key]);
         let undisturbed = call.alone && key.last_write == tag && call.disks_replaced == world.disks_replaced;
@@ -166,16 +172,27 @@ impl Clients {
             let row = machine.disk.synced(Row { table: Table::Records, id: key.id });
             row.is_some_and(|row| row.windows(mark.len()).any(|window| window == mark.as_bytes()))
         };
-        let mut hosts: Vec<usize> = world.machines.iter().filter(holds).map(|machine| machine.host).collect();
-        hosts.sort_unstable();
-        hosts.dedup();
-        // Under faults, a roster may shrink to three.
-        let smallest = usize::from(world.first_replicas).min(3);
+        let holders: Vec<&Machine> = world.machines.iter().filter(holds).collect();
+        let has_majority = |roster: &Roster| {
+            let seated = || holders.iter().filter(|holder| roster.seat_of(holder.id()).is_some());
+            // A host may have changed since the roster was drawn up. With one replica, a range passes through a
+            // roster of two, which may be on one host.
+            let labels = roster.seats.iter().filter(|seat| seated().any(|holder| holder.id() == seat.id()));
+            let hosts = match roster.seats.len() {
+                ..3 => labels.count(),
+                _ => labels.map(|seat| &seat.host).collect::<FxHashSet<_>>().len(),
+            };
+            hosts.max(seated().map(|holder| holder.host).collect::<FxHashSet<_>>().len())
+                >= majority(roster.seats.len())
+        };
+        let rosters = || world.rosters_since(key.id, call.epoch);
         demand!(
-            hosts.len() > smallest / 2,
+            key.forfeit || rosters().any(has_majority),
             "promise 2: an acknowledged write is on too few disks",
-            "#{tag} of {:?} is synced on hosts {hosts:?}",
-            key.id
+            "#{tag} of {:?} is synced on {:?}, of {:?}",
+            key.id,
+            holders.iter().map(|holder| holder.id()).collect::<Vec<_>>(),
+            rosters().collect::<Vec<_>>()
         );
         Ok(())
     }

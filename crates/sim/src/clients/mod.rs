@@ -45,6 +45,8 @@ struct Call {
     /// Whether no other request could touch its key when it began.
     alone: bool,
     disks_replaced: u64,
+    /// Its key's newest epoch when it began.
+    epoch: u64,
 }
 
 #[derive(Default)]
@@ -156,6 +158,7 @@ impl Clients {
             refused: false,
             alone,
             disks_replaced: world.disks_replaced,
+            epoch: id.and_then(|id| world.newest_roster(id)).map_or(0, |roster| roster.epoch),
         });
         world.request(entry, tag, request);
         tag

@@ -1,7 +1,7 @@
 //! Nodes that come and go in a large ring.
 
 use ringkeep_core::{Contact, Id};
-use ringkeep_load::{Action, Key};
+use ringkeep_history::{Action, Key};
 use serde::Serialize;
 
 use super::fleet::{Fleet, Place};

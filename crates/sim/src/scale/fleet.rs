@@ -7,13 +7,13 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use ringkeep_core::{Id, Tuning};
-use ringkeep_load::{Dataset, Generator, History, Workload};
+use ringkeep_history::{Dataset, Generator, History, Workload};
+use ringkeep_wan::Wan;
 
 use super::progress::Progress;
 use super::shard::Shard;
 use super::{Mix, Options};
 use crate::audit::Audit;
-use crate::network::Wan;
 use crate::uplink::Uplink;
 use crate::world::{Flight, Processors};
 use crate::{Checked, Latency, MS, Machine, Micros, Noise, SECOND, Settings, Totals, World};
@@ -43,7 +43,7 @@ pub(super) struct Fleet {
     progress: Option<Progress>,
     /// Whether each shard is one host.
     shares_hosts: bool,
-    uplink_mbit_s: u64,
+    uplink_mbit_s: f64,
     slow_share: f32,
 }
 
@@ -66,10 +66,10 @@ impl Fleet {
             if stride < STRIDE_MIN { 1 } else { (options.nodes / NODES_PER_SHARD).clamp(1, SHARDS_MAX) };
         let count = options.hosts.unwrap_or(count);
         let troubled = if options.churn == super::Churn::Rough { 0.01 } else { 0.0 };
-        let loss = if options.flat.is_some() { 0.0 } else { wan.loss_percent / 100.0 };
+        let loss = if options.flat.is_some() { 0.0 } else { wan.loss_percent as f32 / 100.0 };
         let shards = (0..count).map(|number| {
             let mut world = World::new(rng.u64(..), settings.clone());
-            (world.shard, world.shards) = (number, count);
+            (world.shard, world.shards, world.ledger) = (number, count, None);
             world.noise = Noise { loss, deaf_pairs: troubled, ..Noise::default() };
             world.processors = options.cores.map(|cores| Processors::new(cores, &mut rng));
             if let Some(prefix) = options.trace {
@@ -85,7 +85,7 @@ impl Fleet {
             stride: if count == 1 { stride.max(STRIDE_MIN) } else { stride.max(1) },
             progress: options.progress.then(Progress::default),
             shares_hosts: options.hosts.is_some(),
-            uplink_mbit_s: options.uplink.unwrap_or(wan.uplink_mbit_s),
+            uplink_mbit_s: options.uplink.map_or(wan.uplink_mbit_s, |rate| rate as f64),
             slow_share: troubled,
         }
     }

@@ -12,13 +12,14 @@ use std::sync::Arc;
 
 use clap::{Args, ValueEnum, value_parser};
 use ringkeep_core::{Id, Request, Response};
+use ringkeep_wan::Wan;
 use serde::Serialize;
 
 use self::churn::Churner;
 use self::fleet::Fleet;
 pub use self::report::Report;
 use self::report::{Hops, Recovery, Window};
-use crate::network::{WAN, Wan};
+use crate::network::{REGIONS_MAX, WAN};
 use crate::violation::demand;
 use crate::{Checked, MS, Micros, SECOND, Violation, seconds};
 
@@ -108,14 +109,15 @@ impl Options {
 
     fn read_network(&self) -> Checked<Arc<Wan>> {
         let Some(path) = &self.network else { return Ok(WAN.clone()) };
-        Wan::read(path)
-            .map(Arc::new)
-            .map_err(|error| Violation::new("--network is unusable", format!("{}: {error}", path.display())))
+        let wan =
+            Wan::read(path).map_err(|error| Violation::new("--network is unusable", error.to_string()))?;
+        demand!(wan.share.len() <= REGIONS_MAX, "--network is unusable", "it has over {REGIONS_MAX} regions");
+        Ok(Arc::new(wan))
     }
 
     fn cut_regions(&self, wan: &Wan) -> Checked<Vec<usize>> {
         let number = |name: &String| {
-            wan.regions.iter().position(|region| region == name).ok_or_else(|| {
+            wan.region_named(name).ok_or_else(|| {
                 Violation::new(
                     "--cut-region is unknown",
                     format!("{name} is not one of {}", wan.regions.join(", ")),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ringkeep_load::{History, Record};
+use ringkeep_history::{History, Record};
 use serde::Serialize;
 
 use super::Options;
@@ -217,7 +217,7 @@ impl Report {
         mut recovery: Recovery,
         hops: Hops,
     ) {
-        let verdict = ringkeep_load::check(history, Duration::ZERO);
+        let verdict = ringkeep_history::check(history, Duration::ZERO);
         self.faults.extend((!verdict.passed()).then(|| format!("promise 1: {verdict}")));
         self.faults.extend(recovery.fault.take());
         if hops.wrong > 0 || hops.right == 0 || hops.mean > hops.log2_nodes {

@@ -1,7 +1,7 @@
 //! Some of a large ring's nodes, and the clients that enter through them.
 
 use ringkeep_core::{Answer, Change, Failure, Request, Response, Write};
-use ringkeep_load::{Action, Dataset, Generator, Intent, Key, Outcome, Record};
+use ringkeep_history::{Action, Dataset, Generator, Intent, Key, Outcome, Record};
 use slab::Slab;
 
 use crate::{Checked, Micros, SECOND, World};
@@ -130,8 +130,8 @@ impl Shard {
             }
             Ok(Response::Written(written)) if written.applied => Outcome::Applied,
             Ok(_) => Outcome::Garbled,
-            Err(Failure::OutcomeUnknown) => Outcome::Failed(ringkeep_load::Failure::Unknown),
-            Err(_) => Outcome::Failed(ringkeep_load::Failure::Refused),
+            Err(Failure::OutcomeUnknown) => Outcome::Failed(ringkeep_history::Failure::Unknown),
+            Err(_) => Outcome::Failed(ringkeep_history::Failure::Refused),
         };
         self.records.push(record);
     }

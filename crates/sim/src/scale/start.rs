@@ -6,13 +6,13 @@ use rayon::prelude::*;
 use ringkeep_core::{
     Boot, Config, Id, Lineage, Peer, PlacedRange, Record, SharedRing, Span, Version, found_ranges, placement,
 };
-use ringkeep_load::Dataset;
-use ringkeep_load::dataset::PRELOADED;
+use ringkeep_history::Dataset;
+use ringkeep_history::dataset::PRELOADED;
+use ringkeep_wan::Wan;
 use rustc_hash::FxHashMap;
 
 use super::Options;
 use super::fleet::Fleet;
-use crate::network::Wan;
 
 const LINEAGE: Lineage = Lineage(1);
 

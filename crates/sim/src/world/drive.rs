@@ -2,12 +2,16 @@
 
 use std::time::Duration;
 
-use ringkeep_core::{Answer, Boot, Event, Failure, Notice, Sender, Stop, Table};
+use ringkeep_core::wire::{Command, Submit, ToOwner};
+use ringkeep_core::{
+    Answer, Boot, Change, Event, Failure, Message, Notice, Packet, Request, Sender, Stop, Table, Write,
+};
 
+use super::snapshot::ABANDONED;
 use super::{Flight, World, trace};
 use crate::machine::{Input, Process};
 use crate::violation::demand;
-use crate::{Checked, Fate, Micros, SECOND};
+use crate::{Checked, Fate, Micros, Plight, SECOND};
 
 /// How late an answer may be, by the node's own clock. It covers the wait for a flush.
 const LATENESS_MAX: Duration = Duration::from_millis(50);
@@ -33,7 +37,10 @@ impl World {
                 return Err(violation);
             }
             if !self.answers.is_empty() || self.tripped.is_some() {
-                return Ok(self.answers.pop_front());
+                match self.answers.pop_front() {
+                    Some((ABANDONED, _)) => continue,
+                    answer => return Ok(answer),
+                }
             }
             let Some((at, happening)) = self.queue.pop_due(until) else {
                 self.now = self.now.max(until);
@@ -89,6 +96,8 @@ impl World {
                 process.flush_due = false;
                 self.flush(m);
             }
+            // It was for a future that a snapshot has undone.
+            Happening::SyncEnd(..) if !machine.disk.is_syncing() => {}
             // Looks again soon, since a stall may be called off.
             Happening::SyncEnd(..) if self.now < machine.stalled_until => {
                 self.queue.push(machine.stalled_until.min(self.now + 200 * crate::MS), happening);
@@ -109,6 +118,7 @@ impl World {
     }
 
     pub(super) fn give(&mut self, m: usize, input: Input) {
+        let Some(input) = self.pass_quarantine(m, input) else { return };
         let Some(process) = &mut self.machines[m].process else { return self.discard(input) };
         if let Some(waiting) = &mut process.paused {
             return waiting.push(input);
@@ -132,6 +142,11 @@ impl World {
         match input {
             Input::Packet(from, packet) => node.handle_packet(now, from, packet),
             Input::Request(tag, request) => {
+                if let (Request::Write(Write { change: Change::Put(value), .. }), Some(_)) =
+                    (&request, &self.ledger)
+                {
+                    process.put_deadlines.insert(value.clone(), now + self.settings.deadline);
+                }
                 process.open.insert(node.handle_request(now, request), (tag, now + self.settings.deadline));
             }
             Input::Seed(seed) => node.handle_seed(now, seed),
@@ -157,7 +172,11 @@ impl World {
         let Some(process) = machine.process.as_mut().filter(|p| p.paused.is_none()) else { return };
         process.node.flush(machine.clock.read(self.now));
         let from = Sender { contact: machine.contact, boot: process.boot };
-        for transmit in process.node.poll_transmits() {
+        for mut transmit in process.node.poll_transmits() {
+            if !self.filter_for_quarantine(m, &mut transmit.packet) {
+                continue;
+            }
+            self.check_submits(m, &transmit.packet);
             self.transmit(m, from, transmit);
         }
         let mut stop = None;
@@ -175,6 +194,29 @@ impl World {
         self.set_timer(m);
     }
 
+    fn check_submits(&mut self, m: usize, packet: &Packet) {
+        let machine = &self.machines[m];
+        let Some(process) = machine.process.as_ref().filter(|it| !it.put_deadlines.is_empty()) else {
+            return;
+        };
+        let is_overdue = |message: &&Message| match message {
+            Message::Owner(ToOwner::Submit(Submit { command: Command::Write(write), .. })) => {
+                let Change::Put(value) = &write.change else { return false };
+                process
+                    .put_deadlines
+                    .get(value)
+                    .is_some_and(|due| machine.clock.read(self.now) > *due + LATENESS_MAX)
+            }
+            _ => false,
+        };
+        if let Some(message) = packet.messages.iter().find(is_overdue) {
+            self.fail(
+                "promise 4: a write was sent after its deadline",
+                format!("{:?}: {message:?}", machine.id()),
+            );
+        }
+    }
+
     fn begin_sync(&mut self, m: usize) {
         let machine = &mut self.machines[m];
         let Some(process) = &mut machine.process else { return };
@@ -188,9 +230,10 @@ impl World {
             self.tripwire = left.checked_sub(1);
             self.tripped = self.tripwire.is_none().then_some(m);
         }
-        machine.disk.begin_sync(batch, self.rng.bool());
+        machine.disk.begin_sync(batch.clone(), self.rng.bool());
         let takes = self.settings.sync + machine.sync_extra;
         self.queue.push(self.now + self.rng.u64(takes / 2..=takes), Happening::SyncEnd(m, process.boot));
+        self.enter_rosters(&batch);
     }
 
     fn set_timer(&mut self, m: usize) {
@@ -226,6 +269,7 @@ impl World {
         let id = self.machines[m].id();
         trace!(self, "{id:?} NOTICE {notice}");
         match notice {
+            Notice::OldDisk(_) => self.totals.plights.note(Plight::OldDiskFoundOut),
             Notice::LineageKnown(lineage) if *self.lineage.get_or_insert(lineage) == lineage => {}
             Notice::LineageKnown(_) | Notice::OtherArchive { .. } => {
                 self.fail("promise 10: a second archive began", format!("{id:?}: {notice}"));
@@ -249,7 +293,11 @@ impl World {
                 self.crash(m);
                 self.replace_disk(m, self.machines[m].disk.salvage());
             }
-            Stop::LostTime if has_wrong_clocks => {
+            Stop::LostTime if has_wrong_clocks || process.reverted.is_some() => {
+                if process.reverted.is_some() {
+                    self.totals.plights.note(Plight::RevertFoundOut);
+                    machine.disk_before_quarantine = None;
+                }
                 self.crash(m);
                 return self.start(m);
             }

@@ -2,7 +2,9 @@
 
 mod census;
 mod drive;
+mod ledger;
 mod processors;
+mod snapshot;
 mod snares;
 mod wire;
 
@@ -13,18 +15,21 @@ use std::time::Duration;
 
 use ringkeep_core::{
     Answer, Boot, Config, Contact, Failure, Id, Intake, Lineage, Node, NodeKey, PeerInfo, Request,
-    SharedRing, Time, Tuning,
+    SharedRing, Table, Time, Tuning,
 };
+use ringkeep_wan::Wan;
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::census::Census;
 use self::drive::Happening;
+pub(crate) use self::ledger::Ledger;
 pub(crate) use self::processors::Processors;
+pub use self::snapshot::{Clocks, Snapshot};
 use self::snares::Snare;
 pub use self::snares::Snared;
 pub(crate) use self::wire::Flight;
 use crate::machine::{Clock, Input, Process};
-use crate::network::{WAN, Wan, region_of, serial_of};
+use crate::network::{WAN, address, region_of, serial_of};
 use crate::queue::Queue;
 use crate::{Cut, Disk, Fate, Latency, MS, Machine, Micros, Noise, Rows, Totals, Violation};
 
@@ -57,6 +62,8 @@ pub struct Settings {
     pub wall_clock_error: Micros,
     /// Encodes and decodes every packet, split at this many bytes.
     pub datagram_len: Option<usize>,
+    /// Without names, nodes that share a machine or an IP address take each other for one host.
+    pub names_hosts: bool,
 }
 
 impl Default for Settings {
@@ -73,6 +80,7 @@ impl Default for Settings {
             gather: 0,
             wall_clock_error: 20 * MS,
             datagram_len: None,
+            names_hosts: true,
         }
     }
 }
@@ -99,6 +107,10 @@ pub struct World {
     pub(crate) totals: Totals,
     /// How many times a disk has been swapped for another.
     pub(crate) disks_replaced: u64,
+    /// Whether any of those others had slots, and so could pass for an intact one.
+    pub(crate) has_had_old_disks: bool,
+    /// A large ring keeps none.
+    pub(crate) ledger: Option<Ledger>,
     /// A large ring is several worlds. This is number `shard` of `shards`.
     pub(crate) shard: u32,
     pub(crate) shards: u32,
@@ -138,6 +150,8 @@ impl World {
             tripped: None,
             totals: Totals::default(),
             disks_replaced: 0,
+            has_had_old_disks: false,
+            ledger: Some(Ledger::default()),
             shard: 0,
             shards: 1,
             shards_cut_off: 0,
@@ -172,7 +186,7 @@ impl World {
 
     pub fn new_address(&mut self) -> SocketAddr {
         self.addresses_drawn += 1;
-        self.settings.wan.draw_address(&mut self.rng, self.addresses_drawn * self.shards + self.shard)
+        address(self.addresses_drawn * self.shards + self.shard, self.settings.wan.region(self.rng.f64()))
     }
 
     /// Adds a machine with an empty disk, and doesn't start it.
@@ -193,7 +207,7 @@ impl World {
             // The real node guesses from a wall clock, which may be wrong.
             incarnation: if self.rng.bool() { machine.starts } else { self.rng.u64(..4) },
             host: format!("h{}", machine.host),
-            machine: None,
+            machine: (!settings.names_hosts).then_some(machine.host as u64),
             intake: Intake::Open,
             profile: Some(Default::default()),
         };
@@ -212,7 +226,9 @@ impl World {
     /// Starts the first node of a ring, and returns its disk as it was before that.
     pub fn found(&mut self, m: usize) -> Rows {
         let config = self.config(m);
-        self.machines[m].disk.apply(&Node::found(&config));
+        let rows = Node::found(&config);
+        self.enter_rosters(&rows);
+        self.machines[m].disk.apply(&rows);
         let first_day = self.machines[m].disk.copy();
         self.start(m);
         first_day
@@ -232,6 +248,7 @@ impl World {
         trace!(self, "{:?} START machine {m} on {host} at {} {boot:?}", contact.key, contact.addr);
         let machine = &mut self.machines[m];
         machine.starts += 1;
+        machine.boots_on_disk.push(boot);
         machine.clock = Clock::starting_at(self.now, Time(self.rng.u64(..2) * self.now));
         machine.disk.set_damaged(false);
         match Node::new(config, machine.disk.store(), machine.clock.read(self.now)) {
@@ -248,6 +265,8 @@ impl World {
                     flush_due: false,
                     timer_at: Micros::MAX,
                     spins: 0,
+                    reverted: None,
+                    put_deadlines: FxHashMap::default(),
                     open: FxHashMap::default(),
                 });
                 self.flush(m);
@@ -264,6 +283,9 @@ impl World {
         let batch = [["", ""], [", batch lost", ", batch kept"]][usize::from(machine.disk.is_syncing())];
         trace!(self, "{:?} DOWN{}", machine.id(), batch[usize::from(kept)]);
         self.machines[m].disk.end_sync(kept);
+        if let Some(rows) = self.machines[m].disk_before_quarantine.take() {
+            self.machines[m].disk = Disk::holding(rows);
+        }
         self.totals.count(&mut process.node);
         self.answers.extend(process.open.values().map(|(tag, _)| (*tag, Err(Failure::OutcomeUnknown))));
         process.paused.into_iter().flatten().chain(process.backlog).for_each(|input| self.discard(input));
@@ -279,7 +301,9 @@ impl World {
     pub fn replace_disk(&mut self, m: usize, rows: Rows) {
         self.crash(m);
         trace!(self, "{:?} DISK REPLACED by one of {} rows", self.machines[m].id(), rows.len());
+        self.has_had_old_disks |= rows.keys().any(|row| row.table == Table::Slots);
         self.machines[m].disk = Disk::holding(rows);
+        self.machines[m].boots_on_disk.clear();
         self.disks_replaced += 1;
     }
 
@@ -299,6 +323,23 @@ impl World {
         }
         self.addresses.insert(addr, m);
         self.give(m, Input::Moved);
+    }
+
+    /// Moves a node to a free port at another's IP address, if there is one.
+    pub fn share_address(&mut self, m: usize, other: usize) {
+        let serial = serial_of(self.machines[other].contact.addr);
+        let mut ports = (0..self.settings.wan.share.len()).map(|region| address(serial, region));
+        if let Some(addr) = ports.find(|addr| !self.addresses.contains_key(addr)) {
+            self.move_to(m, addr);
+        }
+    }
+
+    pub fn stop_sharing_address(&mut self, m: usize) {
+        let ip = self.machines[m].contact.addr.ip();
+        if self.select(|other| other.contact.addr.ip() == ip).len() > 1 {
+            let addr = self.new_address();
+            self.move_to(m, addr);
+        }
     }
 
     pub fn pause(&mut self, m: usize) {

@@ -1,0 +1,152 @@
+//! Disks that come back empty, damaged or old.
+
+use ringkeep_core::{Contact, Id};
+
+use super::{Faults, Undo};
+use crate::{Clocks, Cut, Fate, FaultKind, MS, Rows, SECOND, log_uniform, pick};
+
+/// Each costs a replay of the run so far, with the reverts in it.
+const REVERTS_MAX: u8 = 2;
+
+#[derive(Clone)]
+pub(super) struct Backup {
+    m: usize,
+    rows: Rows,
+    /// The number of the fault that it was taken just before.
+    fault: u64,
+    /// Where the node was running, if a snapshot of its memory can be had too.
+    place: Option<(Contact, usize)>,
+}
+
+impl Faults<'_> {
+    fn has(&self, kind: FaultKind) -> bool {
+        self.plan.faults.contains(&kind)
+    }
+
+    pub(super) fn back_up(&mut self, m: usize) {
+        if (self.has(FaultKind::OldDisk) || self.has(FaultKind::Revert))
+            && self.limits.is_formed(&mut self.ring.world)
+        {
+            let world = &self.ring.world;
+            let machine = &world.machines[m];
+            let is_plain =
+                machine.is_ready() && machine.process.as_ref().is_some_and(|it| it.reverted.is_none());
+            let place = is_plain.then_some((machine.contact, machine.host));
+            let fault = world.totals.faults;
+            self.backups.push(Backup { m, rows: machine.disk.copy(), fault, place });
+        }
+    }
+
+    fn is_spoilable(&self, m: usize) -> bool {
+        self.ring.world.machines[m].is_staying() && !self.ring.world.has_twin(m)
+    }
+
+    fn admit_old_disk(&mut self, m: usize) -> bool {
+        let is_admitted = self.is_spoilable(m) && self.limits.admit_old_disk(&mut self.ring.world, m);
+        self.may_be_strangers |= is_admitted;
+        is_admitted
+    }
+
+    /// Empties or damages a disk, if the limits allow it. Returns whether they did.
+    fn blank(&mut self, kind: FaultKind, m: usize) -> bool {
+        if !self.is_spoilable(m)
+            || !self.limits.admit_blank_disk(&mut self.ring.world, m, self.plan.is_ruinous)
+        {
+            return false;
+        }
+        self.may_be_strangers = true;
+        let world = &mut self.ring.world;
+        if kind == FaultKind::Damage {
+            world.machines[m].disk.set_damaged(true);
+        } else {
+            let rows = if world.rng.bool() { world.machines[m].disk.salvage() } else { Rows::new() };
+            world.replace_disk(m, rows);
+        }
+        true
+    }
+
+    pub(super) fn blank_some(&mut self, kind: FaultKind, first: usize) {
+        let count = pick(self.rng(), &[1, 1, 2, 3, 7]);
+        for m in self.row_from(first).into_iter().take(count) {
+            if self.blank(kind, m) {
+                self.later(Undo::Stop(m));
+            }
+        }
+    }
+
+    pub(super) fn cut_power(&mut self, m: usize) {
+        self.ring.present().into_iter().for_each(|m| self.crash(m));
+        if self.has(FaultKind::Damage) {
+            self.blank_some(FaultKind::Wipe, m);
+        }
+    }
+
+    /// Aims at a roster that is likely to be written while its laggards are down.
+    pub(super) fn begin_blackout(&mut self, m: usize) {
+        let world = &mut self.ring.world;
+        let id = if world.rng.u8(..4) > 0 { Id::of_key(b"k0") } else { world.machines[m].id() };
+        let Some(roster) = world.newest_roster(id).cloned() else { return };
+        let mut laggards = world.select(|it| it.fate == Fate::Present && roster.seat_of(it.id()).is_some());
+        world.rng.shuffle(&mut laggards);
+        let rest = laggards.split_off(laggards.len().saturating_sub(1) / 2);
+        laggards.iter().for_each(|&m| world.crash(m));
+        let at = world.now + log_uniform(&mut world.rng, 200 * MS, 4 * SECOND);
+        self.undos.push(at, Undo::Blackout { laggards, rest });
+    }
+
+    pub(super) fn finish_blackout(&mut self, laggards: &[usize], rest: &[usize]) {
+        rest.iter().for_each(|&m| self.crash(m));
+        let mut first_back = laggards.to_vec();
+        for &m in &rest[..self.rng().usize(..=rest.len())] {
+            let backup = self.backups.iter().rfind(|backup| backup.m == m).map(|backup| backup.rows.clone());
+            match backup.filter(|_| self.has(FaultKind::OldDisk)) {
+                Some(rows) if self.admit_old_disk(m) => self.ring.world.replace_disk(m, rows),
+                _ if self.blank(FaultKind::Wipe, m) => {}
+                _ => continue,
+            }
+            first_back.push(m);
+        }
+        first_back.into_iter().for_each(|m| self.ring.world.start(m));
+    }
+
+    pub(super) fn restore_backup(&mut self) {
+        let Some(Backup { m, rows, .. }) = self.ring.world.rng.choice(&self.backups).cloned() else { return };
+        if self.admit_old_disk(m) {
+            self.ring.world.replace_disk(m, rows);
+            self.later(Undo::Stop(m));
+        }
+    }
+
+    pub(super) fn revert(&mut self) {
+        let Some(backup) = self.ring.world.rng.choice(&self.backups) else { return };
+        let Backup { m, fault, place, .. } = *backup;
+        let machine = &self.ring.world.machines[m];
+        if self.reverts < REVERTS_MAX
+            && place == Some((machine.contact, machine.host))
+            && self.admit_old_disk(m)
+        {
+            self.reverts += 1;
+            self.ring.world.revert((self.replay)(fault).into_snapshot(m), Clocks::GoBackInQuarantine);
+            self.later(Undo::Quarantine(m));
+        }
+    }
+
+    pub(super) fn start_twin(&mut self, m: usize) {
+        if !self.admit_old_disk(m) {
+            return;
+        }
+        let twin = self.ring.world.copy_folder(m);
+        self.ring.world.start(twin);
+        if self.rng().u8(..4) > 0 {
+            let side = self.ring.present().into_iter().filter(|&other| other != m && self.rng().bool());
+            let cut = Cut::Apart(side.chain([twin]).collect());
+            self.add_cut(cut);
+        }
+    }
+
+    pub(super) fn restore_founder(&mut self) {
+        if self.admit_old_disk(0) {
+            self.ring.restore_founder();
+        }
+    }
+}

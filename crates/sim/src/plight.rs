@@ -1,0 +1,48 @@
+//! The hard situations that faults are meant to bring about. A campaign fails if no seed reaches one.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Plight {
+    /// Two hosts or more had empty or damaged disks at once.
+    SeveralBlank,
+    /// So many had them that some roster may have had no intact majority.
+    MostBlank,
+    /// One had an old disk while another had an empty or damaged one.
+    OldBesideBlank,
+    OldDiskFoundOut,
+    RevertFoundOut,
+    /// A write was refused because its range was on under three hosts.
+    TooFewHosts,
+}
+
+impl Plight {
+    pub const ALL: [Plight; 6] = [
+        Plight::SeveralBlank,
+        Plight::MostBlank,
+        Plight::OldBesideBlank,
+        Plight::OldDiskFoundOut,
+        Plight::RevertFoundOut,
+        Plight::TooFewHosts,
+    ];
+}
+
+/// A set of plights.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Plights(u32);
+
+impl Plights {
+    pub(crate) fn note(&mut self, plight: Plight) {
+        self.0 |= 1 << plight as u8;
+    }
+
+    pub fn has(self, plight: Plight) -> bool {
+        self.0 & 1 << plight as u8 != 0
+    }
+}
+
+impl std::ops::BitOr for Plights {
+    type Output = Plights;
+
+    fn bitor(self, other: Plights) -> Plights {
+        Plights(self.0 | other.0)
+    }
+}

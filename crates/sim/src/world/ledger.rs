@@ -1,0 +1,67 @@
+//! Every roster that any disk has been given. The checks go by this, as nodes may be down, cut off or wiped.
+
+use rangemap::RangeInclusiveMap;
+use ringkeep_core::rules::Holding;
+use ringkeep_core::{Batch, Id, Roster, Span, hosts_min};
+
+use super::World;
+use crate::disk::holding_in;
+
+#[derive(Default)]
+pub(crate) struct Ledger {
+    newest: RangeInclusiveMap<Id, Roster>,
+    /// Each roster, with where it was the newest when it first showed.
+    installed: Vec<(Span, Roster)>,
+}
+
+impl Ledger {
+    fn enter(&mut self, span: Span, roster: &Roster) {
+        let range = span.range();
+        let older = self.newest.overlapping(&range).filter(|(_, known)| known.epoch < roster.epoch);
+        let older = older.filter_map(|(part, _)| span.overlap(part.into()));
+        let parts: Vec<Span> = older.chain(self.newest.gaps(&range).map(|gap| (&gap).into())).collect();
+        for part in parts {
+            self.newest.insert(part.range(), roster.clone());
+            self.installed.push((part, roster.clone()));
+        }
+    }
+
+    /// The last ID of each span that has one newest roster.
+    pub fn bounds(&self) -> impl Iterator<Item = Id> {
+        self.newest.iter().map(|(range, _)| *range.end())
+    }
+
+    pub fn newest(&self) -> impl Iterator<Item = &Roster> {
+        self.newest.iter().map(|(_, roster)| roster)
+    }
+}
+
+impl World {
+    pub(super) fn enter_rosters(&mut self, batch: &Batch) {
+        if self.ledger.is_none() {
+            return;
+        }
+        for (span, Holding { roster, .. }) in
+            batch.iter().filter_map(|(row, value)| holding_in(row, value.as_ref()?))
+        {
+            self.ledger.iter_mut().for_each(|ledger| ledger.enter(span, &roster));
+            if roster.serving && roster.seats.len() < hosts_min(self.first_replicas) {
+                self.fail(
+                    "promise 8: a range serves with under three copies",
+                    format!("{span:?} {roster:?}"),
+                );
+            }
+        }
+    }
+
+    pub(crate) fn newest_roster(&self, id: Id) -> Option<&Roster> {
+        self.ledger.as_ref()?.newest.get(&id)
+    }
+
+    /// The rosters that an ID has had from an epoch on, the newest first.
+    pub(crate) fn rosters_since(&self, id: Id, epoch: u64) -> impl Iterator<Item = &Roster> {
+        let installed = self.ledger.iter().flat_map(|ledger| ledger.installed.iter().rev());
+        let of_id = installed.filter(move |(span, _)| span.contains(id)).map(|(_, roster)| roster);
+        of_id.take_while(move |roster| roster.epoch >= epoch)
+    }
+}

@@ -1,0 +1,186 @@
+//! Members that come back with an empty, a damaged or an old disk.
+
+use ringkeep_core::{Failure, RangePhase, Request, Span};
+use ringkeep_sim::{Checked, Cut, MS, Plight, Ring, Rows, SECOND, Settings, is};
+
+/// A ring, and a key that is on machines 1 to `replicas`, written once.
+fn ring_and_key(seed: u64, replicas: u8, nodes: usize) -> Checked<(Ring, String)> {
+    let mut ring = Ring::formed(seed, Settings { replicas, ..Settings::default() }, 0..nodes)?;
+    let key = ring.keys_of(1).next().unwrap();
+    assert!(ring.put(1, &key)?.is_ok());
+    ring.clear_away()?;
+    Ok((ring, key))
+}
+
+#[derive(Clone, Copy)]
+enum Loss {
+    Emptied,
+    Damaged,
+}
+
+fn lose_disk(ring: &mut Ring, m: usize, loss: Loss) {
+    let rows = match loss {
+        Loss::Emptied => Rows::new(),
+        Loss::Damaged => ring.world.machines[m].disk.salvage(),
+    };
+    ring.world.replace_disk(m, rows);
+}
+
+fn start(ring: &mut Ring, machines: impl IntoIterator<Item = usize>) {
+    for m in machines {
+        ring.world.start(m);
+        ring.world.offer_seed(m, 0);
+    }
+}
+
+#[test]
+fn blank_disks_do_not_complete_a_quorum_of_laggards() -> Checked {
+    for (blanks, loss, puts) in [
+        (2, Loss::Emptied, true),
+        (2, Loss::Damaged, false),
+        (3, Loss::Emptied, false),
+        (3, Loss::Damaged, true),
+    ] {
+        let (mut ring, key) = ring_and_key(1, 7, 10)?;
+        (5..=7).for_each(|m| ring.world.crash(m));
+        assert!(if puts { ring.put(1, &key)? } else { ring.delete(1, &key)? }.is_ok());
+        (1..=4).for_each(|m| ring.world.crash(m));
+        (1..=blanks).for_each(|m| lose_disk(&mut ring, m, loss));
+        start(&mut ring, (1..=blanks).chain(5..=7));
+        ring.run_for(10 * SECOND)?;
+        let answer = ring.get(0, &key)?;
+        ring.finish()?;
+        assert_eq!(answer, Err(Failure::Unavailable));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_power_cut_that_damages_a_minority_needs_no_operator() -> Checked {
+    for (replicas, loss) in [(3, Loss::Damaged), (5, Loss::Emptied), (7, Loss::Damaged), (7, Loss::Emptied)] {
+        let (mut ring, _) = ring_and_key(1, replicas, 10)?;
+        ring.start_clients(40);
+        ring.run_for(3 * SECOND)?;
+        (0..10).for_each(|m| ring.world.crash(m));
+        (1..=usize::from(replicas / 2)).for_each(|m| lose_disk(&mut ring, m, loss));
+        start(&mut ring, 0..10);
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_replacement_of_a_dead_member_votes_before_it_has_the_records() -> Checked {
+    let mut ring = Ring::formed(1, Settings { copy_rate: Some(2_000), ..Settings::default() }, 0..5)?;
+    ring.fill(600)?;
+    let key = ring.keys_of(1).next().unwrap();
+    ring.world.destroy(3);
+    ring.wait(|ring| ring.range_at(4, &key).is_some_and(|range| range.phase == RangePhase::Copying))?;
+    ring.world.crash(2);
+    assert!(ring.put(0, &key)?.is_ok());
+    ring.version(0, &key)?;
+    assert_eq!(ring.range_at(4, &key).unwrap().phase, RangePhase::Copying);
+    ring.finish()
+}
+
+#[test]
+fn a_range_with_most_of_its_disks_blank_says_so_and_can_be_recovered() -> Checked {
+    let (mut ring, key) = ring_and_key(1, 3, 5)?;
+    let written = ring.version(0, &key)?;
+    [2, 3].into_iter().for_each(|m| lose_disk(&mut ring, m, Loss::Emptied));
+    start(&mut ring, [2, 3]);
+    ring.run_for(20 * SECOND)?;
+    assert_eq!(ring.range_at(1, &key).unwrap().phase, RangePhase::NoQuorum);
+    assert_eq!(ring.get(0, &key)?, Err(Failure::Unavailable));
+    assert!(ring.ask(0, Request::Recover(Span::ALL))?.is_ok());
+    ring.settle()?;
+    assert_eq!(ring.version(0, &key)?, written);
+    ring.finish()
+}
+
+#[test]
+fn a_late_blank_vote_is_not_held_against_a_member_that_has_been_seated_again() -> Checked {
+    let (mut ring, _) = ring_and_key(1, 3, 4)?;
+    lose_disk(&mut ring, 2, Loss::Emptied);
+    ring.world.snare([1], is!(Owner(Reply { reply: Alive { vote, .. }, .. }) if vote.blank));
+    start(&mut ring, [2]);
+    let late = ring.await_snared(1)?;
+    ring.settle()?;
+    ring.world.deliver(late);
+    ring.world.crash(2);
+    lose_disk(&mut ring, 3, Loss::Emptied);
+    start(&mut ring, [2, 3]);
+    ring.finish()
+}
+
+/// Quorums survive only one old disk. Members that have seen the others' future must give those away.
+#[test]
+fn laggards_give_away_several_old_disks() -> Checked {
+    let (mut ring, key) = ring_and_key(1, 7, 10)?;
+    let backups = [1, 2].map(|m| (m, ring.world.machines[m].disk.copy()));
+    for _ in 0..10 {
+        assert!(ring.put(1, &key)?.is_ok());
+        ring.run_for(SECOND)?;
+    }
+    ring.world.cuts = vec![Cut::Apart(vec![5, 6, 7])];
+    assert!(ring.put(1, &key)?.is_ok());
+    (1..=4).for_each(|m| ring.world.crash(m));
+    ring.world.cuts.clear();
+    backups.into_iter().for_each(|(m, rows)| ring.world.replace_disk(m, rows));
+    start(&mut ring, [1, 2]);
+    ring.run_for(10 * SECOND)?;
+    let answer = ring.get(0, &key)?;
+    ring.finish()?;
+    assert_eq!(answer, Err(Failure::Unavailable));
+    assert!(ring.world.totals().plights.has(Plight::OldDiskFoundOut));
+    Ok(())
+}
+
+/// The last member promises one ballot twice, before and after it restarts on another disk. The first promise,
+/// which shows a seal, is late.
+fn hear_two_runs_promise(seed: u64, replicas: u8, puts: bool, loss: Option<Loss>) -> Checked {
+    let last = usize::from(replicas);
+    let (mut ring, key) = ring_and_key(seed, replicas, last + 1)?;
+    let (laggards, start) = (2..=last / 2 + 1, ring.world.machines[0].id().next());
+    let backup = ring.world.machines[last].disk.copy();
+    ring.world.snare(laggards.clone(), is!(Member(Accept(_))));
+    ring.world.screen(laggards.clone(), is!(Member(Sweep(sweep)) if sweep.order.span.first == start));
+    assert!(if puts { ring.put(1, &key)? } else { ring.delete(1, &key)? }.is_ok());
+
+    // A join has machine 1 seal the range. The others that have the write are cut off before they hear that it did.
+    ring.join_at(ring.world.machines[last].id().previous(), last + 1);
+    ring.world
+        .snare([last], is!(Member(Sweep(sweep)) if sweep.order.span.first == start && sweep.seal.is_some()));
+    let seal = ring.await_snared(last)?;
+    ring.world.cuts = vec![Cut::Apart((1..last).filter(|m| !laggards.contains(m)).collect())];
+    ring.world.deliver(seal);
+
+    // Machine 2 must be the one that bids.
+    ring.world.screen(3..=last, is!(Election(Opinion { .. })));
+    ring.world.snare(
+        [2],
+        is!(Owner(Reply { at, reply: Promised { vote, .. }, .. }) if *at == start && usize::from(vote.seat) == last - 1),
+    );
+    let late = ring.await_snared(2)?;
+
+    match loss {
+        Some(loss) => lose_disk(&mut ring, last, loss),
+        None => ring.world.replace_disk(last, backup),
+    }
+    ring.world.start(last);
+    ring.run_for(500 * MS)?;
+    ring.world.deliver(late);
+    ring.run_for(200 * MS)?;
+    ring.finish()
+}
+
+#[test]
+fn one_run_does_not_give_the_promise_and_the_next_the_contents() -> Checked {
+    for seed in 0..4 {
+        hear_two_runs_promise(seed, 3, true, None)?;
+        hear_two_runs_promise(seed, 3, false, None)?;
+        hear_two_runs_promise(seed, 3, true, Some(Loss::Damaged))?;
+        hear_two_runs_promise(seed, 7, true, None)?;
+    }
+    Ok(())
+}
