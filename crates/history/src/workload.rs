@@ -90,6 +90,16 @@ impl Workload {
     pub fn uniform() -> Workload {
         Workload { get_skew: 0.0, write_skew: 0.0, ..Workload::rivals() }
     }
+
+    /// Half gets and half writes, spread evenly. A tenth of the writes are deletes.
+    pub fn half() -> Workload {
+        Workload { write_share: 0.5, delete_share: 0.1, ..Workload::uniform() }
+    }
+
+    /// Only puts of new keys, so it needs no preload.
+    pub fn inserts() -> Workload {
+        Workload { write_share: 1.0, new_share: 1.0, ..Workload::uniform() }
+    }
 }
 
 /// An endless series of requests. Generators with different seeds make different writes and new keys.

@@ -25,12 +25,11 @@ pub mod http;
 pub mod links;
 pub mod load;
 mod priority;
-pub mod relay;
 pub mod ring;
 pub mod summary;
 pub mod targets;
 
-pub use load::{Load, LoadOptions, Protocol, preload, read_back, run_script};
+pub use load::{Load, LoadOptions, Protocol, keys_within, preload, read_back, run_script};
 pub use ring::{NodeSpec, Ring, RingOptions};
 pub use ringkeep_history::*;
 pub use summary::Summary;

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use super::spread;
 use super::trial::{Setup, Shape};
-use crate::ring::Cost;
+use crate::ring::{Cost, Reading};
 use crate::{LoadOptions, Workload};
 
 /// The ring rests for `--seconds`, and is then measured for as long.
@@ -20,9 +20,9 @@ impl Idle {
     pub fn run(self) -> Result<Value> {
         self.setup.run(Shape { keys: 1000, seconds: 30, ..Shape::default() }, |trial| {
             trial.watch(trial.seconds, None)?;
-            let before = trial.ring.readings();
+            let before = Reading::take(trial.ring.meters());
             trial.watch(trial.seconds, None)?;
-            Ok(Cost::spreads(&trial.ring.costs_since(&before)))
+            Ok(Cost::spreads(&Cost::between(&before, &Reading::take(trial.ring.meters()))))
         })
     }
 }

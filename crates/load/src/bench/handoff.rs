@@ -28,7 +28,7 @@ fn liftable(wan: bool, network: &NetworkFile) -> Network {
 
 /// Half gets and half writes, spread evenly over these keys.
 pub fn writes_to(keys: &[Key]) -> Workload {
-    Workload { write_share: 0.5, delete_share: 0.1, ranking: Some(keys.into()), ..Workload::uniform() }
+    Workload { ranking: Some(keys.into()), ..Workload::half() }
 }
 
 /// One range is filled, and its owner leaves. `--seconds` of load come before that.

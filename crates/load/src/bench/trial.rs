@@ -19,7 +19,7 @@ use crate::load::until_answered;
 use crate::ring::Emulation;
 use crate::ring::status::Range;
 use crate::summary::{FINE, Figures};
-use crate::targets::{Endpoint, Targets};
+use crate::targets::Targets;
 use crate::{
     Dataset, History, Intent, Key, Load, LoadOptions, Protocol, Ring, RingOptions, Summary, Workload,
 };
@@ -94,8 +94,6 @@ pub enum Network {
     Emulated(Emulation),
     /// They start out [lifted](Conditions::lifted).
     Links(Conditions),
-    /// The ring runs on other machines, with these client ports.
-    Elsewhere(Vec<Endpoint>),
 }
 
 impl Default for Shape {
@@ -177,7 +175,7 @@ impl Setup {
             threads: 2,
             window: match shape.network {
                 Network::Loopback => 2048,
-                Network::Emulated(_) | Network::Elsewhere(_) => 8 * nodes,
+                Network::Emulated(_) => 8 * nodes,
                 Network::Links(_) => BULK_WINDOW_PER_NODE * nodes,
             },
             ..LoadOptions::new(dataset, Workload::catalog(), rate)
@@ -199,13 +197,10 @@ impl Setup {
         match &shape.network {
             Network::Emulated(emulation) => ring_options.emulation = Some(emulation.clone()),
             Network::Links(conditions) => ring_options.links = Some(conditions.lifted()),
-            Network::Loopback | Network::Elsewhere(_) => {}
+            Network::Loopback => {}
         }
         let mut trial = Trial {
-            ring: match &shape.network {
-                Network::Elsewhere(endpoints) => Ring::elsewhere(ring_options, endpoints)?,
-                _ => Ring::start(ring_options, nodes, hosts)?,
-            },
+            ring: Ring::start(ring_options, nodes, hosts)?,
             hosts,
             seconds: self.seconds.unwrap_or(Duration::from_secs(shape.seconds)),
             history: History::new(dataset),
@@ -257,8 +252,6 @@ impl Trial {
         let mut options = self.options.clone();
         if usual.is_some() {
             self.ring.emulate(|emulation| emulation.wan = None)?;
-        }
-        if usual.is_some() || self.ring.nodes[0].remote().is_some() {
             options.window = BULK_WINDOW_PER_NODE * self.ring.nodes.len();
         }
         self.history.extend(write(&self.ring.targets(), &options)?);
@@ -270,7 +263,7 @@ impl Trial {
         Ok(())
     }
 
-    /// Goes back to the easy conditions that real links started with, if they are this machine's.
+    /// Goes back to the easy conditions that real links started with.
     pub fn lift_links(&self) {
         if let Some((links, lifted)) = self.ring.links.as_ref().zip(self.ring.options.links.clone()) {
             links.internet.set(lifted);
@@ -340,8 +333,7 @@ impl Trial {
         let (start, end): (Id, Id) = (range.start.parse()?, range.end.parse()?);
         let dataset = self.options.dataset;
         let from = rand::random_range(CHOSEN_KEYS_FROM..2 * CHOSEN_KEYS_FROM);
-        let within = |key: &Key| Id::of_key(dataset.name(*key).as_bytes()).is_within(start, end);
-        let keys: Vec<Key> = (from..).filter(within).take(count).collect();
+        let keys: Vec<Key> = crate::keys_within(dataset, (start, end), from..).take(count).collect();
         let id = self.ring.locate(self.ring.any_member()?, &dataset.name(keys[0]))?.key_id;
         anyhow::ensure!(
             range.contains(&id),

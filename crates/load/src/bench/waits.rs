@@ -11,7 +11,7 @@ use super::trial::{Network, Setup, Shape, WARM_UP};
 use crate::churn::{Churn, Style};
 use crate::cli::values::{self, NetworkFile, WorkloadName};
 use crate::clock::{self, SECOND};
-use crate::ring::{self, Cost};
+use crate::ring::{self, Cost, Reading};
 use crate::summary::Figures;
 use crate::{LoadOptions, Workload};
 
@@ -41,7 +41,7 @@ impl Wan {
                     trial.start(LoadOptions { workload: self.workload.into(), ..trial.options.clone() });
                 trial.watch(WARM_UP, None)?;
                 let from = trial.note("measuring");
-                let before = trial.ring.readings();
+                let before = Reading::take(trial.ring.meters());
                 let mut churn = Churn::new(self.churn, trial.options.dataset.seed);
                 trial.watch(trial.seconds / 2, Some(&mut churn))?;
                 // Steady churn takes one of 500 nodes every 144 s, and a short run must not miss it.
@@ -49,7 +49,7 @@ impl Wan {
                     churn.depart(&mut trial.ring).map(|event| trial.note(&event));
                 }
                 trial.watch(trial.seconds / 2, Some(&mut churn))?;
-                let costs = trial.ring.costs_since(&before);
+                let costs = Cost::between(&before, &Reading::take(trial.ring.meters()));
                 let (cost, cores) =
                     (Cost::spreads(&costs), costs.iter().map(|it| it.cpu_percent / 100.0).sum::<f64>());
                 let share = costs.len() as f64 / trial.ring.members().len() as f64;

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use ringkeep_core::Id;
 use serde_json::{Value, json};
 
 use super::values::{self, ValueLen, WorkloadName};
@@ -16,6 +17,8 @@ use crate::collect::Shipment;
 use crate::summary::{self, Figures};
 use crate::{Dataset, Endpoint, History, Key, Load, LoadOptions, Protocol, Summary, Targets, Workload};
 
+/// The history lists them.
+const RANGE_KEYS_MAX: usize = 10_000;
 const SAVE_EVERY: Duration = Duration::from_millis(250);
 const REPORT_EVERY: Duration = Duration::from_secs(10);
 
@@ -138,6 +141,9 @@ pub struct Run {
     generator: Generator,
     #[arg(long, value_enum, default_value = "catalog")]
     workload: WorkloadName,
+    /// Use only preloaded keys whose IDs lie in this range, and at most 10,000 of them
+    #[arg(long, value_name = "START..END", value_parser = values::id_range)]
+    range: Option<(Id, Id)>,
     /// Requests a second, over all generators
     #[arg(long, default_value = "1000", value_parser = values::rate)]
     rate: f64,
@@ -160,7 +166,14 @@ pub struct Run {
 impl Run {
     pub fn run(self) -> Result<Value> {
         let rate = self.rate / f64::from(self.generator.count);
-        let (targets, options) = self.generator.prepare(self.workload.into(), rate)?;
+        let (targets, mut options) = self.generator.prepare(self.workload.into(), rate)?;
+        if let Some(range) = self.range {
+            let keys: Vec<Key> = crate::keys_within(options.dataset, range, 0..options.dataset.keys)
+                .take(RANGE_KEYS_MAX)
+                .collect();
+            ensure!(!keys.is_empty(), "no preloaded key lies in --range");
+            options.workload.ranking = Some(keys.into());
+        }
         let late = self.start.map_or(0, |start| clock::now().saturating_sub(start) / SECOND);
         ensure!(late < 5, "--start was {late} s ago; give a time that every generator can make");
         let mut recorder = self.generator.record(&options.dataset)?;

@@ -8,18 +8,17 @@ use std::path::PathBuf;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde_json::{Value, json};
 use tokio::signal::unix::SignalKind;
 
+use super::costs::CostLog;
 use super::values::{self, NetworkFile};
 use crate::churn::{self, Churn, Style};
 use crate::clock::{self, Micros};
 use crate::load::Prober;
-use crate::relay::Listeners;
 use crate::ring::{Emulation, Ring, RingOptions};
-use crate::targets::Endpoint;
 
 #[derive(Args)]
 pub struct Host {
@@ -51,15 +50,18 @@ pub struct Host {
     /// Node i has HTTP on port P+3i, the Redis protocol on P+3i+1 and peers on P+3i+2, if those are free
     #[arg(long, value_name = "P", default_value_t = 7400)]
     base_port: u16,
-    /// Relay this address and the next port to the first node's client ports, for `bench links --at`. Whoever
-    /// reaches them can do all that you can to the ring, so use a private network
-    #[arg(long, value_name = "IP:PORT", value_parser = values::endpoint)]
-    expose: Option<Endpoint>,
     /// Emulate the delays, loss and uplinks of an internet of eight regions
     #[arg(long)]
     wan: bool,
     #[command(flatten)]
     network: NetworkFile,
+    /// Put all of these machines' nodes in these regions of the network. Give every machine the same list
+    /// [default: each node draws a region]
+    #[arg(long, value_name = "HOST=REGION", value_delimiter = ',', value_parser = values::machine)]
+    machines: Vec<(IpAddr, String)>,
+    /// This often, add each node's traffic, addresses met, CPU and memory to DIR/costs.jsonl
+    #[arg(long, value_name = "SECONDS", value_parser = values::seconds)]
+    costs_every: Option<Duration>,
     /// Pass emulated datagrams between machines in bundles, on this UDP port. Give every machine the same
     #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
     bundle_port: Option<u16>,
@@ -124,7 +126,9 @@ impl Host {
             stagger(self.nodes - ring.nodes.len(), self.start_over).map(|at| (at, None)).collect();
         let mut awaited = Some(Prober::start(&ring.targets(), None));
         let mut churn = Churn::new(Style::None, rand::random());
-        let (mut crashes, mut _relay) = (0, None);
+        let mut crashes = 0;
+        let mut costs =
+            self.costs_every.map(|every| CostLog::start(&self.dir.join("costs.jsonl"), every)).transpose()?;
         let (mut late_max_ms, mut late_seconds) = (0, HashSet::new());
         self.churn.sort_by_key(|(time, _)| *time);
         while stops.load(Relaxed) == 0 {
@@ -136,10 +140,6 @@ impl Host {
                     ring.nodes[node].spec.join = vec![seed];
                 }
                 ring.restart(node)?;
-            }
-            if let Some((at, first)) = self.expose.take_if(|_| !ring.nodes.is_empty()).zip(ring.nodes.first())
-            {
-                _relay = Some(Listeners::bind(at)?.relay(first.spec.endpoint)?);
             }
             let live = ring.targets().live();
             if awaited.take_if(|_| starts.is_empty() && live.iter().all(|(_, ready)| *ready)).is_some() {
@@ -169,6 +169,9 @@ impl Host {
                     note(&format!("emulation late by {} ms", late.max_ms))?;
                 }
             }
+            if let Some(costs) = &mut costs {
+                costs.tick(&ring);
+            }
             if let Err(error) = ring.ensure_no_crash() {
                 crashes += 1;
                 note(&format!("crash {error}"))?;
@@ -189,13 +192,19 @@ impl Host {
         ensure!(is_new, "{} is not empty; give a new --dir", self.dir.display());
         let is_wan = self.wan || self.network.is_given();
         ensure!(is_wan || self.bundle_port.is_none(), "--bundle-port needs --wan or --network");
+        ensure!(is_wan || self.machines.is_empty(), "--machines needs --wan or --network");
+        let wan = self.network.wan();
+        let place = |(ip, name): &(IpAddr, String)| {
+            Ok((*ip, wan.region_named(name).with_context(|| format!("the network has no region {name:?}"))?))
+        };
+        let machines = self.machines.iter().map(place).collect::<Result<_>>()?;
         let watch = self.churn.iter().any(|(_, style)| *style == Style::Rough);
         let network = is_wan.then(|| self.network.emulation()).or(watch.then(Emulation::default));
         let options = RingOptions {
             replicas: self.replicas,
             ip: self.ip,
             base_port: self.base_port,
-            emulation: network.map(|network| Emulation { watch, ..network }),
+            emulation: network.map(|network| Emulation { watch, machines, ..network }),
             bundle_port: self.bundle_port,
             args: self.node_args.clone(),
             node_list: Some(self.dir.join("nodes")),

@@ -1,5 +1,6 @@
 //! The `ringkeep-load` command line. Progress goes to standard error, and one line of JSON to standard output.
 
+mod costs;
 mod drive;
 mod host;
 mod judge;
@@ -78,7 +79,7 @@ enum Bench {
     Handoff(bench::Handoff),
     /// The times from a crash to new rosters and to full copies
     Repair(bench::Repair),
-    /// Waits, long values and copying on real links: in network namespaces here, or between machines
+    /// Waits, long values and copying on real links, between network namespaces
     Links(Box<bench::Links>),
     /// Five minutes of joins, leaves and kills under load, then a kill of every node. Nothing may be lost
     Acceptance(bench::Acceptance),
@@ -127,7 +128,7 @@ fn run(command: Command) -> Result<Value> {
 }
 
 /// Catches these signals from now on, and counts them.
-pub(crate) fn count_signals(kinds: &[SignalKind]) -> Result<Arc<AtomicUsize>> {
+fn count_signals(kinds: &[SignalKind]) -> Result<Arc<AtomicUsize>> {
     let (count, runtime) = (Arc::new(AtomicUsize::new(0)), crate::http::runtime());
     for kind in kinds {
         let (mut signals, count) = (runtime.block_on(async { signal(*kind) })?, count.clone());

@@ -1,16 +1,16 @@
 //! Values that several commands take.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use ringkeep_core::Id;
 use ringkeep_wan::Wan;
 
 use crate::clock::{self, Micros};
 use crate::dataset::{Dataset, VALUE_LEN_MAX, VALUE_LEN_MIN};
 use crate::ring::{self, Emulation};
-use crate::targets::Endpoint;
 use crate::workload::Workload;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
@@ -28,6 +28,10 @@ pub enum WorkloadName {
     Conditional,
     /// 88% gets and 12% updates, spread evenly
     Uniform,
+    /// Half gets and half writes, spread evenly
+    Half,
+    /// Only puts of new keys
+    Inserts,
 }
 
 impl From<WorkloadName> for Workload {
@@ -39,6 +43,8 @@ impl From<WorkloadName> for Workload {
             WorkloadName::Rivals => Workload::rivals(),
             WorkloadName::Conditional => Workload::conditional(),
             WorkloadName::Uniform => Workload::uniform(),
+            WorkloadName::Half => Workload::half(),
+            WorkloadName::Inserts => Workload::inserts(),
         }
     }
 }
@@ -114,9 +120,16 @@ pub fn address(text: &str) -> Result<SocketAddr> {
     text.to_socket_addrs()?.min().context("it has no address")
 }
 
-/// An HTTP address, with the Redis protocol on the next port.
-pub fn endpoint(text: &str) -> Result<Endpoint> {
-    address(text)?.to_string().parse()
+/// `START..END`, as `ringkeep status --json` gives a range's bounds.
+pub fn id_range(text: &str) -> Result<(Id, Id)> {
+    let (start, end) = text.split_once("..").context("it must be START..END")?;
+    Ok((start.parse()?, end.parse()?))
+}
+
+/// `HOST=REGION`.
+pub fn machine(text: &str) -> Result<(IpAddr, String)> {
+    let (host, region) = text.split_once('=').context("it must be HOST=REGION")?;
+    Ok((address(&format!("{host}:0"))?.ip(), region.to_owned()))
 }
 
 pub fn count(text: &str) -> Result<usize> {

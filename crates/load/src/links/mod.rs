@@ -4,6 +4,7 @@
 //! The namespaces have no names, and end with this process, so runs side by side never meet.
 
 mod internet;
+mod relay;
 
 use std::fs::File;
 use std::net::Ipv4Addr;
@@ -16,9 +17,9 @@ use anyhow::{Context, Result, ensure};
 use nix::sched::{CloneFlags, unshare};
 use tun_tap::{Iface, Mode};
 
-use crate::relay::{Listeners, Relay};
 use crate::targets::Endpoint;
 pub use internet::{Conditions, Internet};
+use relay::{Listeners, Relay};
 
 const DEVICE: &str = "wan";
 const MTU: usize = 1500;

@@ -23,7 +23,7 @@ use crate::targets::Targets;
 use crate::workload::{Request, Workload};
 pub use plan::Plan;
 pub(crate) use prober::Prober;
-pub use script::{preload, read_back, run_script, until_answered};
+pub use script::{keys_within, preload, read_back, run_script, until_answered};
 use worker::Worker;
 
 const HAND_IN_EVERY: Duration = Duration::from_millis(50);

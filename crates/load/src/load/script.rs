@@ -6,12 +6,13 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use ringkeep_core::Id;
 
 use super::prober::Prober;
 use super::worker::Worker;
 use super::{LoadOptions, Protocol};
 use crate::clock;
-use crate::dataset::{Key, PRELOADED};
+use crate::dataset::{Dataset, Key, PRELOADED};
 use crate::history::{Failure, History, Outcome, Record};
 use crate::targets::Targets;
 use crate::workload::{Intent, Request};
@@ -30,6 +31,15 @@ pub fn run_script(targets: &Targets, options: &LoadOptions, requests: &[Request]
         threads.into_iter().flat_map(|thread| thread.join().expect("a load thread panicked")).collect()
     });
     History { dataset: options.dataset, records }
+}
+
+/// Those of `keys` whose IDs lie after `start`, up to and including `end`.
+pub fn keys_within(
+    dataset: Dataset,
+    (start, end): (Id, Id),
+    keys: impl Iterator<Item = Key>,
+) -> impl Iterator<Item = Key> {
+    keys.filter(move |key| Id::of_key(dataset.name(*key).as_bytes()).is_within(start, end))
 }
 
 /// Gives these keys their first values. Returns the attempts that may yet take effect, which belong in

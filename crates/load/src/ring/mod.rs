@@ -2,7 +2,6 @@
 
 mod observe;
 mod process;
-mod remote;
 pub mod status;
 mod usage;
 
@@ -19,10 +18,9 @@ pub use ringkeep_net::{Emulation, Wan};
 
 use crate::links::{Conditions, Links};
 use crate::priority::urgently;
-use crate::relay::Relay;
 use crate::targets::{Endpoint, Targets};
 pub use process::{NodeSpec, Process, Signal};
-pub use usage::{Cost, Reading, Usage};
+pub use usage::{Cost, Meter, Reading, Usage};
 
 const DELAY_LINE_PIPE: &str = "delay-line";
 const SEEDS: usize = 3;
@@ -90,15 +88,6 @@ pub struct Node {
     pub process: Option<Process>,
     /// Whether it was told to stop or to leave.
     dismissed: bool,
-    /// If it runs on another machine: its address there, and the way to it from `spec.endpoint`.
-    remote: Option<(Endpoint, Relay)>,
-}
-
-impl Node {
-    /// And not killed since.
-    fn was_started(&self) -> bool {
-        self.process.is_some() || self.remote.is_some()
-    }
 }
 
 /// Nodes are numbered in the order they were made, and keep their numbers. Dropping it kills them all.
@@ -111,7 +100,7 @@ pub struct Ring {
     seeds: Vec<SocketAddr>,
     targets: Targets,
     next_port: u16,
-    errands: Vec<Process>,
+    commands: Vec<Process>,
     delay_line: Option<DelayLine>,
 }
 
@@ -165,7 +154,7 @@ impl Ring {
             seeds,
             targets,
             next_port,
-            errands: Vec::new(),
+            commands: Vec::new(),
             delay_line,
         };
         ring.write_emulation()?;
@@ -213,7 +202,7 @@ impl Ring {
             cpus: cpus.iter().cycle().nth(index).cloned(),
             namespace,
         };
-        self.nodes.push(Node { spec, process: None, dismissed: false, remote: None });
+        self.nodes.push(Node { spec, process: None, dismissed: false });
         Ok(index)
     }
 
@@ -242,14 +231,14 @@ impl Ring {
     /// Signals them all before it waits for any.
     pub fn kill_all(&mut self, nodes: &[usize]) {
         for &node in nodes {
-            if self.nodes[node].was_started() {
+            if self.nodes[node].process.is_some() {
                 self.targets.mark_killed(self.nodes[node].spec.endpoint);
             }
         }
         // A generator must find the mark by the time that its connection breaks.
         let _ = self.publish();
         nodes.iter().for_each(|&node| self.signal(node, Signal::KILL));
-        nodes.iter().for_each(|&node| (self.nodes[node].process, self.nodes[node].remote) = (None, None));
+        nodes.iter().for_each(|&node| self.nodes[node].process = None);
     }
 
     /// Load goes on entering through it until a probe of its readiness fails.
@@ -274,8 +263,8 @@ impl Ring {
         let mut command = Process::command();
         command.arg(&self.options.binary).args(["leave", "--node", &self.url(node)]);
         command.stdout(log.try_clone()?).stderr(log);
-        self.errands.retain_mut(|errand| errand.exit_status().is_none());
-        self.errands.push(Process::spawn(command)?);
+        self.commands.retain_mut(|command| command.exit_status().is_none());
+        self.commands.push(Process::spawn(command)?);
         Ok(())
     }
 
@@ -306,7 +295,7 @@ impl Ring {
 
     /// The nodes that were started, and not killed or told to stop since.
     pub fn members(&self) -> Vec<usize> {
-        self.all().filter(|&n| self.nodes[n].was_started() && !self.nodes[n].dismissed).collect()
+        self.all().filter(|&n| self.nodes[n].process.is_some() && !self.nodes[n].dismissed).collect()
     }
 
     pub fn on_host(&self, host: &str) -> Vec<usize> {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::net::SocketAddr;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -49,10 +50,16 @@ impl Usage {
     }
 }
 
+/// Where to read one run of one node.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Meter {
+    pid: u32,
+    http: SocketAddr,
+}
+
 /// A node's counters at one time.
 pub struct Reading {
     time: Instant,
-    pid: u32,
     usage: Usage,
     metrics: String,
 }
@@ -74,17 +81,25 @@ pub struct Cost {
 }
 
 impl Reading {
+    /// Of those that answer.
+    pub fn take(meters: Vec<Meter>) -> BTreeMap<Meter, Reading> {
+        let read = |meter: Meter| {
+            let metrics = http::get_text(meter.http, "/metrics").ok()?;
+            Some((meter, Reading { time: Instant::now(), usage: Usage::of(meter.pid).ok()?, metrics }))
+        };
+        meters.into_iter().filter_map(read).collect()
+    }
+
     fn metric(&self, name: &str) -> Option<f64> {
         self.metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
     }
 
-    /// `None` if the node was restarted meanwhile.
     fn since(&self, before: &Reading) -> Option<Cost> {
         let seconds = (self.time - before.time).as_secs_f64();
         let rate = |name| Some((self.metric(name)? - before.metric(name)?) / seconds);
         let (bytes, packets) =
             (rate("ringkeep_peer_sent_bytes_total")?, rate("ringkeep_peer_sent_packets_total")?);
-        (self.pid == before.pid).then_some(Cost {
+        Some(Cost {
             sent_bytes_per_second: bytes + packets * PACKET_HEADER_LEN,
             sent_payload_bytes_per_second: bytes,
             sent_packets_per_second: packets,
@@ -99,6 +114,11 @@ impl Reading {
 }
 
 impl Cost {
+    /// Of each node that ran throughout.
+    pub fn between(before: &BTreeMap<Meter, Reading>, after: &BTreeMap<Meter, Reading>) -> Vec<Cost> {
+        after.iter().filter_map(|(meter, reading)| reading.since(before.get(meter)?)).collect()
+    }
+
     /// The median, mean and greatest of each figure.
     pub fn spreads(costs: &[Cost]) -> serde_json::Value {
         let mut columns = BTreeMap::<String, Vec<f64>>::new();
@@ -118,18 +138,13 @@ impl Ring {
         processes.map(|process| Usage::of(process.pid())).collect()
     }
 
-    /// Of each member that answers.
-    pub fn readings(&self) -> BTreeMap<usize, Reading> {
-        let read = |node: usize| {
-            let pid = self.nodes[node].process.as_ref()?.pid();
-            let metrics = http::get_text(self.nodes[node].spec.endpoint.http, "/metrics").ok()?;
-            Some((node, Reading { time: Instant::now(), pid, usage: Usage::of(pid).ok()?, metrics }))
-        };
-        self.members().into_iter().filter_map(read).collect()
-    }
-
-    /// Of each member that has run since those readings.
-    pub fn costs_since(&self, before: &BTreeMap<usize, Reading>) -> Vec<Cost> {
-        self.readings().iter().filter_map(|(node, reading)| reading.since(before.get(node)?)).collect()
+    /// Of each member.
+    pub fn meters(&self) -> Vec<Meter> {
+        let nodes = self.members().into_iter().map(|node| &self.nodes[node]);
+        nodes
+            .filter_map(|node| {
+                Some(Meter { pid: node.process.as_ref()?.pid(), http: node.spec.endpoint.http })
+            })
+            .collect()
     }
 }

@@ -1,7 +1,8 @@
 //! The file that describes an emulated network. Every process that reads it draws the same network.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 
 use ringkeep_wan::{DELAY_MS_MAX, Wan};
@@ -15,6 +16,9 @@ pub const EMULATE_ENV: &str = "RINGKEEP_EMULATE";
 pub struct Emulation {
     pub wan: Option<Wan>,
     pub region_by: RegionBy,
+    /// Those whose regions are not drawn, each with its index in the network's lists.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub machines: BTreeMap<IpAddr, usize>,
     /// The share of nodes that send everything `slow_ms` late.
     pub slow_percent: f64,
     pub slow_ms: f64,
@@ -70,6 +74,13 @@ impl Emulation {
         if !(0.0..=DELAY_MS_MAX).contains(&self.slow_ms) {
             return Err("slow_ms must be 0 to 600,000");
         }
+        if self
+            .machines
+            .values()
+            .any(|region| self.wan.as_ref().is_some_and(|wan| *region >= wan.share.len()))
+        {
+            return Err("machines names a region that wan lacks");
+        }
         self.wan.as_ref().map_or(Ok(()), Wan::check)
     }
 
@@ -77,7 +88,8 @@ impl Emulation {
     pub fn region_of(&self, addr: SocketAddr) -> usize {
         let Some(wan) = &self.wan else { return 0 };
         let port = if self.region_by == RegionBy::Ip { 0 } else { addr.port() };
-        wan.region(draw(0, &[SocketAddr::new(addr.ip(), port)]))
+        let drawn = || wan.region(draw(0, &[SocketAddr::new(addr.ip(), port)]));
+        self.machines.get(&addr.ip()).copied().unwrap_or_else(drawn)
     }
 
     pub fn is_slow(&self, addr: SocketAddr) -> bool {

@@ -1,7 +1,7 @@
 //! How long copying takes after a leave, a join and a crash.
 
 use std::collections::HashSet;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
@@ -9,18 +9,16 @@ use serde_json::{Value, json};
 use super::span::Span;
 use crate::bench::handoff::{follow, writes_to};
 use crate::bench::trial::{SETTLE_LIMIT, Trial};
-use crate::clock::{self, Micros};
+use crate::clock;
 use crate::links::Conditions;
 use crate::ring::status::Range;
-use crate::{Endpoint, Key, LoadOptions, Ring, http};
+use crate::{Key, LoadOptions, Ring};
 
 /// Enough to spread the writes, if the range is full already.
 const FILL_MIN: usize = 1000;
 const RANGE_RATE: f64 = 100.0;
 /// The default of `ringkeep node --max-upload`.
 const COPY_CAP_MBIT_S: f64 = 8.0;
-/// For a person or a script to do what was asked.
-const OUTSIDE_LIMIT: Duration = Duration::from_secs(1800);
 
 pub struct Filled {
     owner: usize,
@@ -63,15 +61,9 @@ pub fn handoff(trial: &mut Trial, Filled { owner, keys }: Filled, give_up: Durat
     Ok(span.end(trial, figures))
 }
 
-pub fn join(trial: &mut Trial, newcomer: Option<Endpoint>, give_up: Duration) -> Result<Value> {
+pub fn join(trial: &mut Trial, give_up: Duration) -> Result<Value> {
     trial.ring.wait_whole(SETTLE_LIMIT)?;
-    let node = match newcomer {
-        Some(endpoint) => {
-            trial.note("waiting: start the newcomer");
-            trial.ring.adopt(endpoint, OUTSIDE_LIMIT)?
-        }
-        None => trial.ring.add("newcomer")?,
-    };
+    let node = trial.ring.add("newcomer")?;
     let span = Span::begin(trial, &format!("join node {node}"));
     let held = trial.measuring(|trial| {
         trial.ring.wait_until(give_up, |ring| {
@@ -96,10 +88,7 @@ pub fn crash(trial: &mut Trial, conditions: &Conditions, give_up: Duration) -> R
     let mut held = held.collect::<Result<Vec<_>>>()?;
     held.sort_by_key(|(_, ranges)| bytes(ranges));
     let (victim, held) = held.swap_remove(held.len() / 2);
-    let killed = match trial.ring.nodes[victim].remote() {
-        Some(remote) => await_crash(trial, victim, remote)?,
-        None => clock::now(),
-    };
+    let killed = clock::now();
     trial.ring.kill(victim);
     let span = Span::begin(trial, &format!("kill node {victim}"));
     let moves = follow(trial, victim, &held, killed, give_up)?;
@@ -112,19 +101,6 @@ pub fn crash(trial: &mut Trial, conditions: &Conditions, give_up: Duration) -> R
         "ranges": moves,
     });
     Ok(span.end(trial, figures))
-}
-
-/// Returns when the node last answered, so the time until it was missed counts against the ring.
-fn await_crash(trial: &mut Trial, victim: usize, remote: Endpoint) -> Result<Micros> {
-    trial.note(&format!("waiting: crash the node at {}", remote.http));
-    let (addr, asked) = (trial.ring.nodes[victim].spec.endpoint.http, Instant::now());
-    let mut answered = clock::now();
-    while http::is_ready(addr) || http::is_ready(addr) {
-        ensure!(asked.elapsed() < OUTSIDE_LIMIT, "the node at {} still runs", remote.http);
-        answered = clock::now();
-        std::thread::sleep(crate::churn::TICK);
-    }
-    Ok(answered)
 }
 
 /// The lost bytes over the caps of all who hold them. With downlinks under five times the uplinks, it is no

@@ -1,21 +1,18 @@
-//! Requests, long values and copying on real links: those of [`crate::links`], or those between machines.
+//! Requests, long values and copying on real links.
 
 mod copying;
 mod span;
 mod values;
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::{Args, ValueEnum};
 use serde_json::{Value, json};
-use tokio::signal::unix::SignalKind;
 
 use super::trial::{Network, SETTLE_LIMIT, Setup, Shape, Trial};
 use crate::cli::values::{self as parse, NetworkFile};
 use crate::links::Conditions;
-use crate::{Endpoint, churn};
 use span::Span;
 
 const NODES: usize = 16;
@@ -71,13 +68,6 @@ pub struct Links {
     /// A copy that takes longer is reported as null, and ends the run
     #[arg(long, value_name = "SECONDS", default_value = "600", value_parser = parse::seconds)]
     give_up: Duration,
-    /// Measure the ring at these HTTP addresses, each a `host --expose`, and start no nodes. Conditions, the
-    /// join and the crash are then up to you, when it asks. --uplink and --downlink only set the floors
-    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',', value_parser = parse::endpoint)]
-    at: Vec<Endpoint>,
-    /// With --at: where the node that joins will be
-    #[arg(long, value_name = "HOST:PORT", requires = "at", value_parser = parse::endpoint)]
-    newcomer: Option<Endpoint>,
     #[command(flatten)]
     setup: Setup,
 }
@@ -85,14 +75,7 @@ pub struct Links {
 impl Links {
     pub fn run(self) -> Result<Value> {
         let conditions = self.conditions()?;
-        let (nodes, network) = match self.at.len() {
-            0 => (self.setup.nodes.unwrap_or(NODES), Network::Links(conditions.clone())),
-            nodes => (nodes, Network::Elsewhere(self.at.clone())),
-        };
-        ensure!(
-            self.at.is_empty() || self.newcomer.is_some() || !self.measure.contains(&Phase::Join),
-            "to measure a join with --at, pass --newcomer"
-        );
+        let (nodes, network) = (self.setup.nodes.unwrap_or(NODES), Network::Links(conditions.clone()));
         let copies_all = self.measure.contains(&Phase::Join) || self.measure.contains(&Phase::Crash);
         let keys = if copies_all { KEYS_PER_NODE * nodes as u64 } else { KEYS };
         self.setup.run(Shape { nodes, keys, network, ..Shape::default() }, |trial| {
@@ -104,11 +87,10 @@ impl Links {
             trial.lift_links();
             trial.read_back(keys)?;
             report["links"] = json!({
-                "separate_machines": !self.at.is_empty(),
                 "uplink_mbit_s": conditions.wan.uplink_mbit_s,
                 "downlink_mbit_s": conditions.downlink_mbit_s,
-                "buffer_ms": self.at.is_empty().then_some(self.buffer_ms),
-                "loss_percent": self.at.is_empty().then_some(conditions.wan.loss_percent),
+                "buffer_ms": self.buffer_ms,
+                "loss_percent": conditions.wan.loss_percent,
             });
             Ok(report)
         })
@@ -140,7 +122,7 @@ impl Links {
                 Phase::Handoff => {
                     copying::handoff(trial, filled.take().expect("it was filled"), self.give_up)?
                 }
-                Phase::Join => copying::join(trial, self.newcomer, self.give_up)?,
+                Phase::Join => copying::join(trial, self.give_up)?,
                 Phase::Crash => copying::crash(trial, conditions, self.give_up)?,
             };
             let name = phase.to_possible_value().expect("no phase is hidden").get_name().to_owned();
@@ -162,13 +144,6 @@ impl Links {
 fn impose(trial: &mut Trial, conditions: &Conditions) -> Result<()> {
     if let Some(links) = &trial.ring.links {
         links.internet.set(conditions.clone());
-    } else {
-        let signals = crate::cli::count_signals(&[SignalKind::user_defined1()])?;
-        trial.note(&format!("waiting: set the links' conditions, then `kill -USR1 {}`", std::process::id()));
-        while signals.load(Relaxed) == 0 {
-            std::thread::sleep(churn::TICK);
-        }
-        trial.ring.wait_whole(SETTLE_LIMIT)?;
     }
     let load = trial.start(trial.options.clone());
     trial.watch(super::trial::WARM_UP, None)?;

@@ -1,10 +1,9 @@
 //! What is measured during every phase: the usual load's waits, and the delay that a household would see.
 
-use std::net::TcpStream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use serde_json::{Value, json};
 
@@ -13,7 +12,6 @@ use crate::clock::{self, Micros};
 use crate::{Load, Ring};
 
 const SAMPLE_EVERY: Duration = Duration::from_millis(100);
-const PING_LIMIT: Duration = Duration::from_secs(5);
 
 pub struct Span {
     pub began: Micros,
@@ -53,15 +51,11 @@ impl Span {
     }
 }
 
-/// Here, the wait in the home's uplink queue. On another machine, the time that a connection takes.
+/// The wait in the home's uplink queue.
 fn sample(ring: &Ring, node: usize, ended: Arc<AtomicBool>) -> JoinHandle<Vec<Duration>> {
-    let internet = ring.links.as_ref().map(|links| links.internet.clone());
-    let (ip, remote) = (ring.nodes[node].spec.peer.ip(), ring.nodes[node].remote());
-    let probe = move || {
-        let Some(remote) = remote else { return internet.as_ref()?.uplink_wait(ip) };
-        let start = Instant::now();
-        TcpStream::connect_timeout(&remote.http, PING_LIMIT).ok().map(|_| start.elapsed())
-    };
+    let (internet, ip) =
+        (ring.links.as_ref().map(|links| links.internet.clone()), ring.nodes[node].spec.peer.ip());
+    let probe = move || internet.as_ref()?.uplink_wait(ip);
     std::thread::spawn(move || {
         let ticks = std::iter::repeat_with(|| std::thread::sleep(SAMPLE_EVERY));
         ticks.take_while(|()| !ended.load(Relaxed)).filter_map(|()| probe()).collect()

@@ -15,12 +15,11 @@ const LENGTHS: [(&str, usize); 2] = [("64_kib", 64 << 10), ("1_mib", 1 << 20)];
 
 pub fn measure(trial: &mut Trial, rate: Option<f64>) -> Result<Value> {
     let rate = rate.unwrap_or(trial.ring.members().len() as f64 / NODES_PER_PUT_A_SECOND);
-    let workload = Workload { write_share: 1.0, new_share: 1.0, ..Workload::uniform() };
     let mut report = json!({ "rate": rate });
     let mut histories = Vec::new();
     for (name, len) in LENGTHS {
         let dataset = Dataset::new(trial.options.dataset.seed + len as u64, 0).with_value_len(len);
-        let options = LoadOptions { dataset, workload: workload.clone(), rate, ..trial.options.clone() };
+        let options = LoadOptions { dataset, workload: Workload::inserts(), rate, ..trial.options.clone() };
         let (span, load) =
             (Span::begin(trial, &format!("puts of {len} bytes")), trial.start(options.clone()));
         trial.watch(trial.seconds, None)?;

@@ -107,6 +107,7 @@ fn step(store: &mut impl Store, options: LoadOptions, time: Duration) -> Result<
         "p50_ms": waits.all.p50_ms,
         "p99_ms": waits.all.p99_ms,
         "failed": waits.all.failed,
+        "failures": waits.failures,
         "answered_per_second": (answered_in_time as f64 / time.as_secs_f64()).round(),
         "server_cpu_us_per_request": (used * 1e7 / successes().count() as f64).round() / 10.0,
         "generator_late_max_ms": waits.generator_late_max_ms,
