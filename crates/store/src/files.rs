@@ -1,0 +1,218 @@
+//! All that the engine asks of a disk.
+
+use std::fmt;
+use std::fs;
+use std::io::{self, ErrorKind, IoSliceMut, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::time::Duration;
+
+use rustix::fs::{AtFlags, Dir, Mode, OFlags};
+use rustix::io::{Errno, ReadWriteFlags};
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result};
+
+const DESCRIPTOR_POLL: Duration = Duration::from_millis(20);
+
+/// Whether a read may wait for the device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Patience {
+    Full,
+    /// Bytes that are not in the page cache give [`ErrorKind::WouldBlock`].
+    None,
+}
+
+/// Until a file is synced, each page written to it may be in any state after a power cut.
+pub trait File: Send + Sync {
+    fn size(&self) -> io::Result<u64>;
+    fn read(&self, offset: u64, into: &mut [u8], patience: Patience) -> io::Result<()>;
+    /// Writes after what was last appended.
+    fn append(&self, bytes: &[u8]) -> io::Result<()>;
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// Until a folder is synced, each change to its names may be lost in a power cut.
+pub trait Folder: Send {
+    fn list(&self) -> io::Result<Vec<String>>;
+    fn free_bytes(&self) -> io::Result<u64>;
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>>;
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+    fn remove(&self, name: &str) -> io::Result<()>;
+    fn sync(&self) -> io::Result<()>;
+}
+
+/// A real folder, locked and held open, so that nothing mounted or moved onto its path can take its place.
+pub struct DiskFolder(fs::File);
+
+impl DiskFolder {
+    /// Waits until the folder's last user has let go of it.
+    pub fn lock(path: &Path) -> io::Result<DiskFolder> {
+        let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
+        let folder = fs::File::from(with_descriptor(|| rustix::fs::open(path, flags, Mode::empty()))?);
+        folder.lock()?;
+        Ok(DiskFolder(folder))
+    }
+
+    fn open_with(&self, name: &str, flags: OFlags) -> io::Result<Box<dyn File>> {
+        let flags = flags | OFlags::RDWR | OFlags::CLOEXEC;
+        let file = with_descriptor(|| rustix::fs::openat(&self.0, name, flags, Mode::from(0o666)))?;
+        Ok(Box::new(fs::File::from(file)))
+    }
+}
+
+/// A lack of descriptors is no fault of the disk's, and reads and commits need none. So the caller waits for one.
+fn with_descriptor<T>(open: impl Fn() -> rustix::io::Result<T>) -> io::Result<T> {
+    loop {
+        match open() {
+            Err(Errno::MFILE | Errno::NFILE) => std::thread::sleep(DESCRIPTOR_POLL),
+            opened => return Ok(opened?),
+        }
+    }
+}
+
+impl Folder for DiskFolder {
+    fn list(&self) -> io::Result<Vec<String>> {
+        let entries = with_descriptor(|| Dir::read_from(&self.0))?;
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let disk = rustix::fs::fstatvfs(&self.0)?;
+        Ok(disk.f_bavail * disk.f_frsize)
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.open_with(name, OFlags::CREATE | OFlags::TRUNC)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        self.open_with(name, OFlags::empty())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        Ok(rustix::fs::renameat(&self.0, from, &self.0, to)?)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        Ok(rustix::fs::unlinkat(&self.0, name, AtFlags::empty())?)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.sync_all()
+    }
+}
+
+impl File for fs::File {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read(&self, offset: u64, into: &mut [u8], patience: Patience) -> io::Result<()> {
+        if patience == Patience::None {
+            match rustix::io::preadv2(self, &mut [IoSliceMut::new(into)], offset, ReadWriteFlags::NOWAIT) {
+                Ok(count) if count == into.len() => return Ok(()),
+                // This file system can't tell. Among the usual ones that is tmpfs, which never waits.
+                Err(Errno::OPNOTSUPP | Errno::NOSYS) => {}
+                _ => return Err(ErrorKind::WouldBlock.into()),
+            }
+        }
+        self.read_exact_at(into, offset)
+    }
+
+    fn append(&self, bytes: &[u8]) -> io::Result<()> {
+        (&*self).write_all(bytes)
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Role {
+    Table,
+    Journal,
+}
+
+/// A journal's or table's name. Names sort from old rows to new, and hold all that salvage needs to read a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Name {
+    /// Numbers the journals. A table has the number of the newest journal that its rows may come from.
+    pub age: u64,
+    pub role: Role,
+    /// Seeds the checksums, so that bytes from another file never pass for this one's.
+    pub salt: u64,
+}
+
+impl Name {
+    pub fn draw(age: u64, role: Role) -> Name {
+        Name { age, role, salt: fastrand::u64(..) }
+    }
+
+    pub fn parse(text: &str) -> Option<Name> {
+        let (age, rest) = text.split_once('-')?;
+        let (salt, role) = match rest.split_once('.')? {
+            (salt, "table") => (salt, Role::Table),
+            (salt, "jnl") => (salt, Role::Journal),
+            _ => return None,
+        };
+        Some(Name { age: age.parse().ok()?, role, salt: u64::from_str_radix(salt, 16).ok()? })
+    }
+}
+
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let extension = if self.role == Role::Table { "table" } else { "jnl" };
+        write!(f, "{:08}-{:016x}.{extension}", self.age, self.salt)
+    }
+}
+
+/// A journal or a table, whose errors name it.
+pub(crate) struct NamedFile {
+    pub name: Name,
+    pub file: Box<dyn File>,
+}
+
+impl NamedFile {
+    pub fn create(folder: &dyn Folder, name: Name) -> Result<NamedFile> {
+        Ok(NamedFile { name, file: folder.create(&name.to_string())? })
+    }
+
+    pub fn open(folder: &dyn Folder, name: Name) -> Result<NamedFile> {
+        Ok(NamedFile { name, file: folder.open(&name.to_string()).map_err(reading(name))? })
+    }
+
+    pub fn size(&self) -> Result<u64> {
+        self.file.size().map_err(reading(self.name))
+    }
+
+    pub fn read(&self, offset: u64, into: &mut [u8], patience: Patience) -> Result<()> {
+        self.file.read(offset, into, patience).map_err(reading(self.name))
+    }
+
+    pub fn damaged(&self, offset: u64) -> Error {
+        Error::Damaged(format!("{} fails its checksum at byte {offset}", self.name))
+    }
+}
+
+/// Tells what is wrong with a file from what is wrong with this process or machine.
+pub(crate) fn reading(file: impl fmt::Display) -> impl FnOnce(io::Error) -> Error {
+    move |error| match (error.kind(), Errno::from_io_error(&error)) {
+        (ErrorKind::WouldBlock, _) => Error::Cold,
+        (ErrorKind::UnexpectedEof, _) => Error::Damaged(format!("{file} is cut short")),
+        (ErrorKind::NotFound | ErrorKind::IsADirectory | ErrorKind::NotADirectory, _) => {
+            Error::Damaged(format!("{file} is missing"))
+        }
+        (_, Some(Errno::NOMEM | Errno::ACCESS | Errno::PERM | Errno::ROFS)) => {
+            Error::Failed(format!("{file}: {error}"))
+        }
+        _ => Error::Unreadable(format!("{file}: {error}")),
+    }
+}

@@ -1,0 +1,188 @@
+//! Flushes journals and merges runs, in short steps that each end with a new manifest.
+//!
+//! A merge writes one table a step, and then raises its inputs' floors past what it has written. So it frees room as
+//! it goes, a flush never waits long for it, and a crash loses one step.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::cursor::Cursor;
+use crate::files::{Folder, Name, NamedFile, Patience, Role, reading};
+use crate::filter::Probe;
+use crate::journal::{Journal, PAGE};
+use crate::key::Key;
+use crate::manifest::{self, Facts, Manifest};
+use crate::policy::RUNS_MAX;
+use crate::row::HEADER_LEN;
+use crate::table::{Builder, Table};
+use crate::view::{Reader, Run, View};
+use crate::writer::Tail;
+use crate::{Error, Result, witness};
+
+/// Its output is the run just after its inputs.
+pub(crate) struct Merge {
+    inputs: Range<usize>,
+    next: Key,
+    age: u64,
+    /// The garbage that was thought to be in the inputs and has not been met yet.
+    expected_garbage: u64,
+}
+
+pub struct Keeper {
+    pub(crate) folder: Box<dyn Folder>,
+    pub(crate) reader: Reader,
+    pub(crate) tail: Arc<Mutex<Tail>>,
+    pub(crate) facts: Facts,
+    /// Each is of newer runs than the one before, which waits for it.
+    pub(crate) merges: Vec<Merge>,
+    /// Closing a removed file can be slow, so the last to drop a view must not be a reader.
+    pub(crate) retired: Vec<Arc<View>>,
+}
+
+impl Keeper {
+    /// Flushes if a journal is full, and says whether it did.
+    pub fn flush_if_due(&mut self) -> Result<bool> {
+        let view = self.reader.view();
+        let is_due = view.journals.len() > 1 || self.reader.journal_fill() >= 100;
+        if !is_due || view.runs.len() >= RUNS_MAX {
+            return Ok(false);
+        }
+        if view.journals.len() > 1 { self.flush_sealed() } else { self.flush() }.map(|()| true)
+    }
+
+    /// Moves all that has been committed to tables.
+    pub fn flush(&mut self) -> Result<()> {
+        let mut view = View::clone(&self.reader.view());
+        if view.newest_journal().index.read().len > PAGE as u64 {
+            let age = view.newest_journal().file.name.age + 1;
+            let journal = Arc::new(Journal::create(&*self.folder, age, self.reader.limits.journal_rows)?);
+            view.journals.push(Arc::clone(&journal));
+            self.publish(view)?;
+            self.tail.lock().switch_to(journal)?;
+        }
+        self.flush_sealed()
+    }
+
+    fn flush_sealed(&mut self) -> Result<()> {
+        let mut view = View::clone(&self.reader.view());
+        let sealed: Vec<_> = view.journals.drain(..view.journals.len() - 1).collect();
+        let Some(age) = sealed.last().map(|journal| journal.file.name.age) else { return Ok(()) };
+        for journal in &sealed {
+            journal.warm()?;
+            self.facts.flushed = self.facts.flushed.max(journal.index.read().last_batch);
+        }
+        let (mut cursor, mut run) = (Cursor::new(&sealed, &[], Key::MIN, Patience::Full)?, Run::default());
+        let mut garbage = 0;
+        let mut is_needed = |key, is_removal| {
+            let probe = Probe::of(key);
+            let hidden = view.runs.iter().rev().find_map(|run| run.find(key, probe));
+            let hidden = hidden.map(|(table, block)| table.row_len_in(block));
+            garbage += hidden.map_or(0, |len| len + if is_removal { HEADER_LEN } else { 0 }) as u64;
+            hidden.is_some() || !is_removal
+        };
+        while let Some(table) = self.write_table(&mut cursor, age, &mut is_needed)? {
+            run.tables.push(table);
+        }
+        self.facts.garbage += garbage;
+        view.runs.extend((!run.tables.is_empty()).then_some(run));
+        self.publish(view)
+    }
+
+    /// Takes a step of a merge if any is due, and says whether it did. `is_quiet` if nothing is being written.
+    pub fn merge_if_due(&mut self, is_quiet: bool) -> Result<bool> {
+        let mut view = View::clone(&self.reader.view());
+        if let Some(inputs) = self.choose_merge(&view, is_quiet) {
+            let tables = view.runs[inputs.clone()].iter().flat_map(|run| &run.tables);
+            let age = tables.map(|table| table.file.name.age).max().unwrap_or_default();
+            let expected_garbage = if inputs.len() == view.runs.len() { self.facts.garbage } else { 0 };
+            view.runs.insert(inputs.end, Run::default());
+            self.merges.push(Merge { inputs, next: Key::MIN, age, expected_garbage });
+        }
+        let Some(mut merge) = self.merges.pop() else { return Ok(false) };
+        let mut cursor = Cursor::new(&[], &view.runs[merge.inputs.clone()], merge.next, Patience::Full)?;
+        // A removal is needed only while an older run may have the row.
+        let table =
+            self.write_table(&mut cursor, merge.age, |_, is_removal| !is_removal || merge.inputs.start > 0)?;
+        let freed = cursor.passed - table.as_ref().map_or(0, |table| table.listing.rows_len.into());
+        let next = cursor.key();
+        view.runs[merge.inputs.end].tables.extend(table);
+        merge.expected_garbage = merge.expected_garbage.saturating_sub(freed);
+        self.facts.garbage = self.facts.garbage.saturating_sub(freed);
+        if let Some(next) = next {
+            for run in &mut view.runs[merge.inputs.clone()] {
+                *run = Run { floor: next.max(run.floor), tables: run.tables_from(next).to_vec() };
+            }
+            self.merges.push(Merge { next, ..merge });
+        } else {
+            self.facts.garbage = self.facts.garbage.saturating_sub(merge.expected_garbage);
+            let is_output_empty = view.runs[merge.inputs.end].tables.is_empty();
+            view.runs.drain(merge.inputs.start..merge.inputs.end + usize::from(is_output_empty));
+        }
+        self.publish(view).map(|()| true)
+    }
+
+    fn choose_merge(&self, view: &View, is_quiet: bool) -> Option<Range<usize>> {
+        let (limits, lens) = (self.reader.limits, view.runs.iter().map(Run::bytes).collect::<Vec<_>>());
+        let first_free = self.merges.last().map_or(0, |merge| merge.inputs.end + 1);
+        if first_free == 0 && limits.is_wasteful(self.facts.garbage, lens.iter().sum(), is_quiet) {
+            return Some(0..lens.len());
+        }
+        limits.alike(&lens[first_free..]).map(|runs| first_free + runs.start..first_free + runs.end)
+    }
+
+    /// Writes the cursor's next rows as one table, unless none of them is needed.
+    fn write_table(
+        &self,
+        cursor: &mut Cursor,
+        age: u64,
+        mut is_needed: impl FnMut(Key, bool) -> bool,
+    ) -> Result<Option<Arc<Table>>> {
+        let len_max = self.reader.limits.table_len(self.reader.usage().table_bytes);
+        let mut table: Option<Builder> = None;
+        while cursor.key().is_some() && table.as_ref().is_none_or(|table| table.len() < len_max) {
+            let row = cursor.row()?;
+            if is_needed(row.header.key, row.header.is_removal()) {
+                let table = match &mut table {
+                    Some(table) => table,
+                    none => none.insert(Builder::new(NamedFile::create(
+                        &*self.folder,
+                        Name::draw(age, Role::Table),
+                    )?)),
+                };
+                table.push(row)?;
+            }
+            cursor.advance()?;
+        }
+        table.map(|table| table.finish().map(Arc::new)).transpose()
+    }
+
+    /// Makes `view` the store, on the disk and then for readers, and removes the files that it no longer has.
+    fn publish(&mut self, view: View) -> Result<()> {
+        Manifest::write(&*self.folder, &self.facts, &view)?;
+        let (kept, view) = (view.names().collect::<BTreeSet<_>>(), Arc::new(view));
+        let old = std::mem::replace(&mut *self.reader.view.write(), view);
+        for name in old.names().filter(|name| !kept.contains(name)) {
+            self.folder.remove(&name.to_string())?;
+        }
+        self.retired.push(old);
+        self.close_retired();
+        Ok(())
+    }
+
+    /// Frees the room of removed files that readers have let go of.
+    pub fn close_retired(&mut self) {
+        self.retired.retain(|view| Arc::strong_count(view) > 1);
+    }
+
+    /// Writes to a file that was removed succeed, and would be acknowledged.
+    pub fn check_files_exist(&self) -> Result<()> {
+        let present: BTreeSet<_> = self.folder.list().map_err(reading("the store"))?.into_iter().collect();
+        let (view, fixed) = (self.reader.view(), [manifest::NAME, witness::NAME].map(String::from));
+        let missing =
+            view.names().map(|name| name.to_string()).chain(fixed).find(|name| !present.contains(name));
+        missing.map_or(Ok(()), |name| Err(Error::Damaged(format!("{name} was removed"))))
+    }
+}

@@ -1,0 +1,64 @@
+//! The list of the files that are in use: one row, whose value is JSON. It is replaced atomically.
+
+use serde::{Deserialize, Serialize};
+
+use crate::files::{Folder, Name, Patience, reading};
+use crate::key::Key;
+use crate::row::Row;
+use crate::table::Listing;
+use crate::view::View;
+use crate::{Error, Result};
+
+pub const NAME: &str = "manifest";
+const DRAFT: &str = "manifest.new";
+/// Enough for some 100,000 tables.
+const LEN_MAX: u64 = 32 << 20;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Facts {
+    /// Whose store this is, once anyone has said.
+    pub owner: Option<String>,
+    /// The last batch that the tables have.
+    pub flushed: u64,
+    /// About how many of the tables' bytes a merge of all runs would free.
+    pub garbage: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    pub facts: Facts,
+    /// Each run's floor and tables.
+    pub runs: Vec<(Key, Vec<Listing>)>,
+    pub journals: Vec<Name>,
+}
+
+impl Manifest {
+    pub fn read(folder: &dyn Folder) -> Result<Manifest> {
+        let file = folder.open(NAME).map_err(reading(NAME))?;
+        let mut bytes = vec![0; file.size().map_err(reading(NAME))?.min(LEN_MAX) as usize];
+        file.read(0, &mut bytes, Patience::Full).map_err(reading(NAME))?;
+        let manifest = Row::decode(&bytes, 0, 0).and_then(|row| serde_json::from_slice(row.bytes).ok());
+        manifest.ok_or_else(|| Error::Damaged(format!("the {NAME} fails its checksum")))
+    }
+
+    /// The view's files must be synced already.
+    pub fn write(folder: &dyn Folder, facts: &Facts, view: &View) -> Result<()> {
+        let runs = view.runs.iter().filter(|run| !run.tables.is_empty());
+        let manifest = Manifest {
+            facts: facts.clone(),
+            runs: runs
+                .map(|run| (run.floor, run.tables.iter().map(|table| table.listing).collect()))
+                .collect(),
+            journals: view.journals.iter().map(|journal| journal.file.name).collect(),
+        };
+        let (json, mut bytes) = (serde_json::to_vec(&manifest).map_err(std::io::Error::from)?, Vec::new());
+        Row::new(Key::new(Key::OWN_KIND, 0), Some(&json)).encode(&mut bytes, 0, 0);
+        let draft = folder.create(DRAFT)?;
+        draft.append(&bytes)?;
+        draft.sync()?;
+        // The new files' names must be on the disk before a manifest that lists them can be.
+        folder.sync()?;
+        folder.rename(DRAFT, NAME)?;
+        Ok(folder.sync()?)
+    }
+}

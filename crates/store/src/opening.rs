@@ -1,0 +1,136 @@
+//! Opens a store, and refuses one that has lost any batch that was synced.
+//!
+//! Only the very last batch can have been unsynced in a power cut. So bytes that don't parse are a torn tail if no
+//! later batch follows them, here or in the next journal, and the witness knows of none. Anything else is damage.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use parking_lot::{Mutex, RwLock};
+
+use crate::files::{Folder, Name, NamedFile};
+use crate::journal::{Batch, Journal, PAGE};
+use crate::keeper::Keeper;
+use crate::manifest::{Facts, Manifest};
+use crate::policy::Limits;
+use crate::table::Table;
+use crate::view::{Reader, Run, View};
+use crate::witness::Witness;
+use crate::writer::{Tail, Writer};
+use crate::{Error, Result};
+
+/// With less than this, the store would fail again at once.
+const FREE_BYTES_MIN: u64 = 4 << 20;
+
+pub struct Store {
+    pub reader: Reader,
+    pub writer: Writer,
+    pub keeper: Keeper,
+}
+
+/// Makes an empty store in an empty folder.
+pub fn create(folder: &dyn Folder) -> Result<()> {
+    Witness::create(folder)?;
+    Manifest::write(folder, &Facts::default(), &View { runs: Vec::new(), journals: Vec::new() })
+}
+
+/// Nothing is written before the store is known to be whole, and to be `owner`'s or nobody's. It is `owner`'s after.
+pub fn open(folder: Box<dyn Folder>, owner: Option<String>, limits: Limits) -> Result<Store> {
+    let Manifest { mut facts, runs, journals } = Manifest::read(&*folder)?;
+    if let Some(other) = facts.owner.as_ref().filter(|_| facts.owner != owner) {
+        return Err(Error::Failed(format!(
+            "the store belongs to node {other}; put this node's own back, or remove it"
+        )));
+    }
+    facts.owner = owner;
+    let mut view = View { runs: Vec::new(), journals: Vec::new() };
+    for (floor, listings) in runs {
+        let tables = listings.into_iter().map(|listing| Table::open(&*folder, listing).map(Arc::new));
+        view.runs.push(Run { floor, tables: tables.collect::<Result<_>>()? });
+    }
+    let mut replay = Replay { last_batch: facts.flushed, held_back: None };
+    for &name in &journals {
+        view.journals.push(Arc::new(Journal::new(NamedFile::open(&*folder, name)?, limits.journal_rows)));
+        replay.read(&view.journals[view.journals.len() - 1])?;
+    }
+    let witness = Witness::open(&*folder)?;
+    let (last_batch, last_synced) = (replay.last_batch, witness.last_synced()?);
+    if last_batch < last_synced {
+        return Err(Error::Damaged(format!("the journal ends at batch {last_batch} of {last_synced}")));
+    }
+
+    remove_unlisted(&*folder, &view)?;
+    if folder.free_bytes()? < FREE_BYTES_MIN {
+        return Err(Error::Failed("it is full".into()));
+    }
+
+    // Each opening starts a journal, since whole rows of a torn batch could otherwise join a later one.
+    let age = journals.last().map_or(0, |name| name.age + 1);
+    let journal = Arc::new(Journal::create(&*folder, age, limits.journal_rows)?);
+    view.journals.push(Arc::clone(&journal));
+    let mut tail = Tail::new(journal, last_batch - u64::from(replay.held_back.is_some()));
+    if let Some((old, batch)) = replay.held_back {
+        tail.append(&mut Batch::default(), batch.values(old.file.name.salt))?;
+    }
+    Manifest::write(&*folder, &facts, &view)?;
+    witness.note(last_batch)?;
+
+    let reader = Reader { view: Arc::new(RwLock::new(Arc::new(view))), limits };
+    let tail = Arc::new(Mutex::new(tail));
+    Ok(Store {
+        writer: Writer { tail: Arc::clone(&tail), witness, buffer: Batch::default() },
+        keeper: Keeper {
+            folder,
+            reader: reader.clone(),
+            tail,
+            facts,
+            merges: Vec::new(),
+            retired: Vec::new(),
+        },
+        reader,
+    })
+}
+
+struct Replay {
+    last_batch: u64,
+    /// The last batch may be in the page cache alone, and after a failed sync no later one would write it. So it is
+    /// committed again, under its own number, as the first of the new journal.
+    held_back: Option<(Arc<Journal>, Batch)>,
+}
+
+impl Replay {
+    fn read(&mut self, journal: &Arc<Journal>) -> Result<()> {
+        let (file, size) = (&journal.file, journal.file.size()?);
+        let mut offset = journal.batch_at(0, size)?.ok_or_else(|| file.damaged(0))?.end();
+        while let Some(batch) = journal.batch_at(offset, size)? {
+            let is_repeat = batch.number == self.last_batch;
+            if !is_repeat && batch.number != self.last_batch + 1 {
+                return Err(Error::Damaged(format!("the batches before {}'s are missing", file.name)));
+            }
+            (self.last_batch, offset) = (batch.number, batch.end());
+            if let Some((journal, earlier)) = self.held_back.replace((Arc::clone(journal), batch))
+                && !is_repeat
+            {
+                journal.apply(&earlier);
+            }
+        }
+        for page in (offset..size).step_by(PAGE) {
+            if journal.head_at(page, size)?.is_some_and(|(number, _)| number > self.last_batch + 1) {
+                return Err(file.damaged(offset));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn remove_unlisted(folder: &dyn Folder, view: &View) -> Result<()> {
+    // Or a power cut could bring back an earlier manifest, which lists them.
+    folder.sync()?;
+    let listed: BTreeSet<_> = view.names().collect();
+    for name in folder.list()? {
+        if Name::parse(&name).is_some_and(|name| !listed.contains(&name)) {
+            folder.remove(&name)?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,134 @@
+//! Harms each file of a store in each way. The store must be whole or say that it is not, and salvage must keep the rest.
+
+use super::*;
+use crate::journal::PAGE;
+
+/// Several runs, a merge under way, and two journals with batches in them.
+fn used_disk() -> (Disk, Rows) {
+    fastrand::seed(2);
+    let (disk, mut rows, mut random) = (new_disk(), Rows::new(), Rng::with_seed(2));
+    let mut store = reopen(&disk).unwrap();
+    for batch in 0..16 {
+        let changes = draw_changes(&mut random, 60);
+        commit(&mut store, &changes).unwrap();
+        rows = changed(rows, &changes);
+        match batch {
+            ..=12 => drop((store.keeper.flush_if_due().unwrap(), store.keeper.merge_if_due(false).unwrap())),
+            13 => store = reopen(&disk).unwrap(),
+            _ => {}
+        }
+    }
+    (disk, rows)
+}
+
+/// Whether the harm was noticed, on opening or by the scrub. No read may be wrong meanwhile.
+fn is_noticed(disk: &Disk, rows: &Rows) -> bool {
+    let outcome = reopen(disk).and_then(|store| {
+        for key in (0..60).map(key) {
+            assert!(get(&store.reader, key).ok().is_none_or(|value| value.as_ref() == rows.get(&key)));
+        }
+        assert!(scan(&store.reader, ALL).ok().is_none_or(|found| found == *rows));
+        Scrub::default().step(&store.keeper, u64::MAX)?;
+        Ok(scan(&store.reader, ALL).expect("the scrub missed damage"))
+    });
+    assert!(!matches!(outcome, Err(Error::Failed(_))), "damage was taken for a passing fault: {outcome:?}");
+    outcome.is_err()
+}
+
+#[test]
+fn no_flipped_byte_gives_a_wrong_row() {
+    let (disk, rows) = used_disk();
+    let (mut flips, mut noticed) = (0, 0);
+    for name in disk.list().unwrap() {
+        let len = disk.state().file(&name).cached.iter().rposition(|byte| *byte != 0).unwrap() + 1;
+        // Every byte of a file's first header, and a sample of the rest.
+        for offset in (0..len).filter(|offset| *offset < 30 || offset % 47 == 0) {
+            let disk = disk.after_kill();
+            disk.state().file(&name).cached[offset] ^= 1 << (offset % 8);
+            (flips, noticed) = (flips + 1, noticed + usize::from(is_noticed(&disk, &rows)));
+        }
+    }
+    // The others hit rows that were void, or had been committed again.
+    assert!(noticed > flips * 3 / 4, "{noticed} of {flips}");
+}
+
+#[test]
+fn a_file_that_is_missing_empty_cut_zeroed_or_unreadable_is_noticed() {
+    let (disk, rows) = used_disk();
+    let harms: [fn(&Disk, &str); 5] = [
+        |disk, name| disk.remove(name).unwrap(),
+        |disk, name| disk.state().file(name).cached.clear(),
+        |disk, name| disk.state().file(name).cached.truncate(10),
+        |disk, name| disk.state().file(name).cached.fill(0),
+        |disk, name| disk.state().file(name).unreadable_page = Some(0),
+    ];
+    for name in disk.list().unwrap() {
+        for (nth, harm) in harms.iter().enumerate() {
+            let disk = disk.after_kill();
+            harm(&disk, &name);
+            // A power cut may leave the witness so, and the first page of a table may be void.
+            let is_harmless = (name == "witness" && nth == 3) || (name.ends_with(".table") && nth == 4);
+            assert!(is_noticed(&disk, &rows) || is_harmless, "harm {nth} to {name}");
+        }
+    }
+}
+
+#[test]
+fn a_journal_that_has_lost_its_tail_or_its_middle_is_refused() {
+    let (disk, _) = used_disk();
+    let newest = disk.list().unwrap().into_iter().rfind(|name| name.ends_with(".jnl")).unwrap();
+    let pages = disk.state().file(&newest).cached.iter().rposition(|byte| *byte != 0).unwrap() / PAGE + 1;
+    for page in 0..pages {
+        let cut = disk.after_kill();
+        cut.state().file(&newest).cached.truncate(page * PAGE);
+        assert!(matches!(reopen(&cut), Err(Error::Damaged(_))), "page {page}");
+    }
+    // Later batches give a hole away even if a power cut has torn the witness.
+    disk.state().file("witness").cached.fill(0);
+    disk.state().file(&newest).cached[PAGE + 40] ^= 1;
+    let older = disk.list().unwrap().into_iter().find(|name| name.ends_with(".jnl")).unwrap();
+    assert!(matches!(reopen(&disk), Err(Error::Damaged(_))));
+    disk.state().file(&newest).cached[PAGE + 40] ^= 1;
+    disk.state().file(&older).cached.truncate(2 * PAGE);
+    assert!(matches!(reopen(&disk), Err(Error::Damaged(_))));
+}
+
+fn salvaged(disk: &Disk) -> Rows {
+    let mut changes = Changes::new();
+    let keep = |key, value: Option<&[u8]>| {
+        changes.insert(key, value.map(<[u8]>::to_vec));
+        Ok(())
+    };
+    salvage(disk, keep).unwrap();
+    changed(Rows::new(), &changes)
+}
+
+#[test]
+fn salvage_needs_no_manifest_and_finds_each_keys_newest_row() {
+    let (disk, rows) = used_disk();
+    disk.remove("manifest").unwrap();
+    let salvaged = salvaged(&disk);
+    assert!(rows.iter().all(|(key, value)| salvaged.get(key) == Some(value)));
+}
+
+#[test]
+fn salvage_loses_only_the_rows_that_were_hit() {
+    let disk = new_disk();
+    let mut store = open(Box::new(disk.clone()), None, Limits::default()).unwrap();
+    let changes =
+        |numbers: std::ops::Range<u64>| numbers.map(|n| (key(n), Some(vec![n as u8; 995]))).collect();
+    commit(&mut store, &changes(0..3000)).unwrap();
+    store.keeper.flush().unwrap();
+    commit(&mut store, &changes(3000..6000)).unwrap();
+    for name in disk.list().unwrap().iter().filter(|name| name.contains('-')) {
+        let mut state = disk.state();
+        let file = state.file(name);
+        // Rows are 1,024 bytes long, so this hits two, and then up to five.
+        file.cached[5000] ^= 1;
+        file.cached[2_000_000] ^= 1;
+        file.unreadable_page = Some(300);
+    }
+    let (salvaged, all) = (salvaged(&disk), changed(Rows::new(), &changes(0..6000)));
+    assert_eq!(salvaged.len(), 6000 - (2 + 4) - (2 + 5));
+    assert!(salvaged.iter().all(|(key, value)| all[key] == *value));
+}

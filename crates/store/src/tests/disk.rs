@@ -1,0 +1,211 @@
+//! A disk in memory that knows which pages and names are not synced yet, and can fail.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use fastrand::Rng;
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::journal::PAGE;
+use crate::{File, Folder, Patience};
+
+#[derive(Clone, Default)]
+pub struct Inode {
+    pub cached: Vec<u8>,
+    stored: Vec<u8>,
+    dirty: BTreeSet<usize>,
+    appended: usize,
+    pub unreadable_page: Option<usize>,
+}
+
+/// A name that goes and a name that comes, at once.
+type Renaming = (Option<String>, Option<(String, usize)>);
+
+#[derive(Clone, Default)]
+pub struct State {
+    inodes: Vec<Inode>,
+    names: BTreeMap<String, usize>,
+    stored_names: BTreeMap<String, usize>,
+    unsynced: Vec<Renaming>,
+    /// Changes and syncs so far. From `fail_from` on, each fails.
+    pub calls: usize,
+    pub fail_from: Option<usize>,
+    pub is_cold: bool,
+}
+
+fn apply(names: &mut BTreeMap<String, usize>, (gone, new): Renaming) {
+    names.retain(|name, _| Some(name) != gone.as_ref());
+    names.extend(new);
+}
+
+impl State {
+    fn rename(&mut self, renaming: Renaming) {
+        apply(&mut self.names, renaming.clone());
+        self.unsynced.push(renaming);
+    }
+
+    fn inode_of(&self, name: &str) -> io::Result<usize> {
+        self.names.get(name).copied().ok_or(ErrorKind::NotFound.into())
+    }
+
+    pub fn file(&mut self, name: &str) -> &mut Inode {
+        &mut self.inodes[self.names[name]]
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.names.values().map(|inode| self.inodes[*inode].cached.len()).sum()
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Disk(Arc<Mutex<State>>);
+
+impl Disk {
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock()
+    }
+
+    fn change(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.state();
+        state.calls += 1;
+        if state.fail_from.is_some_and(|from| state.calls > from) {
+            return Err(io::Error::other("the disk is gone"));
+        }
+        Ok(state)
+    }
+
+    /// The disk as the next process finds it, if only this one died.
+    pub fn after_kill(&self) -> Disk {
+        Disk(Arc::new(Mutex::new(State { calls: 0, fail_from: None, ..self.state().clone() })))
+    }
+
+    /// Each unsynced name is kept or lost. Each unsynced page is kept, lost, half written or filled with noise.
+    pub fn after_power_cut(&self, random: &mut Rng) -> Disk {
+        let (old, mut new) = (self.state(), State::default());
+        let luck = [0.0, 0.5, 0.9, 1.0][random.usize(..4)];
+        let mut names = old.stored_names.clone();
+        old.unsynced
+            .iter()
+            .filter(|_| random.bool())
+            .for_each(|renaming| apply(&mut names, renaming.clone()));
+        for (name, inode) in names {
+            let Inode { cached, stored, dirty, .. } = &old.inodes[inode];
+            let mut bytes = stored.clone();
+            let is_grown = random.f64() < luck;
+            bytes.resize(if is_grown { cached.len() } else { random.usize(stored.len()..=cached.len()) }, 0);
+            for (number, page) in
+                bytes.chunks_mut(PAGE).enumerate().filter(|(number, _)| dirty.contains(number))
+            {
+                let written =
+                    if random.f64() < luck { page.len() } else { page.len() * random.usize(..2) / 2 };
+                page[..written].copy_from_slice(&cached[number * PAGE..][..written]);
+                if random.bool() {
+                    random.fill(&mut page[written..]);
+                }
+            }
+            new.names.insert(name, new.inodes.len());
+            new.inodes.push(Inode { cached: bytes.clone(), stored: bytes, ..Inode::default() });
+        }
+        new.stored_names = new.names.clone();
+        Disk(Arc::new(Mutex::new(new)))
+    }
+}
+
+impl Folder for Disk {
+    fn list(&self) -> io::Result<Vec<String>> {
+        Ok(self.state().names.keys().cloned().collect())
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(u64::MAX)
+    }
+
+    fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
+        let mut state = self.change()?;
+        let inode = state.inodes.len();
+        state.inodes.push(Inode::default());
+        state.rename((None, Some((name.into(), inode))));
+        Ok(Box::new(Open(self.clone(), inode)))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        Ok(Box::new(Open(self.clone(), self.state().inode_of(name)?)))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.change()?;
+        let inode = state.inode_of(from)?;
+        state.rename((Some(from.into()), Some((to.into(), inode))));
+        Ok(())
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.change()?.rename((Some(name.into()), None));
+        Ok(())
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut state = self.change()?;
+        state.stored_names = state.names.clone();
+        state.unsynced.clear();
+        Ok(())
+    }
+}
+
+struct Open(Disk, usize);
+
+impl File for Open {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.0.state().inodes[self.1].cached.len() as u64)
+    }
+
+    fn read(&self, offset: u64, into: &mut [u8], patience: Patience) -> io::Result<()> {
+        let (state, start, end) = (self.0.state(), offset as usize, offset as usize + into.len());
+        let inode = &state.inodes[self.1];
+        if state.is_cold && patience == Patience::None {
+            return Err(ErrorKind::WouldBlock.into());
+        }
+        if inode.unreadable_page.is_some_and(|page| (start / PAGE..end.div_ceil(PAGE)).contains(&page)) {
+            return Err(rustix::io::Errno::IO.into());
+        }
+        into.copy_from_slice(inode.cached.get(start..end).ok_or(ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn append(&self, bytes: &[u8]) -> io::Result<()> {
+        let offset = self.0.state().inodes[self.1].appended;
+        self.write(offset as u64, bytes)?;
+        self.0.state().inodes[self.1].appended += bytes.len();
+        Ok(())
+    }
+
+    fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let (inode, start) = (&mut self.0.change()?.inodes[self.1], offset as usize);
+        inode.cached.resize(inode.cached.len().max(start + bytes.len()), 0);
+        inode.cached[start..][..bytes.len()].copy_from_slice(bytes);
+        inode.dirty.extend(start / PAGE..(start + bytes.len()).div_ceil(PAGE));
+        Ok(())
+    }
+
+    /// As in Linux, a failed sync leaves the pages clean, though they never reached the disk.
+    fn sync(&self) -> io::Result<()> {
+        let dirty = std::mem::take(&mut self.0.state().inodes[self.1].dirty);
+        let mut state = match self.0.change() {
+            Ok(state) => state,
+            Err(error) => {
+                // Or the power went in the middle of the sync, and any of them may have.
+                self.0.state().inodes[self.1]
+                    .dirty
+                    .extend(dirty.into_iter().filter(|_| fastrand::u8(..8) > 0));
+                return Err(error);
+            }
+        };
+        let Inode { cached, stored, .. } = &mut state.inodes[self.1];
+        stored.resize(cached.len(), 0);
+        for page in dirty.into_iter().map(|page| page * PAGE..cached.len().min((page + 1) * PAGE)) {
+            stored[page.clone()].copy_from_slice(&cached[page]);
+        }
+        Ok(())
+    }
+}
