@@ -32,7 +32,7 @@ struct Line {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
-    let folder = Folder::open(&args.data)?;
+    let mut folder = Folder::open(&args.data)?;
     if args.discard {
         say!("Deleted {} set-aside records.", folder.discard_set_aside()?);
         return Ok(());

@@ -5,18 +5,20 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::pin::pin;
 use std::time::{Duration, UNIX_EPOCH};
 
-use ringkeep_core::{Answer, Config, Event, Intake, Node, Notice, Span, Stop, Ticket, Time};
+use ringkeep_core::{Answer, Config, Event, Intake, Node, Notice, Span, Stop, StoreError, Ticket, Time};
 use ringkeep_net::{Incoming, Transport};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep_until};
 
+use crate::clocks::{Clocks, Jump};
 use crate::courier::Courier;
 use crate::folder::{Folder, State};
 use crate::handle::{Command, Inbox, OrderError};
 use crate::report::Topic;
 use crate::seeds::Finding;
-use crate::storage::{Disk, DiskEvent, Engine, Fault, IntakePolicy, Space};
+use crate::storage::{Disk, DiskEvent, Engine, IntakePolicy, Space};
 use crate::trim;
 
 /// The most that one round takes in, so that answers and timers keep flowing under a flood.
@@ -43,6 +45,7 @@ pub struct Driver<'a> {
     core: Node,
     around: Surroundings<'a>,
     origin: Instant,
+    clocks: Clocks,
     /// Dropping a reply tells its caller that the outcome is unknown.
     replies: FxHashMap<Ticket, oneshot::Sender<Answer>>,
     intake: Intake,
@@ -53,12 +56,13 @@ pub struct Driver<'a> {
 }
 
 impl<'a> Driver<'a> {
-    pub fn new(config: Config, engine: Engine, around: Surroundings<'a>) -> Result<Driver<'a>, Fault> {
+    pub fn new(config: Config, engine: Engine, around: Surroundings<'a>) -> Result<Driver<'a>, StoreError> {
         let intake = config.me.intake;
         Ok(Driver {
             core: Node::new(config, Box::new(engine), Time(0))?,
             around,
             origin: Instant::now(),
+            clocks: Clocks::new(),
             replies: FxHashMap::default(),
             intake,
             is_revoked: false,
@@ -78,7 +82,9 @@ impl<'a> Driver<'a> {
         self.read_wall_clock();
         let mut timer = pin!(sleep_until(self.origin));
         let mut stopped = pin!(stop.wait_for(|stop| *stop));
+        let mut longest_sleep = Duration::ZERO;
         loop {
+            let mut first = None;
             tokio::select! {
                 biased;
                 _ = &mut stopped, if self.stop_by == Time::NEVER => self.shut_down(),
@@ -86,11 +92,19 @@ impl<'a> Driver<'a> {
                 Some(event) = self.around.disk.events.recv() => if let Break(stop) = self.handle_disk(event) {
                     return stop;
                 },
-                incoming = self.around.transport.recv() => self.handle_incoming(self.now(), incoming),
+                incoming = self.around.transport.recv() => first = Some(incoming),
                 Some(command) = self.around.inbox.commands.recv() => self.handle_command(self.now(), command),
                 () = &mut timer => {}
             }
+            if let Break(stop) = self.check_clocks(longest_sleep) {
+                return stop;
+            }
+            first.into_iter().for_each(|incoming| self.handle_incoming(self.now(), incoming));
             let inputs = self.drain_inputs();
+            // Whatever is sent after this check answers what came before it, so at worst it is a late packet.
+            if let Break(stop) = self.check_clocks(Duration::ZERO) {
+                return stop;
+            }
             if let Break(stop) = self.flush() {
                 if stop == Stop::Left {
                     self.around.inbox.update_report(|report| report.last_status = Some(self.core.status()));
@@ -104,10 +118,20 @@ impl<'a> Driver<'a> {
                 timer.as_mut().reset(wake);
                 self.around.inbox.board.expect_driver(Some(wake.max(Instant::now()).into_std()));
             }
+            longest_sleep = timer.deadline().saturating_duration_since(Instant::now());
             if inputs >= BUSY_ROUND {
                 tokio::task::yield_now().await;
             }
         }
+    }
+
+    fn check_clocks(&mut self, longest_sleep: Duration) -> ControlFlow<Stop> {
+        match self.clocks.check(longest_sleep) {
+            Some(Jump::Lost) => return Break(Stop::LostTime),
+            Some(Jump::Wall) => self.core.doubt_clock(self.now()),
+            None => {}
+        }
+        Continue(())
     }
 
     fn read_wall_clock(&mut self) {
@@ -193,7 +217,7 @@ impl<'a> Driver<'a> {
                 self.around.disk.note_record_bytes(self.core.record_bytes());
                 self.review(space);
             }
-            DiskEvent::Fault(fault) => return Break(Stop::Disk(fault.into())),
+            DiskEvent::Fault(fault) => return Break(Stop::Disk(fault)),
         }
         Continue(())
     }
@@ -271,13 +295,14 @@ impl<'a> Driver<'a> {
 
     /// For hints that the node can do without.
     fn remember(&mut self, change: impl Fn(&mut State)) {
-        let folder = &mut self.around.folder;
-        let mut state = folder.state.clone();
+        let mut state = self.around.folder.state.clone();
         change(&mut state);
-        if state != folder.state
-            && let Err(error) = folder.save(change)
-        {
-            tracing::warn!("cannot save the node's state in {}: {error}", folder.path().display());
+        if state != self.around.folder.state {
+            let save = self.around.folder.saving(&state);
+            self.around.folder.state = state;
+            spawn_blocking(|| {
+                save().inspect_err(|error| tracing::warn!("cannot save the node's state: {error}"))
+            });
         }
     }
 
@@ -293,6 +318,18 @@ impl<'a> Driver<'a> {
         }
         if let Some(problem) = self.around.policy.problem(space) {
             board.raise(Topic::Space, problem);
+        }
+        if space.is_displaced {
+            let path = self.around.folder.path.given.display();
+            board.raise(
+                Topic::Folder,
+                format!(
+                    "{path} is no longer the folder that this node runs on, as when a disk is mounted late; \
+                 restart the node to use the one that is there now"
+                ),
+            );
+        } else {
+            board.clear(Topic::Folder);
         }
         if now - self.stranger_met_at > STRANGER_MEMORY {
             board.clear(Topic::OtherArchive);

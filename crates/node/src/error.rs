@@ -18,7 +18,7 @@ pub enum Error {
     NotEmpty(PathBuf),
     #[error("{} holds files that are not a node's; choose an empty folder", .0.display())]
     Foreign(PathBuf),
-    #[error("{} has disk format {found}, and this version reads format {known}; upgrade ringkeep", path.display())]
+    #[error("{} has disk format {found}, and this version reads formats up to {known}; upgrade ringkeep", path.display())]
     Format { path: PathBuf, found: u32, known: u32 },
     #[error(
         "{} has not joined a ring: give it --invite FILE and --join ADDR, or found a ring with `ringkeep init`",

@@ -6,15 +6,17 @@ use std::net::IpAddr;
 use std::ops::ControlFlow;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
 
-use ringkeep_core::{Lineage, Record, Row, Span, Store, StoreError, Table, decode_set_aside};
+use ringkeep_core::{Id, Lineage, Record, Row, Span, Store, StoreError, Table, decode_set_aside};
 use ringkeep_net::{Authority, Identity};
 use serde::{Deserialize, Serialize};
 
 use crate::error::Error;
-use crate::storage::{self, Engine};
+use crate::pinned::Pinned;
+use crate::storage::{self, Engine, to_core};
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const STATE_FILE: &str = "state.json";
 const STATE_DRAFT: &str = "state.json.new";
 const REMOVALS_A_BATCH: usize = 10_000;
@@ -45,10 +47,12 @@ pub(crate) struct State {
 
 /// An open data folder. No other process can open it meanwhile.
 pub struct Folder {
-    path: PathBuf,
-    pub(crate) state: State,
     /// The folder itself carries the lock, so there is no lock file to delete by mistake.
-    lock: File,
+    pub(crate) path: Pinned,
+    pub(crate) state: State,
+    /// Counts the changes to the state, and the last that was saved.
+    changes: u64,
+    saved: Arc<Mutex<u64>>,
 }
 
 impl Folder {
@@ -59,7 +63,7 @@ impl Folder {
             return Err(Error::NotEmpty(path.into()));
         }
         let authority = Authority::found(replicas);
-        authority.save(&path.join(Authority::FILE))?;
+        authority.save(&folder.path.join(Authority::FILE))?;
         Identity::found(&folder.identity_path(), &authority)?;
         folder.save(|state| state.stage = Stage::Founding).map_err(Error::at(path))?;
         Ok(authority)
@@ -68,7 +72,7 @@ impl Folder {
     /// Opens a node's folder, or makes one for a node that is about to join.
     pub(crate) fn open_or_create(path: &Path) -> Result<Folder, Error> {
         let mut folder = Folder::lock(path)?;
-        match read_state(path)? {
+        match read_state_in(&folder.path, path)? {
             Some(state) => folder.state = state,
             None if folder.is_empty()? => folder.save(|_| ()).map_err(Error::at(path))?,
             None => return Err(Error::Foreign(path.into())),
@@ -100,12 +104,13 @@ impl Folder {
     }
 
     /// Visits the records that recoveries passed over.
-    pub fn read_set_aside(&self, mut visit: impl FnMut(Record) -> ControlFlow<()>) -> Result<(), StoreError> {
-        if !self.store_path().exists() {
-            return Ok(());
-        }
+    pub fn read_set_aside(
+        &mut self,
+        mut visit: impl FnMut(Record) -> ControlFlow<()>,
+    ) -> Result<(), StoreError> {
+        let Some(store) = self.open_store_offline()? else { return Ok(()) };
         let mut decoded = Ok(());
-        Engine::open(&self.store_path())?.scan(Table::SetAside, Span::ALL, &mut |_, row| {
+        Engine(store.reader).scan(Table::SetAside, Span::ALL, &mut |_, row| {
             decode_set_aside(&row).map(&mut visit).unwrap_or_else(|error| {
                 decoded = Err(error);
                 ControlFlow::Continue(())
@@ -115,44 +120,78 @@ impl Folder {
     }
 
     /// Deletes those records, and counts them.
-    pub fn discard_set_aside(&self) -> Result<usize, StoreError> {
-        if !self.store_path().exists() {
-            return Ok(0);
-        }
-        let (engine, mut writer) = storage::open(&self.store_path(), false)?;
+    pub fn discard_set_aside(&mut self) -> Result<usize, StoreError> {
+        let Some(mut store) = self.open_store_offline()? else { return Ok(0) };
         let mut rows = Vec::new();
-        engine.scan(Table::SetAside, Span::ALL, &mut |id, _| {
+        Engine(store.reader).scan(Table::SetAside, Span::ALL, &mut |id, _| {
             rows.push(Row { table: Table::SetAside, id });
             ControlFlow::Continue(())
         })?;
         for batch in rows.chunks(REMOVALS_A_BATCH) {
-            writer.commit(batch.iter().map(|row| (row, &None)))?;
+            storage::commit(&mut store.writer, batch.iter().map(|row| (row, &None))).map_err(to_core)?;
         }
+        store.keeper.flush().map_err(to_core)?;
         Ok(rows.len())
     }
 
-    pub(crate) fn path(&self) -> &Path {
-        &self.path
+    fn open_store_offline(&mut self) -> Result<Option<ringkeep_store::Store>, StoreError> {
+        if !storage::exists(&self.path) {
+            return Ok(None);
+        }
+        if self.is_outdated() {
+            storage::prepare_upgrade(&self.path).map_err(to_core)?;
+            self.finish_upgrade()?;
+        }
+        let id = Identity::load(&self.identity_path())
+            .map_err(|error| StoreError::Failed(error.to_string()))?
+            .key()
+            .id();
+        storage::open(&self.path, self.store_owner(id), false).map(Some).map_err(to_core)
+    }
+
+    /// The key of a node that holds nothing may still change.
+    pub(crate) fn store_owner(&self, me: Id) -> Option<Id> {
+        (!matches!(self.state.stage, Stage::Joining | Stage::Gateway)).then_some(me)
+    }
+
+    pub(crate) fn is_outdated(&self) -> bool {
+        self.state.format < FORMAT
+    }
+
+    /// Follows [`storage::prepare_upgrade`]. From here on, earlier versions refuse the folder.
+    pub(crate) fn finish_upgrade(&mut self) -> Result<(), StoreError> {
+        self.save(|state| state.format = FORMAT).map_err(|error| StoreError::Failed(error.to_string()))
     }
 
     pub(crate) fn identity_path(&self) -> PathBuf {
         self.path.join(Identity::FILE)
     }
 
-    pub(crate) fn store_path(&self) -> PathBuf {
-        self.path.join("store")
-    }
-
     pub(crate) fn save(&mut self, change: impl FnOnce(&mut State)) -> io::Result<()> {
         let mut state = self.state.clone();
         change(&mut state);
-        let mut draft = File::create(self.path.join(STATE_DRAFT))?;
-        draft.write_all(&serde_json::to_vec_pretty(&state)?)?;
-        draft.sync_all()?;
-        fs::rename(self.path.join(STATE_DRAFT), self.path.join(STATE_FILE))?;
-        self.lock.sync_all()?;
+        self.saving(&state)()?;
         self.state = state;
         Ok(())
+    }
+
+    /// The work of saving a state, for any thread. It never undoes a later one.
+    pub(crate) fn saving(&mut self, state: &State) -> impl FnOnce() -> io::Result<()> + use<> {
+        self.changes += 1;
+        let (path, state, change, saved) =
+            (self.path.clone(), state.clone(), self.changes, Arc::clone(&self.saved));
+        move || {
+            let mut saved = saved.lock().unwrap_or_else(PoisonError::into_inner);
+            if *saved > change {
+                return Ok(());
+            }
+            *saved = change;
+            let mut draft = File::create(path.join(STATE_DRAFT))?;
+            draft.write_all(&serde_json::to_vec_pretty(&state)?)?;
+            draft.sync_all()?;
+            fs::rename(path.join(STATE_DRAFT), path.join(STATE_FILE))?;
+            path.folder.sync_all()
+        }
     }
 
     fn lock(path: &Path) -> Result<Folder, Error> {
@@ -160,18 +199,18 @@ impl Folder {
             DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(Error::at(path))?;
             File::open(path.join("..")).and_then(|parent| parent.sync_all()).map_err(Error::at(path))?;
         }
-        let lock = File::open(path).map_err(Error::at(path))?;
-        lock.try_lock().map_err(|error| match error {
+        let pinned = Pinned::open(path).map_err(Error::at(path))?;
+        pinned.folder.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => Error::Locked(path.into()),
             TryLockError::Error(cause) => Error::at(path)(cause),
         })?;
         let state = State { format: FORMAT, stage: Stage::Joining, boots: 0, lineage: None, public_ip: None };
-        Ok(Folder { path: path.into(), state, lock })
+        Ok(Folder { path: pinned, state, changes: 0, saved: Arc::default() })
     }
 
     /// A disk of its own is empty too, and so is a folder whose first save was cut short.
     fn is_empty(&self) -> Result<bool, Error> {
-        let entries = fs::read_dir(&self.path).map_err(Error::at(&self.path))?;
+        let entries = fs::read_dir(&*self.path).map_err(Error::at(&self.path.given))?;
         Ok(entries
             .flatten()
             .all(|entry| ["lost+found", STATE_DRAFT].iter().any(|name| entry.file_name() == *name)))
@@ -179,12 +218,17 @@ impl Folder {
 }
 
 fn read_state(folder: &Path) -> Result<Option<State>, Error> {
+    read_state_in(folder, folder)
+}
+
+/// Errors name the folder as `given`.
+fn read_state_in(folder: &Path, given: &Path) -> Result<Option<State>, Error> {
     #[derive(Deserialize)]
     struct Header {
         format: u32,
     }
-    let path = folder.join(STATE_FILE);
-    let bytes = match fs::read(&path) {
+    let path = given.join(STATE_FILE);
+    let bytes = match fs::read(folder.join(STATE_FILE)) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         bytes => bytes.map_err(Error::at(&path))?,
     };
@@ -192,7 +236,7 @@ fn read_state(folder: &Path) -> Result<Option<State>, Error> {
         Error::at(&path)(io::Error::other(format!("damaged ({error}); join again with an empty folder")))
     };
     match serde_json::from_slice::<Header>(&bytes).map_err(damaged)?.format {
-        FORMAT => serde_json::from_slice(&bytes).map_err(damaged),
-        found => Err(Error::Format { path: folder.into(), found, known: FORMAT }),
+        1..=FORMAT => serde_json::from_slice(&bytes).map_err(damaged),
+        found => Err(Error::Format { path: given.into(), found, known: FORMAT }),
     }
 }

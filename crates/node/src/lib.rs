@@ -5,6 +5,7 @@
 //! running through a [`Handle`].
 
 mod args;
+mod clocks;
 mod courier;
 mod driver;
 mod error;
@@ -13,6 +14,7 @@ mod handle;
 mod join;
 mod life;
 mod machine;
+mod pinned;
 mod placing;
 mod report;
 mod runner;

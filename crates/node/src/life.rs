@@ -1,11 +1,10 @@
 //! The steps of a node's life: binding a transport, booting the protocol on it, and mending the store.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ringkeep_core::{Config, Contact, Failure, Intake, Lineage, Node, PeerInfo, Stop};
+use ringkeep_core::{Config, Contact, Failure, Intake, Lineage, Node, PeerInfo, Stop, StoreError};
 use ringkeep_net::{Identity, Transport, TransportConfig};
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
@@ -18,9 +17,10 @@ use crate::error::Error;
 use crate::folder::{Folder, Stage};
 use crate::handle::Inbox;
 use crate::machine;
+use crate::pinned::Pinned;
 use crate::report::{Board, Topic};
 use crate::seeds::{self, Backoff, Finding};
-use crate::storage::{self, Disk, Fault, IntakePolicy};
+use crate::storage::{self, Disk, Engine, IntakePolicy, to_core};
 
 const UPLOAD_DEFAULT: u64 = 1_000_000;
 /// The core gives up this much sooner than the handle, and the handle than the client, so that the more exact
@@ -141,13 +141,13 @@ impl Life {
                 };
                 let ended = match Driver::new(config, engine, around) {
                     Ok(driver) => driver.run(findings, stop).await,
-                    Err(fault) => Stop::Disk(fault.into()),
+                    Err(fault) => Stop::Disk(fault),
                 };
                 inbox.board.expect_driver(None);
                 tasks.shutdown().await;
                 (ended, Some(disk))
             }
-            Some(Err(fault)) => (Stop::Disk(fault.into()), None),
+            Some(Err(fault)) => (Stop::Disk(fault), None),
             None => (Stop::ShutDown, None),
         };
         link.transport.close().await;
@@ -158,17 +158,20 @@ impl Life {
         &mut self,
         config: &Config,
         is_after_fault: bool,
-    ) -> Result<(storage::Engine, Disk), Fault> {
-        let path = self.folder.store_path();
+    ) -> Result<(Engine, Disk), StoreError> {
+        if self.folder.is_outdated() {
+            self.upgrade_store().await?;
+        }
+        let (data, owner) = (self.folder.path.clone(), self.folder.store_owner(config.me.contact.id()));
         let first_roster = (self.folder.state.stage == Stage::Founding).then(|| Node::found(config));
         let opening = spawn_blocking(move || {
-            let (engine, mut writer) = storage::open(&path, is_after_fault)?;
+            let mut store = storage::open(&data, owner, is_after_fault)?;
             if let Some(batch) = first_roster {
-                writer.commit(batch.iter())?;
+                storage::commit(&mut store.writer, batch.iter())?;
             }
-            Ok::<_, Fault>((engine, writer))
+            Ok(store)
         });
-        let (engine, writer) = opening.await.expect("opening the store panicked")?;
+        let store = opening.await.expect("opening the store panicked").map_err(to_core)?;
         let ip = config.me.contact.addr.ip();
         let saved = self.folder.save(|state| {
             state.boots += 1;
@@ -178,8 +181,24 @@ impl Life {
                 state.stage = Stage::Member;
             }
         });
-        let disk = saved.and_then(|()| Disk::start(engine.clone(), writer, self.args.max_disk));
-        Ok((engine, disk.map_err(|error| Fault::Failed(error.to_string()))?))
+        let engine = Engine(store.reader.clone());
+        let disk = saved.and_then(|()| Disk::start(store, self.folder.path.clone(), self.args.max_disk));
+        Ok((engine, disk.map_err(|error| StoreError::Failed(error.to_string()))?))
+    }
+
+    async fn upgrade_store(&mut self) -> Result<(), StoreError> {
+        tracing::info!("copying the store to the present disk format");
+        let data = self.folder.path.clone();
+        let copying = spawn_blocking(move || storage::prepare_upgrade(&data));
+        match copying.await.expect("copying the store panicked").map_err(to_core) {
+            Ok(damage) => damage.into_iter().for_each(|damage| self.raise_damage(&to_core(damage))),
+            Err(fault) => {
+                let need = "to upgrade its disk format, the node needs room for a second copy of its store";
+                self.board.raise(Topic::Disk, format!("{fault}; {need}"));
+                return Err(fault);
+            }
+        }
+        self.folder.finish_upgrade()
     }
 
     fn start_tasks(&self, link: &Link, board: &Arc<Board>) -> (JoinSet<()>, mpsc::Receiver<Finding>) {
@@ -200,28 +219,23 @@ impl Life {
                 found,
             ));
         }
-        let damaged = storage::damaged_path(&self.folder.store_path());
-        if damaged.exists() {
-            tasks.spawn(discard_once_repaired(damaged, Arc::clone(board)));
+        if storage::damaged_path(&self.folder.path).exists() {
+            tasks.spawn(discard_once_repaired(self.folder.path.clone(), Arc::clone(board)));
         }
         (tasks, findings)
     }
 
     /// Says what is wrong, and readies the folder and a transport for another try.
-    pub async fn mend(&self, fault: &Fault, disk: Option<Disk>, backoff: &mut Backoff) -> Link {
-        let store = self.folder.store_path();
-        let is_damaged = matches!(fault, Fault::Damaged(_));
+    pub async fn mend(&self, fault: &StoreError, disk: Option<Disk>, backoff: &mut Backoff) -> Link {
+        let (data, is_damaged) = (self.folder.path.clone(), matches!(fault, StoreError::Damaged(_)));
         if is_damaged {
-            let kept = storage::damaged_path(&store);
-            let cure = "this node set its store aside and copies its ranges again; check the disk's health";
-            self.board
-                .raise(Topic::Damage, format!("{fault}; {cure} (the old store is in {})", kept.display()));
+            self.raise_damage(fault);
         } else {
             self.board.raise(Topic::Disk, format!("{fault}; this node serves nothing until the disk works"));
         }
         let closing = spawn_blocking(move || {
             disk.into_iter().for_each(Disk::close);
-            if is_damaged { storage::set_aside(&store) } else { Ok(()) }
+            if is_damaged { storage::set_aside(&data) } else { Ok(()) }
         });
         if let Err(fault) = closing.await.expect("closing the store panicked") {
             self.board.raise(Topic::Disk, format!("cannot set the damaged store aside: {fault}"));
@@ -229,12 +243,21 @@ impl Life {
         self.relink(backoff).await
     }
 
+    fn raise_damage(&self, fault: &StoreError) {
+        let kept = self.args.data.join(storage::DAMAGED);
+        let cure = "this node set its store aside and copies its ranges again; check the disk's health";
+        self.board.raise(Topic::Damage, format!("{fault}; {cure} (the old store is in {})", kept.display()));
+    }
+
     /// Readies a transport for a new run, on the store as it is.
-    pub async fn renew(&self, disk: Option<Disk>, backoff: &mut Backoff) -> Link {
+    pub async fn renew(&self, disk: Option<Disk>) -> Link {
         spawn_blocking(move || disk.into_iter().for_each(Disk::close))
             .await
             .expect("closing the store panicked");
-        self.relink(backoff).await
+        match self.link().await {
+            Ok(link) => link,
+            Err(_) => self.relink(&mut Backoff::new()).await,
+        }
     }
 
     async fn relink(&self, backoff: &mut Backoff) -> Link {
@@ -255,7 +278,7 @@ impl Life {
 }
 
 /// Until the node's ranges are in step again, the damaged store might hold the last copy of something.
-async fn discard_once_repaired(damaged: PathBuf, board: Arc<Board>) {
+async fn discard_once_repaired(data: Pinned, board: Arc<Board>) {
     loop {
         sleep(DAMAGE_REVIEW).await;
         let Some(status) = board.report().last_status else { continue };
@@ -265,7 +288,7 @@ async fn discard_once_repaired(damaged: PathBuf, board: Arc<Board>) {
         if (is_passed_over || !status.ranges.is_empty())
             && status.ranges.iter().all(|range| range.settled && range.members.len() >= 3)
         {
-            let _ = spawn_blocking(move || storage::remove_if_present(&damaged)).await;
+            let _ = spawn_blocking(move || storage::remove_if_present(&storage::damaged_path(&data))).await;
             board.clear(Topic::Damage);
             return tracing::info!("repaired from replicas, and removed the damaged store");
         }

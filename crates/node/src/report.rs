@@ -69,6 +69,7 @@ pub(crate) enum Topic {
     Disk,
     Stall,
     Damage,
+    Folder,
     Space,
     Revoked,
     Reachability,

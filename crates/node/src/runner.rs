@@ -15,7 +15,7 @@ use crate::folder::{Folder, Stage};
 use crate::handle::{Command, Handle, Inbox};
 use crate::life::{DEADLINE_MARGIN, Life, while_down};
 use crate::seeds::Backoff;
-use crate::storage::{Fault, IntakePolicy};
+use crate::storage::IntakePolicy;
 
 /// After a boot this long, the next fault is a new one.
 const HEALTHY_BOOT: Duration = Duration::from_secs(60);
@@ -40,7 +40,7 @@ impl Runner {
             Stage::Joining => {}
             // A member may have thrown its invitation away.
             _ => {
-                let ring = Identity::load(&folder.identity_path())?.ring();
+                let ring = Identity::load(&args.data.join(Identity::FILE))?.ring();
                 if args
                     .invite
                     .iter()
@@ -79,6 +79,9 @@ impl Runner {
             let began = Instant::now();
             let (ended, disk) = life.boot(link, fault.is_some(), inbox, stop.clone()).await;
             inbox.set_ready(false);
+            if began.elapsed() > HEALTHY_BOOT {
+                backoff = Backoff::new();
+            }
             let cause = match ended {
                 Stop::ShutDown => return Ok(()),
                 Stop::Left => {
@@ -90,19 +93,15 @@ impl Runner {
                 Stop::LostTime => {
                     tracing::warn!("{ended}; it starts a new run");
                     let Some(next) =
-                        while_down(inbox, &mut stop, Failure::Unavailable, life.renew(disk, &mut backoff))
-                            .await
+                        while_down(inbox, &mut stop, Failure::Unavailable, life.renew(disk)).await
                     else {
                         return Ok(());
                     };
-                    link = next;
+                    (link, fault) = (next, None);
                     continue;
                 }
-                Stop::Disk(error) => fault.insert(Fault::from(error)),
+                Stop::Disk(error) => fault.insert(error),
             };
-            if began.elapsed() > HEALTHY_BOOT {
-                backoff = Backoff::new();
-            }
             let mending = life.mend(cause, disk, &mut backoff);
             let Some(mended) = while_down(inbox, &mut stop, Failure::Unavailable, mending).await else {
                 return Ok(());

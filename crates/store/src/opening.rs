@@ -115,7 +115,10 @@ impl Replay {
             }
         }
         for page in (offset..size).step_by(PAGE) {
-            if journal.head_at(page, size)?.is_some_and(|(number, _)| number > self.last_batch + 1) {
+            if journal
+                .head_at(page, size)?
+                .is_some_and(|(number, _)| page > offset || number > self.last_batch + 1)
+            {
                 return Err(file.damaged(offset));
             }
         }

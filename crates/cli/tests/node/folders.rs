@@ -1,5 +1,8 @@
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+
+use ringkeep_api::json::Status;
 
 use crate::harness::Place;
 
@@ -34,8 +37,52 @@ fn folders_that_are_not_this_nodes_are_refused() {
     place.ok("init --data node2");
     place.fails(&place.node_line(2, 2), "belongs to another ring");
 
-    fs::write(place.path("node0/state.json"), r#"{"format": 2}"#).unwrap();
-    place.fails(&place.node_line(0, 0), "has disk format 2");
+    fs::write(place.path("node0/state.json"), r#"{"format": 3}"#).unwrap();
+    place.fails(&place.node_line(0, 0), "has disk format 3");
+}
+
+/// A rename stands in for a late mount, which needs root.
+#[test]
+fn a_folder_that_appears_under_a_running_node_is_left_alone() {
+    let place = Place::founded(3);
+    let mut ring = place.ring(4);
+    let (records, id) = (place.load(0, 500), place.status(1).unwrap().id);
+    ring[1].terminate();
+    fs::rename(place.path("node1"), place.path("disk")).unwrap();
+    let contents = |folder: &str| {
+        let files =
+            ["", "store"].into_iter().flat_map(|part| fs::read_dir(place.path(folder).join(part)).unwrap());
+        files.flatten().map(|file| (file.file_name(), fs::read(file.path()).ok())).collect::<BTreeSet<_>>()
+    };
+    let before = contents("disk");
+
+    ring[1] = place.node(1);
+    place.until("it runs as a new node", || place.status(1).is_some_and(|status| status.ready));
+    fs::rename(place.path("node1"), place.path("hidden")).unwrap();
+    fs::rename(place.path("disk"), place.path("node1")).unwrap();
+    let has_noticed = |status: Status| status.problems.iter().any(|problem| problem.contains("mounted late"));
+    place.until("it says so", || place.status(1).is_some_and(has_noticed));
+    // A new run opens every file again.
+    place.lose_time(&ring[1], "node1");
+    place.until("it runs again", || place.status(1).is_some_and(|status| status.ready));
+    ring[1].terminate();
+    assert!(contents("node1") == before);
+
+    ring[1] = place.node(1);
+    place.until("it is back", || place.status(1).is_some_and(|status| status.id == id));
+    place.settle(0..4);
+    assert_eq!(place.records(1), records);
+}
+
+#[test]
+fn a_node_never_runs_on_anothers_store() {
+    let place = Place::founded(1);
+    drop(place.ring(2));
+    fs::remove_dir_all(place.path("node1/store")).unwrap();
+    fs::rename(place.path("node0/store"), place.path("node1/store")).unwrap();
+    let _node = place.node(1);
+    place.until("it refuses", || place.read("node1.log").contains("the store belongs to node"));
+    assert_eq!(place.http_status(1, "/readyz?local=true"), 503);
 }
 
 #[test]

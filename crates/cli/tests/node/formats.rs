@@ -6,11 +6,22 @@ use crate::harness::Place;
 
 #[test]
 fn a_folder_of_disk_format_1_keeps_its_records_versions_and_notices() {
+    check_fixture("format-1");
+}
+
+#[test]
+fn a_folder_of_disk_format_2_keeps_its_records_versions_and_notices() {
+    check_fixture("format-2");
+}
+
+fn check_fixture(name: &str) {
     let place = Place::new();
-    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1.tar.gz");
+    let fixture = &format!("{}/tests/fixtures/{name}.tar.gz", env!("CARGO_MANIFEST_DIR"));
     assert!(
         Command::new("tar").args(["-xzf", fixture]).current_dir(place.path("")).status().unwrap().success()
     );
+    // The second start is on whatever the first made of the folder.
+    drop(place.ring(1));
     let _founder = place.ring(1);
     let (at, export) = (place.at(0), place.read("export.jsonl"));
     assert_eq!(export.lines().count(), 301);

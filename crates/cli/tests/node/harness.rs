@@ -152,9 +152,9 @@ impl Place {
     /// Damages a table of a running node, and waits until the node has noticed.
     pub fn flip_a_stored_byte(&self, index: u16) {
         self.until("a table is written", || {
-            let tables = fs::read_dir(self.path(&format!("node{index}/store/keyspaces/1/tables"))).unwrap();
-            let mut large =
-                tables.flatten().filter(|table| table.metadata().is_ok_and(|it| it.len() > 100_000));
+            let files = fs::read_dir(self.path(&format!("node{index}/store"))).unwrap().flatten();
+            let tables = files.filter(|file| file.path().extension().is_some_and(|it| it == "table"));
+            let mut large = tables.filter(|table| table.metadata().is_ok_and(|it| it.len() > 100_000));
             large.any(|table| {
                 File::options()
                     .write(true)
@@ -163,6 +163,14 @@ impl Place {
             })
         });
         self.until("the store is set aside", || self.path(&format!("node{index}/store.damaged")).exists());
+    }
+
+    /// Stops a node for as long as a snapshot might take, and waits until its log shows a new run.
+    pub fn lose_time(&self, node: &Process, name: &str) {
+        signal(node.pid(), Signal::STOP);
+        std::thread::sleep(Duration::from_secs(5));
+        signal(node.pid(), Signal::CONT);
+        self.until("it starts a new run", || self.read(&format!("{name}.log")).contains("has lost time"));
     }
 
     pub fn records(&self, slot: u16) -> Vec<String> {

@@ -45,6 +45,25 @@ fn the_scrub_finds_a_flipped_byte_and_the_founder_repairs_itself() {
     assert_eq!(place.records(0), records);
 }
 
+/// To its own clocks, a node that is restored with its memory looks just like one that was paused.
+#[test]
+fn a_node_that_has_lost_time_no_longer_makes_a_quorum_with_a_laggard() {
+    let place = Place::founded(3);
+    let mut ring = place.ring(3);
+    place.ok(&format!("put key old {}", place.at(0)));
+    drop(ring.pop());
+    place.ok(&format!("put key new {}", place.at(0)));
+    drop(ring.remove(0));
+    place.lose_time(&ring[0], "node1");
+    place.until("it runs again", || place.status(1).is_some());
+    let _laggard = place.node(2);
+    place.until("the two have met", || place.status(2).is_some_and(|status| status.ready));
+    assert_eq!(place.run(&format!("get key --timeout 3 {}", place.at(1))).status.code(), Some(2));
+    let _founder = place.node(0);
+    place.settle(0..3);
+    assert_eq!(place.ok(&format!("get key {}", place.at(2))).trim(), "new");
+}
+
 #[test]
 fn a_founder_that_lost_its_store_does_not_found_again() {
     let place = Place::founded(1);
@@ -85,6 +104,7 @@ fn a_node_that_reaches_no_quorum_is_not_ready() {
     ring[1..].iter().for_each(|node| signal(node.pid(), Signal::STOP));
     place.until("it is not ready", || place.http_status(0, "/readyz") == 503);
     assert_eq!(place.http_status(0, "/readyz?local=true"), 200);
-    signal(ring[1].pid(), Signal::CONT);
+    // Each comes back as a new run, and a bare majority with one of those waits for one more replica.
+    ring[1..].iter().for_each(|node| signal(node.pid(), Signal::CONT));
     place.until("it is ready", || place.http_status(0, "/readyz") == 200);
 }

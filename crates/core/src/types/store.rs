@@ -39,6 +39,9 @@ pub enum StoreError {
     Damaged(String),
     #[error("the disk could not be read: {0}")]
     Unreadable(String),
+    /// The disk refused, and may work later.
+    #[error("the disk failed: {0}")]
+    Failed(String),
 }
 
 /// Reads of committed rows. A batch that is being committed may show or not.

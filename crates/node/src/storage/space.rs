@@ -7,16 +7,15 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use ringkeep_core::{Batch, Intake};
+use ringkeep_core::Intake;
+use ringkeep_store::{Reader, Usage};
 
-use super::Engine;
+use crate::pinned::Pinned;
 
-/// The journal alone can take half of this.
+/// Journals, and the room to flush them, can take half of this.
 pub const DISK_CAP_MIN: u64 = 256 << 20;
 /// The most that is left free for other programs and for compaction. A small disk keeps a twentieth.
 const RESERVE_MAX: u64 = 512 << 20;
-/// About the most that one compaction rewrites: a table of 16 MiB and those under it, or the whole first level.
-const REWRITE_MAX: u64 = 256 << 20;
 /// For writes that were taken before the node closed.
 const IN_FLIGHT_BYTES: u64 = 16 << 20;
 /// The folder is measured whenever this share of the cap has been written, so speed can't carry it past.
@@ -26,52 +25,51 @@ const HOLD_MAX: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Space {
-    /// Blocks in use by the data folder. The journal is a sparse file, so lengths would mislead.
+    /// Blocks in use by the data folder.
     pub used: u64,
     /// What it may grow by with no further write, since a compaction frees old tables only after writing new ones.
     pub reserved: u64,
     pub free: u64,
     pub total: u64,
+    /// The data folder is no longer at its path.
+    pub is_displaced: bool,
 }
 
 impl Space {
-    pub fn measure(folder: &Path) -> io::Result<Space> {
-        let disk = rustix::fs::statvfs(folder)?;
-        let (free, total) = (disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize);
-        Ok(Space { used: blocks_used(folder), reserved: 0, free, total })
-    }
-
-    /// The data folder of an open store.
-    pub(super) fn of_store(engine: &Engine) -> io::Result<Space> {
-        let live = engine.rows.disk_space();
-        let in_hand = blocks_used(engine.rows.path()).saturating_sub(live);
-        // What is only in the journal, or on its way here, will be written as tables and then compacted too.
-        let coming = engine.db.write_buffer_size() + IN_FLIGHT_BYTES;
-        let reserved = coming + (live + coming).min(REWRITE_MAX).saturating_sub(in_hand);
-        Ok(Space { reserved, ..Space::measure(&engine.path.join(".."))? })
+    pub fn measure(data: &Pinned, store: Usage) -> io::Result<Space> {
+        let disk = rustix::fs::fstatvfs(&*data.folder)?;
+        Ok(Space {
+            used: blocks_used(data).max(store.table_bytes + store.journal_bytes),
+            // What is in the journal, or on its way there, will be written again as tables.
+            reserved: 2 * IN_FLIGHT_BYTES + store.journal_bytes + store.merge_bytes,
+            free: disk.f_bavail * disk.f_frsize,
+            total: disk.f_blocks * disk.f_frsize,
+            is_displaced: data.is_displaced(),
+        })
     }
 }
 
-/// Measures by bytes written. The upkeep measures by time, and not at all while it compacts.
+/// Measures by bytes written. The upkeep measures by time.
 pub(super) struct Meter {
-    engine: Engine,
+    reader: Reader,
+    data: Pinned,
     interval: u64,
     written: u64,
 }
 
 impl Meter {
-    pub fn new(engine: Engine, cap: u64) -> Meter {
-        Meter { engine, interval: cap / MEASUREMENTS_A_CAP, written: 0 }
+    pub fn new(reader: Reader, data: Pinned, cap: u64) -> Meter {
+        Meter { reader, data, interval: cap / MEASUREMENTS_A_CAP, written: 0 }
     }
 
-    pub fn note(&mut self, batch: &Batch) -> Option<Space> {
-        self.written += batch.values().flatten().map(|value| value.len() as u64).sum::<u64>();
+    pub fn note(&mut self, written: u64) -> Option<Space> {
+        self.written += written;
         if self.written < self.interval {
             return None;
         }
         self.written = 0;
         // The upkeep reports a disk that can't be measured.
-        Space::of_store(&self.engine).ok()
+        Space::measure(&self.data, self.reader.usage()).ok()
     }
 }
 
@@ -152,7 +150,7 @@ mod tests {
     const GB: u64 = 1_000_000_000;
 
     fn using(percent: u64) -> Space {
-        Space { used: GB / 100 * percent, reserved: 0, free: 100 * GB, total: 200 * GB }
+        Space { used: GB / 100 * percent, free: 100 * GB, total: 200 * GB, ..Space::default() }
     }
 
     #[test]

@@ -2,34 +2,39 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::ops::ControlFlow;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use bytes::Bytes;
-use ringkeep_core::{Id, Row, Span, Store, Table};
+use ringkeep_core::{Id, Row, Span, Store as _, Table};
+use ringkeep_store::Error;
+use tempfile::{TempDir, tempdir};
 
 use super::*;
 
 type Rows = BTreeMap<Row, Option<Bytes>>;
+
+const TABLES: [Table; 6] =
+    [Table::Meta, Table::Slots, Table::Buckets, Table::Tombstones, Table::Records, Table::SetAside];
 
 fn rows(table: Table, numbers: std::ops::Range<u32>) -> Rows {
     let row = |number: u32| Row { table, id: Id::of_key(&number.to_be_bytes()) };
     numbers.map(|number| (row(number), Some(format!("{number:0200}").into()))).collect()
 }
 
-fn read(engine: &Engine, table: Table) -> Rows {
+fn read(store: &Store, table: Table) -> Rows {
     let mut rows = Rows::new();
     let mut visit = |id, value| {
         rows.insert(Row { table, id }, Some(value));
         ControlFlow::Continue(())
     };
-    engine.scan(table, Span::ALL, &mut visit).unwrap();
+    Engine(store.reader.clone()).scan(table, Span::ALL, &mut visit).unwrap();
     rows
 }
 
-fn scratch() -> (tempfile::TempDir, PathBuf) {
-    let folder = tempfile::tempdir().unwrap();
-    let store = folder.path().join("store");
-    (folder, store)
+fn read_all(data: &Path) -> [Rows; 6] {
+    let store = open(data, None, true).unwrap();
+    TABLES.map(|table| read(&store, table))
 }
 
 fn flip(path: &Path, offset: u64) {
@@ -39,115 +44,135 @@ fn flip(path: &Path, offset: u64) {
     file.write_all_at(&[byte[0] ^ 0x10], offset).unwrap();
 }
 
-fn only_table(engine: &Engine) -> PathBuf {
-    fs::read_dir(engine.rows.path().join("tables")).unwrap().next().unwrap().unwrap().path()
+fn file_ending(data: &Path, extension: &str) -> PathBuf {
+    let mut files = fs::read_dir(data.join("store")).unwrap().map(|file| file.unwrap().path());
+    files.find(|file| file.extension().is_some_and(|its| its == extension)).unwrap()
 }
 
 #[test]
 fn tables_stay_apart_and_survive_reopening() {
-    let (_folder, store) = scratch();
-    let (_, mut writer) = open(&store, false).unwrap();
-    writer.commit(rows(Table::Records, 0..10).iter().chain(&rows(Table::Tombstones, 5..20))).unwrap();
-    writer.commit(rows(Table::Records, 0..3).keys().map(|row| (row, &None))).unwrap();
-    drop(writer);
-    let (engine, _) = open(&store, false).unwrap();
-    assert_eq!(read(&engine, Table::Records), rows(Table::Records, 3..10));
-    assert_eq!(read(&engine, Table::Tombstones), rows(Table::Tombstones, 5..20));
+    let data = tempdir().unwrap();
+    let mut store = open(data.path(), None, false).unwrap();
+    commit(&mut store.writer, rows(Table::Records, 0..10).iter().chain(&rows(Table::Tombstones, 5..20)))
+        .unwrap();
+    commit(&mut store.writer, rows(Table::Records, 0..3).keys().map(|row| (row, &None))).unwrap();
+    drop(store);
+    let store = open(data.path(), None, false).unwrap();
+    assert_eq!(read(&store, Table::Records), rows(Table::Records, 3..10));
+    assert_eq!(read(&store, Table::Tombstones), rows(Table::Tombstones, 5..20));
 }
 
 #[test]
-fn no_flipped_byte_in_the_journal_goes_unnoticed() {
-    let (_folder, store) = scratch();
-    let row = |id| Row { table: Table::Records, id: Id(id) };
-    let batches = [(1, "a"), (2, "b"), (1, "c")].map(|(id, value)| (row(id), Some(Bytes::from(value))));
-    let (_, mut writer) = open(&store, false).unwrap();
-    for (row, value) in &batches {
-        writer.commit([(row, value)]).unwrap();
+fn damage_of_any_shape_ends_in_a_store_with_every_readable_record_and_no_vote() {
+    // Each harm, and how many of the records it leaves.
+    type Harm = fn(&Path);
+    let harms: [(Harm, usize); 6] = [
+        (|data| flip(&file_ending(data, "table"), 500_000), 5999),
+        (|data| flip(&file_ending(data, "jnl"), 4096 + 29 + 24), 5999),
+        (|data| fs::write(file_ending(data, "table"), "").unwrap(), 1000),
+        (|data| fs::remove_file(file_ending(data, "jnl")).unwrap(), 5000),
+        (|data| fs::write(data.join("store/manifest"), "").unwrap(), 6000),
+        (
+            |data| {
+                fs::remove_dir_all(data.join("store"))
+                    .and_then(|()| fs::write(data.join("store"), ""))
+                    .unwrap()
+            },
+            0,
+        ),
+    ];
+    for (harm, count) in harms {
+        let (folder, records) = (tempdir().unwrap(), rows(Table::Records, 0..6000));
+        let (data, mut store) = (folder.path(), open(folder.path(), None, false).unwrap());
+        commit(&mut store.writer, rows(Table::Records, 0..5000).iter().chain(&rows(Table::Slots, 0..5)))
+            .unwrap();
+        store.keeper.flush().unwrap();
+        commit(&mut store.writer, rows(Table::Records, 5000..6000).iter().chain(&rows(Table::Slots, 5..9)))
+            .unwrap();
+        drop(store);
+        harm(data);
+        assert!(matches!(open(data, None, true), Err(Error::Damaged(_))), "{count}");
+        set_aside(data).unwrap();
+        let [_, slots, _, _, salvaged, _] = read_all(data);
+        assert_eq!((salvaged.len(), slots.len()), (count, 0));
+        assert!(salvaged.iter().all(|(row, value)| records[row] == *value));
     }
-    drop(writer);
-    let (journal, mut refusals) = (store.join("0.jnl"), 0);
-    let intact = fs::read(&journal).unwrap();
-    for offset in 0..intact.len() {
-        flip(&journal, offset as u64);
-        match open(&store, false) {
-            Ok((engine, _)) => assert_eq!(read(&engine, Table::Records), batches.clone().into(), "{offset}"),
-            Err(fault) => refusals += u32::from(matches!(fault, Fault::Damaged(_))),
-        }
-        fs::write(&journal, &intact).unwrap();
-    }
-    assert!(refusals > 300, "{refusals} refusals in {} bytes", intact.len());
-}
-
-#[test]
-fn the_scrub_finds_damage_that_the_cache_hides_and_salvage_keeps_the_other_records() {
-    let (_folder, store) = scratch();
-    let records = rows(Table::Records, 0..5000);
-    let (engine, mut writer) = open(&store, false).unwrap();
-    writer.commit(records.iter().chain(&rows(Table::Slots, 0..5)).chain(&rows(Table::Meta, 0..2))).unwrap();
-    engine.rows.rotate_memtable_and_wait().unwrap();
-    assert_eq!(read(&engine, Table::Records), records);
-    assert_eq!(Scrub::new(&engine).step(&engine, u64::MAX), Ok(true));
-
-    flip(&only_table(&engine), 500_000);
-    assert_eq!(read(&engine, Table::Records), records);
-    assert!(matches!(Scrub::new(&engine).step(&engine, u64::MAX), Err(Fault::Damaged(_))));
-    drop((engine, writer));
-
-    set_aside(&store).unwrap();
-    let (engine, _) = open(&store, true).unwrap();
-    let salvaged = read(&engine, Table::Records);
-    assert!((4900..5000).contains(&salvaged.len()), "{} records", salvaged.len());
-    assert!(salvaged.iter().all(|(row, value)| records[row] == *value));
-    assert_eq!(read(&engine, Table::Meta), rows(Table::Meta, 0..2));
-    assert_eq!(read(&engine, Table::Slots), Rows::new());
-}
-
-#[test]
-fn a_damaged_manifest_is_refused() {
-    let (_folder, store) = scratch();
-    let (engine, mut writer) = open(&store, false).unwrap();
-    writer.commit(&rows(Table::Records, 0..10)).unwrap();
-    engine.rows.rotate_memtable_and_wait().unwrap();
-    let keyspace = engine.rows.path().to_owned();
-    drop((engine, writer));
-    flip(&keyspace.join("current"), 10);
-    assert!(matches!(open(&store, false), Err(Fault::Damaged(_))));
 }
 
 #[test]
 fn removed_rows_stop_taking_space() {
-    let (_folder, store) = scratch();
-    let (engine, mut writer) = open(&store, false).unwrap();
-    let records = rows(Table::Records, 0..10_000);
-    writer.commit(&records).unwrap();
-    engine.rows.rotate_memtable_and_wait().unwrap();
-    writer.commit(records.keys().map(|row| (row, &None))).unwrap();
-    let before = engine.rows.disk_space();
-    let gauges = Gauges { removals: AtomicU64::new(10_000), record_bytes: AtomicU64::new(u64::MAX) };
-    let mut upkeep = Upkeep::new(engine.clone(), Arc::new(gauges), DISK_CAP_MIN);
-    for _ in 0..8 {
-        upkeep.step().unwrap();
-        while engine.rows.sealed_memtable_count() > 0 || engine.db.active_compactions() > 0 {
-            thread::yield_now();
-        }
+    let (folder, records) = (tempdir().unwrap(), rows(Table::Records, 0..10_000));
+    let Store { reader, mut writer, mut keeper } = open(folder.path(), None, false).unwrap();
+    commit(&mut writer, &records).unwrap();
+    keeper.flush().unwrap();
+    let gauges = Arc::new(Gauges { written: AtomicU64::new(0), record_bytes: AtomicU64::new(2_000_000) });
+    let mut upkeep = Upkeep::new(keeper, reader, Pinned::open(folder.path()).unwrap(), Arc::clone(&gauges));
+    let before = upkeep.review().unwrap().used;
+    commit(&mut writer, records.keys().map(|row| (row, &None))).unwrap();
+    gauges.record_bytes.store(0, Ordering::Relaxed);
+    for _ in 0..2 {
+        upkeep.review().unwrap();
+        while upkeep.work().unwrap() {}
     }
-    let on_disk = Space::measure(engine.rows.path()).unwrap().used;
-    assert!(on_disk < before / 10, "{on_disk} of {before} bytes remain");
+    let after = upkeep.review().unwrap().used;
+    assert!(after < before / 10, "{after} of {before} bytes remain");
 }
 
 #[test]
 fn an_abandoned_first_opening_does_not_spoil_the_next() {
     for head_start in 0..20 {
-        let (_folder, path) = scratch();
-        let failures = std::thread::scope(|threads| {
-            let first = threads.spawn(|| open(&path, false).err());
-            std::thread::sleep(std::time::Duration::from_micros(300 * head_start));
-            [open(&path, false).err(), first.join().unwrap()]
+        let data = tempdir().unwrap();
+        std::thread::scope(|threads| {
+            let first = threads.spawn(|| open(data.path(), None, false).err());
+            std::thread::sleep(Duration::from_micros(300 * head_start));
+            assert_eq!([open(data.path(), None, false).err(), first.join().unwrap()], [None, None]);
         });
-        // One may find the finished store in the other's hands, and would try again.
-        for failure in failures.into_iter().flatten().map(|fault| format!("{fault:?}")) {
-            assert!(failure.to_lowercase().contains("lock"), "{failure}");
+    }
+}
+
+fn folder_of_format_1() -> TempDir {
+    let data = tempdir().unwrap();
+    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/../cli/tests/fixtures/format-1.tar.gz");
+    let tar = Command::new("tar").args(["-xzf", fixture, "--strip-components=2"]).current_dir(&data).status();
+    assert!(tar.unwrap().success());
+    data
+}
+
+#[test]
+fn an_upgrade_that_is_cut_short_at_any_step_ends_with_every_row() {
+    let whole = folder_of_format_1();
+    assert_eq!(prepare_upgrade(whole.path()), Ok(None));
+    let expected = read_all(whole.path());
+    assert_eq!(expected[Table::Records as usize].len(), 301);
+    assert!(expected[..3].iter().all(|rows| !rows.is_empty()));
+
+    // What a crash leaves, and whether `state.json` names the new format by then.
+    type Crash = fn(&Path);
+    let crashes: [(Crash, bool); 4] = [
+        (|data| fs::rename(data.join("store.upgraded"), data.join("store.new")).unwrap(), false),
+        (|_| (), false),
+        (|data| fs::remove_dir_all(data.join("store/keyspaces")).unwrap(), true),
+        (|data| fs::remove_dir_all(data.join("store")).unwrap(), true),
+    ];
+    for (crash, is_committed) in crashes {
+        let data = folder_of_format_1();
+        prepare_upgrade(data.path()).unwrap();
+        crash(data.path());
+        if !is_committed {
+            assert_eq!(prepare_upgrade(data.path()), Ok(None));
         }
-        assert!(open(&path, false).is_ok());
+        assert!(read_all(data.path()) == expected);
+        assert!(!data.path().join("store.upgraded").exists() && !data.path().join("store.new").exists());
+    }
+}
+
+#[test]
+fn a_damaged_store_of_format_1_is_salvaged_and_not_upgraded() {
+    for (file, offset) in [("0.jnl", 60_000), ("keyspaces/1/tables/1", 60_000)] {
+        let data = folder_of_format_1();
+        flip(&data.path().join("store").join(file), offset);
+        assert!(matches!(prepare_upgrade(data.path()), Ok(Some(Error::Damaged(_)))), "{file}");
+        let [_, slots, _, _, records, _] = read_all(data.path());
+        assert!(slots.is_empty() && records.len() > 250, "{file}: {} records", records.len());
     }
 }

@@ -13,7 +13,7 @@ fn used_disk() -> (Disk, Rows) {
         commit(&mut store, &changes).unwrap();
         rows = changed(rows, &changes);
         match batch {
-            ..=12 => drop((store.keeper.flush_if_due().unwrap(), store.keeper.merge_if_due(false).unwrap())),
+            ..=10 => drop((store.keeper.flush_if_due().unwrap(), store.keeper.merge_if_due(false).unwrap())),
             13 => store = reopen(&disk).unwrap(),
             _ => {}
         }

@@ -47,6 +47,8 @@ struct Inquiry {
     answered: Vec<Id>,
     /// Those that find this node's clock behind.
     accusers: Vec<Id>,
+    /// The node's own wall clock has leapt, so silence does not clear it.
+    needs_answers: bool,
     deferred: Vec<(Sender, Message)>,
     ask_at: Time,
     end_at: Time,
@@ -55,7 +57,14 @@ struct Inquiry {
 impl Inquiry {
     fn new(now: Time) -> Inquiry {
         let (answered, accusers, deferred) = Default::default();
-        Inquiry { answered, accusers, deferred, ask_at: now, end_at: now + INQUIRY_TIME_MAX }
+        Inquiry {
+            answered,
+            accusers,
+            needs_answers: false,
+            deferred,
+            ask_at: now,
+            end_at: now + INQUIRY_TIME_MAX,
+        }
     }
 
     fn has_heard_enough(&self, env: &Env, fellows: usize) -> bool {
@@ -65,6 +74,12 @@ impl Inquiry {
             holding.superseded.is_some() || answered.count() >= majority(holding.roster.seats.len())
         });
         has_majority && (self.accusers.is_empty() || self.answered.len() >= ANSWERS_MIN.min(fellows))
+    }
+}
+
+impl super::Replica {
+    pub fn doubt_clock(&mut self, now: Time) {
+        self.rollback.inquiry.get_or_insert_with(|| Inquiry::new(now)).needs_answers = true;
     }
 }
 
@@ -193,8 +208,11 @@ impl Rollback {
     /// Sends the questions that are due. When an inquiry has cleared the node, returns the messages that waited.
     pub fn pursue(&mut self, env: &mut Env) -> Option<Vec<(Sender, Message)>> {
         let mut inquiry = self.inquiry.take_if(|inquiry| inquiry.end_at != Time::NEVER)?;
-        if inquiry.has_heard_enough(env, self.fellows.len()) || env.cx.is_due(inquiry.end_at) {
-            if 2 * inquiry.accusers.len() <= inquiry.answered.len() {
+        let has_heard_enough = inquiry.has_heard_enough(env, self.fellows.len());
+        if has_heard_enough || env.cx.is_due(inquiry.end_at) {
+            if 2 * inquiry.accusers.len() <= inquiry.answered.len()
+                && (has_heard_enough || !inquiry.needs_answers)
+            {
                 return Some(inquiry.deferred);
             }
             self.end_run(env);

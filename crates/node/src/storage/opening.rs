@@ -1,0 +1,134 @@
+//! Gets a whole store ready in a data folder: the one that is there, a new one, or one made from an older or a
+//! damaged one. A store appears under its name only when whole, so a crash here just starts the work again.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::time::Duration;
+
+use ringkeep_core::{Id, Table};
+use ringkeep_store::{DiskFolder, Error, Limits, Scrub, Store};
+
+use super::Result;
+use super::filling::Filling;
+use super::format1::{self, OldStore};
+
+const STORE: &str = "store";
+/// Where the last damaged store waits until the node has caught up again.
+pub const DAMAGED: &str = "store.damaged";
+const DRAFT: &str = "store.new";
+/// A copy in the present format. It is the store from the moment that `state.json` names that format.
+const UPGRADED: &str = "store.upgraded";
+/// Never votes or promises: a missing record under an intact floor would pass for a delete.
+const SALVAGED: [u8; 3] = [Table::Meta as u8, Table::Records as u8, Table::SetAside as u8];
+/// A read that still fails after these waits is damage.
+const REREAD_WAITS: [Duration; 3] =
+    [Duration::from_millis(100), Duration::from_millis(500), Duration::from_secs(2)];
+
+/// A boot that is stopped leaves its opening running, and the next must not make the same store beside it.
+static TURN: Mutex<()> = Mutex::new(());
+
+/// A store that another node than `owner` has used is refused. After a fault, every row is checked first.
+pub fn open(data: &Path, owner: Option<Id>, is_after_fault: bool) -> Result<Store> {
+    let (path, turn) = (data.join(STORE), TURN.lock());
+    if data.join(UPGRADED).try_exists()? {
+        remove_if_present(&path)?;
+        rename(data, UPGRADED, STORE)?;
+    }
+    if !path.try_exists()? {
+        // Whatever goes wrong with the new store, it must not displace the damaged one.
+        create(data).map_err(|error| match error {
+            Error::Damaged(what) | Error::Unreadable(what) => Error::Failed(what),
+            error => error,
+        })?;
+    }
+    drop(turn);
+    if !path.is_dir() {
+        return Err(Error::Damaged(format!("{STORE} is not a folder")));
+    }
+    rereading(|| {
+        let owner = owner.map(|id| id.to_string());
+        let store = ringkeep_store::open(Box::new(DiskFolder::lock(&path)?), owner, Limits::default())?;
+        if is_after_fault {
+            Scrub::default().step(&store.keeper, u64::MAX)?;
+        }
+        Ok(store)
+    })
+}
+
+/// Copies a store of format 1, and leaves it in place. A damaged one is set aside, for [`open`] to salvage.
+pub fn prepare_upgrade(data: &Path) -> Result<Option<Error>> {
+    let _turn = TURN.lock();
+    remove_if_present(&data.join(UPGRADED))?;
+    if !data.join(STORE).try_exists()? {
+        return Ok(None);
+    }
+    match rereading(|| fill(data, UPGRADED, |new| OldStore::copy(&data.join(STORE), new))) {
+        Err(damage @ Error::Damaged(_)) => set_aside(data).map(|()| Some(damage)),
+        copied => copied.map(|()| None),
+    }
+}
+
+pub fn exists(data: &Path) -> bool {
+    data.join(STORE).exists() || data.join(UPGRADED).exists()
+}
+
+pub fn damaged_path(data: &Path) -> PathBuf {
+    data.join(DAMAGED)
+}
+
+pub fn set_aside(data: &Path) -> Result<()> {
+    if data.join(STORE).try_exists()? {
+        remove_if_present(&damaged_path(data))?;
+        rename(data, STORE, DAMAGED)?;
+    }
+    Ok(())
+}
+
+fn create(data: &Path) -> Result<()> {
+    let damaged = damaged_path(data);
+    fill(data, STORE, |new| {
+        if format1::is_at(&damaged) {
+            OldStore::salvage(&damaged, &SALVAGED, new)
+        } else if damaged.is_dir() {
+            ringkeep_store::salvage(&DiskFolder::lock(&damaged)?, |key, value| {
+                if SALVAGED.contains(&key.kind()) { new.add(key, value) } else { Ok(()) }
+            })
+        } else {
+            Ok(())
+        }
+    })
+}
+
+fn fill(data: &Path, name: &str, copy: impl FnOnce(&mut Filling) -> Result<()>) -> Result<()> {
+    let draft = data.join(DRAFT);
+    remove_if_present(&draft)?;
+    let filled = Filling::begin(&draft).and_then(|mut new| copy(&mut new).and_then(|()| new.finish()));
+    // A copy that did not fit must not keep the disk full.
+    filled.inspect_err(|_| drop(remove_if_present(&draft)))?;
+    Ok(rename(data, DRAFT, name)?)
+}
+
+fn rereading<T>(attempt: impl Fn() -> Result<T>) -> Result<T> {
+    let mut waits = REREAD_WAITS.into_iter();
+    loop {
+        match (attempt(), waits.next()) {
+            (Err(Error::Unreadable(_)), Some(wait)) => std::thread::sleep(wait),
+            (Err(Error::Unreadable(what)), None) => return Err(Error::Damaged(what)),
+            (outcome, _) => return outcome,
+        }
+    }
+}
+
+pub fn remove_if_present(path: &Path) -> io::Result<()> {
+    match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
+fn rename(data: &Path, from: &str, to: &str) -> io::Result<()> {
+    fs::rename(data.join(from), data.join(to))?;
+    File::open(data)?.sync_all()
+}
