@@ -55,7 +55,7 @@ impl Limits {
             start..end
         };
         let alike = (1..=lens.len()).rev().map(alike_below).find(|runs| runs.len() >= self.merge_width);
-        alike.or_else(|| (lens.len() >= RUNS_MAX - self.merge_width).then(|| lens.len() / 2..lens.len()))
+        alike.or_else(|| (lens.len() >= RUNS_MAX - self.merge_width).then_some(lens.len() / 2..lens.len()))
     }
 }
 

@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-use ringkeep_api::json::Status;
+use ringkeep_json::Status;
 
 use crate::harness::Place;
 
