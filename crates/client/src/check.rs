@@ -62,6 +62,11 @@ fn describe(check: &Check) -> Vec<String> {
     if check.ok {
         let hosts = check.hosts.min(check.replicas.into());
         lines.push(format!("The ring is whole, and every range is in step on {}.", count(hosts, "host")));
+        if check.awaiting_better_place > 0 {
+            let ranges = count(check.awaiting_better_place, "range");
+            lines
+                .push(format!("Some copies of {ranges} will move to better-placed nodes, at a gentle pace."));
+        }
         return lines;
     }
     lines.push(format!(

@@ -15,6 +15,9 @@ pub struct Check {
     pub replicas: u8,
     /// The ranges with nothing wrong.
     pub healthy_ranges: u64,
+    /// Those of them that have all their copies, and will move some to better-placed nodes at a gentle pace.
+    #[serde(default)]
+    pub awaiting_better_place: u64,
     /// Live records, each counted once.
     pub keys: u64,
     pub bytes: u64,

@@ -86,6 +86,34 @@ impl Audit {
         Ok(())
     }
 
+    /// A node's range and its best holders.
+    fn best(&self, place: usize) -> ((Id, Id), Vec<Peer>) {
+        let bounds = (self.nth(place + self.nodes.len() - 1).me.id(), self.nth(place).me.id());
+        (bounds, placement::replicas(self.clockwise(place), self.replicas, |_| true))
+    }
+
+    fn clockwise(&self, first: usize) -> impl Iterator<Item = &Peer> {
+        (first..first + self.nodes.len()).map(|place| &self.nth(place).me)
+    }
+
+    /// Who should hold a node's range now. It may be in pieces for as long as one awaits a better place.
+    fn due_pieces(&self, place: usize) -> Vec<((Id, Id), Vec<Id>)> {
+        let ((start, end), best) = self.best(place);
+        let due = |range: &RangeStatus| {
+            let is_member = |peer: &Peer| range.members.iter().any(|member| member.id() == peer.id());
+            (
+                (range.start, range.end),
+                ids(&placement::interim(self.clockwise(place), |_| true, &best, is_member)),
+            )
+        };
+        let owned = self.nth(place).ranges.iter().filter(|range| range.end.is_within(start, end));
+        let mut pieces: Vec<_> = owned.map(due).collect();
+        pieces.sort_by_key(|((start_of_piece, _), _)| start.distance_to(*start_of_piece));
+        let reach = pieces.iter().try_fold(start, |at, ((start, end), _)| (at == *start).then_some(*end));
+        let awaits_better = pieces.iter().any(|(_, holders)| *holders != ids(&best));
+        if reach == Some(end) && awaits_better { pieces } else { vec![((start, end), ids(&best))] }
+    }
+
     /// Promise 8.
     pub fn check_placement(&self) -> Checked {
         let count = self.nodes.len();
@@ -94,21 +122,20 @@ impl Audit {
             return Err(Violation::new("promise 8: a leave never ends", format!("{:?}", status.me.id())));
         }
         for first in 0..count {
-            let (start, end) = (self.nth(first + count - 1).me.id(), self.nth(first).me.id());
-            let successors = (first..first + count).map(|place| &self.nth(place).me);
-            let holders = ids(&placement::replicas(successors, self.replicas, |_| true));
-            let mut held = Vec::with_capacity(holders.len());
-            for &id in &holders {
-                let place = self.place_of(id);
-                let Some(range) = self.nth(place).ranges.iter().find(|r| (r.start, r.end) == (start, end))
-                else {
-                    let detail = format!("{id:?} should hold {start:?}..{end:?}, as one of {holders:?}");
-                    return Err(Violation::new("promise 8: a range is not on a rightful holder", detail));
-                };
-                held.push((id, range));
-                copies[place] += 1;
+            for (bounds, holders) in self.due_pieces(first) {
+                let mut held = Vec::with_capacity(holders.len());
+                for &id in &holders {
+                    let place = self.place_of(id);
+                    let Some(range) = self.nth(place).ranges.iter().find(|r| (r.start, r.end) == bounds)
+                    else {
+                        let detail = format!("{id:?} should hold {bounds:?}, as one of {holders:?}");
+                        return Err(Violation::new("promise 8: a range is not on a rightful holder", detail));
+                    };
+                    held.push((id, range));
+                    copies[place] += 1;
+                }
+                self.check_copies(&held, &holders, self.nth(first).me.id())?;
             }
-            self.check_copies(&held, &holders)?;
         }
         for ((_, status), copies) in self.nodes.iter().zip(copies) {
             let (id, held) = (status.me.id(), status.ranges.len());
@@ -121,7 +148,7 @@ impl Audit {
         Ok(())
     }
 
-    fn check_copies(&self, held: &[(Id, &RangeStatus)], holders: &[Id]) -> Checked {
+    fn check_copies(&self, held: &[(Id, &RangeStatus)], holders: &[Id], owner: Id) -> Checked {
         let (_, first) = held[0];
         let (start, end) = (first.start, first.end);
         for (id, range) in held {
@@ -145,7 +172,7 @@ impl Audit {
         }
         let owners: Vec<Id> = held.iter().filter(|(_, range)| range.owning).map(|(id, _)| *id).collect();
         demand!(
-            owners == [end],
+            owners == [owner],
             "promise 8: a range has the wrong owners",
             "{start:?}..{end:?} has {owners:?}"
         );
@@ -154,6 +181,17 @@ impl Audit {
 
     /// What a ring that has been idle for a while must have cleared away.
     pub fn check_disks(&self, world: &World) -> Checked {
+        let gone = world.select(|machine| machine.fate != Fate::Present).len();
+        for place in (0..self.nodes.len()).filter(|_| gone < world.settings.tuning.outage_nodes_min) {
+            let (bounds, best) = self.best(place);
+            let is_best = self.due_pieces(place) == [(bounds, ids(&best))];
+            demand!(
+                is_best,
+                "a range never reaches its best place",
+                "{bounds:?} belongs on {:?}",
+                ids(&best)
+            );
+        }
         for (m, status) in self.nodes.iter().filter(|(m, _)| world.machines[*m].fate == Fate::Present) {
             let (disk, id) = (&world.machines[*m].disk, status.me.id());
             let is_held = |row: &Id| status.ranges.iter().any(|range| covers(range, *row));

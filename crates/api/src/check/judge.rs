@@ -29,6 +29,47 @@ impl<'a> Replica<'a> {
     }
 }
 
+/// The nodes that should hold a range now.
+struct Holders {
+    due: Vec<Peer>,
+    are_best: bool,
+}
+
+impl Holders {
+    fn due<'p>(
+        clockwise: impl Iterator<Item = &'p Peer> + Clone,
+        count: usize,
+        replicas: &[Replica],
+    ) -> Holders {
+        let is_eligible = |peer: &Peer| match peer.intake {
+            Intake::Open => true,
+            Intake::Full => replicas.iter().any(|copy| copy.node().id() == peer.id()),
+            Intake::Closed | Intake::Spent => false,
+        };
+        let newest = replicas.iter().map(|copy| copy.range).max_by_key(|range| range.epoch);
+        let is_member =
+            |peer: &Peer| newest.iter().flat_map(|range| &range.members).any(|it| it.id() == peer.id());
+        let best = placement::replicas(clockwise.clone(), count, is_eligible);
+        let due = placement::interim(clockwise, is_eligible, &best, is_member);
+        Holders { are_best: due == best, due }
+    }
+}
+
+/// Held ranges that make up these bounds between them, or none if no such ranges are held.
+fn pieces_of((mut start, end): Bounds, held: &BTreeMap<Bounds, Vec<Replica>>) -> Vec<Bounds> {
+    let mut pieces = Vec::new();
+    loop {
+        let ends = held.range((start, Id::MIN)..=(start, Id::MAX)).map(|((_, end), _)| *end);
+        let farthest = ends.filter(|it| it.is_within(start, end)).min_by_key(|it| it.distance_to(end));
+        let Some(next) = farthest.filter(|next| *next != start || *next == end) else { return Vec::new() };
+        pieces.push((start, next));
+        if next == end {
+            return pieces;
+        }
+        start = next;
+    }
+}
+
 struct Judge<'a> {
     walk: &'a Walk,
     check: Check,
@@ -74,7 +115,7 @@ pub(super) fn judge(walk: &Walk) -> Check {
         judge.judge_node(seen, before, after);
         let bounds = (before.id(), ring[at].id());
         let clockwise = ring[at..].iter().chain(&ring[..at]).copied();
-        judge.judge_range(bounds, clockwise, &held.remove(&bounds).unwrap_or_default());
+        judge.judge_range(bounds, clockwise, &mut held);
     }
     for (bounds, replicas) in held {
         let holders: Vec<_> = replicas.iter().map(Replica::node).collect();
@@ -143,19 +184,35 @@ impl Judge<'_> {
         }
     }
 
+    /// Takes a live node's range out of `held`. It may be in pieces for as long as one awaits a better place.
     fn judge_range<'p>(
         &mut self,
         bounds: Bounds,
-        clockwise: impl Iterator<Item = &'p Peer>,
-        replicas: &[Replica],
+        clockwise: impl Iterator<Item = &'p Peer> + Clone,
+        held: &mut BTreeMap<Bounds, Vec<Replica>>,
     ) {
+        let count = self.check.replicas.into();
+        let place = |piece: Bounds| {
+            let replicas = held.get(&piece).map_or(&[][..], Vec::as_slice);
+            (piece, Holders::due(clockwise.clone(), count, replicas))
+        };
+        let mut pieces: Vec<_> = pieces_of(bounds, held).into_iter().map(place).collect();
+        let awaits_better = pieces.iter().any(|(_, holders)| !holders.are_best);
+        if !awaits_better && pieces.len() != 1 {
+            pieces = vec![place(bounds)];
+        }
+        let mut is_sound = true;
+        for (piece, Holders { due, .. }) in pieces {
+            is_sound &= self.judge_piece(piece, &due, &held.remove(&piece).unwrap_or_default());
+        }
+        self.check.healthy_ranges += u64::from(is_sound);
+        self.check.awaiting_better_place += u64::from(is_sound && awaits_better);
+    }
+
+    /// Returns whether nothing is wrong with it.
+    fn judge_piece(&mut self, bounds: Bounds, rightful: &[Peer], replicas: &[Replica]) -> bool {
         let holders: Vec<&Peer> = replicas.iter().map(Replica::node).collect();
         let holds = |peer: &Peer| holders.iter().any(|holder| holder.id() == peer.id());
-        let rightful = placement::replicas(clockwise, self.check.replicas.into(), |peer| match peer.intake {
-            Intake::Open => true,
-            Intake::Full => holds(peer),
-            Intake::Closed | Intake::Spent => false,
-        });
         let is_rightful = |peer: &Peer| rightful.iter().any(|other| other.id() == peer.id());
         let at_rest = |range: &RangeStatus| {
             range.settled && range.members.len() == rightful.len() && range.members.iter().all(is_rightful)
@@ -180,8 +237,7 @@ impl Judge<'_> {
         } else if let Some(detail) = disagreement(replicas) {
             self.report(FindingKind::OutOfStep, Some(bounds), detail, &holders);
         }
-        let is_sound = self.check.problems.len() == problems_before && !self.is_lost(bounds);
-        self.check.healthy_ranges += u64::from(!replicas.is_empty() && is_sound);
+        self.check.problems.len() == problems_before && !self.is_lost(bounds) && !replicas.is_empty()
     }
 
     /// Counts each ID's records once. While ranges move they overlap, and the live nodes' own come first.

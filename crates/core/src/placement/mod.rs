@@ -1,5 +1,8 @@
 //! Which nodes should hold a range. Owners, leaving nodes, entry nodes and `check` all ask here.
 
+mod interim;
+
+pub use self::interim::interim;
 use crate::types::{Features, Peer};
 
 /// A range's replicas come from so many hosts, clockwise from its end.

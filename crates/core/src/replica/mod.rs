@@ -10,6 +10,7 @@ pub(crate) mod founding;
 pub(crate) mod leave;
 mod marks;
 mod member;
+mod outage;
 mod owner;
 mod ranges;
 mod reads;
@@ -44,13 +45,14 @@ impl Replica {
     pub fn new(cx: &mut Context, ring: &mut Overlay, disk: Disk) -> Replica {
         let mut holdings = Holdings::new(cx, disk);
         holdings.env(cx, ring).outrank_own_seats(Span::ALL);
+        let transfer = Transfer::new(&holdings.env(cx, ring));
         Replica {
             rollback: Rollback::new(&mut holdings.env(cx, ring)),
             holdings,
             reads: Reads::default(),
             owner: Owner::default(),
             election: Election::new(cx.now),
-            transfer: Transfer::default(),
+            transfer,
             offers: Offers::default(),
             departure: None,
         }
@@ -172,6 +174,7 @@ impl Replica {
         env.disk.tidy();
         env.marks.tidy(&env.disk.slots, env.cx.now);
         env.announced.tidy(env.cx.now);
+        env.outage.note_ring_size(env.ring.known_peer_count(), env.cx.now);
         self.owner.tidy(env);
     }
 

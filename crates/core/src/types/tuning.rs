@@ -51,6 +51,8 @@ pub struct Tuning {
     pub sweeps_in_flight_max: usize,
     /// A copy that can wait goes at the upload cap divided by this.
     pub gentle_copy_slowdown: usize,
+    /// The loss of fewer nodes is no outage, however small the ring.
+    pub outage_nodes_min: usize,
 
     /// A bucket of the digest index splits above this many records.
     pub bucket_records_max: u64,
@@ -90,6 +92,7 @@ impl Default for Tuning {
             fetches_in_flight_max: 128,
             sweeps_in_flight_max: 32,
             gentle_copy_slowdown: 8,
+            outage_nodes_min: 8,
 
             bucket_records_max: 128,
             disk_cache_budget: 16 << 20,

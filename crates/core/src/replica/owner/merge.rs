@@ -27,6 +27,7 @@ impl Owner {
         if is_alike {
             *left = left.restricted(Span::new(left.span.first, gone.last));
             left.catch_up = CatchUp::done(left.span);
+            left.fills = Default::default();
             left.pass_at = env.cx.now;
             self.claims.remove(&gone.first);
         } else {

@@ -26,6 +26,14 @@ pub(super) struct Volunteer {
     pub is_filled: bool,
 }
 
+/// Each is in ring order, so its first node is the rightful owner.
+pub(super) struct Goals {
+    /// The holders that a span needs now.
+    pub due: Vec<Peer>,
+    /// Those that it may go on to at leisure.
+    pub best: Vec<Peer>,
+}
+
 pub(super) struct Situation<'a> {
     pub me: Id,
     pub members: &'a [Member],
@@ -38,15 +46,21 @@ impl Situation<'_> {
         self.members.iter().find(|member| member.peer.id() == peer.id())
     }
 
-    /// The nodes that should hold a span that starts at `first`, in ring order. A member counts until it is
-    /// lost, whatever the ring says, so neither a restart nor a poor view of the ring costs a copy.
-    pub fn wanted(&self, first: Id, successors: &[Peer], is_available: impl Fn(&Peer) -> bool) -> Vec<Peer> {
+    /// Where a span that starts at `first` belongs. A member counts until it is lost, whatever the ring says, so
+    /// neither a restart nor a poor view of the ring costs a copy.
+    pub fn goals(&self, first: Id, successors: &[Peer], is_available: impl Fn(&Peer) -> bool) -> Goals {
         let members = self.members.iter().filter(|member| !member.is_lost && !member.peer.intake.is_closed());
         let is_candidate = |peer: &&Peer| self.member(peer).is_none() && is_available(peer);
         let mut nodes: Vec<&Peer> =
             members.map(|member| &member.peer).chain(successors.iter().filter(is_candidate)).collect();
         nodes.sort_by_key(|peer| first.distance_to(peer.id()));
-        placement::replicas(nodes, self.replicas.into(), |_| true)
+        let best = placement::replicas(nodes.iter().copied(), self.replicas.into(), |_| true);
+        let due = placement::interim(nodes, |_| true, &best, |peer| self.member(peer).is_some());
+        Goals { due, best }
+    }
+
+    pub fn is_seated_as(&self, wanted: &[Peer]) -> bool {
+        wanted.len() == self.members.len() && wanted.iter().all(|peer| self.member(peer).is_some())
     }
 
     pub fn newcomers<'a>(&self, wanted: &'a [Peer]) -> Vec<&'a Peer> {
@@ -54,10 +68,13 @@ impl Situation<'_> {
     }
 
     /// Ranges with fewer copies that will stay go first. Among equals, a newcomer's own range does, as writes
-    /// to it take a detour until then.
-    pub fn priority(&self, is_successor: bool) -> Priority {
+    /// to it take a detour until then. In an outage, a range with more copies than a quorum needs can wait.
+    pub fn priority(&self, is_successor: bool, is_in_outage: bool) -> Priority {
         let staying = self.members.iter().filter(|member| member.is_ready && !member.peer.intake.is_closed());
-        Priority(2 * staying.count() as u8 + u8::from(!is_successor))
+        match staying.count() {
+            copies if is_in_outage && copies > majority(self.replicas.into()) => Priority::GENTLE,
+            copies => Priority(2 * copies as u8 + u8::from(!is_successor)),
+        }
     }
 
     fn count_ready(&self, seats: &[Peer]) -> usize {
@@ -159,7 +176,7 @@ mod tests {
         let members: Vec<Member> = members.split_whitespace().map(member).collect();
         let ring: Vec<Peer> = others.split_whitespace().map(peer).collect();
         let situation = Situation { me: members[0].peer.id(), members: &members, replicas, serving: true };
-        let wanted = situation.wanted(Id::MIN, &ring, |peer| peer.intake == Intake::Open);
+        let wanted = situation.goals(Id::MIN, &ring, |peer| peer.intake == Intake::Open).due;
         let volunteer = |name: &str| Volunteer { peer: peer(name), is_filled: name.ends_with('+') };
         let volunteers: Vec<Volunteer> =
             others.split_whitespace().map(volunteer).filter(|it| wanted.contains(&it.peer)).collect();

@@ -5,10 +5,10 @@ use std::time::Duration;
 use super::candidates::Candidates;
 use super::claim::{Claim, Follower};
 use super::fills::pulls;
-use super::plan::{Member, Situation, Volunteer};
+use super::plan::{Goals, Member, Situation, Volunteer};
 use crate::replica::env::Env;
 use crate::rules::succession::{self, count_hosts};
-use crate::types::{Intake, Neighbourhood, Peer, Roster, RosterInfo, hosts_min, secs};
+use crate::types::{Id, Intake, Neighbourhood, Peer, Roster, RosterInfo, hosts_min, secs};
 use crate::wire::Priority;
 
 /// How long a dead member keeps its seat. A restart within this costs no copy.
@@ -56,7 +56,7 @@ impl Claim {
     /// How urgent it is to fill a member that lacks records.
     pub fn repair_priority(&self, env: &Env) -> Priority {
         let members: Vec<Member> = self.followers.iter().map(|follower| follower.assess(env)).collect();
-        self.situation(env, &members).priority(true)
+        self.situation(env, &members).priority(true, env.is_in_outage())
     }
 
     fn situation<'a>(&self, env: &Env, members: &'a [Member]) -> Situation<'a> {
@@ -81,49 +81,59 @@ impl Claim {
             peer.intake == Intake::Open || peer.intake == Intake::Full && self.fills.is_under_way(peer.id())
         };
         let is_available = |peer: &Peer| is_willing(peer) && !candidates.is_shunned(peer.id(), env.cx.now);
-        let wanted = situation.wanted(self.span.first, &around.successors, is_available);
-        self.bearings.is_ring_short_of_hosts = wanted.len() < hosts_min(situation.replicas);
+        let Goals { due, best } = situation.goals(self.span.first, &around.successors, is_available);
+        self.bearings.is_ring_short_of_hosts = due.len() < hosts_min(situation.replicas);
         self.bearings.is_at_rest = false;
 
-        let is_wanted = wanted.iter().any(|peer| env.cx.is_me(peer));
-        let rightful = &wanted[..if is_wanted { 1 } else { wanted.len() }];
-        if self.roster.serving && self.offer_to(env, rightful) {
+        let is_wanted = due.iter().any(|peer| env.cx.is_me(peer));
+        if self.roster.serving && self.offer_to(env, &due[..if is_wanted { 1 } else { due.len() }]) {
             return;
         }
 
-        let newcomers = situation.newcomers(&wanted);
-        let recruit =
-            |peer: &&Peer| self.recruit(env, candidates, peer, situation.priority(**peer == wanted[0]));
-        let volunteers: Vec<Volunteer> = newcomers.iter().filter_map(recruit).collect();
+        let is_placed = situation.is_seated_as(&due);
+        let is_steady = self.bearings.is_steady(&best, env.cx.now);
+        let is_at_leisure = is_placed && is_steady && best != due && !env.is_in_outage();
+        let wanted = if is_at_leisure { &best } else { &due };
+        let recruit = |peer: &Peer| {
+            let priority = match is_at_leisure {
+                true => Priority::GENTLE,
+                false => situation.priority(*peer == wanted[0], env.is_in_outage()),
+            };
+            self.recruit(env, candidates, peer, priority, is_at_leisure)
+        };
+        let volunteers: Vec<Volunteer> =
+            situation.newcomers(wanted).into_iter().filter_map(recruit).collect();
         if !self.has_written(self.votes_of(|follower| follower.is_ready(env))) {
             return;
         }
+
         let ready = members.iter().filter(|member| member.is_ready).map(|member| &member.peer);
         let serving = self.roster.serving || count_hosts(ready) >= hosts_min(situation.replicas);
-        let is_whole = members.iter().all(|member| member.is_ready) && newcomers.is_empty();
+        let is_whole = is_placed && members.iter().all(|member| member.is_ready);
         let anchor = around.successors[0].id();
         let is_outdated = self.has_stale_seat() || anchor != self.roster.anchor && is_whole;
         let same_seats = || members.iter().map(|member| member.peer.clone()).collect();
         let next_seats = match serving == self.roster.serving {
-            true => situation.next_seats(&wanted, &volunteers).or_else(|| is_outdated.then(same_seats)),
+            true => situation.next_seats(wanted, &volunteers).or_else(|| is_outdated.then(same_seats)),
             false => Some(same_seats()),
         };
         match next_seats {
-            Some(seats) if env.archive.lineage().is_none() && seats.len() < hosts_min(situation.replicas) => {
-            }
-            Some(mut seats) => {
-                if env.archive.lineage().is_none() {
-                    env.archive.found(env.cx, env.disk);
-                }
-                seats.sort_by_key(|seat| self.span.first.distance_to(seat.id()));
-                let next = RosterInfo { anchor, serving, ..self.draw_up(env, seats) };
-                self.seal_into(env, Roster::new(next));
-            }
-            None => {
-                let is_placed = is_whole && wanted.len() == members.len();
-                self.bearings.is_at_rest = is_placed && self.roster.serving && env.cx.is_me(&wanted[0]);
-            }
+            Some(seats) => self.seal_with(env, seats, anchor, serving),
+            None => self.bearings.is_at_rest = is_whole && self.roster.serving && env.cx.is_me(&due[0]),
         }
+    }
+
+    /// A founder's first seal also founds the archive, so it waits until there are hosts enough.
+    fn seal_with(&mut self, env: &mut Env, mut seats: Vec<Peer>, anchor: Id, serving: bool) {
+        if env.archive.lineage().is_none() {
+            if seats.len() < hosts_min(env.cx.config.replicas) {
+                return;
+            }
+            env.archive.found(env.cx, env.disk);
+        }
+        seats.sort_by_key(|seat| self.span.first.distance_to(seat.id()));
+        let next = RosterInfo { anchor, serving, ..self.draw_up(env, seats) };
+        self.seal_into(env, Roster::new(next));
     }
 
     /// Takes members' newer records from the ring, such as one that says that its node is leaving.
@@ -145,8 +155,12 @@ impl Claim {
         candidates: &mut Candidates,
         peer: &Peer,
         priority: Priority,
+        is_at_leisure: bool,
     ) -> Option<Volunteer> {
         let progress = self.fill(env, peer, priority);
+        if is_at_leisure && progress.is_some_and(|progress| !progress.is_done) {
+            return None;
+        }
         let peer = candidates.volunteer(env, peer)?;
         if !pulls(env, &peer) {
             return (peer.intake == Intake::Open).then_some(Volunteer { peer, is_filled: true });

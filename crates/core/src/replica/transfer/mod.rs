@@ -24,7 +24,6 @@ use crate::replica::env::Env;
 use crate::types::Sender;
 use crate::wire::ToTransfer;
 
-#[derive(Default)]
 pub(crate) struct Transfer {
     puller: Puller,
     source: Source,
@@ -33,6 +32,15 @@ pub(crate) struct Transfer {
 }
 
 impl Transfer {
+    pub fn new(env: &Env) -> Transfer {
+        Transfer {
+            puller: Puller::new(env),
+            source: Source::default(),
+            purge: Purge::default(),
+            is_stirred: false,
+        }
+    }
+
     pub fn handle(&mut self, env: &mut Env, from: &Sender, message: ToTransfer) {
         self.is_stirred = true;
         match message {

@@ -9,11 +9,14 @@ use super::source::{CHUNK_LEN_MAX, COMPARED_MAX, QUEUE_LIFE, read_chunk};
 use super::window::Window;
 use super::{Lead, Pacer, loose, packing};
 use crate::replica::env::Env;
+use crate::replica::member;
 use crate::types::{Contact, Id, Intake, Record, Sender, Span, Time, secs};
 use crate::wire::{Chunk, Fill, Priority, Pull, Reply, ToOwner, ToTransfer};
 
 /// A job that no owner has asked for in this long is given up. It outlasts a change of owner.
 const JOB_LIFE: Duration = secs(10);
+/// A node that starts empty is joining for this long, and then until it has no job left.
+const JOINING_TIME: Duration = secs(30);
 const JOBS_MAX: usize = 256;
 /// From all sources together.
 const ON_ORDER_MAX: usize = 8 << 20;
@@ -75,6 +78,8 @@ pub(super) struct Puller {
     flights: Vec<Flight>,
     windows: FxHashMap<Id, Window>,
     gentle_pace: Pacer,
+    /// Until then, even the copies that can wait go at full speed.
+    joining_until: Time,
 }
 
 impl Job {
@@ -88,6 +93,16 @@ impl Job {
 }
 
 impl Puller {
+    /// Readers go by the ring, so a node that has just joined it should soon have its seats.
+    pub fn new(env: &Env) -> Puller {
+        let joining_time = if env.disk.slots.holds_any() { Duration::ZERO } else { JOINING_TIME };
+        Puller { joining_until: env.cx.now + joining_time, ..Puller::default() }
+    }
+
+    fn is_gentle(&self, env: &Env, job: &Job) -> bool {
+        job.priority == Priority::GENTLE && env.cx.now >= self.joining_until
+    }
+
     pub fn spans(&self) -> impl Iterator<Item = Span> {
         self.jobs.iter().map(|job| job.span)
     }
@@ -103,6 +118,12 @@ impl Puller {
         }
         // Requests come here already, from those who go by the ring.
         env.announced.learn(&route, env.cx.now);
+        if !is_seated && env.disk.slots.held(span).next().is_some() {
+            // An earlier roster's copy can't be brought up to date until it has been retired.
+            member::learn_roster(env, span, roster);
+            let reply = Reply::Filling { is_done: false, fence: env.disk.slots.fence_max(span) };
+            return env.cx.send(&from.contact, ToOwner::Reply { at: span.first, tag, reply });
+        }
         loose::mark_as_spare(env, span);
 
         let width = span.last.0 - span.first.0;
@@ -187,9 +208,6 @@ impl Puller {
                 let round_trip = env.cx.links.timeout(flight.source);
                 window.note_chunk(flight.len, on_order, env.cx.now - flight.sent_at, round_trip);
             }
-            if flight.priority == Priority::GENTLE {
-                self.gentle_pace.charge(env.cx, records.len() * env.cx.config.tuning.gentle_copy_slowdown);
-            }
             restep(&mut self.missing, flight.span, Step::Pull);
         }
         let Some(records) = packing::unpack(&records, is_deflated) else { return };
@@ -223,6 +241,8 @@ impl Puller {
         }
         if self.jobs.is_empty() {
             self.windows = FxHashMap::default();
+        } else if env.cx.now < self.joining_until {
+            self.joining_until = self.joining_until.max(env.cx.now + JOB_LIFE);
         }
         for index in 0..self.jobs.len() {
             if self.missing.overlaps(&self.jobs[index].span.range()) {
@@ -237,12 +257,11 @@ impl Puller {
     }
 
     fn may_ask(&self, env: &mut Env, job: &Job) -> bool {
-        let is_gentle = job.priority == Priority::GENTLE;
         let ahead = || self.flights.iter().filter(|flight| flight.priority <= job.priority);
         env.disk.backlog() < DISK_BACKLOG_MAX
             && self.flights.len() < FLIGHTS_MAX
             && ahead().map(|flight| flight.len).sum::<usize>() < ON_ORDER_MAX
-            && (!is_gentle || self.flights.is_empty() && self.gentle_pace.permits(env.cx, Lead::Copy))
+            && (!self.is_gentle(env, job) || self.gentle_pace.permits(env.cx, Lead::Copy))
     }
 
     /// The source with the most room in its window. Any source is given one request, however small its window.
@@ -315,6 +334,9 @@ impl Puller {
             env.cx.send(&source, ToTransfer::Pull(Pull { tag, span, have, priority }));
             QUEUE_LIFE + round_trip + 2 * window.latency
         };
+        if self.is_gentle(env, job) {
+            self.gentle_pace.charge(env.cx, len * env.cx.config.tuning.gentle_copy_slowdown);
+        }
         restep(&mut self.missing, span, Step::Wait);
         let (source, sent_at, give_up_at) = (source.id(), env.cx.now, env.cx.wake_after(patience));
         self.flights.push(Flight {
