@@ -41,5 +41,6 @@ pub(crate) fn draw(rng: &mut fastrand::Rng, is_strict: bool) -> Tuning {
         tuning.disk_backlog_max = pick(rng, &[300, 2_000, 32 << 20]);
         tuning.withheld_max = pick(rng, &[8, 1 << 15]);
     }
+    tuning.batch_gets_min = pick(rng, &[1, 1, 2, usize::MAX]);
     tuning
 }

@@ -1,13 +1,14 @@
 //! Serving clients: the node that a request enters by sees it through, and answers by its deadline.
 //!
 //! A request waits in [`admission`] until there is room. A get then joins one of its key's [`rounds`], which
-//! [`hot`] sends to a hub or leaves to [`read`]. A write or a scan is forwarded to the key's owner by [`write`],
-//! and an operator's request is for [`admin`]. No part calls another: each takes inputs, says when to wake it,
-//! and reports its progress to this file, which passes it on.
+//! [`hot`] sends to a hub or leaves to [`read`]. On one network, [`batches`] may answer it first. A write or a
+//! scan is forwarded to the key's owner by [`write`], and an operator's request is for [`admin`]. No part calls
+//! another: each takes inputs, says when to wake it, and reports its progress to this file, which passes it on.
 
 mod admin;
 mod admission;
 mod agenda;
+mod batches;
 #[cfg(test)]
 mod bench;
 mod env;
@@ -22,6 +23,7 @@ use std::time::Duration;
 
 use self::admin::{Inquiries, Inquiry};
 use self::admission::{Admission, Decision, Queued};
+use self::batches::{Batches, Wanted};
 pub(crate) use self::env::{Env, LocalReplica};
 use self::hot::Gets;
 use self::rounds::{Reader, Rounds};
@@ -45,6 +47,7 @@ enum Forwarder {
 #[derive(Default)]
 pub(crate) struct Entry {
     admission: Admission,
+    batches: Batches,
     rounds: Rounds,
     gets: Gets,
     forwards: Forwards<Forwarder>,
@@ -105,7 +108,7 @@ impl Entry {
 
     /// Does the work that inputs have left. Returns whether there was any.
     pub fn advance(&mut self, env: &mut Env) -> bool {
-        self.follow_progress(env) | self.admit(env) | self.begin_rounds(env)
+        self.follow_progress(env) | self.admit(env) | self.send_batches(env) | self.begin_rounds(env)
     }
 
     fn admit(&mut self, env: &mut Env) -> bool {
@@ -123,8 +126,12 @@ impl Entry {
     }
 
     fn start(&mut self, env: &mut Env, Queued { ticket, request, deadline, .. }: Queued, is_counted: bool) {
+        let may_batch = is_counted && env.cx.links.is_on_one_network();
         let mut forward = |command| self.forwards.begin(env, Forwarder::Client(ticket), command, deadline);
         let inquiry = match request {
+            Request::Get { key } if may_batch => {
+                return self.batches.add(env, Wanted { ticket, id: Id::of_key(&key), key, deadline });
+            }
             Request::Get { key } => {
                 return self.rounds.join(
                     env,
@@ -142,6 +149,14 @@ impl Entry {
             Request::Recover(span) => Inquiry::recover(span, env.cx.now),
         };
         self.inquiries.begin(env, ticket, inquiry, deadline);
+    }
+
+    fn send_batches(&mut self, env: &mut Env) -> bool {
+        let has_sent = self.batches.send(env);
+        while let Some(Wanted { ticket, key, id, deadline }) = self.batches.poll_returned() {
+            self.rounds.join(env, id, Reader::Client { ticket, key, is_counted: true }, deadline);
+        }
+        has_sent
     }
 
     fn begin_rounds(&mut self, env: &mut Env) -> bool {
@@ -254,6 +269,12 @@ impl Entry {
                 self.forwards.handle_receipt(env, serial, size, vote, written);
             }
             ToEntry::Outcome { serial, outcome } => self.forwards.handle_outcome(env, from, serial, outcome),
+            ToEntry::Got { batch, index, record } => {
+                if let Some(Wanted { ticket, key, .. }) = self.batches.take(batch, index) {
+                    self.answer(env, ticket, Ok(Response::Value(record.filter(|it| it.key == key))));
+                }
+            }
+            ToEntry::Declined { batch, index } => self.batches.handle_declined(env, batch, index),
             ToEntry::Inspected { tag, status } => self.inquiries.finish(tag, Ok(Response::Status(status))),
             ToEntry::Ask { tag, id, have } => {
                 if self.peers < env.cx.config.tuning.hub_askers_max && env.ring.is_joined() {
@@ -292,11 +313,17 @@ impl Entry {
 
     /// When some request will next have something to send.
     pub fn next_timer(&self) -> Time {
-        let timers = [self.rounds.next_timer(), self.gets.next_timer(), self.forwards.next_timer()];
+        let timers = [
+            self.batches.next_timer(),
+            self.rounds.next_timer(),
+            self.gets.next_timer(),
+            self.forwards.next_timer(),
+        ];
         timers.into_iter().fold(self.inquiries.next_timer(), Time::min)
     }
 
     pub fn handle_timer(&mut self, env: &mut Env) {
+        self.batches.handle_timer(env);
         self.gets.handle_timer(env);
         self.forwards.handle_timer(env);
         self.inquiries.handle_timer(env);
@@ -308,6 +335,8 @@ impl Entry {
         for ticket in self.admission.expire(env) {
             self.deliver(env, ticket, Err(Failure::Overloaded));
         }
+        self.batches.expire(env);
+        self.send_batches(env);
         for (tag, id, reader) in self.rounds.expire(env) {
             if self.rounds.get(tag).is_none() {
                 self.gets.cancel(tag);

@@ -14,9 +14,11 @@ impl Features {
     pub const WIDE_PLACEMENT: Features = Features(1 << 0);
     /// It fetches records for itself, and serves others that do.
     pub const PULLS: Features = Features(1 << 3);
+    /// As an owner, it answers batches of gets.
+    pub const SHARED_CHECKS: Features = Features(1 << 5);
 
     /// All that this version has.
-    pub const CURRENT: Features = Features::all_of(&[Features::PULLS]);
+    pub const CURRENT: Features = Features::all_of(&[Features::SHARED_CHECKS, Features::PULLS]);
 
     pub const fn all_of(list: &[Features]) -> Features {
         match list {

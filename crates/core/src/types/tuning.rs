@@ -31,6 +31,8 @@ pub struct Tuning {
     pub flood_reads: u16,
     /// Far members all send a record up to this long, so that the nearest quorum is always enough.
     pub short_record_max: u32,
+    /// On one network, so many gets of one range that come together go to its owner as a batch.
+    pub batch_gets_min: usize,
     /// The bytes of records that an entry node keeps, so that members need not send them again.
     pub entry_cache_budget: usize,
     /// The most bytes that an entry node's writes may hold, queued or in flight.
@@ -80,6 +82,7 @@ impl Default for Tuning {
             hot_key_reads: 20,
             flood_reads: 800,
             short_record_max: 1100,
+            batch_gets_min: 2,
             entry_cache_budget: 256 << 10,
             entry_held_len_max: 64 << 20,
             admission_window: 256,
@@ -107,6 +110,7 @@ impl Default for Tuning {
 pub enum Mode {
     NearGet,
     FarGet,
+    SharedCheck,
     LargeRing,
     HotKey,
     FloodedKey,
@@ -123,6 +127,7 @@ impl Mode {
     pub const ALL: &[Mode] = &[
         Mode::NearGet,
         Mode::FarGet,
+        Mode::SharedCheck,
         Mode::LargeRing,
         Mode::HotKey,
         Mode::FloodedKey,

@@ -50,6 +50,8 @@ pub enum ToOwner {
     #[n(2)] Reply { #[n(0)] at: Id, #[n(1)] tag: u64, #[n(2)] reply: Reply },
     #[n(3)] Refused { #[n(0)] span: Span, #[n(1)] epoch: u64, #[n(2)] reason: Refusal },
     #[n(4)] Volunteer(#[n(0)] Peer),
+    /// Gets of keys in one range, which share a check with a quorum.
+    #[n(12)] GetMany { #[n(0)] batch: u64, #[n(1)] ids: Vec<Id> },
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -73,6 +75,10 @@ pub enum ToEntry {
     #[n(11)] FoundHot(#[n(0)] Id),
     /// From a hub to those that have enlisted.
     #[n(12)] HotKeys(#[n(0)] Vec<Id>),
+    /// The answer to one get of a [`ToOwner::GetMany`].
+    #[n(24)] Got { #[n(0)] batch: u64, #[n(1)] index: u8, #[n(2)] record: Option<Record> },
+    /// That get, or with no index the whole batch, must be read from the members.
+    #[n(25)] Declined { #[n(0)] batch: u64, #[n(1)] index: Option<u8> },
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

@@ -48,6 +48,10 @@ impl Beat {
         (self.tag, self.follows_pause, self.next_at) = (self.confirmed, true, Time::default());
     }
 
+    pub fn is_latest(&self, tag: u64) -> bool {
+        tag == self.tag
+    }
+
     fn is_confirmed(&self) -> bool {
         self.confirmed == self.tag
     }
@@ -112,11 +116,21 @@ impl Claim {
 
     pub fn send_beat(&self, env: &mut Env, to: &Contact) {
         if let Some(follower) = self.followers.iter().find(|follower| follower.peer.id() == to.id()) {
-            let (order, knows) =
-                (self.order(self.span, self.beat.tag), (follower.peer.boot, follower.peer.incarnation));
-            let mark = Some(env.marks.own_mark(env.cx.mark()));
-            env.cx.send(to, ToElection::Beat { order, settled: self.beat.settled, knows, mark });
+            self.beat_to(env, to, &follower.peer, self.beat.tag);
         }
+    }
+
+    /// A round whose votes the caller counts. It is sent once, and shows nothing about who is silent.
+    pub fn send_extra_beats(&self, env: &mut Env, tag: u64) {
+        for follower in &self.followers {
+            self.beat_to(env, &follower.peer.contact, &follower.peer, tag);
+        }
+    }
+
+    fn beat_to(&self, env: &mut Env, to: &Contact, known: &Peer, tag: u64) {
+        let (order, knows) = (self.order(self.span, tag), (known.boot, known.incarnation));
+        let mark = Some(env.marks.own_mark(env.cx.mark()));
+        env.cx.send(to, ToElection::Beat { order, settled: self.beat.settled, knows, mark });
     }
 
     /// Whether the members have been silent for so long that a new write would likely end in doubt.

@@ -7,6 +7,7 @@ mod bearings;
 mod beat;
 mod candidates;
 mod catch_up;
+mod checks;
 mod claim;
 mod expiry;
 mod fills;
@@ -24,6 +25,7 @@ use std::collections::BTreeMap;
 
 pub(crate) use self::beat::BEAT_INTERVAL;
 use self::candidates::Candidates;
+use self::checks::Checks;
 use self::claim::Claim;
 use self::phase::{Fate, Office, Phase};
 use self::proposals::Trouble;
@@ -42,6 +44,7 @@ pub(crate) struct Owner {
     /// By their first IDs. They never overlap.
     claims: BTreeMap<Id, Claim>,
     requests: Requests,
+    checks: Checks,
     candidates: Candidates,
     /// Claims to advance before the node next sleeps, each by some ID in it.
     stirred: Vec<Id>,
@@ -119,11 +122,16 @@ impl Owner {
             }
             ToOwner::Accepted { seq, vote } => {
                 let Some(id) = self.requests.handle_accepted(env, from, seq, vote) else { return };
+                self.checks.stir();
                 if self.requests.has_snapshots()
                     || claim_at(&mut self.claims, id).is_some_and(|claim| !claim.takes_requests())
                 {
                     self.stirred.push(id);
                 }
+            }
+            ToOwner::GetMany { batch, ids } => {
+                let claim = ids.first().and_then(|id| claim_at(&mut self.claims, *id));
+                self.checks.receive(env, claim.as_deref(), from.contact, batch, ids);
             }
             ToOwner::Reply { at, tag, reply } => self.handle_reply(env, from, (at, tag), reply),
             ToOwner::Refused { span, epoch, reason } => self.handle_refusal(env, from, span, epoch, reason),
@@ -145,6 +153,11 @@ impl Owner {
 
     fn handle_reply(&mut self, env: &mut Env, from: &Sender, (at, tag): (Id, u64), reply: Reply) {
         let Some(claim) = claim_at(&mut self.claims, at) else { return };
+        if let Reply::Alive { vote, .. } = reply
+            && !claim.beat.is_latest(tag)
+        {
+            return self.checks.handle_alive(claim, tag, vote);
+        }
         self.stirred.push(at);
         match (claim.open_writer_poll(), &reply) {
             (Some(writer_poll), Reply::Promised { last_writer, .. }) => {
@@ -288,7 +301,10 @@ impl Owner {
             }
             self.merge(env, first);
         }
-        !stirred.is_empty()
+        if !stirred.is_empty() {
+            self.checks.stir();
+        }
+        self.checks.advance(env, &mut self.claims, || self.requests.unchosen()) || !stirred.is_empty()
     }
 
     pub fn describe(&self) -> String {

@@ -170,6 +170,12 @@ impl Proposals {
             .any(|write| !write.is_chosen() && write.first_seq < seq && span.contains(write.accept.id))
     }
 
+    /// The keys with a write that has no quorum yet, each with the sequence number of its first such.
+    pub fn unchosen(&self) -> FxHashMap<Id, u64> {
+        let unchosen = self.by_seq.values().rev().filter(|write| !write.is_chosen());
+        unchosen.map(|write| (write.accept.id, write.first_seq)).collect()
+    }
+
     fn end(&mut self, is_over: impl Fn(&Proposal) -> bool, outcome: impl Fn(Written) -> Outcome) {
         let over: Vec<u64> =
             self.by_seq.iter().filter(|(_, write)| is_over(write)).map(|(seq, _)| *seq).collect();

@@ -203,6 +203,10 @@ impl Requests {
         self.proposals.has_unchosen(span, u64::MAX)
     }
 
+    pub fn unchosen(&self) -> rustc_hash::FxHashMap<Id, u64> {
+        self.proposals.unchosen()
+    }
+
     pub fn note_sealed(&mut self, env: &mut Env, span: Span, ballot: Ballot) {
         self.proposals.note_sealed(span, ballot);
         self.send_outcomes(env);

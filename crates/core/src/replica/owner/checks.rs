@@ -1,0 +1,181 @@
+//! Many gets that share one check with a quorum.
+//!
+//! The owner reads each key from its own copy, and then sends a round of beats. What it read is shown once
+//! [`owners_copy_stands`]. That takes a second round trip, but only one node looks each key up.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::claim::Claim;
+use super::claim_at;
+use crate::replica::env::Env;
+use crate::rules::Votes;
+use crate::rules::proof::owners_copy_stands;
+use crate::types::{Ballot, Contact, Id, Record, Span, Time, Vote, kept, secs};
+use crate::wire::ToEntry;
+
+/// By then the entry nodes have turned to the members.
+const WAIT_MAX: Duration = secs(1);
+/// A longer record would hold the rest of its batch up.
+const RECORD_LEN_MAX: usize = 16 << 10;
+const GET_OVERHEAD: usize = 256;
+
+/// One get of a batch, and what the owner's copy had for it.
+struct Held {
+    entry: Contact,
+    batch: u64,
+    index: u8,
+    id: Id,
+    record: Option<Record>,
+    read_at: u64,
+}
+
+impl Held {
+    fn len(&self) -> usize {
+        GET_OVERHEAD + self.record.as_ref().map_or(0, Record::len)
+    }
+}
+
+enum Stage {
+    /// Gets may still join, as the beats have yet to be sent.
+    Gathering,
+    Asking {
+        tag: u64,
+        votes: Votes,
+    },
+    /// The gets that are left wait for their keys' writes.
+    Confirmed {
+        tag: u64,
+    },
+}
+
+struct Check {
+    span: Span,
+    ballot: Ballot,
+    stage: Stage,
+    gets: Vec<Held>,
+    give_up_at: Time,
+}
+
+#[derive(Default)]
+pub(super) struct Checks {
+    open: Vec<Check>,
+    held_len: usize,
+    has_news: bool,
+}
+
+impl Claim {
+    fn vouches_for_its_copy(&self, env: &Env) -> bool {
+        self.roster.serving
+            && self.takes_requests()
+            && !self.is_out_of_touch(env)
+            && (self.is_in_step() || !kept("a-shared-check-needs-a-quorum-in-step"))
+    }
+}
+
+impl Checks {
+    pub fn receive(
+        &mut self,
+        env: &mut Env,
+        claim: Option<&Claim>,
+        entry: Contact,
+        batch: u64,
+        ids: Vec<Id>,
+    ) {
+        let has_room = self.held_len < env.cx.config.tuning.owner_held_len_max;
+        let Some(claim) = claim.filter(|claim| has_room && claim.vouches_for_its_copy(env)) else {
+            return env.cx.send(&entry, ToEntry::Declined { batch, index: None });
+        };
+        let is_fit = |check: &Check| {
+            let is_open = matches!(check.stage, Stage::Gathering);
+            is_open && (check.span, check.ballot) == (claim.span, claim.ballot)
+        };
+        let at = self.open.iter().position(is_fit).unwrap_or_else(|| {
+            let (span, ballot, give_up_at) = (claim.span, claim.ballot, env.cx.now + WAIT_MAX);
+            self.open.push(Check { span, ballot, stage: Stage::Gathering, gets: Vec::new(), give_up_at });
+            self.open.len() - 1
+        });
+        let (gets, read_at) = (&mut self.open[at].gets, env.cx.next_serial());
+        gets.reserve(ids.len());
+        for (index, id) in (0..=u8::MAX).zip(ids) {
+            let record = claim.span.contains(id).then(|| env.disk.cell(id).record);
+            match record.filter(|record| record.as_ref().is_none_or(|it| it.len() <= RECORD_LEN_MAX)) {
+                Some(record) => {
+                    let held = Held { entry, batch, index, id, record, read_at };
+                    self.held_len += held.len();
+                    gets.push(held);
+                }
+                None => env.cx.send(&entry, ToEntry::Declined { batch, index: Some(index) }),
+            }
+        }
+        self.has_news = true;
+    }
+
+    /// Takes a member's answer to a beat.
+    pub fn handle_alive(&mut self, claim: &Claim, answered: u64, vote: Vote) {
+        for check in self.open.iter_mut().filter(|check| check.ballot == claim.ballot) {
+            if let Stage::Asking { tag, votes } = &mut check.stage
+                && *tag == answered
+            {
+                votes.add(vote);
+                if claim.has_written(*votes) {
+                    (check.stage, self.has_news) = (Stage::Confirmed { tag: answered }, true);
+                }
+            }
+        }
+    }
+
+    /// A write has been chosen, a claim has changed, or time has passed.
+    pub fn stir(&mut self) {
+        self.has_news |= !self.open.is_empty();
+    }
+
+    /// Sends the beats and the answers that are due. `unchosen` gives each key's first write that has no quorum.
+    pub fn advance(
+        &mut self,
+        env: &mut Env,
+        claims: &mut BTreeMap<Id, Claim>,
+        unchosen: impl Fn() -> FxHashMap<Id, u64>,
+    ) -> bool {
+        if !std::mem::take(&mut self.has_news) {
+            return false;
+        }
+        let unchosen = std::cell::LazyCell::new(unchosen);
+        for check in &mut self.open {
+            let claim = claim_at(claims, check.span.first).filter(|claim| {
+                claim.ballot == check.ballot && claim.span.covers(check.span) && env.cx.now < check.give_up_at
+            });
+            match (claim, &check.stage) {
+                (None, _) => {
+                    for held in check.gets.drain(..) {
+                        self.held_len -= held.len();
+                        env.cx.send(
+                            &held.entry,
+                            ToEntry::Declined { batch: held.batch, index: Some(held.index) },
+                        );
+                    }
+                }
+                (Some(claim), Stage::Gathering) => {
+                    let tag = env.cx.next_serial();
+                    check.stage = Stage::Asking { tag, votes: Votes::default() };
+                    claim.send_extra_beats(env, tag);
+                }
+                _ => {}
+            }
+            let confirmed = if let Stage::Confirmed { tag } = check.stage { tag } else { 0 };
+            let stands = |held: &mut Held| {
+                let saw_unchosen = || unchosen.get(&held.id).is_some_and(|seq| *seq < held.read_at);
+                owners_copy_stands(held.read_at, confirmed, saw_unchosen)
+            };
+            for held in check.gets.extract_if(.., stands) {
+                self.held_len -= held.len();
+                let Held { entry, batch, index, record, .. } = held;
+                env.cx.send(&entry, ToEntry::Got { batch, index, record });
+            }
+        }
+        self.open.retain(|check| !check.gets.is_empty());
+        true
+    }
+}

@@ -1,0 +1,175 @@
+//! On one network, a busy node's gets go to their ranges' owners in batches, which share a check with a quorum.
+//!
+//! This is only a short cut. A get that an owner declines, or is slow to answer, is read from the members.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+
+use super::Env;
+use super::agenda::{Agenda, Timed};
+use crate::context::pace::RealTime;
+use crate::types::{Contact, Features, Id, Mode, Peer, Span, Ticket, Time, ms};
+use crate::wire::ToOwner;
+
+/// As many IDs as fit a datagram.
+const BATCH_LEN_MAX: usize = 64;
+/// How long an owner is left alone after it has declined a batch, or been silent.
+const REST: Duration = ms(500);
+
+/// A client's get.
+pub(super) struct Wanted {
+    pub ticket: Ticket,
+    pub key: Bytes,
+    pub id: Id,
+    pub deadline: RealTime,
+}
+
+/// The gets of one range that have come since the node last sent anything.
+struct Gathered {
+    span: Span,
+    owner: Option<Contact>,
+    gets: Vec<Wanted>,
+}
+
+struct Batch {
+    owner: Contact,
+    /// By their places in the message, until each is answered.
+    gets: Vec<Option<Wanted>>,
+    open: usize,
+    sent_at: Time,
+    timeout_at: Time,
+}
+
+impl Timed for Batch {
+    fn wake_at(&self) -> Time {
+        self.timeout_at
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Batches {
+    /// By the ends of their spans.
+    gathered: BTreeMap<Id, Gathered>,
+    sent: Agenda<Batch>,
+    resting: FxHashMap<Id, Time>,
+    /// The gets that the caller must read from their keys' members.
+    returned: VecDeque<Wanted>,
+}
+
+/// The span around an ID that one node most likely owns, and that node.
+fn likely_owner(env: &Env, id: Id) -> Option<(Span, Peer)> {
+    if let Some(route) = env.likely_route(id) {
+        return Some((route.span, env.latest(route.roster.owner(route.ballot).0)));
+    }
+    let around = env.ring.guess(env.cx, id)?;
+    Some((Span::ALL.part_in(&around, id)?, around.successors.first()?.clone()))
+}
+
+impl Batches {
+    pub fn add(&mut self, env: &Env, get: Wanted) {
+        let next = self.gathered.range_mut(get.id..).next().map(|(_, gathered)| gathered);
+        if let Some(gathered) = next.filter(|gathered| gathered.span.contains(get.id)) {
+            return gathered.gets.push(get);
+        }
+        let Some((span, owner)) =
+            likely_owner(env, get.id).filter(|(span, _)| !self.gathered.contains_key(&span.last))
+        else {
+            return self.returned.push_back(get);
+        };
+        let is_fit = owner.supports(Features::SHARED_CHECKS)
+            && self.resting.get(&owner.id()).is_none_or(|until| env.cx.now >= *until)
+            && !env.cx.links.is_unresponsive(owner.id(), env.cx.now);
+        self.gathered
+            .insert(span.last, Gathered { span, owner: is_fit.then_some(owner.contact), gets: vec![get] });
+    }
+
+    /// Sends what has been gathered. A few gets are sooner read from the members.
+    pub fn send(&mut self, env: &mut Env) -> bool {
+        let has_gathered = !self.gathered.is_empty();
+        while let Some((_, Gathered { owner, gets, .. })) = self.gathered.pop_first() {
+            let Some(owner) = owner.filter(|_| gets.len() >= env.cx.config.tuning.batch_gets_min) else {
+                self.returned.extend(gets);
+                continue;
+            };
+            env.cx.modes.note(Mode::SharedCheck);
+            let (sent_at, timeout) = (env.cx.now, 2 * env.cx.links.write_timeout(owner.id()));
+            let mut rest = gets.into_iter();
+            while rest.len() > 0 {
+                let gets: Vec<Option<Wanted>> = rest.by_ref().take(BATCH_LEN_MAX).map(Some).collect();
+                let (batch, ids) = (env.cx.next_serial(), gets.iter().flatten().map(|get| get.id).collect());
+                env.cx.send(&owner, ToOwner::GetMany { batch, ids });
+                self.sent.insert(
+                    batch,
+                    Batch { owner, open: gets.len(), gets, sent_at, timeout_at: sent_at + timeout },
+                );
+            }
+        }
+        has_gathered
+    }
+
+    /// Takes out a get that its owner has answered.
+    pub fn take(&mut self, batch: u64, index: u8) -> Option<Wanted> {
+        let (get, open) = self.sent.update(batch, |batch| {
+            let get = batch.gets.get_mut(usize::from(index))?.take()?;
+            batch.open -= 1;
+            Some((get, batch.open))
+        })??;
+        if open == 0 {
+            self.sent.remove(batch);
+        }
+        Some(get)
+    }
+
+    fn give_up(&mut self, batch: u64) {
+        let gets = self.sent.remove(batch).into_iter().flat_map(|batch| batch.gets).flatten();
+        self.returned.extend(gets);
+    }
+
+    pub fn handle_declined(&mut self, env: &Env, batch: u64, index: Option<u8>) {
+        if let Some(index) = index {
+            let get = self.take(batch, index);
+            self.returned.extend(get);
+        } else if let Some(Batch { owner, .. }) = self.sent.get(batch) {
+            self.resting.insert(owner.id(), env.cx.now + REST);
+            self.give_up(batch);
+        }
+    }
+
+    pub fn handle_timer(&mut self, env: &Env) {
+        for batch in self.sent.due(env.cx.now) {
+            // An owner that is only slow keeps its batches, as reading from the members would add to the load.
+            if let Some(Batch { owner, sent_at, .. }) = self.sent.get(batch)
+                && env
+                    .cx
+                    .links
+                    .last_heard(owner.id())
+                    .is_none_or(|at| at < *sent_at + (env.cx.now - *sent_at) / 2)
+            {
+                self.resting.insert(owner.id(), env.cx.now + REST);
+            }
+            self.give_up(batch);
+        }
+    }
+
+    /// Returns the batches in which some get has reached its deadline.
+    pub fn expire(&mut self, env: &mut Env) {
+        self.resting.retain(|_, until| env.cx.now < *until);
+        let mut is_late = |batch: &Batch| {
+            batch.gets.iter().flatten().map(|get| get.deadline).min().is_some_and(|at| env.cx.has_passed(at))
+        };
+        let late: Vec<u64> =
+            self.sent.iter().filter(|(_, batch)| is_late(batch)).map(|(tag, _)| tag).collect();
+        late.into_iter().for_each(|batch| self.give_up(batch));
+    }
+
+    pub fn poll_returned(&mut self) -> Option<Wanted> {
+        self.returned.pop_front()
+    }
+
+    pub fn next_timer(&self) -> Time {
+        self.sent.next_timer()
+    }
+}
