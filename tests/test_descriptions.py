@@ -78,7 +78,7 @@ def test_every_operation_answers_as_described(tmp_path: Path) -> None:
 
         node = ring.nodes[1]
         wait_for(lambda: node.http("GET", "/v1/check").json["nodes"] == 3, "the node to leave")
-        Ring(tmp_path, [node]).wait_until_sound(3)
+        Ring(tmp_path, [node], ring.pid).wait_until_sound(3)
         expect(409, "post /v1/leave")
 
 

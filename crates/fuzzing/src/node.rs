@@ -197,7 +197,7 @@ fn request(serial: usize) -> Request {
         0 | 1 => write(Change::Put(key.clone()), Vec::new()),
         2 => write(Change::Put(Bytes::new()), vec![Condition::ValueIs(key.clone())]),
         3 => write(Change::Delete, Vec::new()),
-        4 => Request::Scan { span: Span::ALL, limit: 5, keys_only: false },
+        4 => Request::Scan { span: Span::ALL, limit: 5, keys_only: false, filter: Default::default() },
         5 => Request::Locate { id: Id::of_key(&key), by_fingers: true },
         _ => Request::Get { key },
     }

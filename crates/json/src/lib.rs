@@ -4,8 +4,10 @@
 //! | --- | --- | --- |
 //! | `GET`, `PUT`, `DELETE /v1/keys/{key}` | the value's bytes | 200 with the bytes; 201 or 204; 204 |
 //! | `GET /v1/keys` | [`ListQuery`] | [`Listing`] |
+//! | `POST /v1/list` | [`ListRequest`] | [`Listing`] |
 //! | `POST /v1/batch/get` | [`BatchGet`] | [`BatchReply`] |
 //! | `POST /v1/batch/put` | [`BatchPut`] | [`BatchReply`] |
+//! | `POST /v1/batch/delete` | [`BatchDelete`] | [`BatchReply`] |
 //! | `GET /v1/locate/{key}` | `?route=fingers` | [`Location`] |
 //! | `GET /v1/ids/{id}` | `?route=fingers` | [`Location`] of an ID |
 //! | `GET /v1/status` | | [`Status`] |
@@ -27,8 +29,8 @@ use utoipa::ToSchema;
 
 pub use check::{Check, Finding, FindingKind, InvitationUse, LostRange, Survivor};
 pub use records::{
-    BATCH_BODY_MAX, BATCH_ITEMS_MAX, BatchGet, BatchPut, BatchReply, LIST_LIMIT_MAX, ListQuery, Listing,
-    Outcome, Put, Record,
+    BATCH_BODY_MAX, BATCH_ITEMS_MAX, BatchDelete, BatchGet, BatchPut, BatchReply, Delete, LIST_LIMIT_MAX,
+    LeftOut, ListQuery, ListRequest, Listing, Outcome, Put, Record,
 };
 pub use scalars::{BadId, Blob, RingId};
 pub use status::{Counters, Location, Peer, Peers, Phase, Process, Range, Status};

@@ -30,6 +30,46 @@ pub struct ListQuery {
     #[serde(default)]
     #[param(required = false)]
     pub values: bool,
+    /// Only keys that start with this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub prefix: Option<String>,
+}
+
+/// The parameters of `GET /v1/keys`, and the records that the client has already.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields, default)]
+pub struct ListRequest {
+    pub cursor: Option<RingId>,
+    pub last: Option<RingId>,
+    pub limit: Option<u32>,
+    pub values: bool,
+    pub prefix: Blob,
+    /// Up to 10,000 fingerprints, end to end: for each record, the first 3 bytes of its checksum. That is the
+    /// first half of the SHA-256 of its key's ID, as 16 bytes, and then its value.
+    pub known: Option<Blob>,
+}
+
+/// Which of the `known` records the ring holds unchanged, among the IDs that the page covers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LeftOut {
+    /// A bit for each fingerprint, from the lowest bit of the first byte.
+    #[serde(serialize_with = "Blob::serialize_as_base64")]
+    pub matched: Blob,
+    /// The first half of the SHA-256 of their checksums, in ID order. If the client's own copies give another,
+    /// two fingerprints have collided, and it must ask again without `known`.
+    pub checksum: RingId,
+}
+
+impl From<ringkeep_core::LeftOut> for LeftOut {
+    fn from(left_out: ringkeep_core::LeftOut) -> LeftOut {
+        LeftOut { matched: Blob(left_out.matched), checksum: RingId(left_out.checksum.0) }
+    }
+}
+
+impl From<LeftOut> for ringkeep_core::LeftOut {
+    fn from(LeftOut { matched, checksum }: LeftOut) -> ringkeep_core::LeftOut {
+        ringkeep_core::LeftOut { matched: matched.0, checksum: ringkeep_core::Checksum(checksum.0) }
+    }
 }
 
 /// Records in the order of their keys' IDs.
@@ -39,6 +79,9 @@ pub struct Listing {
     pub records: Vec<Record>,
     /// The next page's `cursor`, or null at the end.
     pub next: Option<RingId>,
+    /// Present if the request had `known`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub left_out: Option<LeftOut>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -78,6 +121,23 @@ pub struct Put {
     /// Write only if the key is missing.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub if_absent: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BatchDelete {
+    #[schema(max_items = 1000)]
+    #[serde(deserialize_with = "capped")]
+    pub records: Vec<Delete>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Delete {
+    pub key: Blob,
+    /// Delete only this version.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub if_version: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -90,6 +90,13 @@ impl<'de> Deserialize<'de> for Blob {
     }
 }
 
+impl Blob {
+    /// For bytes that are no text even when they happen to be UTF-8, which would take six characters each.
+    pub fn serialize_as_base64<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Binary { base64: BASE64_STANDARD.encode(&self.0) }.serialize(serializer)
+    }
+}
+
 impl Serialize for Blob {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let binary = |_| BlobText::Binary(Binary { base64: BASE64_STANDARD.encode(&self.0) });

@@ -234,8 +234,9 @@ impl<'a> Driver<'a> {
     fn handle_command(&mut self, now: Time, command: Command) {
         let Some(command) = command.unless_overdue() else { return };
         match command {
-            Command::Call(request, _, reply) => {
-                drop(self.replies.insert(self.core.handle_request(now, request), reply))
+            Command::Call(request, deadline, reply) => {
+                let answer_by = Time(0) + (deadline.answer_by - self.origin);
+                drop(self.replies.insert(self.core.handle_request_by(now, request, answer_by), reply))
             }
             Command::KnownPeers(reply) => drop(reply.send(self.core.known_peers())),
             Command::Leave(reply) => drop(reply.send(self.core.leave(now).map_err(Into::into))),

@@ -36,7 +36,12 @@ fn sweep_from(start: Id) -> impl Fn(&Message) -> bool {
 }
 
 fn scan_of(key: &str) -> Request {
-    Request::Scan { span: Span::point(Id::of_key(key.as_bytes())), limit: 1, keys_only: false }
+    Request::Scan {
+        span: Span::point(Id::of_key(key.as_bytes())),
+        limit: 1,
+        keys_only: false,
+        filter: Default::default(),
+    }
 }
 
 #[test]

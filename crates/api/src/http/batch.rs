@@ -1,4 +1,4 @@
-//! Many gets or puts in one request, each with its own outcome.
+//! Many gets, puts or deletes in one request, each with its own outcome.
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -8,7 +8,9 @@ use axum::http::StatusCode;
 use axum::{Extension, Json};
 use bytes::Bytes;
 use ringkeep_core::{Answer, Change, Condition, Failure, Record, VALUE_LEN_MAX, Written};
-use ringkeep_json::{BATCH_ITEMS_MAX, BatchGet, BatchPut, BatchReply, Blob, Outcome, Put};
+use ringkeep_json::{
+    BATCH_ITEMS_MAX, BatchDelete, BatchGet, BatchPut, BatchReply, Blob, Delete, Outcome, Put,
+};
 use ringkeep_node::Deadline;
 use tokio::time::timeout;
 
@@ -74,13 +76,39 @@ pub(super) async fn put(
     .await
 }
 
+/// Delete many records
+///
+/// Not atomic: check every outcome. If the request as a whole is refused, nothing was deleted.
+#[utoipa::path(post, path = "/v1/batch/delete", operation_id = "batch_delete", tag = "records",
+    request_body = BatchDelete,
+    responses((status = 200, description = "An outcome for each record.", body = BatchReply)))]
+pub(super) async fn delete(
+    State(service): Shared,
+    Extension(deadline): Due,
+    body: Bytes,
+) -> Result<Json<BatchReply>, Refusal> {
+    let BatchDelete { records } = parse_json(&body)?;
+    let actions = records.into_iter().map(|Delete { key, if_version }| {
+        let conditions = if_version.map(version_is).into_iter().collect();
+        Ok(Action::Write(write(valid_key(key.0)?, Change::Delete, conditions)))
+    });
+    run(service, deadline, actions, |answer| match expect::<Written>(answer)?.applied {
+        true => Ok(Outcome { status: StatusCode::NO_CONTENT.as_u16(), ..Outcome::default() }),
+        false => Err(Refusal::condition_failed()),
+    })
+    .await
+}
+
+fn version_is(text: String) -> Condition {
+    Condition::VersionIn(Vec::from_iter(parse_version(text.as_bytes())))
+}
+
 fn put_action(Put { key, value, if_version, if_absent }: Put) -> Result<Action, Refusal> {
     if value.0.len() > VALUE_LEN_MAX {
         return Err(Failure::ValueLength.into());
     }
-    let if_version =
-        if_version.map(|text| Condition::VersionIn(Vec::from_iter(parse_version(text.as_bytes()))));
-    let conditions = if_version.into_iter().chain(if_absent.then_some(Condition::Absent)).collect();
+    let conditions =
+        if_version.map(version_is).into_iter().chain(if_absent.then_some(Condition::Absent)).collect();
     Ok(Action::Write(write(valid_key(key.0)?, Change::Put(value.0), conditions)))
 }
 

@@ -158,7 +158,7 @@ impl AsRef<[u8]> for Leased {
 fn right_needed(method: &Method, path: &str) -> Right {
     match method.is_safe() {
         true if site::is_public(path) => Right::None,
-        false if path != "/v1/batch/get" => Right::Write,
+        false if !matches!(path, "/v1/batch/get" | "/v1/list") => Right::Write,
         _ => Right::Read,
     }
 }

@@ -1,15 +1,13 @@
 //! One record at a time, and the listing.
 
-use axum::extract::rejection::QueryRejection;
-use axum::extract::{Query, Request as HttpRequest, State};
+use axum::Extension;
+use axum::extract::{Request as HttpRequest, State};
 use axum::http::request::Parts;
 use axum::http::{HeaderName, StatusCode, Uri, header};
 use axum::response::{AppendHeaders, IntoResponse, Response};
-use axum::{Extension, Json};
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
-use ringkeep_core::{Change, Condition, Id, Page, Record, Request, Span, Version, Written};
-use ringkeep_json::{self as json, Blob, LIST_LIMIT_MAX, ListQuery, Listing, RingId};
+use ringkeep_core::{Change, Condition, Record, Request, Version, Written};
 use ringkeep_node::Deadline;
 
 use super::conditions::Preconditions;
@@ -17,8 +15,6 @@ use super::openapi::{ConditionParams, KeyParam};
 use super::refusal::Refusal;
 use super::{Due, Shared};
 use crate::service::{Service, check_key, write};
-
-const LIST_LIMIT_DEFAULT: u32 = 1000;
 
 /// The key in a path such as `/v1/keys/{key}`.
 pub(super) fn key_of(uri: &Uri) -> Result<Bytes, Refusal> {
@@ -130,34 +126,4 @@ async fn apply(
 ) -> Result<Written, Refusal> {
     let write = write(key_of(&head.uri)?, change, Preconditions::parse(&head.headers)?.all());
     Ok(service.call(Request::Write(write), deadline).await?)
-}
-
-/// List records
-///
-/// Follow `next` until it is null. The pages hold every record that existed throughout, and none that was
-/// deleted before the first. After a failure, ask for the same page again.
-#[utoipa::path(get, path = "/v1/keys", tag = "records", params(ListQuery),
-    responses((status = 200, description = "One page.", body = Listing)))]
-pub(super) async fn list(
-    State(service): Shared,
-    Extension(deadline): Due,
-    query: Result<Query<ListQuery>, QueryRejection>,
-) -> Result<Json<Listing>, Refusal> {
-    let Query(ListQuery { cursor, last, limit, values }) = query?;
-    let (first, last) = (cursor.map_or(Id::MIN, |id| id.0), last.map_or(Id::MAX, |id| id.0));
-    if first > last {
-        return Err(Refusal::bad_request("`cursor` is after `last`; list a range that wraps as two spans"));
-    }
-    let limit = limit.unwrap_or(LIST_LIMIT_DEFAULT);
-    if !(1..=LIST_LIMIT_MAX).contains(&limit) {
-        return Err(Refusal::bad_request(format!("`limit` is 1 to {LIST_LIMIT_MAX}")));
-    }
-    let scan = Request::Scan { span: Span::new(first, last), limit, keys_only: !values };
-    let page: Page = service.call(scan, deadline).await?;
-    let records = page.records.into_iter().map(|record| json::Record {
-        key: Blob(record.key),
-        value: values.then_some(Blob(record.value)),
-        version: record.version.to_string(),
-    });
-    Ok(Json(Listing { records: records.collect(), next: page.next.map(RingId) }))
 }

@@ -5,6 +5,7 @@ mod batch;
 mod conditions;
 mod guard;
 mod keys;
+mod listing;
 mod openapi;
 mod refusal;
 mod site;
@@ -44,11 +45,13 @@ impl Port {
     pub fn new(service: Arc<Service>, addr: &str) -> Arc<Port> {
         let record = get(keys::get).put(keys::put).delete(keys::delete);
         let router = Router::new()
-            .route("/v1/keys", get(keys::list))
+            .route("/v1/keys", get(listing::list))
+            .route("/v1/list", post(listing::list_unknown))
             .route("/v1/keys/", record.clone())
             .route("/v1/keys/{*key}", record)
             .route("/v1/batch/get", post(batch::get))
             .route("/v1/batch/put", post(batch::put))
+            .route("/v1/batch/delete", post(batch::delete))
             .route("/v1/locate/{*key}", get(admin::locate_key))
             .route("/v1/ids/{id}", get(admin::locate_id))
             .route("/v1/status", get(admin::status))

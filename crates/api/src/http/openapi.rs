@@ -6,13 +6,14 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, RefOr, Response};
 use utoipa::{IntoParams, OpenApi};
 
-use super::{admin, batch, keys, refusal, site};
+use super::{admin, batch, keys, listing, refusal, site};
 
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Ringkeep", description = "A linearizable key-value store. Any node takes any request."),
     paths(
-        keys::get, keys::put, keys::delete, keys::list, batch::get, batch::put, admin::locate_key,
+        keys::get, keys::put, keys::delete, listing::list, listing::list_unknown, batch::get, batch::put,
+        batch::delete, admin::locate_key,
         admin::locate_id, admin::status, admin::peers, admin::peer_status, admin::check, admin::leave,
         admin::recover, admin::announce, admin::notices, admin::metrics, site::healthz, site::readyz,
     ),

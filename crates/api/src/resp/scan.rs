@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ringkeep_core::{Failure, Id, KEY_LEN_MAX, Page, Request, Span};
+use ringkeep_core::{Failure, Filter, Id, KEY_LEN_MAX, Page, Request, Span};
 use ringkeep_node::Deadline;
 use tokio::time::Instant;
 
@@ -60,9 +60,17 @@ impl Scan {
     async fn page(&self, service: &Service, deadline: Deadline) -> Result<Reply, Failure> {
         let (started, mut keys) = (Instant::now(), Vec::new());
         let mut from = Id(u128::from(self.cursor) << 64);
+        let pattern = self.pattern.clone().unwrap_or_default();
+        let plain_len = pattern.iter().take_while(|byte| !br"*?[\".contains(byte)).count();
+        let filter = Filter { prefix: pattern.slice(..plain_len), ..Filter::default() };
         let cursor = loop {
             let limit = self.count.saturating_sub(keys.len()) + 1;
-            let scan = Request::Scan { span: Span::new(from, Id::MAX), limit: limit as u32, keys_only: true };
+            let scan = Request::Scan {
+                span: Span::new(from, Id::MAX),
+                limit: limit as u32,
+                keys_only: true,
+                filter: filter.clone(),
+            };
             let page: Page = service.call(scan, deadline).await?;
             keys.extend(page.records.into_iter().map(|record| record.key));
             let Some(next) = page.next else { break 0 };

@@ -50,7 +50,7 @@ impl Archive {
             Request::Write(Write { key, .. }) if key.starts_with(b"unknown") => Err(Failure::OutcomeUnknown),
             Request::Get { key } => Ok(Response::Value(self.records.get(&Id::of_key(&key)).cloned())),
             Request::Write(write) => Ok(Response::Written(self.write(write))),
-            Request::Scan { span, limit, .. } => {
+            Request::Scan { span, limit, filter, .. } => {
                 // Like a real range, each sixteenth of the ring ends among the IDs of one SCAN cursor.
                 let range_end = Id((span.first.0.wrapping_add(1 << 60) | u128::MAX >> 4) - (1 << 60));
                 let end = if range_end < span.first { span.last } else { range_end.min(span.last) };
@@ -58,7 +58,8 @@ impl Archive {
                 let covered =
                     if records.len() == limit as usize { *records[records.len() - 1].0 } else { end };
                 let records = records.into_iter().map(|(_, record)| record.clone()).collect();
-                Ok(Response::Page(Page { records, next: (covered < span.last).then(|| covered.next()) }))
+                let next = (covered < span.last).then(|| covered.next());
+                Ok(Response::Page(filter.apply(Page { records, next, left_out: None })))
             }
             _ => Err(Failure::NotJoined),
         }

@@ -128,5 +128,9 @@ async fn list(State(world): State<Shared>, Query(query): Query<ListQuery>) -> Re
         value: query.values.then(|| put.value.clone()),
         version: String::new(),
     });
-    Ok(Json(Listing { records: records.collect(), next: found.next().map(|(&id, _)| RingId(id)) }))
+    Ok(Json(Listing {
+        records: records.collect(),
+        next: found.next().map(|(&id, _)| RingId(id)),
+        left_out: None,
+    }))
 }

@@ -141,8 +141,8 @@ impl Entry {
                 );
             }
             Request::Write(write) => return forward(Command::Write(write)),
-            Request::Scan { span, limit, keys_only } => {
-                return forward(Command::Scan { span, limit, keys_only });
+            Request::Scan { span, limit, keys_only, filter } => {
+                return forward(Command::Scan { span, limit, keys_only, filter: Some(filter) });
             }
             Request::Locate { id, by_fingers } => Inquiry::locate(id, by_fingers),
             Request::Inspect(contact) => Inquiry::inspect(contact.unwrap_or(env.cx.me.contact)),

@@ -3,6 +3,7 @@
 mod clause;
 pub mod codec;
 mod event;
+mod filter;
 mod id;
 mod mark;
 mod neighbourhood;
@@ -20,6 +21,7 @@ mod tuning;
 
 pub use self::clause::*;
 pub use self::event::*;
+pub use self::filter::*;
 pub use self::id::*;
 pub use self::mark::*;
 pub use self::neighbourhood::*;

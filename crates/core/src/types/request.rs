@@ -7,7 +7,7 @@ use bytes::Bytes;
 use minicbor::bytes::ByteSlice;
 use minicbor::{Decode, Decoder, Encode};
 
-use crate::types::{Boot, Contact, Id, Peer, Span, Status};
+use crate::types::{Boot, Contact, Filter, Id, LeftOut, Peer, Span, Status};
 
 pub const KEY_LEN_MAX: usize = 1024;
 pub const VALUE_LEN_MAX: usize = 1 << 20;
@@ -130,7 +130,7 @@ pub enum Request {
     /// Answered by [`Response::Written`].
     Write(Write),
     /// The next records of a span in ID order, from its first ID. Answered by [`Response::Page`].
-    Scan { span: Span, limit: u32, keys_only: bool },
+    Scan { span: Span, limit: u32, keys_only: bool, filter: Filter },
     /// Answered by [`Response::Located`].
     Locate { id: Id, by_fingers: bool },
     /// This node's status, or another's. Answered by [`Response::Status`].
@@ -175,6 +175,9 @@ pub struct Page {
     /// The first ID not covered, or `None` at the end of the span.
     #[n(1)]
     pub next: Option<Id>,
+    /// `None` until the filter has been applied.
+    #[n(2)]
+    pub left_out: Option<LeftOut>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -3,8 +3,8 @@
 use minicbor::{Decode, Encode};
 
 use crate::types::{
-    Ballot, Boot, Contact, Id, LastWriter, Mark, Page, Peer, Postmark, Record, Roster, Span, Stamp, Status,
-    Summary, Version, VoidProof, Vote, Write, Written,
+    Ballot, Boot, Contact, Filter, Id, LastWriter, Mark, Page, Peer, Postmark, Record, Roster, Span, Stamp,
+    Status, Summary, Version, VoidProof, Vote, Write, Written,
 };
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -205,7 +205,8 @@ pub enum Command {
     #[n(0)] Write(#[n(0)] Write),
     /// A get that the members' reports could not settle.
     #[n(1)] Get(#[n(0)] Id),
-    #[n(2)] Scan { #[n(0)] span: Span, #[n(1)] limit: u32, #[n(2)] keys_only: bool },
+    /// The first release sends no `filter`, and ignores one.
+    #[n(2)] Scan { #[n(0)] span: Span, #[n(1)] limit: u32, #[n(2)] keys_only: bool, #[n(3)] filter: Option<Filter> },
 }
 
 impl Command {
@@ -237,6 +238,10 @@ pub enum Outcome {
     #[n(8)] Expired { #[n(0)] clock: u64 },
     /// Refused, because the members are on fewer than three hosts.
     #[n(5)] TooFewHosts,
+    /// Refused for the owner's upload cap. Only for a scan with a filter, as is the next.
+    #[n(16)] Later { #[n(0)] wait_ms: u32 },
+    /// A long page is on its way, so asking again would only double it.
+    #[n(17)] PageComing { #[n(0)] len: u32 },
 }
 
 /// One key's new state. The order's span is the claim, which the owner has found unsealed.

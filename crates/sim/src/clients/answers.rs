@@ -38,7 +38,7 @@ impl Clients {
                     self.check_saved(world, key, tag)?;
                 }
             }
-            (&Request::Scan { span, limit, keys_only }, _, Ok(Response::Page(page))) => {
+            (&Request::Scan { span, limit, keys_only, .. }, _, Ok(Response::Page(page))) => {
                 demand!(page.records.len() <= limit as usize, MALFORMED, "#{tag} exceeds its limit");
                 self.take_page(tag, span, keys_only, page)?;
             }

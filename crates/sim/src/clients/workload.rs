@@ -65,6 +65,10 @@ impl Clients {
         let first = Id(if rng.u8(..8) == 0 { 0 } else { rng.u128(..) });
         let last = if rng.bool() { Id::MAX } else { Id(rng.u128(first.0..)) };
         let (limit, keys_only) = (pick(rng, &[1, 3, 100]), rng.u8(..4) == 0);
-        self.ask(world, entry, Request::Scan { span: Span::new(first, last), limit, keys_only });
+        self.ask(
+            world,
+            entry,
+            Request::Scan { span: Span::new(first, last), limit, keys_only, filter: Default::default() },
+        );
     }
 }

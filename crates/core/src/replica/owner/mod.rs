@@ -12,6 +12,7 @@ mod claim;
 mod expiry;
 mod fills;
 mod merge;
+mod pages;
 mod phase;
 mod plan;
 mod proposals;

@@ -3,25 +3,25 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
-
 use super::claim::Claim;
 use super::expiry::expires_at;
+use super::pages::{self, PAGE_LEN_MAX, PagePacer, Query};
 use super::proposals::{Proposals, Trouble};
 use super::sessions::{Arrival, Sessions};
 use super::sweeps::PASS_AFTER_WRITE;
 use crate::context::pace::RealTime;
 use crate::replica::env::Env;
 use crate::types::{
-    Ballot, Change, Id, Mode, Page, Postmark, Record, Sender, Span, Time, Version, Vote, Write, Written,
-    kept, secs,
+    Ballot, Change, Filter, Id, Mode, Page, Postmark, Record, Sender, Span, Time, Version, Vote, Write,
+    Written, codec, kept, secs,
 };
 use crate::wire::{Accept, Command, Expiry, Outcome, ReceiptOrder, Submit, ToEntry};
 
 /// A request that has waited this long is refused, while that can still be said.
 const WAIT_MAX: Duration = secs(2);
 pub(super) const OVERHEAD: usize = 1024;
-const PAGE_LEN_MAX: usize = 512 << 10;
+/// A shorter page comes as soon as word of it would.
+const ANNOUNCED_PAGE_LEN_MIN: usize = 1024;
 
 /// Whom to answer.
 #[derive(Clone, Copy)]
@@ -45,6 +45,7 @@ pub(super) struct Job {
 struct Snapshot {
     client: Client,
     page: Page,
+    is_announced: bool,
     span: Span,
     ballot: Ballot,
     seq: u64,
@@ -57,6 +58,7 @@ pub(super) struct Requests {
     waiting: BTreeMap<Id, Vec<Job>>,
     proposals: Proposals,
     snapshots: Vec<Snapshot>,
+    page_pacer: PagePacer,
     held_len: usize,
 }
 
@@ -116,8 +118,8 @@ impl Requests {
         };
         let is_open = claim.takes_requests() && !claim.is_out_of_touch(env);
         match job.command {
-            Command::Scan { span, limit, keys_only } if is_open && claim.is_in_step() => {
-                self.snapshot(env, claim, job.client, span, limit, keys_only);
+            Command::Scan { span, limit, keys_only, filter } if is_open && claim.is_in_step() => {
+                self.snapshot(env, claim, job.client, span, (limit, keys_only), filter);
             }
             Command::Write(_)
                 if is_open && job.postmark.is_some_and(|at| env.marks.bars(at, claim.ballot)) =>
@@ -232,8 +234,8 @@ impl Requests {
         claim: &mut Claim,
         client: Client,
         span: Span,
-        limit: u32,
-        keys_only: bool,
+        (limit, keys_only): (u32, bool),
+        filter: Option<Filter>,
     ) {
         let is_repeat =
             |other: &Snapshot| (other.client.sender, other.client.serial) == (client.sender, client.serial);
@@ -242,19 +244,34 @@ impl Requests {
         {
             return;
         }
-        let mut covered = Span::new(span.first, span.last.min(claim.span.last));
+        let is_local = client.sender.contact.key == env.cx.me.contact.key;
+        let len_max = match if is_local { Ok(PAGE_LEN_MAX) } else { self.page_pacer.admit(env) } {
+            Ok(len_max) => len_max,
+            // The first release asks again by itself.
+            Err(_) if filter.is_none() => return,
+            Err(wait) => {
+                return self.answer(env, client, Outcome::Later { wait_ms: wait.as_millis() as u32 + 1 });
+            }
+        };
+        let is_announced = !is_local && filter.is_some();
+        let owned = Span::new(span.first, span.last.min(claim.span.last));
         let limit = limit.clamp(1, env.cx.config.tuning.page_records_max) as usize;
-        let found = env.disk.records_up_to(covered, limit, PAGE_LEN_MAX);
-        let is_cut_short = found.len() == limit
-            || found.iter().map(|(.., record)| record.len()).sum::<usize>() >= PAGE_LEN_MAX;
-        if let Some((last, ..)) = found.last().filter(|_| is_cut_short) {
-            covered.last = *last;
+        let filter = &filter.unwrap_or_default();
+        let (covered, mut page) = pages::read(env, Query { span: owned, limit, keys_only, filter, len_max });
+        page.next = (covered.last < span.last).then(|| covered.last.next());
+        if !is_local {
+            self.page_pacer.charge(env, &page);
         }
-        let trim = |record: Record| if keys_only { Record { value: Bytes::new(), ..record } } else { record };
-        let records = found.into_iter().map(|(.., record)| trim(record)).collect();
-        let page = Page { records, next: (covered.last < span.last).then(|| covered.last.next()) };
         let (seq, give_up_at) = (env.cx.next_serial(), env.cx.now + WAIT_MAX);
-        self.snapshots.push(Snapshot { client, page, span: covered, ballot: claim.ballot, seq, give_up_at });
+        self.snapshots.push(Snapshot {
+            client,
+            page,
+            is_announced,
+            span: covered,
+            ballot: claim.ballot,
+            seq,
+            give_up_at,
+        });
         claim.beat.hurry();
     }
 
@@ -268,7 +285,11 @@ impl Requests {
                     || !kept("a-page-waits-for-its-writes")
             };
             if is_mine && is_confirmed && is_chosen() {
-                let Snapshot { client, page, .. } = self.snapshots.swap_remove(index);
+                let Snapshot { client, page, is_announced, .. } = self.snapshots.swap_remove(index);
+                let len = codec::encoded_len(&page);
+                if is_announced && len >= ANNOUNCED_PAGE_LEN_MIN {
+                    self.answer(env, client, Outcome::PageComing { len: len as u32 });
+                }
                 self.answer(env, client, Outcome::Page(page));
             } else {
                 if is_mine && !is_confirmed {

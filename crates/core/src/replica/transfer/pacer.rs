@@ -29,6 +29,11 @@ impl Pacer {
         cx.is_due(Time(self.clear_at.0.saturating_sub(lead.as_micros() as u64)))
     }
 
+    /// How long the link stays busy with what has been sent.
+    pub fn backlog(&self, cx: &Context) -> Duration {
+        self.clear_at - cx.now
+    }
+
     pub fn charge(&mut self, cx: &Context, len: usize) {
         if let Some(rate) = cx.config.copy_rate {
             let takes = Duration::from_micros(len as u64 * 1_000_000 / rate.max(1));

@@ -195,7 +195,25 @@ impl Forward {
             _ if attempt.owner.id() != from.id() => Step::Waiting,
             _ if is_from_another_run && is_write => self.abandon(env, tag),
             Outcome::Written(written) => Step::Done(Ok(Response::Written(written))),
-            Outcome::Page(page) => Step::Done(Ok(Response::Page(page))),
+            Outcome::Page(page) => match &self.command {
+                Command::Scan { filter: Some(filter), .. } => {
+                    Step::Done(Ok(Response::Page(filter.apply(page))))
+                }
+                _ => Step::Waiting,
+            },
+            Outcome::Later { .. } | Outcome::PageComing { .. } if is_write => Step::Waiting,
+            Outcome::Later { wait_ms } => {
+                (self.state, self.tries) = (State::Seeking { refuser: None, vouched: Some(*from) }, 0);
+                self.wake_at = env.cx.now + ms(wait_ms.into());
+                // Waiting for its turn is no sign of congestion.
+                self.is_late = true;
+                let is_hopeless = env.cx.pace.real_now() + ms(wait_ms.into()) >= self.deadline;
+                if is_hopeless { Step::Done(Err(Failure::Overloaded)) } else { Step::Waiting }
+            }
+            Outcome::PageComing { len } => {
+                self.wake_at = env.cx.now + 2 * RETRY_MAX + 2 * Links::transfer_time(len as usize);
+                Step::Waiting
+            }
             Outcome::NoRoom => Step::Done(Err(Failure::NoRoom)),
             Outcome::TooFewHosts => Step::Done(Err(Failure::TooFewHosts)),
             Outcome::Lost => self.abandon(env, tag),
