@@ -70,7 +70,8 @@ def test_the_documented_settings_send_no_write_twice(own_ring: Ring, tmp_path: P
     command = [sys.executable if language == "python" else "node", str(script)]
     with paused(others):
         client = subprocess.Popen(command, stdout=subprocess.PIPE, text=True)
-        assert client.stdout and client.stdout.readline() == "sending\n"
+        assert client.stdout
+        assert client.stdout.readline() == "sending\n"
         time.sleep(0.3)
         os.kill(entry_pid, signal.SIGKILL)
         wait_for(lambda: entry_pid not in own_ring.pids(), "the node's end")
