@@ -15,7 +15,9 @@ overwritten. Every deadline ran from the moment of parsing.
 | **The last time that the socket was known to be empty** | Chosen. It errs early, which costs only a refusal. |
 
 These were compared by reasoning; only the last was built. A task that waits on its socket knows it to be empty only while the
-thread runs, so a timer beats twice a second, and a late beat marks a pause. The same date covers a write that sits behind
+thread runs, so a timer beats twice a second, and a late beat marks a pause. At first the pause was held to last for
+one more beat, which refused fresh requests for half a second and failed the fault suite's `owner-paused`. It now ends once the
+runtime has polled every socket. The same date covers a write that sits behind
 stuck requests in a pipeline, and the driver checks it again after its own queue.
 
 Applied strictly, the rule would fail any pipeline that takes over 3 s to drain, such as `redis-cli --pipe`. So each answer

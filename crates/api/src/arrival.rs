@@ -17,40 +17,40 @@ use tokio::net::TcpStream;
 use tokio::task::coop::has_budget_remaining;
 use tokio::time::{Instant, sleep};
 
+/// A turn of the runtime takes up to 1,024 ready sockets, and runs their tasks.
+const CATCH_UP_TURNS: usize = 32;
+
 /// Shows when the ports' thread has not been running.
 #[derive(Clone)]
 pub(crate) struct Pulse {
     interval: Duration,
-    last_two_beats: Arc<Mutex<[Instant; 2]>>,
+    last_beat: Arc<Mutex<Instant>>,
 }
 
 impl Pulse {
     /// A pause shorter than `tolerance` may go unnoticed.
     pub fn new(tolerance: Duration) -> Pulse {
-        Pulse { interval: tolerance / 2, last_two_beats: Arc::new(Mutex::new([Instant::now(); 2])) }
+        Pulse { interval: tolerance / 2, last_beat: Arc::new(Mutex::new(Instant::now())) }
     }
 
-    /// Runs on the thread that serves the ports.
+    /// Runs on the thread that serves the ports. After a pause, the beat waits until what piled up has been read.
     pub async fn beat(&self) {
         loop {
             sleep(self.interval).await;
-            let mut beats = lock(&self.last_two_beats);
-            *beats = [beats[1], Instant::now()];
+            let woke_at = Instant::now();
+            if self.caught_up_to() < woke_at {
+                for _ in 0..CATCH_UP_TURNS {
+                    tokio::task::yield_now().await;
+                }
+            }
+            *lock(&self.last_beat) = woke_at;
         }
     }
 
-    /// The time up to which the thread has kept up with its sockets. After a pause that is the pause's start
-    /// for one more beat, in which the thread reads what piled up.
+    /// The time up to which the thread has kept up with its sockets: now, unless a beat is overdue.
     fn caught_up_to(&self) -> Instant {
-        let ([previous, last], now) = (*lock(&self.last_two_beats), Instant::now());
-        let is_pause = |gap: Duration| gap > self.interval * 3 / 2;
-        if is_pause(last - previous) {
-            previous
-        } else if is_pause(now - last) {
-            last
-        } else {
-            now
-        }
+        let (last, now) = (*lock(&self.last_beat), Instant::now());
+        if now - last > self.interval * 3 / 2 { last } else { now }
     }
 }
 

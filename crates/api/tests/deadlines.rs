@@ -51,7 +51,7 @@ async fn what_arrived_during_a_pause_is_refused_on_old_connections_and_new() {
     }
     assert_eq!(ports.archive.lock().unwrap().calls, 0);
 
-    sleep(Duration::from_secs(1)).await;
+    sleep(Duration::from_millis(20)).await;
     for (mut stream, (_, request, _)) in idle.into_iter().zip(requests) {
         stream.write_all(request.as_bytes()).unwrap();
         let reply = first_line(stream).await;
