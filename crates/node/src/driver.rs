@@ -170,6 +170,9 @@ impl<'a> Driver<'a> {
         if let Some(batch) = self.core.poll_batch() {
             self.around.disk.commit(batch);
         }
+        while let Some(fetch) = self.core.poll_fetch() {
+            self.around.disk.fetch(fetch);
+        }
         for transmit in self.core.poll_transmits() {
             self.around.transport.send(transmit);
         }
@@ -213,6 +216,7 @@ impl<'a> Driver<'a> {
                     report.sync_time += took;
                 });
             }
+            DiskEvent::Fetched(fetch) => self.core.handle_fetched(self.now(), fetch),
             DiskEvent::Measured(space) => {
                 self.around.disk.note_record_bytes(self.core.record_bytes());
                 self.review(space);

@@ -7,7 +7,7 @@ use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use bytes::Bytes;
 use ringkeep_core::rules::{Holding, Slot};
-use ringkeep_core::{Batch, Id, Row, Span, Store, StoreError, Table};
+use ringkeep_core::{Batch, Fetch, Id, Row, Span, Store, StoreError, Table};
 
 pub type Rows = BTreeMap<Row, Bytes>;
 
@@ -26,6 +26,8 @@ struct Platter {
     rows: Rows,
     /// Makes every read of a record fail its checksum.
     damaged: bool,
+    /// Half of all reads say that they would wait for the device, even just after their fetch.
+    is_cold: bool,
     /// Whether a read has failed, which the node may act on after the damage has gone.
     has_failed: AtomicBool,
 }
@@ -65,6 +67,14 @@ impl Reader {
 impl Store for Reader {
     fn get(&self, row: Row) -> Result<Option<Bytes>, StoreError> {
         Ok(self.checked(row.table)?.rows.get(&row).cloned())
+    }
+
+    fn get_if_warm(&self, row: Row) -> Option<Result<Option<Bytes>, StoreError>> {
+        self.is_warm(Fetch::all(Span::point(row.id))).then(|| self.get(row))
+    }
+
+    fn is_warm(&self, fetch: Fetch) -> bool {
+        !self.read().is_cold || fetch.span.first.0.count_ones().is_multiple_of(2)
     }
 
     fn scan(
@@ -136,6 +146,10 @@ impl Disk {
 
     pub fn set_damaged(&mut self, damaged: bool) {
         self.reader.write().damaged = damaged;
+    }
+
+    pub(crate) fn set_cold(&mut self, is_cold: bool) {
+        self.reader.write().is_cold = is_cold;
     }
 
     pub fn has_failed(&self) -> bool {

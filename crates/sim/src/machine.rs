@@ -1,7 +1,7 @@
 //! One node's surroundings: its key, address, disk and clock, and its process if that is running.
 
 use bytes::Bytes;
-use ringkeep_core::{Boot, Contact, Id, Intake, Node, Packet, Request, Sender, Status, Ticket, Time};
+use ringkeep_core::{Boot, Contact, Fetch, Id, Intake, Node, Packet, Request, Sender, Status, Ticket, Time};
 use rustc_hash::FxHashMap;
 
 use crate::uplink::Uplink;
@@ -87,6 +87,7 @@ pub(crate) enum Input {
     Request(u64, Request),
     Seed(Contact),
     Synced,
+    Fetched(Fetch),
     Timer,
     Leave,
     ShutDown,

@@ -189,6 +189,7 @@ fn draw_settings(rng: &mut fastrand::Rng) -> Settings {
         deadline: Duration::from_secs(10),
         latency: if rng.u8(..3) == 0 { Latency::Wan } else { pick(rng, &latencies) },
         sync: pick(rng, &[100, MS, 10 * MS, 30 * MS]),
+        cold_reads: true,
         gather: pick(rng, &[0, 0, 0, 200, 3 * MS]),
         wall_clock_error: pick(rng, &[0, 20 * MS, 2 * SECOND, 20 * SECOND]),
         datagram_len: (rng.u8(..8) == 0).then(|| pick(rng, &[1, 1_200])),

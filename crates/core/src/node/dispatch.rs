@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::replica::Replica;
 use crate::ring::OverlayEvent;
 use crate::serve::{Entry, Env, LocalReplica};
-use crate::types::{Id, Lineage, Notice, Sender, Time, secs};
+use crate::types::{Fetch, Id, Lineage, Notice, Sender, Time, secs};
 use crate::wire::{Message, Packet, Route, ToEntry};
 
 const COMPLAINT_INTERVAL: Duration = secs(2);
@@ -40,6 +40,18 @@ impl Node {
                 message => self.handle_message(&from, message),
             }
         }
+    }
+
+    /// Records for the driver to read on another thread, so that the store has them in memory.
+    pub fn poll_fetch(&mut self) -> Option<Fetch> {
+        self.replica.disk_mut().take_fetch()
+    }
+
+    /// The fetch has ended. If it failed instead, drop the node.
+    pub fn handle_fetched(&mut self, now: Time, fetch: Fetch) {
+        self.set_time(now);
+        self.replica.handle_fetched(&mut self.cx, &mut self.ring, fetch);
+        self.cx.wake_after(Duration::ZERO);
     }
 
     /// The wall clock has leapt ahead, as it does when it is set after a snapshot is restored. The node votes on

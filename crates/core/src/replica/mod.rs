@@ -3,6 +3,7 @@
 //! This file gives each input to the role that it is for. The ring is only ever asked for hints.
 
 mod archive;
+mod cold;
 pub(crate) mod disk;
 mod election;
 mod env;
@@ -17,6 +18,7 @@ mod reads;
 mod rollback;
 mod transfer;
 
+use self::cold::Cold;
 use self::disk::Disk;
 use self::election::Election;
 use self::env::Holdings;
@@ -33,6 +35,7 @@ use crate::wire::{Message, Report, Route, ToMember, ToOwner};
 pub(crate) struct Replica {
     holdings: Holdings,
     rollback: Rollback,
+    cold: Cold,
     reads: Reads,
     owner: Owner,
     election: Election,
@@ -49,6 +52,7 @@ impl Replica {
         Replica {
             rollback: Rollback::new(&mut holdings.env(cx, ring)),
             holdings,
+            cold: Cold::default(),
             reads: Reads::default(),
             owner: Owner::default(),
             election: Election::new(cx.now),
@@ -64,6 +68,7 @@ impl Replica {
             return self.rollback.handle_pulse(env, from, pulse);
         }
         let Some(message) = self.rollback.defer(from, message) else { return };
+        let Some(message) = self.cold.defer(env.cx, env.disk, from, message) else { return };
         message.mark().into_iter().for_each(|mark| env.marks.note_heard(from.boot, mark));
         match message {
             Message::Member(ToMember::Read(read)) => {

@@ -44,9 +44,33 @@ pub enum StoreError {
     Failed(String),
 }
 
+/// The first [`Table::Records`] of a span, up to `limit` rows or a little over `len_max` bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fetch {
+    pub span: Span,
+    pub limit: usize,
+    pub len_max: usize,
+}
+
+impl Fetch {
+    pub fn all(span: Span) -> Fetch {
+        Fetch { span, limit: usize::MAX, len_max: usize::MAX }
+    }
+}
+
 /// Reads of committed rows. A batch that is being committed may show or not.
 pub trait Store: Send {
     fn get(&self, row: Row) -> Result<Option<Bytes>, StoreError>;
+
+    /// As [`Store::get`], or `None` if that would wait for the device.
+    fn get_if_warm(&self, row: Row) -> Option<Result<Option<Bytes>, StoreError>> {
+        Some(self.get(row))
+    }
+
+    /// Whether these rows can be scanned without waiting for the device.
+    fn is_warm(&self, _: Fetch) -> bool {
+        true
+    }
 
     /// Visits a table's rows within `span`, in order, until `visit` breaks.
     fn scan(

@@ -15,8 +15,8 @@ use std::sync::{Arc, mpsc as std_mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use ringkeep_core::{Batch, StoreError};
-use ringkeep_store::{Reader, Store, Writer};
+use ringkeep_core::{Batch, Fetch, StoreError};
+use ringkeep_store::{Patience, Reader, Store, Writer};
 use tokio::sync::mpsc;
 
 pub use engine::{Engine, commit, to_core};
@@ -38,6 +38,7 @@ type Result<T> = std::result::Result<T, ringkeep_store::Error>;
 pub enum DiskEvent {
     /// The batch is on the disk, and took this long.
     Synced(Duration),
+    Fetched(Fetch),
     Measured(Space),
     Fault(StoreError),
 }
@@ -46,6 +47,8 @@ pub struct Disk {
     pub events: mpsc::Receiver<DiskEvent>,
     batches: std_mpsc::SyncSender<Batch>,
     threads: [JoinHandle<()>; 2],
+    engine: Engine,
+    report: mpsc::Sender<DiskEvent>,
     gauges: Arc<Gauges>,
 }
 
@@ -57,15 +60,17 @@ impl Disk {
         let (nudge, nudges) = std_mpsc::sync_channel(1);
         let gauges = Arc::new(Gauges { written: AtomicU64::new(0), record_bytes: AtomicU64::new(0) });
         let upkeep = Upkeep::new(keeper, reader.clone(), data.clone(), Arc::clone(&gauges));
+        let engine = Engine(reader.clone());
         let meter = Meter::new(reader.clone(), data, cap);
         let syncer =
             Syncer { writer, reader, meter, gauges: Arc::clone(&gauges), nudge, report: report.clone() };
+        let upkeep_report = report.clone();
         let spawn = |name: &str| thread::Builder::new().name(name.into());
         let threads = [
             spawn("sync").spawn(move || syncer.run(queued))?,
-            spawn("upkeep").spawn(move || upkeep.run(&nudges, &report))?,
+            spawn("upkeep").spawn(move || upkeep.run(&nudges, &upkeep_report))?,
         ];
-        Ok(Disk { events, batches, threads, gauges })
+        Ok(Disk { events, batches, threads, engine, report, gauges })
     }
 
     pub fn note_record_bytes(&self, bytes: u64) {
@@ -76,6 +81,15 @@ impl Disk {
     pub fn commit(&self, batch: Batch) {
         // A writer that has gone has reported its fault.
         let _ = self.batches.send(batch);
+    }
+
+    pub fn fetch(&self, fetch: Fetch) {
+        let (engine, report) = (self.engine.clone(), self.report.clone());
+        tokio::task::spawn_blocking(move || {
+            let fetched = engine.fetch(fetch, Patience::Full).map_err(to_core);
+            let _ =
+                report.blocking_send(fetched.map_or_else(DiskEvent::Fault, |()| DiskEvent::Fetched(fetch)));
+        });
     }
 
     /// Blocks until the disk has answered all that was asked of it.

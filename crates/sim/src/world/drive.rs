@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ringkeep_core::wire::{Command, Submit, ToOwner};
 use ringkeep_core::{
-    Answer, Boot, Change, Event, Failure, Message, Notice, Packet, Request, Sender, Stop, Table, Write,
+    Answer, Boot, Change, Event, Failure, Fetch, Message, Notice, Packet, Request, Sender, Stop, Table, Write,
 };
 
 use super::snapshot::ABANDONED;
@@ -25,6 +25,7 @@ pub(super) enum Happening {
     Timer(usize, Boot),
     Flush(usize, Boot),
     SyncEnd(usize, Boot),
+    FetchEnd(usize, Boot, Box<Fetch>),
     /// The processors are free for the next node.
     Turn,
 }
@@ -79,7 +80,10 @@ impl World {
         let (m, boot) = match happening {
             Happening::Arrival(flight) => return self.arrive(flight),
             Happening::Turn => return self.take_turn(),
-            Happening::Timer(m, boot) | Happening::Flush(m, boot) | Happening::SyncEnd(m, boot) => (m, boot),
+            Happening::Timer(m, boot)
+            | Happening::Flush(m, boot)
+            | Happening::SyncEnd(m, boot)
+            | Happening::FetchEnd(m, boot, _) => (m, boot),
         };
         let machine = &mut self.machines[m];
         let Some(process) = machine.process.as_mut().filter(|process| process.boot == boot) else { return };
@@ -106,6 +110,7 @@ impl World {
                 machine.disk.end_sync(true);
                 self.give(m, Input::Synced);
             }
+            Happening::FetchEnd(.., fetch) => self.give(m, Input::Fetched(*fetch)),
             Happening::Timer(..) | Happening::Arrival(_) | Happening::Turn => {}
         }
     }
@@ -151,6 +156,7 @@ impl World {
             }
             Input::Seed(seed) => node.handle_seed(now, seed),
             Input::Synced => node.handle_synced(now),
+            Input::Fetched(fetch) => node.handle_fetched(now, fetch),
             Input::Timer => node.handle_timer(now),
             Input::Leave => {
                 let result = node.leave(now);
@@ -190,7 +196,7 @@ impl World {
         if let Some(reason) = stop {
             return self.take_stop(m, reason);
         }
-        self.begin_sync(m);
+        self.give_disk_work(m);
         self.set_timer(m);
     }
 
@@ -217,9 +223,13 @@ impl World {
         }
     }
 
-    fn begin_sync(&mut self, m: usize) {
+    fn give_disk_work(&mut self, m: usize) {
         let machine = &mut self.machines[m];
         let Some(process) = &mut machine.process else { return };
+        while let Some(fetch) = process.node.poll_fetch() {
+            let at = self.now + self.rng.u64(..=self.settings.sync);
+            self.queue.push(at, Happening::FetchEnd(m, process.boot, fetch.into()));
+        }
         let Some(batch) = process.node.poll_batch() else { return };
         if machine.disk.is_syncing() {
             return self.fail("a second batch came before the first was synced", format!("machine {m}"));

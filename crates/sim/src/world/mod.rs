@@ -58,6 +58,8 @@ pub struct Settings {
     pub sync: Micros,
     /// A node gathers inputs for up to this long before it flushes.
     pub gather: Micros,
+    /// In every other run, a node must fetch half of the records that it reads.
+    pub cold_reads: bool,
     /// Each process's wall clock is ahead by up to this much.
     pub wall_clock_error: Micros,
     /// Encodes and decodes every packet, split at this many bytes.
@@ -78,6 +80,7 @@ impl Default for Settings {
             wan: WAN.clone(),
             sync: MS,
             gather: 0,
+            cold_reads: false,
             wall_clock_error: 20 * MS,
             datagram_len: None,
             names_hosts: true,
@@ -251,6 +254,7 @@ impl World {
         machine.boots_on_disk.push(boot);
         machine.clock = Clock::starting_at(self.now, Time(self.rng.u64(..2) * self.now));
         machine.disk.set_damaged(false);
+        machine.disk.set_cold(self.settings.cold_reads && boot.0.is_multiple_of(2));
         match Node::new(config, machine.disk.store(), machine.clock.read(self.now)) {
             Ok(mut node) => {
                 let wall_clock = self.now + self.rng.u64(..=self.settings.wall_clock_error);

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use super::Stored;
 use super::rows::Rows;
-use crate::types::{BUCKET_LEN_MAX, Id, Record, Span, Summary, Table};
+use crate::types::{BUCKET_LEN_MAX, Fetch, Id, Record, Span, Summary, Table};
 
 /// Each bucket runs from its ID to the next one's. They cover the ring.
 pub(super) struct Buckets {
@@ -74,8 +74,12 @@ impl Buckets {
         }
     }
 
+    /// A cold bucket is left for a later write.
     fn split(&mut self, rows: &mut Rows, first: Id, whole: Summary) {
         let last = self.buckets.range(first..).nth(1).map_or(Id::MAX, |(next, _)| next.previous());
+        if !rows.is_warm(Fetch::all(Span::new(first, last))) {
+            return;
+        }
         let records = Buckets::read(rows, Span::new(first, last));
         if let [(low, _), .., (high, _)] = records[..] {
             let at = roundest_between(low, high);
@@ -105,6 +109,17 @@ impl Buckets {
             let before = Buckets::read(rows, Span::new(first, at.previous()));
             self.cut_with(first, whole, at, before.into_iter().map(|(_, one)| one));
         }
+    }
+
+    /// Says whether a bucket begins there now, or needn't.
+    pub fn cut_if_warm(&mut self, rows: &mut Rows, at: Id) -> bool {
+        let (first, whole) = self.holding(at);
+        let is_warm =
+            first == at || whole.count == 0 || rows.is_warm(Fetch::all(Span::new(first, at.previous())));
+        if is_warm {
+            self.cut(rows, at);
+        }
+        is_warm
     }
 
     /// Cuts buckets at the span's ends, so that asking again reads no record.

@@ -4,6 +4,7 @@ mod buckets;
 mod history;
 mod rows;
 mod slots;
+mod warmth;
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -16,7 +17,7 @@ pub(crate) use self::rows::Barrier;
 use self::rows::Rows;
 pub(crate) use self::slots::Slots;
 use crate::context::config::Config;
-use crate::rules::Cell;
+use crate::rules::{Cell, Holding};
 use crate::types::{
     Batch, Id, PeerInfo, Recent, Record, Span, Stamp, Store, StoreError, Summary, Table, Tuning,
 };
@@ -223,6 +224,7 @@ impl Disk {
 
     pub fn tidy(&mut self) {
         self.cache.age();
+        self.rows.fetches.forget();
         self.buckets.tidy(|id| self.slots.is_bound(id));
     }
 
@@ -233,8 +235,27 @@ impl Disk {
 
     /// What must be synced before a reply shows one key's state.
     pub fn key_barrier(&self, id: Id) -> Barrier {
-        let cell = self.rows.barrier(Table::Records, id).max(self.rows.barrier(Table::Tombstones, id));
-        cell.max(self.slots_barrier())
+        self.cell_barrier(id).max(self.slots_barrier())
+    }
+
+    fn cell_barrier(&self, id: Id) -> Barrier {
+        self.rows.barrier(Table::Records, id).max(self.rows.barrier(Table::Tombstones, id))
+    }
+
+    /// The holding to report a key from, and what must be synced first.
+    ///
+    /// Sweeps follow every write, and raise the floor of all the range's keys. No reply has shown a sweep that is not
+    /// synced, so a key that is otherwise unchanged is reported as the disk has it, as if the read had come first.
+    pub fn holding_to_report(&self, id: Id) -> (Option<&Holding>, Barrier) {
+        let (holding, barrier) = (self.slots.holding(id).map(|(_, holding)| holding), self.key_barrier(id));
+        if !self.is_synced(barrier)
+            && self.is_synced(self.cell_barrier(id))
+            && let Some(synced) = self.slots.synced_holding(id)
+            && holding.is_some_and(|holding| *holding == Holding { floor: holding.floor, ..synced.clone() })
+        {
+            return (Some(synced), Barrier::default());
+        }
+        (holding, barrier)
     }
 
     /// What must be synced before a reply shows anything at all.
@@ -279,6 +300,7 @@ impl Disk {
     pub fn note_synced(&mut self) {
         if self.rows.is_syncing() {
             self.history.note_synced();
+            self.slots.note_synced();
         }
         self.rows.note_synced();
     }

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use crate::types::{Batch, Id, Row, Span, Store, StoreError, Table, codec};
+use super::warmth::Fetches;
+use crate::types::{Batch, Fetch, Id, Row, Span, Store, StoreError, Table, codec};
 
 /// Numbers the batches. What was written in one may be shown once it is synced.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,6 +20,7 @@ pub(crate) struct Rows {
     open_len: usize,
     syncing: Option<Batch>,
     synced: Barrier,
+    pub(super) fetches: Fetches,
     /// The first failed read. Reads go on as if the row were missing, so the node must say no more.
     pub fault: Option<StoreError>,
 }
@@ -29,7 +31,15 @@ pub(crate) fn decode<'a, T: Decode<'a, ()>>(bytes: &'a [u8]) -> Result<T, StoreE
 
 impl Rows {
     pub fn new(store: Box<dyn Store>) -> Rows {
-        Rows { store, open: BTreeMap::new(), open_len: 0, syncing: None, synced: Barrier(0), fault: None }
+        Rows {
+            store,
+            open: BTreeMap::new(),
+            open_len: 0,
+            syncing: None,
+            synced: Barrier(0),
+            fetches: Fetches::default(),
+            fault: None,
+        }
     }
 
     fn note<T>(&mut self, result: Result<T, StoreError>) -> Option<T> {
@@ -38,11 +48,34 @@ impl Rows {
 
     pub fn get<T: for<'a> Decode<'a, ()>>(&mut self, table: Table, id: Id) -> Option<T> {
         let row = Row { table, id };
-        let bytes = match self.open.get(&row).or_else(|| self.syncing.as_ref()?.get(&row)) {
+        let bytes = match self.unsynced(row) {
             Some(unsynced) => unsynced.clone(),
             None => self.note(self.store.get(row))?,
         };
         self.note(decode(&bytes?))
+    }
+
+    fn unsynced(&self, row: Row) -> Option<&Option<Bytes>> {
+        self.open.get(&row).or_else(|| self.syncing.as_ref()?.get(&row))
+    }
+
+    /// `None` while the row is fetched.
+    pub fn record_if_warm<T: for<'a> Decode<'a, ()>>(&mut self, id: Id) -> Option<Option<T>> {
+        let row = Row { table: Table::Records, id };
+        let mut read = self.unsynced(row).cloned().map(Ok);
+        let try_read = || {
+            read = read.take().or_else(|| self.store.get_if_warm(row));
+            read.is_some()
+        };
+        if !self.fetches.admit(Fetch::all(Span::point(id)), try_read) {
+            return None;
+        }
+        let read = read.unwrap_or_else(|| self.store.get(row));
+        Some(self.note(read).flatten().and_then(|bytes| self.note(decode(&bytes))))
+    }
+
+    pub fn is_warm(&mut self, fetch: Fetch) -> bool {
+        self.fetches.admit(fetch, || self.store.is_warm(fetch))
     }
 
     pub fn scan<T: for<'a> Decode<'a, ()>>(

@@ -1,6 +1,7 @@
 //! What many keys share: their roster, promise, floor and seal, as one interval map.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use rangemap::RangeInclusiveMap;
 
@@ -10,8 +11,9 @@ use crate::types::{Id, Span, Table};
 
 pub(crate) struct Slots {
     map: RangeInclusiveMap<Id, Slot>,
-    /// The rows as last written.
-    written: BTreeMap<Id, (Id, Slot)>,
+    /// The rows as last written, and as last synced.
+    written: Arc<BTreeMap<Id, (Id, Slot)>>,
+    synced: Arc<BTreeMap<Id, (Id, Slot)>>,
     changed: bool,
     /// Spans whose roster or owner has changed, until someone takes them.
     pub disturbed: Vec<Span>,
@@ -21,9 +23,16 @@ pub(crate) struct Slots {
 
 impl Slots {
     pub(super) fn load(rows: &mut Rows) -> Slots {
-        let written: BTreeMap<Id, (Id, Slot)> = rows.load(Table::Slots);
+        let written: Arc<BTreeMap<Id, (Id, Slot)>> = Arc::new(rows.load(Table::Slots));
         let map = written.iter().map(|(first, (last, slot))| (*first..=*last, slot.clone())).collect();
-        Slots { map, written, changed: false, disturbed: Vec::new(), released: Vec::new() }
+        Slots {
+            map,
+            synced: Arc::clone(&written),
+            written,
+            changed: false,
+            disturbed: Vec::new(),
+            released: Vec::new(),
+        }
     }
 
     pub fn holding(&self, id: Id) -> Option<(Span, &Holding)> {
@@ -31,6 +40,17 @@ impl Slots {
             (range, Slot::Held(holding)) => Some((range.into(), holding)),
             (_, Slot::Fence(_)) => None,
         }
+    }
+
+    pub(super) fn synced_holding(&self, id: Id) -> Option<&Holding> {
+        match self.synced.range(..=id).next_back()? {
+            (_, (last, Slot::Held(holding))) if id <= *last => Some(holding),
+            _ => None,
+        }
+    }
+
+    pub(super) fn note_synced(&mut self) {
+        self.synced = Arc::clone(&self.written);
     }
 
     fn within(&self, span: Span) -> impl Iterator<Item = (Span, &Slot)> {
@@ -127,14 +147,15 @@ impl Slots {
         if !std::mem::take(&mut self.changed) {
             return;
         }
-        let mut stale = std::mem::take(&mut self.written);
-        for (range, slot) in self.map.iter() {
-            let row = (*range.end(), slot.clone());
-            if stale.remove(range.start()).as_ref() != Some(&row) {
-                rows.put(Table::Slots, *range.start(), &row);
-            }
-            self.written.insert(*range.start(), row);
+        let new: BTreeMap<_, _> =
+            self.map.iter().map(|(range, slot)| (*range.start(), (*range.end(), slot.clone()))).collect();
+        for (first, row) in new.iter().filter(|(first, row)| self.written.get(first) != Some(row)) {
+            rows.put(Table::Slots, *first, row);
         }
-        stale.into_keys().for_each(|first| rows.remove(Table::Slots, first));
+        self.written
+            .keys()
+            .filter(|first| !new.contains_key(first))
+            .for_each(|first| rows.remove(Table::Slots, *first));
+        self.written = Arc::new(new);
     }
 }

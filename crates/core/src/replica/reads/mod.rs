@@ -51,7 +51,8 @@ impl Reads {
             read.len_max as usize
         };
         let void_proof = read.owner_silent.then(|| env.marks.latest(read.id)).flatten();
-        let holding = env.disk.slots.holding(read.id).map(|(_, holding)| holding.clone());
+        let (holding, barrier) = env.disk.holding_to_report(read.id);
+        let holding = holding.cloned();
         let is_blank = holding.as_ref().is_some_and(|holding| holding.blank);
         let mut report =
             Report { tag: read.tag, state: None, record: None, route: None, is_hot, void_proof, is_blank };
@@ -67,7 +68,7 @@ impl Reads {
         if !is_assumed_right {
             report.route = env.known_route(read.id);
         }
-        env.send_synced(env.disk.key_barrier(read.id), from, ToEntry::Report(report));
+        env.send_synced(barrier, from, ToEntry::Report(report));
     }
 }
 

@@ -51,6 +51,10 @@ impl Purge {
         for (part, _) in
             parts.into_iter().filter(|(_, slot)| has_spares || matches!(slot, Some(Slot::Fence(_))))
         {
+            if !env.disk.are_records_warm_up_to(part, STEP_RECORDS, STEP_LEN) {
+                self.look_at = now;
+                return;
+            }
             env.disk.remove_tombstones(part, |_| true);
             let records = env.disk.records_up_to(part, STEP_RECORDS, STEP_LEN);
             if !records.is_empty() {

@@ -12,6 +12,8 @@ use crate::wire::{Chunk, Pull, ToTransfer};
 
 /// A pull that has waited this long is dropped, as its sender is about to ask elsewhere.
 pub(super) const QUEUE_LIFE: Duration = secs(2);
+/// So many pulls may wait for the disk at once.
+const READ_AHEAD: usize = 4;
 const QUEUE_LEN_MAX: usize = 1024;
 /// The most that a chunk holds, apart from its last record. Pullers aim at two buckets or less.
 pub(super) const CHUNK_BUCKETS_MAX: u64 = 3;
@@ -50,7 +52,13 @@ impl Source {
     pub fn pursue(&mut self, env: &mut Env) {
         self.queue.retain(|(.., since)| env.cx.now - *since < QUEUE_LIFE);
         while !self.queue.is_empty() && env.pacer.permits(env.cx, Lead::Copy) {
-            let (to, pull, _) = self.queue.remove(0);
+            let limit = chunk_records_max(env);
+            let mut next = self.queue.iter().take(READ_AHEAD);
+            let is_warm = |(_, pull, _): &(_, Pull, _)| {
+                env.disk.are_records_warm_up_to(pull.span, limit, CHUNK_LEN_MAX)
+            };
+            let Some(place) = next.position(is_warm) else { break };
+            let (to, pull, _) = self.queue.remove(place);
             if has_every_record(env, pull.span) {
                 send_chunk(env, &to, pull);
             }
@@ -58,9 +66,13 @@ impl Source {
     }
 }
 
+fn chunk_records_max(env: &Env) -> usize {
+    (CHUNK_BUCKETS_MAX * env.cx.config.tuning.bucket_records_max) as usize
+}
+
 /// The first records of a span, no more than a chunk holds, and the part of the span that they cover.
 pub(super) fn read_chunk(env: &mut Env, span: Span) -> (Span, Vec<(u32, Record)>) {
-    let limit = (CHUNK_BUCKETS_MAX * env.cx.config.tuning.bucket_records_max) as usize;
+    let limit = chunk_records_max(env);
     let found = env.disk.records_up_to(span, limit, CHUNK_LEN_MAX);
     let is_cut_short =
         found.len() == limit || found.iter().map(|(.., record)| record.len()).sum::<usize>() >= CHUNK_LEN_MAX;
