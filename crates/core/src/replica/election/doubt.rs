@@ -8,8 +8,12 @@ use crate::rules::{Electorate, Votes};
 use crate::types::{Peer, Sender, Span, Time, Vote, kept, ms, secs};
 use crate::wire::{Order, Route, ToElection};
 
-/// How often the owner is asked before it counts as silent.
-const OWNER_PROBES: u32 = 4;
+/// How often the owner is asked before it counts as silent. A quorum must find it so, which makes up for losses.
+const OWNER_PROBES: u32 = 2;
+const PROBE_GAP: Duration = ms(40);
+const CANVASSES_UNTIL_SUSPECT: u32 = 4;
+/// On one network, an owner's own hiccups are longer than its round trips.
+const PATIENCE_MIN: Duration = ms(200);
 /// After this long without a quorum's word, the span is reported as stuck.
 const STUCK_AFTER: Duration = secs(4);
 /// Only members that have answered this lately count as there.
@@ -35,7 +39,7 @@ pub(super) struct Doubt {
 
 /// How long an owner has to answer.
 pub(super) fn patience(env: &Env, owner: &Peer) -> Duration {
-    ms(150) + 2 * env.cx.links.timeout(owner.id())
+    (ms(40) + env.cx.links.timeout_for(owner)).max(PATIENCE_MIN)
 }
 
 impl Doubt {
@@ -69,6 +73,22 @@ impl Doubt {
         self.opinions[usize::from(vote.seat)] = Some((vote, vacant, env.cx.now));
         if vacant && !self.is_vacant && self.route.roster.owner(self.route.ballot).0.id() == from.id() {
             self.turn_vacant(env);
+        }
+    }
+
+    /// Only a member that has found the owner silent canvasses, so it need not be asked.
+    pub fn handle_canvass(&mut self, env: &Env, from: &Sender, order: Order) {
+        let roster = &self.route.roster;
+        let is_relevant = order.ballot == self.route.ballot && order.span.covers(self.span());
+        let Some(seat) = roster.seat_of(from.id()).filter(|_| is_relevant && self.recover_at.is_none())
+        else {
+            return;
+        };
+        let opinion = &mut self.opinions[usize::from(seat)];
+        let is_fresh = roster.seats[usize::from(seat)].boot == from.boot;
+        // It doesn't say whether it is blank, which only a member that has restarted can be.
+        if is_fresh {
+            *opinion = Some((Vote { seat, fresh: true, blank: false }, true, env.cx.now));
         }
     }
 
@@ -110,16 +130,17 @@ impl Doubt {
             if !self.is_vacant && self.probes >= OWNER_PROBES {
                 self.turn_vacant(env);
             }
-            let mut wait = patience(env, &owner) / OWNER_PROBES;
             let order = Order { span: self.span(), ballot: self.route.ballot, tag: self.tag };
             let probe = ToElection::Probe { order, roster: roster.clone(), canvass: self.is_vacant };
-            if self.is_vacant {
-                wait = backoff(wait, self.probes / 3).min(secs(1));
+            let wait = if self.is_vacant {
                 self.canvass(env, &probe);
+                backoff(ms(40) + env.cx.links.stranger_timeout() / 2, self.probes / 3).min(secs(1))
             } else {
                 env.cx.send(&owner.contact, probe);
-            }
-            if self.probes == 2 && !env.cx.is_me(&owner) {
+                let is_last = self.probes + 1 == OWNER_PROBES;
+                if is_last { patience(env, &owner) - PROBE_GAP } else { PROBE_GAP }
+            };
+            if self.is_vacant && self.probes == 0 && !env.cx.is_me(&owner) {
                 env.ring.suspect(env.cx, &owner);
             }
             self.probes += 1;
@@ -143,7 +164,7 @@ impl Doubt {
     fn canvass(&self, env: &mut Env, probe: &ToElection) {
         for (seat, opinion) in self.route.roster.seats.iter().zip(&self.opinions) {
             let member = env.latest(seat);
-            if opinion.is_none() && self.probes > OWNER_PROBES {
+            if opinion.is_none() && self.probes > CANVASSES_UNTIL_SUSPECT {
                 env.ring.suspect(env.cx, &member);
             }
             env.cx.send(&env.latest_contact(seat), probe.clone());

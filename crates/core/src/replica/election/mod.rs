@@ -187,6 +187,10 @@ impl Election {
         if self.is_stirred {
             self.raise_doubts(env, owner);
         }
+        if canvass {
+            self.doubts.iter_mut().for_each(|doubt| doubt.handle_canvass(env, from, order));
+            self.is_stirred |= !self.doubts.is_empty();
+        }
         let vacant: RangeInclusiveSet<Id> =
             self.doubts.iter().filter(|doubt| doubt.is_vacant).map(|doubt| doubt.span().range()).collect();
         let is_blamed = roster.is_well_formed() && env.cx.is_me(roster.owner(order.ballot).0);

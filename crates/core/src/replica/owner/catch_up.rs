@@ -8,6 +8,7 @@ use std::time::Duration;
 use rangemap::RangeInclusiveSet;
 
 use super::claim::Claim;
+use super::phase::Phase;
 use crate::context::links::{Links, backoff};
 use crate::replica::env::Env;
 use crate::replica::member;
@@ -150,6 +151,10 @@ impl Claim {
         let replies = &mut self.catch_up.surveys[index].replies;
         replies.retain(|earlier| *earlier != reply);
         replies.push(reply);
+        if matches!(self.phase, Phase::Preparing(_)) {
+            // The promises may yet show a seal, and then only those who made them may be read.
+            return;
+        }
         let survey = &self.catch_up.surveys[index];
         let agrees =
             self.suffices(survey.span, survey.replies.iter().filter(|reply| reply.summary == survey.own));

@@ -169,6 +169,9 @@ impl Claim {
         self.promisers = preparing.promises.runs();
         let part = |(span, next, electorate): (Span, Option<Roster>, Electorate)| {
             let mut part = Claim { electorate, ..self.restricted(self.span.overlap(span)?) };
+            if part.span == self.span && part.electorate == self.electorate {
+                part.catch_up = self.catch_up.clone();
+            }
             part.enter(match next {
                 Some(next) => Phase::Sealing(Seal::found(next)),
                 None if part.is_recovery() => Phase::Recovering,

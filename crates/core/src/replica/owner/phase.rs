@@ -77,7 +77,9 @@ impl Claim {
     /// Does all that can be done for a claim now.
     pub fn advance(&mut self, env: &mut Env, office: Office) -> Fate {
         if matches!(self.phase, Phase::Preparing(_)) {
-            return if self.pursue_promises(env) { Fate::GoesOn } else { Fate::GivenUp };
+            // The survey goes out with the request for promises, and so costs no round trip of its own.
+            let goes_on = self.pursue_promises(env) && self.pursue_catch_up(env);
+            return if goes_on { Fate::GoesOn } else { Fate::GivenUp };
         } else if !self.pursue_catch_up(env) {
             return Fate::GivenUp;
         } else if self.catch_up.is_done()
