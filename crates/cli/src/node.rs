@@ -8,10 +8,13 @@ use ringkeep_api::Server;
 use ringkeep_node::Runner;
 use tokio::sync::{oneshot, watch};
 use tracing::level_filters::LevelFilter;
+use tracing_appender::non_blocking::NonBlockingBuilder;
 
 use crate::config_file::ConfigFile;
 use crate::process;
 
+/// A log that is not being read loses the lines after these, and stops nothing.
+const LOG_LINES_MAX: usize = 1024;
 /// Longer than a working node takes to stop.
 const STOP_WAIT: Duration = Duration::from_secs(5);
 
@@ -40,7 +43,11 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let interruption = process::interruption()?;
-    let logger = tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false);
+    let (log, _flushed_on_drop) = NonBlockingBuilder::default()
+        .buffered_lines_limit(LOG_LINES_MAX)
+        .thread_name("log")
+        .finish(std::io::stderr());
+    let logger = tracing_subscriber::fmt().with_writer(log).log_internal_errors(false);
     logger.with_target(false).with_max_level(args.log).init();
     process::raise_open_file_limit();
 

@@ -192,7 +192,7 @@ impl Drop for Place {
 }
 
 /// Killed with SIGKILL when dropped.
-pub struct Process(Child);
+pub struct Process(pub Child);
 
 impl Process {
     pub fn pid(&self) -> u32 {

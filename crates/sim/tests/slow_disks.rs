@@ -1,0 +1,36 @@
+//! A slow disk costs only the requests that need it.
+
+use ringkeep_sim::{Checked, MS, Ring, SECOND, Settings};
+
+#[test]
+fn a_get_of_an_unwritten_key_waits_for_no_sync_of_another_key_or_of_a_sweep() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
+    let keys: Vec<_> = ring.keys_of(1).take(2).collect();
+    assert!(ring.put(0, &keys[0])?.is_ok());
+    ring.run_for(10 * SECOND)?;
+    ring.world.machines.iter_mut().for_each(|machine| machine.sync_extra = 2 * SECOND);
+    for round in 0..150 {
+        if round % 20 == 0 {
+            ring.begin_write(0, &keys[1], true);
+        }
+        let began = ring.world.now;
+        assert!(ring.version(2, &keys[0])?.is_some());
+        assert!(ring.world.now - began < 200 * MS, "round {round} took {} µs", ring.world.now - began);
+        ring.run_for(100 * MS)?;
+    }
+    ring.world.machines.iter_mut().for_each(|machine| machine.sync_extra = 0);
+    ring.finish()
+}
+
+#[test]
+fn records_that_must_be_fetched_are_served_copied_and_purged() -> Checked {
+    let mut ring = Ring::formed(1, Settings { cold_reads: true, ..Settings::default() }, 0..6)?;
+    ring.fill(2000)?;
+    // By then no cache has them.
+    ring.run_for(40 * SECOND)?;
+    ring.start_clients(2000);
+    ring.forbid_failures(true);
+    ring.join();
+    ring.run_for(20 * SECOND)?;
+    ring.finish()
+}
