@@ -21,6 +21,8 @@ mod seal;
 mod sessions;
 mod steer;
 mod sweeps;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 

@@ -59,3 +59,61 @@ pub(super) fn store(env: &mut Env, span: Span, records: &[Record], stale: &[u32]
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::env::Bench;
+    use crate::rules::{Cell, Holding};
+    use crate::types::{Boot, Peer, PeerInfo, Roster, RosterInfo, Version, test_peer};
+
+    fn record(serial: u64) -> Record {
+        Record { key: "k".into(), value: "v".into(), version: Version { boot: Boot(1), serial } }
+    }
+
+    /// A seat for the bench's node, under that node or another.
+    fn seat(is_owner: bool, hollow: bool) -> Slot {
+        let other = Peer::new(PeerInfo { boot: Boot(2), ..(*test_peer(2, "b")).clone() });
+        let (seats, lead) = (vec![test_peer(1, "a"), other], u8::from(!is_owner));
+        let info =
+            RosterInfo { epoch: 5, nonce: 0, seats, lead, anchor: Id(0), serving: true, recovered_at: 0 };
+        Slot::Held(Holding::new(Roster::new(info), hollow))
+    }
+
+    /// The version that a key is left with, when a chunk brings version 2 or says that the key has none.
+    fn after_a_chunk(slot: &Slot, own: Cell, is_deleted: bool) -> Option<u64> {
+        let (mut bench, id) = (Bench::new(), Id::of_key(b"k"));
+        let env = &mut bench.env();
+        env.disk.slots.set(Span::ALL, slot.clone());
+        env.disk.put_cell(id, None, own);
+        let arrived = if is_deleted { Vec::new() } else { vec![record(2)] };
+        store(env, Span::ALL, &arrived, &[fingerprint(id, &record(1))]);
+        env.disk.cell(id).record.map(|record| record.version.serial)
+    }
+
+    fn outcomes(slot: Slot, stamp: Stamp, record: Option<Record>) -> [Option<u64>; 2] {
+        [false, true]
+            .map(|is_deleted| after_a_chunk(&slot, Cell { stamp, record: record.clone() }, is_deleted))
+    }
+
+    #[test]
+    fn a_chunk_replaces_what_counts_for_nothing() {
+        for slot in [Slot::Fence(4), seat(false, true)] {
+            assert_eq!(outcomes(slot, Stamp::first(4), Some(record(1))), [Some(2), None]);
+        }
+    }
+
+    #[test]
+    fn a_late_chunk_changes_nothing_at_a_full_member_or_an_owner() {
+        for slot in [seat(false, false), seat(true, true)] {
+            assert_eq!(outcomes(slot, Stamp::default(), Some(record(1))), [Some(1); 2]);
+        }
+    }
+
+    #[test]
+    fn a_chunk_undoes_no_put_or_delete_that_a_hollow_member_has_accepted() {
+        let accepted = Stamp { seq: 1, ..Stamp::first(5) };
+        assert_eq!(outcomes(seat(false, true), accepted, Some(record(1))), [Some(1); 2]);
+        assert_eq!(outcomes(seat(false, true), accepted, None), [None; 2]);
+    }
+}

@@ -1,0 +1,189 @@
+//! A claim's transitions, with one node and the replies of two others written out.
+
+use std::time::Duration;
+
+use super::Owner;
+use super::phase::Phase;
+use crate::replica::env::Bench;
+use crate::replica::member;
+use crate::rules::{Electorate, Holding, Slot};
+use crate::types::{
+    Ballot, Boot, Id, Lineage, Roster, RosterInfo, Sender, Span, Summary, Vote, ms, secs, test_peer,
+};
+use crate::wire::{Message, Order, Refusal, Reply, SealState, Surveyed, ToElection, ToMember, ToOwner};
+
+struct Case {
+    bench: Bench,
+    owner: Owner,
+    /// What has been sent to the second member, and not yet answered.
+    sent: Vec<Message>,
+}
+
+fn roster(epoch: u64) -> Roster {
+    let seats = vec![test_peer(1, "a"), test_peer(2, "b"), test_peer(3, "c")];
+    Roster::new(RosterInfo {
+        epoch,
+        nonce: epoch,
+        seats,
+        lead: 0,
+        anchor: Id(0),
+        serving: true,
+        recovered_at: 0,
+    })
+}
+
+impl Case {
+    /// The first member has just bid. The third never answers.
+    fn bidding() -> Case {
+        let mut case = Case { bench: Bench::new(), owner: Owner::default(), sent: Vec::new() };
+        let (env, holding) = (&mut case.bench.env(), Holding::new(roster(1), false));
+        env.archive.join(env.disk, Lineage(1));
+        env.disk.slots.set(Span::ALL, Slot::Held(holding.clone()));
+        case.owner.claim(env, holding.route(Span::ALL), Electorate::AnyQuorum);
+        case.run();
+        case
+    }
+
+    fn leading() -> Case {
+        let mut case = Case::bidding();
+        (0..3).for_each(|_| case.answer(None));
+        assert!(case.owner.claims[&Id::MIN].is_in_step());
+        case
+    }
+
+    /// Until this node has nothing left to say to itself.
+    fn run(&mut self) {
+        let me = Sender { contact: Bench::contact(1), boot: Boot(1) };
+        loop {
+            while self.bench.holdings.disk.take_batch().is_some() {
+                self.bench.holdings.note_synced(&mut self.bench.cx);
+            }
+            let env = &mut self.bench.env();
+            while let Some(span) = env.disk.slots.disturbed.pop() {
+                self.owner.follow_disk(env, span);
+            }
+            match env.cx.loopback.pop_front() {
+                Some(Message::Member(message)) => member::handle(env, &me.contact, message),
+                Some(Message::Owner(message)) => self.owner.handle(env, &me, message),
+                Some(Message::Election(ToElection::Beat { order, .. })) => {
+                    let vote = Vote { seat: 0, fresh: true, blank: false };
+                    self.owner.handle(env, &me, order.answer(Reply::Alive { vote, peer: None }));
+                }
+                Some(_) => {}
+                None if self.owner.advance_stirred(env) => {}
+                None => break,
+            }
+        }
+        self.sent.extend(self.bench.cx.outbox.remove(&(Bench::contact(2), false)).into_iter().flatten());
+    }
+
+    fn hear(&mut self, message: ToOwner) {
+        self.owner.handle(
+            &mut self.bench.env(),
+            &Sender { contact: Bench::contact(2), boot: Boot(1) },
+            message,
+        );
+        self.run();
+    }
+
+    /// The second member answers all that it has been sent. Its promise shows `seal`.
+    fn answer(&mut self, seal: Option<Roster>) {
+        let vote = Vote { seat: 1, fresh: true, blank: false };
+        for message in std::mem::take(&mut self.sent) {
+            let (order, reply): (Order, Reply) = match message {
+                Message::Member(ToMember::Prepare { order, .. }) => {
+                    let state = SealState { ballot: Ballot::first(order.ballot.epoch), seal: seal.clone() };
+                    (
+                        order,
+                        Reply::Promised { vote, seal_states: vec![(order.span, state)], last_writer: None },
+                    )
+                }
+                Message::Member(ToMember::Survey { order, .. }) => {
+                    let (summary, full, listing) = (Summary::default(), vec![order.span], Vec::new());
+                    (order, Reply::Surveyed(Surveyed { vote: Some(vote), summary, full, listing }))
+                }
+                Message::Member(ToMember::Sweep(sweep)) => (sweep.order, Reply::Swept(vote)),
+                Message::Election(ToElection::Beat { order, .. }) => {
+                    (order, Reply::Alive { vote, peer: None })
+                }
+                _ => continue,
+            };
+            self.hear(order.answer(reply));
+        }
+    }
+
+    fn wait(&mut self, time: Duration) {
+        self.bench.cx.now = self.bench.cx.now + time;
+        self.owner.handle_timer(&mut self.bench.env());
+        self.run();
+    }
+
+    fn phase(&self) -> Option<&Phase> {
+        self.owner.claims.values().next().map(|claim| &claim.phase)
+    }
+}
+
+#[test]
+fn a_bid_leads_and_knows_every_key_after_one_round_trip() {
+    let mut case = Case::bidding();
+    assert!(matches!(case.phase(), Some(Phase::Preparing(_))));
+    case.answer(None);
+    assert!(matches!(case.phase(), Some(Phase::Leading)));
+    assert!(case.owner.claims[&Id::MIN].catch_up.is_done());
+}
+
+#[test]
+fn surveys_that_overtake_their_promises_decide_nothing() {
+    let mut case = Case::bidding();
+    case.sent.retain(|message| matches!(message, Message::Member(ToMember::Survey { .. })));
+    case.answer(None);
+    assert!(!case.owner.claims[&Id::MIN].catch_up.knows(Id::MIN));
+}
+
+#[test]
+fn a_bid_that_nobody_answers_is_given_up() {
+    let mut case = Case::bidding();
+    case.wait(secs(6));
+    assert!(case.phase().is_none());
+}
+
+#[test]
+fn a_seal_that_a_promise_shows_is_read_again_seen_through_and_followed_by_a_new_bid() {
+    let mut case = Case::bidding();
+    case.answer(Some(roster(2)));
+    let claim = &case.owner.claims[&Id::MIN];
+    assert!(claim.sealed_into() == Some(&roster(2)) && !claim.takes_requests() && !claim.catch_up.is_done());
+    (0..2).for_each(|_| case.answer(None));
+    case.wait(secs(1));
+    let claim = &case.owner.claims[&Id::MIN];
+    assert!(matches!(claim.phase, Phase::Preparing(_)) && claim.roster == roster(2));
+}
+
+#[test]
+fn a_higher_ballot_ends_a_claim_in_any_phase() {
+    for mut case in [Case::bidding(), Case::leading()] {
+        let reason = Refusal::Outbid(Ballot { round: 9, seat: 1, ..Ballot::first(1) });
+        case.hear(ToOwner::Refused { span: Span::ALL, epoch: 1, reason });
+        assert!(case.phase().is_none());
+    }
+}
+
+#[test]
+fn an_owner_whose_heir_never_claims_leads_again() {
+    let mut case = Case::leading();
+    case.owner.is_resigning = true;
+    case.wait(ms(200));
+    assert!(matches!(case.phase(), Some(Phase::HandingOver(_))));
+    assert!(
+        case.sent.iter().any(|message| matches!(message, Message::Election(ToElection::Handover { .. })))
+    );
+    case.wait(secs(3));
+    assert!(matches!(case.phase(), Some(Phase::Leading)));
+}
+
+#[test]
+fn an_owner_that_hears_no_quorum_makes_way() {
+    let mut case = Case::leading();
+    (0..15).for_each(|_| case.wait(secs(1)));
+    assert!(case.phase().is_none());
+}

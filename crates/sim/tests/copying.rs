@@ -1,0 +1,82 @@
+//! How records get to a node that lacks them: from whom, in what order, and how often.
+
+use ringkeep_core::{Counters, Table};
+use ringkeep_sim::{Checked, MS, Ring, SECOND, Settings};
+
+const NODES: usize = 9;
+const KEYS: usize = 2_700;
+
+fn counters(ring: &mut Ring, m: usize) -> Counters {
+    ring.world.machines[m].status().unwrap().counters
+}
+
+/// A copy of one range from one sender would take about a quarter of a minute.
+fn slow_ring() -> Checked<Ring> {
+    let mut ring =
+        Ring::formed(1, Settings { replicas: 7, copy_rate: Some(600), ..Settings::default() }, 0..NODES)?;
+    ring.fill(KEYS)?;
+    ring.run_for(10 * SECOND)?;
+    Ok(ring)
+}
+
+fn join_before_machine_1(ring: &mut Ring) -> usize {
+    ring.join_at(ring.world.machines[1].id().previous(), NODES)
+}
+
+/// How many of a machine's records are in the range that ends with another machine.
+fn held_of_range(ring: &Ring, holder: usize, owner: usize) -> usize {
+    let (start, end) =
+        (ring.world.machines[(owner + NODES - 1) % NODES].id(), ring.world.machines[owner].id());
+    ring.world.machines[holder].disk.ids(Table::Records).iter().filter(|id| id.is_within(start, end)).count()
+}
+
+fn run_until(ring: &mut Ring, is_over: impl Fn(&Ring) -> bool) -> Checked {
+    let give_up = ring.world.now + 120 * SECOND;
+    while !is_over(ring) {
+        assert!(ring.world.now < give_up);
+        ring.run_for(100 * MS)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_newcomer_gets_its_own_range_first_and_from_every_member() -> Checked {
+    let mut ring = slow_ring()?;
+    let before: Vec<u64> = (0..NODES).map(|m| counters(&mut ring, m).copied_bytes_sent).collect();
+    let newcomer = join_before_machine_1(&mut ring);
+    run_until(&mut ring, |ring| held_of_range(ring, newcomer, 1) == held_of_range(ring, 1, 1))?;
+    assert!(held_of_range(&ring, newcomer, 0) < held_of_range(&ring, 0, 0) / 2);
+    let sent: Vec<u64> = (1..=7).map(|m| counters(&mut ring, m).copied_bytes_sent - before[m]).collect();
+    assert!(2 * sent.iter().min().unwrap() > *sent.iter().max().unwrap(), "{sent:?}");
+    ring.finish()
+}
+
+#[test]
+fn a_copy_goes_on_from_where_it_was_when_both_ends_have_restarted() -> Checked {
+    let mut ring = slow_ring()?;
+    let newcomer = join_before_machine_1(&mut ring);
+    run_until(&mut ring, |ring| ring.world.machines[newcomer].disk.ids(Table::Records).len() > KEYS / 2)?;
+    let received = counters(&mut ring, newcomer).copied_bytes_received;
+    for m in [newcomer, 0] {
+        ring.world.crash(m);
+        ring.world.start(m);
+    }
+    ring.settle()?;
+    let held: u64 =
+        ring.world.machines[newcomer].status().unwrap().ranges.iter().map(|range| range.bytes).sum();
+    let in_all = received + counters(&mut ring, newcomer).copied_bytes_received;
+    assert!(in_all < held + held / 5, "{in_all} bytes were copied for {held}");
+    ring.finish()
+}
+
+#[test]
+fn a_range_that_has_lost_a_copy_goes_before_a_newcomers_own() -> Checked {
+    let mut ring = slow_ring()?;
+    // Machine 0 is a member of machine 8's range, and not of the newcomer's.
+    ring.world.destroy(0);
+    ring.run_for(2 * SECOND)?;
+    let newcomer = join_before_machine_1(&mut ring);
+    run_until(&mut ring, |ring| held_of_range(ring, newcomer, 8) == held_of_range(ring, 8, 8))?;
+    assert!(held_of_range(&ring, newcomer, 1) < held_of_range(&ring, 1, 1));
+    ring.finish()
+}
