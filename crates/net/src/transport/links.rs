@@ -20,6 +20,8 @@ use super::{Shared, State};
 use crate::wire::{Control, Lane, PACKET_LEN_MAX, frame};
 
 const LINKS_MAX: usize = 256;
+/// A copy is spread over this many connections, since a loss slows only one of them.
+const STRIPES: u8 = 8;
 const QUEUE_LEN_MAX: usize = 4096;
 const QUEUE_BYTES_MAX: usize = 32 << 20;
 /// For all links of a lane together.
@@ -63,11 +65,12 @@ struct Link {
 struct Claim {
     to: Contact,
     lane: Lane,
+    stripe: u8,
     wake: Arc<Notify>,
 }
 
 pub struct Links {
-    links: FxHashMap<(Contact, Lane), Link>,
+    links: FxHashMap<(Contact, Lane, u8), Link>,
     lane_bytes: [usize; 3],
     bulk_rate: Option<u64>,
     bulk_due: Instant,
@@ -79,7 +82,9 @@ impl Links {
     }
 
     fn claimed(&mut self, claim: &Claim) -> Option<&mut Link> {
-        self.links.get_mut(&(claim.to, claim.lane)).filter(|link| Arc::ptr_eq(&link.wake, &claim.wake))
+        self.links
+            .get_mut(&(claim.to, claim.lane, claim.stripe))
+            .filter(|link| Arc::ptr_eq(&link.wake, &claim.wake))
     }
 
     fn pop(&mut self, claim: &Claim) -> Option<Queued> {
@@ -100,7 +105,7 @@ impl Links {
 }
 
 impl State {
-    fn close_link(&mut self, name: (Contact, Lane)) {
+    fn close_link(&mut self, name: (Contact, Lane, u8)) {
         if let Some(link) = self.links.links.remove(&name) {
             self.links.lane_bytes[name.1 as usize] -= link.bytes;
             self.meter.counts.dropped += link.queue.len() as u64;
@@ -112,11 +117,14 @@ impl State {
 
 impl Shared {
     pub fn enqueue(self: &Arc<Self>, state: &mut State, to: Contact, lane: Lane, kind: u8, payload: Vec<u8>) {
-        let (name, len) = ((to, lane), payload.len());
+        let queued = |stripe: &u8| state.links.links.get(&(to, lane, *stripe)).map_or(0, |link| link.bytes);
+        let first = fastrand::u8(..STRIPES);
+        let stripes = (0..STRIPES).map(|step| (first + step) % STRIPES).filter(|_| lane == Lane::Bulk);
+        let (name, len) = ((to, lane, stripes.min_by_key(queued).unwrap_or(0)), payload.len());
         if len > PACKET_LEN_MAX {
             tracing::warn!(len, "dropping a message that is too long to send");
         } else if !state.links.links.contains_key(&name) {
-            self.open_link(state, to, lane, None);
+            self.open_link(state, name, None);
         }
         let lane_bytes = &mut state.links.lane_bytes[lane as usize];
         let has_room = |link: &&mut Link| {
@@ -138,8 +146,9 @@ impl Shared {
         }
     }
 
-    fn open_link(self: &Arc<Self>, state: &mut State, to: Contact, lane: Lane, outlet: Option<Outlet>) {
-        state.close_link((to, lane));
+    fn open_link(self: &Arc<Self>, state: &mut State, name: (Contact, Lane, u8), outlet: Option<Outlet>) {
+        let (to, lane, stripe) = name;
+        state.close_link(name);
         if state.links.links.len() >= LINKS_MAX {
             let idle = state.links.links.iter().filter(|(_, link)| link.queue.is_empty());
             let Some((&name, _)) = idle.min_by_key(|(_, link)| link.opened) else {
@@ -155,28 +164,27 @@ impl Shared {
             wants: None,
             wake: wake.clone(),
         };
-        state.links.links.insert((to, lane), link);
+        state.links.links.insert(name, link);
         state.meter.counts.streams_open += 1;
         state.meter.meet(to.addr, self.now());
-        self.spawn(self.clone().run_link(Claim { to, lane, wake }, outlet));
+        self.spawn(self.clone().run_link(Claim { to, lane, stripe, wake }, outlet));
     }
 
     /// Lets a connection that the peer dialled carry our frames too, unless there is one already.
     pub fn offer(self: &Arc<Self>, to: Contact, lane: Lane, outlet: Outlet) {
         let state = &mut *self.state.lock();
         // A peer that was asked to dial may do so from another address than the one we know.
-        let waiting =
-            state.links.links.iter().find(|((peer, its_lane), link)| {
-                peer.key == to.key && *its_lane == lane && link.wants.is_some()
-            });
-        let name = waiting.map_or((to, lane), |(name, _)| *name);
+        let waiting = state.links.links.iter().find(|((peer, its_lane, _), link)| {
+            peer.key == to.key && *its_lane == lane && link.wants.is_some()
+        });
+        let name = waiting.map_or((to, lane, 0), |(name, _)| *name);
         let spare = match state.links.links.get_mut(&name) {
             _ if lane == Lane::Probe => Some(outlet),
             Some(link) => match link.wants.take() {
                 Some(wants) => wants.send(outlet).err(),
                 None => Some(outlet),
             },
-            None => return self.open_link(state, to, lane, Some(outlet)),
+            None => return self.open_link(state, name, Some(outlet)),
         };
         // Dropping it would tell the peer to stop writing.
         spare.into_iter().for_each(|outlet| outlet.half.forget());
@@ -185,8 +193,8 @@ impl Shared {
     /// The peer has no connection to us, so one that we hold and that is not brand new is dead.
     pub fn dial_back(self: &Arc<Self>, state: &mut State, to: Contact, lane: Lane) {
         let is_under_way = |link: &Link| link.wants.is_some() || link.opened.elapsed() < 2 * DIAL_ME_INTERVAL;
-        if !state.links.links.get(&(to, lane)).is_some_and(is_under_way) {
-            self.open_link(state, to, lane, None);
+        if !state.links.links.get(&(to, lane, 0)).is_some_and(is_under_way) {
+            self.open_link(state, (to, lane, 0), None);
         }
     }
 
@@ -205,7 +213,7 @@ impl Shared {
             let state = &mut *self.state.lock();
             let Some(link) = state.links.claimed(&claim) else { return };
             if link.queue.is_empty() || !is_worth_redialling {
-                return state.close_link((claim.to, claim.lane));
+                return state.close_link((claim.to, claim.lane, claim.stripe));
             }
         }
     }
