@@ -26,11 +26,12 @@ mod types;
 pub mod wire;
 
 pub use context::config::{Config, REPLICAS_DEFAULT, REPLICAS_MAX};
+pub use context::uplink::{Queue, Uplink};
 pub use node::Node;
 pub use replica::disk::decode_set_aside;
 pub use replica::founding::{PlacedRange, found_ranges};
 pub use replica::leave::CannotLeave;
-pub use ring::SharedRing;
+pub use ring::{Directory, SharedRing};
 pub use types::*;
 pub use wire::ring::OverlayMessage;
 pub use wire::{Malformed, Message, Packet, Transmit};

@@ -11,6 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Runtime;
 
 const ANY_PORT: (Ipv4Addr, u16) = (Ipv4Addr::LOCALHOST, 0);
+const PIECE_KIND_AT: usize = 17;
 const PATIENCE: Duration = Duration::from_secs(20);
 
 struct Rig {
@@ -27,13 +28,15 @@ thread_local!(static RIG: Rig = Rig::new());
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let overlays = (0..3).map(|kind| [&[kind | 4][..], &[0; 400], &[1]].concat());
-    let plain: [&[u8]; 6] = [
+    let plain: [&[u8]; 8] = [
         b"\x00\x10\0\0\0\x01sessionidand a sealed body, with its tag",
         b"\x01RKNP\x01\x00\0\0\0\x04\x82\x41\x80\xf6",
         b"\x02RKNP\x01\x01",
         b"\x03\x01\x82\x00\x80",
         b"\x03\x01\x82\x01\x81\x80",
         b"\x03\x02\x00\x00\x02piece",
+        b"\x03\x03flow\0\0\0\x01\0\x01\0\0\0\x01\0\0\x80\xf6",
+        b"\x03\x04flow\0\0\0\x01all seenwhen",
     ];
     overlays.chain(plain.map(Vec::from)).collect()
 }
@@ -45,9 +48,10 @@ pub fn feed(input: &[u8]) {
 }
 
 /// A request for a probe (control message 4) names an address to dial, which must not be left to chance.
-/// Fragments could add up to one, so they carry only packets.
+/// Fragments and pieces could add up to one, so they carry only packets. A kind has three bits.
 fn stays_here(frame: &[u8]) -> bool {
-    matches!(frame, [0 | 3.., ..] | [1, 0x82, 0..=3 | 5, ..] | [2, 0, ..])
+    matches!(frame, [0 | 4..8, ..] | [1, 0x82, 0..=3 | 5, ..] | [2, 0, ..])
+        || frame[0] == 3 && matches!(frame.get(PIECE_KIND_AT), Some(0 | 0x80))
 }
 
 fn relay(to: Contact, len: usize) -> Transmit {

@@ -1,10 +1,11 @@
 //! Identities, invitations and the encrypted transport between nodes.
 //!
-//! `keys` says who belongs to a ring, `session` seals and opens datagrams with no I/O, and
-//! `transport` puts both on sockets. `docs/security.md` describes the construction.
+//! `keys` says who belongs to a ring, `session` seals and opens datagrams, `flow` carries long messages
+//! in them, and `transport` puts all that on sockets. `docs/security.md` describes the construction.
 
 mod crypto;
 mod emulation;
+mod flow;
 mod keys;
 mod session;
 mod transport;

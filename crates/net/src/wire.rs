@@ -20,6 +20,8 @@ pub mod frame {
     pub const PACKET: u8 = 0;
     pub const CONTROL: u8 = 1;
     pub const FRAGMENT: u8 = 2;
+    pub const PIECE: u8 = 3;
+    pub const ACK: u8 = 4;
 }
 
 /// What transports say to each other.
@@ -42,7 +44,7 @@ pub enum Control {
     Probe(#[n(0)] u64),
 }
 
-/// Each has its own connection, so that a request never waits behind a copy.
+/// The classes of long messages. A request never waits behind a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 #[cbor(index_only)]
 pub enum Lane {

@@ -163,6 +163,7 @@ impl<'a> Driver<'a> {
 
     fn flush(&mut self) -> ControlFlow<Stop> {
         let now = self.now();
+        self.core.set_uplink(self.around.transport.uplink());
         if self.core.next_timer() <= now {
             self.core.handle_timer(now);
         }
@@ -339,15 +340,24 @@ impl<'a> Driver<'a> {
         if now - self.stranger_met_at > STRANGER_MEMORY {
             board.clear(Topic::OtherArchive);
         }
+        let traffic = self.around.transport.traffic();
+        if traffic.is_link_narrow {
+            let problem = "this node's link drops packets of 1,280 bytes, so it sends short ones, which costs traffic; \
+                raise the MTU of its router, VPN or tunnel to at least 1,280";
+            board.raise(Topic::Width, problem.into());
+        } else {
+            board.clear(Topic::Width);
+        }
         let status = (now >= self.next_status).then(|| self.core.status());
         if status.is_some() {
             self.next_status = now + STATUS_INTERVAL;
         }
         board.update(|report| {
             (report.disk_bytes, report.disk_free_bytes) = (space.used, space.free);
-            report.traffic = self.around.transport.traffic().into();
+            report.traffic = traffic.into();
             report.last_status = status.or(report.last_status.take());
         });
+        self.around.transport.set_directory(self.core.directory());
         if self.is_revoked {
             self.leave_as_revoked();
         }

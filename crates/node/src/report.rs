@@ -73,6 +73,7 @@ pub(crate) enum Topic {
     Space,
     Revoked,
     Reachability,
+    Width,
     Seeds,
     OtherArchive,
 }

@@ -6,6 +6,7 @@ pub(crate) mod links;
 pub(crate) mod pace;
 mod resends;
 pub(crate) mod routes;
+pub(crate) mod uplink;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -39,6 +40,7 @@ pub(crate) struct Context {
     /// Messages by destination, and whether they are bulk.
     pub outbox: FxHashMap<(Contact, bool), Vec<Message>>,
     pub resends: Resends,
+    pub uplink: uplink::Uplink,
     /// The earliest time for which a role has asked to be woken.
     pub alarm: Time,
     /// A reading of the wall clock, and when it was taken.
@@ -65,6 +67,7 @@ impl Context {
             loopback: VecDeque::new(),
             outbox: FxHashMap::default(),
             resends: Resends::default(),
+            uplink: uplink::Uplink::default(),
             alarm: now,
             wall_clock: Default::default(),
         }

@@ -321,6 +321,15 @@ impl Node {
         }
     }
 
+    pub fn set_uplink(&mut self, uplink: crate::Uplink) {
+        self.cx.uplink = uplink;
+    }
+
+    /// The table of peers as it is now, which is cheap to take.
+    pub fn directory(&self) -> crate::Directory {
+        self.ring.directory()
+    }
+
     pub fn set_replicas(&mut self, now: Time, replicas: u8) {
         self.set_time(now);
         self.cx.config.replicas = replicas;

@@ -61,6 +61,32 @@ impl SharedRing {
     }
 }
 
+/// A snapshot of the table, by which the transport knows members without their credentials.
+#[derive(Clone, Default)]
+pub struct Directory {
+    shards: Vec<Arc<Shard>>,
+    /// Whether this node is a member, whom other tables will come to list.
+    pub lists_this_node: bool,
+}
+
+impl Directory {
+    pub fn of(peers: Vec<Peer>) -> Directory {
+        Directory { shards: SharedRing::new(peers).0.initial.clone(), lists_this_node: true }
+    }
+
+    /// The member whose key begins with these eight bytes.
+    pub fn find(&self, prefix: u64) -> Option<&Peer> {
+        let peers = &self.shards.get(usize::from(prefix.to_be_bytes()[0]))?.peers;
+        peers.binary_search_by_key(&prefix, |peer| (peer.id().0 >> 64) as u64).ok().map(|at| &peers[at])
+    }
+}
+
+impl Overlay {
+    pub fn directory(&self) -> Directory {
+        Directory { shards: self.table.shards.clone(), lists_this_node: self.is_member() && self.is_joined() }
+    }
+}
+
 pub(super) fn shard_of(id: Id) -> u8 {
     id.0.to_be_bytes()[0]
 }

@@ -16,9 +16,12 @@ impl Features {
     pub const PULLS: Features = Features(1 << 3);
     /// As an owner, it answers batches of gets.
     pub const SHARED_CHECKS: Features = Features(1 << 5);
+    /// Its transport reads wire version 2.
+    pub const WIRE_2: Features = Features(1 << 8);
 
     /// All that this version has.
-    pub const CURRENT: Features = Features::all_of(&[Features::SHARED_CHECKS, Features::PULLS]);
+    pub const CURRENT: Features =
+        Features::all_of(&[Features::WIRE_2, Features::SHARED_CHECKS, Features::PULLS]);
 
     pub const fn all_of(list: &[Features]) -> Features {
         match list {

@@ -31,6 +31,7 @@ pub struct Ledger {
     retired: FxHashMap<AuthorityId, FxHashSet<NoticeId>>,
     /// The invitations of each retired key whose members stay. A later retirement may list more.
     kept_invitations: FxHashMap<AuthorityId, FxHashSet<InvitationId>>,
+    has_shut_out: bool,
     replicas: u8,
     digest: u32,
 }
@@ -45,6 +46,7 @@ impl Ledger {
             authorities: vec![ring.founder()],
             retired: FxHashMap::default(),
             kept_invitations: FxHashMap::default(),
+            has_shut_out: false,
             replicas: 0,
             digest: 0,
         }
@@ -90,6 +92,7 @@ impl Ledger {
     fn apply(&mut self, notice: Notice) {
         let (id, decree) = (notice.id(), notice.decree());
         match decree {
+            Some(Decree::ShutOut(_)) => self.has_shut_out = true,
             Some(Decree::RaiseReplicas(count)) => self.replicas = self.replicas.max(count.min(REPLICAS_MAX)),
             Some(Decree::AddAuthority(key)) if !self.authorities.contains(&key) => self.authorities.push(key),
             Some(Decree::RetireAuthority(key)) => {
@@ -148,6 +151,11 @@ impl Ledger {
 
     pub fn is_shut_out(&self, node: Id, invitation: InvitationId) -> bool {
         self.names(Decree::ShutOut, node, invitation)
+    }
+
+    /// Whether anyone who holds the ring's secret has been put out.
+    pub fn has_expelled(&self) -> bool {
+        self.has_shut_out || !self.retired.is_empty()
     }
 
     pub fn is_unwanted(&self, node: Id, invitation: InvitationId) -> bool {

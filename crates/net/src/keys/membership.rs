@@ -131,6 +131,12 @@ impl Membership {
         }
     }
 
+    /// Until someone is put out, a place in the ring's table stands in for a credential. After that it could be
+    /// one that they had arranged.
+    pub fn demands_credentials(&self) -> bool {
+        self.identity.ledger.has_expelled()
+    }
+
     pub fn is_revoked(&self, node: &NodeKey, invitation: InvitationId) -> bool {
         self.identity.ledger.is_unwanted(node.id(), invitation)
     }

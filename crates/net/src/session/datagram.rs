@@ -8,17 +8,38 @@ use crate::crypto::{MAC_LEN, Mac, TAG_LEN, prefix};
 use crate::keys::Credential;
 use crate::wire::{AddrBytes, addr_bytes, addr_from, take};
 
-pub const SHORT: u8 = 0x20;
-pub const INTRODUCED: u8 = 0x21;
-/// An introduced datagram that also returns a challenge's cookie.
-pub const PROOF: u8 = 0x22;
 /// Both versions use it.
 pub const CHALLENGE: u8 = 0x13;
 
 /// Sealed ahead of the payload: the digest of notices and the frame's kind.
 const PREAMBLE_LEN: usize = 4 + 1;
-pub const SHORT_OVERHEAD: usize = 1 + 4 + 8 + PREAMBLE_LEN + TAG_LEN;
-pub const INTRODUCED_OVERHEAD: usize = 1 + 4 + Opening::LEN + MAC_LEN + PREAMBLE_LEN + TAG_LEN;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Form {
+    /// The receiver has shown that it holds the session.
+    Short = 0x20,
+    /// Opens a session, with a credential.
+    Introduced = 0x21,
+    /// The same, and returns a challenge's cookie.
+    Proof = 0x22,
+    /// Opens a session of a sender whom the receiver's table lists.
+    Brief = 0x23,
+    /// A short one that follows close behind an opening.
+    Eager = 0x24,
+}
+
+impl Form {
+    pub const fn overhead(self) -> usize {
+        let introduced = Opening::LEN + Credential::LEN + size_of::<AddrBytes>() + MAC_LEN;
+        let own = match self {
+            Form::Short | Form::Eager => 8,
+            Form::Brief => 8 + Opening::LEN,
+            Form::Introduced => introduced,
+            Form::Proof => introduced + MAC_LEN,
+        };
+        1 + 4 + own + PREAMBLE_LEN + TAG_LEN
+    }
+}
 
 /// Drawn by a sender for one peer. Zero means none.
 pub type SessionId = u64;
@@ -28,66 +49,70 @@ pub fn name_of(key: &NodeKey) -> u64 {
     u64::from_be_bytes(prefix(&key.0))
 }
 
-/// All that a stranger needs to accept a session.
+#[derive(Clone, Copy)]
 pub struct Opening {
     pub session: SessionId,
     /// The receiver's session, if the sender holds one.
     pub acknowledged: SessionId,
-    pub credential: Credential,
     pub boot: Boot,
-    /// Where the sender believes that it is.
-    pub addr: SocketAddr,
 }
 
 impl Opening {
-    const LEN: usize = 8 + 8 + Credential::LEN + 8 + size_of::<AddrBytes>();
-
-    pub fn write(&self, out: &mut Vec<u8>) {
-        out.extend(self.session.to_be_bytes());
-        out.extend(self.acknowledged.to_be_bytes());
-        self.credential.write(out);
-        out.extend(self.boot.0.to_be_bytes());
-        out.extend(addr_bytes(self.addr));
-    }
+    const LEN: usize = 8 + 8 + 8;
 
     fn read(bytes: &mut &[u8]) -> Option<Opening> {
-        Some(Opening {
-            session: u64::from_be_bytes(take(bytes)?),
-            acknowledged: u64::from_be_bytes(take(bytes)?),
-            credential: Credential::read(bytes)?,
-            boot: Boot(u64::from_be_bytes(take(bytes)?)),
-            addr: addr_from(take(bytes)?),
-        })
+        let mut number = || take(bytes).map(u64::from_be_bytes);
+        Some(Opening { session: number()?, acknowledged: number()?, boot: Boot(number()?) })
     }
 }
 
-/// The part of a sealed datagram that is in the clear.
+/// The part of a sealed datagram that is in the clear. One with a credential is followed by the ring's MAC.
 pub struct Header {
+    pub form: Form,
     pub counter: u32,
     pub sender: u64,
     pub opening: Option<Opening>,
+    /// With the address where the sender believes that it is.
+    pub credential: Option<(Credential, SocketAddr)>,
     pub cookie: Option<Mac>,
-    /// With the ring's MAC, which ends a header that has an opening.
-    pub len: usize,
 }
 
 impl Header {
+    pub fn write(&self, out: &mut Vec<u8>) {
+        out.push(self.form as u8);
+        out.extend(self.counter.to_be_bytes());
+        if let Some((credential, addr)) = &self.credential {
+            credential.write(out);
+            out.extend(addr_bytes(*addr));
+        } else {
+            out.extend(self.sender.to_be_bytes());
+        }
+        if let Some(Opening { session, acknowledged, boot }) = self.opening {
+            out.extend([session, acknowledged, boot.0].map(u64::to_be_bytes).as_flattened());
+        }
+        out.extend(self.cookie.iter().flatten());
+    }
+
     pub fn read(datagram: &[u8]) -> Option<Header> {
         let bytes = &mut &*datagram;
-        let [form] = take(bytes)?;
+        let [first] = take(bytes)?;
+        let forms = [Form::Short, Form::Introduced, Form::Proof, Form::Brief, Form::Eager];
+        let form =
+            forms.into_iter().find(|form| *form as u8 == first && datagram.len() >= form.overhead())?;
         let counter = u32::from_be_bytes(take(bytes)?);
-        let (sender, opening, cookie) = match form {
-            SHORT => (u64::from_be_bytes(take(bytes)?), None, None),
-            INTRODUCED | PROOF => {
-                let opening = Opening::read(bytes)?;
-                let cookie = if form == PROOF { Some(take(bytes)?) } else { None };
-                take::<MAC_LEN>(bytes)?;
-                (name_of(&opening.credential.node()), Some(opening), cookie)
-            }
-            _ => return None,
+        let (sender, credential) = if matches!(form, Form::Introduced | Form::Proof) {
+            let credential = Credential::read(bytes)?;
+            (name_of(&credential.node()), Some((credential, addr_from(take(bytes)?))))
+        } else {
+            (u64::from_be_bytes(take(bytes)?), None)
         };
-        let len = datagram.len() - bytes.len();
-        (bytes.len() >= PREAMBLE_LEN + TAG_LEN).then_some(Header { counter, sender, opening, cookie, len })
+        let opening = if matches!(form, Form::Short | Form::Eager) { None } else { Opening::read(bytes) };
+        let cookie = if form == Form::Proof { take(bytes) } else { None };
+        Some(Header { form, counter, sender, opening, credential, cookie })
+    }
+
+    pub fn len(&self) -> usize {
+        self.form.overhead() - PREAMBLE_LEN - TAG_LEN
     }
 }
 
@@ -117,4 +142,4 @@ impl Challenge {
     }
 }
 
-const _: () = assert!(Challenge::LEN + MAC_LEN < SHORT_OVERHEAD);
+const _: () = assert!(Challenge::LEN + MAC_LEN < Form::Short.overhead());

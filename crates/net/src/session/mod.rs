@@ -17,18 +17,20 @@ mod stream_keys;
 #[cfg(test)]
 mod tests;
 mod version1;
+mod width;
 
 use std::net::SocketAddr;
 
 use ciphers::Ciphers;
-use datagram::{INTRODUCED, INTRODUCED_OVERHEAD, Opening, PROOF, SHORT, SHORT_OVERHEAD, name_of};
+use datagram::{Form, Header, Opening, name_of};
 use holding::{FRAGMENT_HEADER_LEN, FRAGMENTS_MAX, Fragments, Parked};
 pub use open::Output;
-use peers::{PEERS_MAX, Peer};
+use peers::{PEER_LIFE, PEERS_MAX, Peer};
 pub use recent::{Recent, TICKS_A_SECOND, Tick};
 use replay::ReplayWindow;
-use ringkeep_core::{Boot, Contact};
+use ringkeep_core::{Boot, Contact, Directory};
 pub use stream_keys::PREFACE_LEN;
+use width::{NARROW_LEN_MAX, OwnLink};
 
 use crate::crypto::{Mac, MacKey, Purpose, Secret};
 use crate::keys::Membership;
@@ -36,7 +38,13 @@ use crate::wire::{addr_bytes, frame};
 
 /// Fits the 1,280 bytes that every IPv6 path carries.
 pub const DATAGRAM_LEN_MAX: usize = 1232;
-const FRAGMENT_LEN: usize = DATAGRAM_LEN_MAX - version1::FIRST_OVERHEAD - FRAGMENT_HEADER_LEN;
+pub const ROOM_MAX: usize = DATAGRAM_LEN_MAX - Form::Short.overhead();
+/// A longer message is better off in a flow, which makes good its losses.
+const FRAGMENTED_LEN_MAX: usize = 3 * (ROOM_MAX - FRAGMENT_HEADER_LEN);
+/// So that one may be lost.
+const OPENINGS_A_TICK: u8 = 2;
+/// By then every table has heard of this node's run and address.
+const LISTED_AFTER: Tick = 30 * TICKS_A_SECOND;
 const DATAGRAMS_A_SESSION: u32 = 1 << 31;
 const RETIRED_MAX: usize = 4096;
 
@@ -44,6 +52,10 @@ pub struct Sessions {
     pub membership: Membership,
     pub me: Contact,
     pub first_contacts: u64,
+    pub own_link: OwnLink,
+    directory: Directory,
+    /// Since when this node has been a member at that address.
+    listed: Option<(SocketAddr, Tick)>,
     boot: Boot,
     cookies: MacKey,
     peers: Recent<Peer>,
@@ -63,6 +75,9 @@ impl Sessions {
             me: Contact { key: membership.identity().key(), addr },
             membership,
             first_contacts: 0,
+            own_link: OwnLink::default(),
+            directory: Directory::default(),
+            listed: None,
             boot,
             cookies: MacKey::new(&Secret::random()),
             peers: Recent::new(PEERS_MAX),
@@ -76,48 +91,34 @@ impl Sessions {
         }
     }
 
-    /// The longest payload that one datagram of `len_max` bytes takes to `to`.
-    pub fn room(&self, to: &Contact, len_max: usize, now: Tick) -> usize {
-        let is_short = |peer: &Peer| {
-            peer.is_acknowledged && peer.sent_to == addr_bytes(to.addr) && peer.counter < DATAGRAMS_A_SESSION
-        };
-        len_max
-            - match self.known(&to.key) {
-                Some(peer) if peer.is_upgraded && is_short(peer) => SHORT_OVERHEAD,
-                Some(peer) if peer.is_upgraded => INTRODUCED_OVERHEAD,
-                _ => self.version1_overhead(to, now),
-            }
+    pub fn set_directory(&mut self, directory: Directory, now: Tick) {
+        let listed = self.listed.filter(|(addr, _)| *addr == self.me.addr).unwrap_or((self.me.addr, now));
+        self.listed = directory.lists_this_node.then_some(listed);
+        self.directory = directory;
     }
 
-    /// Whether a payload goes in datagrams, and not on a stream.
-    pub fn fits(&self, to: &Contact, len: usize, len_max: usize, now: Tick) -> bool {
-        len <= FRAGMENTS_MAX * FRAGMENT_LEN || len <= self.room(to, len_max, now)
-    }
-
-    /// Emits one datagram, or a few fragments. The payload must [fit](Sessions::fits).
-    pub fn seal(
-        &mut self,
-        to: &Contact,
-        (kind, payload): (u8, &[u8]),
-        len_max: usize,
-        now: Tick,
-        mut emit: impl FnMut(&[u8]),
-    ) -> Option<()> {
-        self.prepare(to, now)?;
-        if payload.len() <= self.room(to, len_max, now) {
-            emit(self.seal_one(to, None, &[kind], payload, now)?);
-            return Some(());
+    fn form(&self, peer: &Peer, now: Tick) -> Form {
+        let is_listed = |(addr, since)| addr == self.me.addr && now >= since + LISTED_AFTER;
+        if peer.is_acknowledged {
+            Form::Short
+        } else if peer.opened_at == now && peer.openings >= OPENINGS_A_TICK {
+            Form::Eager
+        } else if !peer.wants_credential
+            && !self.membership.demands_credentials()
+            && self.listed.is_some_and(is_listed)
+            // Tables that are capped hold their own surroundings, so a peer that this one lists will list this node.
+            && self.directory.find(name_of(&peer.key)).is_some()
+        {
+            Form::Brief
+        } else {
+            Form::Introduced
         }
-        let count = payload.len().div_ceil(FRAGMENT_LEN) as u8;
-        for (index, piece) in (0..).zip(payload.chunks(FRAGMENT_LEN)) {
-            emit(self.seal_one(to, None, &[frame::FRAGMENT, kind, index, count], piece, now)?);
-        }
-        Some(())
     }
 
-    /// Sees to it that one session can carry a whole message.
-    fn prepare(&mut self, to: &Contact, now: Tick) -> Option<()> {
-        let peer = self.peer(&to.key, now)?;
+    /// Sees to it that one session can carry a whole message. Returns the longest payload that a datagram of `len_max`
+    /// bytes then takes, or `None` if the peer is not to be sent to.
+    pub fn prepare(&mut self, to: &Contact, len_max: usize, now: Tick) -> Option<usize> {
+        let peer = self.peer_to_call(&to.key, now)?;
         if peer.counter >= DATAGRAMS_A_SESSION {
             peer.renew_session();
         }
@@ -125,7 +126,38 @@ impl Sessions {
         let has_moved = std::mem::replace(&mut peer.sent_to, addr_bytes(to.addr)) != peer.sent_to;
         peer.is_acknowledged &= !has_moved;
         if !peer.is_upgraded {
-            self.version1.prepare(name_of(&to.key), has_moved, now);
+            return Some(len_max - self.version1.prepare(name_of(&to.key), has_moved, now));
+        }
+        let peer = self.known(&to.key)?;
+        let is_narrow = peer.width.is_narrow(now) || self.own_link.is_narrow(now);
+        Some(if is_narrow { NARROW_LEN_MAX } else { len_max } - self.form(peer, now).overhead())
+    }
+
+    /// Whether a payload is short enough to be sealed as it is.
+    pub fn fits(&self, to: &Contact, len: usize, room: usize) -> bool {
+        len <= room
+            || len <= FRAGMENTS_MAX * (room.min(ROOM_MAX) - FRAGMENT_HEADER_LEN)
+                && (len <= FRAGMENTED_LEN_MAX || !self.is_upgraded(&to.key))
+    }
+
+    /// Emits one datagram, or a few fragments. The payload must [fit](Sessions::fits) the room that the peer has
+    /// just been [prepared](Sessions::prepare) with.
+    pub fn seal(
+        &mut self,
+        to: &Contact,
+        (kind, payload): (u8, &[u8]),
+        room: usize,
+        now: Tick,
+        mut emit: impl FnMut(&[u8]),
+    ) -> Option<()> {
+        if payload.len() <= room {
+            emit(self.seal_one(to, None, &[kind], payload, now)?);
+            return Some(());
+        }
+        let fragments = payload.chunks(room.min(ROOM_MAX) - FRAGMENT_HEADER_LEN);
+        let count = fragments.len() as u8;
+        for (index, fragment) in (0..).zip(fragments) {
+            emit(self.seal_one(to, None, &[frame::FRAGMENT, kind, index, count], fragment, now)?);
         }
         Some(())
     }
@@ -138,34 +170,43 @@ impl Sessions {
         body: &[u8],
         now: Tick,
     ) -> Option<&[u8]> {
-        if !self.is_upgraded(&to.key) {
-            return self.seal_version1(&to.key, cookie, head, body, now);
-        }
+        let form = match self.known(&to.key)? {
+            peer if !peer.is_upgraded => return self.seal_version1(&to.key, cookie, head, body, now),
+            _ if cookie.is_some() => Form::Proof,
+            peer => self.form(peer, now),
+        };
         let peer = self.peers.touch(name_of(&to.key), now)?;
-        let counter = peer.counter;
+        let (session, counter) = (peer.session, peer.counter);
         peer.counter += 1;
+        let opens = !matches!(form, Form::Short | Form::Eager);
+        if opens {
+            peer.openings =
+                if std::mem::replace(&mut peer.opened_at, now) == now { OPENINGS_A_TICK } else { 1 };
+        }
+        let opening = opens.then_some(Opening { session, acknowledged: peer.inbound, boot: self.boot });
+        let credential = (opens && form != Form::Brief).then(|| (self.membership.credential(), self.me.addr));
+        let header = Header { form, counter, sender: name_of(&self.me.key), opening, credential, cookie };
 
         let out = &mut self.scratch;
         out.clear();
-        if peer.is_acknowledged {
-            out.push(SHORT);
-            out.extend(counter.to_be_bytes());
-            out.extend(name_of(&self.me.key).to_be_bytes());
-        } else {
-            out.push(if cookie.is_some() { PROOF } else { INTRODUCED });
-            out.extend(counter.to_be_bytes());
-            let (credential, boot, addr) = (self.membership.credential(), self.boot, self.me.addr);
-            Opening { session: peer.session, acknowledged: peer.inbound, credential, boot, addr }.write(out);
-            out.extend(cookie.iter().flatten());
+        header.write(out);
+        if credential.is_some() {
             let mac = self.membership.ring_mac()?.mac(Purpose::Datagrams, &[&to.key.0, out]);
             out.extend(mac);
         }
-        let header_len = out.len();
+        let len = form.overhead() + head.len() - 1 + body.len();
         out.extend(self.membership.digest().to_be_bytes());
-        out.extend_from_slice(head);
+        out.push(head[0] | peer.width.note_sent(len, self.own_link.is_narrow(now), now));
+        out.extend_from_slice(&head[1..]);
         out.extend_from_slice(body);
-        self.ciphers.shared_with(&self.me.key, peer).seal((peer.session, counter), out, header_len);
+        self.ciphers.shared_with(&self.me.key, peer).seal((session, counter), out, header.len());
         Some(out)
+    }
+
+    /// Forgets what has long been unused.
+    pub fn tidy(&mut self, now: Tick) {
+        self.peers.keep_since(now.saturating_sub(PEER_LIFE));
+        self.version1.tidy(now);
     }
 
     /// Has every peer show its credential again.

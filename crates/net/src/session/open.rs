@@ -7,8 +7,9 @@ use std::net::SocketAddr;
 
 use ringkeep_core::{Boot, Contact, Sender, codec};
 
-use super::datagram::{Challenge, Header, SessionId, name_of};
-use super::{ReplayWindow, Sessions, Tick, version1};
+use super::datagram::{Challenge, Form, Header, SessionId, name_of};
+use super::width::{Finding, kind_in};
+use super::{DATAGRAM_LEN_MAX, ReplayWindow, Sessions, Tick, version1};
 use crate::crypto::{MAC_LEN, Mac, Purpose};
 use crate::keys::Credential;
 use crate::wire::{Control, addr_bytes, addr_from, frame, ip_bytes, take};
@@ -90,7 +91,10 @@ impl Sessions {
         now: Tick,
     ) -> Option<Unsealed<'a>> {
         let (subject, ip) = (header.sender, ip_bytes(source.ip()));
-        let held = self.peers.peek(subject).map(|(peer, _)| peer).filter(|peer| peer.inbound != 0);
+        let may_vouch = !self.membership.demands_credentials();
+        let known = self.peers.peek(subject).map(|(peer, _)| peer);
+        known.is_none_or(|peer| !self.membership.is_shut_out(&peer.key, peer.invitation)).then_some(())?;
+        let held = known.filter(|peer| peer.inbound != 0);
         let held_session = held.map_or(0, |peer| peer.inbound);
         let session = header.opening.as_ref().map_or(held_session, |opening| opening.session);
         let was_proven = held.is_some_and(|peer| session == peer.inbound && peer.heard_from[..16] == ip);
@@ -101,23 +105,33 @@ impl Sessions {
             cookie: this.cookies.mac(Purpose::Cookie, &bound),
         };
 
-        let (clear, sealed) = datagram.split_at_mut(header.len);
-        let key = if let Some(opening) = &header.opening {
-            self.check_addressee(clear, &opening.credential, opening.boot)?;
-            let key = opening.credential.node();
+        let len = datagram.len();
+        let (clear, sealed) = datagram.split_at_mut(header.len());
+        let is_plausible = |this: &Sessions, addr: SocketAddr| {
+            addr.ip() == source.ip() && this.retired.peek(session).is_none()
+        };
+        let mut listen_port = None;
+        let key = if let (Some((credential, addr)), Some(opening)) = (&header.credential, header.opening) {
+            self.check_addressee(clear, credential, opening.boot)?;
             // A twin of this node must prove that it is alive, or a recording could pose as one.
-            let is_plausible = key != self.me.key
-                && opening.addr.ip() == source.ip()
-                && self.retired.peek(session).is_none();
+            let is_plausible = credential.node() != self.me.key && is_plausible(self, *addr);
             let has_cookie =
                 header.cookie.is_some_and(|it| self.cookies.matches(Purpose::Cookie, &bound, &it));
             if !(was_proven || is_plausible || has_cookie) {
                 return Some(doubt(self));
             }
-            self.admit(&opening.credential, now)?.key
-        } else if let Some(peer) = held.filter(|_| was_proven) {
+            listen_port = Some(addr.port());
+            self.admit(credential, now)?.key
+        } else if let Some(peer) = held.filter(|peer| was_proven && (may_vouch || peer.invitation.is_some()))
+        {
             let key = peer.key;
             self.peer(&key, now)?.key
+        } else if header.form == Form::Brief
+            && let Some(listed) = self.directory.find(subject).map(|record| record.contact)
+            && (may_vouch && listed.key != self.me.key && is_plausible(self, listed.addr))
+        {
+            listen_port = Some(listed.addr.port());
+            self.peer(&listed.key, now)?.key
         } else {
             return Some(doubt(self));
         };
@@ -133,18 +147,28 @@ impl Sessions {
             (peer.inbound, peer.window) = (session, ReplayWindow::default());
         }
         peer.window.is_fresh(header.counter).then(|| peer.window.mark(header.counter))?;
-        if let Some(opening) = &header.opening {
-            (peer.boot, peer.listen_port) = (opening.boot, opening.addr.port());
+        peer.listen_port = listen_port.unwrap_or(peer.listen_port);
+        if let Some(opening) = header.opening {
+            peer.wants_credential &= std::mem::replace(&mut peer.boot, opening.boot) == opening.boot;
+            peer.is_acknowledged = opening.acknowledged == peer.session;
         }
         // Only a peer that has heard us sends short datagrams.
-        peer.is_acknowledged = header.opening.as_ref().is_none_or(|it| it.acknowledged == peer.session);
+        peer.is_acknowledged |= header.form == Form::Short;
+        if let Some(finding) = peer.width.note_received(len, *plain.get(size_of::<u32>())?, now) {
+            self.own_link.note(finding, now);
+            if finding == Finding::Narrow {
+                tracing::warn!(
+                    "the path to {source} drops long datagrams, so this node sends short ones on it"
+                );
+            }
+        }
         (peer.is_upgraded, peer.heard, peer.heard_from) = (true, now, addr_bytes(source));
         Some(Unsealed::Authentic(Authentic {
             from: Sender { contact: Contact { key, addr: source }, boot: peer.boot },
             subject,
             session,
             counter: header.counter,
-            ends_doubt: !was_proven || header.cookie.is_some(),
+            ends_doubt: !was_proven || header.credential.is_some(),
             is_proof: header.cookie.is_some(),
             plain,
         }))
@@ -161,7 +185,7 @@ impl Sessions {
     fn deliver(&mut self, authentic: Authentic, now: Tick, out: &mut dyn FnMut(Output)) -> Option<()> {
         let Authentic { from, mut plain, .. } = authentic;
         let (digest, [kind]) = (u32::from_be_bytes(take(&mut plain)?), take(&mut plain)?);
-        let source = from.contact.addr;
+        let (kind, source) = (kind_in(kind), from.contact.addr);
         if authentic.ends_doubt {
             for parked in self.parked.release(authentic.subject, source, now) {
                 // One that is still in doubt is dropped, or it would earn challenges without end.
@@ -175,7 +199,8 @@ impl Sessions {
             if authentic.is_proof {
                 let seen = codec::encode(&Control::Seen(source.ip()));
                 let emit = |bytes: &[u8]| out(Output::Datagram { to: source, bytes });
-                self.seal(&from.contact, (frame::CONTROL, &seen), super::DATAGRAM_LEN_MAX, now, emit);
+                let room = self.prepare(&from.contact, DATAGRAM_LEN_MAX, now)?;
+                self.seal(&from.contact, (frame::CONTROL, &seen), room, now, emit);
             }
         }
         if kind != frame::FRAGMENT {
@@ -202,10 +227,11 @@ impl Sessions {
         let peer = self.peers.touch(challenge.from, now)?;
         (is_version1 || peer.is_upgraded && challenge.subject == name_of(&self.me.key)).then_some(())?;
         peer.is_acknowledged &= is_version1;
+        peer.wants_credential = true;
         if std::mem::replace(&mut peer.proved, now) != now {
             let to = Contact { key: peer.key, addr: addr_from(peer.sent_to) };
             let (cookie, ping) = (Some(challenge.cookie), codec::encode(&Control::Ping));
-            self.prepare(&to, now)?;
+            self.prepare(&to, DATAGRAM_LEN_MAX, now)?;
             let bytes = if is_version1 {
                 self.seal_version1(&to.key, cookie, &[frame::CONTROL], &ping, now)
             } else {

@@ -3,15 +3,20 @@
 
 use std::net::SocketAddr;
 
-use ringkeep_core::{Boot, Contact, NodeKey};
+use ringkeep_core::{Boot, Contact, Features, NodeKey};
 
 use super::datagram::{SessionId, name_of};
+use super::width::Width;
 use super::{ReplayWindow, Sessions, TICKS_A_SECOND, Tick};
 use crate::crypto::{Secret, random};
 use crate::keys::{Acquaintance, Credential, InvitationId};
 use crate::wire::{AddrBytes, addr_from};
 
 pub const PEERS_MAX: usize = 28_000;
+/// At a few requests a second, a node in a ring of 20,000 meets each peer several times in this.
+pub const PEER_LIFE: Tick = 1800 * TICKS_A_SECOND;
+/// A peer that was heard this lately is known better than the table knows it.
+const FRESH_FOR: Tick = 5 * TICKS_A_SECOND;
 /// How long a silent NAT is sure to keep a port open.
 const MAPPING_LIFE: Tick = 25 * TICKS_A_SECOND;
 
@@ -30,6 +35,12 @@ pub struct Peer {
     pub is_acknowledged: bool,
     pub sent_to: AddrBytes,
     pub proved: Tick,
+    /// When datagrams last carried an opening, and how many.
+    pub opened_at: Tick,
+    pub openings: u8,
+    /// It has challenged us, perhaps because its table lacks us.
+    pub wants_credential: bool,
+    pub width: Width,
 
     /// The peer's session to us.
     pub inbound: SessionId,
@@ -44,7 +55,7 @@ pub struct Peer {
 impl Peer {
     pub fn renew_session(&mut self) {
         (self.session, self.counter) = (u64::from_ne_bytes(random()).max(1), 0);
-        self.is_acknowledged = false;
+        (self.is_acknowledged, self.openings) = (false, 0);
     }
 }
 
@@ -66,6 +77,10 @@ impl Sessions {
                 is_acknowledged: false,
                 sent_to: AddrBytes::default(),
                 proved: 0,
+                opened_at: 0,
+                openings: 0,
+                wants_credential: false,
+                width: Width::default(),
                 inbound: 0,
                 window: ReplayWindow::default(),
                 boot: Boot(0),
@@ -78,6 +93,22 @@ impl Sessions {
             self.peers.insert(name_of(key), peer, now);
         }
         self.peers.touch(name_of(key), now).filter(|peer| !self.membership.is_shut_out(key, peer.invitation))
+    }
+
+    /// The same, brought up to date with the table if it has been quiet.
+    pub(super) fn peer_to_call(&mut self, key: &NodeKey, now: Tick) -> Option<&mut Peer> {
+        let peer = self.peer(key, now)?;
+        if peer.heard != 0 && now <= peer.heard + FRESH_FOR {
+            return self.peers.touch(name_of(key), now);
+        }
+        let peer = self.peers.touch(name_of(key), now)?;
+        peer.is_acknowledged &= now < peer.heard + PEER_LIFE - PEER_LIFE / 8;
+        if let Some(record) = self.directory.find(name_of(key)).filter(|record| record.contact.key == *key) {
+            let is_same_run = record.boot == peer.boot;
+            peer.is_acknowledged &= is_same_run;
+            peer.is_upgraded = record.supports(Features::WIRE_2) || peer.is_upgraded && is_same_run;
+        }
+        Some(peer)
     }
 
     /// The member that a credential names. Its signatures are checked once.

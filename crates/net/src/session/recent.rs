@@ -56,6 +56,16 @@ impl<V> Recent<V> {
         self.entries.iter().filter(move |entry| entry.used >= since).map(|entry| &entry.value)
     }
 
+    /// Forgets the rest, and gives their memory back.
+    pub fn keep_since(&mut self, since: Tick) {
+        let before = self.entries.len();
+        self.entries.retain(|entry| entry.used >= since);
+        if self.entries.len() < before {
+            self.entries.shrink_to(self.entries.len() * 9 / 8);
+            self.index = self.entries.iter().zip(0..).map(|(entry, at)| (entry.key, at)).collect();
+        }
+    }
+
     pub fn clear(&mut self) {
         *self = Recent::new(self.capacity);
     }

@@ -1,12 +1,10 @@
 //! Sessions joined by hand, so that a test can record, alter, repeat and misdirect datagrams.
 
-use ringkeep_core::Sender;
+use ringkeep_core::{Intake, NodeKey, PeerInfo, Sender};
 use tempfile::TempDir;
 
-use ringkeep_core::NodeKey;
-
 use super::*;
-use crate::keys::{Authority, Identity, Terms};
+use crate::keys::{Authority, Decree, Identity, Subject, Terms};
 
 type Datagram = (SocketAddr, Vec<u8>);
 
@@ -50,7 +48,9 @@ impl Sessions {
     fn sealed(&mut self, to: Contact, payload: &[u8], now: Tick) -> Vec<Vec<u8>> {
         let mut datagrams = Vec::new();
         let emit = |datagram: &[u8]| datagrams.push(datagram.to_vec());
-        self.seal(&to, (frame::PACKET, payload), DATAGRAM_LEN_MAX, now, emit).unwrap();
+        let room = self.prepare(&to, DATAGRAM_LEN_MAX, now).unwrap();
+        assert!(self.fits(&to, payload.len(), room));
+        self.seal(&to, (frame::PACKET, payload), room, now, emit).unwrap();
         datagrams
     }
 
@@ -101,10 +101,11 @@ fn after_proof(from: &mut Sessions, source: SocketAddr, to: &mut Sessions, datag
 }
 
 #[test]
-fn introductions_stop_for_good_once_acknowledged() {
+fn introductions_stop_once_acknowledged_until_the_peer_may_have_forgotten() {
     let (mut a, b) = warm_pair(&Ring::new());
     assert_eq!(a.one(b.me, b"").len(), 34);
-    assert_eq!(a.sealed(b.me, b"", 1_000_000)[0].len(), 34);
+    assert_eq!(a.sealed(b.me, b"", PEER_LIFE / 2)[0].len(), 34);
+    assert_eq!(a.sealed(b.me, b"", PEER_LIFE)[0].len(), 276);
 }
 
 /// Has two nodes take each other for ones of version 1, at every turn.
@@ -289,7 +290,7 @@ fn neither_the_ring_secret_nor_an_invitation_is_enough_alone() {
 #[test]
 fn fragments_fit_the_link_and_join_in_any_order() {
     let (mut a, mut b) = warm_pair(&Ring::new());
-    let payload: Vec<u8> = (0..FRAGMENTS_MAX * FRAGMENT_LEN).map(|at| at as u8).collect();
+    let payload: Vec<u8> = (0..FRAGMENTED_LEN_MAX).map(|at| at as u8).collect();
     for now in [1, 2 + version1::WARM_FOR] {
         let mut datagrams = [a.sealed(b.me, &payload, now), a.sealed(b.me, &payload[1..], now)].concat();
         assert!(datagrams.iter().all(|datagram| datagram.len() <= DATAGRAM_LEN_MAX));
@@ -301,15 +302,135 @@ fn fragments_fit_the_link_and_join_in_any_order() {
     }
 }
 
+fn list(listed: &[&Sessions]) -> Directory {
+    let record = |node: &&Sessions| {
+        let (host, intake, profile) = (String::new(), Intake::Open, Some(Default::default()));
+        let (contact, boot) = (node.me, node.boot);
+        ringkeep_core::Peer::new(PeerInfo {
+            contact,
+            boot,
+            incarnation: 1,
+            host,
+            machine: None,
+            intake,
+            profile,
+        })
+    };
+    Directory::of(listed.iter().map(record).collect())
+}
+
+fn listed_pair(ring: &Ring) -> (Sessions, Sessions) {
+    let (mut a, mut b) = (ring.start(1), ring.start(2));
+    let directory = list(&[&a, &b]);
+    a.set_directory(directory.clone(), 1);
+    b.set_directory(directory, 1);
+    (a, b)
+}
+
+const LATER: Tick = 1 + LISTED_AFTER;
+
 #[test]
-fn a_key_of_small_order_gets_no_session() {
-    let to = Contact { key: NodeKey([0; 32]), addr: ELSEWHERE };
-    assert!(Ring::new().start(1).seal(&to, (frame::PACKET, b"x"), DATAGRAM_LEN_MAX, 1, |_| {}).is_none());
+fn members_in_each_others_tables_show_no_credentials() {
+    let (mut a, mut b) = listed_pair(&Ring::new());
+    assert_eq!(a.one(b.me, b"").len(), 276, "tables may not list a newcomer yet");
+    let first = a.sealed(b.me, b"x", LATER).remove(0);
+    assert_eq!(first.len(), 58 + 1);
+    assert!(b.hear(ELSEWHERE, &first).packets.is_empty());
+    assert_eq!(b.hear(a.me.addr, &first).packets, [(Sender { contact: a.me, boot: a.boot }, b"x".to_vec())]);
+    assert!(b.hear(a.me.addr, &first).is_ignored());
+    let reply = b.sealed(a.me, b"y", LATER).remove(0);
+    assert_eq!((reply.len(), a.hear(b.me.addr, &reply).payloads()), (58 + 1, vec![&b"y"[..]]));
+    assert_eq!(a.sealed(b.me, b"", LATER)[0].len(), 34);
+    assert_eq!((a.acquaintances().len(), b.acquaintances().len()), (1, 1), "no credential was checked");
 }
 
 #[test]
-fn a_full_table_holds_five_megabytes() {
-    assert!(PEERS_MAX * (size_of::<Peer>() + size_of::<(u64, Tick)>()) < 5_500_000);
+fn a_credential_is_asked_of_whoever_is_not_listed() {
+    let ring = Ring::new();
+    let (mut a, mut b) = listed_pair(&ring);
+    b.set_directory(list(&[&b]), 1);
+    let (source, first) = (a.me.addr, a.sealed(b.me, b"x", LATER).remove(0));
+    assert_eq!(after_proof(&mut a, source, &mut b, &first).payloads(), [b"x"]);
+
+    let mut uninvited = Ring { secret: ring.secret, ..Ring::new() }.start(3);
+    uninvited.set_directory(list(&[&uninvited, &b]), 1);
+    let (source, first) = (uninvited.me.addr, uninvited.sealed(b.me, b"x", LATER).remove(0));
+    assert!(after_proof(&mut uninvited, source, &mut b, &first).is_ignored());
+}
+
+#[test]
+fn a_place_in_the_table_does_not_save_a_node_whose_invitation_is_shut_out() {
+    let ring = Ring::new();
+    let (mut a, mut b) = listed_pair(&ring);
+    assert_eq!(b.hear(a.me.addr, &a.sealed(b.me, b"x", LATER)[0]).payloads(), [b"x"]);
+    let subject = Subject::Invitation(a.membership.credential().invitation());
+    assert_eq!(b.membership.learn(ring.authority.sign_decree(Decree::ShutOut(subject))), Ok(true));
+    let (source, next) = (a.me.addr, a.sealed(b.me, b"y", LATER).remove(0));
+    assert!(after_proof(&mut a, source, &mut b, &next).is_ignored());
+}
+
+#[test]
+fn a_peer_that_the_table_shows_restarted_needs_no_challenge() {
+    let ring = Ring::new();
+    let (mut a, _) = warm_pair(&ring);
+    let mut b = ring.start(2);
+    a.set_directory(list(&[&a, &b]), 1);
+    assert_eq!(b.hear(a.me.addr, &a.sealed(b.me, b"x", 100)[0]).payloads(), [b"x"]);
+}
+
+#[test]
+fn a_burst_for_a_stranger_carries_two_openings() {
+    let (mut a, mut b) = listed_pair(&Ring::new());
+    let burst: Vec<_> = (0..4).map(|number| a.one(b.me, &[number])).collect();
+    assert_eq!(burst.iter().map(Vec::len).collect::<Vec<_>>(), [277, 277, 35, 35]);
+    assert!(b.hear(a.me.addr, &burst[3]).packets.is_empty());
+    assert_eq!(b.hear(a.me.addr, &burst[1]).payloads(), [[3], [1]]);
+}
+
+/// Each sends the other a heartbeat and a record five times a second. Returns the tick of the last record lost.
+fn converse(a: &mut Sessions, b: &mut Sessions, mut passes: impl FnMut(usize) -> bool) -> Tick {
+    let mut last_loss = 0;
+    let mut tell = |from: &mut Sessions, to: &mut Sessions, now| {
+        for len in [20, 1100] {
+            let mut is_whole = false;
+            for datagram in from.sealed(to.me, &vec![7; len], now).iter().filter(|it| passes(it.len())) {
+                to.open(from.me.addr, datagram, now, &mut |_| is_whole = true);
+            }
+            last_loss = if is_whole { last_loss } else { now };
+        }
+    };
+    for now in (2..3000).step_by(2) {
+        tell(a, b, now);
+        tell(b, a, now);
+    }
+    last_loss
+}
+
+#[test]
+fn a_path_that_drops_long_datagrams_gets_short_ones_within_seconds() {
+    let ring = Ring::new();
+    let (mut a, mut b) = warm_pair(&ring);
+    assert!((1..4 * TICKS_A_SECOND).contains(&converse(&mut a, &mut b, |len| len <= 1000)));
+    assert!(!a.own_link.is_narrow(3000), "one path does not show whose link it is");
+}
+
+#[test]
+fn random_loss_is_not_taken_for_a_narrow_path() {
+    let (mut a, mut b) = warm_pair(&Ring::new());
+    let mut rng = fastrand::Rng::with_seed(1);
+    converse(&mut a, &mut b, |_| rng.u8(..5) > 0);
+    assert_eq!(a.prepare(&b.me, DATAGRAM_LEN_MAX, 3000), Some(ROOM_MAX));
+}
+
+#[test]
+fn a_key_of_small_order_gets_no_session() {
+    let to = Contact { key: NodeKey([0; 32]), addr: ELSEWHERE };
+    assert!(Ring::new().start(1).prepare(&to, DATAGRAM_LEN_MAX, 1).is_none());
+}
+
+#[test]
+fn a_full_table_holds_six_megabytes() {
+    assert!(PEERS_MAX * (size_of::<Peer>() + size_of::<(u64, Tick)>()) < 6_300_000);
 }
 
 /// Pins the layout and the key derivation. The key in the fixture was made for this test alone.

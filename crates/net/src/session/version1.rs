@@ -21,7 +21,7 @@ const PROOF: u8 = 0x12;
 /// Sealed ahead of the payload: the session acknowledged, the digest of notices and the frame's kind.
 const PREAMBLE_LEN: usize = 8 + 4 + 1;
 const WARM_OVERHEAD: usize = 1 + 4 + 8 + PREAMBLE_LEN + TAG_LEN;
-pub const FIRST_OVERHEAD: usize = 1 + 4 + Introduction::LEN + MAC_LEN + PREAMBLE_LEN + TAG_LEN;
+const FIRST_OVERHEAD: usize = 1 + 4 + Introduction::LEN + MAC_LEN + PREAMBLE_LEN + TAG_LEN;
 /// A session is of use for a minute, in which a node meets up to 3,000 peers.
 const SESSIONS_MAX: usize = 4096;
 /// After this long a peer may have forgotten us, and introductions are cheaper than a round trip.
@@ -119,16 +119,27 @@ impl Tables {
         mark.put_on(salt)
     }
 
-    pub fn prepare(&mut self, peer: u64, has_moved: bool, now: Tick) {
+    /// Returns the overhead of a datagram to that peer.
+    pub fn prepare(&mut self, peer: u64, has_moved: bool, now: Tick) -> usize {
         match self.outbound.touch(peer, now) {
             Some(outbound) if outbound.counter < DATAGRAMS_A_SESSION => {
                 outbound.acknowledged *= Tick::from(!has_moved);
+                if outbound.is_warm(now) { WARM_OVERHEAD } else { FIRST_OVERHEAD }
             }
             _ => {
                 let salt = self.draw_salt(SaltMark::Upgraded);
                 self.outbound.insert(peer, Outbound { salt, counter: 0, acknowledged: 0 }, now);
+                FIRST_OVERHEAD
             }
         }
+    }
+
+    /// A peer that has not been answered for a minute introduces itself anyway.
+    pub fn tidy(&mut self, now: Tick) {
+        let since = now.saturating_sub(5 * WARM_FOR);
+        self.outbound.keep_since(since);
+        self.inbound.keep_since(since);
+        self.latest.keep_since(since);
     }
 
     /// Returns whether `session` is ours to that peer. If so, it is introduced again.
@@ -144,16 +155,6 @@ impl Sessions {
     pub fn drop_version1_keys(&mut self, stir: u64) {
         self.version1.outbound.clear();
         self.version1.stir = stir;
-    }
-
-    pub(super) fn version1_overhead(&self, to: &Contact, now: Tick) -> usize {
-        let is_same_addr = self.known(&to.key).is_some_and(|peer| peer.sent_to == addr_bytes(to.addr));
-        match self.version1.outbound.peek(name_of(&to.key)) {
-            Some((it, _)) if is_same_addr && it.is_warm(now) && it.counter < DATAGRAMS_A_SESSION => {
-                WARM_OVERHEAD
-            }
-            _ => FIRST_OVERHEAD,
-        }
     }
 
     pub(super) fn seal_version1(

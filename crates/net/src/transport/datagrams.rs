@@ -8,28 +8,36 @@ use std::task::{Context, Poll};
 use ringkeep_core::{Contact, Packet, Sender, Transmit, codec};
 
 use super::traffic::Meter;
+use super::udp::{Received, Route, Run};
 use super::{Incoming, Shared, State};
 use crate::emulation::unlabel;
-use crate::session::{DATAGRAM_LEN_MAX, Output};
+use crate::session::{DATAGRAM_LEN_MAX, Output, TICKS_A_SECOND, Tick};
 use crate::wire::{Control, Lane, canonical, frame};
 
 /// So that a flood of rubbish can't keep the caller from its other work.
-const READS_A_TURN: usize = 64;
+const BATCHES_A_TURN: usize = 8;
 const BULK_PACKET_LEN: usize = 256 << 10;
+const TIDY_INTERVAL: Tick = 15 * TICKS_A_SECOND;
+
+/// A frame that is dealt with once its datagram has been put down.
+enum Deferred {
+    Control(Sender, Control),
+    Acknowledge(Contact, Vec<u8>),
+    Acknowledged(Sender, Vec<u8>),
+}
 
 impl Shared {
     pub fn send(self: &Arc<Self>, Transmit { to, packet, bulk }: &Transmit) {
         let (to, state) = (Contact { key: to.key, addr: canonical(to.addr) }, &mut *self.state.lock());
-        if *bulk {
-            for payload in packet.encode(BULK_PACKET_LEN) {
-                self.enqueue(state, to, Lane::Bulk, frame::PACKET, payload);
-            }
-        } else {
-            for payload in packet.encode(state.sessions.room(&to, self.datagram_len_max(to.addr), self.now()))
-            {
-                self.send_frame(state, to, frame::PACKET, payload);
+        let Some((_, room)) = self.prepare(state, to) else { return };
+        for payload in packet.encode(if *bulk { BULK_PACKET_LEN } else { room }) {
+            if *bulk {
+                self.send_long(state, to, Lane::Bulk, frame::PACKET, payload);
+            } else {
+                self.queue_frame(state, to, frame::PACKET, payload);
             }
         }
+        self.flush(state);
     }
 
     pub fn send_control(self: &Arc<Self>, state: &mut State, to: Contact, control: &Control) {
@@ -37,119 +45,196 @@ impl Shared {
     }
 
     pub fn send_frame(self: &Arc<Self>, state: &mut State, to: Contact, kind: u8, payload: Vec<u8>) {
-        state.count_lapses();
-        let (len_max, now, me) = (self.datagram_len_max(to.addr), self.now(), state.sessions.me.addr);
-        if !state.sessions.fits(&to, payload.len(), len_max, now) {
-            return self.enqueue(state, to, Lane::Requests, kind, payload);
-        }
-        self.watch_for_silence(state, now);
-        let to = state.around_stale_flows(to, now);
-        state.meter.meet(to.addr, now);
-        let emit = |datagram: &[u8]| self.emit(&mut state.meter, me, to.addr, datagram);
-        if state.sessions.seal(&to, (kind, &payload), len_max, now, emit).is_none() {
-            state.meter.counts.dropped += 1;
-        }
+        self.queue_frame(state, to, kind, payload);
+        self.flush(state);
     }
 
-    fn datagram_len_max(&self, to: SocketAddr) -> usize {
-        if to.ip().is_loopback() && !self.emulator.as_ref().is_some_and(|emulator| emulator.is_wan()) {
-            self.sockets.loopback_datagram_len_max
+    fn queue_frame(self: &Arc<Self>, state: &mut State, to: Contact, kind: u8, payload: Vec<u8>) {
+        let Some((via, room)) = self.prepare(state, to) else { return };
+        if state.sessions.fits(&to, payload.len(), room) {
+            state.flows.sender.note_datagram(payload.len(), self.seconds());
+            self.seal_prepared(state, via, room, kind, &payload);
         } else {
-            DATAGRAM_LEN_MAX
+            self.send_long(state, to, Lane::Requests, kind, payload);
         }
     }
 
-    fn emit(&self, meter: &mut Meter, me: SocketAddr, to: SocketAddr, datagram: &[u8]) {
+    /// Where to send to, and the room in one datagram.
+    fn prepare(&self, state: &mut State, to: Contact) -> Option<(Contact, usize)> {
+        let is_local = self.is_on_this_machine(to.addr);
+        let len_max = if is_local { self.sockets.loopback_datagram_len_max } else { DATAGRAM_LEN_MAX };
+        let now = self.now();
+        let to = state.around_stale_flows(to, now);
+        state.count_lapses();
+        let room = state.sessions.prepare(&to, len_max, now);
+        state.meter.counts.dropped += u64::from(room.is_none());
+        Some((to, room?))
+    }
+
+    /// The datagrams leave at the next [flush](Shared::flush).
+    pub fn seal(self: &Arc<Self>, state: &mut State, to: Contact, kind: u8, payload: &[u8]) {
+        if let Some((via, room)) = self.prepare(state, to) {
+            self.seal_prepared(state, via, room, kind, payload);
+        }
+    }
+
+    fn seal_prepared(
+        self: &Arc<Self>,
+        state: &mut State,
+        to: Contact,
+        room: usize,
+        kind: u8,
+        payload: &[u8],
+    ) {
+        let (now, me) = (self.now(), state.sessions.me.addr);
+        self.watch_for_silence(state, now);
+        let route = Route { to: to.addr, from: state.meter.meet(to.addr, None, now) };
+        let emit = |datagram: &[u8]| self.emit(&mut state.meter, &mut state.run, me, route, datagram);
+        state.sessions.seal(&to, (kind, payload), room, now, emit);
+    }
+
+    pub fn is_on_this_machine(&self, addr: SocketAddr) -> bool {
+        addr.ip().is_loopback() && !self.emulator.as_ref().is_some_and(|emulator| emulator.is_wan())
+    }
+
+    fn emit(&self, meter: &mut Meter, run: &mut Run, me: SocketAddr, route: Route, datagram: &[u8]) {
         meter.counts.datagrams_sent += 1;
         meter.counts.bytes_sent += datagram.len() as u64;
-        if self.emulator.as_ref().is_none_or(|emulator| emulator.passes(me, to, datagram))
-            && let Err(error) = self.sockets.send_to(datagram, to)
-        {
-            tracing::debug!(%to, %error, "a datagram was not sent");
-            meter.counts.dropped += 1;
+        if self.emulator.as_ref().is_none_or(|emulator| emulator.passes(me, route.to, datagram)) {
+            meter.count_failure(self.sockets.udp.push(run, route, datagram));
         }
+    }
+
+    pub fn flush(&self, state: &mut State) {
+        state.meter.count_failure(self.sockets.udp.flush(&mut state.run));
     }
 
     pub async fn send_delayed(self: Arc<Self>) {
         while let Some(emulator) = &self.emulator {
             let (to, datagram) = emulator.next_due().await;
-            if self.sockets.send_to(&datagram, to).is_err() {
-                self.state.lock().meter.counts.dropped += 1;
-            }
+            let sent = self.sockets.udp.send(Route { to, from: None }, &datagram, datagram.len());
+            self.state.lock().meter.count_failure(sent);
         }
     }
 
     pub fn poll_recv(self: &Arc<Self>, cx: &mut Context<'_>) -> Poll<Incoming> {
-        while let Poll::Ready(Ok(mut readiness)) = self.sockets.udp.poll_read_ready(cx) {
-            match readiness.try_io(|_| self.try_recv()) {
-                Ok(Ok(Some(incoming))) => return Poll::Ready(incoming),
-                Ok(_) => {
-                    cx.waker().wake_by_ref();
-                    return Poll::Pending;
-                }
-                Err(_would_block) => {}
-            }
-        }
-        let inbox = &mut self.state.lock().inbox;
-        inbox.pop().map(Poll::Ready).unwrap_or_else(|| {
-            inbox.waker = Some(cx.waker().clone());
-            Poll::Pending
-        })
-    }
-
-    /// Fails with `WouldBlock` once the socket is empty.
-    pub fn try_recv(self: &Arc<Self>) -> io::Result<Option<Incoming>> {
         let state = &mut *self.state.lock();
         state.inbox.waker = None;
-        for _ in 0..READS_A_TURN {
+        for _ in 0..BATCHES_A_TURN {
             if let Some(incoming) = state.inbox.pop() {
-                return Ok(Some(incoming));
+                return Poll::Ready(incoming);
             }
-            self.read_datagram(state)?;
+            let Poll::Ready(Ok(mut readiness)) = self.sockets.udp.socket.poll_read_ready(cx) else {
+                state.inbox.waker = Some(cx.waker().clone());
+                return Poll::Pending;
+            };
+            let is_drained = match self.read_batch(state) {
+                Ok(()) => !state.batch.is_full(),
+                Err(error) => error.kind() == io::ErrorKind::WouldBlock,
+            };
+            if is_drained {
+                readiness.clear_ready();
+            }
+            state.is_drained = is_drained && !state.inbox.is_empty();
         }
-        Ok(state.inbox.pop())
+        cx.waker().wake_by_ref();
+        Poll::Pending
     }
 
-    pub fn read_datagram(self: &Arc<Self>, state: &mut State) -> io::Result<()> {
-        let (len, source) = self.sockets.udp.get_ref().recv_from(&mut state.buffer)?;
+    pub fn try_recv(self: &Arc<Self>) -> Option<Incoming> {
+        let state = &mut *self.state.lock();
+        state.inbox.waker = None;
+        for _ in 0..BATCHES_A_TURN {
+            if !state.inbox.is_empty()
+                || std::mem::take(&mut state.is_drained)
+                || self.read_batch(state).is_err()
+            {
+                break;
+            }
+        }
+        state.inbox.pop()
+    }
+
+    pub fn read_batch(self: &Arc<Self>, state: &mut State) -> io::Result<()> {
+        self.sockets.udp.read(&mut state.batch)?;
         state.count_lapses();
-        let State { sessions, inbox, meter, votes, buffer, .. } = state;
-        let datagram = &mut buffer[..len];
+        let (mut batch, now, mut has_acks) = (std::mem::take(&mut state.batch), self.now(), false);
+        for received in batch.datagrams() {
+            for deferred in self.open(state, received, now) {
+                match deferred {
+                    Deferred::Control(_, Control::Probe(nonce)) => {
+                        state.probes.note(nonce, |reached| reached.udp = true)
+                    }
+                    Deferred::Control(from, control) => self.obey(state, from, control),
+                    Deferred::Acknowledge(to, ack) => self.queue_frame(state, to, frame::ACK, ack),
+                    Deferred::Acknowledged(from, ack) => {
+                        self.take_ack(state, from.contact.key, &ack);
+                        has_acks = true;
+                    }
+                }
+            }
+        }
+        state.batch = batch;
+        if has_acks {
+            self.send_pieces(state);
+        }
+        self.flush(state);
+        if now >= state.tidy_due {
+            state.tidy_due = now + TIDY_INTERVAL;
+            state.sessions.tidy(now);
+            state.meter.tidy(now);
+            state.flows.receiver.tidy(self.seconds());
+        }
+        Ok(())
+    }
+
+    fn open(self: &Arc<Self>, state: &mut State, received: Received, now: Tick) -> Vec<Deferred> {
+        let State { sessions, flows, inbox, meter, run, votes, .. } = state;
+        let Received { source, local_ip, age, bytes } = received;
         let (source, datagram) =
-            if self.emulator.is_some() { unlabel(source, datagram) } else { (source, datagram) };
-        let (source, now, me, own_digest) =
-            (canonical(source), self.now(), sessions.me.addr, sessions.membership.digest());
+            if self.emulator.is_some() { unlabel(source, bytes) } else { (source, bytes) };
+        let local_ip = local_ip.filter(|_| self.sockets.local.ip().is_unspecified());
+        let (me, own_digest) = (sessions.me.addr, sessions.membership.digest());
         meter.counts.datagrams_received += 1;
         meter.counts.bytes_received += datagram.len() as u64;
 
-        let (mut controls, mut differing) = (Vec::new(), None);
+        let (mut deferred, mut differing) = (Vec::new(), None);
         let opened = sessions.open(source, datagram, now, &mut |output| match output {
-            Output::Datagram { to, bytes } => self.emit(meter, me, to, bytes),
+            Output::Datagram { to, bytes } => {
+                self.emit(meter, run, me, Route { to, from: local_ip.filter(|_| to == source) }, bytes)
+            }
             Output::Frame { from, kind, payload, digest } => {
-                meter.meet(source, now);
+                meter.meet(source, local_ip, now);
                 votes.note_heard(now);
                 if digest != own_digest {
                     differing = Some((from.contact, digest));
                 }
-                match Frame::decode(kind, payload) {
+                let frame = match kind {
+                    frame::ACK => return deferred.push(Deferred::Acknowledged(from, payload.to_vec())),
+                    frame::PIECE => {
+                        let arrived = self.seconds() - age.as_secs_f64();
+                        let receipt =
+                            flows.receiver.take(from.contact.key, payload, arrived).unwrap_or_default();
+                        deferred.extend(
+                            receipt.ack.map(|ack| Deferred::Acknowledge(from.contact, ack.to_bytes())),
+                        );
+                        receipt.message.and_then(|(kind, whole)| Frame::decode(kind, &whole))
+                    }
+                    _ => Frame::decode(kind, payload),
+                };
+                match frame {
                     Some(Frame::Packet(_)) if inbox.is_full() => meter.counts.dropped += 1,
                     Some(Frame::Packet(packet)) => inbox.push(Incoming::Packet(from, packet)),
-                    Some(Frame::Control(control)) => controls.push((from, control)),
+                    Some(Frame::Control(control)) => deferred.push(Deferred::Control(from, control)),
                     None => {}
                 }
             }
         });
         meter.counts.rejected += u64::from(opened.is_none());
-        for (from, control) in controls {
-            match control {
-                Control::Probe(nonce) => state.probes.note(nonce, |reached| reached.udp = true),
-                control => self.obey(state, from, control),
-            }
-        }
         if let Some((peer, digest)) = differing {
             self.compare_notices(state, peer, digest);
         }
-        Ok(())
+        deferred
     }
 
     pub fn obey(self: &Arc<Self>, state: &mut State, from: Sender, control: Control) {

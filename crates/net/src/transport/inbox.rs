@@ -29,6 +29,10 @@ impl Inbox {
         self.queue.len() >= PACKETS_MAX
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
     pub fn push(&mut self, incoming: Incoming) {
         self.push_holding(incoming, None);
     }

@@ -1,4 +1,4 @@
-//! Writes streams. A link is a bounded queue for one peer and lane, and a task that empties it into a
+//! Writes TCP streams, for peers that take no flows. A link is a bounded queue for one peer and lane, and a task that empties it into a
 //! connection: one that it dials, or one that the peer dialled.
 
 use std::collections::VecDeque;
@@ -20,8 +20,6 @@ use super::{Shared, State};
 use crate::wire::{Control, Lane, PACKET_LEN_MAX, frame};
 
 const LINKS_MAX: usize = 256;
-/// A copy is spread over this many connections, since a loss slows only one of them.
-const STRIPES: u8 = 8;
 const QUEUE_LEN_MAX: usize = 4096;
 const QUEUE_BYTES_MAX: usize = 32 << 20;
 /// For all links of a lane together.
@@ -36,8 +34,6 @@ const DIAL_ME_INTERVAL: Duration = Duration::from_millis(500);
 const PACED_SLICE_LEN: usize = 8 << 10;
 /// Makes up for timers that fire late.
 const PACING_SLACK: Duration = Duration::from_millis(5);
-/// How far a copy may catch up after requests have held the uplink. Idle time earns no credit.
-const BULK_CREDIT_MAX: Duration = Duration::from_millis(50);
 
 /// The writing half of a connection.
 pub struct Outlet {
@@ -65,26 +61,18 @@ struct Link {
 struct Claim {
     to: Contact,
     lane: Lane,
-    stripe: u8,
     wake: Arc<Notify>,
 }
 
+#[derive(Default)]
 pub struct Links {
-    links: FxHashMap<(Contact, Lane, u8), Link>,
+    links: FxHashMap<(Contact, Lane), Link>,
     lane_bytes: [usize; 3],
-    bulk_rate: Option<u64>,
-    bulk_due: Instant,
 }
 
 impl Links {
-    pub fn new(bulk_rate: Option<u64>) -> Links {
-        Links { links: FxHashMap::default(), lane_bytes: [0; 3], bulk_rate, bulk_due: Instant::now() }
-    }
-
     fn claimed(&mut self, claim: &Claim) -> Option<&mut Link> {
-        self.links
-            .get_mut(&(claim.to, claim.lane, claim.stripe))
-            .filter(|link| Arc::ptr_eq(&link.wake, &claim.wake))
+        self.links.get_mut(&(claim.to, claim.lane)).filter(|link| Arc::ptr_eq(&link.wake, &claim.wake))
     }
 
     fn pop(&mut self, claim: &Claim) -> Option<Queued> {
@@ -94,18 +82,10 @@ impl Links {
         self.lane_bytes[claim.lane as usize] -= queued.payload.len();
         Some(queued)
     }
-
-    /// When `len` more bytes of bulk may go.
-    fn reserve_bulk(&mut self, len: usize, waiting_since: Instant) -> Option<Instant> {
-        let cost = Duration::from_secs_f64(len as f64 / self.bulk_rate?.max(1) as f64);
-        let credit = (waiting_since.elapsed() + PACING_SLACK).min(BULK_CREDIT_MAX);
-        self.bulk_due = (self.bulk_due + credit).max(Instant::now()) + cost - credit;
-        Some(self.bulk_due)
-    }
 }
 
 impl State {
-    fn close_link(&mut self, name: (Contact, Lane, u8)) {
+    fn close_link(&mut self, name: (Contact, Lane)) {
         if let Some(link) = self.links.links.remove(&name) {
             self.links.lane_bytes[name.1 as usize] -= link.bytes;
             self.meter.counts.dropped += link.queue.len() as u64;
@@ -117,14 +97,11 @@ impl State {
 
 impl Shared {
     pub fn enqueue(self: &Arc<Self>, state: &mut State, to: Contact, lane: Lane, kind: u8, payload: Vec<u8>) {
-        let queued = |stripe: &u8| state.links.links.get(&(to, lane, *stripe)).map_or(0, |link| link.bytes);
-        let first = fastrand::u8(..STRIPES);
-        let stripes = (0..STRIPES).map(|step| (first + step) % STRIPES).filter(|_| lane == Lane::Bulk);
-        let (name, len) = ((to, lane, stripes.min_by_key(queued).unwrap_or(0)), payload.len());
+        let (name, len) = ((to, lane), payload.len());
         if len > PACKET_LEN_MAX {
             tracing::warn!(len, "dropping a message that is too long to send");
         } else if !state.links.links.contains_key(&name) {
-            self.open_link(state, name, None);
+            self.open_link(state, to, lane, None);
         }
         let lane_bytes = &mut state.links.lane_bytes[lane as usize];
         let has_room = |link: &&mut Link| {
@@ -146,9 +123,8 @@ impl Shared {
         }
     }
 
-    fn open_link(self: &Arc<Self>, state: &mut State, name: (Contact, Lane, u8), outlet: Option<Outlet>) {
-        let (to, lane, stripe) = name;
-        state.close_link(name);
+    fn open_link(self: &Arc<Self>, state: &mut State, to: Contact, lane: Lane, outlet: Option<Outlet>) {
+        state.close_link((to, lane));
         if state.links.links.len() >= LINKS_MAX {
             let idle = state.links.links.iter().filter(|(_, link)| link.queue.is_empty());
             let Some((&name, _)) = idle.min_by_key(|(_, link)| link.opened) else {
@@ -164,27 +140,28 @@ impl Shared {
             wants: None,
             wake: wake.clone(),
         };
-        state.links.links.insert(name, link);
+        state.links.links.insert((to, lane), link);
         state.meter.counts.streams_open += 1;
-        state.meter.meet(to.addr, self.now());
-        self.spawn(self.clone().run_link(Claim { to, lane, stripe, wake }, outlet));
+        state.meter.meet(to.addr, None, self.now());
+        self.spawn(self.clone().run_link(Claim { to, lane, wake }, outlet));
     }
 
     /// Lets a connection that the peer dialled carry our frames too, unless there is one already.
     pub fn offer(self: &Arc<Self>, to: Contact, lane: Lane, outlet: Outlet) {
         let state = &mut *self.state.lock();
         // A peer that was asked to dial may do so from another address than the one we know.
-        let waiting = state.links.links.iter().find(|((peer, its_lane, _), link)| {
-            peer.key == to.key && *its_lane == lane && link.wants.is_some()
-        });
-        let name = waiting.map_or((to, lane, 0), |(name, _)| *name);
+        let waiting =
+            state.links.links.iter().find(|((peer, its_lane), link)| {
+                peer.key == to.key && *its_lane == lane && link.wants.is_some()
+            });
+        let name = waiting.map_or((to, lane), |(name, _)| *name);
         let spare = match state.links.links.get_mut(&name) {
             _ if lane == Lane::Probe => Some(outlet),
             Some(link) => match link.wants.take() {
                 Some(wants) => wants.send(outlet).err(),
                 None => Some(outlet),
             },
-            None => return self.open_link(state, name, Some(outlet)),
+            None => return self.open_link(state, to, lane, Some(outlet)),
         };
         // Dropping it would tell the peer to stop writing.
         spare.into_iter().for_each(|outlet| outlet.half.forget());
@@ -193,8 +170,8 @@ impl Shared {
     /// The peer has no connection to us, so one that we hold and that is not brand new is dead.
     pub fn dial_back(self: &Arc<Self>, state: &mut State, to: Contact, lane: Lane) {
         let is_under_way = |link: &Link| link.wants.is_some() || link.opened.elapsed() < 2 * DIAL_ME_INTERVAL;
-        if !state.links.links.get(&(to, lane, 0)).is_some_and(is_under_way) {
-            self.open_link(state, (to, lane, 0), None);
+        if !state.links.links.get(&(to, lane)).is_some_and(is_under_way) {
+            self.open_link(state, to, lane, None);
         }
     }
 
@@ -213,7 +190,7 @@ impl Shared {
             let state = &mut *self.state.lock();
             let Some(link) = state.links.claimed(&claim) else { return };
             if link.queue.is_empty() || !is_worth_redialling {
-                return state.close_link((claim.to, claim.lane, claim.stripe));
+                return state.close_link((claim.to, claim.lane));
             }
         }
     }
@@ -282,13 +259,13 @@ impl Shared {
         let (in_flight, mut arrivals) = mpsc::channel(if self.emulator.is_some() { 256 } else { 1 });
         let seal = async {
             let in_flight = in_flight;
-            self.pace(claim, opening.into(), Instant::now(), &in_flight).await;
+            self.pace(claim, opening.into(), &in_flight).await;
             while !cipher.is_spent()
                 && let Some(queued) =
                     self.next_queued(claim, &mut activity, good_for, is_worth_redialling).await
             {
                 let frame = cipher.seal(queued.kind, &queued.payload).into();
-                self.pace(claim, frame, queued.since, &in_flight).await;
+                self.pace(claim, frame, &in_flight).await;
             }
             Ok(())
         };
@@ -346,20 +323,14 @@ impl Shared {
     }
 
     /// Passes a frame on as fast as the upload cap and the emulated uplink allow.
-    async fn pace(
-        &self,
-        claim: &Claim,
-        mut frame: Bytes,
-        since: Instant,
-        in_flight: &mpsc::Sender<(Instant, Bytes)>,
-    ) {
-        let is_capped = claim.lane == Lane::Bulk && self.state.lock().links.bulk_rate.is_some();
+    async fn pace(&self, claim: &Claim, mut frame: Bytes, in_flight: &mpsc::Sender<(Instant, Bytes)>) {
+        let is_capped = claim.lane == Lane::Bulk && self.state.lock().flows.sender.is_capped();
         let slice_len = if is_capped || self.emulator.is_some() { PACED_SLICE_LEN } else { frame.len() };
         while !frame.is_empty() {
             let slice = frame.split_to(slice_len.min(frame.len()));
-            let due = is_capped.then(|| self.state.lock().links.reserve_bulk(slice.len(), since)).flatten();
-            if let Some(due) = due {
-                wait_until(due).await;
+            if is_capped {
+                let due = self.state.lock().flows.sender.reserve_under_cap(slice.len(), self.seconds());
+                wait_until(self.instant(due)).await;
             }
             let (left, arrives) = match &self.emulator {
                 Some(emulator) => emulator.schedule(self.me().addr, claim.to.addr, slice.len()),

@@ -1,10 +1,11 @@
 //! Puts sessions on a UDP socket and a TCP listener.
 //!
-//! The caller's own task reads and writes datagrams, with no queue between. Only streams run in
-//! background tasks, and nothing wakes while the node is idle.
+//! The caller's own task reads and writes datagrams, with no queue between. Only streams and the
+//! timer of flows run in background tasks, and nothing wakes while the node is idle.
 
 mod address;
 mod datagrams;
+mod flows;
 mod framing;
 mod hello;
 mod inbox;
@@ -16,6 +17,7 @@ mod router;
 mod sockets;
 mod streams;
 mod traffic;
+mod udp;
 
 use std::io;
 use std::net::SocketAddr;
@@ -24,16 +26,17 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use address::AddressVotes;
+use flows::Flows;
 pub use hello::{Greeting, HelloError};
 use inbox::Inbox;
 use lapses::Lapses;
 use links::Links;
 use parking_lot::Mutex;
 pub use reach::Reachability;
-use ringkeep_core::{Boot, Contact, Packet, Sender, Transmit};
+use ringkeep_core::{Boot, Contact, Directory, Packet, Sender, Transmit, Uplink};
 use sockets::Sockets;
 use tokio::runtime::Handle;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 use traffic::Meter;
@@ -104,6 +107,7 @@ struct Shared {
     runtime: Handle,
     /// False while the router is first being asked for the port.
     is_port_settled: watch::Sender<bool>,
+    pieces_due_sooner: Notify,
     state: Mutex<State>,
     /// `None` once the last handle is gone.
     tasks: Mutex<Option<JoinSet<()>>>,
@@ -113,13 +117,18 @@ struct State {
     sessions: Sessions,
     inbox: Inbox,
     lapses: Lapses,
+    flows: Flows,
     links: Links,
     meter: Meter,
     votes: AddressVotes,
     probes: reach::Probes,
     streams_seen: Recent<()>,
     notices_due: Tick,
-    buffer: Box<[u8]>,
+    tidy_due: Tick,
+    batch: udp::Batch,
+    /// Whether a wait for the socket has just ended with it empty.
+    is_drained: bool,
+    run: udp::Run,
 }
 
 struct StopTasks(Arc<Shared>);
@@ -163,13 +172,17 @@ impl Transport {
             sessions: Sessions::new(Membership::new(config.identity), config.boot, addr),
             inbox,
             lapses: Lapses::new(),
-            links: Links::new(config.bulk_rate),
+            flows: Flows::new(config.bulk_rate),
+            links: Links::default(),
             meter: Meter::new(),
             votes: AddressVotes::new(config.advertise.is_none() && !addr.ip().is_loopback()),
             probes: reach::Probes::default(),
             streams_seen: Recent::new(streams::REMEMBERED_MAX),
             notices_due: 0,
-            buffer: vec![0; 1 << 16].into(),
+            tidy_due: 0,
+            batch: udp::Batch::default(),
+            is_drained: false,
+            run: udp::Run::default(),
         };
         let shared = Arc::new(Shared {
             boot: config.boot,
@@ -178,11 +191,13 @@ impl Transport {
             started: Instant::now(),
             runtime: Handle::current(),
             is_port_settled: watch::Sender::new(!config.map_port),
+            pieces_due_sooner: Notify::new(),
             state: Mutex::new(state),
             tasks: Mutex::new(Some(JoinSet::new())),
         });
         shared.spawn(shared.clone().accept(listener));
         shared.spawn(shared.clone().send_delayed());
+        shared.spawn(shared.clone().send_pieces_on_time());
         if config.map_port {
             shared.spawn(shared.clone().keep_port_mapped());
         }
@@ -235,7 +250,7 @@ impl Transport {
 
     /// Reads straight from the socket.
     pub fn try_recv(&self) -> Option<Incoming> {
-        self.shared.try_recv().ok().flatten()
+        self.shared.try_recv()
     }
 
     /// Learns a seed's key, and has it admit this node if it is new. Gives up after 5 s. Needs no `recv`.
@@ -250,7 +265,23 @@ impl Transport {
 
     pub fn traffic(&self) -> Traffic {
         let state = self.shared.state.lock();
-        Traffic { first_contacts: state.sessions.first_contacts, ..state.meter.read(self.shared.now()) }
+        let (now, sessions) = (self.shared.now(), &state.sessions);
+        let counts = state.meter.read(now);
+        Traffic {
+            first_contacts: sessions.first_contacts,
+            dropped: counts.dropped + state.flows.sender.dropped,
+            is_link_narrow: sessions.own_link.is_narrow(now),
+            ..counts
+        }
+    }
+
+    pub fn uplink(&self) -> Uplink {
+        self.shared.state.lock().flows.uplink()
+    }
+
+    /// Members that it lists need show no credential. It should be replaced every few seconds.
+    pub fn set_directory(&self, directory: Directory) {
+        self.shared.state.lock().sessions.set_directory(directory, self.shared.now());
     }
 
     /// Returns the order inside what [`Authority::sign_order`](crate::Authority::sign_order) made.

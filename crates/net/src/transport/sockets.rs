@@ -1,13 +1,12 @@
 //! The operating system's side: one port number, for UDP and TCP.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 
 use socket2::{Domain, SockRef, Socket, Type};
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+use super::udp::Udp;
 use crate::session::DATAGRAM_LEN_MAX;
 use crate::wire::canonical;
 
@@ -19,8 +18,7 @@ const SEGMENT_LEN_MAX: u32 = 1220;
 const LOOPBACK_DATAGRAM_LEN_MAX: usize = if cfg!(target_os = "linux") { 60_000 } else { 9000 };
 
 pub struct Sockets {
-    /// Watched for reading alone: being told after every send that it is writable would double the wakeups.
-    pub udp: AsyncFd<UdpSocket>,
+    pub udp: Udp,
     pub local: SocketAddr,
     pub loopback_datagram_len_max: usize,
 }
@@ -62,16 +60,8 @@ impl Sockets {
         // Peers on this machine get the same buffer, and it should hold a burst of the longest datagrams.
         let loopback_datagram_len_max =
             (udp.recv_buffer_size()? / 32).clamp(DATAGRAM_LEN_MAX, LOOPBACK_DATAGRAM_LEN_MAX);
-        #[expect(deprecated, reason = "it is sound for a socket that owns its descriptor")]
-        let udp = AsyncFd::with_interest(udp.into(), Interest::READABLE)?;
+        let udp = Udp::new(udp.into())?;
         Ok((Sockets { udp, local: canonical(local), loopback_datagram_len_max }, listener))
-    }
-
-    pub fn send_to(&self, datagram: &[u8], mut to: SocketAddr) -> io::Result<usize> {
-        if let (IpAddr::V4(ip), true) = (to.ip(), self.local.is_ipv6()) {
-            to.set_ip(ip.to_ipv6_mapped().into());
-        }
-        self.udp.get_ref().send_to(datagram, to)
     }
 
     /// Dials from the listening address, so that peers see streams and datagrams come from one place.

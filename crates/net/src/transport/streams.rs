@@ -184,7 +184,7 @@ impl Shared {
                 return Err(invalid("the peer is shut out"));
             }
             state.meter.counts.bytes_received += 4 + len as u64;
-            state.meter.meet(from.contact.addr, self.now());
+            state.meter.meet(from.contact.addr, None, self.now());
             match Frame::decode(kind, payload) {
                 Some(Frame::Packet(packet)) => state.inbox.push_holding(Incoming::Packet(from, packet), held),
                 Some(Frame::Control(Control::Probe(nonce))) => {

@@ -1,6 +1,6 @@
 //! Counts of what went in and out.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -24,13 +24,16 @@ pub struct Traffic {
     /// Packets lost to full queues and failed connections.
     pub dropped: u64,
     pub streams_open: u64,
+    /// Whether this node has found that its own link drops long datagrams.
+    pub is_link_narrow: bool,
     /// Distinct remote addresses in the last 30 s, up to 14,000.
     pub addresses_met: u64,
 }
 
 pub struct Meter {
     pub counts: Traffic,
-    met: Recent<()>,
+    /// With the address of this machine that each of them sent to.
+    met: Recent<Option<IpAddr>>,
 }
 
 impl Meter {
@@ -38,8 +41,26 @@ impl Meter {
         Meter { counts: Traffic::default(), met: Recent::new(MET_MAX) }
     }
 
-    pub fn meet(&mut self, addr: SocketAddr, now: Tick) {
-        self.met.insert(xxh3_64(&addr_bytes(addr)), (), now);
+    /// Returns the local address that the peer last used, from which its NAT expects the answer.
+    pub fn meet(&mut self, addr: SocketAddr, local_ip: Option<IpAddr>, now: Tick) -> Option<IpAddr> {
+        let name = xxh3_64(&addr_bytes(addr));
+        let Some(known) = self.met.touch(name, now) else {
+            self.met.insert(name, local_ip, now);
+            return local_ip;
+        };
+        *known = local_ip.or(*known);
+        *known
+    }
+
+    pub fn tidy(&mut self, now: Tick) {
+        self.met.keep_since(now.saturating_sub(MET_WITHIN));
+    }
+
+    pub fn count_failure(&mut self, sent: std::io::Result<()>) {
+        if let Err(error) = sent {
+            tracing::debug!(%error, "a datagram was not sent");
+            self.counts.dropped += 1;
+        }
     }
 
     pub fn count_exchange(&mut self, sent: usize, received: usize) {

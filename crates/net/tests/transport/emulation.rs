@@ -1,6 +1,7 @@
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
+use ringkeep_core::Transmit;
 use ringkeep_net::{DelayLine, Emulation, HelloError, Ports, RegionBy, Wan};
 use tokio::time::sleep;
 
@@ -30,6 +31,29 @@ async fn datagrams_fragments_and_streams_are_delayed_and_capped() {
         assert!(start.elapsed() >= Duration::from_millis(least_ms), "{len} bytes took {:?}", start.elapsed());
         assert_eq!(node.traffic().datagrams_sent - before, datagrams);
     }
+}
+
+#[tokio::test]
+async fn upgraded_peers_need_no_tcp_and_lose_nothing_on_a_lossy_network() {
+    let (ring, node, folder) =
+        emulated_pair(&Emulation { wan: flat(10.0, 0.0), watch: true, ..Emulation::default() }).await;
+    node.deliver(&ring.founder, &packet(10)).await;
+    ring.founder.deliver(&node, &packet(10)).await;
+    node.deliver(&ring.founder, &packet(10)).await;
+    let wan = flat(10.0, 0.0).map(|wan| Wan { loss_percent: 3.0, ..wan });
+    Emulation { wan, ..Emulation::default() }.write(&folder.path().join("net.json")).unwrap();
+    for len in [4000, 17_000, 1 << 20] {
+        node.deliver(&ring.founder, &packet(len)).await;
+        ring.founder.deliver(&node, &packet(len)).await;
+    }
+    let copy = packet(300_000);
+    node.send(Transmit { to: ring.founder.contact(), packet: copy.clone(), bulk: true });
+    assert!(node.uplink().copies.unsent_bytes > 200_000);
+    tokio::select! {
+        (_, arrived) = ring.founder.next_packet() => assert!(arrived == copy),
+        () = node.idle() => unreachable!(),
+    }
+    assert_eq!((node.traffic().streams_open, node.traffic().dropped), (0, 0));
 }
 
 #[tokio::test]

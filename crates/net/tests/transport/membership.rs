@@ -98,7 +98,7 @@ async fn notices_spread_with_ordinary_traffic_and_outlive_a_restart() {
     for _ in 0..6 {
         nodes.push(ring.join_with(|config| config.emulate = Some(path.clone())).await);
     }
-    // Too many for datagrams, so they need a stream.
+    // Too many for a few fragments.
     for _ in 0..70 {
         decree(&ring.authority, &nodes[0], Decree::RevokeInvitation(ring.authority.invite(FOR_EVER).id()))
             .unwrap();
@@ -112,7 +112,7 @@ async fn notices_spread_with_ordinary_traffic_and_outlive_a_restart() {
     for (got, node) in got.await.iter().zip(&nodes) {
         assert_eq!(got.iter().filter(|incoming| **incoming == Incoming::ReplicasRaised(9)).count(), 1);
         assert_eq!(Identity::load(&node.path).unwrap().replicas(), 9);
-        assert!(node.traffic().streams_open > 0);
+        assert!(node.traffic().bytes_received > 10_000);
     }
 }
 

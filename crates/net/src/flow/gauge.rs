@@ -1,0 +1,137 @@
+//! Tells from one-way delays whether a queue is building on a path.
+//!
+//! The two clocks differ by an unknown offset, which drops out against the least delay seen. Queues on the way
+//! back don't show, and random loss says nothing.
+
+use super::{Seconds, micros};
+
+/// Less than this is jitter.
+const RISING: Seconds = 0.004;
+const CALM: Seconds = 0.012;
+const QUEUED: Seconds = 0.022;
+/// A queue must outlast this, and these many samples. What a stalled machine lets go at once does not.
+const QUEUED_FOR: (Seconds, u32) = (0.010, 3);
+/// No rate is measured across a longer pause.
+const GAP_MAX: Seconds = 0.25;
+/// The least delay is forgotten after one or two of these, in case the route has changed.
+const BASE_EPOCH: Seconds = 15.0;
+/// So many losses among the last 64 pieces are no longer chance: a short buffer or a policer is dropping them.
+const LOSSES_MAX: u32 = 6;
+
+/// The moment at which a piece was sent, and the bytes sent up to then.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Mark {
+    pub at: Seconds,
+    pub on_path: f64,
+    pub on_uplink: f64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Sample {
+    sent: Mark,
+    queue: Seconds,
+}
+
+/// Bytes a second that got through.
+#[derive(Clone, Copy, Debug)]
+pub struct Delivery {
+    pub on_path: f64,
+    pub on_uplink: f64,
+}
+
+pub enum Verdict {
+    Calm(Delivery),
+    /// With the wait that the piece met.
+    Congested(Delivery, Seconds),
+}
+
+#[derive(Default)]
+pub struct Gauge {
+    /// The first delay seen, in microseconds. The others are counted from it.
+    offset: Option<u32>,
+    least: [Seconds; 2],
+    epoch_ends: Seconds,
+    last_sent_at: Seconds,
+    calm_since: Option<Sample>,
+    rising_since: Option<Sample>,
+    queued_since: Option<(Sample, u32)>,
+    /// One bit for each of the last pieces, set if it was lost.
+    fates: u64,
+    /// Two samples, of which the older is one to two spans of `fates` ago.
+    history: [Option<Sample>; 2],
+    since_history: u32,
+}
+
+impl Sample {
+    /// The pieces between two samples left the bottleneck in the time between theirs.
+    fn span_from(self, earlier: Sample) -> Seconds {
+        (self.sent.at + self.queue) - (earlier.sent.at + earlier.queue)
+    }
+
+    fn delivery_since(self, earlier: Sample, share: f64) -> Delivery {
+        let rate = |bytes: f64| share * bytes / self.span_from(earlier).max(1e-4);
+        Delivery {
+            on_path: rate(self.sent.on_path - earlier.sent.on_path),
+            on_uplink: rate(self.sent.on_uplink - earlier.sent.on_uplink),
+        }
+    }
+}
+
+impl Gauge {
+    fn queue(&mut self, sent_at: Seconds, arrived: u32) -> Seconds {
+        let raw = arrived.wrapping_sub(micros(sent_at));
+        let delay = f64::from(raw.wrapping_sub(*self.offset.get_or_insert(raw)) as i32) / 1e6;
+        if sent_at >= self.epoch_ends {
+            (self.least, self.epoch_ends) = ([delay, self.least[0]], sent_at + BASE_EPOCH);
+        }
+        self.least[0] = self.least[0].min(delay);
+        delay - self.least[0].min(self.least[1])
+    }
+
+    pub fn note_fate(&mut self, is_lost: bool) {
+        self.fates = self.fates << 1 | u64::from(is_lost);
+        self.since_history += 1;
+    }
+
+    /// What was sent before `cut_at` has been answered for. A calm spell is judged once it has lasted `spell`.
+    pub fn judge(&mut self, sent: Mark, arrived: u32, cut_at: Seconds, spell: Seconds) -> Option<Verdict> {
+        let sample = Sample { sent, queue: self.queue(sent.at, arrived) };
+        if sent.at <= cut_at {
+            *self = Gauge {
+                offset: self.offset,
+                least: self.least,
+                epoch_ends: self.epoch_ends,
+                ..Gauge::default()
+            };
+            return None;
+        }
+        if sent.at > std::mem::replace(&mut self.last_sent_at, sent.at) + GAP_MAX {
+            (self.calm_since, self.rising_since, self.queued_since) = (None, None, None);
+        }
+        if self.history[0].is_none() || self.since_history >= u64::BITS / 2 {
+            (self.history, self.since_history) = ([Some(sample), self.history[0]], 0);
+        }
+        let through = 1.0 - f64::from(self.fates.count_ones()) / f64::from(u64::BITS);
+        if self.fates.count_ones() >= LOSSES_MAX
+            && let Some(earlier) = self.history[1]
+        {
+            return Some(Verdict::Congested(sample.delivery_since(earlier, through), sample.queue));
+        }
+
+        self.calm_since = self.calm_since.or(Some(sample)).filter(|_| sample.queue < QUEUED);
+        self.rising_since = self.rising_since.or(Some(sample)).filter(|_| sample.queue > RISING);
+        let (first, count) = self.queued_since.unwrap_or((sample, 0));
+        self.queued_since = (sample.queue >= QUEUED).then_some((first, count + 1));
+        if self.queued_since.is_some()
+            && (sample.span_from(first) >= QUEUED_FOR.0 && count + 1 >= QUEUED_FOR.1)
+        {
+            return Some(Verdict::Congested(sample.delivery_since(self.rising_since?, 1.0), sample.queue));
+        }
+        let began =
+            self.calm_since.filter(|began| sample.queue < CALM && sent.at >= began.sent.at + spell)?;
+        self.calm_since = Some(sample);
+        // Jitter must not pass for speed.
+        let began = Sample { queue: began.queue.min(sample.queue), ..began };
+        Some(Verdict::Calm(sample.delivery_since(began, through)))
+    }
+}

@@ -1,0 +1,177 @@
+//! The messages for one peer, and their pieces in flight.
+
+use std::collections::VecDeque;
+
+use ringkeep_core::Contact;
+
+use super::Seconds;
+use super::gauge::{Gauge, Mark};
+use super::layout::{Ack, Header};
+use super::message::Message;
+use super::pacer::Pacer;
+use crate::wire::Lane;
+
+/// Until the first acknowledgement.
+const ROUND_TRIP_GUESS: Seconds = 0.3;
+const REORDERING_MIN: Seconds = 0.008;
+const PROBE_INTERVAL_MAX: Seconds = 1.0;
+
+struct Flight {
+    serial: u32,
+    /// A message's number and a piece's index. A probe has none.
+    piece: Option<(u16, usize)>,
+    sent: Mark,
+}
+
+pub struct Path {
+    pub to: Contact,
+    pub flow: u32,
+    /// In the order in which they came.
+    pub messages: Vec<Message>,
+    pub pacer: Pacer,
+    pub gauge: Gauge,
+    /// When its gauge last found it calm, and the uplink's rate then, unless it has been congested since.
+    pub calm: Option<(Seconds, f64)>,
+    pub pieces_acked: usize,
+    /// Since when an answer has been owed, or else when the last one came.
+    pub waiting_since: Seconds,
+    /// Unanswered ones.
+    pub probes: i32,
+    round_trip: Option<Seconds>,
+    flights: VecDeque<Flight>,
+    newest_acked: u32,
+    serial: u32,
+    numbers: u16,
+}
+
+/// Lower goes first: values before copies, short values before much longer ones, and then the oldest.
+pub type Rank = (bool, u32, u64);
+
+fn rank(message: &Message) -> Rank {
+    let is_copy = message.lane == Lane::Bulk;
+    (is_copy, if is_copy { 0 } else { message.bytes.len().ilog2() }, message.since.to_bits())
+}
+
+impl Path {
+    pub fn new(to: Contact, flow: u32, now: Seconds) -> Path {
+        Path {
+            to,
+            flow,
+            messages: Vec::new(),
+            pacer: Pacer::new(f64::INFINITY),
+            gauge: Gauge::default(),
+            calm: None,
+            pieces_acked: 0,
+            waiting_since: now,
+            probes: 0,
+            round_trip: None,
+            flights: VecDeque::new(),
+            newest_acked: 0,
+            serial: 0,
+            numbers: 0,
+        }
+    }
+
+    pub fn push(&mut self, lane: Lane, kind: u8, bytes: Vec<u8>, now: Seconds) {
+        self.numbers = self.numbers.wrapping_add(1);
+        self.messages.push(Message::new(self.numbers, lane, kind, bytes, now));
+    }
+
+    pub fn round_trip(&self) -> Seconds {
+        self.round_trip.unwrap_or(ROUND_TRIP_GUESS)
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.flights.len()
+    }
+
+    /// Whether it has so many messages, or has sent so much, that its numbers could run out.
+    pub fn is_worn(&self) -> bool {
+        self.serial > u32::MAX / 2
+            || self
+                .messages
+                .first()
+                .is_some_and(|oldest| self.numbers.wrapping_sub(oldest.number) > u16::MAX / 2)
+    }
+
+    /// The place of the message whose turn it is.
+    pub fn next_message(&self) -> Option<(usize, Rank)> {
+        let open = self.messages.iter().enumerate().filter(|(_, message)| message.pieces_due() > 0);
+        open.map(|(at, message)| (at, rank(message))).min_by_key(|(_, rank)| *rank)
+    }
+
+    /// Writes the next piece of a message, or a probe.
+    pub fn write(&mut self, at: Option<usize>, fills_window: bool, sent: Mark, out: &mut Vec<u8>) {
+        if self.flights.is_empty() {
+            self.waiting_since = sent.at;
+        }
+        self.serial += 1;
+        let header = Header { flow: self.flow, serial: self.serial, wants_ack: true, ..Header::default() };
+        let next = at.map(|at| &mut self.messages[at]).and_then(|it| Some((it.pop_due()?, &*it)));
+        if let Some((index, message)) = next {
+            let wants_ack = fills_window || message.pieces_due() == 0;
+            let (shape, kind) = (message.shape(), message.kind);
+            Header { message: message.number, shape, index, kind, wants_ack, ..header }.write(out);
+            message.write_piece(index, out);
+        } else {
+            self.probes += 1;
+            header.write(out);
+        }
+        let piece = next.map(|(index, message)| (message.number, index));
+        self.flights.push_back(Flight { serial: self.serial, piece, sent });
+    }
+
+    /// Returns when the newest piece was sent, if this is the first word of it.
+    pub fn handle_ack(&mut self, ack: &Ack, now: Seconds) -> Option<Mark> {
+        (self.waiting_since, self.probes) = (now, 0);
+        self.newest_acked = self.newest_acked.max(ack.newest);
+        let (mut at, mut newest) = (0, None);
+        while let Some(flight) = self.flights.get(at).filter(|flight| flight.serial <= ack.newest) {
+            if ack.has(flight.serial) != Some(true) {
+                at += 1;
+                continue;
+            }
+            if flight.serial == ack.newest {
+                let sample = now - flight.sent.at;
+                self.round_trip = Some(self.round_trip.map_or(sample, |mean| (3.0 * mean + sample) / 4.0));
+                newest = Some(flight.sent);
+            }
+            self.land(at, false);
+        }
+        self.messages.retain(|message| !message.has_arrived());
+        newest
+    }
+
+    fn land(&mut self, at: usize, is_lost: bool) {
+        let Some(Flight { piece: Some((number, index)), .. }) = self.flights.remove(at) else { return };
+        self.gauge.note_fate(is_lost);
+        self.pieces_acked += usize::from(!is_lost);
+        match self.messages.iter_mut().find(|message| message.number == number) {
+            Some(message) if is_lost => message.note_lost(index),
+            Some(message) => message.note_acked(index),
+            None => {}
+        }
+    }
+
+    /// When the oldest piece counts as lost, given that a later one has arrived.
+    pub fn loss_due(&self) -> Option<Seconds> {
+        let oldest = self.flights.front().filter(|oldest| oldest.serial < self.newest_acked)?;
+        Some(oldest.sent.at + self.round_trip() + REORDERING_MIN.max(self.round_trip() / 8.0))
+    }
+
+    pub fn write_off_losses(&mut self, now: Seconds) {
+        while self.loss_due().is_some_and(|due| due <= now) {
+            self.land(0, true);
+        }
+        if self.messages.is_empty() {
+            self.flights.clear();
+        }
+    }
+
+    /// When to ask what has become of the last pieces.
+    pub fn probe_due(&self) -> Option<Seconds> {
+        let patience = (1.25 * self.round_trip() + 0.03) * 2f64.powi(self.probes.min(8));
+        let last = self.flights.back()?.sent.at.max(self.waiting_since);
+        Some(last + patience.min(PROBE_INTERVAL_MAX.max(self.round_trip())))
+    }
+}

@@ -1,0 +1,146 @@
+//! Puts messages together from their pieces, and says when to acknowledge. It needs no timer.
+
+use std::collections::VecDeque;
+
+use ringkeep_core::NodeKey;
+use rustc_hash::FxHashMap;
+
+use super::layout::{Ack, Header, PIECE_LEN, Shape};
+use super::{Seconds, micros};
+use crate::wire::PACKET_LEN_MAX;
+
+const ACK_INTERVAL: Seconds = 0.005;
+/// A quarter of what one acknowledgement covers, so that losing a few costs nothing.
+const UNACKED_MAX: u8 = 16;
+/// Longer than a sender persists.
+const FLOW_LIFE: Seconds = 30.0;
+const FLOWS_MAX: usize = 1024;
+const PARTIALS_A_FLOW: usize = 256;
+const HELD_BYTES_MAX: usize = 32 << 20;
+const FINISHED_REMEMBERED: usize = 256;
+
+#[derive(Default)]
+pub struct Receiver {
+    flows: FxHashMap<(NodeKey, u32), Inflow>,
+    held_bytes: usize,
+}
+
+#[derive(Default)]
+struct Inflow {
+    ack: Ack,
+    acked_at: Seconds,
+    unacked: u8,
+    heard_at: Seconds,
+    partials: Vec<Partial>,
+    finished: VecDeque<u16>,
+}
+
+struct Partial {
+    number: u16,
+    shape: Shape,
+    /// Zero where a piece is missing.
+    bytes: Vec<u8>,
+    has: Vec<bool>,
+    missing: usize,
+    /// Of the groups that lack two pieces or more.
+    parities: FxHashMap<usize, Vec<u8>>,
+}
+
+#[derive(Default)]
+pub struct Receipt {
+    pub ack: Option<Ack>,
+    /// The kind and bytes of a message that is now whole.
+    pub message: Option<(u8, Vec<u8>)>,
+}
+
+impl Partial {
+    fn new(number: u16, shape: Shape) -> Partial {
+        let (bytes, missing) = (vec![0; shape.len], shape.pieces());
+        Partial { number, shape, bytes, has: vec![false; missing], missing, parities: FxHashMap::default() }
+    }
+
+    fn fill(&mut self, index: usize, piece: &[u8]) {
+        let place = &mut self.bytes[self.shape.bytes_of(index)];
+        place.copy_from_slice(&piece[..place.len()]);
+        self.missing -= usize::from(!std::mem::replace(&mut self.has[index], true));
+    }
+
+    fn add(&mut self, index: usize, piece: &[u8]) {
+        let group = self.shape.group_of(index);
+        if index < self.shape.pieces() {
+            self.fill(index, piece);
+        } else {
+            self.parities.insert(group, piece.to_vec());
+        }
+        let mut lacking = self.shape.members(group).filter(|index| !self.has[*index]);
+        if !self.parities.is_empty()
+            && let (only, None) = (lacking.next(), lacking.next())
+            && let (Some(mut piece), Some(index)) = (self.parities.remove(&group), only)
+        {
+            self.shape.add_group(group, &self.bytes, &mut piece);
+            self.fill(index, &piece);
+        }
+    }
+}
+
+fn is_well_formed(Header { shape, index, .. }: Header, len: usize) -> bool {
+    let expected = if index < shape.pieces() { shape.bytes_of(index).len() } else { PIECE_LEN };
+    shape.len <= PACKET_LEN_MAX && index < shape.pieces() + shape.groups() && len == expected
+}
+
+impl Receiver {
+    /// `None` if the piece is malformed, or there is no room for it. Its sender then takes it for lost.
+    pub fn take(&mut self, from: NodeKey, mut piece: &[u8], arrived: Seconds) -> Option<Receipt> {
+        let header = Header::read(&mut piece)?;
+        let (name, is_probe) = ((from, header.flow), header.shape.len == 0);
+        (is_probe || is_well_formed(header, piece.len())).then_some(())?;
+        (self.flows.len() < FLOWS_MAX || self.flows.contains_key(&name)).then_some(())?;
+        let flow = self.flows.entry(name).or_default();
+        flow.heard_at = arrived;
+
+        let mut receipt = Receipt::default();
+        let mut at = flow.partials.iter().position(|partial| partial.number == header.message);
+        if at.is_none() && !is_probe && !flow.finished.contains(&header.message) {
+            if self.held_bytes + header.shape.len > HELD_BYTES_MAX || flow.partials.len() == PARTIALS_A_FLOW {
+                return None;
+            }
+            self.held_bytes += header.shape.len;
+            at = Some(flow.partials.len());
+            flow.partials.push(Partial::new(header.message, header.shape));
+        }
+        if let Some(at) = at.filter(|_| !is_probe) {
+            (flow.partials[at].shape == header.shape).then_some(())?;
+            flow.partials[at].add(header.index, piece);
+            if flow.partials[at].missing == 0 {
+                self.held_bytes -= header.shape.len;
+                receipt.message = Some((header.kind, flow.partials.swap_remove(at).bytes));
+                flow.finished.truncate(FINISHED_REMEMBERED - 1);
+                flow.finished.push_front(header.message);
+            }
+        }
+
+        let Ack { newest, seen, .. } = flow.ack;
+        flow.ack = match header.serial.checked_sub(newest) {
+            Some(ahead) => {
+                let seen = seen.unbounded_shl(ahead) | 1;
+                Ack { flow: header.flow, newest: header.serial, seen, arrived: micros(arrived) }
+            }
+            None => Ack { seen: seen | 1u64.unbounded_shl(newest - header.serial), ..flow.ack },
+        };
+        flow.unacked += 1;
+        if header.wants_ack
+            || header.serial < newest
+            || flow.unacked == UNACKED_MAX
+            || arrived >= flow.acked_at + ACK_INTERVAL
+        {
+            (flow.unacked, flow.acked_at, receipt.ack) = (0, arrived, Some(flow.ack));
+        }
+        Some(receipt)
+    }
+
+    pub fn tidy(&mut self, now: Seconds) {
+        self.flows.retain(|_, flow| now < flow.heard_at + FLOW_LIFE);
+        self.flows.shrink_to_fit();
+        self.held_bytes = self.flows.values().flat_map(|flow| &flow.partials).map(|it| it.shape.len).sum();
+    }
+}

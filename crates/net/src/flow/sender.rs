@@ -1,0 +1,294 @@
+//! Shares one uplink among all of a node's flows.
+//!
+//! The uplink's rate is learned once and outlives every flow, so a value for a stranger leaves at full speed. A path
+//! has a rate of its own only after a queue that other paths did not meet.
+
+use ringkeep_core::{Contact, NodeKey};
+
+use super::Seconds;
+use super::gauge::{Delivery, Mark, Verdict};
+use super::layout::{Ack, PIECE_LEN};
+use super::pacer::Pacer;
+use super::path::{Path, Rank};
+use crate::session::DATAGRAM_LEN_MAX;
+use crate::wire::{Lane, PACKET_LEN_MAX};
+
+/// Of IP, UDP and Ethernet.
+const HEADERS_LEN: usize = 42;
+const ON_WIRE_LEN: usize = DATAGRAM_LEN_MAX + HEADERS_LEN;
+/// Bytes a second, until a queue or a calm spell says otherwise.
+const RATE_GUESS: f64 = 1_250_000.0;
+/// Someone is waiting for a value, so it yields less than a copy does.
+const VALUE_RATE_MIN: f64 = 64_000.0;
+/// Pieces leave this far ahead of their time, so that one wakeup serves several.
+const LEAD: Seconds = 0.002;
+/// The longest that short messages hold the next piece back.
+const HOLD_MAX: Seconds = 0.05;
+/// For how long a path counts as calm, and its rate as one that the uplink can carry.
+const CALM_LIFE: Seconds = 0.3;
+const CALM_RATE_LIFE: Seconds = 3.0;
+const MUCH_MORE: f64 = 1.5;
+const FAR_LAG: Seconds = 0.35;
+const SILENCE_MAX: Seconds = 6.0;
+const IDLE_MAX: Seconds = 10.0;
+/// By then the sender has given up, or sent it again.
+const STALE_AFTER: Seconds = 30.0;
+const PATHS_MAX: usize = 512;
+const MESSAGES_A_PATH: usize = 1024;
+const WINDOW_MAX: usize = 4096;
+
+/// Limits that differ between values and copies.
+struct Limits {
+    /// Pieces in flight beyond all that were ever acknowledged. They leave as a train, which measures a slow link.
+    first_flight: usize,
+    /// The same for one path, whose peer may be dead.
+    first_flight_on_path: usize,
+    queued_bytes: usize,
+    rate_min: f64,
+}
+
+fn limits(lane: Lane) -> Limits {
+    match lane {
+        Lane::Bulk => {
+            Limits { first_flight: 10, first_flight_on_path: 12, queued_bytes: 16 << 20, rate_min: 0.0 }
+        }
+        _ => Limits {
+            first_flight: 64,
+            first_flight_on_path: 280,
+            queued_bytes: 64 << 20,
+            rate_min: VALUE_RATE_MIN,
+        },
+    }
+}
+
+pub struct Sender {
+    paths: Vec<Path>,
+    uplink: Pacer,
+    /// The uplink's rate as two paths last found it. It takes both to lower it by much.
+    findings: [(Option<NodeKey>, f64); 2],
+    /// `--max-upload`.
+    cap: Pacer,
+    pieces_acked: usize,
+    last_piece_at: Seconds,
+    /// Messages that were given up.
+    pub dropped: u64,
+}
+
+pub enum Next {
+    /// A piece for this peer has been written.
+    Piece(Contact),
+    /// Until then, or until there is a message to send.
+    Wait(Option<Seconds>),
+}
+
+impl Sender {
+    pub fn new(cap: Option<u64>) -> Sender {
+        Sender {
+            paths: Vec::new(),
+            uplink: Pacer::new(RATE_GUESS),
+            findings: [(None, 0.0); 2],
+            cap: Pacer::new(cap.map_or(f64::INFINITY, |cap| cap.max(1) as f64)),
+            pieces_acked: 0,
+            last_piece_at: 0.0,
+            dropped: 0,
+        }
+    }
+
+    /// A message that is already on its way to that peer is not sent twice.
+    pub fn enqueue(&mut self, to: Contact, lane: Lane, kind: u8, bytes: Vec<u8>, now: Seconds) {
+        let messages = || self.paths.iter().flat_map(|path| path.messages.iter().map(move |it| (path, it)));
+        if messages().any(|(path, message)| path.to == to && message.bytes == bytes) {
+            return;
+        }
+        let queued: usize = messages().filter(|(_, it)| it.lane == lane).map(|(_, it)| it.bytes.len()).sum();
+        let fits =
+            (1..=PACKET_LEN_MAX).contains(&bytes.len()) && queued + bytes.len() <= limits(lane).queued_bytes;
+        match fits.then(|| self.path_to(to, lane, now)).flatten() {
+            Some(path) if path.messages.len() < MESSAGES_A_PATH => path.push(lane, kind, bytes, now),
+            _ => self.dropped += 1,
+        }
+    }
+
+    fn path_to(&mut self, to: Contact, lane: Lane, now: Seconds) -> Option<&mut Path> {
+        if let Some(at) = self.paths.iter().position(|path| path.to == to && !path.is_worn()) {
+            return self.paths.get_mut(at);
+        }
+        if self.paths.len() == PATHS_MAX {
+            let idle = self.paths.iter().position(|path| path.messages.is_empty())?;
+            self.paths.remove(idle);
+        }
+        // The only peer so far may have been the slow one itself, and a value can't wait to find out.
+        if lane == Lane::Requests
+            && self.findings[1].0.is_none()
+            && self.findings[0].0 != Some(to.key)
+            && self.uplink.rate < RATE_GUESS
+        {
+            self.paths.iter_mut().for_each(|path| path.pacer.rate = path.pacer.rate.min(self.uplink.rate));
+            self.uplink.rate = RATE_GUESS;
+        }
+        Some(self.paths.push_mut(Path::new(to, fastrand::u32(..), now)))
+    }
+
+    /// Counts a short message against the uplink, so that pieces make room for it.
+    pub fn note_datagram(&mut self, len: usize, now: Seconds) {
+        let limit = self.uplink.clear_at.max(self.last_piece_at + HOLD_MAX);
+        self.uplink.charge(len + HEADERS_LEN, 0.0, now);
+        self.uplink.clear_at = self.uplink.clear_at.min(limit);
+    }
+
+    pub fn is_capped(&self) -> bool {
+        self.cap.rate.is_finite()
+    }
+
+    /// For copies that go by TCP. Returns when the bytes may leave.
+    pub fn reserve_under_cap(&mut self, len: usize, now: Seconds) -> Seconds {
+        self.cap.charge(len, 0.0, now);
+        self.cap.clear_at
+    }
+
+    fn give_up(&mut self, now: Seconds) {
+        self.paths.retain_mut(|path| {
+            path.write_off_losses(now);
+            let before = path.messages.len();
+            path.messages.retain(|message| message.is_begun || now < message.since + STALE_AFTER);
+            let patience = if path.in_flight() > 0 { SILENCE_MAX } else { IDLE_MAX };
+            let is_over = now >= path.waiting_since + patience && (path.in_flight() > 0 || before == 0);
+            self.dropped += (before - if is_over { 0 } else { path.messages.len() }) as u64;
+            !is_over
+        });
+    }
+
+    /// How many more pieces a path may have in flight.
+    fn room(&self, path: &Path, lane: Lane, in_flight: usize) -> usize {
+        let (limits, rate) = (limits(lane), path.pacer.rate.min(self.uplink.rate));
+        let pipe = (2.0 * rate.max(limits.rate_min) * (path.round_trip() + HOLD_MAX)) as usize / ON_WIRE_LEN;
+        let window = (limits.first_flight_on_path + path.pieces_acked).min(pipe + 4).min(WINDOW_MAX);
+        let on_uplink = (limits.first_flight + self.pieces_acked).saturating_sub(in_flight);
+        if path.probes > 0 { 0 } else { window.saturating_sub(path.in_flight()).min(on_uplink) }
+    }
+
+    pub fn next(&mut self, now: Seconds, out: &mut Vec<u8>) -> Next {
+        out.clear();
+        self.give_up(now);
+        let in_flight = self.paths.iter().filter(|path| path.probes == 0).map(Path::in_flight).sum();
+        let (mut best, mut wake) = (None::<(Rank, _, _, _)>, f64::INFINITY);
+        for (place, path) in self.paths.iter().enumerate() {
+            if path.probe_due().is_some_and(|due| due <= now) {
+                return self.write(place, None, true, now, out);
+            }
+            let end = path.messages.is_empty().then_some(path.waiting_since + IDLE_MAX);
+            wake = [path.probe_due(), path.loss_due(), end].into_iter().flatten().fold(wake, f64::min);
+            let Some((at, rank)) = path.next_message() else { continue };
+            let lane = path.messages[at].lane;
+            let capped = if lane == Lane::Bulk { self.cap.clear_at } else { 0.0 };
+            let due = self.uplink.clear_at.max(path.pacer.clear_at).max(capped);
+            match self.room(path, lane, in_flight) {
+                0 => {}
+                _ if due > now + LEAD => wake = wake.min(due),
+                room if best.is_none_or(|(other, ..)| rank < other) => best = Some((rank, place, at, room)),
+                _ => {}
+            }
+        }
+        match best {
+            Some((_, place, at, room)) => self.write(place, Some(at), room == 1, now, out),
+            None => Next::Wait(wake.is_finite().then_some(wake)),
+        }
+    }
+
+    fn write(
+        &mut self,
+        place: usize,
+        at: Option<usize>,
+        is_last: bool,
+        now: Seconds,
+        out: &mut Vec<u8>,
+    ) -> Next {
+        let path = &mut self.paths[place];
+        if let Some(message) = at.map(|at| &path.messages[at]) {
+            let len = ON_WIRE_LEN - PIECE_LEN.saturating_sub(message.bytes.len());
+            let rate_min = limits(message.lane).rate_min;
+            if message.lane == Lane::Bulk {
+                self.cap.charge(len - HEADERS_LEN, 0.0, now);
+            }
+            self.uplink.charge(len, rate_min, now);
+            path.pacer.charge(len, rate_min, now);
+            self.last_piece_at = now;
+        }
+        path.write(
+            at,
+            is_last,
+            Mark { at: now, on_path: path.pacer.total, on_uplink: self.uplink.total },
+            out,
+        );
+        Next::Piece(path.to)
+    }
+
+    pub fn handle_ack(&mut self, from: NodeKey, ack: &Ack, now: Seconds) {
+        let is_its = |path: &Path| (path.to.key, path.flow) == (from, ack.flow);
+        let Some(place) = self.paths.iter().position(is_its) else { return };
+        let path = &mut self.paths[place];
+        let before = path.pieces_acked;
+        let newest = path.handle_ack(ack, now);
+        self.pieces_acked += path.pieces_acked - before;
+        let Some(sent) = newest else { return };
+
+        let spell = (path.round_trip() / 2.0).clamp(0.005, 0.05);
+        let lag = path.round_trip() + spell;
+        match path.gauge.judge(sent, ack.arrived, path.pacer.cut_at.max(self.uplink.cut_at), spell) {
+            Some(Verdict::Calm(delivery)) => {
+                path.calm = Some((now, delivery.on_uplink));
+                path.pacer.grow(delivery.on_path, lag);
+                // The next message may be for a far peer, whose news will take longer.
+                self.uplink.grow(delivery.on_uplink, lag.max(FAR_LAG));
+                if delivery.on_uplink > self.findings[0].1.max(self.findings[1].1) {
+                    self.note_finding(from, delivery.on_uplink);
+                }
+            }
+            Some(Verdict::Congested(delivery, queue)) => {
+                path.calm = None;
+                if self.note_finding(from, delivery.on_uplink) > MUCH_MORE * delivery.on_uplink
+                    || self.is_uplink_cleared(delivery, now)
+                {
+                    self.paths[place].pacer.cut(delivery.on_path, queue, (sent.at, sent.on_path), now);
+                } else {
+                    self.uplink.cut(delivery.on_uplink, queue, (sent.at, sent.on_uplink), now);
+                }
+            }
+            None => {}
+        }
+    }
+
+    /// Returns the last finding on another path.
+    fn note_finding(&mut self, peer: NodeKey, rate: f64) -> f64 {
+        let other = self.findings[usize::from(self.findings[0].0 == Some(peer))];
+        self.findings = [(Some(peer), rate), other];
+        other.1
+    }
+
+    /// Whether other paths show that a queue is further on: one was calm at a much higher rate, or is calm beside it.
+    fn is_uplink_cleared(&self, congested: Delivery, now: Seconds) -> bool {
+        self.paths.iter().filter_map(|path| path.calm).any(|(at, rate)| {
+            now < at + CALM_RATE_LIFE && rate > MUCH_MORE * congested.on_uplink
+                || now < at + CALM_LIFE && 2.0 * congested.on_path < congested.on_uplink
+        })
+    }
+
+    /// Bytes of messages a second.
+    pub fn rate(&self, lane: Lane) -> u64 {
+        let link = self.uplink.rate.max(limits(lane).rate_min) / ON_WIRE_LEN as f64;
+        let cap = if lane == Lane::Bulk { self.cap.rate / DATAGRAM_LEN_MAX as f64 } else { link };
+        (link.min(cap) * PIECE_LEN as f64) as u64
+    }
+
+    /// The bytes that have yet to leave, for peers that answer.
+    pub fn unsent(&self, lane: Lane) -> u64 {
+        let messages = self.paths.iter().filter(|path| path.probes == 0).flat_map(|path| &path.messages);
+        messages.filter(|it| it.lane == lane).map(|it| (it.pieces_due() * PIECE_LEN) as u64).sum()
+    }
+
+    /// The peers that have yet to acknowledge a value.
+    pub fn receivers_of_values(&self) -> impl Iterator<Item = &Contact> {
+        let has_value = |path: &&Path| path.messages.iter().any(|message| message.lane == Lane::Requests);
+        self.paths.iter().filter(has_value).map(|path| &path.to)
+    }
+}

@@ -1,0 +1,306 @@
+//! One sender and its peers on a model network, in steps of a millisecond.
+
+use std::collections::BTreeMap;
+
+use ringkeep_core::{Contact, NodeKey};
+
+use super::*;
+use crate::wire::Lane;
+
+const STEP: Seconds = 0.001;
+const MBIT: f64 = 125_000.0;
+/// What sealing and the headers below add to a frame.
+const OVERHEAD: usize = 34 + 42;
+const CHUNK: usize = 100_000;
+
+/// A router's queue.
+#[derive(Clone, Copy)]
+struct Link {
+    rate: f64,
+    buffer: Seconds,
+    free_at: Seconds,
+}
+
+impl Link {
+    fn new(mbit: f64, buffer: Seconds) -> Link {
+        Link { rate: mbit * MBIT, buffer, free_at: 0.0 }
+    }
+
+    fn pass(&mut self, len: usize, now: Seconds) -> Option<Seconds> {
+        (self.free_at < now + self.buffer).then(|| {
+            self.free_at = self.free_at.max(now) + len as f64 / self.rate;
+            self.free_at
+        })
+    }
+}
+
+struct Peer {
+    round_trip: Seconds,
+    downlink: Link,
+    receiver: Receiver,
+    /// When each message was whole, and its length.
+    got: Vec<(Seconds, usize)>,
+    is_dead: bool,
+}
+
+enum Packet {
+    Piece(usize, Vec<u8>),
+    Ack(usize, Ack),
+}
+
+struct Net {
+    now: Seconds,
+    sender: Sender,
+    uplink: Link,
+    loss: f64,
+    peers: Vec<Peer>,
+    packets: BTreeMap<(u64, u64), Packet>,
+    serial: u64,
+    /// The uplink's wait at every step.
+    waits: Vec<Seconds>,
+    rng: fastrand::Rng,
+}
+
+fn contact(peer: usize) -> Contact {
+    Contact { key: NodeKey([peer as u8; 32]), addr: ([192, 0, 2, peer as u8], 1).into() }
+}
+
+fn filler(seed: u64, len: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    fastrand::Rng::with_seed(seed).fill(&mut bytes);
+    bytes[..8].copy_from_slice(&seed.to_be_bytes());
+    bytes
+}
+
+impl Net {
+    fn new(uplink: Link, loss: f64, round_trips: &[Seconds]) -> Net {
+        let downlink = Link::new(1000.0, 1.0);
+        let peer = |&round_trip| Peer {
+            round_trip,
+            downlink,
+            receiver: Receiver::default(),
+            got: Vec::new(),
+            is_dead: false,
+        };
+        Net {
+            now: 1.0,
+            sender: Sender::new(None),
+            uplink,
+            loss,
+            peers: round_trips.iter().map(peer).collect(),
+            packets: BTreeMap::new(),
+            serial: 0,
+            waits: Vec::new(),
+            rng: fastrand::Rng::with_seed(7),
+        }
+    }
+
+    fn send(&mut self, peer: usize, lane: Lane, len: usize) {
+        self.sender.enqueue(contact(peer), lane, 0, filler(self.rng.u64(..), len), self.now);
+    }
+
+    fn post(&mut self, left: Seconds, peer: usize, packet: Packet) {
+        let due = left + self.peers[peer].round_trip / 2.0 + 0.005 * self.rng.f64();
+        self.serial += 1;
+        if self.rng.f64() >= self.loss && !self.peers[peer].is_dead {
+            self.packets.insert((due.to_bits(), self.serial), packet);
+        }
+    }
+
+    fn step(&mut self) {
+        self.now += STEP;
+        while let Some(first) = self.packets.first_entry().filter(|first| first.key().0 <= self.now.to_bits())
+        {
+            match first.remove_entry() {
+                (_, Packet::Ack(peer, ack)) => self.sender.handle_ack(contact(peer).key, &ack, self.now),
+                ((due, _), Packet::Piece(peer, piece)) => self.receive(peer, &piece, f64::from_bits(due)),
+            }
+        }
+        let mut piece = Vec::new();
+        while let Next::Piece(to) = self.sender.next(self.now, &mut piece) {
+            if let Some(left) = self.uplink.pass(piece.len() + OVERHEAD, self.now) {
+                self.post(left, to.key.0[0].into(), Packet::Piece(to.key.0[0].into(), piece.clone()));
+            }
+        }
+        self.waits.push((self.uplink.free_at - self.now).max(0.0));
+    }
+
+    fn receive(&mut self, index: usize, piece: &[u8], due: Seconds) {
+        let peer = &mut self.peers[index];
+        let Some(arrived) = peer.downlink.pass(piece.len() + OVERHEAD, due) else { return };
+        // Its clock is far from the sender's, and about to wrap.
+        let receipt = peer.receiver.take(NodeKey([99; 32]), piece, arrived + 4290.0).unwrap();
+        if let Some((_, bytes)) = receipt.message {
+            assert!(bytes == filler(u64::from_be_bytes(bytes[..8].try_into().unwrap()), bytes.len()));
+            peer.got.push((arrived, bytes.len()));
+        }
+        if let Some(ack) = receipt.ack {
+            self.post(arrived, index, Packet::Ack(index, Ack::read(&ack.to_bytes()).unwrap()));
+        }
+    }
+
+    fn run(&mut self, seconds: Seconds) {
+        (0..(seconds / STEP) as usize).for_each(|_| self.step());
+    }
+
+    /// Keeps chunks on order for every peer. Returns the Mbit/s that each got.
+    fn copy(&mut self, seconds: Seconds, mut meanwhile: impl FnMut(&mut Net)) -> Vec<f64> {
+        let began = self.now;
+        let mut ordered: Vec<usize> = self.peers.iter().map(|peer| peer.got.len()).collect();
+        while self.now < began + seconds {
+            for (peer, ordered) in ordered.iter_mut().enumerate() {
+                let window = 2 + (self.uplink.rate.min(self.peers[peer].downlink.rate) as usize) / CHUNK;
+                if *ordered < self.peers[peer].got.len() + window {
+                    *ordered += 1;
+                    self.send(peer, Lane::Bulk, CHUNK);
+                }
+            }
+            meanwhile(self);
+            self.step();
+        }
+        let bytes =
+            |peer: &Peer| peer.got.iter().filter(|(at, _)| *at > began).map(|(_, len)| len).sum::<usize>();
+        self.peers.iter().map(|peer| bytes(peer) as f64 / seconds / MBIT).collect()
+    }
+
+    fn wait_at(&self, share: f64) -> Seconds {
+        let mut waits = self.waits.clone();
+        waits.sort_by(f64::total_cmp);
+        waits[((waits.len() - 1) as f64 * share) as usize]
+    }
+}
+
+#[test]
+fn a_copy_fills_any_uplink_and_adds_little_delay() {
+    let mut misses = Vec::new();
+    for mbit in [1.0, 2.0, 10.0, 50.0] {
+        for round_trips in [&[0.025][..], &[0.3], &[0.03, 0.1, 0.16, 0.24, 0.32]] {
+            let mut net = Net::new(Link::new(mbit, 2.0), 0.005, round_trips);
+            let got: f64 = net.copy(40.0, |_| {}).iter().sum();
+            let waits = [0.5, 0.99, 1.0].map(|share| net.wait_at(share));
+            let figures = format!("{mbit} Mbit/s, {round_trips:?}: {got:.2} Mbit/s, waits {waits:.3?}");
+            println!("{figures}");
+            misses.extend((got < 0.75 * mbit || waits[1] > 0.1 || waits[2] > 0.2).then_some(figures));
+        }
+    }
+    assert!(misses.is_empty(), "{misses:#?}");
+}
+
+#[test]
+fn heavy_random_loss_does_not_throttle_a_copy() {
+    let mut net = Net::new(Link::new(10.0, 0.1), 0.03, &[0.3]);
+    let got = net.copy(30.0, |_| {})[0];
+    assert!(got > 7.0, "{got}");
+}
+
+#[test]
+fn a_buffer_too_short_to_show_a_delay_is_not_flooded() {
+    let mut net = Net::new(Link::new(2.0, 0.012), 0.0, &[0.05]);
+    let got = net.copy(30.0, |_| {})[0];
+    assert!(got > 1.4, "{got}");
+    assert!((net.sender.rate(Lane::Bulk) as f64) < 1.5 * net.uplink.rate);
+}
+
+#[test]
+fn a_slow_peer_does_not_slow_the_others() {
+    let mut net = Net::new(Link::new(10.0, 1.0), 0.005, &[0.05, 0.2]);
+    net.peers[0].downlink = Link::new(1.0, 2.0);
+    // The first queue is taken for the uplink's.
+    net.copy(12.0, |_| {});
+    let mut worst: Seconds = 0.0;
+    let got = net.copy(30.0, |net| worst = worst.max(net.peers[0].downlink.free_at - net.now));
+    assert!(got[0] > 0.6 && got[1] > 7.5 && worst < 0.1, "{got:?} {worst}");
+}
+
+#[test]
+fn a_copy_yields_to_the_household_and_comes_back() {
+    let mut net = Net::new(Link::new(10.0, 1.0), 0.005, &[0.15]);
+    net.copy(5.0, |_| {});
+    // An upload that keeps 200 ms in the buffer, as TCP with a large window does.
+    let upload = |net: &mut Net| {
+        while net.uplink.free_at < net.now + 0.2 {
+            net.uplink.pass(1500, net.now);
+        }
+    };
+    let beside = net.copy(10.0, upload)[0];
+    net.copy(5.0, |_| {});
+    let after = net.copy(5.0, |_| {})[0];
+    assert!(beside < 2.0 && after > 7.5, "{beside} {after}");
+}
+
+#[test]
+fn the_cap_holds_for_copies_and_a_value_passes_them() {
+    let mut net = Net::new(Link::new(10.0, 0.1), 0.005, &[0.1, 0.2]);
+    net.sender = Sender::new(Some(100_000));
+    let got: f64 = net.copy(20.0, |_| {}).iter().sum();
+    assert!((0.7..0.8).contains(&got), "{got}");
+    net.send(0, Lane::Requests, 500_000);
+    net.run(0.7);
+    assert!(net.peers[0].got.iter().any(|(_, len)| *len == 500_000));
+}
+
+#[test]
+fn values_for_strangers_leave_one_after_another_at_full_speed() {
+    let mut net = Net::new(Link::new(10.0, 0.1), 0.005, &[0.1, 0.2, 0.3, 0.3]);
+    (0..3).for_each(|peer| net.send(peer, Lane::Requests, 1 << 20));
+    net.run(0.5);
+    net.send(3, Lane::Requests, 64 << 10);
+    net.run(4.0);
+    let ends: Vec<Seconds> = net.peers.iter().map(|peer| peer.got[0].0 - 1.0).collect();
+    assert!(ends[0] < 1.3 && ends[1] < 2.4 && ends[2] < 3.4 && ends[3] < 0.8, "{ends:?}");
+    assert!(net.wait_at(1.0) < 0.08, "{}", net.wait_at(1.0));
+    assert_eq!(net.sender.receivers_of_values().count(), 0);
+}
+
+#[test]
+fn a_lost_piece_seldom_costs_a_value_a_round_trip() {
+    let mut net = Net::new(Link::new(10.0, 0.1), 0.005, &[0.3]);
+    let is_late = |_: &u32| {
+        let began = net.now;
+        net.send(0, Lane::Requests, 64 << 10);
+        net.run(2.0);
+        net.peers[0].got.pop().unwrap().0 > began + 0.3
+    };
+    assert!((0..200).filter(is_late).count() <= 6);
+}
+
+#[test]
+fn every_message_arrives_once_under_any_loss() {
+    let mut net = Net::new(Link::new(10.0, 0.1), 0.2, &[0.02]);
+    let mut lens: Vec<usize> = (0..40).map(|_| net.rng.usize(8..20_000)).collect();
+    lens.extend([1, 16, 17].map(|pieces| pieces * layout::PIECE_LEN));
+    for (len, lane) in lens.iter().zip([Lane::Requests, Lane::Bulk].into_iter().cycle()) {
+        net.send(0, lane, *len);
+    }
+    net.run(29.0);
+    let mut got: Vec<usize> = net.peers[0].got.iter().map(|(_, len)| *len).collect();
+    got.sort_unstable();
+    lens.sort_unstable();
+    assert_eq!(got, lens);
+}
+
+#[test]
+fn a_dead_peer_costs_one_flight_and_is_given_up() {
+    let mut net = Net::new(Link::new(10.0, 0.1), 0.0, &[0.1, 0.1]);
+    net.peers[0].is_dead = true;
+    for _ in 0..2 {
+        net.sender.enqueue(contact(0), Lane::Requests, 0, filler(1, 1 << 20), net.now);
+    }
+    net.send(1, Lane::Requests, 1 << 20);
+    net.run(20.0);
+    assert!(net.peers[1].got[0].0 < 2.6, "{:?}", net.peers[1].got);
+    assert!(net.sender.dropped == 1 && matches!(net.sender.next(net.now, &mut Vec::new()), Next::Wait(None)));
+}
+
+#[test]
+fn rubbish_pieces_hold_bounded_memory() {
+    let (mut receiver, mut rng, mut taken) = (Receiver::default(), fastrand::Rng::with_seed(1), 0);
+    for message in 0..5000 {
+        let shape = layout::Shape { len: rng.usize(1 << 20..8 << 20) };
+        let mut piece = Vec::new();
+        layout::Header { message, shape, index: rng.usize(..5000), ..Default::default() }.write(&mut piece);
+        piece.resize(piece.len() + layout::PIECE_LEN - rng.usize(..2), 0);
+        taken += receiver.take(NodeKey([1; 32]), &piece, 1.0).map_or(0, |_| shape.len);
+    }
+    assert!((16 << 20..=32 << 20).contains(&taken));
+}

@@ -1,0 +1,93 @@
+//! Drives [flows](crate::flow): seals their pieces when they are due, and hands them what comes back.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ringkeep_core::{Contact, NodeKey, Queue, Uplink};
+use tokio::time::timeout_at;
+
+use super::{Shared, State};
+use crate::flow::{self, Ack, Next, Seconds};
+use crate::wire::{Lane, frame};
+
+/// So that a fast link can't keep the caller from its other work.
+const PIECES_A_TURN: usize = 256;
+
+pub struct Flows {
+    pub sender: flow::Sender,
+    pub receiver: flow::Receiver,
+    /// When the timer will next fire.
+    wake_at: Option<Seconds>,
+}
+
+impl Flows {
+    pub fn new(cap: Option<u64>) -> Flows {
+        Flows { sender: flow::Sender::new(cap), receiver: flow::Receiver::default(), wake_at: None }
+    }
+
+    pub fn uplink(&self) -> Uplink {
+        let queue = |lane| Queue { rate: self.sender.rate(lane), unsent_bytes: self.sender.unsent(lane) };
+        let receivers = self.sender.receivers_of_values().map(Contact::id).collect();
+        Uplink { values: queue(Lane::Requests), copies: queue(Lane::Bulk), receivers }
+    }
+}
+
+impl Shared {
+    pub fn seconds(&self) -> Seconds {
+        self.started.elapsed().as_secs_f64()
+    }
+
+    pub fn instant(&self, time: Seconds) -> tokio::time::Instant {
+        self.started + Duration::from_secs_f64(time.max(0.0))
+    }
+
+    /// A message goes by TCP if its peer can't read flows, or is on this machine, where there is no link to share.
+    pub fn send_long(self: &Arc<Self>, state: &mut State, to: Contact, lane: Lane, kind: u8, bytes: Vec<u8>) {
+        if state.sessions.is_upgraded(&to.key) && !self.is_on_this_machine(to.addr) {
+            state.flows.sender.enqueue(to, lane, kind, bytes, self.seconds());
+            self.send_pieces(state);
+        } else {
+            self.enqueue(state, to, lane, kind, bytes);
+        }
+    }
+
+    pub fn take_ack(&self, state: &mut State, from: NodeKey, ack: &[u8]) {
+        if let Some(ack) = Ack::read(ack) {
+            state.flows.sender.handle_ack(from, &ack, self.seconds());
+        }
+    }
+
+    pub fn send_pieces(self: &Arc<Self>, state: &mut State) {
+        let (mut piece, now) = (Vec::new(), self.seconds());
+        let mut wake_at = Some(now);
+        for _ in 0..PIECES_A_TURN {
+            match state.flows.sender.next(now, &mut piece) {
+                Next::Piece(to) => self.seal(state, to, frame::PIECE, &piece),
+                Next::Wait(until) => {
+                    wake_at = until;
+                    break;
+                }
+            }
+        }
+        self.flush(state);
+        if wake_at.is_some_and(|at| state.flows.wake_at.is_none_or(|planned| at < planned)) {
+            state.flows.wake_at = wake_at;
+            self.pieces_due_sooner.notify_one();
+        }
+    }
+
+    pub async fn send_pieces_on_time(self: Arc<Self>) {
+        loop {
+            let (wake_at, sooner) = (self.state.lock().flows.wake_at, self.pieces_due_sooner.notified());
+            match wake_at {
+                None => sooner.await,
+                Some(at) if timeout_at(self.instant(at), sooner).await.is_ok() => {}
+                Some(_) => {
+                    let state = &mut *self.state.lock();
+                    state.flows.wake_at = None;
+                    self.send_pieces(state);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! The UDP socket: reads in batches, and sends a run of datagrams to one peer in one call.
+
+use std::io::{self, IoSliceMut};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::time::{Duration, UNIX_EPOCH};
+
+use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+use crate::wire::canonical;
+
+const BATCH_LEN: usize = 8;
+/// The kernel may hand over a run of datagrams as one. Pages that none has reached take no memory.
+const BUFFER_LEN: usize = 1 << 16;
+const RUN_BYTES_MAX: usize = 60_000;
+
+pub struct Udp {
+    /// Watched for reading alone: being told after every send that it is writable would double the wakeups.
+    pub socket: AsyncFd<UdpSocket>,
+    state: UdpSocketState,
+    is_ipv6: bool,
+}
+
+/// Where a datagram goes, and from which of this machine's addresses if the system is not to choose.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Route {
+    pub to: SocketAddr,
+    pub from: Option<IpAddr>,
+}
+
+pub struct Received<'a> {
+    pub source: SocketAddr,
+    pub local_ip: Option<IpAddr>,
+    /// How long it lay in the socket.
+    pub age: Duration,
+    pub bytes: &'a mut [u8],
+}
+
+#[derive(Default)]
+pub struct Batch {
+    buffers: Vec<u8>,
+    metas: [RecvMeta; BATCH_LEN],
+    len: usize,
+}
+
+/// Datagrams for one route that are equally long, but for the last.
+#[derive(Default)]
+pub struct Run {
+    route: Option<Route>,
+    bytes: Vec<u8>,
+    stride: usize,
+}
+
+impl Batch {
+    /// If not, the socket was empty when it had been read.
+    pub fn is_full(&self) -> bool {
+        self.len == BATCH_LEN
+    }
+
+    pub fn datagrams(&mut self) -> impl Iterator<Item = Received<'_>> {
+        let now = UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.buffers.chunks_mut(BUFFER_LEN).zip(&self.metas[..self.len]).flat_map(move |(buffer, meta)| {
+            // A longer wait is more likely a step of the wall clock.
+            let age = meta.timestamp.and_then(|stamp| now.checked_sub(stamp)).filter(|age| age.as_secs() < 2);
+            let (source, local_ip) = (canonical(meta.addr), meta.dst_ip.map(|ip| ip.to_canonical()));
+            let received = move |bytes| Received { source, local_ip, age: age.unwrap_or_default(), bytes };
+            // An empty datagram is rejected like any other that is too short.
+            buffer[..meta.len.max(1)].chunks_mut(meta.stride.max(1)).map(received)
+        })
+    }
+}
+
+impl Udp {
+    pub fn new(socket: UdpSocket) -> io::Result<Udp> {
+        let (state, is_ipv6) = (UdpSocketState::new((&socket).into())?, socket.local_addr()?.is_ipv6());
+        // QUIC forbids fragments. Here they are better than a loss, on a link of under 1,280 bytes.
+        #[cfg(target_os = "linux")]
+        rustix::net::sockopt::set_ip_mtu_discover(&socket, rustix::net::sockopt::Ipv4PathMtuDiscovery::WANT)?;
+        #[expect(deprecated, reason = "it is sound for a socket that owns its descriptor")]
+        let socket = AsyncFd::with_interest(socket, Interest::READABLE)?;
+        Ok(Udp { socket, state, is_ipv6 })
+    }
+
+    pub fn read(&self, batch: &mut Batch) -> io::Result<()> {
+        if batch.buffers.is_empty() {
+            batch.buffers = vec![0; BATCH_LEN * BUFFER_LEN];
+        }
+        let mut buffers = batch.buffers.chunks_mut(BUFFER_LEN).map(IoSliceMut::new);
+        let mut buffers: [_; BATCH_LEN] = std::array::from_fn(|_| buffers.next().expect("one for each"));
+        batch.len = 0;
+        batch.len = self.state.recv(self.socket.get_ref().into(), &mut buffers, &mut batch.metas)?;
+        Ok(())
+    }
+
+    pub fn send(&self, Route { mut to, from }: Route, contents: &[u8], stride: usize) -> io::Result<()> {
+        let for_socket = |ip| match ip {
+            IpAddr::V4(ip) if self.is_ipv6 => ip.to_ipv6_mapped().into(),
+            ip => ip,
+        };
+        to.set_ip(for_socket(to.ip()));
+        let send = |src_ip| {
+            let transmit =
+                Transmit { destination: to, ecn: None, contents, segment_size: Some(stride), src_ip };
+            self.state.try_send(self.socket.get_ref().into(), &transmit)
+        };
+        // The machine may have lost that address.
+        send(from.map(for_socket)).or_else(|error| if from.is_some() { send(None) } else { Err(error) })
+    }
+
+    /// Adds a datagram to the run, which is sent first if it can't take that one.
+    pub fn push(&self, run: &mut Run, route: Route, datagram: &[u8]) -> io::Result<()> {
+        let joins = run.route == Some(route)
+            && datagram.len() <= run.stride
+            && run.bytes.len().is_multiple_of(run.stride)
+            && run.bytes.len() / run.stride < self.state.max_gso_segments()
+            && run.bytes.len() + datagram.len() <= RUN_BYTES_MAX;
+        let sent = if joins { Ok(()) } else { self.flush(run) };
+        if !joins {
+            (run.route, run.stride) = (Some(route), datagram.len());
+        }
+        run.bytes.extend_from_slice(datagram);
+        sent
+    }
+
+    pub fn flush(&self, run: &mut Run) -> io::Result<()> {
+        let sent = run.route.take().map_or(Ok(()), |route| self.send(route, &run.bytes, run.stride));
+        run.bytes.clear();
+        sent
+    }
+}
