@@ -40,6 +40,11 @@ impl History {
         &self.life.boots
     }
 
+    /// Whether a power cut would leave this run among the boots.
+    pub fn has_this_run(&self) -> bool {
+        self.batches_synced > self.batches_at_open
+    }
+
     pub fn progress(&self) -> Progress {
         Progress { life: self.life.id, batches: self.batches_synced }
     }

@@ -101,7 +101,7 @@ impl Claim {
                     if let parts @ Some(_) = self.split(env, &around) {
                         return parts;
                     }
-                    self.steer(env, office.candidates, &around);
+                    self.steer(env, office.candidates, &around, office.requests.sessions.incarnation_due());
                 }
             }
             Phase::Recovering if self.is_in_step() => self.seal_recovery(env),

@@ -60,6 +60,11 @@ impl Sessions {
         }
     }
 
+    /// Senders learn this node's incarnation from its seats, and a lower one than this will soon be refused.
+    pub fn incarnation_due(&self) -> u64 {
+        self.incarnation_closed
+    }
+
     pub fn finish(&mut self, sender: Boot, serial: u64, outcome: &Outcome) {
         let window = self.newer.get_mut(&sender).or_else(|| self.older.get_mut(&sender));
         if let Some(answer) = window.and_then(|window| window.seen.get_mut(&serial)) {

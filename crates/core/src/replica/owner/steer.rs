@@ -69,7 +69,13 @@ impl Claim {
     }
 
     /// Takes the next step, if any, toward the roster and the owner that the ring calls for.
-    pub fn steer(&mut self, env: &mut Env, candidates: &mut Candidates, around: &Neighbourhood) {
+    pub fn steer(
+        &mut self,
+        env: &mut Env,
+        candidates: &mut Candidates,
+        around: &Neighbourhood,
+        incarnation_due: u64,
+    ) {
         if !env.cx.is_due(self.bearings.steer_at) {
             return;
         }
@@ -111,7 +117,8 @@ impl Claim {
         let serving = self.roster.serving || count_hosts(ready) >= hosts_min(situation.replicas);
         let is_whole = is_placed && members.iter().all(|member| member.is_ready);
         let anchor = around.successors[0].id();
-        let is_outdated = self.has_stale_seat() || anchor != self.roster.anchor && is_whole;
+        let is_outdated =
+            self.has_stale_seat(env, incarnation_due) || anchor != self.roster.anchor && is_whole;
         let same_seats = || members.iter().map(|member| member.peer.clone()).collect();
         let next_seats = match serving == self.roster.serving {
             true => situation.next_seats(wanted, &volunteers).or_else(|| is_outdated.then(same_seats)),
@@ -169,11 +176,13 @@ impl Claim {
         Some(Volunteer { peer, is_filled: progress.is_done })
     }
 
-    /// Whether a member refuses this roster, or has caught up after a restart or a move.
-    fn has_stale_seat(&self) -> bool {
+    /// Whether a member refuses this roster, or has caught up after a restart or a move, or the owner's own
+    /// seat names an incarnation that it will soon refuse.
+    fn has_stale_seat(&self, env: &Env, incarnation_due: u64) -> bool {
         self.followers.iter().zip(&self.roster.seats).any(|(follower, seat)| {
             let has_changed = (follower.peer.boot, follower.peer.contact) != (seat.boot, seat.contact);
-            follower.fenced.is_some() || follower.in_step && has_changed
+            let is_too_old = env.cx.is_me(seat) && seat.incarnation < incarnation_due;
+            follower.fenced.is_some() || follower.in_step && (has_changed || is_too_old)
         })
     }
 }

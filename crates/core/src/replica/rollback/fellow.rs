@@ -1,5 +1,7 @@
 //! What this node remembers of one that shares a roster with it.
 
+use std::time::Duration;
+
 use minicbor::{Decode, Encode};
 
 use crate::context::pace::RealTime;
@@ -50,6 +52,10 @@ impl Fellow {
             clock.seconds.saturating_add(gained as u32)
         };
         Some(Recollection { run, least: Reading { progress, seconds: self.clock.map_or(0, reckon) } })
+    }
+
+    pub fn is_unheard_for(&self, wait: Duration, now: RealTime) -> bool {
+        self.clock.is_some_and(|clock| now - clock.heard_at > wait)
     }
 
     pub fn note(&mut self, boot: Boot, reading: Reading, now: RealTime) {

@@ -15,7 +15,7 @@ use self::fellow::{Farthest, Fellow, run_of};
 use crate::context::pace::RealTime;
 use crate::replica::disk::{Disk, Meta};
 use crate::replica::env::Env;
-use crate::types::{Contact, Event, Id, Notice, Sender, Span, Stop, Time, majority, ms, secs};
+use crate::types::{Contact, Event, Id, Notice, Sender, Span, Stop, Time, kept, majority, ms, secs};
 use crate::wire::{Message, Pulse, Reading, Recollection};
 
 /// How often a pulse joins a packet, when the disk has moved on and when it hasn't.
@@ -127,12 +127,15 @@ impl Rollback {
     }
 
     /// Puts pulses at the head of packets that are about to leave, so that they are read before any request.
+    /// After a long silence every packet has one, as the first may be lost or overtaken.
     pub fn add_pulses(&mut self, env: &mut Env) {
         let (now, progress) = (env.cx.pace.real_now(), env.disk.history.progress());
         let is_due = |fellow: &Fellow| {
-            fellow.told.is_none_or(|(at, told)| {
-                now - at >= if told == progress { PULSE_INTERVAL_IDLE } else { PULSE_INTERVAL_BUSY }
-            })
+            fellow.is_unheard_for(PULSE_INTERVAL_IDLE + PULSE_INTERVAL_BUSY, now)
+                && kept("pulses-repeat-after-silence")
+                || fellow.told.is_none_or(|(at, told)| {
+                    now - at >= if told == progress { PULSE_INTERVAL_IDLE } else { PULSE_INTERVAL_BUSY }
+                })
         };
         let packets = env.cx.outbox.keys().filter(|(_, is_bulk)| !is_bulk).map(|(to, _)| *to);
         let due: Vec<Contact> = packets.filter(|to| self.fellows.get(&to.id()).is_some_and(is_due)).collect();

@@ -174,7 +174,9 @@ impl Puller {
     fn report(&self, env: &mut Env, job: &Job) -> bool {
         let ((at, tag), is_done) = (job.name, !self.missing.overlaps(&job.span.range()));
         let reply = Reply::Filling { is_done, fence: env.disk.slots.fence_max(job.span) };
-        env.cx.send(&job.owner, ToOwner::Reply { at, tag, reply });
+        // A living member gives up its seat on this word, so the copy must outlast a power cut.
+        let barrier = if is_done { env.disk.full_barrier() } else { Default::default() };
+        env.send_synced(barrier, &job.owner, ToOwner::Reply { at, tag, reply });
         is_done
     }
 
