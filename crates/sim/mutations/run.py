@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Takes each named clause out of the core in turn, and reports how soon the simulator notices."""
+"""Takes each named clause out of the core in turn, and reports what notices."""
 
 import argparse
 import json
@@ -13,8 +13,13 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[3]
+# What caught each clause when this last ran with --record. A script that is named there is tried first.
+CATCHES = Path(__file__).with_name("catches.md")
 # These run no scripts.
 UNSCRIPTED = {"seeds", "scale"}
+# A script that strays from its story shows nothing.
+STRAYED = re.compile(r'kind: "(a snare never fired|a script)')
+FIRST_SEEDS = 64
 
 
 def sources(crate: str) -> str:
@@ -26,89 +31,106 @@ def run(command: list[str], without: str = "") -> subprocess.CompletedProcess[st
     return subprocess.run(command, cwd=ROOT, env=environment, capture_output=True, text=True, check=False)
 
 
+@dataclass(frozen=True, order=True)
+class Catch:
+    """The best sorts first: a wrong answer or a lost write, then any broken promise, then a failed assertion."""
+
+    rank: int
+    by: str
+    kind: str
+
+    @staticmethod
+    def of(by: str, kind: str) -> "Catch":
+        return Catch(0 if re.match("promise [124]:", kind) else 1 if "promise" in kind else 2, by, kind)
+
+
 @dataclass(frozen=True)
 class Simulator:
     program: str
-    scripts: list[str]
-    threads: int
+    scripts: dict[str, str]
+    """For each test, the program that has it."""
 
-    def failed_scripts(self, without: str) -> Iterator[str]:
-        """A script that strays from its story, rather than finding a promise broken, shows nothing."""
-        for tests in self.scripts:
-            output = run([tests, f"--test-threads={self.threads}"], without).stdout
-            for name, text in re.findall(
-                r"^---- (\S+) stdout ----$(.*?)(?=^----|^failures)", output, re.M | re.S
-            ):
-                if broken := re.search(r'kind: "(promise .*?)"', text):
-                    yield f"`{name}` | {broken[1]}"
+    def failed_scripts(self, without: str, names: list[str]) -> Iterator[Catch]:
+        """Leaves out those that fail with every clause in place."""
+        for name in names:
+            command = [self.scripts[name], "--exact", name]
+            result = run(command, without)
+            if result.returncode and not STRAYED.search(result.stdout) and not run(command).returncode:
+                broken = re.search(r'kind: "(.*?)"', result.stdout)
+                yield Catch.of(f"`{name}`", broken[1] if broken else "an assertion")
 
-    def failed_seeds(self, without: str, first: int, end: int) -> Iterator[str]:
-        """Leaves out the seeds that fail with every clause in place."""
+    def failed_seeds(self, without: str, first: int, end: int) -> Iterator[Catch]:
+        """Likewise."""
         while first < end:
-            flags = [
-                f"--seeds={first}..{end}",
-                f"--threads={self.threads}",
-                "--fail-fast",
-            ]
+            flags = [f"--seeds={first}..{end}", "--threads=1", "--fail-fast"]
             output = run([self.program, "campaign", *flags], without).stderr
-            failed = [
-                (int(seed), kind) for seed, kind in re.findall(r"^seed (\d+) failed: (.*)", output, re.M)
-            ]
+            failed = re.search(r"^seed (\d+) failed: (.*)", output, re.M)
             if not failed:
                 return
-            seed, kind = min(failed)
-            if run([self.program, "run", str(seed)]).returncode == 0:
-                yield f"seed {seed:,} | {kind}"
-            first = seed + 1
+            if not run([self.program, "run", failed[1]]).returncode:
+                yield Catch.of(f"seed {failed[1]}", failed[2])
+            first = int(failed[1]) + 1
 
 
-def build(threads: int) -> Simulator:
-    flags = [
-        "--package=ringkeep-sim",
-        "--features=mutations",
-        "--message-format=json-render-diagnostics",
-    ]
-    command = ["cargo", "build", "--bins", "--tests", *flags]
+def build(profile: str) -> Simulator:
+    flags = ["--package=ringkeep-sim", "--package=ringkeep-core", "--features=ringkeep-sim/mutations"]
+    command = ["cargo", "build", "--bins", "--tests", f"--profile={profile}", *flags]
+    command.append("--message-format=json-render-diagnostics")
     built = subprocess.run(command, cwd=ROOT, stdout=subprocess.PIPE, text=True, check=True)
     made = [it for it in map(json.loads, built.stdout.splitlines()) if it.get("executable")]
     (program,) = (it["executable"] for it in made if not it["profile"]["test"])
-    tests = {it["target"]["name"]: it["executable"] for it in made if it["target"]["kind"] == ["test"]}
-    names = sorted(tests.keys() - UNSCRIPTED, key=lambda name: (name != "clauses", name))
-    return Simulator(program, [tests[name] for name in names], threads)
+    tests = [
+        it["executable"] for it in made if it["profile"]["test"] and it["target"]["name"] not in UNSCRIPTED
+    ]
+    listed = ((re.findall(r"^(\S+): test$", run([it, "--list"]).stdout, re.M), it) for it in tests)
+    # The ring's own tests have no replicas in them.
+    scripts = {name: it for names, it in listed for name in names if not name.startswith("ring::")}
+    return Simulator(program, scripts)
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="the clauses to remove (default: all)")
-    parser.add_argument("--seeds", type=int, default=20_000, help="how many to try for each")
-    parser.add_argument("--jobs", type=int, default=4, help="how many clauses to try at once")
-    parser.add_argument("--threads", type=int, default=os.cpu_count(), help="for each job")
+    parser.add_argument("--seeds", type=int, default=5_000, help="the most to try for each")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="how many clauses to try at once")
+    parser.add_argument("--profile", default="dev", help="to build with")
+    parser.add_argument("--record", action="store_true", help=f"try every script, and rewrite {CATCHES.name}")
     args = parser.parse_args()
 
     clauses = sorted(set(re.findall(r'\bkept\(\s*"([^"]+)"', sources("core"))))
     if unknown := set(args.names) - set(clauses):
         parser.error(f"not in the core: {', '.join(sorted(unknown))}")
-    simulator = build(args.threads)
-    if failure := next(simulator.failed_scripts(""), None):
-        sys.exit(f"The intact core fails {failure}")
-    modelled = sources("model")
+    simulator, modelled = build(args.profile), sources("model")
+    rows = dict(re.findall(r"^\| `(\S+)` \| (.*) \|$", CATCHES.read_text(), re.M))
 
-    def catch(clause: str) -> str | None:
-        """Tries what is cheapest first. The model checker's own tests remove the clauses that it names."""
-        few = min(args.seeds, 64)
-        return (
-            next(simulator.failed_seeds(clause, 0, few), None)
-            or next(simulator.failed_scripts(clause), None)
-            or ("the model checker |" if f'"{clause}"' in modelled else None)
-            or next(simulator.failed_seeds(clause, few, args.seeds), None)
+    def attempts(clause: str) -> Iterator[Catch]:
+        """The cheapest first. The model checker's own tests remove the clauses that it names."""
+        few, recorded = min(args.seeds, FIRST_SEEDS), rows.get(clause, "")
+        yield from simulator.failed_scripts(clause, [it for it in simulator.scripts if f"`{it}`" in recorded])
+        yield from simulator.failed_seeds(clause, 0, few)
+        yield from sorted(simulator.failed_scripts(clause, list(simulator.scripts)))
+        if f'"{clause}"' in modelled:
+            yield Catch.of("the model checker", "a counterexample")
+        yield from simulator.failed_seeds(clause, few, args.seeds)
+
+    def catch(clause: str) -> Catch | None:
+        best = (
+            min(simulator.failed_scripts(clause, list(simulator.scripts)), default=None)
+            if args.record
+            else None
         )
+        return best or next(attempts(clause), None)
 
-    chosen, missed = args.names or clauses, 0
-    print("| clause | caught by | as |\n| --- | --- | --- |")
+    chosen, missed = args.names or clauses, []
     with ThreadPoolExecutor(args.jobs) as pool:
         for clause, caught in zip(chosen, pool.map(catch, chosen), strict=True):
-            missed += caught is None
-            print(f"| `{clause}` | {caught or 'NOTHING |'} |", flush=True)
+            missed += [] if caught else [clause]
+            rows[clause] = f"{caught.by} | {caught.kind}" if caught else "nothing | -"
+            print(f"{clause}: {rows[clause]}", flush=True)
+    if args.record:
+        table = "".join(f"| `{clause}` | {rows[clause]} |\n" for clause in clauses if clause in rows)
+        CATCHES.write_text(f"| clause | caught by | as |\n| --- | --- | --- |\n{table}")
+    print(f"{len(chosen) - len(missed)} of {len(chosen)} clauses caught", *missed, sep="\nMISSED ")
     return 1 if missed else 0
 
 

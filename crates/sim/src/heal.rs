@@ -1,6 +1,6 @@
 //! The end of a story: faults stop, and the ring must mend itself in time and still hold every key.
 
-use ringkeep_core::{Id, Intake, Peer, Request, Response, Span, majority};
+use ringkeep_core::{Failure, Id, Intake, Peer, Request, Response, Span, majority};
 
 use crate::audit::{Audit, covers};
 use crate::violation::demand;
@@ -105,19 +105,28 @@ impl Ring {
             self.run_for(LOOK_EVERY)?;
         }
         for writes in [false, true] {
-            let mut tags = Vec::new();
-            for key in 0..self.clients.key_count() {
-                let entry = self.random_entry()?;
-                tags.push(match writes {
-                    true => self.clients.write(&mut self.world, entry, key, key % 3 > 0, &[]),
-                    false => self.clients.get(&mut self.world, entry, key),
-                });
-            }
-            for (tag, answer) in tags.iter().zip(self.wait_for(&tags)?) {
+            let keys = 0..self.clients.key_count();
+            let tags: Vec<u64> = keys.clone().map(|key| self.touch(key, writes)).collect::<Checked<_>>()?;
+            for ((key, mut tag), mut answer) in keys.zip(tags.clone()).zip(self.wait_for(&tags)?) {
+                if answer == Err(Failure::Overloaded)
+                    && self.world.settings.tuning.admission_window < tags.len()
+                {
+                    // Too many at once for this seed's low caps, which must not refuse it alone.
+                    tag = self.touch(key, writes)?;
+                    answer = self.wait_for(&[tag])?.remove(0);
+                }
                 demand!(answer.is_ok(), "promise 9: a healed ring fails a request", "#{tag}: {answer:?}");
             }
         }
         self.clients.check_histories(&self.world)
+    }
+
+    fn touch(&mut self, key: usize, writes: bool) -> Checked<u64> {
+        let entry = self.random_entry()?;
+        Ok(match writes {
+            true => self.clients.write(&mut self.world, entry, key, !key.is_multiple_of(3), &[]),
+            false => self.clients.get(&mut self.world, entry, key),
+        })
     }
 
     /// Leaves the ring idle until tombstones, moved records and split pieces are gone.

@@ -31,7 +31,7 @@ pub struct Machine {
     pub(crate) starts: u64,
     /// The runs since its disk was last replaced.
     pub(crate) boots_on_disk: Vec<Boot>,
-    /// What a run in quarantine does to its own disk is undone too, unless a peer gives it away.
+    /// What a run in quarantine does to its own disk is undone too.
     pub(crate) disk_before_quarantine: Option<Rows>,
     pub(crate) clock: Clock,
     pub(crate) process: Option<Process>,

@@ -10,6 +10,8 @@ use crate::faults::{Faults, draw_place};
 use crate::report::{describe_internals, describe_nodes};
 use crate::{Checked, FaultKind, MS, Micros, Plan, Plights, Ring, SECOND, Violation, pick};
 
+const WATCHED_KEYS: usize = 16;
+
 #[derive(Clone, Debug)]
 pub struct Options {
     /// A seed draws its mix from these.
@@ -150,6 +152,9 @@ impl Story {
         }
         if !plan.rough_start {
             ring.settle().map_err(|v| Violation { kind: format!("while forming, {}", v.kind), ..v })?;
+            if plan.is_graceful() {
+                ring.write_and_watch(WATCHED_KEYS)?;
+            }
             ring.workload = Some(plan.workload.clone());
             ring.forbid_failures(plan.is_graceful());
             ring.run_for(SECOND)?;

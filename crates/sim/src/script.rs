@@ -40,6 +40,20 @@ impl Ring {
             .map_or(Ok(()), |failure| Err(Violation::new("a ring could not be filled", failure.to_string())))
     }
 
+    /// Writes keys of its own. From then on, no new roster may have fewer copies of them than the last.
+    pub(crate) fn write_and_watch(&mut self, keys: usize) -> Checked {
+        // A copy that was made while the ring formed stands for a while, and lacks what is written after it.
+        self.run_for(10 * SECOND)?;
+        let (entry, names) = (self.random_entry()?, (0..keys).map(|n| format!("w{n}")));
+        let tags: Vec<u64> = names.clone().map(|name| self.begin_write(entry, &name, true)).collect();
+        self.wait_for(&tags)?;
+        self.run_for(SECOND)?;
+        if let Some(ledger) = &mut self.world.ledger {
+            ledger.watched = names.map(|name| Id::of_key(name.as_bytes())).collect();
+        }
+        Ok(())
+    }
+
     /// The endless series of `k0`, `k1` and so on, less the keys that another machine succeeds.
     pub fn keys_of(&mut self, m: usize) -> impl Iterator<Item = String> + use<> {
         let (audit, id) = (Audit::take(&mut self.world), self.world.machines[m].id());

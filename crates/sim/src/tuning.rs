@@ -16,6 +16,9 @@ pub(crate) fn draw(rng: &mut fastrand::Rng, is_strict: bool) -> Tuning {
     if rng.u8(..3) == 0 {
         tuning.large_ring_min = pick(rng, &[1, 4, 8]);
     }
+    if rng.u8(..3) == 0 {
+        tuning.outage_nodes_min = pick(rng, &[1, 2]);
+    }
     if rng.bool() {
         tuning.hub_ring_min = pick(rng, &[1, 4]);
         tuning.hubs_min = pick(rng, &[2, 2, 4, 16]);
@@ -30,11 +33,15 @@ pub(crate) fn draw(rng: &mut fastrand::Rng, is_strict: bool) -> Tuning {
         tuning.disk_cache_budget = pick(rng, &[1, 1_000]);
         tuning.combined_writes_max = pick(rng, &[1, 2, 32]);
         tuning.page_records_max = pick(rng, &[1, 2, 4096]);
+        tuning.sweeps_in_flight_max = pick(rng, &[1, 2, 32]);
         tuning.surveys_in_flight_max = pick(rng, &[1, 8]);
         tuning.fetches_in_flight_max = pick(rng, &[1, 3, 128]);
     }
     if !is_strict && rng.u8(..3) == 0 {
         tuning.link_generation_len = pick(rng, &[8, 1024]);
+        if rng.bool() {
+            (tuning.admission_window, tuning.entry_held_len_max) = (2, 100_000);
+        }
         tuning.hub_askers_max = pick(rng, &[1, 4096]);
         tuning.flood_reads = pick(rng, &[2, 5, 800]);
         tuning.session_generation_len = pick(rng, &[1, 3]);

@@ -2,8 +2,8 @@
 //! Each ends in a wrong answer or lost records without its clause, which `mutations/run.py` shows.
 
 use ringkeep_core::wire::Contents;
-use ringkeep_core::{Id, Message, Request, Span};
-use ringkeep_sim::{Checked, Cut, MS, Ring, SECOND, Settings, Snared, is};
+use ringkeep_core::{Id, Message, Mode, Request, Span, Tuning};
+use ringkeep_sim::{Checked, Cut, Latency, MS, Micros, Ring, SECOND, Settings, Snared, is};
 
 /// A ring, a key that is on machine 1 and the next two, and the first ID of that key's range.
 fn ring_and_key(seed: u64, nodes: usize) -> Checked<(Ring, String, Id)> {
@@ -309,4 +309,83 @@ fn a_write_is_not_void_while_a_later_owner_could_still_inherit_it() -> Checked {
     isolate(&mut ring, &[2]);
     assert!(!ring.world.lift_snares().is_empty());
     see_the_put_before_its_entry_node_hears(ring, &key, 3)
+}
+
+/// Machine 0's put is held up on its way to an owner that is then cut off. Its clock is `ahead`, and so is the
+/// put's mark. The owner is back, with the put not yet overdue, once the key has been deleted.
+fn deliver_a_put_to_an_owner_that_has_been_away(ahead: Micros) -> Checked {
+    let (mut ring, key, _) = wide_ring_and_key(5)?;
+    ring.world.set_wall_clock(0, ahead);
+    ring.world.snare([1], is!(Owner(Submit(_))));
+    ring.begin_write(0, &key, true);
+    let late = ring.await_snared(1)?;
+    isolate(&mut ring, &[1]);
+    ring.run_for(2 * SECOND)?;
+    ring.version(2, &key)?;
+    assert!(ring.delete(2, &key)?.is_ok());
+    ring.world.cuts.clear();
+    let away = ring.world.totals().claims;
+    ring.wait(|ring| ring.world.totals().claims > away && ring.range_at(1, &key).unwrap().owning)?;
+    ring.run_for(200 * MS)?;
+    ring.world.deliver(late);
+    ring.run_for(SECOND)?;
+    ring.finish()
+}
+
+#[test]
+fn an_owner_that_wins_its_range_back_refuses_a_write_that_was_declared_void() -> Checked {
+    deliver_a_put_to_an_owner_that_has_been_away(6 * SECOND)
+}
+
+#[test]
+fn a_write_is_not_void_if_a_returning_owner_would_not_know_to_refuse_it() -> Checked {
+    deliver_a_put_to_an_owner_that_has_been_away(60 * SECOND)
+}
+
+#[test]
+fn a_late_chunk_of_a_copy_does_not_undo_a_write() -> Checked {
+    let (mut ring, key, start) = ring_and_key(1, 5)?;
+    ring.world.destroy(3);
+    ring.world.snare([4], is!(Transfer(Chunk(chunk)) if chunk.span.first == start));
+    ring.world.screen([4], is!(Member(Sweep(_))));
+    ring.wait(|ring| ring.range_at(4, &key).is_some())?;
+    ring.run_for(100 * MS)?;
+    let chunk = ring.world.lift_snares();
+    miss_writes(&mut ring, [2]);
+    ring.world.screen([4], is!(Member(Sweep(_)) | Transfer(_)));
+    assert!(ring.put(1, &key)?.is_ok());
+    ring.world.destroy(1);
+    ring.world.deliver(chunk.into_iter().filter(|it| matches!(it.message(), Message::Transfer(_))).collect());
+    ring.finish()
+}
+
+#[test]
+fn a_hub_does_not_answer_from_a_read_that_began_before_the_question() -> Checked {
+    let tuning = Tuning {
+        hub_ring_min: 1,
+        hubs_min: 2,
+        crowded_ring_min: 1,
+        crowd_reads: 0,
+        hot_key_reads: 0,
+        ..Tuning::default()
+    };
+    let settings =
+        Settings { tuning, table_capacity: 100, latency: Latency::Flat(80 * MS), ..Settings::default() };
+    let (mut ring, key, _) = with_key(Ring::formed(1, settings, 0..12)?)?;
+    let get_everywhere = |ring: &mut Ring| (4..12).for_each(|m| _ = ring.begin_get(m, &key));
+    for _ in 0..10 {
+        get_everywhere(&mut ring);
+        ring.run_for(300 * MS)?;
+    }
+    assert!(ring.world.totals().modes.has(Mode::HubAnswer));
+    // The members' reports are from before the put, and reach the hubs after the second round of questions.
+    get_everywhere(&mut ring);
+    ring.world.snare((0..12).filter(|&m| m != 1), is!(Entry(Report(_))));
+    ring.run_for(90 * MS)?;
+    assert!(ring.put(1, &key)?.is_ok());
+    get_everywhere(&mut ring);
+    ring.run_for(100 * MS)?;
+    let reports = ring.world.lift_snares();
+    ring.world.deliver(reports);
+    ring.finish()
 }

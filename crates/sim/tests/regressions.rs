@@ -1,7 +1,7 @@
 //! Bugs that random seeds found. A seed's story changes with the code, so each is told here as a script.
 //! Those that hang on a race run under several seeds.
 
-use ringkeep_core::Id;
+use ringkeep_core::{Id, RangeStatus, Tuning};
 use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings};
 
 #[test]
@@ -110,5 +110,35 @@ fn newcomers_with_slow_disks_do_not_help_a_first_day_founder_to_a_second_archive
         ring.world.offer_seed(newcomer, 0);
     }
     ring.run_for(5 * SECOND)?;
+    ring.finish()
+}
+
+#[test]
+fn a_run_that_a_power_cut_would_leave_unrecorded_is_given_no_seat() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..4)?;
+    ring.world.destroy(3);
+    ring.settle()?;
+    ring.world.destroy(2);
+    let newcomer = ring.world.add(ring.world.machines[2].id().next(), 4);
+    ring.world.machines[newcomer].stalled_until = ring.world.now + 60 * SECOND;
+    ring.world.start(newcomer);
+    ring.world.offer_seed(newcomer, 0);
+    ring.run_for(7 * SECOND)?;
+    let id = ring.world.machines[newcomer].id();
+    let is_seated = |range: &RangeStatus| range.members.iter().any(|member| member.id() == id);
+    assert!(!ring.world.machines[0].status().unwrap().ranges.iter().any(is_seated));
+    ring.finish()
+}
+
+#[test]
+fn an_owner_that_has_forgotten_old_senders_still_takes_writes_sent_by_its_roster() -> Checked {
+    let tuning = Tuning { session_generation_len: 1, ..Tuning::default() };
+    let mut ring = Ring::formed(1, Settings { tuning, ..Settings::default() }, 0..20)?;
+    let key = ring.keys_of(1).next().unwrap();
+    for entry in 4..20 {
+        assert!(ring.put(entry, &key)?.is_ok(), "through {entry}");
+        ring.run_for(16 * SECOND)?;
+    }
+    assert!(ring.put(3, &key)?.is_ok());
     ring.finish()
 }

@@ -5,11 +5,11 @@ use ringkeep_sim::{Checked, Clocks, Cut, Plight, Ring, SECOND, Settings, Snapsho
 
 const REVERTED: usize = 2;
 
-/// A ring of three, a key that machine `owner` owns, and a snapshot of [`REVERTED`] as it is now.
-fn ring_key_and_snapshot(owner: usize) -> Checked<(Ring, String, Snapshot)> {
+/// A ring of three, a key that machine 0 owns, and a snapshot of [`REVERTED`] as it is now.
+fn ring_key_and_snapshot() -> Checked<(Ring, String, Snapshot)> {
     let story = || {
         let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
-        let key = ring.keys_of(owner).next().unwrap();
+        let key = ring.keys_of(0).next().unwrap();
         assert!(ring.put(0, &key)?.is_ok());
         ring.run_for(40 * SECOND)?;
         Ok((ring, key))
@@ -26,11 +26,26 @@ fn finish_with_a_new_run(mut ring: Ring) -> Checked {
 
 #[test]
 fn a_laggard_that_has_seen_a_nodes_future_gives_it_away_before_they_make_a_quorum() -> Checked {
-    let (mut ring, key, snapshot) = ring_key_and_snapshot(0)?;
+    let (mut ring, key, snapshot) = ring_key_and_snapshot()?;
     for _ in 0..10 {
         assert!(ring.put(0, &key)?.is_ok());
         ring.run_for(SECOND)?;
     }
+    ring.world.cuts = vec![Cut::Apart(vec![1])];
+    assert!(ring.put(0, &key)?.is_ok());
+    ring.world.crash(REVERTED);
+    ring.world.pause(1);
+    ring.run_for(20 * SECOND)?;
+    ring.world.cuts = vec![Cut::Apart(vec![0])];
+    ring.world.revert(snapshot, Clocks::GoBack);
+    ring.world.resume(1);
+    let _unavailable = ring.get(1, &key)?;
+    finish_with_a_new_run(ring)
+}
+
+#[test]
+fn a_laggard_whose_clock_has_run_on_gives_away_a_node_whose_clock_has_not() -> Checked {
+    let (mut ring, key, snapshot) = ring_key_and_snapshot()?;
     ring.world.cuts = vec![Cut::Apart(vec![1])];
     assert!(ring.put(0, &key)?.is_ok());
     ring.world.crash(REVERTED);

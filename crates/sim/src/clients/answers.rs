@@ -1,8 +1,8 @@
 //! Turns answers into history, and checks what can be judged from one answer alone.
 
 use ringkeep_core::{
-    Answer, Failure, Id, Page, Record, Request, Response, Roster, Row, Span, Table, Version, Write, Written,
-    majority,
+    Answer, Failure, Id, Page, Peer, Record, Request, Response, Roster, Row, Span, Table, Version, Write,
+    Written, majority,
 };
 use rustc_hash::FxHashSet;
 
@@ -175,15 +175,14 @@ impl Clients {
         let holders: Vec<&Machine> = world.machines.iter().filter(holds).collect();
         let has_majority = |roster: &Roster| {
             let seated = || holders.iter().filter(|holder| roster.seat_of(holder.id()).is_some());
-            // A host may have changed since the roster was drawn up. With one replica, a range passes through a
-            // roster of two, which may be on one host.
-            let labels = roster.seats.iter().filter(|seat| seated().any(|holder| holder.id() == seat.id()));
-            let hosts = match roster.seats.len() {
-                ..3 => labels.count(),
-                _ => labels.map(|seat| &seat.host).collect::<FxHashSet<_>>().len(),
-            };
-            hosts.max(seated().map(|holder| holder.host).collect::<FxHashSet<_>>().len())
-                >= majority(roster.seats.len())
+            let hosts = seated().map(|holder| holder.host).collect::<FxHashSet<_>>().len();
+            // Members that have come to share a host keep their seats until others have the records.
+            let host_of =
+                |seat: &Peer| world.machines.iter().find(|it| it.id() == seat.id()).map(|it| it.host);
+            let doubles =
+                roster.seats.len() - roster.seats.iter().map(host_of).collect::<FxHashSet<_>>().len();
+            let seats = seated().map(|holder| holder.id()).collect::<FxHashSet<_>>().len();
+            seats.min(hosts + doubles) >= majority(roster.seats.len())
         };
         let rosters = || world.rosters_since(key.id, call.epoch);
         demand!(

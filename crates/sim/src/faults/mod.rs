@@ -119,7 +119,7 @@ impl<'a> Faults<'a> {
             }
             Undo::Snared(messages) => world.deliver(messages),
             // The real driver can't tell a long pause from a snapshot, unless it was a wait for a processor.
-            Undo::Pause(m, since) if world.now - since > LOST_TIME_MIN && world.rng.bool() => {
+            Undo::Pause(m, since) if world.now - since > LOST_TIME_MIN && world.rng.u8(..3) > 0 => {
                 world.crash(m);
                 world.start(m);
             }

@@ -76,6 +76,7 @@ fn is_picked(message: &Message, salt: u64) -> bool {
         Message::Member(message) => discriminant(message).hash(&mut kind),
         Message::Election(message) => discriminant(message).hash(&mut kind),
         Message::Entry(message) => discriminant(message).hash(&mut kind),
+        Message::Transfer(message) => discriminant(message).hash(&mut kind),
         _ => {}
     }
     kind.finish().is_multiple_of(12)

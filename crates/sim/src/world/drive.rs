@@ -306,7 +306,6 @@ impl World {
             Stop::LostTime if has_wrong_clocks || process.reverted.is_some() => {
                 if process.reverted.is_some() {
                     self.totals.plights.note(Plight::RevertFoundOut);
-                    machine.disk_before_quarantine = None;
                 }
                 self.crash(m);
                 return self.start(m);

@@ -2,7 +2,7 @@
 
 use rangemap::RangeInclusiveMap;
 use ringkeep_core::rules::Holding;
-use ringkeep_core::{Batch, Id, Roster, Span, hosts_min};
+use ringkeep_core::{Batch, Id, Roster, Row, Span, Table, hosts_min};
 
 use super::World;
 use crate::disk::holding_in;
@@ -12,6 +12,8 @@ pub(crate) struct Ledger {
     newest: RangeInclusiveMap<Id, Roster>,
     /// Each roster, with where it was the newest when it first showed.
     installed: Vec<(Span, Roster)>,
+    /// Records that nobody writes any more, in a run whose only events are joins and leaves.
+    pub watched: Vec<Id>,
 }
 
 impl Ledger {
@@ -44,6 +46,7 @@ impl World {
         for (span, Holding { roster, .. }) in
             batch.iter().filter_map(|(row, value)| holding_in(row, value.as_ref()?))
         {
+            self.check_copies_kept(span, &roster);
             self.ledger.iter_mut().for_each(|ledger| ledger.enter(span, &roster));
             if roster.serving && roster.seats.len() < hosts_min(self.first_replicas) {
                 self.fail(
@@ -51,6 +54,22 @@ impl World {
                     format!("{span:?} {roster:?}"),
                 );
             }
+        }
+    }
+
+    fn check_copies_kept(&mut self, span: Span, next: &Roster) {
+        let loses_a_copy = |&&id: &&Id| {
+            let row = Row { table: Table::Records, id };
+            let copies = |roster: &Roster| {
+                let members = self.machines.iter().filter(|it| roster.seat_of(it.id()).is_some());
+                members.filter(|it| it.disk.synced(row).is_some()).count()
+            };
+            let last = self.newest_roster(id).filter(|last| span.contains(id) && last.epoch < next.epoch);
+            last.is_some_and(|last| copies(next) < copies(last).min(next.seats.len()))
+        };
+        if let Some(id) = self.ledger.iter().flat_map(|ledger| &ledger.watched).find(loses_a_copy) {
+            let detail = format!("{id:?}, from {:?} to {next:?}", self.newest_roster(*id));
+            self.fail("promise 9: a join or a leave left a range with fewer copies", detail);
         }
     }
 

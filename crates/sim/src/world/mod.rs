@@ -371,6 +371,16 @@ impl World {
         self.flush(m);
     }
 
+    /// Sets a running node's wall clock this far ahead of the true time.
+    pub fn set_wall_clock(&mut self, m: usize, ahead: Micros) {
+        let machine = &mut self.machines[m];
+        if let Some(process) = &mut machine.process {
+            process
+                .node
+                .set_wall_clock(machine.clock.read(self.now), Duration::from_micros(self.now + ahead));
+        }
+    }
+
     pub fn offer_seed(&mut self, m: usize, seed: usize) {
         self.offer_contact(m, self.machines[seed].contact);
     }

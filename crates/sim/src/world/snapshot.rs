@@ -18,7 +18,7 @@ pub struct Snapshot {
     taken_at: Micros,
 }
 
-/// What a reverted node's clocks show. Where they run on, the real driver ends the run, which leaves an old disk.
+/// What a reverted node's clocks show. Where one runs on, the real driver ends the run, which leaves an old disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Clocks {
     /// The time of the snapshot. Only a peer can give the node away.

@@ -15,7 +15,7 @@ macro_rules! is {
     ($pattern:pat $(if $guard:expr)?) => {
         move |message: &ringkeep_core::Message| {
             #[allow(unused_imports)]
-            use ringkeep_core::wire::{Message::*, Reply::*, ToElection::*, ToEntry::*, ToMember::*, ToOwner::*};
+            use ringkeep_core::wire::{Message::*, Reply::*, ToElection::*, ToEntry::*, ToMember::*, ToOwner::*, ToTransfer::*};
             matches!(message, $pattern $(if $guard)?)
         }
     };
@@ -34,6 +34,12 @@ pub struct Snared {
     pub(crate) to: usize,
     from: Sender,
     packet: Packet,
+}
+
+impl Snared {
+    pub fn message(&self) -> &Message {
+        &self.packet.messages[0]
+    }
 }
 
 impl World {
