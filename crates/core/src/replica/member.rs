@@ -242,7 +242,9 @@ fn survey(env: &mut Env, from: &Contact, order: Order, nonce: u64, list: bool) {
 
 /// Takes in that a roster is installed, whether or not it names this node.
 pub(crate) fn learn_roster(env: &mut Env, span: Span, roster: &Roster) {
-    if !roster.is_well_formed() || env.archive.lineage().is_none() {
+    // A founder that was restored from its first day spreads its first roster again, which no archive still has.
+    let is_founders_first = roster.epoch == 1 && !roster.serving;
+    if !roster.is_well_formed() || env.archive.lineage().is_none() || is_founders_first {
         return;
     }
     if roster.seat_of(env.cx.me.id()).is_none() {
