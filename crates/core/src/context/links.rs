@@ -100,6 +100,8 @@ pub(crate) struct Links {
     pub position: Option<Position>,
     /// Over all peers, for strangers.
     overall: Option<Estimate>,
+    /// By how much round trips exceed what positions allow for, as they do under load.
+    unpredicted: Option<Estimate>,
     /// The mean of each peer's shortest round trip, which load does not move.
     unloaded: Option<Estimate>,
     detours: FxHashMap<Id, (Contact, Time)>,
@@ -238,7 +240,10 @@ impl Links {
     /// As [`Links::timeout`], but a near stranger is told from a far one by its position.
     pub fn timeout_for(&self, peer: &PeerInfo) -> Duration {
         match self.predict(peer).filter(|_| self.get(peer.id()).estimate.is_none()) {
-            Some(predicted) => (predicted * 5 / 4 + 2 * TIMEOUT_MIN).min(TIMEOUT_MAX),
+            Some(predicted) => {
+                let queueing = self.unpredicted.map_or(TIMEOUT_MIN, |excess| excess.timeout(2));
+                (predicted * 5 / 4 + TIMEOUT_MIN + queueing).min(TIMEOUT_MAX)
+            }
             None => self.timeout(peer.id()),
         }
     }
@@ -248,6 +253,20 @@ impl Links {
     pub fn round_trip(&self, peer: &PeerInfo) -> Option<Duration> {
         let measured = self.get(peer.id()).estimate.map(|own| Duration::from_micros(own.mean.into()));
         measured.or_else(|| self.predict(peer))
+    }
+
+    /// The shortest recent round trip to each node that has been measured.
+    pub fn shortest_round_trips(&self) -> impl Iterator<Item = (Id, Duration)> {
+        self.links
+            .iter()
+            .filter_map(|(id, link)| Some((*id, Duration::from_micros(link.least?.get().into()))))
+    }
+
+    pub fn note_prediction_error(&mut self, peer: &PeerInfo, took: Duration) {
+        if let Some(predicted) = self.predict(peer) {
+            let excess = took.min(TIMEOUT_MAX).saturating_sub(predicted * 5 / 4);
+            Estimate::update(&mut self.unpredicted, excess.as_micros() as u32);
+        }
     }
 
     fn predict(&self, peer: &PeerInfo) -> Option<Duration> {

@@ -14,8 +14,8 @@ use crate::replica::leave::{CannotLeave, Departure};
 use crate::ring::Overlay;
 use crate::serve::Entry;
 use crate::types::{
-    Batch, Contact, Counters, Event, Failure, Intake, Mark, Modes, Notice, Peer, Request, Response, Sender,
-    Status, Stop, Store, StoreError, Ticket, Time, ms, secs,
+    Batch, Contact, Counters, Event, Failure, Intake, Mark, Modes, Notice, Peer, Position, Request, Response,
+    Sender, Status, Stop, Store, StoreError, Ticket, Time, ms, secs,
 };
 use crate::wire::{Message, Packet, Transmit};
 
@@ -39,6 +39,7 @@ pub struct Node {
     hints: Routes,
     /// What the driver has asked for. Leaving, or a stalled disk, overrides it.
     intake: Intake,
+    saved_position: Option<Position>,
     syncing_since: Option<Time>,
     is_disk_stalled: bool,
     has_stopped: bool,
@@ -54,8 +55,12 @@ impl Node {
         crate::replica::founding::found_ring(config)
     }
 
-    pub fn new(config: Config, store: Box<dyn Store>, now: Time) -> Result<Node, StoreError> {
+    pub fn new(mut config: Config, store: Box<dyn Store>, now: Time) -> Result<Node, StoreError> {
         let (intake, mut disk) = (config.me.intake, Disk::open(store, &config));
+        let saved_position = disk.meta(Meta::Position);
+        if let Some(position) = config.me.position().or(saved_position) {
+            config.me.set_position(position);
+        }
         let mut cx = Context::new(config, now);
         let remembered = disk.meta(Meta::RememberedPeers).unwrap_or_default();
         let mut ring = Overlay::new(&mut cx, remembered, disk.slots.holds_any());
@@ -70,6 +75,7 @@ impl Node {
             entry: Entry::default(),
             hints: Routes::default(),
             intake,
+            saved_position,
             syncing_since: None,
             is_disk_stalled: false,
             has_stopped: false,
@@ -149,6 +155,10 @@ impl Node {
             self.ring.handle_timer(&mut self.cx);
         }
         if now >= self.entry.next_timer() {
+            if let Some(position) = self.cx.me.position().filter(|it| Some(*it) != self.saved_position) {
+                self.saved_position = Some(position);
+                self.replica.disk_mut().set_meta(Meta::Position, &position);
+            }
             self.serve(Entry::handle_timer);
         }
         if now < self.next_tick() {

@@ -1,27 +1,117 @@
 //! Which nodes should hold a range. Owners, leaving nodes, entry nodes and `check` all ask here.
+//!
+//! The answer follows from the records of the range's next successors alone, so all nodes agree on it, and it
+//! changes only when one of those records does.
 
+mod distance;
+mod fit;
 mod interim;
+mod set;
+#[cfg(test)]
+mod tests;
+mod zones;
 
+use smallvec::SmallVec;
+
+use self::distance::Distances;
+pub use self::fit::{Sample, better_position, fit_position};
 pub use self::interim::interim;
-use crate::types::{Features, Peer};
+use self::set::Set;
+use self::zones::Zones;
+pub use self::zones::provider_network;
+use crate::types::{Features, Peer, Position};
 
-/// A range's replicas come from so many hosts, clockwise from its end.
+/// A range's replicas come from so many hosts at most, clockwise from its end.
 pub const HOSTS_MAX: usize = 16;
+/// What it costs to seat a node one place farther along, against milliseconds of the readers' wait. Without
+/// it, every join would reshuffle the rosters around it for next to nothing.
+const COST_PER_PLACE: f32 = 1.5;
+
+type Candidates<'a> = SmallVec<[&'a Peer; HOSTS_MAX]>;
+
+/// How many hosts a range's replicas come from. A node then has under three times the mean number of seats.
+pub fn window(replicas: usize) -> usize {
+    (3 * replicas).saturating_sub(1).min(HOSTS_MAX).max(replicas)
+}
 
 /// A range's rightful holders in ring order, chosen from the eligible nodes clockwise from its end.
+///
+/// The first always has a seat. The others are those that come next, but for two aims: no zone holds a
+/// quorum, and readers everywhere have a quorum near them.
 pub fn replicas<'a>(
     clockwise: impl IntoIterator<Item = &'a Peer>,
     count: usize,
     is_eligible: impl Fn(&Peer) -> bool,
 ) -> Vec<Peer> {
-    distinct_hosts(clockwise, count, is_eligible)
+    let mut candidates = Candidates::new();
+    let mut hosts = window(count);
+    for peer in clockwise {
+        // The first release looks for seats in ring order, and passes on too short a list of successors.
+        if !peer.supports(Features::WIDE_PLACEMENT) {
+            hosts = count;
+        }
+        if candidates.len() >= hosts {
+            break;
+        }
+        if is_eligible(peer) && !candidates.iter().any(|other| other.shares_host(peer)) {
+            candidates.push(peer);
+        }
+    }
+    if candidates.len() <= count || count < 2 {
+        return candidates.into_iter().take(count).cloned().collect();
+    }
+    choose(&candidates, count).iter().map(|index| candidates[index].clone()).collect()
+}
+
+fn choose(candidates: &[&Peer], count: usize) -> Set {
+    let positions = positions_if_apart(candidates);
+    let zones = Zones::new(candidates, &positions, count);
+    let seats = zones.spread(candidates.len(), count);
+    match positions.is_empty() {
+        true => seats,
+        false => improve(seats, candidates.len(), &zones, &Distances::new(&positions, count)),
+    }
+}
+
+/// None if all are in one place. A node that has no position yet is taken to be with the first that has.
+fn positions_if_apart(candidates: &[&Peer]) -> SmallVec<[Position; HOSTS_MAX]> {
+    let Some(first) = candidates.iter().find_map(|peer| peer.position()) else { return SmallVec::new() };
+    let positions = candidates.iter().map(|peer| peer.position().unwrap_or(first));
+    let is_apart = positions.clone().any(|position| position.distance_ms(first) >= zones::ONE_PLACE_MS);
+    positions.filter(|_| is_apart).collect()
+}
+
+/// Makes the best swap of a seated node for another, until none gains anything.
+fn improve(mut seats: Set, candidates: usize, zones: &Zones, distances: &Distances) -> Set {
+    let cost_of_places = |seats: Set| COST_PER_PLACE * seats.iter().sum::<usize>() as f32;
+    let mut least = distances.wait(seats) + cost_of_places(seats) + zones.cost(seats);
+    loop {
+        let before = seats;
+        for leaver in before.iter().skip(1) {
+            let wait_with = distances.waits_with_one_more(before.without(leaver));
+            for newcomer in (0..candidates).filter(|index| !before.has(*index)) {
+                let trial = before.without(leaver).with(newcomer);
+                let cost = wait_with(newcomer) + cost_of_places(trial);
+                if cost < least && cost + zones.cost(trial) < least {
+                    (seats, least) = (trial, cost + zones.cost(trial));
+                }
+            }
+        }
+        if seats == before {
+            return seats;
+        }
+    }
+}
+
+/// The most open hosts that can come before a seated node, in a range of this owner's or any before it.
+pub fn hosts_before_max(owner: &Peer, replicas: usize) -> usize {
+    if owner.supports(Features::WIDE_PLACEMENT) { window(replicas) } else { replicas }
 }
 
 /// Whether a node that so many open hosts come before may have a seat. A leaving node looks no farther back
 /// for its seats, and one of the first release looks only one host beyond the replica count.
 pub fn may_sit(peer: &Peer, open_hosts_before: usize, replicas: usize) -> bool {
-    open_hosts_before <= replicas
-        || (open_hosts_before < HOSTS_MAX && peer.supports(Features::WIDE_PLACEMENT))
+    open_hosts_before <= hosts_before_max(peer, replicas)
 }
 
 /// The first eligible node of each host, for up to `count` hosts.

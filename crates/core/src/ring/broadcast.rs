@@ -245,6 +245,7 @@ impl Overlay {
     pub(super) fn handle_spreading(&mut self, cx: &mut Context, from: &Sender, number: u32, is_taken: bool) {
         let Some(delivery) = self.broadcast.deliveries.remove(&number) else { return };
         cx.note_round_trip(from.id(), delivery.sent);
+        self.note_prediction_error(cx, from.id(), delivery.sent);
         if !is_taken {
             self.deliver(cx, delivery.spread, delivery.span, delivery.attempt + 1);
         }

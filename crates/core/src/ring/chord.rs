@@ -7,7 +7,7 @@ use std::iter::once;
 use std::time::Duration;
 
 use super::members::Evidence;
-use super::placement::Selection;
+use super::selection::Selection;
 use super::{Neighbourhood, Overlay, OverlayEvent, TICK};
 use crate::context::Context;
 use crate::types::{Boot, Id, Peer, Sender, Time, ms, secs};
@@ -22,6 +22,10 @@ pub(super) const SETTLING: Duration = secs(1);
 #[derive(Default)]
 pub(super) struct Ring {
     pub successors: Vec<Peer>,
+    /// The first successors, which the ring itself relies on. The rest are listed for placement.
+    pub near: Vec<Peer>,
+    /// Whether only the rest has changed.
+    is_far_changed: bool,
     pub predecessor: Option<Peer>,
     /// Where this node's range is taken to start while it has no predecessor.
     pub floor: Option<Id>,
@@ -52,6 +56,12 @@ pub(super) struct Ring {
 impl Ring {
     pub fn successor(&self) -> Option<&Peer> {
         self.successors.first()
+    }
+
+    /// Says whether the near successors have changed.
+    pub fn cut_near(&mut self, replicas: u8) -> bool {
+        let near = &self.successors[..Selection::near_len(replicas, UNBROKEN, &self.successors)];
+        std::mem::replace(&mut self.near, near.to_vec()) != near
     }
 
     pub fn range_start(&self) -> Option<Id> {
@@ -294,7 +304,8 @@ impl Overlay {
         }
         let is_new_head = list.first().is_none_or(|head| !self.ring.is_successor(head.id()));
         let was_alone = std::mem::replace(&mut self.ring.successors, list).is_empty();
-        self.ring.is_changed = true;
+        self.ring.is_changed |= self.ring.cut_near(cx.config.replicas);
+        self.ring.is_far_changed = true;
         if is_new_head {
             (self.ring.copied, self.ring.heartbeat, self.ring.is_accepted) = (None, None, false);
             self.merge.hasten_check(cx.now);
@@ -346,17 +357,20 @@ impl Overlay {
     /// Makes a change known: to this node's own replication, and backward round the ring.
     /// `answering` is about to be sent the state anyway.
     pub(super) fn flush_ring(&mut self, cx: &mut Context, answering: Option<Id>) {
-        if !std::mem::take(&mut self.ring.is_changed) {
+        let is_urgent = std::mem::take(&mut self.ring.is_changed);
+        if !std::mem::take(&mut self.ring.is_far_changed) && !is_urgent {
             return;
         }
+        self.ring.cut_near(cx.config.replicas);
         let placement = Selection::of(cx.config.replicas, 0, once(&cx.me).chain(&self.ring.successors));
         (self.ring.placement, self.ring.open_hosts) = (placement.peers, placement.open_hosts);
         self.ring.has_gaps |=
             std::mem::replace(&mut self.ring.replicas, cx.config.replicas) < cx.config.replicas;
         self.ring.version += 1;
         self.events.push_back(OverlayEvent::NeighboursChanged);
-        if let Some(predecessor) = self.ring.predecessor.as_ref().filter(|peer| Some(peer.id()) != answering)
-        {
+        // On an overloaded machine the next heartbeat's answer is soon enough for the far successors.
+        let is_due = |peer: &&Peer| Some(peer.id()) != answering && (is_urgent || !cx.pace.is_slowed());
+        if let Some(predecessor) = self.ring.predecessor.as_ref().filter(is_due) {
             cx.send(&predecessor.contact, OverlayMessage::State(self.state()));
         }
     }

@@ -11,6 +11,8 @@ use crate::wire::ring::{News, OverlayMessage, TwinMessage};
 /// Keeps two copies that can't reach each other from outbidding each other at the speed of the network.
 const REFUTE_GAP: Duration = ms(500);
 const MENDING_TIME: Duration = secs(20);
+/// By then the table has been mended, and the first announcement is no longer remembered as a copy.
+const REPEAT_AFTER: Duration = secs(7);
 const CHALLENGES: u8 = 4;
 const RIVALS_MAX: usize = 8;
 /// How long a ruling may be on its way.
@@ -22,6 +24,8 @@ pub(super) struct Identity {
     refute_after: Time,
     /// An incarnation to rise above as soon as that is allowed.
     owed: Option<u64>,
+    /// When to announce the last refutation again.
+    repeat_at: Option<Time>,
     twin: Option<Twin>,
     /// The run that this one has ruled must stop. A ruling is never changed, so only one of the two stops.
     ousted: Option<Boot>,
@@ -120,6 +124,9 @@ impl Overlay {
             return;
         }
         self.identity.refute_after = cx.now + REFUTE_GAP;
+        // In a small ring the news goes out by this node's own table, which has holes after a cut. Tables follow
+        // the majority, so if it reached about half of them they would take long to agree.
+        self.identity.repeat_at = (!self.is_ring_large(cx)).then_some(cx.now + REPEAT_AFTER);
         self.note_burial(cx);
         self.publish(cx, PeerInfo { incarnation: incarnation.saturating_add(1), ..(*cx.me).clone() });
     }
@@ -169,6 +176,9 @@ impl Overlay {
 
     pub(super) fn tick_identity(&mut self, cx: &mut Context) {
         self.identity.repeat_challenge(cx);
+        if self.identity.repeat_at.take_if(|at| *at <= cx.now).is_some() && self.is_member() {
+            self.announce(cx, News::Alive(cx.me.clone()));
+        }
         if let Some(incarnation) = self.identity.owed.take() {
             self.refute(cx, incarnation);
         }

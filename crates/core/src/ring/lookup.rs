@@ -215,6 +215,7 @@ impl Overlay {
     pub(super) fn handle_taken(&mut self, cx: &mut Context, from: &Sender, number: u32, is_taken: bool) {
         let Some(hop) = self.lookups.hops.remove(&number) else { return };
         cx.note_round_trip(from.id(), hop.sent);
+        self.note_prediction_error(cx, from.id(), hop.sent);
         if !is_taken {
             self.fingers.remove(hop.to.id());
             self.reroute(cx, hop);

@@ -33,6 +33,8 @@ pub(super) struct Grave {
     pub until: Time,
     pub evidence: Evidence,
     pub pings: u8,
+    /// How often it has been pinged for sending, and has not answered.
+    pub pings_ignored: u8,
 }
 
 #[derive(Default)]
@@ -80,7 +82,8 @@ impl Overlay {
     /// The newest record of another node, dead or alive.
     pub fn record(&self, id: Id) -> Option<&Peer> {
         let met = self.members.records.get(&id).map(|(peer, _)| peer);
-        met.or_else(|| self.table.get(id)).or_else(|| self.contacts().find(|peer| peer.id() == id))
+        met.or_else(|| self.table.get(id))
+            .or_else(|| self.contacts().chain(&self.ring.successors).find(|peer| peer.id() == id))
     }
 
     /// Takes in a record, and gives the newest one if that is of another node, and a live one.
@@ -152,7 +155,14 @@ impl Overlay {
             return;
         }
         if self.members.graves.len() < GRAVES_MAX || self.members.records.contains_key(&id) {
-            let grave = Grave { incarnation, since: cx.now, until: cx.now + GRAVE_LIFE, evidence, pings: 0 };
+            let grave = Grave {
+                incarnation,
+                since: cx.now,
+                until: cx.now + GRAVE_LIFE,
+                evidence,
+                pings: 0,
+                pings_ignored: 0,
+            };
             self.members.graves.insert(id, grave);
         }
         self.events.push_back(OverlayEvent::Lost);
@@ -200,15 +210,19 @@ impl Overlay {
             Evidence::Unwitnessed => false,
             Evidence::Departed => !is_same_run,
         });
-        if record.is_some() || grave.is_some() {
-            let buried = grave.map(|grave| grave.incarnation);
-            cx.send(&from.contact, OverlayMessage::Correct { record, buried });
+        let buried = grave.map(|grave| grave.incarnation);
+        let grave =
+            self.members.graves.get_mut(&from.id()).filter(|grave| grave.evidence != Evidence::Departed);
+        let mut is_due = true;
+        if let Some(grave) = grave {
+            is_due = self.probes.may_ping(from.id(), grave.pings_ignored, cx.now);
+            if is_due {
+                grave.pings_ignored = grave.pings_ignored.saturating_add(1);
+                self.ping(cx, &from.contact);
+            }
         }
-        let grave = self.members.graves.get(&from.id());
-        if grave.is_some_and(|grave| grave.evidence != Evidence::Departed)
-            && self.probes.may_ping(from.id(), cx.now)
-        {
-            self.ping(cx, &from.contact);
+        if record.is_some() || (buried.is_some() && (is_due || self.ring.is_next_to(from.id()))) {
+            cx.send(&from.contact, OverlayMessage::Correct { record, buried });
         }
     }
 }

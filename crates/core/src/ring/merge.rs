@@ -117,7 +117,11 @@ impl Overlay {
         owner: &Peer,
         found: &Neighbourhood,
     ) {
-        self.consider(cx, owner);
+        if !self.has_joined && !self.is_gateway && self.locator.survey_before_joining(cx, &found.successors) {
+            self.joining_at = Some(owner.clone());
+        } else {
+            self.consider(cx, owner);
+        }
         let Some(successor) = self.ring.successor().map(|peer| peer.id()) else {
             // The seed may die before the join is done.
             for peer in found.successors.iter().take(REMEMBERED_SUCCESSORS) {

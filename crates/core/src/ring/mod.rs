@@ -4,14 +4,15 @@ mod broadcast;
 mod chord;
 mod fingers;
 mod identity;
+mod locator;
 mod lookup;
 mod members;
 mod merge;
-mod placement;
 mod probe;
 mod reach;
 mod seats;
 mod seen;
+mod selection;
 mod sync;
 mod table;
 #[cfg(test)]
@@ -26,6 +27,7 @@ use self::broadcast::Broadcast;
 use self::chord::{Ring, SETTLING};
 use self::fingers::Fingers;
 use self::identity::Identity;
+use self::locator::{LANDMARKS, Locator, Step};
 use self::lookup::{Lookups, Purpose};
 use self::members::Members;
 use self::merge::Merge;
@@ -35,6 +37,7 @@ use self::sync::Sync;
 use self::table::Table;
 pub use self::table::{Directory, SharedRing};
 use crate::context::Context;
+use crate::placement::Sample;
 use crate::types::{Contact, Id, Intake, Neighbourhood, Peer, PeerInfo, Sender, Span, Time, ms, secs};
 use crate::wire::ring::{News, OverlayMessage, Stamp};
 
@@ -73,6 +76,9 @@ pub(crate) struct Overlay {
     broadcast: Broadcast,
     sync: Sync,
     reach: Reach,
+    locator: Locator,
+    /// The successor that a newcomer will ask once it has its position.
+    joining_at: Option<Peer>,
     events: VecDeque<OverlayEvent>,
     next_tick: Time,
     ticks: u32,
@@ -103,6 +109,8 @@ impl Overlay {
             broadcast: Broadcast::default(),
             sync: Sync::default(),
             reach: Reach::default(),
+            locator: Locator::new(cx),
+            joining_at: None,
             events: VecDeque::new(),
             next_tick: cx.now + TICK * cx.rng.u32(1..=1000) / 1000,
             ticks: 0,
@@ -186,6 +194,7 @@ impl Overlay {
             self.note_burial(cx);
         }
         self.handle_ring_timer(cx);
+        self.handle_locator_timer(cx);
         if cx.now >= self.next_tick {
             self.tick(cx);
         }
@@ -203,7 +212,7 @@ impl Overlay {
     }
 
     pub fn next_timer(&self) -> Time {
-        self.next_tick.min(self.wake).min(self.ring.next_timer())
+        self.next_tick.min(self.wake).min(self.ring.next_timer()).min(self.locator.next_timer())
     }
 
     pub fn poll_event(&mut self) -> Option<OverlayEvent> {
@@ -337,12 +346,12 @@ impl Overlay {
 
     /// The nodes that this one routes by. Some come twice.
     fn contacts(&self) -> impl Iterator<Item = &Peer> {
-        self.ring.successors.iter().chain(&self.ring.predecessor).chain(self.fingers.iter())
+        self.ring.near.iter().chain(&self.ring.predecessor).chain(self.fingers.iter())
     }
 
     /// The live nodes known here that the table lacks.
     fn unlisted_peers(&self) -> Vec<Peer> {
-        let known = self.contacts().chain(self.is_member().then_some(&self.me));
+        let known = self.contacts().chain(&self.ring.successors).chain(self.is_member().then_some(&self.me));
         let mut peers: Vec<Peer> =
             known.filter(|peer| self.table.get(peer.id()).is_none()).cloned().collect();
         peers.sort_by_key(|peer| peer.id());
@@ -357,7 +366,7 @@ impl Overlay {
 
     /// Makes known a change that this node has seen first-hand.
     fn announce(&mut self, cx: &mut Context, news: News) {
-        for peer in self.ring.successors.iter().chain(&self.ring.predecessor) {
+        for peer in self.ring.near.iter().chain(&self.ring.predecessor) {
             cx.send(&peer.contact, OverlayMessage::Tell(news.clone()));
         }
         if self.table.is_enabled() {
@@ -380,6 +389,7 @@ impl Overlay {
         self.tick_fingers(cx);
         self.tick_merge(cx);
         self.tick_reach(cx);
+        self.review_position(cx);
         if self.broadcast.tick(cx.now) {
             self.sync.hasten();
         }
@@ -393,6 +403,60 @@ impl Overlay {
             self.members.expire(cx.now);
             self.lookups.seen.age();
             self.broadcast.seen.age();
+        }
+    }
+
+    fn review_position(&mut self, cx: &mut Context) {
+        // The node with the lowest ID most likely makes the start, and all others wait for it.
+        let is_lowest = self.ring.predecessor.as_ref().is_some_and(|peer| peer.id() > cx.me.id());
+        let ring_size = if is_lowest && cx.me.position().is_none() { 0 } else { self.table.len() };
+        let is_calm = !cx.pace.is_slowed() && !self.broadcast.is_storming() && !self.reach.is_cut_off();
+        if self.ring.successors.is_empty() || !is_calm || !self.locator.take_review(cx, ring_size) {
+            return;
+        }
+        let sample = |(id, took): (Id, Duration)| {
+            Some(Sample { landmark: self.peer(id)?.position()?, round_trip_ms: took.as_secs_f32() * 1000.0 })
+        };
+        let measured: Vec<Sample> =
+            cx.links.shortest_round_trips().filter_map(sample).take(LANDMARKS).collect();
+        if !Locator::is_in_doubt(cx, &measured, self.known_peer_count()) {
+            return;
+        }
+        let peers = self.known_peers();
+        let others = || peers.iter().filter(|peer| peer.id() != self.me.id());
+        let mut landmarks = cx.rng.choose_multiple(others().filter(|it| it.position().is_some()), LANDMARKS);
+        let is_first = peers.iter().find(|peer| peer.profile.is_some()).is_some_and(|peer| cx.is_me(peer));
+        if landmarks.is_empty() && is_first && peers.len() > cx.config.replicas.into() {
+            landmarks = cx.rng.choose_multiple(others(), LANDMARKS);
+        }
+        if !landmarks.is_empty() {
+            self.locator.survey(cx, landmarks.into_iter().cloned().collect());
+        }
+    }
+
+    fn handle_locator_timer(&mut self, cx: &mut Context) {
+        match self.locator.handle_timer(cx) {
+            Some(Step::Ping(landmarks)) => landmarks.iter().for_each(|landmark| self.ping(cx, landmark)),
+            Some(Step::Done(position)) => {
+                if let Some(position) = position {
+                    let mut me =
+                        PeerInfo { incarnation: cx.me.incarnation.saturating_add(1), ..(*cx.me).clone() };
+                    me.set_position(position);
+                    cx.links.position = Some(position);
+                    self.publish(cx, me);
+                }
+                if let Some(successor) = self.joining_at.take() {
+                    self.consider(cx, &successor);
+                }
+            }
+            None => {}
+        }
+    }
+
+    /// For the peers that come at random, unlike the successor.
+    fn note_prediction_error(&self, cx: &mut Context, id: Id, asked: Time) {
+        if let Some(peer) = self.record(id) {
+            cx.links.note_prediction_error(peer, cx.pace.stretch(cx.now - asked));
         }
     }
 

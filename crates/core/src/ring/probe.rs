@@ -101,11 +101,12 @@ impl Probes {
         self.resting.get(&id).is_some_and(|until| *until > now)
     }
 
-    /// For a dead node, which is pinged no more than once in a rest.
-    pub fn may_ping(&mut self, id: Id, now: Time) -> bool {
+    /// For a dead node, which is pinged no more than once in a rest. One that sends and doesn't answer may be
+    /// overloaded, and its late answers must not call forth enough pings to keep it so.
+    pub fn may_ping(&mut self, id: Id, ignored: u8, now: Time) -> bool {
         let may = !self.is_resting(id, now);
         if may {
-            self.resting.insert(id, now + REST);
+            self.resting.insert(id, now + REST * (1 << ignored.min(3)));
         }
         may
     }
@@ -147,7 +148,7 @@ impl Overlay {
     pub(super) fn visit_grave(&mut self, cx: &mut Context, id: Id) {
         let Some(grave) = self.members.graves.get_mut(&id) else { return };
         grave.until = cx.now + GRAVE_LIFE;
-        if !self.probes.may_ping(id, cx.now) {
+        if !self.probes.may_ping(id, grave.pings_ignored, cx.now) {
             return;
         }
         grave.pings = (grave.pings + 1) % PINGS_PER_REPROBE;
@@ -178,6 +179,7 @@ impl Overlay {
         let id = from.id();
         let Some(asked) = self.stamp_time(stamp, cx.now) else { return false };
         cx.note_round_trip(id, asked);
+        self.locator.note_round_trip(id, cx.pace.stretch(cx.now - asked), cx.now);
         self.probes.note_answer(id, asked);
         if self.ring.successors.is_empty() {
             self.members.forget_unwitnessed();
@@ -204,9 +206,8 @@ impl Overlay {
         peer: Peer,
         role: Role,
     ) {
-        if peer.id() != from.id() || self.stamp_time(stamp, cx.now).is_none() {
-            return;
-        }
+        let Some(asked) = self.stamp_time(stamp, cx.now).filter(|_| peer.id() == from.id()) else { return };
+        self.note_prediction_error(cx, from.id(), asked);
         let known = self.record(from.id()).map(|known| known.incarnation);
         self.note_answer(cx, from, stamp);
         self.note_sample_answer(cx, from.id());
@@ -311,7 +312,7 @@ impl Overlay {
             }
             Some(Trial { reached: Some(_), .. }) => true,
             Some(trial) => {
-                let is_ripe = trial.has_sought_witnesses && cx.now >= judge_at;
+                let is_ripe = trial.rounds > 0 && cx.now >= judge_at;
                 let is_over = is_ripe && self.judge(cx, &probe.peer, trial, probe.since);
                 if !is_over && cx.now >= trial.next_ask {
                     self.ask_witnesses(cx, &probe.peer, trial);
@@ -322,6 +323,7 @@ impl Overlay {
         if goes_on {
             let gap = (timeout + self.probes.lag).max(PING_GAP_MIN * (probe.pings / 2 + 1));
             let gap = gap.min(PING_GAP_MAX.max(timeout / 2));
+            let gap = if is_sending && probe.pings > 2 { gap.max(REST) } else { gap };
             if probe.pinged_at.is_none_or(|at| cx.now - at >= gap / 2) {
                 self.ping(cx, &probe.peer.contact);
                 (probe.pings, probe.pinged_at) = (probe.pings + 1, Some(cx.now));

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::chord::UNBROKEN;
 use super::fingers::finger_target;
-use super::placement::Selection;
+use super::selection::Selection;
 use super::{Neighbourhood, Overlay};
 use crate::context::Context;
 use crate::types::{Id, Peer, Span, Time};

@@ -7,6 +7,7 @@ use super::members::Evidence;
 use super::probe::{LONG_PATIENCE, PATIENCE};
 use crate::context::Context;
 use crate::context::links::backoff;
+use crate::placement::distinct_hosts;
 use crate::types::{Contact, Peer, Time, ms};
 use crate::wire::ring::{News, OverlayMessage};
 
@@ -18,7 +19,8 @@ const SWEEP_MAX: usize = 256;
 #[derive(Default)]
 pub(super) struct Trial {
     pub next_ask: Time,
-    pub has_sought_witnesses: bool,
+    /// How often witnesses have been sought.
+    pub rounds: u32,
     pub asked: Vec<Peer>,
     /// The witnesses that heard nothing either.
     pub agreed: Vec<Peer>,
@@ -71,16 +73,47 @@ impl Overlay {
     }
 
     pub(super) fn ask_witnesses(&mut self, cx: &mut Context, peer: &Peer, trial: &mut Trial) {
-        trial.has_sought_witnesses = true;
+        trial.rounds += 1;
         let elsewhere = trial.agreed.iter().filter(|witness| !witness.shares_host(&cx.me)).count();
         self.doubt_reach(cx);
         // Each witness pings too, and a node that is only slow would never catch up with them all.
         let rounds = (trial.asked.len() / WITNESSES).saturating_sub(1) as u32;
+        let rounds = if self.is_ring_large(cx) { trial.rounds.saturating_sub(2) } else { rounds };
         trial.next_ask = cx.now + backoff(WITNESS_GAP, rounds) + self.probes.lag();
         let is_heard_sending = cx.links.last_heard(peer.id()).is_some_and(|at| cx.now - at < LONG_PATIENCE);
         if is_heard_sending && 2 * elsewhere >= WITNESSES {
             return;
         }
+        let mut witnesses = Vec::new();
+        if self.is_ring_large(cx)
+            && !self.reach.is_cut_off()
+            && (trial.rounds <= 2 || 2 * elsewhere >= WITNESSES)
+        {
+            witnesses = self.usual_witnesses(cx, peer);
+        }
+        if witnesses.len() < WITNESSES {
+            witnesses = self.own_witnesses(cx, peer, trial);
+        }
+        for witness in witnesses {
+            cx.send(&witness.contact, OverlayMessage::Check(self.stamp(cx.now), peer.clone()));
+            if !trial.asked.contains(&witness) {
+                trial.asked.push(witness);
+            }
+        }
+    }
+
+    /// The silent node's successors. All who miss it ask the same ones, so it gets few pings however many do.
+    fn usual_witnesses(&self, cx: &Context, peer: &Peer) -> Vec<Peer> {
+        let is_fit = |witness: &Peer| {
+            !witness.shares_host(peer)
+                && !witness.shares_host(&cx.me)
+                && !self.probes.is_overdue(witness.id())
+        };
+        distinct_hosts(self.table.clockwise(peer.id()).take(SWEEP_MAX), WITNESSES, is_fit)
+    }
+
+    /// Nodes that this one has had to do with, and best those that have just answered.
+    fn own_witnesses(&self, cx: &mut Context, peer: &Peer, trial: &Trial) -> Vec<Peer> {
         let answered = self.probes.answers.iter().filter_map(|(id, _)| self.peer(*id));
         let mut pool: Vec<&Peer> =
             self.contacts().chain(answered).filter(|it| it.id() != peer.id()).collect();
@@ -92,12 +125,7 @@ impl Overlay {
             let is_doubtful = self.probes.is_overdue(witness.id()) || trial.asked.contains(witness);
             (is_doubtful && !is_fresh, witness.shares_host(&cx.me) || witness.shares_host(peer), !is_fresh)
         });
-        for witness in pool.into_iter().take(WITNESSES) {
-            cx.send(&witness.contact, OverlayMessage::Check(self.stamp(cx.now), peer.clone()));
-            if !trial.asked.contains(witness) {
-                trial.asked.push(witness.clone());
-            }
-        }
+        pool.into_iter().take(WITNESSES).cloned().collect()
     }
 
     /// Neighbours often die together. While the nearest are silent, probes ever more of those behind them.
@@ -108,7 +136,7 @@ impl Overlay {
         let skipped = listed().take_while(|peer| self.is_closer(peer.id())).take(SWEEP_MAX);
         let mut due: Vec<Peer> = skipped.cloned().collect();
         if self.probes.is_overdue(successor.id()) {
-            due.extend(self.behind_silent(|| self.ring.successors.iter()));
+            due.extend(self.behind_silent(|| self.ring.near.iter()));
             due.extend(self.behind_silent(listed));
         }
         due.iter().for_each(|peer| self.probe(cx, peer, cx.now));
@@ -121,7 +149,7 @@ impl Overlay {
 
     /// Nobody answers. Gives up on every neighbour at once, and keeps that to itself.
     fn isolate(&mut self, cx: &mut Context) {
-        let mut contacts: Vec<Peer> = self.contacts().cloned().collect();
+        let mut contacts: Vec<Peer> = self.contacts().chain(&self.ring.successors).cloned().collect();
         // Farthest first, so that no node about to be dropped is greeted as the new successor.
         contacts.sort_by_key(|peer| peer.id().distance_to(cx.me.id()));
         for peer in contacts {

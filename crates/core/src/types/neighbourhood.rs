@@ -10,7 +10,7 @@ pub struct Neighbourhood {
     /// The range is the IDs after this, up to the first successor's.
     #[n(0)]
     pub predecessor: Id,
-    /// Never empty. Live nodes clockwise from the ID, until two more than `replicas` distinct hosts have
+    /// Never empty. Live nodes clockwise from the ID, until two more hosts than placement chooses from have
     /// an open node here, or the ring ends. A node whose host has an open node earlier is left out.
     #[n(1)]
     pub successors: Vec<Peer>,

@@ -163,6 +163,13 @@ impl PeerInfo {
         self.profile.as_ref()?.position
     }
 
+    /// Does nothing to a record that has no profile.
+    pub fn set_position(&mut self, position: Position) {
+        if let Some(profile) = &mut self.profile {
+            profile.position = Some(position);
+        }
+    }
+
     pub fn zone(&self) -> Option<&str> {
         self.profile.as_ref()?.zone.as_deref()
     }

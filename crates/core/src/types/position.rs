@@ -19,8 +19,12 @@ pub struct Position {
 impl Position {
     /// The part of a round trip that lies between the two nodes' own lines.
     pub fn distance_ms(self, other: Position) -> u32 {
+        self.distance_squared(other).sqrt() as u32
+    }
+
+    pub(crate) fn distance_squared(self, other: Position) -> f32 {
         let gaps = self.point.into_iter().zip(other.point).map(|(a, b)| f32::from(a) - f32::from(b));
-        gaps.map(|gap| gap * gap).sum::<f32>().sqrt() as u32
+        gaps.map(|gap| gap * gap).sum()
     }
 
     pub fn round_trip_ms(self, other: Position) -> u32 {

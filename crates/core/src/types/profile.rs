@@ -20,8 +20,12 @@ impl Features {
     pub const WIRE_2: Features = Features(1 << 8);
 
     /// All that this version has.
-    pub const CURRENT: Features =
-        Features::all_of(&[Features::WIRE_2, Features::SHARED_CHECKS, Features::PULLS]);
+    pub const CURRENT: Features = Features::all_of(&[
+        Features::WIDE_PLACEMENT,
+        Features::WIRE_2,
+        Features::SHARED_CHECKS,
+        Features::PULLS,
+    ]);
 
     pub const fn all_of(list: &[Features]) -> Features {
         match list {

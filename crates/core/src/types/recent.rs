@@ -22,6 +22,11 @@ impl<K: Hash + Eq, V> Recent<K, V> {
         self.newer.get(key).or_else(|| self.older.get(key))
     }
 
+    /// The newer generation first.
+    pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
+        self.newer.iter().chain(&self.older)
+    }
+
     /// The value under a key, made if need be, and kept for another generation at the `cost` that it has now.
     pub fn touch(
         &mut self,

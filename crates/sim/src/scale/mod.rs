@@ -2,6 +2,7 @@
 
 mod churn;
 mod fleet;
+mod positions;
 mod progress;
 mod report;
 mod shard;

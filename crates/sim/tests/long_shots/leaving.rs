@@ -214,15 +214,15 @@ fn a_newcomer_outwaits_a_long_cut_that_hides_the_seal_that_names_it() -> Checked
 
 #[test]
 fn a_lost_range_holds_back_only_the_leaves_near_it_and_only_until_it_is_recovered() -> Checked {
-    let mut ring = Ring::formed(1, Settings::default(), 0..16)?;
+    let mut ring = Ring::formed(1, Settings::default(), 0..21)?;
     let key = ring.keys_of(1).next().unwrap();
     let lost = ring.range_at(1, &key).unwrap();
     (1..3).for_each(|m| ring.world.destroy(m));
     ring.run_for(10 * SECOND)?;
-    [5, 12].into_iter().for_each(|m| ring.world.leave(m));
+    [5, 17].into_iter().for_each(|m| ring.world.leave(m));
     ring.run_for(30 * SECOND)?;
-    assert_eq!([5, 12].map(|m| ring.world.machines[m].fate), [Fate::Present, Fate::Left]);
-    let before = ring.world.machines[15].id();
+    assert_eq!([5, 17].map(|m| ring.world.machines[m].fate), [Fate::Present, Fate::Left]);
+    let before = ring.world.machines[20].id();
     for span in Span::of_arc(before, lost.end) {
         assert!(ring.ask(0, Request::Recover(span))?.is_ok());
     }

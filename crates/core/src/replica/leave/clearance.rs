@@ -130,7 +130,8 @@ impl Clearance {
     fn is_too_far(&self, env: &Env, around: &Neighbourhood) -> bool {
         let (replicas, reach) = (env.cx.config.replicas.into(), self.at.distance_to(env.cx.me.id()));
         let comes_first = |peer: &Peer| peer.intake == Intake::Open && self.at.distance_to(peer.id()) < reach;
-        placement::distinct_hosts(&around.successors, replicas + 1, comes_first).len() > replicas
+        let hosts_max = placement::hosts_before_max(&around.successors[0], replicas);
+        placement::distinct_hosts(&around.successors, hosts_max + 1, comes_first).len() > hosts_max
     }
 
     pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: &Report) {

@@ -203,7 +203,7 @@ impl Overlay {
         self.list(cx, peer);
         // Others have had time to hear of this death, so it may be one that never was.
         if self.dead_since(peer.id()).is_some_and(|since| cx.now - since > QUIET)
-            && self.probes.may_ping(peer.id(), cx.now)
+            && self.probes.may_ping(peer.id(), 0, cx.now)
         {
             self.ping(cx, &peer.contact);
         }

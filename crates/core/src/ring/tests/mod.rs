@@ -294,8 +294,12 @@ fn a_change_of_intake_reaches_the_lists() {
 #[test]
 fn lists_grow_with_the_replica_count() {
     on_rings(30, |net| {
-        net.nodes.iter_mut().for_each(|node| node.cx.config.replicas = 11);
-        net.run_until(secs(4), |net| net.nodes.iter().all(|node| node.overlay.ring.placement.len() == 13));
+        for (replicas, len) in [(3, 10), (11, 18)] {
+            net.nodes.iter_mut().for_each(|node| node.cx.config.replicas = replicas);
+            net.run_until(secs(4), |net| {
+                net.nodes.iter().all(|node| node.overlay.ring.placement.len() == len)
+            });
+        }
     });
 }
 

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 use crate::context::Context;
 use crate::context::config::Config;
-use crate::ring::placement::Selection;
+use crate::ring::selection::Selection;
 use crate::ring::table::{Table, fingerprint};
 use crate::ring::{Neighbourhood, Overlay, OverlayEvent, SharedRing};
 use crate::types::{Boot, Contact, Id, Intake, NodeKey, Peer, PeerInfo, Sender, Time, ms};
@@ -315,10 +315,13 @@ impl Net {
             self.with(*asker, |overlay, cx| overlay.lookup(cx, tag as u64, *id, by_fingers));
         }
         self.run_until(ms(6000), |net| net.found.len() == ids.len());
+        let later = self.ring();
         let answers = std::mem::take(&mut self.found).into_values().zip(ids);
         answers
             .map(|((result, hops, at), id)| {
-                assert_eq!(result.expect("an answer").successors[0], truth(&ring, id).successors[0]);
+                // The owner may have published its position meanwhile.
+                let owners = [&ring, &later].map(|ring| truth(ring, id).successors[0].clone());
+                assert!(owners.contains(&result.expect("an answer").successors[0]), "the owner of {id:?}");
                 (hops, at - start)
             })
             .collect()

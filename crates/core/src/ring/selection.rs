@@ -1,11 +1,12 @@
 //! Which of the nodes clockwise from a point are worth listing.
 //!
-//! A node is left out once its host has an open node earlier, so a list spans enough hosts in a dozen
+//! A node is left out once its host has an open node earlier, so a list spans enough hosts in two dozen
 //! entries however long a row one host runs. Such a list can be made from the next node's list alone.
 
+use crate::placement;
 use crate::types::{Intake, Peer};
 
-/// Hosts listed beyond the replica count, so that a list stays long enough while deaths are news.
+/// Hosts listed beyond those that placement chooses from, so that a list stays long enough while deaths are news.
 const SPARE_HOSTS: usize = 2;
 /// The most nodes listed that take no new ranges.
 const UNOPEN_MAX: usize = 64;
@@ -20,7 +21,7 @@ pub(super) struct Selection {
 
 impl Selection {
     pub fn new(replicas: u8, unbroken: usize) -> Selection {
-        let hosts_wanted = usize::from(replicas) + SPARE_HOSTS;
+        let hosts_wanted = placement::window(replicas.into()) + SPARE_HOSTS;
         Selection { peers: Vec::with_capacity(hosts_wanted), open_hosts: 0, hosts_wanted, unbroken }
     }
 
@@ -33,6 +34,17 @@ impl Selection {
             }
         }
         selection
+    }
+
+    /// How many of a list's first nodes it takes to outlast the loss of as many hosts as a range has replicas.
+    pub fn near_len(replicas: u8, unbroken: usize, list: &[Peer]) -> usize {
+        let mut near =
+            Selection { hosts_wanted: usize::from(replicas) + SPARE_HOSTS, ..Selection::new(0, unbroken) };
+        let is_enough = |peer| {
+            near.offer(peer);
+            near.is_full()
+        };
+        list.iter().position(is_enough).map_or(list.len(), |last| last + 1)
     }
 
     pub fn offer(&mut self, peer: &Peer) {

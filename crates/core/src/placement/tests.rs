@@ -1,0 +1,143 @@
+use std::net::SocketAddr;
+
+use super::*;
+use crate::types::{Boot, Contact, Intake, NodeKey, PeerInfo, Profile};
+
+/// One node for each letter, in ring order. `edit` is given the letter.
+fn ring(letters: &str, edit: impl Fn(u8, &mut PeerInfo)) -> Vec<Peer> {
+    let node = |(index, letter): (u8, u8)| {
+        let mut info = PeerInfo {
+            contact: Contact { key: NodeKey([index; 32]), addr: ([10, 0, 0, index], 7402).into() },
+            boot: Boot(1),
+            incarnation: 1,
+            host: index.to_string(),
+            machine: None,
+            intake: Intake::Open,
+            profile: Some(Profile::default()),
+        };
+        edit(letter, &mut info);
+        Peer::new(info)
+    };
+    (0..).zip(letters.bytes()).map(node).collect()
+}
+
+/// Regions on a line, 100 ms apart. `-` is a node of the first release, and `?` has no position yet.
+fn by_region(letter: u8, info: &mut PeerInfo) {
+    match letter {
+        b'-' => info.profile = None,
+        b'?' => {}
+        _ => info.set_position(Position { point: [100 * i16::from(letter - b'a'), 0, 0, 0], height: 10 }),
+    }
+}
+
+fn by_label(letter: u8, info: &mut PeerInfo) {
+    info.profile = Some(Profile { zone: Some(char::from(letter).to_string().into()), ..Profile::default() });
+}
+
+fn by_provider(letter: u8, info: &mut PeerInfo) {
+    info.contact.addr = SocketAddr::from(([203, letter, info.contact.key.0[0], 1], 7402));
+}
+
+fn seats(ring: &[Peer], count: usize) -> Vec<u8> {
+    replicas(ring, count, |_| true).iter().map(|peer| peer.contact.key.0[0]).collect()
+}
+
+#[test]
+fn a_ring_on_one_network_is_placed_in_ring_order() {
+    let noisy = |_, info: &mut PeerInfo| {
+        let noise = i16::from(info.contact.key.0[0]) * 7 % 11;
+        info.set_position(Position { point: [noise, -noise, 0, 3], height: 40 + 20 * noise as u16 });
+    };
+    for edit in [|_, _: &mut PeerInfo| {}, noisy, by_label, by_provider] {
+        assert_eq!(seats(&ring(&"a".repeat(20), edit), 7), [0, 1, 2, 3, 4, 5, 6]);
+    }
+}
+
+#[test]
+fn no_region_label_or_provider_holds_a_quorum() {
+    for edit in [by_region, by_label, by_provider] {
+        assert_eq!(seats(&ring("aaaaabbbbbc", edit), 7), [0, 1, 2, 5, 6, 7, 10]);
+        assert_eq!(seats(&ring("aaabbc", edit), 3), [0, 3, 5]);
+    }
+}
+
+#[test]
+fn a_shortage_of_zones_costs_as_few_seats_as_it_can() {
+    assert_eq!(seats(&ring("aaaaaaaabbbb", by_label), 7), [0, 1, 2, 3, 8, 9, 10]);
+    assert_eq!(seats(&ring("aaaaaaaaaaab", by_label), 7), [0, 1, 2, 3, 4, 5, 11]);
+}
+
+#[test]
+fn a_label_counts_for_more_than_a_region() {
+    let both = |letter: u8, info: &mut PeerInfo| {
+        by_label(letter, info);
+        by_region(b"abcaa"[usize::from(info.contact.key.0[0])], info);
+    };
+    assert_eq!(seats(&ring("xxxyz", both), 3), [0, 3, 4]);
+}
+
+#[test]
+fn nodes_that_are_far_from_most_readers_give_way() {
+    // In ring order, every reader in the middle would need one of the four at the ends.
+    let seats = seats(&ring("eaiaidfedfedfedf", by_region), 7);
+    assert!(seats.iter().filter(|seat| (1..=4).contains(*seat)).count() < 4, "{seats:?}");
+}
+
+#[test]
+fn no_seat_lies_beyond_the_window() {
+    assert_eq!(seats(&ring(&("a".repeat(16) + "bbbccc"), by_label), 7), [0, 1, 2, 3, 4, 5, 6]);
+    assert_eq!(seats(&ring("aaaaaaaabc", by_label), 3), [0, 1, 2]);
+    assert!((1..=15).all(|replicas| window(replicas) < 3 * replicas));
+}
+
+#[test]
+fn seats_end_at_a_node_of_the_first_release_unless_ring_order_needs_them() {
+    assert_eq!(seats(&ring("aaaa-aabbbccc", by_region), 7), [0, 1, 2, 3, 4, 5, 6]);
+    assert_eq!(seats(&ring("aaaaaaabb-bccc", by_region), 7), [0, 1, 2, 3, 4, 7, 8]);
+}
+
+#[test]
+fn a_node_with_no_position_is_not_taken_for_another_region() {
+    assert_eq!(seats(&ring("aaa????bbbc", by_region), 7), [0, 1, 2, 7, 8, 9, 10]);
+}
+
+#[test]
+fn only_public_addresses_have_a_provider() {
+    let network =
+        |text: &str| provider_network(text.parse().unwrap()).map(|(at, bits)| format!("{at}/{bits}"));
+    for local in
+        ["10.1.2.3", "127.0.0.1", "192.168.1.1", "100.64.0.1", "0.0.0.0", "::1", "fd00::1", "fe80::1"]
+    {
+        assert_eq!(network(local), None, "{local}");
+    }
+    assert_eq!(network("::ffff:203.0.113.9").as_deref(), Some("203.0.0.0/16"));
+    assert_eq!(network("2001:db8:5::1").as_deref(), Some("2001:db8::/32"));
+}
+
+fn samples_from(truth: Position, extra_ms: impl Fn(usize) -> f32) -> Vec<Sample> {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let sample = |index| {
+        let landmark = Position { point: std::array::from_fn(|_| rng.i16(-100..100)), height: 10 };
+        Sample { landmark, round_trip_ms: truth.round_trip_ms(landmark) as f32 + extra_ms(index) }
+    };
+    (0..32).map(sample).collect()
+}
+
+#[test]
+fn a_fit_finds_the_position_despite_outliers() {
+    let truth = Position { point: [60, -40, 10, 0], height: 20 };
+    let samples = samples_from(truth, |index| if index % 8 == 0 { 300.0 } else { 0.0 });
+    let fit = fit_position(&samples, &mut fastrand::Rng::with_seed(2)).unwrap();
+    assert!(fit.distance_ms(truth) < 8 && fit.height.abs_diff(truth.height) < 8, "{fit:?}");
+}
+
+#[test]
+fn a_position_is_replaced_for_a_move_but_not_for_jitter_or_a_queue() {
+    let (truth, mut rng) = (Position { point: [60, -40, 10, 0], height: 20 }, fastrand::Rng::with_seed(2));
+    assert_eq!(better_position(truth, &samples_from(truth, |index| (index * 7 % 30) as f32), &mut rng), None);
+    assert_eq!(better_position(truth, &samples_from(truth, |_| 200.0), &mut rng), None);
+    for wrong in [Position { point: [0, 30, 10, 0], ..truth }, Position { height: 200, ..truth }] {
+        let better = better_position(wrong, &samples_from(truth, |_| 0.0), &mut rng).unwrap();
+        assert!(better.distance_ms(truth) < 8 && better.height < 30, "{better:?}");
+    }
+}

@@ -1,0 +1,110 @@
+//! The groups of a range's candidates that one failure could take, and what it costs to crowd one.
+
+use std::net::IpAddr;
+
+use smallvec::SmallVec;
+
+use super::HOSTS_MAX;
+use super::set::Set;
+use crate::types::{Peer, Position, majority};
+
+/// Nodes with less between them are in one place.
+pub(super) const ONE_PLACE_MS: u32 = 25;
+
+// The cost of each seat too many in a zone, against milliseconds of the readers' wait.
+const LABEL_COST: f32 = 20_000.0;
+const PROVIDER_COST: f32 = 1_000.0;
+/// The world has no sharp regions, so every candidate is the centre of three: about a country, half a continent
+/// and a whole one. Where the wider can't be kept from a quorum, the narrower still is.
+const REGIONS: [(u32, f32); 3] = [(ONE_PLACE_MS, 1_000.0), (45, 200.0), (70, 40.0)];
+
+/// The block that a public address is from, with its length in bits. Providers are given blocks of about this size.
+pub fn provider_network(address: IpAddr) -> Option<(IpAddr, u8)> {
+    match address.to_canonical() {
+        IpAddr::V4(address) => {
+            let [first, second, ..] = address.octets();
+            let is_shared_nat = first == 100 && second & 0xc0 == 64;
+            let is_local = address.is_private() || address.is_loopback() || address.is_link_local();
+            (!is_local && !is_shared_nat && first != 0).then(|| ([first, second, 0, 0].into(), 16))
+        }
+        IpAddr::V6(address) => {
+            let [first, second, ..] = address.segments();
+            (first & 0xe000 == 0x2000).then(|| ([first, second, 0, 0, 0, 0, 0, 0].into(), 32))
+        }
+    }
+}
+
+pub(super) struct Zones {
+    /// The most seats that a roster can lose.
+    seats_max: usize,
+    /// For each kind of zone: the cost, and the zones that have more candidates than that.
+    kinds: SmallVec<[(f32, SmallVec<[Set; HOSTS_MAX]>); 2 + REGIONS.len()]>,
+}
+
+impl Zones {
+    pub fn new(candidates: &[&Peer], positions: &[Position], replicas: usize) -> Zones {
+        let mut zones = Zones { seats_max: (replicas - majority(replicas)).max(1), kinds: SmallVec::new() };
+        zones.add_named(LABEL_COST, candidates.iter().map(|peer| peer.zone()));
+        zones
+            .add_named(PROVIDER_COST, candidates.iter().map(|peer| provider_network(peer.contact.addr.ip())));
+        let mut squares = [[0; HOSTS_MAX]; HOSTS_MAX];
+        for (index, centre) in positions.iter().enumerate() {
+            for (other, position) in positions[..index].iter().enumerate() {
+                squares[index][other] = centre.distance_squared(*position) as u32;
+                squares[other][index] = squares[index][other];
+            }
+        }
+        for (radius, cost) in REGIONS {
+            let around =
+                |row: &[u32; HOSTS_MAX]| Set::of(positions.len(), |other| row[other] < radius * radius);
+            zones.add(cost, squares[..positions.len()].iter().map(around));
+        }
+        zones
+    }
+
+    fn add_named<Name: PartialEq>(&mut self, cost: f32, names: impl Iterator<Item = Option<Name>>) {
+        let names: SmallVec<[Option<Name>; HOSTS_MAX]> = names.collect();
+        let named = names.iter().filter(|name| name.is_some());
+        self.add(cost, named.map(|name| Set::of(names.len(), |other| names[other] == *name)));
+    }
+
+    fn add(&mut self, cost: f32, zones: impl Iterator<Item = Set>) {
+        let mut widest = SmallVec::<[Set; HOSTS_MAX]>::new();
+        for zone in zones.filter(|zone| zone.len() > self.seats_max) {
+            if !widest.iter().any(|other| other.includes(zone)) {
+                widest.retain(|other| !zone.includes(*other));
+                widest.push(zone);
+            }
+        }
+        if !widest.is_empty() {
+            self.kinds.push((cost, widest));
+        }
+    }
+
+    /// Nothing if the loss of any one zone leaves a quorum.
+    pub fn cost(&self, seats: Set) -> f32 {
+        let excess = |zones: &[Set]| {
+            zones.iter().map(|zone| zone.shared_with(seats)).max().unwrap_or(0).saturating_sub(self.seats_max)
+        };
+        self.kinds.iter().map(|(cost, zones)| cost * excess(zones) as f32).sum()
+    }
+
+    /// Seats candidates in ring order, passing over those that crowd a zone while another crowds it less.
+    pub fn spread(&self, candidates: usize, count: usize) -> Set {
+        let (mut seats, mut cost) = (Set::first(self.seats_max), 0.0);
+        while seats.len() < count {
+            let mut best = (seats, f32::INFINITY);
+            for trial in (0..candidates).filter(|index| !seats.has(*index)).map(|index| seats.with(index)) {
+                let trial_cost = self.cost(trial);
+                if trial_cost < best.1 {
+                    best = (trial, trial_cost);
+                }
+                if trial_cost <= cost {
+                    break;
+                }
+            }
+            (seats, cost) = best;
+        }
+        seats
+    }
+}
