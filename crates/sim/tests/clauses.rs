@@ -61,6 +61,8 @@ fn a_promise_to_an_earlier_bid_does_not_hide_a_seal() -> Checked {
     );
     ring.await_snared(3)?;
     isolate(&mut ring, &[2, 3]);
+    // Machine 2 must be the one that claims.
+    ring.world.snare([3], is!(Election(Opinion { .. })));
     assert!(ring.put(1, &key)?.is_ok());
 
     ring.world.snare([2], promise);
