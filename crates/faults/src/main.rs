@@ -19,6 +19,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Parser;
 
 use scenarios::Scenario;
+use system::Need;
 use trial::{Figures, Site, Trial};
 
 /// The full suite must move this many ranges.
@@ -45,6 +46,9 @@ struct Args {
     /// The program to test [default: `ringkeep`, beside this one]
     #[arg(long)]
     binary: Option<PathBuf>,
+    /// The previous release's program, to upgrade from
+    #[arg(long, value_name = "FILE")]
+    previous: Option<PathBuf>,
     /// Where the rings live. A failed scenario leaves its report, history, logs and data here
     #[arg(long, default_value = "target/faults")]
     dir: PathBuf,
@@ -102,7 +106,13 @@ fn run_all(args: &Args, chosen: &[&Scenario]) -> Result<Vec<Ending>> {
     let take = || queue.lock().expect("taking a scenario does not panic").next();
     let work = |(scenario, run): (&&Scenario, u16)| {
         let dir = run_dir.join(format!("{}-{run}", scenario.name));
-        let site = Site { binary: binary.clone(), dir, base_port: args.base_port, short: args.short };
+        let site = Site {
+            binary: binary.clone(),
+            previous: args.previous.clone(),
+            dir,
+            base_port: args.base_port,
+            short: args.short,
+        };
         let start = Instant::now();
         let ending = run_one(scenario, &site);
         print!("{}", describe(scenario, &site, &ending, start.elapsed().as_secs()));
@@ -122,10 +132,11 @@ fn run_all(args: &Args, chosen: &[&Scenario]) -> Result<Vec<Ending>> {
 }
 
 fn run_one(scenario: &Scenario, site: &Site) -> Ending {
-    if let Some(Err(lack)) = scenario.need.map(|need| need.probe(&site.dir)) {
+    if let Some(Err(lack)) = scenario.need.map(|need| need.probe(site)) {
         return Ending::Skipped(format!("{lack:#}"));
     }
-    let mut trial = match Trial::found(site, scenario.replicas) {
+    let previous = site.previous.as_ref().filter(|_| scenario.need == Some(Need::Previous));
+    let mut trial = match Trial::found(site, previous.unwrap_or(&site.binary), scenario.replicas) {
         Ok(trial) => trial,
         Err(error) => return Ending::Failed(Figures::default(), format!("{error:#}")),
     };

@@ -8,20 +8,25 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 
+use crate::trial::Site;
+
 /// Something that not every machine has. A scenario that lacks it is skipped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Need {
     Volume,
     Faketime,
+    /// The previous release, which then founds the ring.
+    Previous,
 }
 
 impl Need {
-    pub fn probe(self, scratch: &Path) -> Result<()> {
+    pub fn probe(self, site: &Site) -> Result<()> {
         match self {
-            Need::Volume => Volume::mount(&scratch.join("probe"))
+            Need::Volume => Volume::mount(&site.dir.join("probe"))
                 .and_then(|volume| volume.freeze())
                 .context("needs root, a loop device, mkfs.ext4 and fsfreeze"),
             Need::Faketime => faketime_library().map(drop),
+            Need::Previous => site.previous.as_ref().map(drop).context("needs --previous"),
         }
     }
 }
@@ -68,8 +73,25 @@ impl Volume {
         fs::create_dir_all(root)?;
         File::create(&image)?.set_len(Self::BYTES)?;
         run("mkfs.ext4", &[&"-q", &"-m0", &image])?;
+        Volume::mount_image(image)
+    }
+
+    /// As after a power cut, this replays the file system's journal.
+    pub fn mount_image(image: PathBuf) -> Result<Volume> {
+        let root = image.with_extension("");
+        fs::create_dir_all(&root)?;
         run("mount", &[&"-o", &"loop", &image, &root])?;
-        Ok(Volume { image, root: root.to_owned() })
+        Ok(Volume { image, root })
+    }
+
+    pub fn sync(&self) -> Result<()> {
+        run("sync", &[&"--file-system", &self.root])
+    }
+
+    /// What has reached the device, as an image to mount at `root`.
+    pub fn copy_image(&self, root: &Path) -> Result<PathBuf> {
+        let copy = root.with_extension("img");
+        run("cp", &[&"--sparse=always", &self.image, &copy]).map(|()| copy)
     }
 
     /// Every write to the volume blocks until [`Volume::thaw`].

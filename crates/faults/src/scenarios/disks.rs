@@ -1,5 +1,6 @@
 //! Disks that forget, rot, fill and hang.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
@@ -77,7 +78,7 @@ fn is_log(file: &Path) -> bool {
 }
 
 /// Flips a bit in the key's last value, wherever the chosen files have it.
-fn flip(trial: &mut Trial, node: usize, key: Key, is_chosen: fn(&Path) -> bool) -> Result<()> {
+pub fn flip(trial: &mut Trial, node: usize, key: Key, is_chosen: fn(&Path) -> bool) -> Result<()> {
     let last_write = trial.history.records.iter().rev().find_map(|record| match record.action {
         Action::Put(write) if record.key == key => Some(write),
         _ => None,
@@ -215,4 +216,38 @@ pub fn deletes_free_space(trial: &mut Trial) -> Result<()> {
         ensure!(used < VALUES / 3, "the folder still takes {used} MiB");
         Ok(())
     })
+}
+
+/// The node's invitation and seeds are still on its command line, so on the bare mount point it joins anew.
+/// Renaming one folder over another does to its paths and open files what the late mount does.
+pub fn mounted_late(trial: &mut Trial) -> Result<()> {
+    trial.begin(4)?;
+    let (node, disk) = (3, trial.path("disk"));
+    let (id, data) = (trial.status(node)?.id, trial.spec(node).data.clone());
+    let contents = |folder: &Path| {
+        let files = files_under(folder)?.into_iter();
+        files
+            .map(|file| Ok((file.strip_prefix(folder)?.to_owned(), fs::read(&file)?)))
+            .collect::<Result<BTreeMap<_, _>>>()
+    };
+    trial.stop(node)?;
+    fs::rename(&data, &disk)?;
+    let before = contents(&disk)?;
+    trial.start_and_question(node, &trial.sample_keys())?;
+    trial.await_healed()?;
+
+    trial.fault("the disk is mounted");
+    trial.begin_silence(node);
+    fs::rename(&data, trial.path("hidden"))?;
+    fs::rename(&disk, &data)?;
+    // Enough for new logs and tables.
+    let keys = trial.new_keys("", "", 30_000);
+    trial.put_all(&[0, 1, 2], &keys)?;
+    trial.run_for(8);
+    trial.kill(&[node]);
+    ensure!(contents(&data)? == before, "a node wrote to another node's folder");
+    trial.start_and_question(node, &trial.sample_keys())?;
+    ensure!(trial.status(node)?.id == id, "the node on the real disk has another ID");
+    ensure!(!trial.log_of(node).contains("damaged"), "it calls its store damaged");
+    Ok(())
 }

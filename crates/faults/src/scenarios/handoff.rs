@@ -26,6 +26,8 @@ enum Stage {
 struct Handoff {
     sender: usize,
     receiver: usize,
+    /// A replica of this range, and of no other that the receiver is to hold.
+    third: usize,
     /// Holds the range until the receiver takes its place.
     stand_in: usize,
     receiver_id: String,
@@ -43,7 +45,7 @@ impl Handoff {
         trial.start(0)?;
         trial.begin(5)?;
         let order = trial.ring_order_from_longest()?;
-        let (receiver, sender, stand_in) = (order[0], order[1], order[3]);
+        let (receiver, sender, third, stand_in) = (order[0], order[1], order[2], order[3]);
         let (start, receiver_id) = trial.range_of(receiver)?;
         let bare_folder = trial.snapshot(receiver)?;
         trial.kill(&[receiver]);
@@ -52,7 +54,7 @@ impl Handoff {
         trial.put_all(&trial.members(), &keys)?;
         // Stretches the change of roster, so that a fault can land inside it.
         trial.set_network(30.0, 0.0)?;
-        Ok(Handoff { sender, receiver, stand_in, receiver_id, bare_folder, keys })
+        Ok(Handoff { sender, receiver, third, stand_in, receiver_id, bare_folder, keys })
     }
 
     fn start_and_reach(&self, trial: &mut Trial, stage: Stage) -> Result<()> {
@@ -158,5 +160,16 @@ pub fn deletes_moved_back(trial: &mut Trial) -> Result<()> {
     trial.start_and_question(handoff.stand_in, &doomed[..32])?;
     trial.leave(&[handoff.receiver])?;
     trial.get_all(&[handoff.stand_in], doomed)?;
+    await_copied(trial)
+}
+
+/// The newcomer has none of the records yet, so it must not have taken a live replica's place.
+pub fn joiner_and_replica_die(trial: &mut Trial) -> Result<()> {
+    let handoff = Handoff::prepare(trial, trial.scaled(10_000, 100_000))?;
+    trial.add_traffic(Protocol::Resp, handoff.keys.clone(), 300.0);
+    handoff.start_and_reach(trial, Stage::Copied(2))?;
+    trial.kill(&[handoff.receiver, handoff.third]);
+    trial.run_for(2 * FAULT_SECONDS);
+    trial.start(handoff.third)?;
     await_copied(trial)
 }

@@ -170,3 +170,35 @@ pub fn second_archive(trial: &mut Trial) -> Result<()> {
     ensure!(logs.contains("archive"), "no node named the mismatch: {logs}");
     Ok(())
 }
+
+/// With three machines, a shared label leaves no third host to move a copy to.
+pub fn relabelled(trial: &mut Trial) -> Result<()> {
+    trial.begin(3)?;
+    let keys = trial.sample_keys();
+    let relabel = |trial: &mut Trial, node, host: &str| {
+        trial.stop(node)?;
+        trial.spec(node).host = host.into();
+        trial.start(node)
+    };
+    trial.expect(Service::Honest);
+    for node in [1, 2] {
+        relabel(trial, node, "host0")?;
+        trial.run_for(trial.scaled(8, 40));
+        let mut pending = trial.force(0, &keys, || Action::Put(rand::random()))?;
+        pending.extend(trial.force(node, &keys, || Action::Get)?);
+        for record in trial.collect(pending) {
+            ensure!(
+                record.is_get() || record.failure().is_some(),
+                "a write was saved on two hosts (promise 2)"
+            );
+            ensure!(!record.is_get() || record.failure().is_none(), "a get failed with all up (promise 9)");
+        }
+        for status in trial.survey()?.nodes {
+            ensure!(status.ranges.len() == 3, "a range no longer has three copies (promise 8)");
+        }
+        let (status, why) = exchange(trial.spec(0).endpoint.http, "PUT", "refused", b"value")?;
+        ensure!(status == 503 && why.contains("hosts"), "the refusal does not say why: {status} {why}");
+    }
+    relabel(trial, 1, "host1")?;
+    relabel(trial, 2, "host2")
+}

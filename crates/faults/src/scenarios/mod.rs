@@ -8,8 +8,10 @@ mod input;
 mod marathon;
 mod membership;
 mod overload;
+mod power;
 mod recovery;
 mod time;
+mod upgrade;
 
 use anyhow::Result;
 
@@ -52,11 +54,14 @@ pub const ALL: &[Scenario] = &[
     full("marathon-restarts", 7, marathon::restarts, "thousands of range moves by kills and restarts"),
     full("marathon-rough", 7, marathon::rough, "random faults of every kind, on a network with delay"),
     full("cut-long", 5, cuts::outlasting_the_seeds, "a cut of minutes, healed after the seed is gone"),
+    full("upgrade", 7, upgrade::under_load, "the previous release is replaced node by node, with crashes").short().needs(Need::Previous),
+    full("upgrade-three-copies", 3, upgrade::under_load, "the same at R = 3").needs(Need::Previous),
     full("handoff-kill-sender", 3, handoff::kill_sender, "100,000 keys move; the sender dies at each stage").short(),
     full("handoff-kill-receiver", 3, handoff::kill_receiver, "the receiver dies at each stage"),
     full("handoff-freeze-sender", 3, handoff::freeze_sender, "the sender freezes at each stage"),
     full("handoff-freeze-receiver", 3, handoff::freeze_receiver, "the receiver freezes at each stage"),
     full("handoff-cut-link", 3, handoff::cut_link, "the link between them is cut at each stage"),
+    full("handoff-joiner-dies", 3, handoff::joiner_and_replica_die, "a newcomer dies while it copies, and a replica too").short(),
     full("deletes-moved-back", 3, handoff::deletes_moved_back, "keys deleted in a slow handoff; the range moves back").short(),
     full("deletes-free-space", 3, disks::deletes_free_space, "deleted records give their room back"),
     full("join-storm", 7, membership::join_storm, "500 joins a minute through one seed, which then dies").short(),
@@ -66,12 +71,16 @@ pub const ALL: &[Scenario] = &[
     full("rolling-restart", 7, membership::rolling_restart, "every node is stopped and started in turn").short(),
     full("kill-all", 5, membership::kill_all, "every node is killed at once and started again").short(),
     full("owner-paused", 3, time::owner_paused, "an owner is replaced, then wakes to queued requests").short(),
+    full("late-writes", 3, time::late_writes, "an entry node wakes to writes that their clients gave up on").short(),
     full("clocks", 5, time::clocks, "wall clocks move by hours and years, both ways").short().needs(Need::Faketime),
     full("cut-one-node", 3, cuts::one_node, "one node is cut off").short(),
     full("cut-half", 5, cuts::half, "the ring is cut in two").short(),
     full("cut-one-way", 5, cuts::one_way, "a node is deaf, then mute; then half the ring is").short(),
     full("cut-neighbours", 5, cuts::neighbours, "two neighbours lose each other, and nothing flaps").short(),
     full("disk-forgets-write", 3, disks::forgets_write, "an acknowledger's old disk returns; the other is cut off").short(),
+    full("disk-many-blank", 7, power::many_blank_disks, "empty and damaged disks make a majority with laggards").short(),
+    full("disk-torn-pages", 3, power::torn_pages, "power cuts lose some of the unsynced pages on every disk").short().needs(Need::Volume),
+    full("disk-mounted-late", 3, disks::mounted_late, "a node starts before its disk is mounted").short(),
     full("disk-wiped", 3, disks::wiped, "a node loses its store, then its whole folder").short(),
     full("disk-old", 5, disks::old, "each node in turn comes back from an old copy"),
     full("disk-flip-table", 3, disks::flip_in_table, "a byte of a table is flipped").short(),
@@ -80,6 +89,7 @@ pub const ALL: &[Scenario] = &[
     full("disk-full", 3, disks::full, "a disk fills, and is freed").short().needs(Need::Volume),
     full("disk-hung", 3, disks::hung, "a disk stops answering, and resumes").short().needs(Need::Volume),
     full("folder-copied", 3, identity::folder_copied, "two copies of a node run on opposite sides of a cut").short(),
+    full("hosts-relabelled", 3, identity::relabelled, "three hosts come to share one label").short(),
     full("address-new", 3, identity::new_address, "nodes come back at new addresses"),
     full("address-swap", 5, identity::swapped_addresses, "two nodes swap addresses").short(),
     full("address-other-ring", 3, identity::other_ring, "another ring's node takes a dead member's address"),

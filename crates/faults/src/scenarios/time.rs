@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use ringkeep_load::Action;
 
 use crate::system::WallClock;
 use crate::trial::Trial;
+use crate::wire::Pending;
+
+const PAST_THE_DEADLINE_SECONDS: u64 = 12;
 
 pub fn owner_paused(trial: &mut Trial) -> Result<()> {
     trial.begin(6)?;
@@ -63,4 +66,22 @@ pub fn clocks(trial: &mut Trial) -> Result<()> {
     clock.set("-20y")?;
     trial.spec(node).env.extend(clock.environment()?);
     trial.start(node)
+}
+
+/// Clients give up on a sleeping entry node, and write again elsewhere. It then wakes and reads its sockets.
+pub fn late_writes(trial: &mut Trial) -> Result<()> {
+    trial.begin(5)?;
+    let (sleeper, others, keys) = (4, trial.all_but(&[4]), trial.new_keys("", "", 24));
+    trial.put_all(&[sleeper], &keys)?;
+    trial.pause(sleeper);
+    let mut abandoned = trial.force(sleeper, &keys[..16], || Action::Put(rand::random()))?;
+    abandoned.extend(trial.force(sleeper, &keys[16..], || Action::Delete)?);
+    trial.run_for(PAST_THE_DEADLINE_SECONDS);
+    trial.put_all(&others, &keys)?;
+    trial.resume(sleeper);
+    // They stay out of the history, so the reads at the end must find no trace of them.
+    let applied =
+        abandoned.into_iter().map(Pending::finish).filter(|record| record.failure().is_none()).count();
+    ensure!(applied == 0, "{applied} writes began after their deadline (promise 4)");
+    Ok(())
 }

@@ -92,6 +92,15 @@ impl Trial {
         nodes.iter().for_each(|&node| self.end_silence(node));
     }
 
+    /// A process that waits for a frozen disk dies only once `release` lets it go on.
+    pub fn kill_while_stuck(&mut self, nodes: &[usize], release: impl FnOnce() -> Result<()>) -> Result<()> {
+        for &node in nodes {
+            self.begin_silence(node);
+            self.ring.nodes[node].process.iter_mut().for_each(|process| process.signal(Signal::KILL));
+        }
+        release().map(|()| self.kill(nodes))
+    }
+
     pub fn pause(&mut self, node: usize) {
         self.fault(format!("pause {node}"));
         self.begin_silence(node);

@@ -7,7 +7,7 @@ mod verdict;
 
 use std::collections::BTreeMap;
 use std::fmt::{Display, Write as _};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -24,6 +24,7 @@ const PRELOADED_KEYS: u64 = 2000;
 /// Where and how a scenario runs.
 pub struct Site {
     pub binary: PathBuf,
+    pub previous: Option<PathBuf>,
     pub dir: PathBuf,
     pub base_port: u16,
     pub short: bool,
@@ -32,6 +33,8 @@ pub struct Site {
 /// Nodes are named by their numbers in [`Ring::nodes`].
 pub struct Trial {
     pub ring: Ring,
+    /// The program under test. New nodes run the one in the ring's options.
+    pub binary: PathBuf,
     pub short: bool,
     pub history: History,
     loads: Vec<Load>,
@@ -47,16 +50,17 @@ pub struct Trial {
 
 impl Trial {
     /// Starts the founder, node 0.
-    pub fn found(site: &Site, replicas: u8) -> Result<Trial> {
+    pub fn found(site: &Site, binary: &Path, replicas: u8) -> Result<Trial> {
         let options = RingOptions {
             replicas,
             base_port: site.base_port,
             emulation: Some(Emulation { watch: true, ..Emulation::default() }),
-            ..RingOptions::new(&site.binary, &site.dir)
+            ..RingOptions::new(binary, &site.dir)
         };
         let started = clock::now();
         Ok(Trial {
             ring: Ring::found(options, "host0")?,
+            binary: site.binary.clone(),
             short: site.short,
             history: History::new(Dataset::new(rand::random::<u32>().into(), PRELOADED_KEYS)),
             loads: Vec::new(),

@@ -1,0 +1,88 @@
+//! A ring of the previous release becomes one of this build, while it serves.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use crate::trial::Trial;
+
+const NODES: usize = 12;
+
+pub fn under_load(trial: &mut Trial) -> Result<()> {
+    let (old, new) = (trial.ring.options.binary.clone(), trial.binary.clone());
+    trial.begin(NODES)?;
+    // Nothing touches these again, so only the old release ever wrote them.
+    let keys = trial.new_keys("", "", trial.scaled(5000, 50_000));
+    trial.put_all(&trial.members(), &keys)?;
+    trial.delete_all(&trial.members(), &keys[..500])?;
+    let mut order = trial.members();
+    order.shuffle(&mut rand::rng());
+    let (early, late) = order.split_at(NODES * 2 / 3);
+    trial.ring.options.binary = new.clone();
+    early.iter().enumerate().try_for_each(|(turn, &node)| upgrade(trial, node, turn))?;
+    stay_mixed(trial)?;
+
+    // Nodes of each release join through one of the other, leave, and die for good.
+    let old_newcomer = join(trial, &old, early[0])?;
+    join(trial, &new, late[0])?;
+    for leaver in [late[1], early[1]] {
+        trial.hand_over(&[leaver])?;
+        trial.await_clean_exit(leaver)?;
+        trial.await_healed()?;
+    }
+    for victim in [late[2], early[2]] {
+        trial.kill(&[victim]);
+        trial.await_healed()?;
+    }
+    trial.await_in_step()?;
+    trial.start_traffic();
+    [late[0], late[3], old_newcomer]
+        .iter()
+        .enumerate()
+        .try_for_each(|(turn, &node)| upgrade(trial, node, turn))
+}
+
+/// By turns: after a clean stop; after a crash; with a crash in its first moments; with another node's crash.
+fn upgrade(trial: &mut Trial, node: usize, turn: usize) -> Result<()> {
+    match turn % 4 {
+        1 => trial.kill(&[node]),
+        _ => trial.stop(node)?,
+    }
+    trial.note(format!("upgrade {node}"));
+    trial.spec(node).binary = trial.binary.clone();
+    if turn % 4 == 2 {
+        for _ in 0..3 {
+            trial.start(node)?;
+            std::thread::sleep(Duration::from_millis(rand::random_range(5..120)));
+            trial.kill(&[node]);
+        }
+    }
+    trial.start_and_question(node, &trial.sample_keys())?;
+    trial.await_healed()?;
+    if turn % 4 == 3 {
+        let other = *trial.all_but(&[node]).choose(&mut rand::rng()).context("the ring has one node")?;
+        trial.kill(&[other]);
+        trial.start_and_question(other, &trial.sample_keys())?;
+        trial.await_healed()?;
+    }
+    Ok(())
+}
+
+fn stay_mixed(trial: &mut Trial) -> Result<()> {
+    trial.run_for(2);
+    let before = trial.counters()?;
+    trial.run_for(trial.scaled(10, 180));
+    let changes = trial.counters()?.roster_changes - before.roster_changes;
+    ensure!(changes == 0, "the mixed ring flaps: {changes} roster changes with no fault");
+    Ok(())
+}
+
+fn join(trial: &mut Trial, binary: &Path, seed: usize) -> Result<usize> {
+    let (node, seed) = (trial.create()?, trial.spec(seed).peer);
+    trial.spec(node).binary = binary.to_owned();
+    trial.spec(node).join = vec![seed];
+    trial.start_and_question(node, &trial.sample_keys())?;
+    trial.await_healed().map(|()| node)
+}
