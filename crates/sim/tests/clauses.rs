@@ -61,9 +61,12 @@ fn a_promise_to_an_earlier_bid_does_not_hide_a_seal() -> Checked {
     );
     ring.await_snared(3)?;
     isolate(&mut ring, &[2, 3]);
-    // Machine 2 must be the one that claims.
-    ring.world.snare([3], is!(Election(Opinion { .. })));
+    // Machine 2 must be the one that claims, and machine 3 lets it go first only if it holds it alive.
+    ring.world.snare([2, 3], is!(Election(Opinion { .. } | Probe { .. })));
     assert!(ring.put(1, &key)?.is_ok());
+    ring.run_for(2 * SECOND)?;
+    ring.world.lift_snares();
+    ring.world.snare([3], is!(Election(Opinion { .. })));
 
     ring.world.snare([2], promise);
     ring.await_snared(2)?;
