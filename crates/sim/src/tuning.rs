@@ -37,6 +37,9 @@ pub(crate) fn draw(rng: &mut fastrand::Rng, is_strict: bool) -> Tuning {
         tuning.surveys_in_flight_max = pick(rng, &[1, 8]);
         tuning.fetches_in_flight_max = pick(rng, &[1, 3, 128]);
     }
+    if rng.u8(..4) == 0 {
+        tuning.piece_len = pick(rng, &[1, 2, 4_000]);
+    }
     if !is_strict && rng.u8(..3) == 0 {
         tuning.link_generation_len = pick(rng, &[8, 1024]);
         if rng.bool() {

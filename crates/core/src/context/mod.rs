@@ -4,6 +4,7 @@ mod backlog;
 pub(crate) mod config;
 pub(crate) mod links;
 pub(crate) mod pace;
+pub(crate) mod parcels;
 mod resends;
 pub(crate) mod routes;
 pub(crate) mod uplink;
@@ -15,6 +16,7 @@ use rustc_hash::FxHashMap;
 
 use self::backlog::Backlog;
 use self::pace::RealTime;
+use self::parcels::Parcels;
 use self::resends::Resends;
 use crate::context::config::Config;
 use crate::context::links::Links;
@@ -39,6 +41,7 @@ pub(crate) struct Context {
     pub loopback: VecDeque<Message>,
     /// Messages by destination, and whether they are bulk.
     pub outbox: FxHashMap<(Contact, bool), Vec<Message>>,
+    pub parcels: Parcels,
     pub resends: Resends,
     pub uplink: uplink::Uplink,
     /// The earliest time for which a role has asked to be woken.
@@ -66,6 +69,7 @@ impl Context {
             events: VecDeque::new(),
             loopback: VecDeque::new(),
             outbox: FxHashMap::default(),
+            parcels: Parcels::default(),
             resends: Resends::default(),
             uplink: uplink::Uplink::default(),
             alarm: now,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Node;
-use crate::context::Context;
+use crate::context::{Context, parcels};
 use crate::replica::Replica;
 use crate::ring::OverlayEvent;
 use crate::serve::{Entry, Env, LocalReplica};
@@ -92,6 +92,11 @@ impl Node {
             | Message::Owner(_)
             | Message::Transfer(_)
             | Message::Pulse(_) => self.replica.handle_message(&mut self.cx, &mut self.ring, from, message),
+            Message::Parcel(message) => {
+                for (sender, letter) in parcels::handle(&mut self.cx, from, message) {
+                    self.handle_message(&sender, letter);
+                }
+            }
             Message::Entry(ToEntry::Inspect { tag }) => {
                 let status = Box::new(self.status());
                 self.cx.send(&from.contact, ToEntry::Inspected { tag, status });

@@ -169,6 +169,7 @@ impl Node {
             self.tidy_at = now + TIDY_INTERVAL;
             self.replica.tidy(&mut self.cx, &mut self.ring);
             self.hints.tidy(now);
+            self.cx.parcels.tidy(now);
         }
         if !self.is_disk_stalled && self.syncing_since.is_some_and(|since| now - since > SYNC_TIME_MAX) {
             self.is_disk_stalled = true;

@@ -18,9 +18,12 @@ impl Features {
     pub const SHARED_CHECKS: Features = Features(1 << 5);
     /// Its transport reads wire version 2.
     pub const WIRE_2: Features = Features(1 << 8);
+    /// It takes long values in pieces, and passes them on.
+    pub const PARCELS: Features = Features(1 << 4);
 
     /// All that this version has.
     pub const CURRENT: Features = Features::all_of(&[
+        Features::PARCELS,
         Features::WIDE_PLACEMENT,
         Features::WIRE_2,
         Features::SHARED_CHECKS,

@@ -46,6 +46,10 @@ pub struct Tuning {
     pub combined_writes_max: usize,
     /// The most bytes of requests and proposals that an owner holds.
     pub owner_held_len_max: usize,
+    /// A longer value crosses the internet in pieces.
+    pub piece_len: u32,
+    /// The bytes of such values that a node keeps for others.
+    pub parcels_len_max: usize,
     pub page_records_max: u32,
     pub surveys_in_flight_max: usize,
     pub fetches_in_flight_max: usize,
@@ -90,6 +94,8 @@ impl Default for Tuning {
             session_generation_len: 1 << 15,
             combined_writes_max: 32,
             owner_held_len_max: 48 << 20,
+            piece_len: 16 << 10,
+            parcels_len_max: 16 << 20,
             page_records_max: 4096,
             surveys_in_flight_max: 8,
             fetches_in_flight_max: 128,
@@ -119,6 +125,8 @@ pub enum Mode {
     HubFull,
     SessionsForgotten,
     CombinedWrites,
+    Parcel,
+    ParcelPulled,
     OwnerFull,
     WithheldFull,
 }
@@ -136,6 +144,8 @@ impl Mode {
         Mode::HubFull,
         Mode::SessionsForgotten,
         Mode::CombinedWrites,
+        Mode::Parcel,
+        Mode::ParcelPulled,
         Mode::OwnerFull,
         Mode::WithheldFull,
     ];

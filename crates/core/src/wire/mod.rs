@@ -1,5 +1,6 @@
 //! What travels between nodes.
 
+mod parcel;
 mod pulse;
 mod replica;
 pub mod ring;
@@ -9,6 +10,7 @@ mod transfer;
 
 use minicbor::{Decode, Decoder, Encode};
 
+pub use self::parcel::*;
 pub use self::pulse::*;
 pub use self::replica::*;
 pub use self::transfer::*;
@@ -52,6 +54,8 @@ pub enum Message {
     Transfer(#[n(0)] ToTransfer),
     #[n(8)]
     Pulse(#[n(0)] Pulse),
+    #[n(11)]
+    Parcel(#[n(0)] ToParcels),
 }
 
 impl Message {
@@ -79,6 +83,7 @@ macro_rules! message_from {
 message_from!(
     Overlay(OverlayMessage),
     Member(ToMember),
+    Parcel(ToParcels),
     Election(ToElection),
     Owner(ToOwner),
     Entry(ToEntry),

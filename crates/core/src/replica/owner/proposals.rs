@@ -8,11 +8,12 @@ use rustc_hash::FxHashMap;
 use super::claim::Claim;
 use super::requests::{Client, OVERHEAD};
 use crate::context::links::{Links, backoff};
+use crate::context::parcels::Parcel;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::Votes;
-use crate::types::{Ballot, Id, Mode, Record, Roster, Sender, Span, Time, Vote, Written, kept, secs};
-use crate::wire::{Accept, Outcome, ToMember};
+use crate::types::{Ballot, Id, Mode, Peer, Record, Roster, Sender, Span, Time, Vote, Written, kept, secs};
+use crate::wire::{Accept, Letter, Outcome, ToMember};
 
 const WRITE_TIME_MAX: Duration = secs(12);
 /// Once a write has its quorum, the other members get this many copies in all. A pass mends the rest.
@@ -25,6 +26,7 @@ const COMBINE_TIME_MAX: Duration = Duration::from_millis(100);
 /// A key's state that some member has yet to acknowledge.
 struct Proposal {
     accept: Accept,
+    parcel: Option<Parcel>,
     roster: Roster,
     votes: Votes,
     /// Empty once there is a quorum. A quorum for a state is one for every write that led to it.
@@ -32,6 +34,8 @@ struct Proposal {
     /// The sequence number of the first of those writes.
     first_seq: u64,
     len: usize,
+    /// The bytes of the records in the latest round of copies.
+    whole_len: usize,
     /// When it was, or will be, first sent.
     sent_at: Time,
     tries: u32,
@@ -58,15 +62,24 @@ pub(super) struct Trouble {
 
 impl Proposal {
     fn send(&mut self, env: &mut Env) {
-        let mut timeout = Duration::ZERO;
+        let mut timeout = env.cx.links.stranger_timeout() / 2;
+        let (mut whole_copies, mut covered) = (0, Vec::<Peer>::new());
         for (_, seat) in (0..).zip(&self.roster.seats).filter(|(seat, _)| !self.votes.has(*seat)) {
-            if !env.cx.is_me(seat) {
-                timeout = timeout.max(env.cx.links.timeout(seat.id()));
-                env.cx.send(&env.latest_contact(seat), ToMember::Accept(self.accept.clone().into()));
+            if env.cx.is_me(seat) {
+                continue;
+            }
+            timeout = timeout.max(env.cx.links.timeout(seat.id()));
+            let (member, accept) = (env.latest(seat), Letter::Accept(self.accept.clone().into()));
+            env.cx.send(&env.latest_contact(seat), Parcel::wrap(self.parcel.as_ref(), &member, accept));
+            match self.parcel.is_some() && Parcel::suits(&member) {
+                true => covered.push(member),
+                false => whole_copies += 1,
             }
         }
-        let timeout = backoff(timeout.max(env.cx.links.stranger_timeout() / 2), self.tries);
-        self.resend_at = env.cx.wake_after(timeout + self.transfer_time());
+        self.whole_len = whole_copies * (self.len - OVERHEAD);
+        let spreading = self.parcel.as_ref().map_or(Duration::ZERO, |parcel| parcel.spread(env.cx, &covered));
+        let transfer = spreading + Links::transfer_time(self.whole_len);
+        self.resend_at = env.cx.wake_after(backoff(timeout, self.tries) + transfer);
         self.tries += 1;
     }
 
@@ -95,6 +108,8 @@ impl Proposals {
         let (now, seq) = (env.cx.now, accept.order.tag);
         let mut proposal = Proposal {
             len: OVERHEAD + accept.record.as_ref().map_or(0, Record::len),
+            whole_len: 0,
+            parcel: accept.record.as_ref().and_then(|record| Parcel::new(env.cx, accept.id, &record.value)),
             accept,
             roster: claim.roster.clone(),
             votes: Votes::default(),
@@ -218,7 +233,8 @@ impl Proposals {
                     is_given_up,
                 });
             }
-            let (copies, len) = (write.roster.seats.len() / 2, write.len - OVERHEAD);
+            let seats = write.roster.seats.len();
+            let (copies, len) = (seats / 2, write.whole_len / seats);
             if !is_given_up && (write.tries == 0 || env.cx.may_resend(&mut write.resend_at, copies, len)) {
                 write.send(env);
             }

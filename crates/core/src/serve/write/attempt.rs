@@ -23,6 +23,8 @@ pub(super) struct Attempt {
     owners_deadline: Option<u64>,
     sent_at: Time,
     pub resent_at: Time,
+    /// The first timeout, while the spare copy has yet to go.
+    pub timeout_after_spare: Option<Time>,
     /// When the members were first seen to follow another owner.
     overtaken_at: Option<Time>,
     /// Whether that owner has spoken of this one's writes, and could not rule this one out.
@@ -38,6 +40,7 @@ impl Attempt {
             owners_deadline,
             sent_at: env.cx.now,
             resent_at: env.cx.now,
+            timeout_after_spare: None,
             overtaken_at: None,
             may_be_inherited: false,
         }

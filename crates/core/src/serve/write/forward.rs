@@ -9,17 +9,21 @@ use super::attempt::Attempt;
 use super::target::Target;
 use crate::context::links::{Links, backoff};
 use crate::context::pace::RealTime;
+use crate::context::parcels::Parcel;
 use crate::serve::agenda::Timed;
 use crate::serve::search::Search;
 use crate::serve::{Env, paths};
 use crate::types::{
-    Answer, Change, Failure, Id, Neighbourhood, Response, Sender, Time, Vote, Written, kept, ms,
+    Answer, Change, Failure, Id, Neighbourhood, Response, Sender, Time, Vote, Write, Written, kept, ms,
 };
-use crate::wire::{Command, Outcome, Read, Report, Submit, ToOwner};
+use crate::wire::{Command, Letter, Message, Outcome, Read, Report, Submit};
 
 /// What one member's answer to a canvass weighs, with its roster.
 const CANVASS_LEN: usize = 300;
 const RETRY_MAX: Duration = ms(500);
+/// A write's way to its owner is the one hop with no spare, so a short one goes twice, this far apart.
+const SPARE_COPY_GAP: Duration = ms(2);
+const SPARE_COPY_LEN_MAX: usize = 4096;
 
 #[derive(Debug)]
 pub(super) enum State {
@@ -55,6 +59,7 @@ pub(super) struct Serials {
 pub(super) struct Forward {
     pub id: Id,
     pub command: Command,
+    parcel: Option<Parcel>,
     pub deadline: RealTime,
     pub state: State,
     wake_at: Time,
@@ -73,9 +78,15 @@ impl Timed for Forward {
 
 impl Forward {
     pub fn begin(env: &mut Env, tag: u64, command: Command, deadline: RealTime) -> (Forward, Step) {
+        let id = command.id();
+        let parcel = match &command {
+            Command::Write(Write { change: Change::Put(value), .. }) => Parcel::new(env.cx, id, value),
+            _ => None,
+        };
         let mut forward = Forward {
-            id: command.id(),
+            id,
             command,
+            parcel,
             deadline,
             state: State::Seeking { refuser: None, vouched: None },
             wake_at: Time::NEVER,
@@ -148,28 +159,53 @@ impl Forward {
         }
         (self.state, self.tries) = (State::Sent(attempt), 0);
         self.submit(env, serials);
+        let wants_spare = self.is_write() && self.submit_len() <= SPARE_COPY_LEN_MAX;
+        if let State::Sent(attempt) = &mut self.state
+            && wants_spare
+            && !paths::is_near(env, attempt.owner.id())
+        {
+            attempt.timeout_after_spare = Some(self.wake_at);
+            self.wake_at = env.cx.now + SPARE_COPY_GAP;
+        }
         Step::Waiting
     }
 
-    fn submit(&mut self, env: &mut Env, serials: Serials) {
-        let is_write = self.is_write();
-        let State::Sent(attempt) = &mut self.state else { return };
-        attempt.resent_at = env.cx.now;
-        let Target { peer, boot, contact, .. } = &attempt.owner;
-        let submit = ToOwner::Submit(Submit {
+    /// What each copy of the request weighs.
+    fn submit_len(&self) -> usize {
+        match (&self.state, &self.parcel) {
+            (State::Sent(attempt), Some(parcel)) if Parcel::suits(&attempt.owner.peer) => {
+                self.command.len() - parcel.len()
+            }
+            _ => self.command.len(),
+        }
+    }
+
+    fn compose(&self, env: &Env, attempt: &Attempt, serials: Serials) -> Message {
+        let submit = Submit {
             serial: serials.own,
             open_from: serials.open_from,
-            owner: (*boot, peer.incarnation),
+            owner: (attempt.owner.boot, attempt.owner.peer.incarnation),
             command: self.command.clone(),
             postmark: Some(attempt.postmark),
-            expiry: is_write.then(|| attempt.expiry(env, self.deadline)),
-        });
+            expiry: self.is_write().then(|| attempt.expiry(env, self.deadline)),
+        };
+        Parcel::wrap(self.parcel.as_ref(), &attempt.owner.peer, Letter::Submit(submit))
+    }
+
+    fn submit(&mut self, env: &mut Env, serials: Serials) {
+        let State::Sent(attempt) = &mut self.state else { return };
+        attempt.resent_at = env.cx.now;
+        let State::Sent(attempt) = &self.state else { return };
+        let (owner, submit) = (&attempt.owner, self.compose(env, attempt, serials));
         if self.tries > 0 {
-            paths::send_by_relay(env, self.search.answered(), contact, submit.clone());
+            paths::send_by_relay(env, self.search.answered(), &owner.contact, submit.clone());
         }
-        env.cx.send(contact, submit);
-        let timeout = env.cx.links.write_timeout(peer.id());
-        let transfer = Links::transfer_time(self.command.len()) * u32::from(env.cx.config.replicas);
+        env.cx.send(&owner.contact, submit);
+        let transfer = match self.parcel.as_ref().filter(|_| Parcel::suits(&owner.peer)) {
+            Some(parcel) => parcel.spread(env.cx, &owner.with_fellows(env, self.id)),
+            None => Links::transfer_time(self.command.len()) * u32::from(env.cx.config.replicas),
+        };
+        let timeout = env.cx.links.write_timeout(owner.id());
         self.wake_at = env.cx.now + backoff(timeout, self.tries / 3).min(RETRY_MAX.max(timeout)) + transfer;
     }
 
@@ -298,8 +334,16 @@ impl Forward {
         if env.cx.pace.real_now() >= self.deadline {
             return Step::Done(Err(self.failure(env)));
         }
+        if let State::Sent(attempt) = &mut self.state
+            && let Some(timeout_at) = attempt.timeout_after_spare.take()
+        {
+            let attempt = attempt.clone();
+            env.cx.send(&attempt.owner.contact, self.compose(env, &attempt, serials));
+            self.wake_at = timeout_at;
+            return Step::Waiting;
+        }
         env.cx.resends.late_requests += u64::from(!std::mem::replace(&mut self.is_late, true));
-        let len = self.command.len() + CANVASS_LEN * usize::from(env.cx.config.replicas);
+        let len = self.submit_len() + CANVASS_LEN * usize::from(env.cx.config.replicas);
         if !env.cx.may_resend(&mut self.wake_at, 1, len) {
             return Step::Waiting;
         }

@@ -44,6 +44,18 @@ impl Target {
         Target { boot, ballot: Some(route.ballot), ..Target::of(peer) }
     }
 
+    /// The owner, and then the key's other likely members that seem to be there.
+    pub fn with_fellows(&self, env: &Env, key: Id) -> Vec<Peer> {
+        let mut members = match env.likely_route(key) {
+            Some(route) => route.roster.seats.iter().map(|seat| env.latest(seat)).collect(),
+            None => env.ring.guess(env.cx, key).map_or(Vec::new(), |around| likely_members(env, &around)),
+        };
+        let is_gone = |id| env.cx.links.is_unresponsive(id, env.cx.now) || env.ring.dead_since(id).is_some();
+        members.retain(|member| member.id() != self.id() && !is_gone(member.id()));
+        members.insert(0, self.peer.clone());
+        members
+    }
+
     pub fn id(&self) -> Id {
         self.peer.id()
     }

@@ -4,7 +4,7 @@ use super::{Forwards, Progress};
 use crate::context::pace::RealTime;
 use crate::serve::bench::{Bench, KEY, node, record, report};
 use crate::types::{
-    Boot, Change, Failure, Record, Response, Sender, Time, Version, Vote, Write, Written, secs,
+    Boot, Change, Failure, Record, Response, Sender, Time, Version, Vote, Write, Written, ms, secs,
 };
 use crate::wire::{Command, Expiry, Message, Outcome, Report, Submit, ToMember, ToOwner};
 
@@ -79,12 +79,16 @@ fn only_a_write_that_was_sent_can_end_in_doubt() {
 }
 
 #[test]
-fn a_timeout_sends_the_same_attempt_again() {
+fn the_same_attempt_goes_again_at_once_and_then_at_each_timeout() {
     let (mut case, first) = Case::put();
-    case.bench.go_to(case.forwards.next_timer());
-    case.forwards.handle_timer(&mut case.bench.env());
-    let second = case.submit().unwrap();
-    assert_eq!((second.serial, second.owner, second.postmark), (first.serial, first.owner, first.postmark));
+    for is_spare in [true, false] {
+        case.bench.go_to(case.forwards.next_timer());
+        assert_eq!(case.bench.cx.now < Time(0) + ms(10), is_spare);
+        case.forwards.handle_timer(&mut case.bench.env());
+        let next = case.submit().unwrap();
+        assert_eq!((next.serial, next.owner, next.postmark), (first.serial, first.owner, first.postmark));
+        assert_eq!(case.bench.cx.resends.late_requests, u64::from(!is_spare));
+    }
 }
 
 #[test]
