@@ -28,6 +28,17 @@ pub struct Priority(#[n(0)] pub u8);
 impl Priority {
     /// For a range that loses nothing by waiting. Its copy is also held to a low rate.
     pub const GENTLE: Priority = Priority(u8::MAX);
+
+    pub fn new(copies: usize, is_for_owner: bool) -> Priority {
+        Priority(16 * copies.min(14) as u8 + 8 * u8::from(!is_for_owner))
+    }
+
+    /// Among equals, what is nearly done goes first. Then the longest does, as it would otherwise end last and
+    /// alone, with most senders idle.
+    pub(crate) fn refined_by_size(self, len: u64, len_had: u64) -> Priority {
+        let doublings = (len >> 22).max(1).ilog2().min(6) as u8;
+        Priority(self.0.saturating_add(if len_had >= len - len / 16 { 0 } else { 7 - doublings }))
+    }
 }
 
 /// From an owner: fetch the route's span. It is repeated for as long as the records are wanted there.

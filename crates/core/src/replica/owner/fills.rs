@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::claim::{Claim, Follower};
 use crate::replica::env::Env;
 use crate::types::{Boot, Features, Id, Peer, Roster, Sender, Time, ms, secs};
-use crate::wire::{Fill, Priority, ToTransfer};
+use crate::wire::{Fill, Priority, ToMember, ToTransfer};
 
 const REPEAT_INTERVAL: Duration = secs(1);
 /// A node gives a job up when it is no longer repeated, so an older answer says nothing.
@@ -79,7 +79,8 @@ impl Claim {
                 && member.peer.id() != peer.id()
         };
         let sources: Vec<u8> = (0..).zip(&self.followers).filter(is_source).map(|(seat, _)| seat).collect();
-        let route = self.route();
+        let (route, may_retire) =
+            (self.route(), self.roster.seat_of(peer.id()).is_none() && self.is_proven(env));
         let index = self.fills.0.iter().position(|filling| filling.node == peer.id()).unwrap_or_else(|| {
             let (node, tag) = (peer.id(), env.cx.next_serial());
             self.fills.0.push(Filling { node, tag, sources: Vec::new(), asked_at: now, answer: None });
@@ -92,8 +93,12 @@ impl Claim {
         if !sources.is_empty() && (sources != filling.sources || env.cx.is_due(filling.asked_at + wait)) {
             (filling.sources, filling.asked_at) = (sources.clone(), now);
             env.cx.wake_after(wait);
-            let fill =
-                Fill { tag: filling.tag, route, sources, summary: env.disk.summary(self.span), priority };
+            if may_retire && filling.answer.is_none() {
+                // It may still hold the span under an earlier roster.
+                env.cx.send(&peer.contact, ToMember::Retire { span: self.span, roster: self.roster.clone() });
+            }
+            let summary = env.disk.summary(self.span);
+            let fill = Fill { tag: filling.tag, route, sources, summary, priority };
             env.cx.send(&peer.contact, ToTransfer::Fill(fill.into()));
         }
         filling.answer.map(|(progress, _)| progress)

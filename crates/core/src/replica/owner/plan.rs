@@ -73,7 +73,7 @@ impl Situation<'_> {
         let staying = self.members.iter().filter(|member| member.is_ready && !member.peer.intake.is_closed());
         match staying.count() {
             copies if is_in_outage && copies > majority(self.replicas.into()) => Priority::GENTLE,
-            copies => Priority(2 * copies as u8 + u8::from(!is_successor)),
+            copies => Priority::new(copies, is_successor),
         }
     }
 

@@ -17,6 +17,8 @@ use crate::replica::transfer::Lead;
 use crate::types::{Id, Record, Sender, Span, Time, ms, secs};
 use crate::wire::{Contents, Reply, Sweep, ToMember};
 
+/// A span that differs is compared again in this many parts. Two steps then reach one bucket of a mean range.
+const FAN_OUT: u64 = 32;
 /// How long records may take to arrive, behind others on a slow uplink.
 const RECORDS_TIMEOUT: Duration = secs(5);
 /// How soon a pass follows a write, to remove tombstones and mend what was lost on the way.
@@ -86,7 +88,7 @@ impl Sweeps {
     }
 
     fn owe_parts(&mut self, span: Span, buckets: u64, means: &Means) {
-        for part in span.divide(buckets.min(16)).into_iter().rev() {
+        for part in span.divide(buckets.min(FAN_OUT)).into_iter().rev() {
             self.owed.push_front((part, means.clone()));
         }
     }

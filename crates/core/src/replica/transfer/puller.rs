@@ -10,7 +10,7 @@ use super::window::Window;
 use super::{Lead, Pacer, loose, packing};
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::types::{Contact, Id, Intake, Record, Sender, Span, Time, secs};
+use crate::types::{Contact, Id, Intake, Record, Sender, Span, Time, ms, secs};
 use crate::wire::{Chunk, Fill, Priority, Pull, Reply, ToOwner, ToTransfer};
 
 /// A job that no owner has asked for in this long is given up. It outlasts a change of owner.
@@ -23,6 +23,8 @@ const ON_ORDER_MAX: usize = 8 << 20;
 const FLIGHTS_MAX: usize = 512;
 /// Nothing more is pulled while this much waits for the disk, since clients' writes share its syncs.
 const DISK_BACKLOG_MAX: usize = 2 << 20;
+/// What a source's turn at its upload cap may add to a round trip.
+const LIGHT_SLACK: Duration = ms(150);
 /// The bytes a second at which a long chunk is still waited for.
 const RATE_MIN: u32 = 32 << 10;
 
@@ -68,6 +70,8 @@ struct Flight {
     give_up_at: Time,
     /// Whether a second source may be asked as well.
     may_double: bool,
+    /// Whether the answer should be short enough to pass the source's queue.
+    is_light: bool,
 }
 
 #[derive(Default)]
@@ -109,6 +113,7 @@ impl Puller {
 
     pub fn handle_fill(&mut self, env: &mut Env, from: &Sender, fill: Fill) {
         let Fill { tag, route, sources, summary, priority } = fill;
+        let priority = priority.refined_by_size(summary.bytes, env.disk.summary(route.span).bytes);
         let (span, roster) = (route.span, &route.roster);
         let is_seated = roster.seat_of(env.cx.me.id()).is_some();
         let (is_under_way, intake) = (self.spans().any(|other| other.covers(span)), env.cx.me.intake);
@@ -197,7 +202,7 @@ impl Puller {
             self.flights.iter_mut().find(|flight| flight.tag == tag && flight.len < len as usize)
         {
             flight.give_up_at = flight.give_up_at + secs((len / RATE_MIN).min(60).into());
-            (flight.len, flight.may_double) = (len as usize, false);
+            (flight.len, flight.may_double, flight.is_light) = (len as usize, false, false);
         }
     }
 
@@ -206,7 +211,7 @@ impl Puller {
         let Chunk { tag, span, stale, records, is_deflated } = chunk;
         if let Some(flight) = self.land(tag) {
             let on_order = flight.len + self.on_order(flight.source, Priority::GENTLE);
-            if let Some(window) = self.windows.get_mut(&flight.source) {
+            if let Some(window) = self.windows.get_mut(&flight.source).filter(|_| !flight.is_light) {
                 let round_trip = env.cx.links.timeout(flight.source);
                 window.note_chunk(flight.len, on_order, env.cx.now - flight.sent_at, round_trip);
             }
@@ -302,7 +307,11 @@ impl Puller {
         };
         let Some(oldest) = self.flights.iter().find(is_open).cloned() else { return false };
         let Some((source, window)) = self.choose_source(env, job, Some(oldest.source)) else { return false };
-        if !env.cx.is_due(oldest.sent_at + 2 * window.latency + env.cx.links.timeout(source.id())) {
+        let patience = match oldest.is_light {
+            true => env.cx.links.timeout(oldest.source) + LIGHT_SLACK,
+            false => env.cx.links.timeout(source.id()) + 2 * window.latency,
+        };
+        if !env.cx.is_due(oldest.sent_at + patience) {
             return false;
         }
         self.flights
@@ -351,6 +360,7 @@ impl Puller {
             sent_at,
             give_up_at,
             may_double: true,
+            is_light: len <= job.chunk_len / 4,
         });
     }
 

@@ -7,13 +7,17 @@ use super::loose::fingerprint;
 use super::{Lead, packing};
 use crate::replica::env::Env;
 use crate::rules::Slot;
-use crate::types::{BUCKET_LEN_MAX, Contact, Record, Span, Time, secs};
+use crate::types::{BUCKET_LEN_MAX, Contact, Record, Span, Time, ms, secs};
 use crate::wire::{Chunk, Pull, ToTransfer};
 
 /// A pull that has waited this long is dropped, as its sender is about to ask elsewhere.
 pub(super) const QUEUE_LIFE: Duration = secs(2);
 /// So many pulls may wait for the disk at once.
 const READ_AHEAD: usize = 4;
+/// Pulls wait here, where they are in order of priority, and not as chunks in the transport's queue.
+const BACKLOG_MAX: Duration = ms(300);
+/// A chunk this short goes ahead of that queue. The last few records of a copy hold all of it up.
+const SHORT_CHUNK_LEN: usize = 2 << 10;
 const QUEUE_LEN_MAX: usize = 1024;
 /// The most that a chunk holds, apart from its last record. Pullers aim at two buckets or less.
 pub(super) const CHUNK_BUCKETS_MAX: u64 = 3;
@@ -53,7 +57,13 @@ impl Source {
         self.queue.retain(|(.., since)| env.cx.now - *since < QUEUE_LIFE);
         while !self.queue.is_empty() && env.pacer.permits(env.cx, Lead::Copy) {
             let limit = chunk_records_max(env);
-            let mut next = self.queue.iter().take(READ_AHEAD);
+            let is_backed_up = env.cx.uplink.copy_backlog() > BACKLOG_MAX;
+            if is_backed_up {
+                env.cx.wake_after(BACKLOG_MAX / 8);
+            }
+            // One who has records already most likely lacks only a few.
+            let may_go = |(_, pull, _): &&(_, Pull, _)| !is_backed_up || !pull.have.is_empty();
+            let mut next = self.queue.iter().take_while(may_go).take(READ_AHEAD);
             let is_warm = |(_, pull, _): &(_, Pull, _)| {
                 env.disk.are_records_warm_up_to(pull.span, limit, CHUNK_LEN_MAX)
             };
@@ -96,5 +106,6 @@ fn send_chunk(env: &mut Env, to: &Contact, Pull { tag, span, have, .. }: Pull) {
         env.cx.send(to, ToTransfer::Coming { tag, len: len as u32 });
     }
     let stale = stale.into_iter().collect();
-    env.cx.send_bulk(to, ToTransfer::Chunk(Chunk { tag, span, stale, records, is_deflated }));
+    let chunk = ToTransfer::Chunk(Chunk { tag, span, stale, records, is_deflated });
+    if len <= SHORT_CHUNK_LEN { env.cx.send(to, chunk) } else { env.cx.send_bulk(to, chunk) }
 }
