@@ -23,8 +23,9 @@ const WATCH_EVERY: Duration = Duration::from_millis(500);
 const IDLE_MAX: Duration = Duration::from_secs(10);
 
 const CLUSTER_SLOTS: usize = 16384;
-/// Valkey answers this with two counts, once the writes before it are synced there and on one replica.
-const AWAIT_SYNCS: [&[u8]; 4] = [b"WAITAOF", b"1", b"1", b"5000"];
+/// Valkey answers this with two counts, once the writes before it are synced there and on one replica. A replica
+/// reports its syncs only when asked or once a second, so the wait is short, and is repeated until it succeeds.
+const AWAIT_SYNCS: [&[u8]; 4] = [b"WAITAOF", b"1", b"1", b"2"];
 
 /// Which of a Valkey cluster's primaries has this key.
 pub fn shard(key: &str, shards: usize) -> usize {
@@ -45,6 +46,8 @@ struct Pipe {
     last_sent: Cell<clock::Micros>,
     /// Whether each batch ends with [`AWAIT_SYNCS`].
     awaits_syncs: bool,
+    /// While that is unanswered, nothing more is sent.
+    is_syncing: Cell<bool>,
     /// Writes that were answered, but whose syncs were not yet.
     unsynced: RefCell<Vec<(Pending, Outcome)>>,
     wake: Notify,
@@ -77,7 +80,7 @@ fn choose_pipe(worker: &Rc<Worker>, entry: Endpoint, for_gets: bool) -> Rc<Pipe>
     let pipes = pool.entry((entry, for_gets)).or_default();
     pipes.retain(|pipe| !pipe.closed.get());
     let cost = |pipe: &Pipe| {
-        if pipe.unsent.borrow().is_empty() {
+        if pipe.unsent.borrow().is_empty() || pipe.is_syncing.get() {
             pipe.waiting.borrow().len() + pipe.unsynced.borrow().len() + 1
         } else {
             0
@@ -148,8 +151,12 @@ async fn write_commands(mut writer: OwnedWriteHalf, pipe: &Pipe) -> Result<(), F
     let mut batch = Vec::new();
     loop {
         pipe.wake.notified().await;
+        if pipe.is_syncing.get() {
+            continue;
+        }
         std::mem::swap(&mut batch, &mut pipe.unsent.borrow_mut());
-        if pipe.awaits_syncs && !batch.is_empty() {
+        if pipe.awaits_syncs && !(batch.is_empty() && pipe.unsynced.borrow().is_empty()) {
+            pipe.is_syncing.set(true);
             encode(&mut batch, &AWAIT_SYNCS);
         }
         writer.write_all(&batch).await.map_err(|_| Failure::Disconnected)?;
@@ -168,10 +175,13 @@ async fn read_replies(
         if pipe.awaits_syncs && matches!(reply, Reply::Line(b"*2")) {
             let here = matches!(replies.next().await?, Reply::Line(b":1"));
             let elsewhere = !matches!(replies.next().await?, Reply::Line(b":0"));
-            for (pending, outcome) in pipe.unsynced.take() {
-                let outcome = if here && elsewhere { outcome } else { Outcome::Failed(Failure::Unknown) };
-                worker.finish(entry, pending, outcome, None);
+            if here && elsewhere {
+                for (pending, outcome) in pipe.unsynced.take() {
+                    worker.finish(entry, pending, outcome, None);
+                }
             }
+            pipe.is_syncing.set(false);
+            pipe.wake.notify_one();
             continue;
         }
         let pending = pipe.waiting.borrow_mut().pop_front().ok_or(Failure::Unexpected)?;
