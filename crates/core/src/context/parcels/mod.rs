@@ -125,6 +125,8 @@ fn send_pieces(
 ) {
     for index in indices(pieces & label.all_pieces()) {
         let bytes = value.slice(label.bytes_of(index));
+        // The next put may be decided before the transport has counted this one.
+        cx.uplink.values.unsent_bytes += bytes.len() as u64;
         cx.send(to, ToParcels::Piece { label, index, bytes, chains: chains.cloned() });
     }
 }

@@ -23,7 +23,11 @@ const CANVASS_LEN: usize = 300;
 const RETRY_MAX: Duration = ms(500);
 /// A write's way to its owner is the one hop with no spare, so a short one goes twice, this far apart.
 const SPARE_COPY_GAP: Duration = ms(2);
-const SPARE_COPY_LEN_MAX: usize = 4096;
+const SHORT_LEN_MAX: usize = 3000;
+/// An owner that has been silent this long may be behind a cut, whatever the transport is still trying.
+const RELAY_AFTER: Duration = ms(1500);
+/// The rest is for the members to get the value and sync it.
+const UPLINK_SHARE_OF_DEADLINE: f32 = 0.7;
 
 #[derive(Debug)]
 pub(super) enum State {
@@ -95,8 +99,17 @@ impl Forward {
             canvasses: 0,
             is_late: false,
         };
-        let step = forward.seek(env, tag);
+        let step = match forward.can_arrive_in_time(env) {
+            true => forward.seek(env, tag),
+            false => Step::Done(Err(Failure::Overloaded)),
+        };
         (forward, step)
+    }
+
+    /// A long value that would still be on the uplink at its deadline could only end in doubt.
+    fn can_arrive_in_time(&self, env: &Env) -> bool {
+        let (len, left) = (self.command.len(), self.deadline - env.cx.pace.real_now());
+        len <= SHORT_LEN_MAX || env.cx.uplink.wait_for(len) < left.mul_f32(UPLINK_SHARE_OF_DEADLINE)
     }
 
     fn is_write(&self) -> bool {
@@ -159,7 +172,7 @@ impl Forward {
         }
         (self.state, self.tries) = (State::Sent(attempt), 0);
         self.submit(env, serials);
-        let wants_spare = self.is_write() && self.submit_len() <= SPARE_COPY_LEN_MAX;
+        let wants_spare = self.is_write() && self.submit_len() <= SHORT_LEN_MAX;
         if let State::Sent(attempt) = &mut self.state
             && wants_spare
             && !paths::is_near(env, attempt.owner.id())
@@ -197,10 +210,13 @@ impl Forward {
         attempt.resent_at = env.cx.now;
         let State::Sent(attempt) = &self.state else { return };
         let (owner, submit) = (&attempt.owner, self.compose(env, attempt, serials));
-        if self.tries > 0 {
+        let is_on_its_way = self.submit_len() > SHORT_LEN_MAX && env.cx.uplink.is_sending_to(owner.id());
+        if self.tries == 0 {
+            env.cx.send(&owner.contact, submit);
+        } else if !is_on_its_way || attempt.heard_at(env) + RELAY_AFTER < env.cx.now {
             paths::send_by_relay(env, self.search.answered(), &owner.contact, submit.clone());
+            env.cx.send(&owner.contact, submit);
         }
-        env.cx.send(&owner.contact, submit);
         let transfer = match self.parcel.as_ref().filter(|_| Parcel::suits(&owner.peer)) {
             Some(parcel) => parcel.spread(env.cx, &owner.with_fellows(env, self.id)),
             None => Links::transfer_time(self.command.len()) * u32::from(env.cx.config.replicas),

@@ -92,6 +92,19 @@ fn the_same_attempt_goes_again_at_once_and_then_at_each_timeout() {
 }
 
 #[test]
+fn a_put_that_cannot_leave_in_time_is_refused_at_once_and_never_sent() {
+    let mut case = Case::put().0;
+    case.bench.cx.uplink.values.rate = 250_000;
+    for is_refused in [false, true] {
+        let change = Change::Put(vec![u8::from(is_refused); 1 << 20].into());
+        let write = Write { key: KEY.into(), change, conditions: Vec::new(), wants_previous: false };
+        case.forwards.begin(&mut case.bench.env(), (), Command::Write(write), RealTime::default() + secs(10));
+        assert_eq!(case.forwards.poll(), failed(Failure::Overloaded).filter(|_| is_refused));
+        assert_eq!(case.bench.sent().is_empty(), is_refused);
+    }
+}
+
+#[test]
 fn a_quorum_of_receipts_ends_the_write() {
     let (mut case, submit) = Case::put();
     for seat in [0, 1, 1, 2, 3] {
