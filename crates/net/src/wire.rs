@@ -42,6 +42,11 @@ pub enum Control {
     PleaseProbe(#[n(0)] Contact, #[n(1)] u64),
     #[n(5)]
     Probe(#[n(0)] u64),
+    /// Asks the receiver to send that number to that address, from new ports.
+    #[n(6)]
+    PleaseKnock(#[n(0)] SocketAddr, #[n(1)] u64),
+    #[n(7)]
+    Knocking(#[n(0)] u64),
 }
 
 /// The classes of long messages. A request never waits behind a copy.

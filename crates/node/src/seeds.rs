@@ -62,6 +62,7 @@ async fn greet(transport: Transport, seed: String) -> Result<Contact, Miss> {
             Ok(greeting) if greeting.contact.key == transport.contact().key => {}
             Ok(greeting) => return Ok(greeting.contact),
             Err(HelloError::Unreachable(error)) => miss = Miss::Silent(error.to_string()),
+            Err(error @ HelloError::OtherFamily(_)) => miss = Miss::Silent(error.to_string()),
             Err(HelloError::Refused(refusal)) => return Err(Miss::Refused(refusal)),
         }
     }
@@ -109,7 +110,7 @@ pub async fn first_contact(transport: &Transport, seeds: &[String], board: &Boar
 
 /// Whether peers can dial this node, or `None` if the seed did not say. If they can't, says what to do.
 pub async fn check_reachable(transport: &Transport, seed: Contact, board: &Board) -> Option<bool> {
-    let closed = match transport.check_reachable(seed.addr).await.ok()? {
+    let closed = match transport.check_reachable(transport.route_to(seed)).await.ok()? {
         Reachability { udp: true, tcp: true } => {
             board.clear(Topic::Reachability);
             return Some(true);

@@ -18,6 +18,8 @@ use crate::wire::{Control, addr_bytes, addr_from, frame, ip_bytes, take};
 pub enum Output<'a> {
     Frame {
         from: Sender,
+        /// The port that the sender announces, if it does so at this node's IP address.
+        shared_ip_port: Option<u16>,
         kind: u8,
         payload: &'a [u8],
         /// Of the sender's notices.
@@ -37,6 +39,7 @@ pub(super) enum Unsealed<'a> {
 
 pub(super) struct Authentic<'a> {
     pub from: Sender,
+    pub shared_ip_port: Option<u16>,
     /// As in a [`Challenge`].
     pub subject: u64,
     pub session: SessionId,
@@ -110,7 +113,7 @@ impl Sessions {
         let is_plausible = |this: &Sessions, addr: SocketAddr| {
             addr.ip() == source.ip() && this.retired.peek(session).is_none()
         };
-        let mut listen_port = None;
+        let mut announced = None;
         let key = if let (Some((credential, addr)), Some(opening)) = (&header.credential, header.opening) {
             self.check_addressee(clear, credential, opening.boot)?;
             // A twin of this node must prove that it is alive, or a recording could pose as one.
@@ -120,7 +123,7 @@ impl Sessions {
             if !(was_proven || is_plausible || has_cookie) {
                 return Some(doubt(self));
             }
-            listen_port = Some(addr.port());
+            announced = Some(*addr);
             self.admit(credential, now)?.key
         } else if let Some(peer) = held.filter(|peer| was_proven && (may_vouch || peer.invitation.is_some()))
         {
@@ -130,7 +133,7 @@ impl Sessions {
             && let Some(listed) = self.directory.find(subject).map(|record| record.contact)
             && (may_vouch && listed.key != self.me.key && is_plausible(self, listed.addr))
         {
-            listen_port = Some(listed.addr.port());
+            announced = Some(listed.addr);
             self.peer(&listed.key, now)?.key
         } else {
             return Some(doubt(self));
@@ -147,7 +150,7 @@ impl Sessions {
             (peer.inbound, peer.window) = (session, ReplayWindow::default());
         }
         peer.window.is_fresh(header.counter).then(|| peer.window.mark(header.counter))?;
-        peer.listen_port = listen_port.unwrap_or(peer.listen_port);
+        announced.into_iter().for_each(|addr| peer.note_announced(addr, self.me.addr));
         if let Some(opening) = header.opening {
             peer.wants_credential &= std::mem::replace(&mut peer.boot, opening.boot) == opening.boot;
             peer.is_acknowledged = opening.acknowledged == peer.session;
@@ -165,6 +168,7 @@ impl Sessions {
         (peer.is_upgraded, peer.heard, peer.heard_from) = (true, now, addr_bytes(source));
         Some(Unsealed::Authentic(Authentic {
             from: Sender { contact: Contact { key, addr: source }, boot: peer.boot },
+            shared_ip_port: peer.shares_ip.then_some(peer.listen_port),
             subject,
             session,
             counter: header.counter,
@@ -183,7 +187,7 @@ impl Sessions {
     }
 
     fn deliver(&mut self, authentic: Authentic, now: Tick, out: &mut dyn FnMut(Output)) -> Option<()> {
-        let Authentic { from, mut plain, .. } = authentic;
+        let Authentic { from, shared_ip_port, mut plain, .. } = authentic;
         let (digest, [kind]) = (u32::from_be_bytes(take(&mut plain)?), take(&mut plain)?);
         let (kind, source) = (kind_in(kind), from.contact.addr);
         if authentic.ends_doubt {
@@ -204,11 +208,11 @@ impl Sessions {
             }
         }
         if kind != frame::FRAGMENT {
-            out(Output::Frame { from, kind, payload: plain, digest });
+            out(Output::Frame { from, shared_ip_port, kind, payload: plain, digest });
         } else if let Some((kind, whole)) =
             self.fragments.add(authentic.session, authentic.counter, plain, now)
         {
-            out(Output::Frame { from, kind, payload: &whole, digest });
+            out(Output::Frame { from, shared_ip_port, kind, payload: &whole, digest });
         }
         Some(())
     }

@@ -50,9 +50,15 @@ pub struct Peer {
     /// Its IP address is one that the peer named itself, or proved.
     pub heard_from: AddrBytes,
     pub listen_port: u16,
+    /// Whether it announces the same IP address as this node.
+    pub shares_ip: bool,
 }
 
 impl Peer {
+    pub fn note_announced(&mut self, addr: SocketAddr, me: SocketAddr) {
+        (self.listen_port, self.shares_ip) = (addr.port(), addr.ip() == me.ip());
+    }
+
     pub fn renew_session(&mut self) {
         (self.session, self.counter) = (u64::from_ne_bytes(random()).max(1), 0);
         (self.is_acknowledged, self.openings) = (false, 0);
@@ -87,6 +93,7 @@ impl Sessions {
                 heard: 0,
                 heard_from: AddrBytes::default(),
                 listen_port: 0,
+                shares_ip: false,
             };
             peer.renew_session();
             self.first_contacts += 1;

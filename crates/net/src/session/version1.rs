@@ -86,7 +86,7 @@ struct Inbound {
     key: Secret,
     boot: Boot,
     window: ReplayWindow,
-    listen_port: u16,
+    announced: SocketAddr,
     /// One that the sender named itself, or proved.
     ip: [u8; 16],
     is_upgraded: bool,
@@ -234,7 +234,7 @@ impl Sessions {
                 let from = credential.node();
                 let key = self.admit(credential, now)?.secret.derive(Purpose::Datagrams, &from, &me, salt);
                 let (window, is_upgraded) = (ReplayWindow::default(), SaltMark::on(salt).is_some());
-                Inbound { from, key, boot: *boot, window, listen_port: addr.port(), ip, is_upgraded }
+                Inbound { from, key, boot: *boot, window, announced: *addr, ip, is_upgraded }
             }
         };
         let mut plain = Cipher::gcm(&inbound.key).open((0, header.counter), clear, sealed)?;
@@ -253,10 +253,12 @@ impl Sessions {
             self.retired.insert(std::mem::take(&mut peer.inbound), (), now);
             peer.is_acknowledged = false;
         }
-        (peer.is_upgraded, peer.listen_port) = (inbound.is_upgraded, inbound.listen_port);
+        peer.is_upgraded = inbound.is_upgraded;
+        peer.note_announced(inbound.announced, self.me.addr);
         (peer.heard, peer.heard_from) = (now, addr_bytes(source));
         Some(Unsealed::Authentic(Authentic {
             from: Sender { contact: Contact { key, addr: source }, boot },
+            shared_ip_port: peer.shares_ip.then_some(peer.listen_port),
             subject: session,
             session,
             counter: header.counter,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use ringkeep_core::{Contact, NodeKey, codec};
 
-use super::{Incoming, Shared, State};
+use super::{Shared, State};
 use crate::session::{TICKS_A_SECOND, Tick};
 use crate::wire::{Control, Lane, frame};
 
@@ -19,19 +19,21 @@ const SILENCE: Tick = 5 * TICKS_A_SECOND;
 const ASK_INTERVAL: Tick = 10 * TICKS_A_SECOND;
 /// Several times the two minutes for which a router keeps an unused flow.
 const STALE_FLOWS_LIFE: Tick = 600 * TICKS_A_SECOND;
+/// Long enough to have heard from beyond the LAN.
+const REMEMBERED_FOR: Tick = 20 * TICKS_A_SECOND;
 const WITNESSES: usize = 3;
 const TOLD_OF_MOVE: usize = 8;
 
 /// How much of the world can dial an address.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Scope {
+pub enum Scope {
     Nobody,
     Machine,
     Site,
     World,
 }
 
-fn scope(ip: IpAddr) -> Scope {
+pub fn scope(ip: IpAddr) -> Scope {
     match ip {
         _ if ip.is_unspecified() => Scope::Nobody,
         _ if ip.is_loopback() => Scope::Machine,
@@ -44,7 +46,9 @@ fn scope(ip: IpAddr) -> Scope {
 }
 
 pub struct AddressVotes {
-    is_open: bool,
+    pub is_open: bool,
+    /// While the address is only remembered from an earlier run: until when a narrower one is still refused.
+    doubted_until: Option<Tick>,
     last: Option<(NodeKey, IpAddr, Tick)>,
     heard: Tick,
     unanswered_since: Option<Tick>,
@@ -53,9 +57,10 @@ pub struct AddressVotes {
 }
 
 impl AddressVotes {
-    pub fn new(is_open: bool) -> AddressVotes {
+    pub fn new(is_open: bool, is_remembered: bool) -> AddressVotes {
         AddressVotes {
             is_open,
+            doubted_until: is_remembered.then_some(REMEMBERED_FOR),
             last: None,
             heard: 0,
             unanswered_since: None,
@@ -64,21 +69,25 @@ impl AddressVotes {
         }
     }
 
-    pub fn note_heard(&mut self, now: Tick) {
+    pub fn note_heard(&mut self, me: IpAddr, source: IpAddr, now: Tick) {
+        if let Some(until) = &mut self.doubted_until
+            && (source.is_ipv4() == me.is_ipv4() && scope(source) >= scope(me))
+        {
+            *until = Tick::MAX;
+        }
         (self.heard, self.unanswered_since) = (now, None);
     }
 
     /// Whether to move to `seen`. A wider address wins at once, an equal one needs a second witness if
     /// there is one to be had, and what a neighbour on the same LAN sees never replaces a public one.
     fn elects(&mut self, current: IpAddr, witness: NodeKey, seen: IpAddr, peers: usize, now: Tick) -> bool {
-        if !self.is_open || seen == current || scope(seen) < scope(current) {
+        let is_other_family = seen.is_ipv4() != current.is_ipv4() && scope(current) > Scope::Machine;
+        let is_worse = is_other_family || scope(seen) < scope(current);
+        if !self.is_open || is_worse && self.doubted_until.is_none_or(|until| now < until) {
             return false;
         }
-        if scope(seen) > scope(current) {
-            return true;
-        }
-        if seen.is_ipv4() != current.is_ipv4() {
-            return false;
+        if self.doubted_until.take().is_some() || scope(seen) > scope(current) || seen == current {
+            return seen != current;
         }
         let last = self.last.replace((witness, seen, now));
         peers <= 1
@@ -89,6 +98,7 @@ impl AddressVotes {
 impl Shared {
     pub fn note_seen(self: &Arc<Self>, state: &mut State, witness: NodeKey, ip: IpAddr) {
         let (old, now) = (state.sessions.me, self.now());
+        state.votes.doubted_until.take_if(|_| ip == old.addr.ip());
         if !state.votes.is_open || witness == old.key || ip == old.addr.ip() {
             return;
         }
@@ -100,7 +110,7 @@ impl Shared {
             }
             return;
         }
-        state.move_to(SocketAddr::new(ip, old.addr.port()));
+        self.move_to(state, SocketAddr::new(ip, old.addr.port()));
         if is_same_scope {
             state.votes.stale_flows_until = now + STALE_FLOWS_LIFE;
             let request = codec::encode(&Control::PleaseProbe(state.sessions.me, 0));
@@ -108,6 +118,28 @@ impl Shared {
                 self.enqueue(state, peer, Lane::Probe, frame::CONTROL, request.clone());
             }
         }
+    }
+
+    pub fn move_to(&self, state: &mut State, addr: SocketAddr) {
+        if state.sessions.me.addr != addr {
+            self.announce(state, addr);
+            state.inbox.push_address(addr);
+        }
+    }
+
+    pub fn announce(&self, state: &mut State, addr: SocketAddr) {
+        // A private address that was only learned may belong to one network among several.
+        let is_for_all = !state.votes.is_open || scope(addr.ip()) == Scope::World;
+        state.own_ip = Some(addr.ip()).filter(|ip| is_for_all && self.sockets.may_send_from(*ip));
+        state.sessions.me.addr = addr;
+    }
+
+    pub async fn dial(&self, to: Contact) -> std::io::Result<tokio::net::TcpStream> {
+        let (addr, from) = {
+            let state = self.state.lock();
+            (state.housemates.inside(state.sessions.me.addr, to, self.now()).addr, state.source_for(to.addr))
+        };
+        self.sockets.connect(addr, from).await
     }
 
     pub fn watch_for_silence(self: &Arc<Self>, state: &mut State, now: Tick) {
@@ -145,10 +177,14 @@ impl State {
         source.filter(|(addr, _)| addr.ip() == to.addr.ip()).map_or(to, |(addr, _)| Contact { addr, ..to })
     }
 
-    pub fn move_to(&mut self, addr: SocketAddr) {
-        if std::mem::replace(&mut self.sessions.me.addr, addr) != addr {
-            self.inbox.push(Incoming::AddressChanged(addr));
-        }
+    /// Whether that peer is outside every NAT that this node is inside.
+    pub fn is_as_far_as_any(&self, peer: IpAddr) -> bool {
+        scope(peer) >= scope(self.sessions.me.addr.ip()).max(Scope::Site)
+    }
+
+    /// On a server with several addresses, the system might send from one that peers don't expect.
+    pub fn source_for(&self, to: SocketAddr) -> Option<IpAddr> {
+        self.own_ip.filter(|own| own.is_ipv4() == to.is_ipv4() && scope(*own) == scope(to.ip()))
     }
 }
 
@@ -162,7 +198,7 @@ mod tests {
 
     #[test]
     fn a_wider_address_wins_and_a_narrower_one_never_does() {
-        let votes = &mut AddressVotes::new(true);
+        let votes = &mut AddressVotes::new(true, false);
         assert!(elects(votes, "0.0.0.0", 1, "192.168.1.5"));
         assert!(elects(votes, "100.64.0.9", 1, "203.0.113.1"));
         assert!(!elects(votes, "203.0.113.1", 1, "192.168.1.5"));
@@ -171,14 +207,26 @@ mod tests {
 
     #[test]
     fn a_move_takes_two_witnesses() {
-        let votes = &mut AddressVotes::new(true);
+        let votes = &mut AddressVotes::new(true, false);
         assert!(!elects(votes, "203.0.113.1", 1, "203.0.113.2"));
         assert!(!elects(votes, "203.0.113.1", 1, "203.0.113.2"));
         assert!(elects(votes, "203.0.113.1", 2, "203.0.113.2"));
     }
 
     #[test]
+    fn a_node_keeps_to_its_family() {
+        assert!(!elects(&mut AddressVotes::new(true, false), "192.168.1.5", 1, "2001:db8::1"));
+    }
+
+    #[test]
+    fn a_remembered_address_yields_to_one_witness_but_not_at_once_to_the_lan() {
+        let [old, new, lan] = ["203.0.113.1", "203.0.113.2", "192.168.1.5"].map(|ip| ip.parse().unwrap());
+        let elects = |seen, now| AddressVotes::new(true, true).elects(old, NodeKey([1; 32]), seen, 10, now);
+        assert_eq!([elects(new, 1), elects(lan, 1), elects(lan, REMEMBERED_FOR)], [true, false, true]);
+    }
+
+    #[test]
     fn an_advertised_address_stays() {
-        assert!(!elects(&mut AddressVotes::new(false), "192.168.1.5", 1, "203.0.113.1"));
+        assert!(!elects(&mut AddressVotes::new(false, false), "192.168.1.5", 1, "203.0.113.1"));
     }
 }

@@ -9,7 +9,7 @@ use ringkeep_core::{Contact, Packet, Sender, Transmit, codec};
 
 use super::traffic::Meter;
 use super::udp::{Received, Route, Run};
-use super::{Incoming, Shared, State};
+use super::{Incoming, Shared, State, knock};
 use crate::emulation::unlabel;
 use crate::session::{DATAGRAM_LEN_MAX, Output, TICKS_A_SECOND, Tick};
 use crate::wire::{Control, Lane, canonical, frame};
@@ -34,10 +34,9 @@ impl Shared {
             if *bulk {
                 self.send_long(state, to, Lane::Bulk, frame::PACKET, payload);
             } else {
-                self.queue_frame(state, to, frame::PACKET, payload);
+                self.send_frame(state, to, frame::PACKET, payload);
             }
         }
-        self.flush(state);
     }
 
     pub fn send_control(self: &Arc<Self>, state: &mut State, to: Contact, control: &Control) {
@@ -45,11 +44,6 @@ impl Shared {
     }
 
     pub fn send_frame(self: &Arc<Self>, state: &mut State, to: Contact, kind: u8, payload: Vec<u8>) {
-        self.queue_frame(state, to, kind, payload);
-        self.flush(state);
-    }
-
-    fn queue_frame(self: &Arc<Self>, state: &mut State, to: Contact, kind: u8, payload: Vec<u8>) {
         let Some((via, room)) = self.prepare(state, to) else { return };
         if state.sessions.fits(&to, payload.len(), room) {
             state.flows.sender.note_datagram(payload.len(), self.seconds());
@@ -64,14 +58,14 @@ impl Shared {
         let is_local = self.is_on_this_machine(to.addr);
         let len_max = if is_local { self.sockets.loopback_datagram_len_max } else { DATAGRAM_LEN_MAX };
         let now = self.now();
-        let to = state.around_stale_flows(to, now);
+        let to = state.housemates.inside(state.sessions.me.addr, state.around_stale_flows(to, now), now);
         state.count_lapses();
         let room = state.sessions.prepare(&to, len_max, now);
         state.meter.counts.dropped += u64::from(room.is_none());
         Some((to, room?))
     }
 
-    /// The datagrams leave at the next [flush](Shared::flush).
+    /// For a payload that fits.
     pub fn seal(self: &Arc<Self>, state: &mut State, to: Contact, kind: u8, payload: &[u8]) {
         if let Some((via, room)) = self.prepare(state, to) {
             self.seal_prepared(state, via, room, kind, payload);
@@ -88,7 +82,8 @@ impl Shared {
     ) {
         let (now, me) = (self.now(), state.sessions.me.addr);
         self.watch_for_silence(state, now);
-        let route = Route { to: to.addr, from: state.meter.meet(to.addr, None, now) };
+        let route =
+            Route { to: to.addr, from: state.meter.meet(to.addr, None, now).or(state.source_for(to.addr)) };
         let emit = |datagram: &[u8]| self.emit(&mut state.meter, &mut state.run, me, route, datagram);
         state.sessions.seal(&to, (kind, payload), room, now, emit);
     }
@@ -103,10 +98,6 @@ impl Shared {
         if self.emulator.as_ref().is_none_or(|emulator| emulator.passes(me, route.to, datagram)) {
             meter.count_failure(self.sockets.udp.push(run, route, datagram));
         }
-    }
-
-    pub fn flush(&self, state: &mut State) {
-        state.meter.count_failure(self.sockets.udp.flush(&mut state.run));
     }
 
     pub async fn send_delayed(self: Arc<Self>) {
@@ -163,10 +154,10 @@ impl Shared {
             for deferred in self.open(state, received, now) {
                 match deferred {
                     Deferred::Control(_, Control::Probe(nonce)) => {
-                        state.probes.note(nonce, |reached| reached.udp = true)
+                        state.probes.note(nonce, |it| it.reached.udp = true)
                     }
                     Deferred::Control(from, control) => self.obey(state, from, control),
-                    Deferred::Acknowledge(to, ack) => self.queue_frame(state, to, frame::ACK, ack),
+                    Deferred::Acknowledge(to, ack) => self.send_frame(state, to, frame::ACK, ack),
                     Deferred::Acknowledged(from, ack) => {
                         self.take_ack(state, from.contact.key, &ack);
                         has_acks = true;
@@ -178,7 +169,6 @@ impl Shared {
         if has_acks {
             self.send_pieces(state);
         }
-        self.flush(state);
         if now >= state.tidy_due {
             state.tidy_due = now + TIDY_INTERVAL;
             state.sessions.tidy(now);
@@ -189,7 +179,11 @@ impl Shared {
     }
 
     fn open(self: &Arc<Self>, state: &mut State, received: Received, now: Tick) -> Vec<Deferred> {
-        let State { sessions, flows, inbox, meter, run, votes, .. } = state;
+        if let Some(number) = knock::number_in(received.bytes) {
+            state.probes.note(number, |it| it.reached.udp = true);
+            return Vec::new();
+        }
+        let State { sessions, flows, inbox, meter, run, votes, housemates, .. } = state;
         let Received { source, local_ip, age, bytes } = received;
         let (source, datagram) =
             if self.emulator.is_some() { unlabel(source, bytes) } else { (source, bytes) };
@@ -203,9 +197,12 @@ impl Shared {
             Output::Datagram { to, bytes } => {
                 self.emit(meter, run, me, Route { to, from: local_ip.filter(|_| to == source) }, bytes)
             }
-            Output::Frame { from, kind, payload, digest } => {
+            Output::Frame { mut from, shared_ip_port, kind, payload, digest } => {
                 meter.meet(source, local_ip, now);
-                votes.note_heard(now);
+                votes.note_heard(me.ip(), source.ip(), now);
+                if let Some(port) = shared_ip_port {
+                    from.contact = housemates.outside(SocketAddr::new(me.ip(), port), from.contact, now);
+                }
                 if digest != own_digest {
                     differing = Some((from.contact, digest));
                 }
@@ -245,6 +242,8 @@ impl Shared {
             Control::Seen(ip) => self.note_seen(state, from.contact.key, ip),
             Control::DialMe(lane) => self.dial_back(state, from.contact, lane),
             Control::PleaseProbe(target, nonce) => self.probe(state, target, nonce),
+            Control::PleaseKnock(addr, number) => self.knock(state, from.contact, addr, number),
+            Control::Knocking(number) => state.probes.note(number, |it| it.knockers += 1),
         }
     }
 }

@@ -12,6 +12,8 @@ use crate::wire::{Lane, frame};
 
 /// So that a fast link can't keep the caller from its other work.
 const PIECES_A_TURN: usize = 256;
+/// Bytes a second. Below it few pieces are due at once, and a firewall on the same host sees a run as one long packet.
+const RUNS_FROM_RATE: u64 = 4_000_000;
 
 pub struct Flows {
     pub sender: flow::Sender,
@@ -60,6 +62,8 @@ impl Shared {
     pub fn send_pieces(self: &Arc<Self>, state: &mut State) {
         let (mut piece, now) = (Vec::new(), self.seconds());
         let mut wake_at = Some(now);
+        state.run.is_open = state.flows.sender.rate(Lane::Requests) > RUNS_FROM_RATE
+            && !state.sessions.own_link.is_narrow(self.now());
         for _ in 0..PIECES_A_TURN {
             match state.flows.sender.next(now, &mut piece) {
                 Next::Piece(to) => self.seal(state, to, frame::PIECE, &piece),
@@ -69,7 +73,8 @@ impl Shared {
                 }
             }
         }
-        self.flush(state);
+        state.meter.count_failure(self.sockets.udp.flush(&mut state.run));
+        state.run.is_open = false;
         if wake_at.is_some_and(|at| state.flows.wake_at.is_none_or(|planned| at < planned)) {
             state.flows.wake_at = wake_at;
             self.pieces_due_sooner.notify_one();

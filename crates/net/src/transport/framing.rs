@@ -11,6 +11,7 @@ use crate::wire::{PACKET_LEN_MAX, WIRE_VERSION};
 const MAGIC: [u8; 4] = *b"RKNP";
 pub const HELLO: u8 = 0;
 pub const STREAM: u8 = 1;
+pub const KNOCK: u8 = 2;
 pub const SEALED_LEN_MAX: usize = 1 + PACKET_LEN_MAX + TAG_LEN;
 /// For a hello, and for a stream's first frame.
 pub const OPENING_TIMEOUT: Duration = Duration::from_secs(5);

@@ -13,15 +13,21 @@ use minicbor::{Decode, Encode};
 use ringkeep_core::{Contact, codec};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
+use tokio::task::JoinSet;
 
+use super::address::{Scope, scope};
 use super::framing::{self, OPENING_TIMEOUT, SEALED_LEN_MAX, invalid, read_frame, with_len, within};
+use super::housemates::is_across_router;
 use super::reach::ProbeRequest;
 use super::{Shared, State};
 use crate::crypto::{Cipher, MAC_LEN, Purpose, Secret, fingerprint, random};
 use crate::keys::{Credential, Membership, Notice, Refusal, RingId};
+use crate::session::{TICKS_A_SECOND, Tick};
 use crate::wire::{WIRE_VERSION, canonical};
 
 const HELLO_LEN_MAX: usize = 4096;
+const OUTSIDERS_MAX: usize = 3;
+const OUTSIDER_LIFE: Tick = 30 * TICKS_A_SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Greeting {
@@ -29,6 +35,8 @@ pub struct Greeting {
     pub contact: Contact,
     /// The IP address that the seed saw, with this node's port.
     pub seen_as: SocketAddr,
+    /// The seed, or if that is on this node's LAN, a peer outside it.
+    pub witness: SocketAddr,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -38,6 +46,12 @@ pub enum HelloError {
     /// Asking this seed again is of no use.
     #[error(transparent)]
     Refused(#[from] Refusal),
+    #[error(
+        "{0} is on {family}, where this node does not listen; if the machine has {family}, use --listen {any}:7402",
+        family = if .0.is_ipv4() { "IPv4" } else { "IPv6" },
+        any = if .0.is_ipv4() { "0.0.0.0" } else { "[::]" },
+    )]
+    OtherFamily(SocketAddr),
 }
 
 #[derive(Encode, Decode)]
@@ -86,10 +100,28 @@ struct Welcome {
     seen: IpAddr,
     #[n(2)]
     notices: Vec<Notice>,
+    #[n(3)]
+    directions: Option<Directions>,
+}
+
+/// A seed may be greeted at an address that the rest of the ring can't use.
+#[derive(Encode, Decode)]
+pub struct Directions {
+    /// Where the ring reaches the seed.
+    #[n(0)]
+    announced: SocketAddr,
+    /// Peers that see the caller as the world does, if the seed does not.
+    #[n(1)]
+    outsiders: Vec<SocketAddr>,
 }
 
 fn decode<'b, T: Decode<'b, ()>>(bytes: &'b [u8]) -> io::Result<T> {
     minicbor::decode(bytes).map_err(|_| invalid("a hello or its reply is malformed"))
+}
+
+/// Loopback says nothing of a ring's family.
+fn is_other_family(greeted: SocketAddr, announced: SocketAddr) -> bool {
+    greeted.is_ipv4() != announced.is_ipv4() && scope(announced.ip()) > Scope::Machine
 }
 
 fn own_credential(membership: &Membership) -> ByteVec {
@@ -103,12 +135,48 @@ fn read_credential(mut bytes: &[u8]) -> io::Result<Credential> {
 }
 
 impl Shared {
+    /// Greets a seed, and goes on to whoever can show this node the address at which the whole ring sees it.
+    pub async fn greet_ring(
+        self: &Arc<Self>,
+        seed: SocketAddr,
+        needs_witness: bool,
+    ) -> Result<Greeting, HelloError> {
+        let (mut greeting, directions) = self.hello(seed, None).await?;
+        let Some(Directions { announced, outsiders }) = directions else { return Ok(greeting) };
+        if is_other_family(greeting.contact.addr, announced) && self.state.lock().votes.is_open {
+            return Ok(self.hello(announced, None).await?.0);
+        }
+        if needs_witness || scope(self.me().addr.ip()) < scope(announced.ip()) {
+            greeting.witness = self.first_to_answer(outsiders).await.unwrap_or(seed);
+        }
+        if announced.ip() == self.me().addr.ip() && is_across_router(announced, seed) {
+            greeting.contact.addr = announced;
+        }
+        Ok(greeting)
+    }
+
+    async fn first_to_answer(self: &Arc<Self>, peers: Vec<SocketAddr>) -> Option<SocketAddr> {
+        let greet = |peer| {
+            let shared = self.clone();
+            async move { shared.hello(peer, None).await.map(|_| peer) }
+        };
+        let mut greetings: JoinSet<_> = peers.into_iter().take(OUTSIDERS_MAX).map(greet).collect();
+        loop {
+            if let Ok(Ok(peer)) = greetings.join_next().await? {
+                return Some(peer);
+            }
+        }
+    }
+
     pub async fn hello(
         self: &Arc<Self>,
         seed: SocketAddr,
         probe: Option<ProbeRequest>,
-    ) -> Result<Greeting, HelloError> {
+    ) -> Result<(Greeting, Option<Directions>), HelloError> {
         let seed = canonical(seed);
+        if !self.sockets.speaks(seed.ip()) {
+            return Err(HelloError::OtherFamily(seed));
+        }
         let request = {
             let membership = &self.state.lock().sessions.membership;
             let (ring, credential) = (membership.identity().ring(), own_credential(membership));
@@ -125,19 +193,29 @@ impl Shared {
                 let cipher =
                     secret.map(|secret| Cipher::gcm(&secret.derive(Purpose::Welcome, &key, &me, &*nonce)));
                 let plain = cipher.and_then(|cipher| cipher.open((0, 0), &request.hello, &mut sealed));
-                let welcome: Welcome = decode(plain.ok_or_else(|| invalid("the reply is not authentic"))?)?;
-                let seen = welcome.seen;
+                let mut welcome: Welcome =
+                    decode(plain.ok_or_else(|| invalid("the reply is not authentic"))?)?;
+                let (seen, directions) = (welcome.seen, welcome.directions.take());
                 self.take_welcome(state, &credential, welcome)?;
-                self.note_seen(state, key, seen);
+                match directions.as_ref().map(|it| it.announced).filter(|it| is_other_family(seed, *it)) {
+                    Some(ring) if !self.sockets.speaks(ring.ip()) => {
+                        return Err(HelloError::OtherFamily(ring));
+                    }
+                    Some(_) => {}
+                    None => self.note_seen(state, key, seen),
+                }
+                let contact = Contact { key, addr: seed };
+                state.housemates.note_greeted(contact, self.now());
                 let seen_as = SocketAddr::new(seen, state.sessions.me.addr.port());
-                Ok(Greeting { contact: Contact { key, addr: seed }, seen_as })
+                Ok((Greeting { contact, seen_as, witness: seed }, directions))
             }
         }
     }
 
     async fn exchange(&self, seed: SocketAddr, request: &Request) -> Result<Vec<u8>, HelloError> {
         self.emulate_round_trip(seed).await?;
-        let mut stream = self.sockets.connect(seed).await?;
+        let from = self.state.lock().source_for(seed);
+        let mut stream = self.sockets.connect(seed, from).await?;
         self.emulate_round_trip(seed).await?;
         let request = [framing::banner(framing::HELLO), with_len(&codec::encode(request))].concat();
         stream.write_all(&request).await?;
@@ -175,16 +253,28 @@ impl Shared {
         let reply = self.reply(&mut self.state.lock(), &decode(&request)?, ip)?;
         // A founder that listens on every address learns its first one here.
         if self.me().addr.ip().is_unspecified() && matches!(reply, Reply::Welcome { .. }) {
-            self.state.lock().move_to(canonical(stream.local_addr()?));
+            self.move_to(&mut self.state.lock(), canonical(stream.local_addr()?));
         }
         let reply = [framing::banner(framing::HELLO), with_len(&codec::encode(&reply))].concat();
         self.state.lock().meter.count_exchange(reply.len(), request.len());
         stream.write_all(&reply).await
     }
 
+    fn directions_for(&self, state: &State, caller: IpAddr) -> Directions {
+        let (announced, mut outsiders) = (state.sessions.me.addr, Vec::new());
+        if scope(caller) < scope(announced.ip()) && !caller.is_loopback() {
+            let peers = state.sessions.listeners_since(self.now().saturating_sub(OUTSIDER_LIFE));
+            let is_outside =
+                |addr: &SocketAddr| state.is_as_far_as_any(addr.ip()) && addr.ip() != announced.ip();
+            outsiders.extend(peers.map(|peer| peer.addr).filter(is_outside).take(OUTSIDERS_MAX));
+        }
+        Directions { announced, outsiders }
+    }
+
     fn reply(self: &Arc<Self>, state: &mut State, request: &Request, ip: IpAddr) -> io::Result<Reply> {
         let hello: Hello = decode(&request.hello)?;
         let caller = read_credential(&hello.credential)?;
+        let directions = Some(self.directions_for(state, ip));
         let (me, membership) = (state.sessions.me, &mut state.sessions.membership);
         if hello.ring != membership.identity().ring() {
             return Ok(Reply::Refused(Refusal::AnotherRing));
@@ -201,7 +291,8 @@ impl Shared {
         let secret =
             membership.welcome_secret(&caller.node()).ok_or_else(|| invalid("a key of small order"))?;
         let notices = membership.identity().notices().to_vec();
-        let welcome = codec::encode(&Welcome { ring_secret: ring_secret.0.into(), seen: ip, notices });
+        let welcome =
+            codec::encode(&Welcome { ring_secret: ring_secret.0.into(), seen: ip, notices, directions });
         let mut sealed = [&request.hello[..], &welcome].concat();
         // Even if the random bytes repeat, two different texts never share a key.
         let nonce = fingerprint(&[&random::<32>()[..], &secret.0, &sealed].concat());

@@ -37,6 +37,12 @@ impl Inbox {
         self.push_holding(incoming, None);
     }
 
+    /// An address that was left before the caller heard of it is never announced.
+    pub fn push_address(&mut self, addr: std::net::SocketAddr) {
+        self.queue.retain(|(incoming, _)| !matches!(incoming, Incoming::AddressChanged(_)));
+        self.push(Incoming::AddressChanged(addr));
+    }
+
     pub fn push_holding(&mut self, incoming: Incoming, room: Option<OwnedSemaphorePermit>) {
         self.queue.push_back((incoming, room));
         if let Some(waker) = self.waker.take() {

@@ -208,7 +208,7 @@ impl Shared {
         tell(Control::Ping);
         let dial = async {
             self.emulate_round_trip(to.addr).await?;
-            self.sockets.connect(to.addr).await
+            self.dial(to).await
         };
         let ask = async {
             loop {

@@ -8,7 +8,9 @@ mod datagrams;
 mod flows;
 mod framing;
 mod hello;
+mod housemates;
 mod inbox;
+mod knock;
 mod lapses;
 mod links;
 mod notices;
@@ -20,12 +22,12 @@ mod traffic;
 mod udp;
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use address::AddressVotes;
+use address::{AddressVotes, scope};
 use flows::Flows;
 pub use hello::{Greeting, HelloError};
 use inbox::Inbox;
@@ -54,6 +56,8 @@ pub struct TransportConfig {
     pub listen: SocketAddr,
     /// Without it, the address is `listen` until seeds and peers see the node elsewhere.
     pub advertise: Option<SocketAddr>,
+    /// Where peers saw the node in an earlier run, which holds until they say otherwise.
+    pub remembered_ip: Option<IpAddr>,
     /// Bytes a second for bulk traffic, to all peers together.
     pub bulk_rate: Option<u64>,
     /// Whether to ask the router, by UPnP, to forward the port.
@@ -74,6 +78,7 @@ impl TransportConfig {
             boot,
             listen,
             advertise: None,
+            remembered_ip: None,
             bulk_rate: None,
             map_port: false,
             emulate: path_in(EMULATE_ENV),
@@ -121,6 +126,9 @@ struct State {
     links: Links,
     meter: Meter,
     votes: AddressVotes,
+    /// The announced address, if it is one of several that this machine may have.
+    own_ip: Option<IpAddr>,
+    housemates: housemates::Housemates,
     probes: reach::Probes,
     streams_seen: Recent<()>,
     notices_due: Tick,
@@ -167,7 +175,11 @@ impl Transport {
         if config.identity.is_revoked() {
             inbox.push(Incoming::Revoked);
         }
-        let addr = config.advertise.unwrap_or(sockets.local);
+        let is_open = config.advertise.is_none() && !sockets.local.ip().is_loopback();
+        let is_better = |ip: &IpAddr| sockets.speaks(*ip) && scope(*ip) > scope(sockets.local.ip());
+        let remembered = config.remembered_ip.filter(|ip| is_open && is_better(ip));
+        let remembered = remembered.map(|ip| SocketAddr::new(ip, sockets.local.port()));
+        let addr = config.advertise.or(remembered).unwrap_or(sockets.local);
         let state = State {
             sessions: Sessions::new(Membership::new(config.identity), config.boot, addr),
             inbox,
@@ -175,7 +187,9 @@ impl Transport {
             flows: Flows::new(config.bulk_rate),
             links: Links::default(),
             meter: Meter::new(),
-            votes: AddressVotes::new(config.advertise.is_none() && !addr.ip().is_loopback()),
+            votes: AddressVotes::new(is_open, remembered.is_some()),
+            own_ip: None,
+            housemates: housemates::Housemates::default(),
             probes: reach::Probes::default(),
             streams_seen: Recent::new(streams::REMEMBERED_MAX),
             notices_due: 0,
@@ -195,6 +209,7 @@ impl Transport {
             state: Mutex::new(state),
             tasks: Mutex::new(Some(JoinSet::new())),
         });
+        shared.announce(&mut shared.state.lock(), addr);
         shared.spawn(shared.clone().accept(listener));
         shared.spawn(shared.clone().send_delayed());
         shared.spawn(shared.clone().send_pieces_on_time());
@@ -225,7 +240,7 @@ impl Transport {
 
     /// Replaces the advertised address, as when a DNS name has moved. Peers then need no proof of it.
     pub fn advertise(&self, addr: SocketAddr) {
-        self.shared.state.lock().sessions.me.addr = addr;
+        self.shared.announce(&mut self.shared.state.lock(), addr);
     }
 
     /// Never waits. What can't be sent is dropped and counted.
@@ -253,14 +268,25 @@ impl Transport {
         self.shared.try_recv()
     }
 
-    /// Learns a seed's key, and has it admit this node if it is new. Gives up after 5 s. Needs no `recv`.
+    /// Learns a seed's key, and has it admit this node if it is new. Needs no `recv`.
     pub async fn hello(&self, seed: SocketAddr) -> Result<Greeting, HelloError> {
-        self.shared.hello(seed, None).await
+        self.shared.greet_ring(seed, false).await
+    }
+
+    /// The address that this node dials for a peer, which for one behind the same router is on the LAN.
+    pub fn route_to(&self, peer: Contact) -> SocketAddr {
+        let state = self.shared.state.lock();
+        state.housemates.inside(state.sessions.me.addr, peer, self.shared.now()).addr
     }
 
     /// Has the seed ask other peers to dial this node's address. Needs no `recv`.
     pub async fn check_reachable(&self, seed: SocketAddr) -> Result<Reachability, HelloError> {
         self.shared.check_reachable(seed).await
+    }
+
+    /// Has peers that it talks to dial this node's address. `None` if too few answered. Needs a caller in `recv`.
+    pub async fn recheck_reachable(&self) -> Option<Reachability> {
+        self.shared.recheck_reachable().await
     }
 
     pub fn traffic(&self) -> Traffic {

@@ -1,4 +1,4 @@
-//! Finds out whether strangers can dial this node.
+//! Finds out whether strangers can dial a node that is about to join.
 //!
 //! A NAT lets in replies from whoever the node has called, so the seed, which was called, asks others
 //! to send a datagram and open a stream.
@@ -27,6 +27,19 @@ pub struct Reachability {
     pub tcp: bool,
 }
 
+impl Reachability {
+    pub fn is_whole(self) -> bool {
+        self.udp && self.tcp
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Progress {
+    pub reached: Reachability,
+    /// The peers that have said that they would try.
+    pub knockers: usize,
+}
+
 #[derive(Encode, Decode)]
 pub struct ProbeRequest {
     #[n(0)]
@@ -40,18 +53,17 @@ pub struct ProbeRequest {
 
 /// The checks that are under way.
 #[derive(Default)]
-pub struct Probes(Vec<(u64, watch::Sender<Reachability>)>);
+pub struct Probes(Vec<(u64, watch::Sender<Progress>)>);
 
 impl Probes {
-    fn begin(&mut self) -> (u64, watch::Receiver<Reachability>) {
-        let (nonce, (sender, receiver)) =
-            (u64::from_ne_bytes(random()), watch::channel(Reachability::default()));
+    pub fn begin(&mut self) -> (u64, watch::Receiver<Progress>) {
+        let (nonce, (sender, receiver)) = (u64::from_ne_bytes(random()), watch::channel(Progress::default()));
         self.0.retain(|(_, sender)| !sender.is_closed());
         self.0.push((nonce, sender));
         (nonce, receiver)
     }
 
-    pub fn note(&self, nonce: u64, mark: impl FnOnce(&mut Reachability)) {
+    pub fn note(&self, nonce: u64, mark: impl FnOnce(&mut Progress)) {
         if let Some((_, sender)) = self.0.iter().find(|(awaited, _)| *awaited == nonce) {
             sender.send_modify(mark);
         }
@@ -61,7 +73,7 @@ impl Probes {
 impl Shared {
     pub async fn check_reachable(self: &Arc<Self>, seed: SocketAddr) -> Result<Reachability, HelloError> {
         // The node must be a member, and know its address.
-        self.hello(seed, None).await?;
+        let seed = self.greet_ring(seed, true).await?.witness;
         self.is_port_settled.subscribe().wait_for(|is_settled| *is_settled).await.ok();
         let (nonce, mut reached) = self.state.lock().probes.begin();
         for round in 1..=ROUNDS {
@@ -69,7 +81,7 @@ impl Shared {
                 .await?;
             let both = async {
                 tokio::select! {
-                    _ = reached.wait_for(|reached| reached.udp && reached.tcp) => {}
+                    _ = reached.wait_for(|it| it.reached.is_whole()) => {}
                     () = self.read_datagrams() => {}
                 }
             };
@@ -77,7 +89,7 @@ impl Shared {
                 break;
             }
         }
-        Ok(*reached.borrow())
+        Ok(reached.borrow().reached)
     }
 
     /// Stands in for a caller that is not receiving yet. Packets wait in the inbox.

@@ -1,7 +1,7 @@
 //! The operating system's side: one port number, for UDP and TCP.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -64,14 +64,31 @@ impl Sockets {
         Ok((Sockets { udp, local: canonical(local), loopback_datagram_len_max }, listener))
     }
 
-    /// Dials from the listening address, so that peers see streams and datagrams come from one place.
-    pub async fn connect(&self, to: SocketAddr) -> io::Result<TcpStream> {
+    /// Whether datagrams can pass between this node and that family of addresses.
+    pub fn speaks(&self, ip: IpAddr) -> bool {
+        self.local.is_ipv4() == ip.is_ipv4() || self.local.ip() == Ipv6Addr::UNSPECIFIED
+    }
+
+    /// Whether the node listens on every address of this machine, and that is one of them.
+    pub fn may_send_from(&self, ip: IpAddr) -> bool {
+        self.local.ip().is_unspecified() && self.speaks(ip) && UdpSocket::bind((ip, 0)).is_ok()
+    }
+
+    /// A socket on a port that nobody has called.
+    pub fn spare_udp(&self, to: SocketAddr) -> io::Result<UdpSocket> {
+        let any: IpAddr =
+            if to.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+        UdpSocket::bind((if self.local.ip().is_unspecified() { any } else { self.local.ip() }, 0))
+    }
+
+    /// Dials from the listening address, or else `from`, so that peers see streams and datagrams come from one place.
+    pub async fn connect(&self, to: SocketAddr, from: Option<IpAddr>) -> io::Result<TcpStream> {
         let socket = if to.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
         SockRef::from(&socket).set_tcp_mss(SEGMENT_LEN_MAX)?;
-        if !self.local.ip().is_unspecified() {
+        if let Some(from) = Some(self.local.ip()).filter(|ip| !ip.is_unspecified()).or(from) {
             // Lets a node that starts meanwhile listen on the port that this happens to draw.
             socket.set_reuseaddr(true)?;
-            socket.bind(SocketAddr::new(self.local.ip(), 0))?;
+            socket.bind(SocketAddr::new(from, 0))?;
         }
         let stream = socket.connect(to).await?;
         tune(&stream)?;

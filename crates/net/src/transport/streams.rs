@@ -96,7 +96,7 @@ impl Shared {
         self.read_stream(inlet, activity).await
     }
 
-    /// `None` if the connection was for a hello.
+    /// `None` if the connection was for a hello or a knock.
     async fn greet(
         self: &Arc<Self>,
         mut stream: TcpStream,
@@ -105,6 +105,11 @@ impl Shared {
         sockets::tune(&stream)?;
         match framing::read_banner(&mut stream).await? {
             (WIRE_VERSION, framing::HELLO) => self.answer_hello(stream, ip).await.map(|()| None),
+            (WIRE_VERSION, framing::KNOCK) => {
+                let number = stream.read_u64().await?;
+                self.state.lock().probes.note(number, |it| it.reached.tcp = true);
+                Ok(None)
+            }
             (WIRE_VERSION, framing::STREAM) => {
                 let (half, write_half) = stream.into_split();
                 let (inlet, lane) = self.open_inlet(half, ip).await?;
@@ -188,7 +193,7 @@ impl Shared {
             match Frame::decode(kind, payload) {
                 Some(Frame::Packet(packet)) => state.inbox.push_holding(Incoming::Packet(from, packet), held),
                 Some(Frame::Control(Control::Probe(nonce))) => {
-                    state.probes.note(nonce, |reached| reached.tcp = true)
+                    state.probes.note(nonce, |it| it.reached.tcp = true)
                 }
                 Some(Frame::Control(control)) => self.obey(state, from, control),
                 None => {}

@@ -47,6 +47,8 @@ pub struct Batch {
 /// Datagrams for one route that are equally long, but for the last.
 #[derive(Default)]
 pub struct Run {
+    /// Unless it is, each datagram is sent by itself, at once.
+    pub is_open: bool,
     route: Option<Route>,
     bytes: Vec<u8>,
     stride: usize,
@@ -110,6 +112,9 @@ impl Udp {
 
     /// Adds a datagram to the run, which is sent first if it can't take that one.
     pub fn push(&self, run: &mut Run, route: Route, datagram: &[u8]) -> io::Result<()> {
+        if !run.is_open {
+            return self.send(route, datagram, datagram.len());
+        }
         let joins = run.route == Some(route)
             && datagram.len() <= run.stride
             && run.bytes.len().is_multiple_of(run.stride)
