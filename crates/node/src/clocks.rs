@@ -8,12 +8,14 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// No snapshot is taken and restored within this.
 const LOSS_MIN: Duration = Duration::from_secs(2);
+/// Peers can't tell whether a shorter leap of the wall clock was lost time, so it is taken for that.
+const DOUBTED_LEAP_MIN: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Jump {
     /// The process did not run. Nothing tells a pause from a return to an earlier state.
     Lost,
-    /// The wall clock alone leapt ahead. It was set, perhaps because the machine had lost time.
+    /// The wall clock alone leapt far ahead. It was set, perhaps because the machine had lost time.
     Wall,
 }
 
@@ -69,9 +71,13 @@ impl Clocks {
 }
 
 fn judge(last: Reading, now: Reading, explained: Duration) -> Option<Jump> {
-    match now.boot.checked_sub(last.boot).filter(|passed| *passed <= explained + LOSS_MIN) {
-        Some(passed) => (now.wall > last.wall + passed + LOSS_MIN).then_some(Jump::Wall),
-        None => Some(Jump::Lost),
+    let Some(passed) = now.boot.checked_sub(last.boot).filter(|passed| *passed <= explained + LOSS_MIN)
+    else {
+        return Some(Jump::Lost);
+    };
+    match now.wall.saturating_sub(last.wall + passed) {
+        leap if leap >= DOUBTED_LEAP_MIN => Some(Jump::Wall),
+        leap => (leap > LOSS_MIN).then_some(Jump::Lost),
     }
 }
 
@@ -85,7 +91,7 @@ mod tests {
         let after =
             |boot, wall, explained| judge(at(100, 1000), at(boot, wall), Duration::from_secs(explained));
         assert_eq!([after(101, 1001, 0), after(110, 1010, 9), after(101, 5, 0)], [None; 3]);
-        assert_eq!([after(104, 1004, 1), after(99, 1000, 0)], [Some(Jump::Lost); 2]);
+        assert_eq!([after(104, 1004, 1), after(99, 1000, 0), after(101, 1005, 1)], [Some(Jump::Lost); 3]);
         assert_eq!(after(101, 1060, 1), Some(Jump::Wall));
     }
 }
