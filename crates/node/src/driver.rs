@@ -10,8 +10,9 @@ use ringkeep_net::{Incoming, Transport};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
+use crate::alarm::Alarm;
 use crate::clocks::{Clocks, Jump};
 use crate::courier::Courier;
 use crate::folder::{Folder, State};
@@ -29,6 +30,7 @@ const BUSY_ROUND: usize = 32;
 const STATUS_INTERVAL: Duration = Duration::from_secs(10);
 const STRANGER_MEMORY: Duration = Duration::from_secs(600);
 const SHUT_DOWN_WAIT: Duration = Duration::from_secs(3);
+const EARLY_MAX: Duration = Duration::from_millis(5);
 const SLEEP_MAX: Duration = Duration::from_secs(3600);
 
 /// What outlives a boot.
@@ -46,6 +48,7 @@ pub struct Driver<'a> {
     around: Surroundings<'a>,
     origin: Instant,
     clocks: Clocks,
+    alarm: Alarm,
     /// Dropping a reply tells its caller that the outcome is unknown.
     replies: FxHashMap<Ticket, oneshot::Sender<Answer>>,
     intake: Intake,
@@ -63,6 +66,7 @@ impl<'a> Driver<'a> {
             around,
             origin: Instant::now(),
             clocks: Clocks::new(),
+            alarm: Alarm::new().map_err(|error| StoreError::Failed(error.to_string()))?,
             replies: FxHashMap::default(),
             intake,
             is_revoked: false,
@@ -80,7 +84,8 @@ impl<'a> Driver<'a> {
         mut stop: watch::Receiver<bool>,
     ) -> Stop {
         self.read_wall_clock();
-        let mut timer = pin!(sleep_until(self.origin));
+        self.alarm.set(Duration::ZERO);
+        let mut alarm_at = Time(0);
         let mut stopped = pin!(stop.wait_for(|stop| *stop));
         let mut longest_sleep = Duration::ZERO;
         loop {
@@ -94,7 +99,7 @@ impl<'a> Driver<'a> {
                 },
                 incoming = self.around.transport.recv() => first = Some(incoming),
                 Some(command) = self.around.inbox.commands.recv() => self.handle_command(self.now(), command),
-                () = &mut timer => {}
+                () = self.alarm.ring() => {}
             }
             if let Break(stop) = self.check_clocks(longest_sleep) {
                 return stop;
@@ -111,14 +116,15 @@ impl<'a> Driver<'a> {
                 }
                 return stop;
             }
-            let wake = self.core.next_timer().min(self.stop_by).min(self.now() + SLEEP_MAX);
-            let wake = self.origin + (wake - Time(0));
-            // Waking too early costs one empty round, which is less than moving the timer in every round.
-            if wake < timer.deadline() || timer.is_elapsed() {
-                timer.as_mut().reset(wake);
-                self.around.inbox.board.expect_driver(Some(wake.max(Instant::now()).into_std()));
+            let now = self.now();
+            let wake = self.core.next_timer().min(self.stop_by).min(now + SLEEP_MAX);
+            // An alarm that rings a little early is set again then. Under load that spares moving it in every round.
+            if wake < alarm_at || alarm_at <= now || wake > alarm_at + EARLY_MAX {
+                alarm_at = wake.max(now);
+                self.alarm.set(alarm_at - now);
+                self.around.inbox.board.expect_driver(Some((self.origin + (alarm_at - Time(0))).into_std()));
             }
-            longest_sleep = timer.deadline().saturating_duration_since(Instant::now());
+            longest_sleep = alarm_at - now;
             if inputs >= BUSY_ROUND {
                 tokio::task::yield_now().await;
             }

@@ -4,6 +4,7 @@
 //! another, each with a new boot, for as long as they end in disk faults. Client ports reach whichever is
 //! running through a [`Handle`].
 
+mod alarm;
 mod args;
 mod clocks;
 mod courier;
