@@ -4,6 +4,8 @@
 //! the logs say.
 
 mod audit;
+#[cfg(target_arch = "x86_64")]
+mod memory;
 mod scenarios;
 mod survey;
 mod system;

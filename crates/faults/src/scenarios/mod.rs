@@ -10,6 +10,8 @@ mod membership;
 mod overload;
 mod power;
 mod recovery;
+#[cfg(target_arch = "x86_64")]
+mod reverted;
 mod time;
 mod upgrade;
 
@@ -72,6 +74,8 @@ pub const ALL: &[Scenario] = &[
     full("kill-all", 5, membership::kill_all, "every node is killed at once and started again").short(),
     full("owner-paused", 3, time::owner_paused, "an owner is replaced, then wakes to queued requests").short(),
     full("late-writes", 3, time::late_writes, "an entry node wakes to writes that their clients gave up on").short(),
+    #[cfg(target_arch = "x86_64")]
+    full("memory-snapshot", 3, reverted::with_its_memory, "a node is put back to a snapshot of its memory and disk"),
     full("clocks", 5, time::clocks, "wall clocks move by hours and years, both ways").short().needs(Need::Faketime),
     full("cut-one-node", 3, cuts::one_node, "one node is cut off").short(),
     full("cut-half", 5, cuts::half, "the ring is cut in two").short(),
