@@ -1,11 +1,14 @@
 //! Flags from a TOML file. The command line comes first, then the environment, then the file.
 
+use std::collections::BTreeMap;
+use std::error::Error;
 use std::ffi::OsString;
 use std::path::PathBuf;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use clap::parser::ValueSource;
-use toml::Value;
+use clap::{Arg, ArgAction};
+use toml::{Spanned, Value};
 
 #[derive(Debug, clap::Args)]
 pub struct ConfigFile {
@@ -25,34 +28,61 @@ pub fn expand(root: clap::Command, mut arguments: Vec<OsString>) -> anyhow::Resu
     else {
         return Ok(arguments);
     };
-    let in_file = || format!("--config {}", path.display());
-    let text = std::fs::read_to_string(path).with_context(in_file)?;
+    let text =
+        std::fs::read_to_string(path).with_context(|| format!("can't read --config {}", path.display()))?;
+    let place =
+        |offset: usize| format!("{}, line {}", path.display(), text[..offset].matches('\n').count() + 1);
+    let settings: BTreeMap<Spanned<String>, Value> = toml::from_str(&text).map_err(|error| {
+        anyhow!("{}: {}", place(error.span().map_or(0, |span| span.start)), error.to_string().trim_end())
+    })?;
     let mut added = Vec::new();
-    for (key, value) in text.parse::<toml::Table>().with_context(in_file)? {
+    for (key, value) in settings {
+        let (place, key) = (place(key.span().start), key.into_inner());
         let long = key.replace('_', "-");
         let Some(flag) =
             command.get_arguments().find(|flag| flag.get_long() == Some(&long) && long != "config")
         else {
-            bail!("{}: {key:?} is not a flag of `ringkeep {name}`; see its --help", in_file());
+            bail!("{place}: {key:?} is not a flag of `ringkeep {name}`; see its --help");
         };
-        if given
-            .value_source(flag.get_id().as_str())
-            .is_some_and(|source| source != ValueSource::DefaultValue)
-        {
-            continue;
-        }
-        for value in value.as_array().map_or(std::slice::from_ref(&value), Vec::as_slice) {
-            match value {
-                Value::Boolean(is_set) if !flag.get_action().takes_values() => {
-                    added.extend(is_set.then(|| format!("--{long}")));
-                }
-                Value::String(text) => added.push(format!("--{long}={text}")),
-                Value::Integer(number) => added.push(format!("--{long}={number}")),
-                Value::Float(number) => added.push(format!("--{long}={number}")),
-                other => bail!("{}: {key} cannot be a {}", in_file(), other.type_str()),
-            }
+        let source = given.value_source(flag.get_id().as_str());
+        if source.is_none_or(|source| source == ValueSource::DefaultValue) {
+            added.extend(words(flag, &long, &value).with_context(|| format!("{place}: {key}"))?);
         }
     }
     arguments.splice(2..2, added.into_iter().map(OsString::from));
     Ok(arguments)
+}
+
+/// A setting as command-line words. It is checked here, while its line is known.
+fn words(flag: &Arg, long: &str, value: &Value) -> anyhow::Result<Vec<String>> {
+    let values = value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice);
+    ensure!(
+        values.len() <= 1 || matches!(flag.get_action(), ArgAction::Append),
+        "it takes one value, not a list"
+    );
+    let mut words = Vec::new();
+    for value in values {
+        if !flag.get_action().takes_values() {
+            let is_set = value.as_bool().context("it must be true or false, with no quotes")?;
+            words.extend(is_set.then(|| format!("--{long}")));
+            continue;
+        }
+        let text = match value {
+            Value::String(text) => text.clone(),
+            Value::Integer(number) => number.to_string(),
+            Value::Float(number) => number.to_string(),
+            other => bail!("it cannot be a {}", other.type_str()),
+        };
+        let alone = Arg::new("value")
+            .value_parser(flag.get_value_parser().clone())
+            .value_delimiter(flag.get_value_delimiter());
+        if let Err(error) = clap::Command::new("").arg(alone).try_get_matches_from(["", "--", &text]) {
+            bail!(
+                "{text:?} is not valid: {}",
+                error.source().map_or_else(|| error.kind().to_string(), ToString::to_string)
+            );
+        }
+        words.push(format!("--{long}={text}"));
+    }
+    Ok(words)
 }

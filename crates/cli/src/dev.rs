@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::Ipv4Addr;
 use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -98,7 +98,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let settings = Settings::load(&args)?;
     let hosts = settings.hosts.map_or(nodes, NonZero::get).min(nodes);
     let replicas = choose_replicas(&args, hosts, &invitation)?;
-    let mut fleet = Fleet::new(&args.dir, members(&args, &layout, nodes, hosts, &invitation)?)?;
+    let members = members(&args, &layout, nodes, hosts, &invitation)?;
+    let ports = crate::node::client_ports(&members.first().context("every node has left this ring")?.flags)?;
+    let token_file = ports.token_file.as_deref().or(ports.read_token_file.as_deref());
+    let clients: Vec<_> =
+        members.iter().map(|member| Client::at(member.http, token_file)).collect::<Result<_, _>>()?;
+    let mut fleet = Fleet::new(&args.dir, members)?;
     settings.save(&args.dir)?;
     if !invitation.exists() {
         if !founder.exists() {
@@ -116,12 +121,21 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         for at in 0..fleet.members.len() {
             fleet.start(at)?;
         }
-        let addrs = fleet.members.iter().map(|member| member.http).collect();
         tokio::select! {
-            () = wait_until_settled(addrs) => {}
+            () = wait_until_settled(&clients), if ports.tls_cert.is_none() => {}
+            // Only the user knows the name on the certificate, and who signed it.
+            () = async {}, if ports.tls_cert.is_some() => {}
             Some((at, status)) = fleet.exit() => bail!("{}", fleet.members[at].describe_exit(status)),
         }
-        welcome(&fleet.members, layout.member(nodes).ok(), &invitation)?;
+        if ports.tls_cert.is_some() {
+            let port = args.base_port;
+            say!(
+                "started, with TLS. To wait for the ring:\n  {} check --wait 60 --node https://NAME:{port}",
+                program()
+            );
+        } else {
+            welcome(&fleet.members, layout.member(nodes).ok(), &invitation, token_file)?;
+        }
         while let Some((at, status)) = fleet.exit().await {
             let member = &fleet.members[at];
             say!("{}", member.describe_exit(status));
@@ -190,10 +204,9 @@ fn members(
     Ok(members)
 }
 
-async fn wait_until_settled(addrs: Vec<SocketAddr>) {
-    let clients: Vec<_> = addrs.into_iter().map(Client::at).collect();
+async fn wait_until_settled(clients: &[Client]) {
     let mut next_progress = Instant::now() + PROGRESS_INTERVAL;
-    while let Err(why) = check_settled(&clients).await {
+    while let Err(why) = check_settled(clients).await {
         if Instant::now() >= next_progress {
             say!("still waiting: {why}");
             next_progress += PROGRESS_INTERVAL;
@@ -228,15 +241,26 @@ async fn check_settled(clients: &[Client]) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn welcome(members: &[Member], newcomer: Option<Member>, invitation: &Path) -> anyhow::Result<()> {
+fn welcome(
+    members: &[Member],
+    newcomer: Option<Member>,
+    invitation: &Path,
+    token_file: Option<&Path>,
+) -> anyhow::Result<()> {
     let (first, last) = members.first().zip(members.last()).context("every node has left this ring")?;
     let (http, pid) = (first.http, last.pid.unwrap_or_default());
     say!("ready: {} nodes, and a status page at http://{http}/", members.len());
     say!("\nTry, in another terminal:");
-    say!("  curl -X PUT -d hello http://{http}/v1/keys/greeting");
-    say!("  curl http://{}/v1/keys/greeting", last.http);
-    say!("  redis-cli -p {} GET greeting", first.resp.port());
-    say!("  {} check --node http://{http}", program());
+    let (mut curl, mut redis, mut check) = ("curl", "redis-cli", String::from("check"));
+    if let Some(file) = token_file.map(|file| quoted(&file.to_string_lossy())) {
+        say!("  TOKEN=$(grep -m 1 '^[^#]' {file})");
+        (curl, redis) = ("curl --oauth2-bearer \"$TOKEN\"", "REDISCLI_AUTH=$TOKEN redis-cli");
+        check = format!("check --token-file {file}");
+    }
+    say!("  {curl} -X PUT -d hello http://{http}/v1/keys/greeting");
+    say!("  {curl} http://{}/v1/keys/greeting", last.http);
+    say!("  {redis} -p {} GET greeting", first.resp.port());
+    say!("  {} {check} --node http://{http}", program());
     say!("\nCrash a node:\n  kill -9 {pid}");
     if let Some(mut newcomer) = newcomer {
         newcomer.flag("--host", format!("host{}", newcomer.index));

@@ -1,9 +1,11 @@
 //! `ringkeep node`: the ring on one thread and the client ports on another, so that a disk which hangs the
 //! first still leaves the second to say so.
 
+use std::ffi::OsString;
 use std::time::Duration;
 
 use anyhow::Context;
+use clap::{CommandFactory, Parser};
 use ringkeep_api::Server;
 use ringkeep_node::Runner;
 use tokio::sync::{oneshot, watch};
@@ -39,6 +41,15 @@ pub struct Args {
     supervised: bool,
     #[command(flatten)]
     clients: ringkeep_api::Args,
+}
+
+/// The client ports that a node with these flags would have, in this environment.
+pub fn client_ports(flags: &[OsString]) -> anyhow::Result<ringkeep_api::Args> {
+    let line = ["ringkeep".into(), "node".into()].into_iter().chain(flags.iter().cloned()).collect();
+    match crate::Command::parse_from(crate::config_file::expand(crate::Command::command(), line)?) {
+        crate::Command::Node(args) => Ok(args.clients),
+        _ => unreachable!("the line names `node`"),
+    }
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {

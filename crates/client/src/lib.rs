@@ -1,7 +1,10 @@
 //! The `ringkeep` commands that talk to a running node over HTTP.
 
+mod backup;
 mod check;
 mod checkpoint;
+mod compression;
+mod delete;
 mod export;
 mod http;
 mod import;
@@ -35,9 +38,12 @@ pub enum Command {
   ringkeep put cover/17 < cover.jpg
   ringkeep put --if-absent lock/import me")]
     Put(Call<record::Put>),
-    /// Remove a key, whether or not it exists
-    #[command(after_help = "Example:\n  ringkeep delete /books/OL1M")]
-    Delete(Call<record::Delete>),
+    /// Remove a key, whether or not it exists, or many keys
+    #[command(after_help = "Examples:
+  ringkeep delete /books/OL1M
+  ringkeep delete --prefix spam/ --dry-run
+  ringkeep delete --from keys.txt")]
+    Delete(Call<delete::Args>),
     /// Say which nodes hold a key
     #[command(after_help = "Example:\n  ringkeep locate /books/OL1M")]
     Locate(Call<record::Locate>),
@@ -59,11 +65,13 @@ pub enum Command {
   ringkeep check                         # first see who the ranges wait for
   ringkeep recover --data ./founder      # the folder that holds the authority key")]
     Recover(Call<recover::Args>),
-    /// Load records from JSON Lines, CSV or TSV, plain or gzipped
+    /// Load records from JSON Lines, CSV or TSV, plain or compressed
     #[command(after_help = "Examples:
   ringkeep import backup.jsonl.gz
   ringkeep import --key-field isbn books.csv
   ringkeep import --key-field key ol_dump_editions.txt.gz
+  ringkeep import --key-field isbn_13 --key-prefix isbn/ --value-field key ol_dump_editions.txt.gz
+  ringkeep import --prefix /books/ --if-absent backup.jsonl.gz
   ringkeep import --dry-run --key-field isbn books.csv | head
 
 If it is interrupted, the same command carries on where it stopped.")]
@@ -71,11 +79,20 @@ If it is interrupted, the same command carries on where it stopped.")]
     /// Write every record as JSON Lines, which import reads back
     #[command(after_help = "Examples:
   ringkeep export --out backup.jsonl.gz
+  ringkeep export --out tuesday.jsonl.gz --since backup.jsonl.gz
   ringkeep export --part 3/64 --out backup-3.jsonl.gz
   ringkeep export --keys-only | wc -l
 
 If it is interrupted, the same command with --out carries on where it stopped.")]
     Export(Call<export::Args>),
+    /// List the keys that differ from a backup; exits 4 if any do
+    #[command(after_help = "Examples:
+  ringkeep diff backup.jsonl.gz --prefix /books/
+  ringkeep diff backup.jsonl.gz --prefix /books/ --undo > undo.jsonl    # then import it")]
+    Diff(Call<export::diff::Args>),
+    /// Check that exports match their manifests, and that none is missing; needs no node
+    #[command(after_help = "Example:\n  ringkeep verify backup-*.jsonl.gz")]
+    Verify(backup::verify::Args),
 }
 
 /// A command's own arguments, and those that every command takes.
@@ -97,7 +114,7 @@ enum Exit {
     MissingKey = 1,
     Failed = 2,
     OutcomeUnknown = 3,
-    /// `check` found a problem, `import` met bad lines, or `recover` left a range lost.
+    /// `check` or `verify` found a problem, `diff` a difference, `import` met bad lines, or `recover` left a range lost.
     Problems = 4,
     ConditionFailed = 5,
     Interrupted = 130,
@@ -107,7 +124,7 @@ pub fn run(command: Command) -> ExitCode {
     let exit = match command {
         Command::Get(call) => call.run(record::get),
         Command::Put(call) => call.run(record::put),
-        Command::Delete(call) => call.run(record::delete),
+        Command::Delete(call) => call.run(delete::run),
         Command::Locate(call) => call.run(record::locate),
         Command::Status(call) => call.run(status::run),
         Command::Check(call) => call.run(check::run),
@@ -115,6 +132,8 @@ pub fn run(command: Command) -> ExitCode {
         Command::Recover(call) => call.run(recover::run),
         Command::Import(call) => call.run(import::run),
         Command::Export(call) => call.run(export::run),
+        Command::Diff(call) => call.run(export::diff::run),
+        Command::Verify(args) => backup::verify::run(args),
     };
     ExitCode::from(exit.unwrap_or_else(|error| report(&error)) as u8)
 }

@@ -19,7 +19,7 @@ use crate::words::{self, print_json, print_lines};
 #[derive(Debug, clap::Args)]
 pub struct Key {
     /// 1 to 1,024 bytes. Put `--` before one that starts with a dash
-    key: OsString,
+    pub key: OsString,
 }
 
 #[derive(Debug, clap::Args)]
@@ -33,15 +33,6 @@ pub struct Put {
     #[arg(long, conflicts_with = "if_version")]
     if_absent: bool,
     /// Write only over this version, from `get --json`; exits 5 if it has changed
-    #[arg(long, value_name = "VERSION")]
-    if_version: Option<Version>,
-}
-
-#[derive(Debug, clap::Args)]
-pub struct Delete {
-    #[command(flatten)]
-    key: Key,
-    /// Remove only this version, from `get --json`; exits 5 if it has changed
     #[arg(long, value_name = "VERSION")]
     if_version: Option<Version>,
 }
@@ -127,11 +118,11 @@ fn read_value() -> io::Result<Vec<u8>> {
     Ok(value)
 }
 
-pub async fn delete(client: Client, args: Delete, json: bool) -> anyhow::Result<Exit> {
-    let request = Request::new(Method::DELETE, args.key.path("keys")?);
-    client.send(&Request { header: if_match(args.if_version), ..request }).await?;
+pub async fn delete(client: Client, key: Key, version: Option<Version>, json: bool) -> anyhow::Result<Exit> {
+    let request = Request::new(Method::DELETE, key.path("keys")?);
+    client.send(&Request { header: if_match(version), ..request }).await?;
     if json {
-        print_json(&json!({ "key": args.key.blob(), "deleted": true }))?;
+        print_json(&json!({ "key": key.blob(), "deleted": true }))?;
     }
     Ok(Exit::Done)
 }

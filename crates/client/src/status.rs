@@ -1,6 +1,6 @@
 //! `status`: one node, in plain words.
 
-use ringkeep_json::{Phase, Range, Status};
+use ringkeep_json::{Phase, Process, Range, Status};
 
 use crate::Exit;
 use crate::http::{Client, Request};
@@ -64,6 +64,10 @@ fn describe(status: &Status) -> Vec<String> {
             lines.push(format!("{activity}: {}.", holdings(ranges)));
         }
     }
+    lines.extend(status.process.iter().flat_map(use_of_caps));
+    if status.ready && !(status.takes_ranges || status.leaving || is_gateway) {
+        lines.push("It takes no new ranges, to stay within its caps.".into());
+    }
     if status.problems.is_empty() {
         lines.push("Nothing needs attention.".into());
     } else {
@@ -71,6 +75,23 @@ fn describe(status: &Status) -> Vec<String> {
         lines.extend(status.problems.iter().map(|problem| format!("  - {problem}")));
     }
     lines
+}
+
+fn use_of_caps(process: &Process) -> Vec<String> {
+    let size = |bytes: u64| indicatif::DecimalBytes(bytes).to_string();
+    let rate = |bytes: u64| format!("{:.2} Mbit/s", bytes as f64 / 125_000.0);
+    let of = |cap: Option<String>| cap.map_or(", with no cap".into(), |cap| format!(", of {cap} allowed"));
+    let disk = format!("Disk: {}{}.", size(process.disk_bytes), of(process.disk_cap_bytes.map(size)));
+    let upload = process.sent_bytes_per_second.map(|sent| {
+        let cap = process
+            .upload_cap_bytes_per_second
+            .map(|cap| format!("; copies and exports may take {}", rate(cap)));
+        format!("Upload: {} in the last minute{}.", rate(sent), cap.unwrap_or(", with no cap".into()))
+    });
+    let month = (process.month_sent_bytes).map(|sent| {
+        format!("Traffic: {} sent in 30 days{}.", size(sent), of(process.traffic_cap_bytes.map(size)))
+    });
+    [Some(disk), upload, month].into_iter().flatten().collect()
 }
 
 fn describe_range(range: &Range) -> String {

@@ -36,7 +36,8 @@ pub fn feed(input: &[u8]) {
     while let Ok(Some((line, parsed))) = reader.next_line() {
         assert!(line > last_line, "line {line} came after line {last_line}");
         last_line = line;
-        if let Parsed::Record(record) = parsed {
+        let Parsed::Records(records) = parsed else { continue };
+        for record in records {
             assert!((1..=KEY_LEN_MAX).contains(&record.key.len()) && record.value.len() <= VALUE_LEN_MAX);
         }
     }

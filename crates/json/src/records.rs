@@ -46,7 +46,15 @@ pub struct ListRequest {
     pub prefix: Blob,
     /// Up to 10,000 fingerprints, end to end: for each record, the first 3 bytes of its checksum. That is the
     /// first half of the SHA-256 of its key's ID, as 16 bytes, and then its value.
+    #[serde(serialize_with = "optional_base64")]
     pub known: Option<Blob>,
+}
+
+fn optional_base64<S: serde::Serializer>(blob: &Option<Blob>, serializer: S) -> Result<S::Ok, S::Error> {
+    match blob {
+        Some(blob) => blob.serialize_as_base64(serializer),
+        None => serializer.serialize_none(),
+    }
 }
 
 /// Which of the `known` records the ring holds unchanged, among the IDs that the page covers.

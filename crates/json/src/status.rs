@@ -77,6 +77,11 @@ pub struct Process {
     pub disk_free_bytes: u64,
     pub disk_cap_bytes: Option<u64>,
     pub upload_cap_bytes_per_second: Option<u64>,
+    /// To peers, over the last minute. It includes requests, which the upload cap does not hold back.
+    pub sent_bytes_per_second: Option<u64>,
+    /// To peers, in the last 30 days.
+    pub month_sent_bytes: Option<u64>,
+    pub traffic_cap_bytes: Option<u64>,
 }
 
 /// The IDs after `start`, up to and including `end`. Equal bounds mean the whole ring.

@@ -40,9 +40,18 @@ pub struct Args {
     #[arg(long, env = "RINGKEEP_HOST", value_name = "LABEL", value_parser = label)]
     pub host: Option<String>,
 
-    /// Megabits a second for copying ranges [default: 8, and no cap on loopback]
+    /// Names a wider failure domain than a host, such as a campus or a provider. No zone gets a quorum of a range
+    /// while others have room [default: zones are measured]
+    #[arg(long, env = "RINGKEEP_ZONE", value_name = "LABEL", value_parser = label)]
+    pub zone: Option<String>,
+
+    /// Megabits a second for copying ranges and serving exports [default: 8, and no cap on loopback]
     #[arg(long, env = "RINGKEEP_MAX_UPLOAD", value_name = "MBIT", value_parser = megabits)]
     pub max_upload: Option<u64>,
+
+    /// The most to send to peers in 30 days, such as 100GB. Near it the node declines ranges, and then hands them over
+    #[arg(long, env = "RINGKEEP_MAX_TRAFFIC", value_name = "SIZE", value_parser = traffic_cap)]
+    pub max_traffic: Option<u64>,
 
     /// The most that DIR may hold, such as 500MB or 2TB. Near it the node declines ranges, then sheds them, and last refuses puts
     #[arg(long, env = "RINGKEEP_MAX_DISK", value_name = "SIZE", default_value = "20GB", value_parser = disk_cap)]
@@ -90,6 +99,12 @@ fn megabits(text: &str) -> Result<u64, &'static str> {
 fn disk_cap(text: &str) -> Result<u64, String> {
     let cap = text.parse().ok().map(|ByteSize(bytes)| bytes).filter(|&bytes| bytes >= DISK_CAP_MIN);
     cap.ok_or_else(|| format!("expected a size of at least {}, such as 20GB", ByteSize(DISK_CAP_MIN)))
+}
+
+fn traffic_cap(text: &str) -> Result<u64, &'static str> {
+    // A bare `100` most likely meant gigabytes.
+    let cap = text.parse().ok().map(|ByteSize(bytes)| bytes).filter(|&bytes| bytes >= 100_000);
+    cap.ok_or("expected a size with its unit, such as 100GB")
 }
 
 pub fn parse_deadline(text: &str) -> Result<Duration, &'static str> {

@@ -13,6 +13,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
 use crate::alarm::Alarm;
+use crate::allowance::{self, Allowance};
 use crate::clocks::{Clocks, Jump};
 use crate::courier::Courier;
 use crate::folder::{Folder, State};
@@ -31,6 +32,8 @@ const STATUS_INTERVAL: Duration = Duration::from_secs(10);
 const STRANGER_MEMORY: Duration = Duration::from_secs(600);
 const SHUT_DOWN_WAIT: Duration = Duration::from_secs(3);
 const EARLY_MAX: Duration = Duration::from_millis(5);
+/// The IPv4 and UDP headers of a datagram, which a provider counts too.
+const HEADERS_LEN: u64 = 28;
 const SLEEP_MAX: Duration = Duration::from_secs(3600);
 
 /// What outlives a boot.
@@ -39,6 +42,7 @@ pub struct Surroundings<'a> {
     pub inbox: &'a mut Inbox,
     pub courier: &'a Courier,
     pub policy: &'a mut IntakePolicy,
+    pub allowance: &'a mut Allowance,
     pub transport: &'a Transport,
     pub disk: &'a mut Disk,
 }
@@ -52,6 +56,8 @@ pub struct Driver<'a> {
     /// Dropping a reply tells its caller that the outcome is unknown.
     replies: FxHashMap<Ticket, oneshot::Sender<Answer>>,
     intake: Intake,
+    /// What the transport had sent when the allowance was last told.
+    counted_bytes: u64,
     is_revoked: bool,
     stranger_met_at: Time,
     next_status: Time,
@@ -69,6 +75,7 @@ impl<'a> Driver<'a> {
             alarm: Alarm::new().map_err(|error| StoreError::Failed(error.to_string()))?,
             replies: FxHashMap::default(),
             intake,
+            counted_bytes: 0,
             is_revoked: false,
             stranger_met_at: Time(0),
             next_status: Time(0),
@@ -318,11 +325,34 @@ impl<'a> Driver<'a> {
         }
     }
 
+    fn review_traffic(&mut self) -> Intake {
+        let Surroundings { allowance, transport, folder, inbox, .. } = &mut self.around;
+        let (traffic, today) = (transport.traffic(), allowance::today());
+        let sent = traffic.bytes_sent + HEADERS_LEN * traffic.datagrams_sent;
+        allowance.note_sent(
+            std::time::Instant::now(),
+            today,
+            sent - std::mem::replace(&mut self.counted_bytes, sent),
+        );
+        if allowance.is_save_due() {
+            allowance.save(folder.path.clone());
+        }
+        let intake = allowance.decide(today, self.core.record_bytes());
+        match allowance.problem() {
+            Some(problem) => inbox.board.raise(Topic::Traffic, problem),
+            None => drop(inbox.board.clear(Topic::Traffic)),
+        }
+        inbox.update_report(|report| {
+            (report.month_bytes_sent, report.send_rate) = (allowance.sent(), allowance.rate())
+        });
+        intake
+    }
+
     /// The chores of every few seconds. They ride on the disk's measurements, to wake an idle node less.
     fn review(&mut self, space: Space) {
         self.read_wall_clock();
         let now = self.now();
-        let intake = self.around.policy.decide(std::time::Instant::now(), space);
+        let intake = self.around.policy.decide(std::time::Instant::now(), space).max(self.review_traffic());
         let board = &self.around.inbox.board;
         if std::mem::replace(&mut self.intake, intake) != intake {
             self.core.set_intake(now, intake);

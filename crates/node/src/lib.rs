@@ -5,6 +5,7 @@
 //! running through a [`Handle`].
 
 mod alarm;
+mod allowance;
 mod args;
 mod clocks;
 mod courier;

@@ -4,12 +4,13 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ringkeep_core::{Config, Contact, Failure, Intake, Lineage, Node, PeerInfo, Stop, StoreError};
+use ringkeep_core::{Config, Contact, Failure, Intake, Lineage, Node, PeerInfo, Profile, Stop, StoreError};
 use ringkeep_net::{Identity, Transport, TransportConfig};
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::sleep;
 
+use crate::allowance::Allowance;
 use crate::args::Args;
 use crate::courier::Courier;
 use crate::driver::{Driver, Surroundings};
@@ -47,6 +48,7 @@ pub struct Life {
     pub board: Arc<Board>,
     pub courier: Courier,
     pub policy: IntakePolicy,
+    pub allowance: Allowance,
 }
 
 impl Life {
@@ -95,7 +97,7 @@ impl Life {
             host: self.args.host.clone().unwrap_or_else(|| format!("machine-{:012x}", link.machine >> 16)),
             machine: self.args.host.is_none().then_some(link.machine),
             intake: Intake::Open,
-            profile: Some(Default::default()),
+            profile: Some(Profile { zone: self.args.zone.as_deref().map(Into::into), ..Profile::default() }),
         };
         let defaults = Config::new(me, link.replicas, fastrand::u64(..));
         let table_capacity = self.args.table_capacity.unwrap_or(defaults.table_capacity);
@@ -130,12 +132,13 @@ impl Life {
                     (report.boot, report.upload_cap) = (config.me.boot, link.upload_cap)
                 });
                 let (mut tasks, findings) = self.start_tasks(&link, &inbox.board);
-                let Life { folder, policy, courier, .. } = self;
+                let Life { folder, policy, allowance, courier, .. } = self;
                 let around = Surroundings {
                     folder,
                     inbox,
                     courier,
                     policy,
+                    allowance,
                     transport: &link.transport,
                     disk: &mut disk,
                 };
@@ -145,6 +148,8 @@ impl Life {
                 };
                 inbox.board.expect_driver(None);
                 tasks.shutdown().await;
+                let _ = tokio::time::timeout(DEADLINE_MARGIN, self.allowance.save(self.folder.path.clone()))
+                    .await;
                 (ended, Some(disk))
             }
             Some(Err(fault)) => (Stop::Disk(fault), None),

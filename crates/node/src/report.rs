@@ -24,6 +24,11 @@ pub struct Report {
     pub disk_cap: Option<u64>,
     /// `--max-upload`, in bytes a second.
     pub upload_cap: Option<u64>,
+    /// `--max-traffic`, and what counts against it.
+    pub traffic_cap: Option<u64>,
+    pub month_bytes_sent: u64,
+    /// Bytes a second to peers, over the last minute.
+    pub send_rate: u64,
     /// Batches synced, and the time that took.
     pub syncs: u64,
     pub sync_time: Duration,
@@ -71,6 +76,7 @@ pub(crate) enum Topic {
     Damage,
     Folder,
     Space,
+    Traffic,
     Revoked,
     Reachability,
     Width,

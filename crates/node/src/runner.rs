@@ -8,6 +8,7 @@ use ringkeep_net::{Identity, Invitation};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
+use crate::allowance::Allowance;
 use crate::args::Args;
 use crate::courier::Courier;
 use crate::error::Error;
@@ -54,7 +55,17 @@ impl Runner {
         let (handle, inbox) = Handle::new(args.deadline - DEADLINE_MARGIN);
         inbox.update_report(|report| (report.gateway, report.disk_cap) = (args.gateway, Some(args.max_disk)));
         let (policy, board) = (IntakePolicy::new(args.max_disk), Arc::clone(&inbox.board));
-        Ok((Runner { life: Life { args, folder, policy, board, courier: Courier::spawn() }, inbox }, handle))
+        let allowance = Allowance::load(&folder.path, args.max_traffic);
+        inbox.update_report(|report| {
+            (report.traffic_cap, report.month_bytes_sent) = (args.max_traffic, allowance.sent())
+        });
+        Ok((
+            Runner {
+                life: Life { args, allowance, folder, policy, board, courier: Courier::spawn() },
+                inbox,
+            },
+            handle,
+        ))
     }
 
     /// Runs until the node has left, or `stop` turns true. It reads the disk as it goes, so it should have a

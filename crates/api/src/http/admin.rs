@@ -103,6 +103,9 @@ fn describe(status: &core::Status, report: &Report) -> Status {
         disk_free_bytes: report.disk_free_bytes,
         disk_cap_bytes: report.disk_cap,
         upload_cap_bytes_per_second: report.upload_cap,
+        sent_bytes_per_second: Some(report.send_rate),
+        month_sent_bytes: Some(report.month_bytes_sent),
+        traffic_cap_bytes: report.traffic_cap,
     });
     described
 }

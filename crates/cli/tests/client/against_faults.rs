@@ -198,3 +198,39 @@ fn only_a_missing_key_exits_one() {
     shell.run("put k v").exits(2);
     shell.run("check --quorum-only").exits(2);
 }
+
+#[test]
+fn a_frozen_node_is_passed_over_and_gets_no_write() {
+    let (node, shell) = StandIn::start();
+    // Like a stopped process, it has its connections accepted by the kernel, and reads nothing.
+    let frozen = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let nodes = format!("--timeout 3600 --node {},{}", frozen.local_addr().unwrap(), shell.node);
+    shell.run_with_input(&format!("import {nodes}"), records("k", 3000)).exits(0);
+    assert_eq!(node.world().puts, 3000);
+    shell.run(&format!("put k v {nodes}")).exits(3).says("refused with 504");
+    assert_eq!(shell.run(&format!("export {nodes}")).exits(0).text().lines().count(), 3000);
+
+    frozen.set_nonblocking(true).unwrap();
+    for mut stream in frozen.incoming().map_while(Result::ok) {
+        let mut sent = String::new();
+        let _ = std::io::Read::read_to_string(&mut stream, &mut sent);
+        assert!(sent.is_empty() || sent.starts_with("GET /healthz"), "{sent}");
+    }
+}
+
+#[test]
+fn a_bad_setting_is_reported_with_its_file_and_line() {
+    let (_node, shell) = StandIn::start();
+    for (setting, cause) in [
+        ("max-upload = \"fast\"", "from 0.1 to"),
+        ("max-disk = 20GB", "expected"),
+        ("max-disc = \"20GB\"", "not a flag"),
+        ("gateway = \"yes\"", "true or false"),
+        ("join = [\"a:1\", \"b\"]", "HOST:PORT"),
+        ("listen = [\"a:1\", \"b:2\"]", "one value"),
+        ("id_choices = 0", "1..=1024"),
+    ] {
+        shell.write("node.toml", format!("\u{feff}# こころ\r\ndata = \"d\"\r\n{setting}\r\n"));
+        shell.run("node --config node.toml").exits(2).says("node.toml, line 3").says(cause);
+    }
+}

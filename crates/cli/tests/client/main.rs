@@ -2,6 +2,8 @@
 
 mod against_faults;
 mod against_rings;
+mod backups;
+mod caps;
 mod ring;
 mod shell;
 mod stand_in;

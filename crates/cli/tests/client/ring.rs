@@ -32,20 +32,26 @@ impl Ring {
         let mut ring = Ring { members: Vec::new(), shell: Shell::new(http.clone()), started: 0 };
         ring.shell.run("init --data n0 --replicas 3").exits(0);
         ring.shell.run("invite --data n0 --out invitation").exits(0);
-        ring.add_at(http);
+        ring.add_at(http, "");
         (1..size).for_each(|_| ring.add());
         ring.settle();
         ring
     }
 
     pub fn add(&mut self) {
-        self.add_at(free_address());
+        self.add_with("");
     }
 
-    fn add_at(&mut self, http: String) {
+    /// The flags start with a space.
+    pub fn add_with(&mut self, flags: &str) {
+        self.add_at(free_address(), flags);
+    }
+
+    fn add_at(&mut self, http: String, flags: &str) {
         let (name, peer) = (format!("n{}", self.started), free_address());
         self.started += 1;
-        let mut line = format!("node --data {name} --host {name} --listen {peer} --http {http} --resp off");
+        let mut line =
+            format!("node --data {name} --host {name} --listen {peer} --http {http} --resp off{flags}");
         if let Some(seed) = self.members.first() {
             line += &format!(" --invite invitation --join {}", seed.peer);
         }

@@ -11,7 +11,7 @@ use tempfile::TempDir;
 
 pub struct Shell {
     folder: TempDir,
-    node: String,
+    pub node: String,
 }
 
 impl Shell {

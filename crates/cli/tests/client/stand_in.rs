@@ -9,8 +9,11 @@ use axum::extract::{DefaultBodyLimit, Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use ringkeep_core::Id;
-use ringkeep_json::{BatchPut, BatchReply, ListQuery, Listing, Outcome, Problem, Put, Record, RingId};
+use ringkeep_core::{Boot, Filter, Id, Page, Version};
+use ringkeep_json::{
+    BatchDelete, BatchPut, BatchReply, Blob, ListQuery, ListRequest, Listing, Outcome, Problem, Put, Record,
+    RingId,
+};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
@@ -56,6 +59,8 @@ impl StandIn {
             .route("/v1/keys", get(list))
             .route("/v1/keys/{key}", axum::routing::put(async || refusal(504)))
             .route("/v1/batch/put", post(put))
+            .route("/v1/batch/delete", post(delete))
+            .route("/v1/list", post(list_unknown))
             .layer(DefaultBodyLimit::max(ringkeep_json::BATCH_BODY_MAX))
             .with_state(Arc::clone(&world));
         let runtime =
@@ -107,6 +112,8 @@ async fn put(State(world): State<Shared>, Json(batch): Json<BatchPut>) -> Json<B
     let results = batch.records.into_iter().map(|put| {
         world.puts += 1;
         let refused = world.refuse_put.and_then(|refuse| refuse(world.puts, &put));
+        let refused =
+            refused.or((put.if_absent && world.records.contains_key(&Id::of_key(&put.key.0))).then_some(412));
         if refused.is_none() {
             world.records.insert(Id::of_key(&put.key.0), put);
         }
@@ -133,4 +140,29 @@ async fn list(State(world): State<Shared>, Query(query): Query<ListQuery>) -> Re
         next: found.next().map(|(&id, _)| RingId(id)),
         left_out: None,
     }))
+}
+
+async fn list_unknown(world: State<Shared>, Json(request): Json<ListRequest>) -> Reply<Listing> {
+    let ListRequest { cursor, last, limit, values, prefix, known } = request;
+    let Json(all) = list(world, Query(ListQuery { cursor, last, limit, values: true, prefix: None })).await?;
+    let version = Version { boot: Boot(1), serial: 1 };
+    let records = all.records.into_iter().map(|it| ringkeep_core::Record {
+        key: it.key.0,
+        value: it.value.unwrap().0,
+        version,
+    });
+    let filter = Filter { prefix: prefix.0, known: known.unwrap_or_default().0 };
+    let page = filter.apply(Page { records: records.collect(), next: None, left_out: None });
+    let records = page.records.into_iter().map(|it| Record {
+        key: Blob(it.key),
+        value: values.then_some(Blob(it.value)),
+        version: String::new(),
+    });
+    Ok(Json(Listing { records: records.collect(), next: all.next, left_out: page.left_out.map(Into::into) }))
+}
+
+async fn delete(State(world): State<Shared>, Json(batch): Json<BatchDelete>) -> Json<BatchReply> {
+    let mut world = world.lock().unwrap();
+    batch.records.iter().for_each(|delete| drop(world.records.remove(&Id::of_key(&delete.key.0))));
+    Json(BatchReply { results: vec![Outcome { status: 204, ..Outcome::default() }; batch.records.len()] })
 }

@@ -33,6 +33,15 @@ fn dev_outlives_a_node_keeps_its_data_and_takes_its_nodes_with_it() {
 }
 
 #[test]
+fn dev_becomes_ready_when_its_nodes_need_a_token() {
+    let place = Place::new();
+    std::fs::write(place.path("token"), "sesame\n").unwrap();
+    let _dev = dev(&place, " --nodes 3 -- --token-file token");
+    place.fails(&format!("check {}", place.at(0)), "--token-file");
+    place.ok(&format!("check {} --token-file token", place.at(0)));
+}
+
+#[test]
 fn dev_says_why_it_cannot_start() {
     let place = Place::new();
     place.fails("dev --nodes 2", "use --replicas 2");

@@ -1,136 +1,169 @@
-//! `export`: every record of the ring, or of one part of it, as JSON Lines in ID order.
+//! `export`: the ring's records, or what has changed since an earlier export, as JSON Lines in ID order.
 
+pub mod diff;
 mod output;
+mod slice;
 mod walk;
 
 use std::io::{self, Write};
-use std::path::PathBuf;
-use std::str::FromStr;
-use std::time::{Duration, Instant};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::Context;
-use flate2::Compression;
-use flate2::write::GzEncoder;
+use anyhow::{Context, ensure};
 use ringkeep_core::{Id, Span};
 use ringkeep_json::RingId;
 use serde_json::json;
+use sha2::{Digest, Sha256};
 
 use crate::Exit;
+use crate::backup::{Backup, Earlier, Manifest, ScopeOptions, Trust};
+use crate::checkpoint::folder_of;
+use crate::compression::Packing;
 use crate::http::Client;
 use crate::progress::Progress;
 use crate::retry::{Interrupts, Patience};
 use crate::words::{self, count, print_json};
 use output::{Output, Position, Safeguards};
-pub use walk::write_line;
-use walk::{Source, Walk};
+pub use slice::{Form, Source};
+pub use walk::Walk;
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// Write this file, gzipped if it ends in .gz [default: standard output, which can't resume]
+    /// Write this file and FILE.manifest, compressed if it ends in .gz or .zst [default: standard output,
+    /// which can't resume]
     #[arg(long, short, value_name = "FILE")]
     out: Option<PathBuf>,
-    /// Write only the Ith of N equal parts of the ring, counting from 1
-    #[arg(long, value_name = "I/N", default_value = "1/1")]
-    part: Part,
+    /// Write only what differs from the export EARLIER, deletions included
+    #[arg(long, value_name = "EARLIER", conflicts_with = "keys_only")]
+    since: Option<PathBuf>,
+    /// Write a whole export, but fetch only what differs from the export EARLIER
+    #[arg(long, value_name = "EARLIER", conflicts_with_all = ["keys_only", "since"])]
+    reuse: Option<PathBuf>,
+    #[command(flatten)]
+    scope: ScopeOptions,
     /// Leave the values out
     #[arg(long)]
     keys_only: bool,
+    /// Write the manifest of an export to standard output here
+    #[arg(long, value_name = "FILE", conflicts_with = "out")]
+    manifest: Option<PathBuf>,
     #[command(flatten)]
     safeguards: Safeguards,
+    #[command(flatten)]
+    trust: Trust,
     #[command(flatten)]
     patience: Patience,
 }
 
-#[derive(Clone, Copy, Debug)]
-struct Part {
-    number: u32,
-    of: u32,
-}
-
-impl FromStr for Part {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Part, Self::Err> {
-        text.split_once('/')
-            .and_then(|(number, of)| Some(Part { number: number.parse().ok()?, of: of.parse().ok()? }))
-            .filter(|part| (1..=part.of).contains(&part.number))
-            .ok_or("give I/N with I from 1 to N, as in 3/64")
-    }
-}
-
-impl Part {
-    fn span(self) -> Span {
-        let start = |index: u32| Id(u128::MAX / u128::from(self.of) * u128::from(index));
-        let last = if self.number == self.of { Id::MAX } else { start(self.number).previous() };
-        Span::new(start(self.number - 1), last)
-    }
-}
-
-/// One gzip member. Members that follow each other read as one file, so a resumed export can append.
-fn gzip(bytes: &[u8]) -> io::Result<Vec<u8>> {
-    let mut encoder = GzEncoder::new(Vec::new(), Compression::new(3));
-    encoder.write_all(bytes)?;
-    encoder.finish()
-}
-
 pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
     let started = Instant::now();
-    let Args { part, keys_only, .. } = args;
-    let ring = client.ring().await?;
     let name = args.out.filter(|name| name.as_os_str() != "-");
-    let contents = if keys_only { "keys" } else { "records" };
-    let job = format!("{contents} of ring {ring}, part {}/{}", part.number, part.of);
-    let (output, position) =
-        name.as_ref().map(|name| Output::open(name, job, args.safeguards)).transpose()?.unzip();
-    let mut export = Export { span: part.span(), output, position: position.unwrap_or_default() };
+    let packing = name.as_deref().map(Packing::of).transpose()?.unwrap_or_default();
+    let ring = client.ring().await?;
+    let backup =
+        args.since.as_ref().or(args.reuse.as_ref()).map(|file| Backup::open(file, args.trust)).transpose()?;
+    let scope = args.scope.or(backup.as_ref().and_then(Backup::scope));
+    backup.iter().try_for_each(|backup| backup.check_fit(&scope))?;
+    let base = backup.as_ref().filter(|_| args.since.is_some());
+    let earlier = base.map(|base| refer_to(base, name.as_deref())).transpose()?;
+    let (form, contents) = match base {
+        Some(base) => (Form::Changes, format!("changes since {}", base.sha256)),
+        None if args.keys_only => (Form::Keys, "keys".into()),
+        None => (Form::Records, "records".into()),
+    };
+    let job = format!("{contents} of ring {ring}, {scope}");
+    let mut export = Export::new(scope.part.span());
+    if let Some(name) = &name {
+        let (output, position) = Output::open(name, job, args.safeguards, &mut export.hash)?;
+        (export.began, export.output, export.position) = (output.began, Some(output), position);
+    }
     if export.position.through.is_some() {
         words::note(&format!("Carrying on after {}.", count(export.position.records, "record")));
     }
 
-    let gzip = name.as_ref().is_some_and(|name| name.extension().is_some_and(|extension| extension == "gz"));
-    let source = Source { client, keys_only, gzip, retry_for: args.patience.limit() };
-    let result = export.copy(source).await;
-    let Export { output, position, .. } = export;
-    match (&result, output) {
-        (Ok(Exit::Done), Some(output)) => output.finish(&position)?,
-        (_, Some(output)) => match output.save(&position) {
+    let source =
+        Source { client, prefix: scope.prefix.clone(), form, packing, retry_for: args.patience.limit() };
+    let result = export.copy(source, backup.as_ref()).await;
+    let Export { output, position, hash, began, .. } = export;
+    if let Some(output) = output.as_ref().filter(|_| !matches!(result, Ok(Exit::Done))) {
+        match output.save(&position) {
             Ok(()) => words::note("The export is not complete. The same command carries on from here."),
             Err(error) => words::note(&format!("The export is not complete: {error:#}")),
-        },
-        (_, None) => {}
+        }
     }
     if result.context("the export is not complete")? == Exit::Interrupted {
         return Ok(Exit::Interrupted);
     }
 
-    let seconds = started.elapsed().as_secs_f64();
+    let Position { records, bytes, counts, .. } = position;
+    let [began, finished] =
+        [began, SystemTime::now()].map(|at| humantime::format_rfc3339_seconds(at).to_string());
+    let (sha256, since) =
+        (format!("{:x}", hash.finalize()), earlier.map(|earlier| Earlier { counts, ..earlier }));
+    let (format, keys_only) = (Manifest::FORMAT, args.keys_only);
+    let manifest =
+        Manifest { format, ring, scope, keys_only, began, finished, records, bytes, sha256, since };
+    output.map(|output| output.finish(&manifest)).transpose()?;
+    args.manifest.map(|path| manifest.save(&path)).transpose()?;
+
+    let (seconds, counts) = (started.elapsed().as_secs_f64(), backup.map(|_| counts));
     if json && name.is_some() {
-        print_json(&json!({ "records": position.records, "bytes": position.bytes, "seconds": seconds }))?;
+        print_json(&json!({ "records": records, "bytes": bytes, "seconds": seconds, "changes": counts }))?;
     } else {
-        words::note(&format!(
-            "Exported {} in {seconds:.1} s.",
-            words::records(position.records, position.bytes)
-        ));
+        let counts = counts.map(|counts| format!(": {counts}")).unwrap_or_default();
+        words::note(&format!("Exported {} in {seconds:.1} s{counts}.", words::records(records, bytes)));
     }
     Ok(Exit::Done)
+}
+
+/// How the manifest of `later` names the export that it builds on.
+fn refer_to(base: &Backup, later: Option<&Path>) -> anyhow::Result<Earlier> {
+    let mut file = base.files[0].canonicalize()?;
+    if let Some(later) = later {
+        let is_later = |file: &PathBuf| file.canonicalize().ok() == later.canonicalize().ok();
+        ensure!(
+            !base.files.iter().any(is_later),
+            "the changes are of no use without {}; choose another --out, or pass --reuse for a whole export",
+            later.display()
+        );
+        if let Some(name) =
+            file.file_name().filter(|_| folder_of(later).canonicalize().ok().as_deref() == file.parent())
+        {
+            file = name.into();
+        }
+    }
+    Ok(Earlier { file, sha256: base.sha256.clone(), counts: Default::default() })
 }
 
 struct Export {
     span: Span,
     output: Option<Output>,
     position: Position,
+    /// Of all that has been written.
+    hash: Sha256,
+    began: SystemTime,
 }
 
 impl Export {
-    async fn copy(&mut self, source: Source) -> anyhow::Result<Exit> {
-        let Span { first, last } = self.span;
+    fn new(span: Span) -> Export {
+        Export {
+            span,
+            output: None,
+            position: Position::default(),
+            hash: Sha256::new(),
+            began: SystemTime::now(),
+        }
+    }
+
+    async fn copy(&mut self, source: Source, backup: Option<&Backup>) -> anyhow::Result<Exit> {
+        let (Span { first, last }, packing) = (self.span, source.packing);
         let rest = match self.position.through {
             Some(RingId(through)) => self.span.without(Span::new(Id::MIN, through)).next(),
             None => Some(self.span),
         };
-        let mut walk = Walk::new(source, rest);
+        let mut walk = Walk::new(source, rest, backup)?;
         // With nothing to save, the signals keep their usual effect, even on a blocked pipe.
         let mut interrupts = self.output.as_ref().map(|_| Interrupts::catch()).transpose()?;
         let mut progress = if self.output.is_none() && io::IsTerminal::is_terminal(&io::stdout()) {
@@ -144,14 +177,11 @@ impl Export {
                 chunk = walk.next() => chunk?,
                 Some(()) = async { interrupts.as_mut()?.next().await; Some(()) } => return Ok(Exit::Interrupted),
             };
-            let Some(chunk) = chunk else { return Ok(io::stdout().flush().map(|()| Exit::Done)?) };
-            match &mut self.output {
-                Some(output) => output.write(&chunk.bytes)?,
-                None => io::stdout().write_all(&chunk.bytes)?,
-            }
+            let Some(chunk) = chunk else { break };
+            self.write(&chunk.bytes)?;
             self.position.through = Some(RingId(chunk.covered.last));
-            self.position.records += chunk.records;
-            self.position.bytes += chunk.bytes.len() as u64;
+            self.position.records += chunk.lines;
+            self.position.counts.add(chunk.counts);
             if let Some(output) = self.output.as_ref().filter(|_| saved.elapsed() >= SAVE_INTERVAL) {
                 output.save(&self.position)?;
                 saved = Instant::now();
@@ -161,26 +191,21 @@ impl Export {
                 progress.update(Some(share), words::records(self.position.records, self.position.bytes));
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_parts_cover_the_ring_once() {
-        for of in [1, 2, 3, 7, 64, 1000] {
-            let spans: Vec<Span> = (1..=of).map(|number| Part { number, of }.span()).collect();
-            assert_eq!((spans[0].first, spans[spans.len() - 1].last), (Id::MIN, Id::MAX));
-            assert!(spans.windows(2).all(|pair| pair[0].abuts(pair[1])));
+        if self.position.bytes == 0 {
+            // No bytes at all are not a compressed file.
+            self.write(&packing.pack(Vec::new())?)?;
         }
+        io::stdout().flush()?;
+        Ok(Exit::Done)
     }
 
-    #[test]
-    fn parts_count_from_one() {
-        for bad in ["0/4", "5/4", "1/0", "2", "a/b"] {
-            assert!(bad.parse::<Part>().is_err(), "{bad}");
+    fn write(&mut self, bytes: &[u8]) -> anyhow::Result<()> {
+        match &mut self.output {
+            Some(output) => output.write(bytes)?,
+            None => io::stdout().write_all(bytes)?,
         }
+        self.hash.update(bytes);
+        self.position.bytes += bytes.len() as u64;
+        Ok(())
     }
 }

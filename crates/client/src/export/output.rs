@@ -1,7 +1,7 @@
 //! An export's file, which gets its name only once it is complete.
 
 use std::fs::{self, File};
-use std::io::{Seek, SeekFrom, Write};
+use std::io::{self, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -9,7 +9,9 @@ use anyhow::{Context, bail, ensure};
 use indicatif::{HumanBytes, HumanDuration};
 use ringkeep_json::RingId;
 use serde::{Deserialize, Serialize};
+use sha2::Sha256;
 
+use crate::backup::{Counts, Manifest};
 use crate::{checkpoint, words};
 
 /// An export may always have stood still for this long, and a longer one for as long as it has run. Past that,
@@ -35,6 +37,8 @@ pub struct Position {
     pub through: Option<RingId>,
     pub records: u64,
     pub bytes: u64,
+    #[serde(default)]
+    pub counts: Counts,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,7 +64,7 @@ pub struct Output {
     name: PathBuf,
     job: String,
     allows_shrink: bool,
-    began: SystemTime,
+    pub began: SystemTime,
     /// By earlier runs.
     worked: Duration,
     opened: Instant,
@@ -75,15 +79,22 @@ fn progress(name: &Path) -> PathBuf {
 }
 
 impl Output {
-    pub fn open(name: &Path, job: String, safeguards: Safeguards) -> anyhow::Result<(Output, Position)> {
+    /// Gives `hash` what an interrupted run has written.
+    pub fn open(
+        name: &Path,
+        job: String,
+        safeguards: Safeguards,
+        hash: &mut Sha256,
+    ) -> anyhow::Result<(Output, Position)> {
         ensure!(
             fs::metadata(name).map_or(true, |existing| existing.is_file()),
             "--out {} is not a regular file; leave --out off to write to standard output",
             name.display()
         );
         let path = partial(name);
-        let mut file = File::options()
+        let file = File::options()
             .create(true)
+            .read(true)
             .write(true)
             .truncate(false)
             .open(&path)
@@ -121,7 +132,7 @@ impl Output {
             }
         };
         file.set_len(position.bytes)?;
-        file.seek(SeekFrom::End(0))?;
+        io::copy(&mut BufReader::with_capacity(1 << 20, &file), hash)?;
         let (allows_shrink, opened) = (safeguards.allow_shrink, Instant::now());
         Ok((Output { file, name: name.into(), job, allows_shrink, began, worked, opened }, position))
     }
@@ -139,24 +150,36 @@ impl Output {
         )
     }
 
-    pub fn finish(self, position: &Position) -> anyhow::Result<()> {
-        let old_len = fs::metadata(&self.name).map_or(0, |old| old.len());
-        if !self.allows_shrink
-            && (position.bytes < old_len / 2 || position.records == 0 && position.bytes < old_len)
-        {
+    pub fn finish(self, manifest: &Manifest) -> anyhow::Result<()> {
+        if !self.allows_shrink && self.would_shrink(manifest) {
             checkpoint::remove(&progress(&self.name))?;
             bail!(
                 "{} was kept: it has {}, and this export only {}, left in {}. Is --node in the right ring? \
                  To replace the file all the same, pass --allow-shrink",
                 self.name.display(),
-                HumanBytes(old_len),
-                words::records(position.records, position.bytes),
+                HumanBytes(fs::metadata(&self.name)?.len()),
+                words::records(manifest.records, manifest.bytes),
                 partial(&self.name).display()
             );
         }
+        // A crash in between leaves a whole file with no manifest, never with another file's.
+        let manifest_name = Manifest::path(&self.name);
         self.file.sync_data()?;
+        manifest.save(&partial(&manifest_name))?;
+        checkpoint::remove(&manifest_name)?;
         fs::rename(partial(&self.name), &self.name)?;
+        fs::rename(partial(&manifest_name), manifest_name)?;
         checkpoint::remove(&progress(&self.name))?;
         Ok(File::open(checkpoint::folder_of(&self.name))?.sync_all()?)
+    }
+
+    fn would_shrink(&self, new: &Manifest) -> bool {
+        let Ok(old_len) = fs::metadata(&self.name).map(|old| old.len()) else { return false };
+        match Manifest::load(&self.name).ok().flatten().filter(|old| old.bytes == old_len) {
+            // Some days see few changes.
+            Some(old) if old.since.is_some() => false,
+            Some(old) if new.since.is_some() || new.records < old.records.div_ceil(2) => old.records > 0,
+            _ => new.bytes < old_len / 2 || new.records == 0 && new.bytes < old_len,
+        }
     }
 }

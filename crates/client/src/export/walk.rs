@@ -4,36 +4,18 @@
 //! however large the ring is, and one cursor is enough to resume from.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
 use ringkeep_core::{Id, Span};
-use ringkeep_json::{Blob, Listing, RingId};
-use serde::Serialize;
+use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
-use crate::http::{Client, Request};
-use crate::retry::backoff;
+use super::slice::{Chunk, PAGES_MAX, Source};
+use crate::backup::{Backup, Known};
 
 const SLICES_IN_FLIGHT: usize = 16;
-const SLICE_PAGES_MAX: u32 = 4;
-const PAGE_RECORDS_MAX: u32 = 1000;
-
-#[derive(Clone)]
-pub struct Source {
-    pub client: Client,
-    pub keys_only: bool,
-    pub gzip: bool,
-    pub retry_for: Duration,
-}
-
-/// The records of `covered`, as they go into the file.
-pub struct Chunk {
-    pub covered: Span,
-    pub records: u64,
-    pub bytes: Vec<u8>,
-    pages: u32,
-}
+/// An owner reads more than this for one page, so a slice's fingerprints are seldom sent twice.
+const KNOWN_RECORDS_MAX: usize = 4000;
+const KNOWN_BYTES_MAX: usize = 1 << 20;
 
 pub struct Walk {
     source: Source,
@@ -42,109 +24,72 @@ pub struct Walk {
     /// Unknown until the first page has shown how dense the ring is.
     width: Option<u128>,
     turn: usize,
+    backup: Option<mpsc::Receiver<anyhow::Result<Vec<Known>>>>,
+    /// The backup's next records, from the start of `uncut`.
+    known: VecDeque<Known>,
 }
 
 impl Walk {
-    pub fn new(source: Source, span: Option<Span>) -> Walk {
-        Walk { source, in_flight: VecDeque::new(), uncut: span, width: None, turn: 0 }
+    pub fn new(source: Source, span: Option<Span>, backup: Option<&Backup>) -> anyhow::Result<Walk> {
+        let backup =
+            backup.zip(span).map(|(backup, span)| backup.read(span, source.prefix.0.clone())).transpose()?;
+        let (in_flight, known) = Default::default();
+        Ok(Walk { source, in_flight, uncut: span, width: None, turn: 0, backup, known })
     }
 
     /// Each chunk starts where the last one ended.
     pub async fn next(&mut self) -> anyhow::Result<Option<Chunk>> {
         while let Some(uncut) = self.uncut.filter(|_| self.in_flight.len() < SLICES_IN_FLIGHT) {
             let last = Id(uncut.first.0.saturating_add(self.width.unwrap_or(u128::MAX))).min(uncut.last);
+            let (known, last) = self.take_known(last).await?;
             let slice = Span::new(uncut.first, last);
             self.uncut = uncut.without(slice).next();
-            let task = self.start(slice);
+            let task = self.start(slice, known);
             self.in_flight.push_back((slice, task));
         }
         let Some((slice, task)) = self.in_flight.pop_front() else { return Ok(None) };
-        let chunk = task.await??;
+        let mut chunk = task.await??;
         let width = chunk.covered.first.distance_to(chunk.covered.last);
         self.width = Some(match chunk.pages {
             1 => width.saturating_mul(2).saturating_add(1),
-            SLICE_PAGES_MAX => width / 2,
+            PAGES_MAX => width / 2,
             _ => width,
         });
         if let Some(rest) = slice.without(chunk.covered).next() {
+            let mut unread = std::mem::take(&mut chunk.unread);
             if self.in_flight.is_empty() && self.uncut.is_none() {
-                self.uncut = Some(rest);
+                unread.append(&mut self.known);
+                (self.uncut, self.known) = (Some(rest), unread);
             } else {
-                let task = self.start(rest);
+                let task = self.start(rest, unread);
                 self.in_flight.push_front((rest, task));
             }
         }
         Ok(Some(chunk))
     }
 
-    fn start(&mut self, slice: Span) -> JoinHandle<anyhow::Result<Chunk>> {
+    /// The backup's records up to `last`, or up to an earlier ID if they are too many.
+    async fn take_known(&mut self, last: Id) -> anyhow::Result<(VecDeque<Known>, Id)> {
+        let (mut taken, mut len) = (VecDeque::new(), 0);
+        loop {
+            while let Some(backup) = self.backup.as_mut().filter(|_| self.known.is_empty()) {
+                match backup.recv().await {
+                    Some(batch) => self.known = batch?.into(),
+                    None => self.backup = None,
+                }
+            }
+            match self.known.front().map(|next| next.id).filter(|&next| next <= last) {
+                None => return Ok((taken, last)),
+                Some(next) if taken.len() == KNOWN_RECORDS_MAX || len >= KNOWN_BYTES_MAX => {
+                    return Ok((taken, next.previous()));
+                }
+                Some(_) => taken.extend(self.known.pop_front().inspect(|known| len += known.len())),
+            }
+        }
+    }
+
+    fn start(&mut self, slice: Span, known: VecDeque<Known>) -> JoinHandle<anyhow::Result<Chunk>> {
         self.turn += 1;
-        tokio::spawn(self.source.clone().read(slice, self.turn))
-    }
-}
-
-#[derive(Serialize)]
-struct Line {
-    key: Blob,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    value: Option<Blob>,
-}
-
-/// Adds a line in the form that `import` reads.
-pub fn write_line(out: &mut Vec<u8>, key: Blob, value: Option<Blob>) {
-    serde_json::to_writer(&mut *out, &Line { key, value }).expect("blobs always serialize");
-    out.push(b'\n');
-}
-
-impl Source {
-    /// Reads the slice, or as much of it as a few pages hold.
-    async fn read(self, slice: Span, turn: usize) -> anyhow::Result<Chunk> {
-        let mut chunk = Chunk { covered: slice, records: 0, bytes: Vec::new(), pages: 0 };
-        let mut cursor = slice.first;
-        loop {
-            let page = self.page(Span::new(cursor, slice.last), turn).await?;
-            chunk.pages += 1;
-            for record in page.records {
-                ensure!(
-                    self.keys_only || record.value.is_some(),
-                    "the node listed a record without its value"
-                );
-                write_line(&mut chunk.bytes, record.key, record.value);
-                chunk.records += 1;
-            }
-            let Some(RingId(next)) = page.next else { break };
-            ensure!(
-                cursor < next && next <= slice.last,
-                "the node's listing went from ID {cursor} to {next}"
-            );
-            cursor = next;
-            if chunk.pages == SLICE_PAGES_MAX {
-                chunk.covered.last = next.previous();
-                break;
-            }
-        }
-        if self.gzip {
-            chunk.bytes = tokio::task::spawn_blocking(move || super::gzip(&chunk.bytes)).await??;
-        }
-        Ok(chunk)
-    }
-
-    async fn page(&self, span: Span, turn: usize) -> anyhow::Result<Listing> {
-        let Span { first, last } = span;
-        let query = format!("cursor={first}&last={last}&limit={PAGE_RECORDS_MAX}&values={}", !self.keys_only);
-        let request = Request::get(format!("/v1/keys?{query}"));
-        let (started, mut failures) = (Instant::now(), 0);
-        loop {
-            match self.client.send_from(turn, &request).await {
-                Err(error) if error.is_passing() && started.elapsed() < self.retry_for => {
-                    tokio::time::sleep(backoff(failures)).await;
-                    failures += 1;
-                }
-                reply => {
-                    let listing = reply.and_then(|reply| reply.json());
-                    return listing.with_context(|| format!("can't list the records from ID {first}"));
-                }
-            }
-        }
+        tokio::spawn(self.source.clone().read(slice, known, self.turn))
     }
 }

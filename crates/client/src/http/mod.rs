@@ -1,10 +1,11 @@
 //! Requests to nodes, and the ways they fail.
 
+mod liveness;
 mod transport;
 
 use std::error::Error;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use ringkeep_json::{Problem, Status};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use liveness::{Liveness, SILENCE_MAX};
 use transport::Transport;
 
 const TIMEOUT_SECONDS: u32 = 30;
@@ -101,13 +103,23 @@ pub struct Request {
     pub path: String,
     pub header: Option<(HeaderName, HeaderValue)>,
     pub body: Bytes,
+    /// Whether it may change anything, and so must not be sent twice.
+    pub is_write: bool,
     /// Time allowed beyond `--timeout`.
     pub patience: Duration,
 }
 
 impl Request {
     pub fn new(method: Method, path: impl Into<String>) -> Request {
-        Request { method, path: path.into(), header: None, body: Bytes::new(), patience: Duration::ZERO }
+        let is_write = method != Method::GET;
+        Request {
+            method,
+            is_write,
+            path: path.into(),
+            header: None,
+            body: Bytes::new(),
+            patience: Duration::ZERO,
+        }
     }
 
     pub fn get(path: impl Into<String>) -> Request {
@@ -139,6 +151,7 @@ impl Reply {
 struct Node {
     url: String,
     transport: Transport,
+    liveness: Liveness,
 }
 
 #[derive(Clone)]
@@ -153,20 +166,29 @@ impl Client {
         let timeout = Duration::from_secs(options.timeout.into());
         let nodes = options.node.iter().map(|uri| {
             let url = uri.to_string().trim_end_matches('/').to_owned();
-            Ok(Node { url, transport: Transport::new(uri, options.ca_file.as_deref(), timeout)? })
+            Ok(Node {
+                url,
+                liveness: Liveness::default(),
+                transport: Transport::new(uri, options.ca_file.as_deref(), timeout)?,
+            })
         });
         Ok(Client {
             nodes: nodes.collect::<anyhow::Result<_>>()?,
-            authorization: authorization(options)?,
+            authorization: authorization(options.token_file.as_deref())?,
             timeout,
         })
     }
 
-    /// For a node that serves plain HTTP and needs no token.
-    pub fn at(address: SocketAddr) -> Client {
+    /// For a node that serves plain HTTP.
+    pub fn at(address: SocketAddr, token_file: Option<&Path>) -> anyhow::Result<Client> {
         let timeout = Duration::from_secs(TIMEOUT_SECONDS.into());
-        let node = Node { url: format!("http://{address}"), transport: Transport::plain(timeout) };
-        Client { nodes: Arc::new([node]), authorization: None, timeout }
+        let node = Node {
+            url: format!("http://{address}"),
+            transport: Transport::plain(timeout),
+            liveness: Liveness::default(),
+        };
+        let authorization = token_file.map(|file| authorization(Some(file))).transpose()?.flatten();
+        Ok(Client { nodes: Arc::new([node]), authorization, timeout })
     }
 
     pub fn node_count(&self) -> usize {
@@ -199,12 +221,23 @@ impl Client {
 
     /// Tries each node from the `turn`th on, for as long as the request surely had no effect.
     pub async fn send_from(&self, turn: usize, request: &Request) -> Result<Reply, HttpError> {
-        let mut tried = 0;
+        if let [only] = &self.nodes[..] {
+            return self.send_to(only, request).await;
+        }
+        let mut untried: Vec<&Node> = self.nodes.iter().collect();
+        untried.rotate_left(turn % self.nodes.len());
+        let mut node = self.choose(&mut untried).await?;
         loop {
-            let result = self.send_to(&self.nodes[(turn + tried) % self.nodes.len()], request).await;
-            tried += 1;
+            let result = tokio::select! {
+                result = self.send_to(node, request) => result,
+                () = self.silence(node), if !untried.is_empty() => {
+                    let cause = format!("it has been silent for {} s", SILENCE_MAX.as_secs());
+                    Err(HttpError::Silent { node: node.url.clone(), cause, is_write: request.is_write })
+                }
+            };
             match result {
-                Err(error) if error.is_passing() && !error.may_have_applied() && tried < self.nodes.len() => {
+                Err(error) if error.is_passing() && !error.may_have_applied() => {
+                    node = self.choose_another(&mut untried).await.ok_or(error)?;
                 }
                 result => return result,
             }
@@ -213,7 +246,7 @@ impl Client {
 
     async fn send_to(&self, to: &Node, request: &Request) -> Result<Reply, HttpError> {
         let node = || to.url.clone();
-        let is_write = request.method != Method::GET;
+        let is_write = request.is_write;
         let silent = |cause| HttpError::Silent { node: node(), cause, is_write };
         let mut message = hyper::Request::builder()
             .method(&request.method)
@@ -237,6 +270,7 @@ impl Client {
         let timed = tokio::time::timeout(wait, exchange).await;
         let (head, body) = timed.map_err(|_| silent(format!("{} s passed", wait.as_secs())))??;
 
+        to.liveness.note_answer();
         if head.status.is_success() {
             let etag = head.headers.get(ETAG).and_then(|etag| etag.to_str().ok());
             return Ok(Reply { node: node(), version: etag.map(|etag| etag.trim_matches('"').into()), body });
@@ -258,15 +292,15 @@ fn root_cause(error: &(dyn Error + 'static)) -> String {
     error.source().map_or_else(|| error.to_string(), root_cause)
 }
 
-fn authorization(options: &ConnectOptions) -> anyhow::Result<Option<HeaderValue>> {
-    let text = match &options.token_file {
+fn authorization(token_file: Option<&Path>) -> anyhow::Result<Option<HeaderValue>> {
+    let text = match token_file {
         Some(path) => std::fs::read_to_string(path)
             .with_context(|| format!("can't read --token-file {}", path.display()))?,
         None => std::env::var("RINGKEEP_TOKEN").unwrap_or_default(),
     };
     let mut lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
     let Some(token) = lines.find(|line| !line.is_empty() && !line.starts_with('#')) else {
-        ensure!(options.token_file.is_none(), "--token-file holds no token");
+        ensure!(token_file.is_none(), "--token-file holds no token");
         return Ok(None);
     };
     let mut header =

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use super::Mode;
 use super::repeats::{Example, Found, Repeats};
 use crate::progress::Progress;
 use crate::words::{self, count};
@@ -10,6 +11,7 @@ use crate::words::{self, count};
 const NAMED_MAX: u64 = 10;
 
 pub struct Audit {
+    mode: Mode,
     /// An error here must not stop the import.
     repeats: io::Result<Repeats>,
     odd_keys: u64,
@@ -22,8 +24,8 @@ pub struct Findings {
 }
 
 impl Audit {
-    pub fn new() -> Audit {
-        Audit { repeats: Ok(Repeats::new()), odd_keys: 0 }
+    pub fn new(mode: Mode) -> Audit {
+        Audit { mode, repeats: Ok(Repeats::new()), odd_keys: 0 }
     }
 
     pub fn add(&mut self, line: u64, key: &[u8], value_hash: u64, progress: &Progress) {
@@ -51,12 +53,16 @@ impl Audit {
         if let Ok(found @ Found { lost: 1.., .. }) = &repeats {
             for Example { line, replaced_by_line, key } in &found.examples {
                 let key = words::quoted(key);
-                words::note(&format!(
-                    "line {line} is replaced: line {replaced_by_line} has the same key, {key}"
-                ));
+                let fate = if self.mode == Mode::IfAbsent { "comes first" } else { "is replaced" };
+                words::note(&format!("line {line} {fate}: line {replaced_by_line} has the same key, {key}"));
             }
             let lost = count(found.lost, "record");
-            words::note(&format!("Keys collided: {lost} gave way to a later line with a different value."));
+            words::note(&match self.mode {
+                Mode::IfAbsent => format!(
+                    "Keys collided: {lost} had a later line with another value, which was not stored."
+                ),
+                _ => format!("Keys collided: {lost} gave way to a later line with a different value."),
+            });
         }
         Findings { repeats: repeats.ok(), odd_keys: self.odd_keys }
     }

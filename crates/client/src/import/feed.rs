@@ -1,5 +1,6 @@
 //! Reads the input on its own thread, reports bad lines, and passes records on.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, IsTerminal, Read};
 use std::path::Path;
@@ -8,16 +9,20 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::JoinHandle;
 
 use anyhow::{Context, ensure};
+use bytes::Bytes;
 use tokio::sync::mpsc;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::audit::Audit;
 use super::ledger::{Entry, Mark, Trouble};
-use crate::input::{InputOptions, Pair, Parsed, Reader};
+use super::{Job, Mode};
+use crate::input::{Pair, Parsed, Reader};
 use crate::progress::Progress;
 
 /// With the record limit of 1 MiB, this bounds what waits between the two threads.
 const QUEUED_RECORDS_MAX: usize = 64;
+/// A dump may have millions of records with no key.
+const KEYLESS_NAMED_MAX: u64 = 3;
 
 /// Counts that the reading thread keeps up to date.
 #[derive(Default)]
@@ -25,6 +30,10 @@ pub struct Tally {
     pub bytes: AtomicU64,
     pub bad_lines: AtomicU64,
     pub skipped_lines: AtomicU64,
+    pub keyless_lines: AtomicU64,
+    /// Records that are not under `--prefix`.
+    pub passed_over: AtomicU64,
+    pub deletions: AtomicU64,
 }
 
 pub struct Source {
@@ -36,15 +45,18 @@ pub struct Source {
 
 impl Source {
     pub fn open(name: &Path) -> anyhow::Result<Source> {
-        let tally = Arc::default();
         if name.as_os_str() == "-" {
             ensure!(!io::stdin().is_terminal(), "name a file to import, or pipe records in");
-            return Ok(Source { bytes: Box::new(io::stdin()), size: None, tally });
+            return Ok(Source::piped(io::stdin()));
         }
         let file = File::open(name).with_context(|| format!("can't open {}", name.display()))?;
         let metadata = file.metadata()?;
         ensure!(!metadata.is_dir(), "{} is a folder; import its files one at a time", name.display());
-        Ok(Source { bytes: Box::new(file), size: metadata.is_file().then_some(metadata.len()), tally })
+        Ok(Source { size: metadata.is_file().then_some(metadata.len()), ..Source::piped(file) })
+    }
+
+    pub fn piped(bytes: impl Read + Send + 'static) -> Source {
+        Source { bytes: Box::new(bytes), size: None, tally: Arc::default() }
     }
 }
 
@@ -60,45 +72,71 @@ pub struct Feed {
     reader: Reader,
     tally: Arc<Tally>,
     progress: Progress,
+    mode: Mode,
+    prefix: Bytes,
+    /// The latest line's number, and those of its writes that have yet to be passed on.
+    line: u64,
+    writes: VecDeque<(Vec<u8>, Option<Vec<u8>>)>,
     mark: Mark,
     pub audit: Audit,
 }
 
 impl Feed {
-    pub fn new(
-        source: Source,
-        name: &Path,
-        options: &InputOptions,
-        progress: Progress,
-    ) -> anyhow::Result<Feed> {
+    pub fn new(source: Source, job: &Job, progress: Progress) -> anyhow::Result<Feed> {
         let tally = Arc::clone(&source.tally);
-        let reader =
-            Reader::new(source, name, options).with_context(|| format!("can't import {}", name.display()))?;
-        Ok(Feed { reader, tally, progress, mark: Mark::default(), audit: Audit::new() })
+        let reader = Reader::new(source, &job.file, &job.input)
+            .with_context(|| format!("can't read {}", job.file.display()))?;
+        let (mode, prefix, audit) = (job.mode, job.prefix.0.clone(), Audit::new(job.mode));
+        Ok(Feed {
+            reader,
+            tally,
+            progress,
+            mode,
+            prefix,
+            line: 0,
+            writes: VecDeque::new(),
+            mark: Mark::default(),
+            audit,
+        })
     }
 
     pub fn next(&mut self) -> anyhow::Result<Option<Entry>> {
-        while let Some((line, parsed)) = self.reader.next_line()? {
-            let (counter, verdict, why) = match parsed {
-                Parsed::Record(Pair { key, value }) => {
-                    self.audit.add(line, &key, xxh3_64(&value), &self.progress);
-                    let mark = self.mark;
-                    let hash = xxh3_64_with_seed(&value, xxh3_64_with_seed(&key, mark.hash));
-                    self.mark = Mark { records: mark.records + 1, hash };
-                    let (key, value) = (key.into(), value.into());
-                    return Ok(Some(Entry { key, value, line, mark, trouble: Trouble::default() }));
-                }
-                Parsed::Nothing => continue,
-                Parsed::Bad(why) => (&self.tally.bad_lines, "is bad", why),
-                Parsed::Skipped(why) => (&self.tally.skipped_lines, "is skipped", why),
+        loop {
+            let Some((key, value)) = self.writes.pop_front() else {
+                let Some((line, parsed)) = self.reader.next_line()? else { return Ok(None) };
+                self.take_line(line, parsed);
+                continue;
             };
-            counter.fetch_add(1, Ordering::Relaxed);
+            let value = value.filter(|_| self.mode != Mode::Delete);
+            if !key.starts_with(&self.prefix) || self.mode == Mode::IfAbsent && value.is_none() {
+                self.tally.passed_over.fetch_add(1, Ordering::Relaxed);
+                continue;
+            }
+            self.tally.deletions.fetch_add(value.is_none().into(), Ordering::Relaxed);
+            let (line, mark, bytes) = (self.line, self.mark, value.as_deref().unwrap_or_default());
+            self.audit.add(line, &key, value.as_deref().map_or(0, xxh3_64), &self.progress);
+            let hash = xxh3_64_with_seed(bytes, xxh3_64_with_seed(&key, mark.hash));
+            self.mark = Mark { records: mark.records + 1, hash };
+            let (key, value) = (key.into(), value.map(Bytes::from));
+            return Ok(Some(Entry { key, value, line, mark, trouble: Trouble::default() }));
+        }
+    }
+
+    fn take_line(&mut self, line: u64, parsed: Parsed) {
+        self.line = line;
+        let (counter, named_max, verdict, why) = match parsed {
+            Parsed::Records(pairs) => {
+                return self.writes.extend(pairs.into_iter().map(|Pair { key, value }| (key, Some(value))));
+            }
+            Parsed::Deletion(key) => return self.writes.push_back((key, None)),
+            Parsed::Nothing => return,
+            Parsed::Bad(why) => (&self.tally.bad_lines, u64::MAX, "is bad", why),
+            Parsed::Skipped(why) => (&self.tally.skipped_lines, u64::MAX, "is skipped", why),
+            Parsed::Keyless(why) => (&self.tally.keyless_lines, KEYLESS_NAMED_MAX, "is skipped", why),
+        };
+        if counter.fetch_add(1, Ordering::Relaxed) < named_max {
             self.progress.note(&format!("line {line} {verdict}: {why}"));
         }
-        if self.mark.records == 0 {
-            self.progress.note("The input holds no records.");
-        }
-        Ok(None)
     }
 
     /// Passes on the records after `start`, having checked that those before it are the ones stored.

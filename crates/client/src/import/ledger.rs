@@ -30,7 +30,8 @@ pub struct Mark {
 #[derive(Debug)]
 pub struct Entry {
     pub key: Bytes,
-    pub value: Bytes,
+    /// `None` deletes the key.
+    pub value: Option<Bytes>,
     pub line: u64,
     /// The place just before this record.
     pub mark: Mark,
@@ -47,7 +48,7 @@ pub struct Trouble {
 
 impl Entry {
     pub fn len(&self) -> usize {
-        self.key.len() + self.value.len()
+        self.key.len() + self.value.as_ref().map_or(0, Bytes::len)
     }
 }
 
@@ -189,13 +190,7 @@ mod tests {
 
     fn admit(ledger: &mut Ledger, number: u64, key: &'static str) {
         let mark = Mark { records: number, hash: 0 };
-        ledger.admit(Entry {
-            key: key.into(),
-            value: Bytes::new(),
-            line: number,
-            mark,
-            trouble: Trouble::default(),
-        });
+        ledger.admit(Entry { key: key.into(), value: None, line: number, mark, trouble: Trouble::default() });
     }
 
     fn lines(batch: &[Entry]) -> Vec<u64> {

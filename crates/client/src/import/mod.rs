@@ -20,14 +20,16 @@ use serde_json::json;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::{MissedTickBehavior, interval};
 
+use crate::Exit;
+use crate::backup::{Change, Line, Manifest, Part, Trust, prefix_parser};
 use crate::http::Client;
 use crate::input::InputOptions;
 use crate::progress::Progress;
 use crate::retry::{Interrupts, Patience};
 use crate::words::{self, count, print_json, print_lines};
-use crate::{Exit, export};
 use audit::Findings;
-use feed::{Fed, Feed, Source, Tally};
+pub use feed::Source;
+use feed::{Fed, Feed, Tally};
 use ledger::{Ledger, Mark};
 use pump::Pump;
 use resume::Resume;
@@ -38,39 +40,93 @@ const TROUBLE_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
+    #[command(flatten)]
+    job: Job,
+    /// Store only the records whose keys are missing, and overwrite or delete nothing
+    #[arg(long)]
+    if_absent: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Mode {
+    #[default]
+    Overwrite,
+    IfAbsent,
+    /// Every key of the input is deleted.
+    Delete,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct Job {
     /// The file, or `-` for standard input
     #[arg(default_value = "-")]
-    file: PathBuf,
+    pub file: PathBuf,
+    #[arg(skip)]
+    pub mode: Mode,
+    /// Take only the keys that start with P
+    #[arg(long, value_name = "P", value_parser = prefix_parser(), default_value = "", hide_default_value = true)]
+    pub prefix: Blob,
     /// Store nothing: report bad lines, and print the records as `export` would
     #[arg(long)]
-    dry_run: bool,
+    pub dry_run: bool,
     /// Note progress in this file, which lets a pipe resume too [default: in ~/.local/state/ringkeep]
     #[arg(long, value_name = "FILE")]
-    checkpoint: Option<PathBuf>,
+    pub checkpoint: Option<PathBuf>,
     /// Start over, even if an interrupted import could carry on
     #[arg(long)]
-    restart: bool,
+    pub restart: bool,
     #[command(flatten)]
-    patience: Patience,
+    pub trust: Trust,
     #[command(flatten)]
-    input: InputOptions,
+    pub patience: Patience,
+    #[command(flatten)]
+    pub input: InputOptions,
 }
 
 pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
-    let source = Source::open(&args.file)?;
+    let job = Job { mode: if args.if_absent { Mode::IfAbsent } else { Mode::Overwrite }, ..args.job };
+    let source = Source::open(&job.file)?;
+    if source.size.is_some()
+        && let Some(manifest) = Manifest::checked(&job.file, job.trust)?
+    {
+        let (name, part) = (job.file.display(), manifest.scope.part);
+        if let Some(earlier) = manifest.since {
+            words::note(&format!(
+                "{name} holds the changes since {}, which goes in first.",
+                earlier.file.display()
+            ));
+        }
+        if part != Part::WHOLE {
+            words::note(&format!("{name} is part {part}; `ringkeep verify` says whether any is missing."));
+        }
+    }
+    apply(client, source, job, json).await
+}
+
+pub async fn apply(client: Client, source: Source, args: Job, json: bool) -> anyhow::Result<Exit> {
     if args.dry_run {
         return dry_run(source, &args);
     }
     let (size, tally) = (source.size, Arc::clone(&source.tally));
     let ring = client.ring().await?;
     let progress = if size.is_some() { Progress::bar() } else { Progress::spinner() };
-    let feed = Feed::new(source, &args.file, &args.input, progress.clone())?;
+    let feed = Feed::new(source, &args, progress.clone())?;
     let resume = progress.suspend(|| Resume::open(&args, &ring, size.is_some()))?;
     let (start, doubt) = resume.as_ref().map(|resume| (resume.start, resume.doubt)).unwrap_or_default();
-    let pump = Pump::new(client, Ledger::resuming(start, doubt), args.patience.limit());
+    let pump =
+        Pump::new(client, Ledger::resuming(start, doubt), args.patience.limit(), args.mode == Mode::IfAbsent);
 
-    let mut import =
-        Import { pump, resume, progress, tally, size, start, read: start, began: Instant::now() };
+    let mut import = Import {
+        mode: args.mode,
+        pump,
+        resume,
+        progress,
+        tally,
+        size,
+        start,
+        read: start,
+        began: Instant::now(),
+    };
     let (fed, reading) = feed.spawn(start);
     let result = import.drive(fed).await;
     import.progress.finish();
@@ -84,28 +140,45 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     let may_repeat = findings.repeats.as_ref().is_none_or(|found| found.lost > 0);
     let line_at_risk = import.pump.ledger.line_at_risk.filter(|_| may_repeat);
     import.report(json, &findings, line_at_risk)?;
-    let exit = verdict(&import.tally);
+    let exit = verdict(&import.tally, import.read.records);
     Ok(if line_at_risk.is_some() { Exit::OutcomeUnknown } else { exit })
 }
 
-fn dry_run(source: Source, args: &Args) -> anyhow::Result<Exit> {
+fn dry_run(source: Source, args: &Job) -> anyhow::Result<Exit> {
     let tally = Arc::clone(&source.tally);
     let progress = Progress::spinner();
     progress.finish();
-    let mut feed = Feed::new(source, &args.file, &args.input, progress)?;
+    let mut feed = Feed::new(source, args, progress)?;
     let (mut stdout, mut line) = (BufWriter::new(io::stdout().lock()), Vec::new());
+    let mut records = 0;
     while let Some(entry) = feed.next()? {
+        records += 1;
         line.clear();
-        export::write_line(&mut line, Blob(entry.key), Some(Blob(entry.value)));
+        let change = entry.value.is_none().then_some(Change::Deleted);
+        Line { key: Blob(entry.key), value: entry.value.map(Blob), change }.write(&mut line);
         stdout.write_all(&line)?;
     }
     stdout.flush()?;
     feed.audit.report();
-    Ok(verdict(&tally))
+    Ok(verdict(&tally, records))
 }
 
-fn verdict(tally: &Tally) -> Exit {
+fn verdict(tally: &Tally, records: u64) -> Exit {
+    let (keyless, passed_over) = (tally.keyless_lines.load(Relaxed), tally.passed_over.load(Relaxed));
+    if keyless > 0 {
+        words::note(&format!("Skipped {} with no key.", count(keyless, "record")));
+    }
+    if passed_over > 0 {
+        words::note(&format!(
+            "Passed over {}, as --prefix or --if-absent asks.",
+            count(passed_over, "record")
+        ));
+    } else if records == 0 {
+        words::note("The input holds no records.");
+    }
     match tally.bad_lines.load(Relaxed) {
+        // Most likely --key-field is misspelt.
+        0 if keyless > 0 && records + passed_over == 0 => Exit::Problems,
         0 => Exit::Done,
         bad => {
             words::note(&format!("Left out {}, named above.", count(bad, "bad line")));
@@ -115,6 +188,7 @@ fn verdict(tally: &Tally) -> Exit {
 }
 
 struct Import {
+    mode: Mode,
     pump: Pump,
     resume: Option<Resume>,
     progress: Progress,
@@ -193,12 +267,9 @@ impl Import {
         let advice = match self.resume.as_ref().map(|resume| resume.save(stored)) {
             Some(Ok(())) => "The same command carries on from there.".into(),
             Some(Err(error)) => format!("{error:#}"),
-            None => "It is safe to import them again.".into(),
+            None => "It is safe to run it again.".into(),
         };
-        words::note(&format!(
-            "The import stopped with the first {} stored. {advice}",
-            count(stored.records, "record")
-        ));
+        words::note(&format!("Stopped with the first {} done. {advice}", count(stored.records, "record")));
     }
 
     fn report(&self, json: bool, findings: &Findings, line_at_risk: Option<u64>) -> io::Result<()> {
@@ -210,23 +281,40 @@ impl Import {
                  Import the file again once `ringkeep check` passes."
             ));
         }
+        let (deletions, kept) = (self.tally.deletions.load(Relaxed), self.pump.kept);
+        if self.mode == Mode::Delete {
+            return match json {
+                true => print_json(
+                    &json!({ "deleted": records, "bad_lines": self.tally.bad_lines.load(Relaxed), "seconds": seconds }),
+                ),
+                false => print_lines(&[format!("Deleted {} in {seconds:.1} s.", count(records, "key"))]),
+            };
+        }
         if !json {
+            let remark = match (deletions, kept) {
+                (0, 0) => String::new(),
+                (_, 0) => format!(" That includes {}.", count(deletions, "deletion")),
+                _ => format!(" Of those, {} existed and were left alone.", HumanCount(kept)),
+            };
             let rate = self.rate(records);
             let fewer_keys = keys.filter(|&keys| keys < records);
             let under = fewer_keys.map_or(String::new(), |keys| format!(" under {}", count(keys, "key")));
             return print_lines(&[format!(
-                "Imported {}{under} in {seconds:.1} s, {rate} a second.",
+                "Imported {}{under} in {seconds:.1} s, {rate} a second.{remark}",
                 count(records, "record")
             )]);
         }
         print_json(&json!({
             "records": records,
             "keys": keys,
+            "deletions": deletions,
+            "existing": kept,
+            "passed_over": self.tally.passed_over.load(Relaxed),
             "collisions": findings.repeats.as_ref().map(|found| found.lost),
             "odd_keys": findings.odd_keys,
             "resumed_after": self.start.records,
             "bad_lines": self.tally.bad_lines.load(Relaxed),
-            "skipped_lines": self.tally.skipped_lines.load(Relaxed),
+            "skipped_lines": self.tally.skipped_lines.load(Relaxed) + self.tally.keyless_lines.load(Relaxed),
             "line_at_risk": line_at_risk,
             "seconds": seconds,
         }))

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
-use ringkeep_json::{BatchPut, BatchReply, Blob, Put};
+use ringkeep_json::{BatchDelete, BatchPut, BatchReply, Blob, Delete, Put};
 use tokio::task::JoinSet;
 
 use super::ledger::{Entry, Ledger};
@@ -29,6 +29,9 @@ pub struct Pump {
     pub flights: JoinSet<Flight>,
     /// Why records are being sent again, if they are.
     pub trouble: Option<String>,
+    /// Records that were not stored because their keys exist.
+    pub kept: u64,
+    if_absent: bool,
     client: Client,
     window: Window,
     retry_for: Duration,
@@ -42,10 +45,21 @@ fn load(entries: &[Entry]) -> usize {
 }
 
 impl Pump {
-    pub fn new(client: Client, ledger: Ledger, retry_for: Duration) -> Pump {
+    pub fn new(client: Client, ledger: Ledger, retry_for: Duration, if_absent: bool) -> Pump {
         let window = Window::new(client.node_count());
         let flights = JoinSet::new();
-        Pump { ledger, flights, trouble: None, client, window, retry_for, load_in_flight: 0, turn: 0 }
+        Pump {
+            ledger,
+            flights,
+            trouble: None,
+            kept: 0,
+            if_absent,
+            client,
+            window,
+            retry_for,
+            load_in_flight: 0,
+            turn: 0,
+        }
     }
 
     pub fn wants_records(&self) -> bool {
@@ -63,7 +77,10 @@ impl Pump {
             let entries = self.ledger.take(batch_len, BATCH_BYTES_MAX);
             self.load_in_flight += load(&entries);
             self.turn += 1;
-            self.flights.spawn(fly(self.client.clone(), self.turn, entries));
+            let (puts, deletions): (Vec<_>, _) = entries.into_iter().partition(|entry| entry.value.is_some());
+            for entries in [puts, deletions].into_iter().filter(|entries| !entries.is_empty()) {
+                self.flights.spawn(fly(self.client.clone(), self.turn, entries, self.if_absent));
+            }
         }
     }
 
@@ -86,6 +103,10 @@ impl Pump {
         let mut is_overloaded = false;
         for (entry, outcome) in entries.into_iter().zip(results) {
             match outcome.problem {
+                Some(_) if self.if_absent && outcome.status == 412 => {
+                    self.kept += 1;
+                    self.ledger.handle_stored(entry, now);
+                }
                 Some(problem) => {
                     let error = HttpError::Refused { problem, is_write: true };
                     is_overloaded |= error.has_code("overloaded");
@@ -104,6 +125,10 @@ impl Pump {
     }
 
     fn retry(&mut self, entry: Entry, error: &HttpError, now: Instant) -> anyhow::Result<()> {
+        ensure!(
+            !error.has_code("no_such_route"),
+            "this node's version can't delete in bulk; upgrade it, or name another"
+        );
         ensure!(error.is_passing(), "{error}");
         let line = entry.line;
         let failing_for = self.ledger.handle_failed(entry, error.may_have_applied(), now);
@@ -119,13 +144,23 @@ impl Pump {
     }
 }
 
-async fn fly(client: Client, turn: usize, entries: Vec<Entry>) -> Flight {
-    let put = |entry: &Entry| Put {
-        key: Blob(entry.key.clone()),
-        value: Blob(entry.value.clone()),
-        ..Put::default()
+/// The entries are all puts, or all deletions.
+async fn fly(client: Client, turn: usize, entries: Vec<Entry>, if_absent: bool) -> Flight {
+    let put = |entry: &Entry| {
+        Some(Put {
+            key: Blob(entry.key.clone()),
+            value: Blob(entry.value.clone()?),
+            if_version: None,
+            if_absent,
+        })
     };
-    let request = Request::post("/v1/batch/put", &BatchPut { records: entries.iter().map(put).collect() });
+    let delete = |entry: &Entry| Delete { key: Blob(entry.key.clone()), if_version: None };
+    let request = match entries.iter().map(put).collect() {
+        Some(records) => Request::post("/v1/batch/put", &BatchPut { records }),
+        None => {
+            Request::post("/v1/batch/delete", &BatchDelete { records: entries.iter().map(delete).collect() })
+        }
+    };
     let sent = Instant::now();
     let reply = client.send_from(turn, &request).await.and_then(|reply| reply.json());
     Flight { entries, sent, reply }

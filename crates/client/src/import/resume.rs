@@ -8,8 +8,8 @@ use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::Args;
 use super::ledger::{DOUBT_TIME, Mark};
+use super::{Job, Mode};
 use crate::{checkpoint, words};
 
 #[derive(Serialize, Deserialize)]
@@ -30,10 +30,13 @@ pub struct Resume {
 
 impl Resume {
     /// `None` if there is nowhere to note progress.
-    pub fn open(args: &Args, ring: &str, is_regular_file: bool) -> anyhow::Result<Option<Resume>> {
+    pub fn open(args: &Job, ring: &str, is_regular_file: bool) -> anyhow::Result<Option<Resume>> {
         let stamp = is_regular_file.then(|| fs::metadata(&args.file)).transpose()?;
         let stamp = stamp.map(|file| (file.len(), file.modified().ok()));
-        let job = format!("ring {ring}, file {stamp:?}, {:?}", args.input);
+        if args.mode == Mode::Delete {
+            return Ok(None);
+        }
+        let job = format!("ring {ring}, file {stamp:?}, {:?}", (&args.input, args.mode, &args.prefix));
         let path = match &args.checkpoint {
             Some(path) => path.clone(),
             None if !is_regular_file => return Ok(None),

@@ -3,7 +3,7 @@
 //! The JSON repeats the other four cells, so it alone is the value.
 
 use super::cells::{DELIMITERS, Dialect};
-use super::{Pair, json};
+use super::{InputOptions, Pair, Parsed, json};
 
 /// How the file is delimited, if this is a row of a dump. A spreadsheet may have saved it again.
 pub fn recognise(text: &str) -> Option<Dialect> {
@@ -12,15 +12,16 @@ pub fn recognise(text: &str) -> Option<Dialect> {
     dialects.find(|dialect| dialect.split_alone(text).is_some_and(|cells| key_and_json(&cells).is_some()))
 }
 
-pub fn record(dialect: Dialect, text: &str, field: Option<&str>) -> Result<Pair, String> {
+pub fn record(dialect: Dialect, text: &str, options: &InputOptions) -> Result<Parsed, String> {
     let cells = dialect.split_alone(text).unwrap_or_default();
     let (key, record) =
         key_and_json(&cells).ok_or("its cells are not a type, key, revision, date and JSON")?;
-    match field {
-        None | Some("key" | "2") => {
-            json::validate(record).map(|()| Pair { key: key.into(), value: record.into() })
+    match (options.key_field.as_deref(), options.value_field.as_deref()) {
+        (None | Some("key" | "2"), None) => json::validate(record)
+            .map(|()| Parsed::Records(vec![Pair { key: key.into(), value: record.into() }])),
+        (field, value_field) => {
+            json::whole(record, field.filter(|&field| field != "2").unwrap_or("key"), value_field)
         }
-        Some(field) => json::whole(record, field),
     }
 }
 

@@ -7,40 +7,107 @@ use ringkeep_json::Blob;
 use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
-use super::Pair;
+use super::{Pair, Parsed};
+use crate::backup::Change;
+
+/// The most that one line may turn into, since each of its keys gets a copy of the value.
+const COPIES_LEN_MAX: usize = 32 << 20;
 
 /// A line of `{"key": ..., "value": ...}`, as `export` writes it.
-pub fn key_and_value(text: &str) -> Result<Pair, String> {
+pub fn key_and_value(text: &str, wants_keys: bool) -> Result<Parsed, String> {
     let fields = Fields::parse(text)?;
     let field = |name| {
         let missing = || format!("it has no field {name:?}; pass --key-field NAME to store whole lines");
         fields.get(name)?.ok_or_else(missing)
     };
-    let (key, value) = (field("key")?, field("value")?);
+    let key = field("key")?;
     let key = binary(key)?.map_or_else(|| key_text(key, "key"), Ok)?;
+    let change = fields.get("change")?.map(|change| serde_json::from_str::<Change>(change.get())).transpose();
+    let change = change.map_err(|_| would_be_lost("change"))?;
+    let is_deletion = change == Some(Change::Deleted) && fields.get("value")?.is_none();
+    if wants_keys || is_deletion && fields.0.len() == 2 {
+        return Ok(Parsed::Deletion(key));
+    } else if change == Some(Change::Deleted) {
+        return Err("it is a deletion with other fields; pass --key-field key to store whole lines".into());
+    }
+    let value = field("value")?;
     let value = match binary(value)? {
         Some(bytes) => bytes,
         None if value.get() == "null" => return Err("its value is null".into()),
-        None => string(value)?.unwrap_or_else(|| value.get().to_owned()).into_bytes(),
+        None => text_or_json(value)?,
     };
     // Listings carry each record's version, which the ring assigns afresh.
-    const KNOWN: [&str; 3] = ["key", "value", "version"];
+    const KNOWN: [&str; 4] = ["key", "value", "version", "change"];
     match fields.0.iter().find(|(name, _)| !KNOWN.contains(&&*name.0)) {
-        Some((name, _)) => {
-            Err(format!("its field {:?} would be lost; pass --key-field key to store whole lines", name.0))
-        }
-        None => Ok(Pair { key, value }),
+        Some((name, _)) => Err(would_be_lost(&name.0)),
+        None => Ok(Parsed::Records(vec![Pair { key, value }])),
     }
+}
+
+fn would_be_lost(field: &str) -> String {
+    format!("its field {field:?} would be lost; pass --key-field key to store whole lines")
 }
 
 pub fn validate(text: &str) -> Result<(), String> {
     Fields::parse(text).map(drop)
 }
 
-/// A whole JSON object, kept byte for byte under one of its fields.
-pub fn whole(text: &str, field: &str) -> Result<Pair, String> {
-    let key = Fields::parse(text)?.nested(field)?.ok_or_else(|| format!("it has no field {field:?}"))?;
-    Ok(Pair { key: key_text(key, field)?, value: text.trim().into() })
+/// A JSON object, kept byte for byte, or one of its fields, under each key that `key_field` leads to.
+pub fn whole(text: &str, key_field: &str, value_field: Option<&str>) -> Result<Parsed, String> {
+    let fields = Fields::parse(text)?;
+    let mut keys = Vec::new();
+    for found in fields.find(key_field)? {
+        for key in items(found).unwrap_or_else(|| vec![found]).into_iter().filter(|key| key.get() != "null") {
+            keys.push(key_text(key, key_field)?);
+        }
+    }
+    keys.sort_unstable();
+    keys.dedup();
+    if keys.is_empty() {
+        return Ok(Parsed::Keyless(format!("it has no field {key_field:?}, or an empty one")));
+    }
+    let value = match value_field {
+        None => text.trim().into(),
+        Some(field) => match fields.find(field)?[..] {
+            [value] if value.get() != "null" => text_or_json(value)?,
+            [] | [_] => return Err(format!("it has no field {field:?}")),
+            _ => return Err(format!("it has the field {field:?} several times; name an item, as in a.0.b")),
+        },
+    };
+    if keys.len() * value.len() > COPIES_LEN_MAX {
+        return Err(format!(
+            "its {} keys would each get a copy of {} bytes; index it with --value-field",
+            keys.len(),
+            value.len()
+        ));
+    }
+    let values = std::iter::repeat_n(value, keys.len());
+    Ok(Parsed::Records(keys.into_iter().zip(values).map(|(key, value)| Pair { key, value }).collect()))
+}
+
+fn items(json: &RawValue) -> Option<Vec<&RawValue>> {
+    json.get().starts_with('[').then(|| serde_json::from_str(json.get()).ok())?
+}
+
+/// What lies at a dotted path. In an array, a number picks one item, `*` all, and a name looks in each.
+fn descend<'a>(json: &'a RawValue, path: &str) -> Result<Vec<&'a RawValue>, String> {
+    let Some(items) = items(json) else {
+        return Fields::parse(json.get()).map_or(Ok(Vec::new()), |fields| fields.find(path));
+    };
+    let (step, rest) = path.split_once('.').map_or((path, None), |(step, rest)| (step, Some(rest)));
+    // MARC's `001` is a name.
+    let index = step.parse::<usize>().ok().filter(|index| index.to_string() == step);
+    let (items, rest): (Vec<_>, _) = match index {
+        Some(index) => (items.get(index).copied().into_iter().collect(), rest),
+        None if step == "*" => (items, rest),
+        None => (items.into_iter().filter(|item| item.get().starts_with('{')).collect(), Some(path)),
+    };
+    let Some(rest) = rest else { return Ok(items) };
+    Ok(items.into_iter().map(|item| descend(item, rest)).collect::<Result<Vec<_>, _>>()?.concat())
+}
+
+fn text_or_json(json: &RawValue) -> Result<Vec<u8>, String> {
+    Ok(string(json)?.unwrap_or_else(|| json.get().to_owned()).into_bytes())
 }
 
 fn string(json: &RawValue) -> Result<Option<String>, String> {
@@ -92,14 +159,13 @@ impl<'a> Fields<'a> {
         }
     }
 
-    /// The field with exactly this name, or else the one at this dotted path.
-    fn nested(&self, path: &str) -> Result<Option<&'a RawValue>, String> {
+    /// The field with exactly this name, or else those at this dotted path.
+    fn find(&self, path: &str) -> Result<Vec<&'a RawValue>, String> {
         match (self.get(path)?, path.split_once('.')) {
-            (None, Some((outer, inner))) => match self.get(outer)?.map(|json| Fields::parse(json.get())) {
-                Some(Ok(fields)) => fields.nested(inner),
-                _ => Ok(None),
-            },
-            (found, _) => Ok(found),
+            (None, Some((outer, inner))) => {
+                self.get(outer)?.map_or(Ok(Vec::new()), |json| descend(json, inner))
+            }
+            (found, _) => Ok(Vec::from_iter(found)),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Reads records from JSON Lines, CSV and TSV, plain or gzipped, in bounded memory.
+//! Reads records from JSON Lines, CSV and TSV, plain or compressed, in bounded memory.
 
 mod cells;
 mod dump;
@@ -8,26 +8,38 @@ mod table;
 #[cfg(test)]
 mod tests;
 
-use std::io::{self, BufReader, Cursor, Read};
+use std::io::{self, BufReader, Read};
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use encoding_rs::Encoding;
 use encoding_rs_io::DecodeReaderBytesBuilder;
-use flate2::read::MultiGzDecoder;
 use ringkeep_core::{KEY_LEN_MAX, VALUE_LEN_MAX};
 
+use crate::compression::{EXTENSIONS, unpacked};
+pub use lines::LINE_LEN_MAX;
 use lines::{Line, Lines};
 use table::Table;
-
-const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 
 #[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Reading the file")]
 pub struct InputOptions {
-    /// Store each whole record under this field or column; `a.b` names a nested JSON field
+    /// Store each whole record under this field or column; `a.b` names a nested JSON field, and `a.0` an array's
+    /// first item. An array gives a key for each item
     #[arg(long, value_name = "NAME")]
     pub key_field: Option<String>,
+    /// Put this before every key, as in `isbn/`
+    #[arg(long, value_name = "TEXT")]
+    pub key_prefix: Option<String>,
+    /// Store only this field or column, as for an index from ISBN to record
+    #[arg(long, value_name = "NAME", requires = "key_field")]
+    pub value_field: Option<String>,
+    /// Skip the records that lack the key field, rather than call them bad
+    #[arg(long, requires = "key_field")]
+    pub skip_keyless: bool,
+    /// The values are of no interest, and a file with no --key-field may be a plain list.
+    #[arg(skip)]
+    pub wants_keys: bool,
     /// The file's format [default: by its name, or else by its first line]
     #[arg(long)]
     pub format: Option<Format>,
@@ -61,7 +73,11 @@ pub struct Pair {
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Parsed {
-    Record(Pair),
+    /// One for each of the line's keys.
+    Records(Vec<Pair>),
+    Deletion(Vec<u8>),
+    /// A sound record with no key, such as an edition with no ISBN.
+    Keyless(String),
     /// A line that should have been a record, and why it is not.
     Bad(String),
     /// A line that is no record, such as a title, and why.
@@ -72,22 +88,13 @@ pub enum Parsed {
 
 impl From<Result<Pair, String>> for Parsed {
     fn from(result: Result<Pair, String>) -> Parsed {
-        match result {
-            Err(why) => Parsed::Bad(why),
-            Ok(Pair { key, .. }) if key.is_empty() => Parsed::Bad("its key is empty".into()),
-            Ok(Pair { key, .. }) if key.len() > KEY_LEN_MAX => {
-                Parsed::Bad(format!("its key has {} bytes, and the limit is {KEY_LEN_MAX}", key.len()))
-            }
-            Ok(Pair { value, .. }) if value.len() > VALUE_LEN_MAX => {
-                Parsed::Bad(format!("its value has {} bytes, and the limit is {VALUE_LEN_MAX}", value.len()))
-            }
-            Ok(pair) => Parsed::Record(pair),
-        }
+        result.map_or_else(Parsed::Bad, |pair| Parsed::Records(vec![pair]))
     }
 }
 
 enum Layout {
     Json,
+    Keys,
     Dump(cells::Dialect),
     Table(Table),
 }
@@ -95,7 +102,7 @@ enum Layout {
 pub struct Reader {
     lines: Lines,
     layout: Layout,
-    key_field: Option<String>,
+    options: InputOptions,
 }
 
 impl Reader {
@@ -108,10 +115,10 @@ impl Reader {
             .encoding(options.encoding.filter(|&encoding| encoding != encoding_rs::UTF_8))
             .utf8_passthru(true)
             .strip_bom(true)
-            .build(unzipped(source)?);
+            .build(unpacked(source)?);
         let mut lines = Lines::new(BufReader::with_capacity(1 << 16, text));
         let layout = layout(&mut lines, options.format.or_else(|| format_of(name)), options)?;
-        Ok(Reader { lines, layout, key_field: options.key_field.clone() })
+        Ok(Reader { lines, layout, options: options.clone() })
     }
 
     /// The next line that is not blank, and its number.
@@ -123,28 +130,61 @@ impl Reader {
         let Some(Line { number, text }) = self.lines.next_filled()? else { return Ok(None) };
         // Files joined with `cat` have a byte-order mark at each seam.
         let text = text.as_ref().map(|text| text.trim_start_matches('\u{feff}'));
-        let parsed = match (text, &self.layout, self.key_field.as_deref()) {
-            (Err(why), ..) => Parsed::Bad(why.to_string()),
-            (Ok(text), Layout::Json, None) => json::key_and_value(text).into(),
-            (Ok(text), Layout::Json, Some(field)) => json::whole(text, field).into(),
-            (Ok(text), Layout::Dump(dialect), field) => dump::record(*dialect, text, field).into(),
-            (Ok(text), Layout::Table(table), _) => table.parse(number, text, &mut self.lines)?,
+        let options = &self.options;
+        let parsed = match (text, &self.layout, options.key_field.as_deref()) {
+            (Err(why), ..) => Err(why.to_string()),
+            (Ok(text), Layout::Keys, _) => Ok(Parsed::Deletion(text.into())),
+            (Ok(text), Layout::Json, None) => json::key_and_value(text, options.wants_keys),
+            (Ok(text), Layout::Json, Some(field)) => json::whole(text, field, options.value_field.as_deref()),
+            (Ok(text), Layout::Dump(dialect), _) => dump::record(*dialect, text, options),
+            (Ok(text), Layout::Table(table), _) => Ok(table.parse(number, text, &mut self.lines)?),
         };
-        Ok(Some((number, parsed)))
+        Ok(Some((number, parsed.and_then(|parsed| self.finish(parsed)).unwrap_or_else(Parsed::Bad))))
     }
-}
 
-fn unzipped(mut source: impl Read + Send + 'static) -> io::Result<Box<dyn Read + Send>> {
-    let mut head = Vec::new();
-    source.by_ref().take(2).read_to_end(&mut head)?;
-    let is_gzip = head == GZIP_MAGIC;
-    let whole = Cursor::new(head).chain(source);
-    Ok(if is_gzip { Box::new(MultiGzDecoder::new(whole)) } else { Box::new(whole) })
+    /// Adds the prefix, and holds the line to the ring's limits.
+    fn finish(&self, mut parsed: Parsed) -> Result<Parsed, String> {
+        // A dump mixes kinds of record, and most fields are optional.
+        let may_skip = self.options.skip_keyless || matches!(self.layout, Layout::Dump(_));
+        let finish_key = |key: &mut Vec<u8>| {
+            key.splice(..0, self.options.key_prefix.iter().flat_map(|prefix| prefix.bytes()));
+            match key.len() {
+                ..=KEY_LEN_MAX => Ok(()),
+                len => Err(format!("its key has {len} bytes, and the limit is {KEY_LEN_MAX}")),
+            }
+        };
+        let empty = || String::from("its key is empty");
+        match &mut parsed {
+            Parsed::Keyless(why) if !may_skip => {
+                return Err(format!("{why}; --skip-keyless passes over such lines"));
+            }
+            Parsed::Deletion(key) if key.is_empty() => return Err(empty()),
+            Parsed::Deletion(key) => finish_key(key)?,
+            Parsed::Records(pairs) => {
+                pairs.retain(|pair| !pair.key.is_empty());
+                if pairs.is_empty() {
+                    return if may_skip { Ok(Parsed::Keyless(empty())) } else { Err(empty()) };
+                }
+                for Pair { key, value } in pairs {
+                    finish_key(key)?;
+                    if value.len() > VALUE_LEN_MAX {
+                        return Err(format!(
+                            "its value has {} bytes, and the limit is {VALUE_LEN_MAX}",
+                            value.len()
+                        ));
+                    }
+                }
+            }
+            _ => {}
+        }
+        Ok(parsed)
+    }
 }
 
 fn format_of(name: &Path) -> Option<Format> {
     let name = name.to_string_lossy().to_lowercase();
-    let (_, extension) = name.trim_end_matches(".gz").rsplit_once('.')?;
+    let (_, extension) =
+        EXTENSIONS.iter().find_map(|it| name.strip_suffix(it)).unwrap_or(&name).rsplit_once('.')?;
     clap::ValueEnum::from_str(extension, true).ok()
 }
 
@@ -153,6 +193,8 @@ fn layout(lines: &mut Lines, format: Option<Format>, options: &InputOptions) -> 
     let text = first.text.as_deref().unwrap_or_default().trim_start();
     let dump = dump::recognise(text);
     let is_array = text.starts_with('[');
+    let is_list =
+        options.wants_keys && options.key_field.is_none() && format.is_none() && !text.starts_with('{');
     let format = format.unwrap_or(match text {
         _ if text.starts_with(['{', '[']) => Format::Jsonl,
         _ if text.contains('\t') => Format::Tsv,
@@ -163,6 +205,7 @@ fn layout(lines: &mut Lines, format: Option<Format>, options: &InputOptions) -> 
         return Ok(Layout::Dump(dialect));
     }
     Ok(match format {
+        _ if is_list => Layout::Keys,
         Format::Jsonl => {
             ensure!(!is_array, "this is one JSON array, not JSON Lines; convert it with `jq -c '.[]'`");
             Layout::Json

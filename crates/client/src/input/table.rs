@@ -19,6 +19,8 @@ pub struct Table {
     key: usize,
     /// Without a value column, the value is the whole row.
     value: Option<usize>,
+    /// Whether the other columns are left out on purpose.
+    is_index: bool,
     /// The header's line number. Lines above it are a title.
     header_line: u64,
 }
@@ -48,10 +50,14 @@ impl Table {
         let mut readings = readings(text, likely, options).filter_map(|(dialect, cells)| {
             let names = header_names(&cells);
             let key = column(&names, options.key_field.as_deref().unwrap_or("key"))?;
-            let value = if options.key_field.is_some() { None } else { Some(column(&names, "value")?) };
+            let value = match (&options.key_field, &options.value_field) {
+                (Some(_), None) => None,
+                (_, name) => Some(column(&names, name.as_deref().unwrap_or("value"))?),
+            };
+            let is_index = options.value_field.is_some();
             let padded = cells.len() > 1 && cells[1..].iter().all(|cell| cell.starts_with(' '));
             let dialect = Dialect { padded, ..dialect };
-            Some(Table { dialect, width: names.len(), names, key, value, header_line: line })
+            Some(Table { dialect, width: names.len(), names, key, value, is_index, header_line: line })
         });
         let Some(table) = readings.next() else { return Ok(None) };
         let named: Vec<&String> = table.names.iter().filter(|name| !name.is_empty()).collect();
@@ -59,7 +65,7 @@ impl Table {
             bail!("line {line}: two columns are named {:?}; rename one", named[at]);
         }
         ensure!(
-            table.value.is_none() || named.len() == 2,
+            table.value.is_none() || table.is_index || named.len() == 2,
             "line {line}: the columns besides key and value would be lost; pass --key-field key to store whole rows"
         );
         Ok(Some(table))
@@ -93,8 +99,21 @@ impl Table {
                 "the first line has {width} cells, not a key and a value; pass --key-field"
             ),
         }
-        let value = key.is_none().then_some(1);
-        Ok(Table { dialect, names: Vec::new(), width, key: key.unwrap_or(0), value, header_line: 0 })
+        let value = match options.value_field.as_deref().map(str::parse::<usize>) {
+            None => key.is_none().then_some(1),
+            Some(Ok(number)) if (1..=width).contains(&number) => Some(number - 1),
+            Some(_) => bail!("with --no-header, --value-field is a column's number, from 1 to {width}"),
+        };
+        let is_index = options.value_field.is_some();
+        Ok(Table {
+            dialect,
+            names: Vec::new(),
+            width,
+            key: key.unwrap_or(0),
+            value,
+            is_index,
+            header_line: 0,
+        })
     }
 
     pub fn parse(&self, number: u64, text: &str, lines: &mut Lines) -> io::Result<Parsed> {
@@ -124,6 +143,7 @@ impl Table {
         }
         cells.truncate(width);
         let value = match self.value {
+            Some(value) if self.is_index => cells[value].clone().into_bytes(),
             Some(value) => {
                 if cells.iter().enumerate().any(|(at, cell)| at != self.key && at != value && !is_blank(cell))
                 {
@@ -190,6 +210,9 @@ fn no_header(first: Option<&Line>, options: &InputOptions) -> anyhow::Error {
         None => "the file is empty".into(),
     };
     match &options.key_field {
+        Some(key) if let Some(value) = &options.value_field => {
+            anyhow::anyhow!("no header names the columns {key:?} and {value:?} ({first})")
+        }
         Some(field) => anyhow::anyhow!(
             "no header names a column {field:?} ({first}); check --key-field, or pass --no-header and a column's number"
         ),

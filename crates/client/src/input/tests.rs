@@ -1,4 +1,4 @@
-use std::io::Write;
+use std::io::{Cursor, Write};
 
 use super::*;
 
@@ -12,9 +12,11 @@ fn try_read(name: &str, bytes: impl Into<Vec<u8>>, options: &InputOptions) -> an
     let mut seen = Vec::new();
     while let Some((line, parsed)) = reader.next_line()? {
         match parsed {
-            Parsed::Record(Pair { key, value }) => {
-                seen.push(format!("{}={}", String::from_utf8_lossy(&key), String::from_utf8_lossy(&value)));
-            }
+            Parsed::Records(pairs) => seen.extend(pairs.iter().map(|Pair { key, value }| {
+                format!("{}={}", String::from_utf8_lossy(key), String::from_utf8_lossy(value))
+            })),
+            Parsed::Deletion(key) => seen.push(format!("-{}", String::from_utf8_lossy(&key))),
+            Parsed::Keyless(_) => seen.push(format!("{line} keyless")),
             Parsed::Bad(_) => seen.push(format!("{line} bad")),
             Parsed::Skipped(_) => seen.push(format!("{line} skipped")),
             Parsed::Nothing => {}
@@ -176,4 +178,70 @@ fn joined_gzip_files_are_read_through_and_a_cut_one_is_an_error() {
     assert_eq!(read("a.csv.gz", file.clone()), ["a=1", "b=2"]);
     file.truncate(file.len() - 9);
     assert!(try_read("a.csv.gz", file, &InputOptions::default()).is_err());
+}
+
+#[test]
+fn every_compression_is_read_through_its_seams_and_a_cut_is_an_error() {
+    let pack = |kind: &str, text: &str| {
+        let mut encoder: Box<dyn Read> = match kind {
+            "zst" => Box::new(zstd::stream::read::Encoder::new(text.as_bytes(), 1).unwrap()),
+            "xz" => Box::new(liblzma::read::XzEncoder::new(text.as_bytes(), 1)),
+            _ => Box::new(bzip2::read::BzEncoder::new(text.as_bytes(), bzip2::Compression::fast())),
+        };
+        let mut packed = Vec::new();
+        encoder.read_to_end(&mut packed).unwrap();
+        packed
+    };
+    for kind in ["zst", "xz", "bz2"] {
+        let (name, mut file) =
+            (format!("a.csv.{kind}"), [pack(kind, "key,value\na,1\n"), pack(kind, "b,2\n")].concat());
+        assert_eq!(read(&name, file.clone()), ["a=1", "b=2"]);
+        file.truncate(file.len() - 3);
+        assert!(try_read(&name, file, &InputOptions::default()).is_err(), "{kind}");
+    }
+}
+
+fn index(key_field: &str, value_field: &str) -> InputOptions {
+    InputOptions { value_field: Some(value_field.into()), ..keyed(key_field) }
+}
+
+#[test]
+fn paths_lead_through_arrays() {
+    let line =
+        r#"{"n": 7, "ids": ["b", "a", "b", 3], "tags": [{"001": "x"}, {"020": [{"a": "y"}, {"a": "z"}]}]}"#;
+    let cases: [(&str, &[&str]); 7] = [
+        ("ids", &["3=7", "a=7", "b=7"]),
+        ("ids.1", &["a=7"]),
+        ("tags.0.001", &["x=7"]),
+        ("tags.001", &["x=7"]),
+        ("tags.*.020.a", &["y=7", "z=7"]),
+        ("ids.9", &["1 bad"]),
+        ("tags", &["1 bad"]),
+    ];
+    for (path, expected) in cases {
+        assert_eq!(try_read("-", line, &index(path, "n")).unwrap(), expected, "{path}");
+    }
+}
+
+#[test]
+fn an_index_is_made_of_a_dump_or_a_table() {
+    let options = InputOptions { key_prefix: Some("isbn/".into()), ..index("isbn", "key") };
+    let dump = "/type/edition\t/b/1\t1\t2024\t{\"key\": \"/b/1\", \"isbn\": [\"1\", \"2\"]}\n\
+                /type/author\t/a/1\t1\t2024\t{\"key\": \"/a/1\"}";
+    assert_eq!(try_read("-", dump, &options).unwrap(), ["isbn/1=/b/1", "isbn/2=/b/1", "2 keyless"]);
+    let table = "key,title,isbn\n/b/1,Tides,1\n/b/2,Old,";
+    assert_eq!(try_read("-", table, &options).unwrap(), ["isbn/1=/b/1", "3 bad"]);
+    let options = InputOptions { skip_keyless: true, ..options };
+    assert_eq!(try_read("-", table, &options).unwrap(), ["isbn/1=/b/1", "3 keyless"]);
+}
+
+#[test]
+fn only_a_line_that_says_so_and_no_more_is_a_deletion() {
+    let text = r#"{"key": "a", "change": "deleted"}
+{"key": "b", "value": "1", "change": "added"}
+{"key": "c", "value": "1", "change": "deleted"}
+{"key": "d", "change": "deleted", "by": "me"}
+{"key": "e", "change": "changed"}
+{"key": "f", "value": "1", "change": 5}"#;
+    assert_eq!(read("-", text), ["-a", "b=1", "3 bad", "4 bad", "5 bad", "6 bad"]);
 }

@@ -1,0 +1,175 @@
+//! Backups of changes, manifests, and undoing damage.
+
+use std::fs;
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use ringkeep_core::{Checksum, Id};
+
+use crate::ring::Ring;
+use crate::shell::{Shell, records, sorted};
+use crate::stand_in::StandIn;
+
+/// Passes connections on to `node`, and counts their bytes in both directions.
+fn meter(node: String) -> (String, Arc<AtomicUsize>) {
+    let (listener, total) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(AtomicUsize::new(0)));
+    let (address, count) = (listener.local_addr().unwrap().to_string(), Arc::clone(&total));
+    std::thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let far = TcpStream::connect(&node).unwrap();
+            for (mut from, mut to) in [(near.try_clone().unwrap(), far.try_clone().unwrap()), (far, near)] {
+                let count = Arc::clone(&count);
+                std::thread::spawn(move || -> io::Result<()> {
+                    let mut buffer = [0; 1 << 16];
+                    while let len @ 1.. = from.read(&mut buffer)? {
+                        count.fetch_add(len, Relaxed);
+                        to.write_all(&buffer[..len])?;
+                    }
+                    Ok(())
+                });
+            }
+        }
+    });
+    (address, total)
+}
+
+fn line(key: &str, value: &str) -> String {
+    format!("{{\"key\":\"{key}\",\"value\":\"{value}\"}}\n")
+}
+
+fn export(shell: &Shell) -> String {
+    shell.run("export").exits(0).text()
+}
+
+#[test]
+fn a_backup_of_one_percent_of_changes_moves_under_five_percent_of_the_bytes() {
+    let ring = Ring::start(3);
+    let shell = &ring.shell;
+    let lines = |step: usize, edition: usize| -> String {
+        (0..10_000).step_by(step).map(|n| line(&format!("b/{n}"), &format!("{edition}{n:0499}"))).collect()
+    };
+    shell.run_with_input("import", lines(1, 1)).exits(0);
+    let (node, moved) = meter(ring.members[1].http.clone());
+    shell.run(&format!("export --node {node} --out full")).exits(0);
+    let whole = moved.swap(0, Relaxed);
+
+    // Writing a record again with the same value is no change.
+    shell.run_with_input("import", lines(7, 1) + &lines(100, 2) + &line("new", "1")).exits(0);
+    shell.run("delete b/1").exits(0);
+    let ran = shell.run(&format!("export --node {node} --out changes --since full")).exits(0);
+    ran.says("1 added, 100 changed, 1 deleted, 9,899 unchanged");
+    assert!(moved.load(Relaxed) < whole / 20, "{moved:?} of {whole}");
+
+    let now = export(shell);
+    shell.run("diff full --undo").exits(0).says(r#"{"key":"new","change":"deleted"}"#);
+    shell.run("delete --prefix b/ --yes").exits(0).says("9,999 keys");
+    assert_eq!(export(shell), line("new", "1"));
+    shell.run("import full").exits(0);
+    shell.run("import changes").exits(0).says("1 deletion");
+    assert_eq!(export(shell), now);
+    let under = shell.run("export --prefix b/99").exits(0).text();
+    assert_eq!(under.lines().count(), 111);
+}
+
+#[test]
+fn a_chain_of_changes_leads_to_the_ring_whatever_changed() {
+    let (node, shell) = StandIn::start();
+    let mut random = fastrand::Rng::with_seed(1);
+    shell.run("export --out 0.zst").exits(0);
+    for (day, writes) in (1..).zip([6000, 0, 30, 3000, 1]) {
+        let mut write = |_| match format!("k{}", random.u32(..9000)) {
+            key if random.u8(..3) == 0 => format!("{{\"key\":\"{key}\",\"change\":\"deleted\"}}\n"),
+            key => line(&key, &random.u8(..2).to_string()),
+        };
+        shell.run_with_input("import", (0..writes).map(&mut write).collect::<String>()).exits(0);
+        shell.run(&format!("export --out {day}.zst --since {}.zst", day - 1)).exits(0);
+        shell.run(&format!("diff {day}.zst")).exits(0);
+    }
+    let now = export(&shell);
+    assert_eq!(shell.run("export --reuse 3.zst").exits(0).text(), now);
+    node.world().records.clear();
+    (0..=5).for_each(|day| drop(shell.run(&format!("import {day}.zst")).exits(0)));
+    assert_eq!(export(&shell), now);
+
+    shell.run("export --out 2.zst --since 5.zst").exits(2).says("of no use without");
+    shell.run("export --out 2.zst").exits(0);
+    shell.run("verify 5.zst").exits(4).says("has been replaced");
+    fs::remove_file(shell.path("5.zst.manifest")).unwrap();
+    shell.run("export --since 5.zst").exits(2).says("manifest is missing");
+}
+
+#[test]
+fn a_change_whose_fingerprint_collides_is_still_found() {
+    let (_node, shell) = StandIn::start();
+    let mut seen = std::collections::HashMap::new();
+    let fingerprint = |n: u32| Checksum::of(Id::of_key(b"k"), n.to_string().as_bytes()).fingerprint();
+    let (old, new) = (0..).find_map(|n| Some((seen.insert(fingerprint(n), n)?, n))).unwrap();
+    shell.run_with_input("import", records("other", 10) + &line("k", &old.to_string())).exits(0);
+    shell.run("export --out full").exits(0);
+    shell.run_with_input("import", line("k", &new.to_string())).exits(0);
+    assert_eq!(shell.run("diff full").exits(4).text(), "changed k\n");
+}
+
+#[test]
+fn an_interrupted_export_of_changes_carries_on() {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 9000)).exits(0);
+    shell.run("export --out full").exits(0);
+    shell.run_with_input("import", records("new", 500)).exits(0);
+    shell.run("delete --prefix k1 --yes").exits(0);
+    node.world().lost_from = Some(Id(u128::MAX / 2));
+    shell.run("export --out changes --since full --retry-for 1").exits(2);
+    node.world().lost_from = None;
+    let ran = shell.run("export --out changes --since full").exits(0).says("Carrying on");
+    ran.says("500 added, 0 changed, 1,111 deleted, 7,889 unchanged");
+    assert_eq!(shell.read("changes"), shell.run("export --since full").exits(0).text());
+    shell.run("verify changes").exits(0);
+}
+
+#[test]
+fn a_cut_damaged_or_missing_part_is_noticed() {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 300)).exits(0);
+    (1..=3).for_each(|part| drop(shell.run(&format!("export --part {part}/3 --out p{part}")).exits(0)));
+    shell.run("verify p1 p2 p3 p3.manifest").exits(0);
+    shell.run("verify p1 p3").exits(4).says("1 of 3 parts missing: 2");
+    shell.run("export --since p1 --part 2/3").exits(2).says("holds only part 1/3");
+    shell.run("diff p1").exits(0);
+
+    let whole = shell.read("p2");
+    node.world().records.clear();
+    for (text, fault) in
+        [(&whole[..whole.find('\n').unwrap() + 1], "cut short"), (&whole.replace("00", "01"), "damaged")]
+    {
+        shell.write("p2", text);
+        shell.run("verify p1 p2 p3").exits(4).says(fault);
+        shell.run("import p2").exits(2).says(fault);
+        shell.run("diff p2").exits(2).says(fault);
+    }
+    assert!(node.world().records.is_empty());
+    shell.run("import p2 --ignore-manifest").exits(0);
+}
+
+#[test]
+fn a_vandal_is_undone_by_prefix_or_only_where_records_are_missing() {
+    let (_node, shell) = StandIn::start();
+    let good = ["a/1", "a/2", "b/1", "b/2"].map(|key| line(key, "good")).concat();
+    shell.run_with_input("import", &good).exits(0);
+    shell.run("export --out full").exits(0);
+    shell.run_with_input("import", ["a/1", "b/1", "a/spam"].map(|key| line(key, "bad")).concat()).exits(0);
+    shell.run_with_input("delete --from -", "a/2\r\nb/2\r\n").exits(0).says("2 keys");
+    let report = shell.run("diff full --prefix a/").exits(4).text();
+    assert_eq!(sorted(&report), ["added   a/spam", "changed a/1", "deleted a/2"]);
+
+    let summary = shell.run("import full --prefix b/ --if-absent --json").exits(0).json();
+    assert_eq!((&summary["existing"], &summary["passed_over"]), (&1.into(), &2.into()));
+    shell.run_with_input("import", shell.run("diff full --prefix a/ --undo").exits(0).text()).exits(0);
+    assert_eq!(shell.run("diff full").exits(4).text(), "changed b/1\n");
+
+    shell.run("delete --prefix b/").exits(2).says("--yes");
+    shell.run("delete --prefix= --yes").exits(2).says("every key");
+    assert_eq!(shell.run("delete --prefix b/ --dry-run").exits(0).text().lines().count(), 2);
+    assert_eq!(export(&shell).lines().count(), 4);
+}

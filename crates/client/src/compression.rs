@@ -1,0 +1,68 @@
+//! Compressed files: recognised by their first bytes when read, and by their names when written.
+
+use std::io::{self, Cursor, Read, Write};
+use std::path::Path;
+
+pub const EXTENSIONS: [&str; 4] = [".gz", ".zst", ".xz", ".bz2"];
+
+/// Streams that were joined with `cat` read as one.
+pub fn unpacked(mut source: impl Read + Send + 'static) -> io::Result<Box<dyn Read + Send>> {
+    let mut head = Vec::new();
+    source.by_ref().take(6).read_to_end(&mut head)?;
+    let whole = Cursor::new(head.clone()).chain(source);
+    Ok(match head[..] {
+        [0x1f, 0x8b, ..] => Box::new(flate2::read::MultiGzDecoder::new(whole)),
+        // The second is a skippable frame, with which `pzstd` begins.
+        [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
+            Box::new(zstd::Decoder::new(whole)?)
+        }
+        [0xfd, b'7', b'z', b'X', b'Z', 0] => Box::new(liblzma::read::XzDecoder::new_multi_decoder(whole)),
+        [b'B', b'Z', b'h', b'1'..=b'9', 0x31, 0x41] | [b'B', b'Z', b'h', b'1'..=b'9', 0x17, 0x72] => {
+            Box::new(bzip2::read::MultiBzDecoder::new(whole))
+        }
+        [b'P', b'K', 3, 4, ..] => {
+            return Err(io::Error::other(
+                "this is a ZIP archive or a workbook; unpack it, or save it as CSV",
+            ));
+        }
+        _ => Box::new(whole),
+    })
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Packing {
+    #[default]
+    Plain,
+    Gzip,
+    Zstd,
+}
+
+impl Packing {
+    pub fn of(name: &Path) -> anyhow::Result<Packing> {
+        Ok(match name.extension().and_then(|extension| extension.to_str()) {
+            Some("gz") => Packing::Gzip,
+            Some("zst") => Packing::Zstd,
+            Some("xz" | "bz2") => {
+                anyhow::bail!("exports are compressed as .gz or .zst; for others, use a pipe")
+            }
+            _ => Packing::Plain,
+        })
+    }
+
+    /// One whole stream, so that a resumed export can append another.
+    pub fn pack(self, bytes: Vec<u8>) -> io::Result<Vec<u8>> {
+        match self {
+            Packing::Plain => Ok(bytes),
+            Packing::Gzip => {
+                let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::new(3));
+                encoder.write_all(&bytes)?;
+                encoder.finish()
+            }
+            Packing::Zstd => {
+                let mut compressor = zstd::bulk::Compressor::new(3)?;
+                compressor.include_checksum(true)?;
+                compressor.compress(&bytes)
+            }
+        }
+    }
+}

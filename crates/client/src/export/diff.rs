@@ -1,0 +1,55 @@
+//! `diff`: how the ring differs from a backup.
+
+use std::path::PathBuf;
+
+use super::{Export, Form, Source};
+use crate::backup::{Backup, ScopeOptions, Trust};
+use crate::compression::Packing;
+use crate::http::Client;
+use crate::retry::Patience;
+use crate::{Exit, words};
+
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// An export. One of changes stands for the state that it leads to
+    backup: PathBuf,
+    /// Print the lines that `import` needs to make the ring as the backup has it, deletions included
+    #[arg(long)]
+    undo: bool,
+    #[command(flatten)]
+    scope: ScopeOptions,
+    #[command(flatten)]
+    trust: Trust,
+    #[command(flatten)]
+    patience: Patience,
+}
+
+pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
+    client.ring().await?;
+    let backup = Backup::open(&args.backup, args.trust)?;
+    // Were it a part, or cut short, undoing would delete every record that it lacks.
+    anyhow::ensure!(
+        !args.undo || backup.manifest.is_some() || args.trust.ignore_manifest,
+        "{} has no manifest to show that it is whole; if it is, pass --ignore-manifest",
+        args.backup.display()
+    );
+    let scope = args.scope.or(backup.scope());
+    backup.check_fit(&scope)?;
+    let form = match (args.undo, json) {
+        (true, _) => Form::Undoing,
+        (false, true) => Form::ChangedKeys,
+        (false, false) => Form::Report,
+    };
+    let mut export = Export::new(scope.part.span());
+    let source = Source {
+        client,
+        prefix: scope.prefix,
+        form,
+        packing: Packing::Plain,
+        retry_for: args.patience.limit(),
+    };
+    export.copy(source, Some(&backup)).await?;
+    let counts = export.position.counts;
+    words::note(&format!("Since {}: {counts}.", args.backup.display()));
+    Ok(if args.undo || counts.differences() == 0 { Exit::Done } else { Exit::Problems })
+}

@@ -1,0 +1,196 @@
+//! Reads one slice of the ring, and sets its records against those that a backup has for it.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use ringkeep_core::{Checksum, Id, LeftOut, Span};
+use ringkeep_json::{Blob, ListRequest, Listing, Record, RingId};
+
+use crate::backup::{Change, Counts, Known, Line};
+use crate::compression::Packing;
+use crate::http::{Client, HttpError, Request};
+use crate::retry::backoff;
+use crate::words;
+
+pub const PAGES_MAX: u32 = 4;
+const PAGE_RECORDS_MAX: u32 = 2000;
+
+/// What is written of each record.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Form {
+    Keys,
+    Records,
+    /// The lines that turn the backup into the ring.
+    Changes,
+    /// The lines that turn the ring into the backup.
+    Undoing,
+    /// The changes without their values, as JSON.
+    ChangedKeys,
+    /// The same for people.
+    Report,
+}
+
+#[derive(Clone)]
+pub struct Source {
+    pub client: Client,
+    pub prefix: Blob,
+    pub form: Form,
+    pub packing: Packing,
+    pub retry_for: Duration,
+}
+
+/// The records of `covered`, as they go into the file.
+pub struct Chunk {
+    pub covered: Span,
+    pub lines: u64,
+    pub counts: Counts,
+    pub bytes: Vec<u8>,
+    pub pages: u32,
+    /// The backup's records beyond `covered`.
+    pub unread: VecDeque<Known>,
+}
+
+impl Source {
+    /// Reads the slice, or as much of it as a few pages hold.
+    pub async fn read(self, slice: Span, known: VecDeque<Known>, turn: usize) -> anyhow::Result<Chunk> {
+        let (counts, bytes) = Default::default();
+        let mut chunk = Chunk { covered: slice, lines: 0, counts, bytes, pages: 0, unread: known };
+        let (mut cursor, mut has_collided) = (slice.first, false);
+        loop {
+            let offered = if has_collided { &[][..] } else { chunk.unread.make_contiguous() };
+            let Listing { records, next, left_out } =
+                self.page(Span::new(cursor, slice.last), offered, turn).await?;
+            let next = next.map(|RingId(next)| next);
+            ensure!(
+                next.is_none_or(|next| cursor < next && next <= slice.last),
+                "the node's listing went from ID {cursor} to {next:?}"
+            );
+            let last = next.map_or(slice.last, Id::previous);
+            let left_out = left_out.map(LeftOut::from);
+            has_collided = left_out.as_ref().is_some_and(|left_out| !is_borne_out(left_out, offered, last));
+            if has_collided {
+                ensure!(!offered.is_empty(), "the node left out records that it was not told of");
+                continue;
+            }
+            self.merge(&mut chunk, records, left_out, last)?;
+            chunk.pages += 1;
+            let Some(next) = next else { break };
+            cursor = next;
+            if chunk.pages == PAGES_MAX {
+                chunk.covered.last = last;
+                break;
+            }
+        }
+        if self.packing != Packing::Plain && chunk.lines > 0 {
+            chunk.bytes = tokio::task::spawn_blocking(move || self.packing.pack(chunk.bytes)).await??;
+        }
+        Ok(chunk)
+    }
+
+    fn merge(
+        &self,
+        chunk: &mut Chunk,
+        records: Vec<Record>,
+        left_out: Option<LeftOut>,
+        last: Id,
+    ) -> anyhow::Result<()> {
+        let count = chunk.unread.partition_point(|known| known.id <= last);
+        let known: Vec<Known> = chunk.unread.drain(..count).collect();
+        let mut known = known.into_iter().enumerate().peekable();
+        let write_unlisted = |chunk: &mut Chunk, (place, old): (usize, Known)| {
+            let is_kept = left_out.as_ref().is_some_and(|left_out| left_out.includes(place));
+            let new = is_kept.then(|| old.value.clone());
+            self.write(chunk, (!is_kept).then_some(Change::Deleted), old.key, Some(old.value), new);
+        };
+        for Record { key: Blob(key), value, .. } in records {
+            ensure!(self.form == Form::Keys || value.is_some(), "the node listed a record without its value");
+            let (new, mut old) = (value.map(|Blob(value)| value), None);
+            if known.peek().is_some() {
+                let id = Id::of_key(&key);
+                while let Some(earlier) = known.next_if(|(_, known)| known.id < id) {
+                    write_unlisted(chunk, earlier);
+                }
+                old = known.next_if(|(_, known)| known.id == id).map(|(_, known)| known.value);
+            }
+            let change =
+                if old.is_none() { Some(Change::Added) } else { (old != new).then_some(Change::Changed) };
+            self.write(chunk, change, key, old, new);
+        }
+        known.for_each(|later| write_unlisted(chunk, later));
+        Ok(())
+    }
+
+    fn write(
+        &self,
+        chunk: &mut Chunk,
+        change: Option<Change>,
+        key: Bytes,
+        old: Option<Bytes>,
+        new: Option<Bytes>,
+    ) {
+        chunk.counts.note(change);
+        let (value, change) = match (self.form, change) {
+            (Form::Keys | Form::Records, Some(Change::Deleted)) => return,
+            (Form::Keys | Form::Records, _) => (new, None),
+            (_, None) => return,
+            (Form::Changes, _) => (new, change),
+            (Form::Undoing, Some(Change::Added)) => (None, Some(Change::Deleted)),
+            (Form::Undoing, Some(Change::Deleted)) => (old, Some(Change::Added)),
+            (Form::Undoing, _) => (old, change),
+            (Form::ChangedKeys | Form::Report, _) => (None, change),
+        };
+        chunk.lines += 1;
+        match change.filter(|_| self.form == Form::Report) {
+            Some(change) => {
+                let (change, key) = (format!("{change:?}").to_lowercase(), String::from_utf8_lossy(&key));
+                chunk.bytes.extend(format!("{change:8}{}\n", words::inert(&key)).bytes());
+            }
+            None => Line { key: Blob(key), value: value.map(Blob), change }.write(&mut chunk.bytes),
+        }
+    }
+
+    async fn page(&self, span: Span, known: &[Known], turn: usize) -> anyhow::Result<Listing> {
+        let (Span { first, last }, values) = (span, self.form != Form::Keys);
+        let is_plain = known.is_empty() && self.prefix.0.is_empty();
+        let request = if is_plain {
+            Request::get(format!(
+                "/v1/keys?cursor={first}&last={last}&limit={PAGE_RECORDS_MAX}&values={values}"
+            ))
+        } else {
+            let list = ListRequest {
+                cursor: Some(RingId(first)),
+                last: Some(RingId(last)),
+                limit: Some(PAGE_RECORDS_MAX),
+                values,
+                prefix: self.prefix.clone(),
+                known: Some(Blob(known.iter().flat_map(|known| known.checksum.fingerprint()).collect())),
+            };
+            Request { is_write: false, ..Request::post("/v1/list", &list) }
+        };
+        let (started, mut failures) = (Instant::now(), 0);
+        loop {
+            match self.client.send_from(turn, &request).await.and_then(|reply| reply.json()) {
+                Err(error) if error.is_passing() && started.elapsed() < self.retry_for => {
+                    tokio::time::sleep(backoff(failures)).await;
+                    failures += 1;
+                }
+                Err(error @ HttpError::Refused { .. }) if error.has_code("no_such_route") => {
+                    anyhow::bail!(
+                        "this node's version can't filter a listing; upgrade it, or name another with --node"
+                    )
+                }
+                listing => return listing.with_context(|| format!("can't list the records from ID {first}")),
+            }
+        }
+    }
+}
+
+/// Whether the records that the node left out are the very ones that it takes them for.
+fn is_borne_out(left_out: &LeftOut, offered: &[Known], last: Id) -> bool {
+    let matched =
+        || offered.iter().enumerate().filter(|(place, _)| left_out.includes(*place)).map(|(_, known)| known);
+    matched().all(|known| known.id <= last)
+        && Checksum::of_all(matched().map(|known| known.checksum)) == left_out.checksum
+}

@@ -1,0 +1,100 @@
+//! Choosing among several nodes. A frozen node accepts connections, so only an answer shows that one is alive.
+
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use futures_util::future::select_ok;
+use tokio::time::{sleep, timeout};
+
+use super::{Client, HttpError, Node, Request};
+
+/// How long an answer vouches for its node.
+const TRUST_TIME: Duration = Duration::from_secs(1);
+/// A node's head start over the next one, as in Happy Eyeballs.
+const HEAD_START: Duration = Duration::from_millis(250);
+/// A node that has a request, and has answered nothing at all for this long, is given up.
+pub const SILENCE_MAX: Duration = Duration::from_secs(3);
+const SHUN_TIME: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Liveness(Mutex<Times>);
+
+#[derive(Clone, Copy, Default)]
+struct Times {
+    answered: Option<Instant>,
+    /// Since its last answer.
+    passed_over: Option<Instant>,
+}
+
+impl Liveness {
+    fn update(&self, change: impl FnOnce(&mut Times)) -> Times {
+        let mut times = self.0.lock().expect("nothing panics under this lock");
+        change(&mut times);
+        *times
+    }
+
+    pub fn note_answer(&self) {
+        self.update(|times| *times = Times { answered: Some(Instant::now()), passed_over: None });
+    }
+
+    fn note_passed_over(&self) {
+        self.update(|times| times.passed_over = Some(Instant::now()));
+    }
+
+    fn has_answered_within(&self, time: Duration) -> bool {
+        self.update(|_| ()).answered.is_some_and(|at| at.elapsed() < time)
+    }
+
+    fn is_shunned(&self) -> bool {
+        self.update(|_| ()).passed_over.is_some_and(|at| at.elapsed() < SHUN_TIME)
+    }
+}
+
+impl Client {
+    /// Takes the first of the nodes to show life, with a preference for the earlier ones. Even the last
+    /// must, so that a write to a frozen node is "not applied" rather than unknown.
+    pub(super) async fn choose<'a>(&self, nodes: &mut Vec<&'a Node>) -> Result<&'a Node, HttpError> {
+        nodes.sort_by_cached_key(|node| node.liveness.is_shunned());
+        let probes = nodes.iter().enumerate().map(|(place, &node)| {
+            Box::pin(async move {
+                if place > 0 {
+                    sleep(HEAD_START * place as u32).await;
+                }
+                if !node.liveness.has_answered_within(TRUST_TIME) {
+                    self.probe(node).await?;
+                }
+                Ok::<_, HttpError>(place)
+            })
+        });
+        let (place, _) = select_ok(probes).await?;
+        nodes[..place].iter().for_each(|node| node.liveness.note_passed_over());
+        Ok(nodes.remove(place))
+    }
+
+    /// After a failure, which is the better news to give if no other node shows life soon.
+    pub(super) async fn choose_another<'a>(&self, nodes: &mut Vec<&'a Node>) -> Option<&'a Node> {
+        let wait = if nodes.iter().all(|node| node.liveness.is_shunned()) { HEAD_START } else { SILENCE_MAX };
+        let wait = wait + HEAD_START * nodes.len().checked_sub(1)? as u32;
+        timeout(wait, self.choose(nodes)).await.ok()?.ok()
+    }
+
+    async fn probe(&self, node: &Node) -> Result<(), HttpError> {
+        match self.send_to(node, &Request::get("/healthz")).await {
+            Ok(_) | Err(HttpError::Refused { .. } | HttpError::Foreign { .. }) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns once the node has stopped answering. A slow request alone is no sign of that.
+    pub(super) async fn silence(&self, node: &Node) {
+        loop {
+            sleep(TRUST_TIME).await;
+            if !node.liveness.has_answered_within(TRUST_TIME)
+                && timeout(SILENCE_MAX - TRUST_TIME, self.probe(node)).await.is_err()
+                && !node.liveness.has_answered_within(SILENCE_MAX)
+            {
+                return node.liveness.note_passed_over();
+            }
+        }
+    }
+}
