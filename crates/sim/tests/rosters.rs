@@ -2,7 +2,7 @@
 
 use ringkeep_core::rules::Slot;
 use ringkeep_core::wire::Refusal;
-use ringkeep_core::{Failure, Id, Row, Table};
+use ringkeep_core::{Failure, Id, RangePhase, Request, Row, Span, Table};
 use ringkeep_sim::{Checked, Ring, SECOND, Settings, is};
 
 /// A ring of three whose machines come back, one at a time, under machine 0's host label.
@@ -119,5 +119,33 @@ fn a_founder_that_has_let_two_hundred_ranges_go_refuses_no_seat() -> Checked {
         ring.world.leave(nearest);
         ring.run_for(10 * SECOND)?;
     }
+    ring.finish()
+}
+
+#[test]
+fn a_quorum_in_which_nobody_has_the_records_shows_as_lost_and_is_recovered() -> Checked {
+    let mut ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..3)?;
+    ring.fill(30)?;
+    let key = ring.keys_of(1).next().unwrap();
+    let newcomer = ring.join_at(ring.world.machines[1].id().previous(), 3);
+    ring.world.snare([newcomer], is!(Member(Sweep(_))));
+    ring.run_for(3 * SECOND)?;
+    assert_eq!(ring.range_at(newcomer, &key).unwrap().phase, RangePhase::Copying);
+    ring.world.replace_disk(1, Default::default());
+    ring.world.lift_snares();
+    ring.world.start(1);
+    ring.introduce(1);
+    ring.allow_loss();
+
+    let mut has_shown_as_lost = false;
+    for _ in 0..20 {
+        ring.run_for(SECOND)?;
+        let phases = [1, newcomer].map(|m| ring.range_at(m, &key).map(|range| range.phase));
+        has_shown_as_lost |= phases.contains(&Some(RangePhase::NoQuorum));
+    }
+    assert!(has_shown_as_lost && ring.get(0, &key)?.is_err());
+    assert!(ring.ask(0, Request::Recover(Span::ALL))?.is_ok());
+    // The newcomer had fetched the records, though they never came to count.
+    assert!(ring.version(0, &key)?.is_some());
     ring.finish()
 }

@@ -13,7 +13,7 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
         let is_sealed = env.disk.slots.held(span).any(|(_, part)| part.seal_state.seal.is_some());
         let phase = match () {
             _ if holding.superseded.is_some() => RangePhase::HandingOver,
-            _ if waiting_for.is_some() => RangePhase::NoQuorum,
+            _ if waiting_for.is_some() || owner.lacks_records(span) => RangePhase::NoQuorum,
             _ if !holding.roster.serving => RangePhase::Founding,
             _ if holding.hollow => RangePhase::Copying,
             _ if is_sealed || !is_fresh || !election.is_settled(span) => RangePhase::Moving,

@@ -311,7 +311,8 @@ impl Election {
 
     /// Obeys an operator. Where this node is a member, it calls the roll of survivors. Where nobody is,
     /// the span starts again here, with whatever records this disk still has.
-    fn recover(&mut self, env: &mut Env, owner: &Owner, span: Span) {
+    fn recover(&mut self, env: &mut Env, owner: &mut Owner, span: Span) {
+        owner.recover(env, span);
         self.raise_doubts(env, owner);
         for doubt in self.doubts.iter_mut().filter(|doubt| doubt.span().overlap(span).is_some()) {
             doubt.begin_recovery(env);

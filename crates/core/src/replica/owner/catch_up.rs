@@ -12,11 +12,13 @@ use super::phase::Phase;
 use crate::context::links::{Links, backoff};
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::rules::Recall;
+use crate::rules::{Recall, Votes};
 use crate::types::{Id, Record, Span, Stamp, Summary, Time, Vote, kept, ms, secs};
 use crate::wire::{Content, Contents, Surveyed, Sweep, ToMember};
 
 const STALL_MAX: Duration = secs(10);
+/// By then, two seconds on or more, any witness has announced itself.
+const SOURCELESS_TRIES: u32 = 5;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct CatchUp {
@@ -133,6 +135,14 @@ impl Claim {
         }
         self.catch_up = catch_up;
         !env.cx.is_due(self.catch_up.progress_at + STALL_MAX)
+    }
+
+    /// The members that answer, if they have long made a quorum in which nobody has the records.
+    pub fn survivors_without_records(&self) -> Option<Votes> {
+        let surveys = self.catch_up.surveys.iter().filter(|survey| survey.tries > SOURCELESS_TRIES);
+        let mut sourceless = surveys.filter(|survey| !is_covered(survey.span, survey.replies.iter()));
+        let votes: Votes = sourceless.next()?.replies.iter().filter_map(|reply| reply.vote).collect();
+        (!self.is_recovery() && votes.is_quorum(self.roster.size())).then_some(votes)
     }
 
     fn suffices<'a>(&self, span: Span, replies: impl Iterator<Item = &'a Surveyed> + Clone) -> bool {

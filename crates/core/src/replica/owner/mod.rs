@@ -69,6 +69,20 @@ impl Owner {
         self.overlapping(span).map(|claim| claim.span)
     }
 
+    /// Whether a span has a quorum, but only of members that are hollow or blank.
+    pub fn lacks_records(&self, span: Span) -> bool {
+        self.overlapping(span).any(|claim| claim.survivors_without_records().is_some())
+    }
+
+    /// On an operator's word, goes on with whatever those members have.
+    pub fn recover(&mut self, env: &mut Env, span: Span) {
+        let lost = |claim: &Claim| Some((claim.route(), claim.survivors_without_records()?));
+        for (route, survivors) in self.overlapping(span).filter_map(lost).collect::<Vec<_>>() {
+            self.relinquish(env, route.span);
+            self.claim(env, route, Electorate::Survivors(survivors));
+        }
+    }
+
     pub fn is_idle(&self) -> bool {
         self.claims.is_empty() && self.requests.is_idle()
     }
