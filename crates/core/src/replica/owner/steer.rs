@@ -91,11 +91,6 @@ impl Claim {
         self.bearings.is_ring_short_of_hosts = due.len() < hosts_min(situation.replicas);
         self.bearings.is_at_rest = false;
 
-        let is_wanted = due.iter().any(|peer| env.cx.is_me(peer));
-        if self.roster.serving && self.offer_to(env, &due[..if is_wanted { 1 } else { due.len() }]) {
-            return;
-        }
-
         let is_placed = situation.is_seated_as(&due);
         let is_steady = self.bearings.is_steady(&best, env.cx.now);
         let is_at_leisure = is_placed && is_steady && best != due && !env.is_in_outage();
@@ -109,6 +104,12 @@ impl Claim {
         };
         let volunteers: Vec<Volunteer> =
             situation.newcomers(wanted).into_iter().filter_map(recruit).collect();
+
+        // Copies outlast a change of owner, so they need not wait for it.
+        let is_wanted = due.iter().any(|peer| env.cx.is_me(peer));
+        if self.roster.serving && self.offer_to(env, &due[..if is_wanted { 1 } else { due.len() }]) {
+            return;
+        }
         if !self.has_written(self.votes_of(|follower| follower.is_ready(env))) {
             return;
         }
@@ -147,7 +148,9 @@ impl Claim {
     fn follow_news(&mut self, around: &Neighbourhood) {
         for news in &around.successors {
             let is_older = |known: &&mut Follower| {
-                known.peer.boot == news.boot && known.peer.incarnation < news.incarnation
+                // The first release strips the profile from a record that it passes on.
+                let rank = |peer: &Peer| (peer.incarnation, peer.profile.is_some());
+                known.peer.boot == news.boot && rank(&known.peer) < rank(news)
             };
             if let Some(follower) = self.follower_mut(news.id()).filter(is_older) {
                 follower.peer = news.clone();

@@ -15,7 +15,7 @@ pub(super) const QUEUE_LIFE: Duration = secs(2);
 /// So many pulls may wait for the disk at once.
 const READ_AHEAD: usize = 4;
 /// Pulls wait here, where they are in order of priority, and not as chunks in the transport's queue.
-const BACKLOG_MAX: Duration = ms(300);
+const BACKLOG_MAX: Duration = ms(200);
 /// A chunk this short goes ahead of that queue. The last few records of a copy hold all of it up.
 const SHORT_CHUNK_LEN: usize = 2 << 10;
 const QUEUE_LEN_MAX: usize = 1024;

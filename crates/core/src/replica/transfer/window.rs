@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use crate::types::ms;
 
-const FIRST: usize = 384 << 10;
+const FIRST: usize = 512 << 10;
 const MAX: usize = 4 << 20;
 /// A wait at the source that is shorter than this may mean that it is sometimes idle.
-const QUEUEING_LOW: Duration = ms(250);
-const QUEUEING_HIGH: Duration = ms(700);
+const QUEUEING_LOW: Duration = ms(450);
+const QUEUEING_HIGH: Duration = ms(850);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Window {
