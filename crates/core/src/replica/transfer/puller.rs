@@ -298,7 +298,7 @@ impl Puller {
         true
     }
 
-    /// Near the end, one slow source or one lost request would hold the whole job up. So a source with room is
+    /// Near the end, one slow source or one lost request would hold the whole job up. So an idle source is
     /// also asked for what another has taken twice as long over as it would have.
     fn double_overdue(&mut self, env: &mut Env, job: &Job) -> bool {
         let is_open = |flight: &&Flight| {
@@ -311,7 +311,8 @@ impl Puller {
             true => env.cx.links.timeout(oldest.source) + LIGHT_SLACK,
             false => env.cx.links.timeout(source.id()) + 2 * window.latency,
         };
-        if !env.cx.is_due(oldest.sent_at + patience) {
+        let is_idle = self.on_order(source.id(), job.priority) == 0;
+        if !(is_idle || oldest.is_light) || !env.cx.is_due(oldest.sent_at + patience) {
             return false;
         }
         self.flights

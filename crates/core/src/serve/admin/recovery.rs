@@ -7,7 +7,7 @@ use crate::rules::Votes;
 use crate::serve::Env;
 use crate::serve::search::Search;
 use crate::types::{Contact, Neighbourhood, Sender, Span, Time, Vote, secs};
-use crate::wire::{Read, Report, Route, ToElection};
+use crate::wire::{Content, Read, Report, Route, ToElection};
 
 /// How long a recovery looks for holders before it concludes that there are none.
 const HOLDER_SEARCH: Duration = secs(4);
@@ -24,6 +24,8 @@ struct Part {
     successor: Option<(Contact, Span)>,
     /// The latest word of each node that is a member, by its own account.
     holders: Vec<(Contact, Vote, Route)>,
+    /// The highest epoch in which a member has shown that it has the records.
+    filled_epoch: u64,
 }
 
 impl Recovery {
@@ -62,10 +64,11 @@ impl Recovery {
 
     /// Returns whether the whole span is done.
     pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: Report) -> bool {
+        let is_hollow = report.state.is_some_and(|state| state.content == Content::Unknown);
         if let Some(route) = report.route.filter(|route| route.roster.is_well_formed()) {
             self.0.retain_mut(|part| {
                 !(route.span.contains(part.rest.first)
-                    && part.handle_route(env, report.tag, (from, report.is_blank), &route))
+                    && part.handle_route(env, report.tag, (from, report.is_blank, is_hollow), &route))
             });
         }
         self.0.is_empty()
@@ -74,7 +77,14 @@ impl Recovery {
 
 impl Part {
     fn new(rest: Span, now: Time) -> Part {
-        Part { rest, search: Search::default(), began: now, successor: None, holders: Vec::new() }
+        Part {
+            rest,
+            search: Search::default(),
+            began: now,
+            successor: None,
+            holders: Vec::new(),
+            filled_epoch: 0,
+        }
     }
 
     fn pursue(&mut self, env: &mut Env, tag: u64) {
@@ -84,10 +94,11 @@ impl Part {
         self.search.nodes.iter_mut().for_each(|node| node.is_awaited = false);
         self.ask_the_rest(env, tag);
         let waited = env.cx.now - self.began;
-        let holder = self
-            .holders
-            .iter()
-            .max_by_key(|(holder, _, route)| (route.roster.epoch, std::cmp::Reverse(holder.id())));
+        // Only a claimant can tell that a quorum has no records.
+        let claims = |holder: &Contact, route: &Route| route.roster.owner(route.ballot).0.id() == holder.id();
+        let holder = self.holders.iter().max_by_key(|(holder, _, route)| {
+            (route.roster.epoch, claims(holder, route), std::cmp::Reverse(holder.id()))
+        });
         let chosen = match holder {
             Some((holder, ..)) => Some((*holder, self.rest)).filter(|_| waited > 2 * RETRY),
             None => self.successor.filter(|_| waited > HOLDER_SEARCH),
@@ -107,7 +118,7 @@ impl Part {
         &mut self,
         env: &mut Env,
         tag: u64,
-        (from, blank): (&Sender, bool),
+        (from, blank, is_hollow): (&Sender, bool, bool),
         route: &Route,
     ) -> bool {
         self.search.add_route(env, route);
@@ -117,9 +128,13 @@ impl Part {
         let Some(seat) = roster.seat_of(from.id()) else { return false };
         let vote = Vote { seat, fresh: roster.seats[usize::from(seat)].boot == from.boot, blank };
         self.holders.push((from.contact, vote, route.clone()));
+        if !blank && !is_hollow {
+            self.filled_epoch = self.filled_epoch.max(roster.epoch);
+        }
         let same_epoch = self.holders.iter().filter(|(.., other)| other.roster.epoch == roster.epoch);
         let is_newest = self.holders.iter().all(|(.., other)| other.roster.epoch <= roster.epoch);
-        if is_newest && same_epoch.map(|(_, vote, _)| *vote).collect::<Votes>().is_quorum(roster.size()) {
+        let has_quorum = same_epoch.map(|(_, vote, _)| *vote).collect::<Votes>().is_quorum(roster.size());
+        if is_newest && has_quorum && self.filled_epoch == roster.epoch {
             if route.span.last >= self.rest.last {
                 return true;
             }
