@@ -1,6 +1,6 @@
 #!/bin/sh
 # Builds dist/ringkeep_VERSION_ARCH.deb and prints its path. Needs cargo and dpkg-dev.
-# With an argument, it packages that binary rather than building one.
+# With an argument, it packages that binary rather than building one. build.sh makes the static ones for releases.
 set -eu
 umask 022
 root=$(realpath "$(dirname "$0")/..")
@@ -10,35 +10,44 @@ else
     cargo build --profile dist --locked --manifest-path "$root/Cargo.toml" --target-dir "$root/target"
     binary=$root/target/dist/ringkeep
 fi
-version=$("$binary" --version | cut -d ' ' -f 2)
-architecture=$(dpkg --print-architecture)
+case $(readelf --file-header "$binary") in
+*AArch64*) architecture=arm64 cpu=aarch64 ;;
+*X86-64*) architecture=amd64 cpu=x86_64 ;;
+*) architecture=$(dpkg --print-architecture) cpu= ;;
+esac
+emulator="env" strip=strip
+[ "$architecture" = "$(dpkg --print-architecture)" ] || emulator=qemu-$cpu-static strip=$cpu-linux-gnu-strip
+version=$("$emulator" "$binary" --version | cut -d ' ' -f 2)
 
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 # dpkg-shlibdeps expects the layout of a source package.
 stage=$work/debian/ringkeep
-install -D --strip "$binary" "$stage/usr/bin/ringkeep"
+install -D --strip --strip-program="$strip" "$binary" "$stage/usr/bin/ringkeep"
 install -D -m 644 -t "$stage/lib/systemd/system" "$root/packaging/ringkeep.service"
 install -D -m 644 -t "$stage/etc/ringkeep" "$root/packaging/node.toml"
 install -D -m 644 -t "$stage/usr/share/doc/ringkeep" "$root"/docs/*.md
 install -m 644 "$root/LICENSE" "$stage/usr/share/doc/ringkeep/copyright"
 for completion in bash:bash-completion/completions/ringkeep zsh:zsh/vendor-completions/_ringkeep \
     fish:fish/vendor_completions.d/ringkeep.fish; do
-    "$binary" completions "${completion%:*}" >"$work/completion"
+    "$emulator" "$binary" completions "${completion%:*}" >"$work/completion"
     install -D -m 644 "$work/completion" "$stage/usr/share/${completion#*:}"
 done
 
 install -D -t "$stage/DEBIAN" "$root"/packaging/debian/*
 echo /etc/ringkeep/node.toml >"$stage/DEBIAN/conffiles"
 touch "$work/debian/control"
-libraries=$(cd "$work" && dpkg-shlibdeps -O debian/ringkeep/usr/bin/ringkeep)
+libraries=
+if readelf --dynamic "$binary" | grep -q NEEDED; then
+    libraries="$(cd "$work" && dpkg-shlibdeps -O debian/ringkeep/usr/bin/ringkeep), "
+fi
 cat >"$stage/DEBIAN/control" <<CONTROL
 Package: ringkeep
 Version: $version
 Architecture: $architecture
 Maintainer: ${DEB_MAINTAINER:-The Ringkeep project}
 Installed-Size: $(du -sk "$stage" | cut -f 1)
-Depends: ${libraries#shlibs:Depends=}, init-system-helpers, passwd
+Depends: ${libraries#shlibs:Depends=}init-system-helpers, passwd
 Section: database
 Priority: optional
 Description: self-organizing, linearizable key-value store on a Chord ring
@@ -48,5 +57,5 @@ CONTROL
 
 package=$root/dist/ringkeep_${version}_$architecture.deb
 mkdir -p "$root/dist"
-dpkg-deb --root-owner-group --build "$stage" "$package" >&2
+dpkg-deb -Zxz --root-owner-group --build "$stage" "$package" >&2
 echo "$package"

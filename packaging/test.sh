@@ -1,22 +1,41 @@
 #!/bin/sh
 # Unpacks a Debian package (by default, a fresh one) and runs a ring from it, outside the checkout.
-# PORT is the first of nine free ports.
+# A package for another architecture runs under qemu-user-static. PORT is the first of nine free ports.
 set -eu
 package=$(realpath "${1:-$("$(dirname "$0")/build-deb.sh")}")
 port=${PORT:-17400}
 work=$(mktemp -d)
-trap 'rm -rf "$work"' EXIT
+nodes=
+# shellcheck disable=SC2086 # A list of process IDs.
+trap 'kill $nodes || true; wait; rm -rf "$work"' EXIT
 cd "$work"
 dpkg-deb --extract "$package" root
-PATH=$work/root/usr/bin:$PATH
+case $(dpkg-deb --field "$package" Architecture) in
+"$(dpkg --print-architecture)") emulator="env" ;;
+arm64) emulator=qemu-aarch64-static ;;
+amd64) emulator=qemu-x86_64-static ;;
+esac
+ringkeep() { "$emulator" root/usr/bin/ringkeep "$@"; }
 
-mkfifo output
-timeout 60 ringkeep dev --nodes 3 --base-port "$port" >output &
-ring=$!
-trap 'kill "$ring"; wait; rm -rf "$work"' EXIT
-grep -q '^ready' output
-ringkeep put --node "http://127.0.0.1:$port" greeting hello
-[ "$(ringkeep get --node "http://127.0.0.1:$((port + 6))" greeting)" = hello ]
+ringkeep init --data node0 --replicas 3 >/dev/null
+ringkeep invite --data node0 --out invitation >/dev/null
+for index in 0 1 2; do
+    # The seed goes by name, since a static binary brings its own resolver.
+    "$emulator" root/usr/bin/ringkeep node --data "node$index" --host "host$index" --log error --resp off \
+        --http "127.0.0.1:$((port + 3 * index))" --listen "127.0.0.1:$((port + 3 * index + 2))" \
+        --invite invitation --join "localhost:$((port + 2))" &
+    nodes="$nodes $!"
+done
+export RINGKEEP_NODE="127.0.0.1:$port"
+tries=0
+until ringkeep check --json 2>/dev/null | grep '"ok":true' | grep -q '"nodes":3'; do
+    [ $((tries += 1)) -lt 90 ] || { ringkeep check; exit 1; }
+    sleep 1
+done
+seq 2000 | sed 's/.*/{"key":"&","value":"value &"}/' | sort >records
+ringkeep import <records
+ringkeep export --node "127.0.0.1:$((port + 6))" --out backup.zst
+ringkeep import --dry-run backup.zst | sort | cmp - records
 
 # The shipped configuration parses, and says what it lacks.
 ringkeep node --config root/etc/ringkeep/node.toml --data empty 2>&1 | grep -q -- '--join ADDR'
