@@ -43,7 +43,8 @@ pub fn init(args: &InitArgs) -> anyhow::Result<()> {
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Examples:
   ringkeep invite --data ./founder --out ring.invite
-  ringkeep invite --data ./founder --out workshop.invite --expires 7days")]
+  ringkeep invite --data ./founder --out workshop.invite --expires 7days
+  ringkeep invite --data ./founder --out public.invite --read-only")]
 pub struct InviteArgs {
     /// The folder that holds the authority key. Its node may be running, or not
     #[arg(long, env = "RINGKEEP_DATA", value_name = "DIR")]
@@ -54,6 +55,9 @@ pub struct InviteArgs {
     /// How long it admits new nodes, such as 12h or 1year, or `never`. Nodes that have joined stay
     #[arg(long, value_name = "TIME", default_value = "90days", value_parser = lifetime)]
     expires: Lifetime,
+    /// Its nodes store and serve like any other, but their clients can't write
+    #[arg(long)]
+    read_only: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -76,21 +80,27 @@ pub fn invite(args: &InviteArgs) -> anyhow::Result<()> {
         args.out.display()
     );
     let expires = args.expires.0.map(|lifetime| SystemTime::now() + lifetime);
-    let invitation = draw_up_invitation(&args.data, expires)?;
+    let invitation = draw_up_invitation(&args.data, expires, args.read_only)?;
     invitation.save(&args.out)?;
     let until =
         expires.map_or("for ever".into(), |at| format!("until {}", humantime::format_rfc3339_seconds(at)));
-    say!("Wrote invitation {}, which admits nodes {until}. To join:", invitation.id());
+    let kind = if args.read_only { "read-only nodes" } else { "nodes" };
+    say!("Wrote invitation {}, which admits {kind} {until}. To join:", invitation.id());
     say!("  ringkeep node --data DIR --invite {} --join HOST:7402", args.out.display());
     Ok(())
 }
 
-pub fn draw_up_invitation(data: &Path, expires: Option<SystemTime>) -> anyhow::Result<Invitation> {
+pub fn draw_up_invitation(
+    data: &Path,
+    expires: Option<SystemTime>,
+    is_read_only: bool,
+) -> anyhow::Result<Invitation> {
     let authority = load_authority(data)?;
     let identity = data.join(Identity::FILE);
     let replicas =
         if identity.exists() { Identity::load(&identity)?.replicas() } else { authority.replicas() };
-    Ok(authority.invite(Terms { replicas, lineage: Folder::lineage(data)?, expires }))
+    let terms = Terms { replicas, lineage: Folder::lineage(data)?, expires };
+    Ok(if is_read_only { authority.invite_read_only(terms) } else { authority.invite(terms) })
 }
 
 pub fn load_authority(data: &Path) -> anyhow::Result<Authority> {

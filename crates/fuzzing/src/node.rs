@@ -92,10 +92,7 @@ impl Store for Memory {
 
 fn sender(index: usize) -> Sender {
     let (byte, port) = (index as u8 * 60 + 10, index as u16 + 1);
-    Sender {
-        contact: Contact { key: NodeKey([byte; 32]), addr: ([127, 0, 0, 1], port).into() },
-        boot: Boot(port.into()),
-    }
+    Sender::new(Contact { key: NodeKey([byte; 32]), addr: ([127, 0, 0, 1], port).into() }, Boot(port.into()))
 }
 
 /// Nodes in memory, with instant disks and no network delay. Every run is the same.
@@ -110,7 +107,7 @@ struct Ring {
 impl Ring {
     fn new() -> Ring {
         let start = |index: usize| {
-            let (Sender { contact, boot }, host) = (sender(index), format!("host{index}"));
+            let (Sender { contact, boot, .. }, host) = (sender(index), format!("host{index}"));
             let me = PeerInfo {
                 contact,
                 boot,

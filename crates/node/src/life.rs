@@ -39,6 +39,7 @@ pub struct Link {
     replicas: u8,
     lineage: Option<Lineage>,
     machine: u64,
+    is_read_only: bool,
     upload_cap: Option<u64>,
 }
 
@@ -73,6 +74,7 @@ impl Life {
         let upload_cap = self.args.max_upload.or((!is_loopback).then_some(UPLOAD_DEFAULT));
         let identity = Identity::load(&self.folder.identity_path())?;
         let (replicas, machine) = (identity.replicas(), machine::fingerprint(identity.ring()));
+        let is_read_only = identity.is_read_only();
         let lineage = self.folder.state.lineage.map(Lineage).or(identity.lineage());
         let config = TransportConfig {
             advertise,
@@ -82,7 +84,7 @@ impl Life {
         };
         let transport = Transport::bind(config)
             .map_err(|cause| Error::Listen { addr: self.args.listen.clone(), cause })?;
-        Ok(Link { transport, seed: None, replicas, lineage, machine, upload_cap })
+        Ok(Link { transport, seed: None, replicas, lineage, machine, is_read_only, upload_cap })
     }
 
     fn config(&self, link: &Link) -> Config {
@@ -104,6 +106,7 @@ impl Life {
         Config {
             lineage: link.lineage,
             gateway: !matches!(self.folder.state.stage, Stage::Founding | Stage::Member),
+            read_only: link.is_read_only,
             copy_rate: link.upload_cap,
             // A node that is only choosing its ID has no use for a table.
             table_capacity: if self.folder.state.stage == Stage::Joining { 0 } else { table_capacity },

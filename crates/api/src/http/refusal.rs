@@ -56,6 +56,7 @@ impl From<Failure> for Refusal {
             Failure::Overloaded => (not_applied, "overloaded"),
             Failure::Unavailable => (not_applied, "unavailable"),
             Failure::NoRoom => (not_applied, "no_room"),
+            Failure::ReadOnly => (StatusCode::FORBIDDEN, "read_only"),
             Failure::Stopping => (not_applied, "stopping"),
             Failure::OutcomeUnknown => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown"),
         };

@@ -108,6 +108,7 @@ impl From<Failure> for Reply {
     fn from(failure: Failure) -> Reply {
         let code = match failure {
             Failure::KeyLength | Failure::ValueLength => "ERR",
+            Failure::ReadOnly => "NOPERM",
             Failure::OutcomeUnknown => "UNKNOWN",
             _ => "TRYAGAIN",
         };

@@ -145,3 +145,19 @@ fn tls_needs_the_right_certificate_and_skips_the_proxy_on_loopback() {
     shell.run("status --ca-file cert").exits(2).says("--token-file");
     shell.run("status --ca-file other --token-file token").exits(2).says("--ca-file");
 }
+
+#[test]
+fn a_read_only_node_stores_and_serves_but_takes_no_write() {
+    let mut ring = Ring::start(3);
+    ring.shell.run("invite --data n0 --out invitation --read-only").exits(0).says("read-only");
+    ring.add();
+    ring.settle();
+    let (shell, reader) = (&ring.shell, format!("--node {}", ring.members[3].http));
+    shell.run_with_input("import", records("k", 500)).exits(0);
+    for write in ["put k1 v", "delete k1", "delete --prefix k --yes"] {
+        shell.run(&format!("{write} {reader}")).exits(2).says("read-only invitation");
+    }
+    assert_eq!(sorted(&shell.run(&format!("export {reader}")).exits(0).text()), sorted(&records("k", 500)));
+    let status = shell.run(&format!("status --json {reader}")).exits(0).json();
+    assert!(status["ranges"].as_array().unwrap().iter().any(|range| range["owning"] == true));
+}

@@ -16,6 +16,8 @@ pub struct Config {
     pub lineage: Option<Lineage>,
     /// A gateway serves its own clients, but takes no place on the ring and holds nothing.
     pub gateway: bool,
+    /// Its clients' writes are refused at once. Owners would refuse them anyway.
+    pub read_only: bool,
     /// Bytes a second for copying ranges, or `None` for no cap.
     pub copy_rate: Option<u64>,
     /// The most peers to keep for one-hop routing. With none, every lookup goes by fingers.
@@ -38,6 +40,7 @@ impl Config {
             replicas,
             lineage: None,
             gateway: false,
+            read_only: false,
             copy_rate: Some(1_000_000),
             table_capacity: 32_768,
             shared_ring: None,

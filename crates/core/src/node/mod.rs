@@ -186,7 +186,7 @@ impl Node {
     /// Finishes the work that the inputs began.
     pub fn flush(&mut self, now: Time) {
         self.set_time(now);
-        let me = Sender { contact: self.cx.me.contact, boot: self.cx.me.boot };
+        let me = Sender::new(self.cx.me.contact, self.cx.me.boot);
         while self.replica.disk().fault().is_none() {
             self.replica.follow_disk(&mut self.cx, &mut self.ring);
             if let Some(message) = self.cx.loopback.pop_front() {

@@ -50,7 +50,7 @@ pub(super) fn key() -> Id {
 
 /// The node with that number. The first seven are the members, and the very first is the owner.
 pub(super) fn node(number: u8) -> Sender {
-    Sender { contact: peer(number).contact, boot: peer(number).boot }
+    Sender::new(peer(number).contact, peer(number).boot)
 }
 
 pub(super) fn route(ballot: Ballot) -> Route {

@@ -84,6 +84,9 @@ impl Entry {
         time_left: Duration,
     ) -> Result<(), Failure> {
         validate(&request)?;
+        if env.cx.config.read_only && matches!(request, Request::Write(_)) {
+            return Err(Failure::ReadOnly);
+        }
         let needs_archive = matches!(request, Request::Get { .. } | Request::Write(_) | Request::Scan { .. });
         if let Request::Recover(_) = request {
             env.ring.stand_alone_if_only_node(env.cx);

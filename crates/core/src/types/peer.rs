@@ -81,9 +81,17 @@ pub struct Sender {
     pub contact: Contact,
     #[n(1)]
     pub boot: Boot,
+    /// Whether its invitation bars its clients from writing.
+    #[cbor(n(2), default, skip_if = "crate::types::codec::is_false")]
+    pub is_read_only: bool,
 }
 
 impl Sender {
+    /// One whose clients may write.
+    pub fn new(contact: Contact, boot: Boot) -> Sender {
+        Sender { contact, boot, is_read_only: false }
+    }
+
     pub fn id(&self) -> Id {
         self.contact.id()
     }

@@ -214,6 +214,8 @@ pub enum Failure {
         "a node that holds this key is at its disk cap, and no other has room; add a node, or raise --max-disk"
     )]
     NoRoom,
+    #[error("this node joined with a read-only invitation; write through another node")]
+    ReadOnly,
     #[error("this node is stopping; use another node")]
     Stopping,
     #[error(

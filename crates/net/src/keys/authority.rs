@@ -55,7 +55,12 @@ impl Authority {
     }
 
     pub fn invite(&self, terms: Terms) -> Invitation {
-        Invitation::new(self, terms)
+        Invitation::new(self, terms, false)
+    }
+
+    /// Its nodes store and serve like any other, but their clients can't write.
+    pub fn invite_read_only(&self, terms: Terms) -> Invitation {
+        Invitation::new(self, terms, true)
     }
 
     /// An order that only the node which is running as `boot` accepts, and only once.

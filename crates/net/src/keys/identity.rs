@@ -109,6 +109,10 @@ impl Identity {
     }
 
     /// The invitation's count, or a higher one that was decreed since.
+    pub fn is_read_only(&self) -> bool {
+        self.credential.is_read_only()
+    }
+
     pub fn replicas(&self) -> u8 {
         self.replicas.max(self.ledger.replicas())
     }

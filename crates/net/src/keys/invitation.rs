@@ -12,6 +12,10 @@ use crate::wire::take;
 
 const KIND: &str = "invitation";
 const NEVER: u64 = u64::MAX;
+/// The top byte of a read-only grant's expiry, which the authority's signature covers. The first release admits
+/// such a node, and takes its invitation never to expire.
+const READ_ONLY: u64 = 0x80 << 56;
+const SECONDS: u64 = u64::MAX >> 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Terms {
@@ -26,7 +30,7 @@ pub struct Terms {
 pub struct Grant {
     #[serde(with = "hex")]
     key: [u8; 32],
-    /// Seconds since 1970.
+    /// Seconds since 1970, perhaps marked [`READ_ONLY`].
     expires: u64,
     #[serde(with = "hex")]
     signature: Signature,
@@ -38,7 +42,12 @@ impl Grant {
     }
 
     pub fn expires(&self) -> Option<SystemTime> {
-        UNIX_EPOCH.checked_add(Duration::from_secs(self.expires))
+        let seconds = Some(self.expires & SECONDS).filter(|&seconds| seconds != SECONDS)?;
+        UNIX_EPOCH.checked_add(Duration::from_secs(seconds))
+    }
+
+    fn is_read_only(&self) -> bool {
+        self.expires & !SECONDS == READ_ONLY
     }
 
     pub fn is_signed_by(&self, authority: &AuthorityId, ring: &RingId) -> bool {
@@ -58,11 +67,12 @@ pub struct Invitation {
 }
 
 impl Invitation {
-    pub(super) fn new(authority: &Authority, terms: Terms) -> Invitation {
+    pub(super) fn new(authority: &Authority, terms: Terms, is_read_only: bool) -> Invitation {
         let (ring, secret) = (authority.ring(), Secret::random());
         let key = secret.verifying_key();
         let expires =
             terms.expires.map_or(NEVER, |at| at.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs());
+        let expires = if is_read_only { READ_ONLY | expires.min(SECONDS) } else { expires };
         let signature = authority.secret.sign(Purpose::Invitation, &[&ring.0, &key, &expires.to_be_bytes()]);
         let lineage = terms.lineage.map(|lineage| lineage.0);
         Invitation {
@@ -118,6 +128,11 @@ impl Credential {
 
     pub fn invitation(&self) -> InvitationId {
         self.grant.id()
+    }
+
+    /// Whether owners refuse the writes of this node's clients.
+    pub fn is_read_only(&self) -> bool {
+        self.grant.is_read_only()
     }
 
     pub(super) fn is_signed_by_invitation(&self) -> bool {

@@ -167,7 +167,11 @@ impl Sessions {
         }
         (peer.is_upgraded, peer.heard, peer.heard_from) = (true, now, addr_bytes(source));
         Some(Unsealed::Authentic(Authentic {
-            from: Sender { contact: Contact { key, addr: source }, boot: peer.boot },
+            from: Sender {
+                contact: Contact { key, addr: source },
+                boot: peer.boot,
+                is_read_only: peer.is_read_only,
+            },
             shared_ip_port: peer.shares_ip.then_some(peer.listen_port),
             subject,
             session,

@@ -25,6 +25,7 @@ pub struct Peer {
     pub secret: Secret,
     /// Set once the peer's credential has been checked.
     pub invitation: Option<InvitationId>,
+    pub is_read_only: bool,
     /// Whether it reads wire version 2.
     pub is_upgraded: bool,
 
@@ -77,6 +78,7 @@ impl Sessions {
                 key: *key,
                 secret: self.membership.pair_secret(key)?,
                 invitation: None,
+                is_read_only: false,
                 is_upgraded: false,
                 session: 0,
                 counter: 0,
@@ -129,6 +131,8 @@ impl Sessions {
         }
         let peer = self.peer(&key, now)?;
         peer.invitation = invitation;
+        // Only the first sight of an invitation is verified, so a later one must not clear this.
+        peer.is_read_only |= credential.is_read_only();
         Some(peer)
     }
 

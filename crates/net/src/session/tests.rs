@@ -336,7 +336,7 @@ fn members_in_each_others_tables_show_no_credentials() {
     let first = a.sealed(b.me, b"x", LATER).remove(0);
     assert_eq!(first.len(), 58 + 1);
     assert!(b.hear(ELSEWHERE, &first).packets.is_empty());
-    assert_eq!(b.hear(a.me.addr, &first).packets, [(Sender { contact: a.me, boot: a.boot }, b"x".to_vec())]);
+    assert_eq!(b.hear(a.me.addr, &first).packets, [(Sender::new(a.me, a.boot), b"x".to_vec())]);
     assert!(b.hear(a.me.addr, &first).is_ignored());
     let reply = b.sealed(a.me, b"y", LATER).remove(0);
     assert_eq!((reply.len(), a.hear(b.me.addr, &reply).payloads()), (58 + 1, vec![&b"y"[..]]));

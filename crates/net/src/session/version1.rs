@@ -257,7 +257,7 @@ impl Sessions {
         peer.note_announced(inbound.announced, self.me.addr);
         (peer.heard, peer.heard_from) = (now, addr_bytes(source));
         Some(Unsealed::Authentic(Authentic {
-            from: Sender { contact: Contact { key, addr: source }, boot },
+            from: Sender { contact: Contact { key, addr: source }, boot, is_read_only: peer.is_read_only },
             shared_ip_port: peer.shares_ip.then_some(peer.listen_port),
             subject: session,
             session,

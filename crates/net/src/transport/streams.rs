@@ -167,7 +167,11 @@ impl Shared {
         let source = self.state.lock().sessions.source_of(&key, self.now());
         let source = source.filter(|(_, boot)| *boot == peer.boot);
         let addr = source.map_or(SocketAddr::new(*ip, peer.addr.port()), |(addr, _)| addr);
-        Sender { contact: Contact { key, addr }, boot: peer.boot }
+        Sender {
+            contact: Contact { key, addr },
+            boot: peer.boot,
+            is_read_only: peer.credential.is_read_only(),
+        }
     }
 
     async fn read_stream(self: &Arc<Self>, mut inlet: Inlet, activity: Activity) -> io::Result<()> {

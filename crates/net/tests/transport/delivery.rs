@@ -15,7 +15,7 @@ async fn packets_of_every_size_arrive_in_both_families() {
         let node = ring.join_with(|config| config.listen = listen).await;
         for len in [0, 600, 5000, 59_000, 61_000, 1 << 20, PACKET_LEN_MAX - 100] {
             let from = node.deliver(&ring.founder, &packet(len)).await;
-            assert_eq!(from, Sender { contact: node.contact(), boot: node.boot() });
+            assert_eq!(from, Sender::new(node.contact(), node.boot()));
             assert_eq!(ring.founder.deliver(&node, &packet(len)).await.contact, ring.founder.contact());
         }
         let traffic = node.traffic();

@@ -215,3 +215,19 @@ async fn an_order_works_once_and_for_one_run_of_one_node() {
     assert_eq!(ring.founder.verify_order(&signed).unwrap(), b"recover");
     assert_eq!(ring.founder.verify_order(&signed), Err(Unauthorized::Repeated));
 }
+
+#[tokio::test]
+async fn a_read_only_invitation_marks_all_that_its_nodes_send_and_still_expires() {
+    let ring = Ring::found();
+    for (invitation, is_read_only) in
+        [(ring.authority.invite_read_only(FOR_EVER), true), (ring.invitation.clone(), false)]
+    {
+        let node = ring.newcomer(&invitation, |_| {});
+        node.hello(ring.founder.contact().addr).await.unwrap();
+        for len in [10, 10, 100_000] {
+            assert_eq!(node.deliver(&ring.founder, &packet(len)).await.is_read_only, is_read_only);
+        }
+    }
+    let expired = ring.authority.invite_read_only(Terms { expires: Some(SystemTime::now()), ..FOR_EVER });
+    assert_eq!(admission(&ring, &expired).await, Some(Refusal::InvitationExpired));
+}

@@ -177,7 +177,7 @@ impl World {
         let machine = &mut self.machines[m];
         let Some(process) = machine.process.as_mut().filter(|p| p.paused.is_none()) else { return };
         process.node.flush(machine.clock.read(self.now));
-        let from = Sender { contact: machine.contact, boot: process.boot };
+        let from = Sender::new(machine.contact, process.boot);
         for mut transmit in process.node.poll_transmits() {
             if !self.filter_for_quarantine(m, &mut transmit.packet) {
                 continue;

@@ -49,7 +49,7 @@ impl Net {
 
     fn settle(&mut self, mut tamper: impl FnMut(&mut ToParcels)) {
         while let Some(from) = self.nodes.iter().position(|node| !node.outbox.is_empty()) {
-            let sender = Sender { contact: self.nodes[from].me.contact, boot: self.nodes[from].me.boot };
+            let sender = Sender::new(self.nodes[from].me.contact, self.nodes[from].me.boot);
             for ((contact, _), messages) in std::mem::take(&mut self.nodes[from].outbox) {
                 let to = self.nodes.iter().position(|node| node.me.contact == contact).unwrap();
                 for message in messages.into_iter().filter(|_| self.dead != Some(to)) {

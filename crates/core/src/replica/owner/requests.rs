@@ -66,6 +66,10 @@ impl Requests {
     /// Returns the job, unless this node has seen it before.
     pub fn receive(&mut self, env: &mut Env, from: &Sender, submit: Submit) -> Option<Job> {
         let serial = submit.serial;
+        if from.is_read_only && matches!(submit.command, Command::Write(_)) {
+            env.cx.send(&from.contact, ToEntry::Outcome { serial, outcome: Outcome::Refused(None) });
+            return None;
+        }
         if let Command::Write(_) = submit.command
             && let Arrival::Again(answer) = self.sessions.arrive(env, from.boot, &submit)
         {

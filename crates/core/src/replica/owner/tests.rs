@@ -53,7 +53,7 @@ impl Case {
 
     /// Until this node has nothing left to say to itself.
     fn run(&mut self) {
-        let me = Sender { contact: Bench::contact(1), boot: Boot(1) };
+        let me = Sender::new(Bench::contact(1), Boot(1));
         loop {
             while self.bench.holdings.disk.take_batch().is_some() {
                 self.bench.holdings.note_synced(&mut self.bench.cx);
@@ -78,11 +78,7 @@ impl Case {
     }
 
     fn hear(&mut self, message: ToOwner) {
-        self.owner.handle(
-            &mut self.bench.env(),
-            &Sender { contact: Bench::contact(2), boot: Boot(1) },
-            message,
-        );
+        self.owner.handle(&mut self.bench.env(), &Sender::new(Bench::contact(2), Boot(1)), message);
         self.run();
     }
 
@@ -186,4 +182,32 @@ fn an_owner_that_hears_no_quorum_makes_way() {
     let mut case = Case::leading();
     (0..15).for_each(|_| case.wait(secs(1)));
     assert!(case.phase().is_none());
+}
+
+#[test]
+fn a_write_from_a_read_only_node_is_refused_and_never_proposed() {
+    use crate::types::{Change, Write};
+    use crate::wire::{Command, Outcome, Submit, ToEntry};
+
+    for is_read_only in [true, false] {
+        let mut case = Case::leading();
+        let write =
+            Write { key: "k".into(), change: Change::Delete, conditions: Vec::new(), wants_previous: false };
+        let (me, command) = (&case.bench.cx.me, Command::Write(write));
+        let submit = Submit {
+            serial: 1,
+            open_from: 1,
+            owner: (me.boot, me.incarnation),
+            command,
+            postmark: None,
+            expiry: None,
+        };
+        let from = Sender { is_read_only, ..Sender::new(Bench::contact(2), Boot(1)) };
+        case.owner.handle(&mut case.bench.env(), &from, ToOwner::Submit(submit));
+        case.run();
+        let is_proposed = case.sent.iter().any(|sent| matches!(sent, Message::Member(ToMember::Accept(_))));
+        let is_refused =
+            case.sent.contains(&ToEntry::Outcome { serial: 1, outcome: Outcome::Refused(None) }.into());
+        assert_eq!((is_proposed, is_refused), (!is_read_only, is_read_only));
+    }
 }

@@ -181,7 +181,7 @@ impl Net {
             node.remembered = remembered;
         }
         node.is_up &= node.cx.events.is_empty();
-        let from = Sender { contact: node.cx.me.contact, boot: node.cx.me.boot };
+        let from = Sender::new(node.cx.me.contact, node.cx.me.boot);
         for ((to, _), messages) in std::mem::take(&mut node.cx.outbox) {
             let len: usize = messages.iter().map(crate::types::codec::encoded_len).sum();
             node.datagrams_sent += len.div_ceil(DATAGRAM_PAYLOAD);
