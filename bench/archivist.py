@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
-"""Times import, check, export and scan on a local ring, and prints a Markdown table.
+"""Times import, check, export, scan and a backup of changes on a local ring, and prints a Markdown table.
 
-Needs GNU time at /usr/bin/time. Every step's record count is checked.
+Needs GNU time at /usr/bin/time. Every step's record count is checked. Bytes moved are all those on
+loopback, so run it on a quiet machine, or in a network namespace of its own.
 """
 
 import argparse
@@ -12,17 +13,22 @@ import socket
 import subprocess
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 TITLES = ["Middlemarch", "Война и мир", "こころ", "ثلاثية القاهرة", "Cien años de soledad"]
 
 
-def write_catalog(path: Path, records: int, value_bytes: int) -> None:
-    """Made-up lines in the layout of an Open Library dump."""
-    rng = random.Random(1)
+def write_catalog(path: Path, numbers: range, value_bytes: int) -> None:
+    """Made-up lines in the layout of an Open Library dump, or JSON Lines if the values are too short."""
+    rng = random.Random(numbers.step)
     with path.open("w", encoding="utf-8") as out:
-        for number in range(records):
+        for number in numbers:
             key = f"/books/OL{number}M"
+            if value_bytes < 100:
+                out.write(f'{{"key": "{key}", "value": "{rng.randbytes(value_bytes // 2).hex()}"}}\n')
+                continue
             head = f'{{"key": "{key}", "title": "{rng.choice(TITLES)}", "notes": "'
             room = max(0, value_bytes - len(head.encode()) - 2)
             notes = base64.b64encode(rng.randbytes(room)).decode()[:room]
@@ -58,6 +64,17 @@ def nodes_peak_mib(dev: int) -> float:
     return peak / 1024
 
 
+def traffic(work: Callable[[], object]) -> int:
+    """Every byte that crosses loopback meanwhile, headers included."""
+
+    def total() -> int:
+        return int(Path("/proc/net/dev").read_text().split("lo:")[1].split()[0])
+
+    before = total()
+    work()
+    return total() - before
+
+
 def measure(args: argparse.Namespace, folder: Path, dev: int) -> None:
     def report(name: str, records: int, seconds: float, memory: str) -> None:
         if records != args.records:
@@ -65,14 +82,17 @@ def measure(args: argparse.Namespace, folder: Path, dev: int) -> None:
         nodes = f"{nodes_peak_mib(dev):.0f} MiB"
         print(f"| {name} | {seconds:.2f} s | {records / seconds:,.0f} | {memory} | {nodes} |", flush=True)
 
-    def step(line: str, field: str = "records") -> None:
+    def run(line: str) -> Any:
         command = [str(args.binary), *line.split(), "--json", "--node", f"127.0.0.1:{args.port}"]
-        started = time.monotonic()
         timed = ["/usr/bin/time", "-f", "%M", "-o", "peak", *command]
-        ran = subprocess.run(timed, cwd=folder, check=True, stdout=subprocess.PIPE)
-        seconds = time.monotonic() - started
-        peak = int((folder / "peak").read_text()) / 1024
-        report(f"`{line}`", json.loads(ran.stdout)[field], seconds, f"{peak:.0f} MiB")
+        return json.loads(subprocess.run(timed, cwd=folder, check=True, stdout=subprocess.PIPE).stdout)
+
+    def peak() -> str:
+        return f"{int((folder / 'peak').read_text()) / 1024:.0f} MiB"
+
+    def step(line: str, field: str = "records") -> None:
+        started = time.monotonic()
+        report(f"`{line}`", run(line)[field], time.monotonic() - started, peak())
 
     print("| step | time | records a second | command's peak memory | largest node's peak |")
     print("| --- | --- | --- | --- | --- |")
@@ -85,6 +105,22 @@ def measure(args: argparse.Namespace, folder: Path, dev: int) -> None:
     started = time.monotonic()
     keys = scan(args.port + 1)
     report("Redis `SCAN`, `COUNT 1000`", keys, time.monotonic() - started, "")
+    if args.no_changes:
+        return
+
+    changed = range(0, args.records, 100)
+    write_catalog(folder / "changes.txt", changed, args.value_bytes)
+    whole = traffic(lambda: step("export --out all.zst"))
+    run("import changes.txt")
+    started = time.monotonic()
+    summary: dict[str, Any] = {}
+    part = traffic(lambda: summary.update(run("export --out new.zst --since all.zst")))
+    counts = summary["changes"]
+    if (counts["changed"], summary["records"]) != (len(changed), len(changed)):
+        raise SystemExit(f"--since saw {counts}")
+    seen = counts["changed"] + counts["unchanged"]
+    report("`export --since`, 1% changed", seen, time.monotonic() - started, peak())
+    print(f"\n`--since` moved {part:,} bytes on loopback, {part / whole:.1%} of a whole export's {whole:,}.")
 
 
 def main() -> None:
@@ -95,10 +131,11 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--replicas", type=int, default=3)
     parser.add_argument("--port", type=int, default=7400)
+    parser.add_argument("--no-changes", action="store_true", help="for a version with no `export --since`")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
-        write_catalog(folder / "catalog.txt", args.records, args.value_bytes)
+        write_catalog(folder / "catalog.txt", range(args.records), args.value_bytes)
         flags = f"dev --dir ring --nodes {args.nodes} --replicas {args.replicas} --base-port {args.port}"
         with subprocess.Popen([args.binary, *flags.split()], cwd=folder, stdout=subprocess.PIPE) as dev:
             try:

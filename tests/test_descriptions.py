@@ -63,6 +63,9 @@ def test_every_operation_answers_as_described(tmp_path: Path) -> None:
         expect(204, "delete /v1/keys/{key}")
         expect(200, "post /v1/batch/put", {"records": [{"key": binary, "value": "v", "if_absent": True}] * 2})
         expect(200, "post /v1/batch/get", {"keys": [binary, "missing"]})
+        expect(200, "post /v1/list", {"prefix": binary, "values": True, "known": {"base64": "AAAA"}})
+        expect(400, "post /v1/list", {"known": "ab"})
+        expect(200, "post /v1/batch/delete", {"records": [{"key": "a", "if_version": "0"}, {"key": "b"}]})
         key_id = "a8100ae6aa1940d0b663bb31cd466142"
         expect(200, f"get /v1/keys?values=true&cursor={key_id}")
         expect(400, "get /v1/keys?limit=0")

@@ -54,8 +54,9 @@ def paused(pids: list[int]) -> Iterator[None]:
 def test_the_node_answers_before_a_default_client_gives_up(own_ring: Ring) -> None:
     client = redis.Redis(port=own_ring.nodes[0].resp_port)
     connection = client.client_id()
-    with paused(own_ring.pids()[1:]), pytest.raises(redis.ResponseError, match=r"UNKNOWN|TRYAGAIN"):
+    with paused(own_ring.pids()[1:]), pytest.raises(redis.ResponseError) as refusal:
         client.set("lock", "me", nx=True)
+    assert refusal.type is redis.exceptions.TryAgainError or "UNKNOWN" in str(refusal.value)
     assert client.client_id() == connection
 
 
