@@ -1,0 +1,57 @@
+# Long values, and a write's lost packet
+
+## The problem
+
+On real links at `720acaf`, 54% of 1 MiB puts failed. The owner sent six whole copies, which is 5 s of a 10 Mbit/s uplink, after 0.84 s from
+the entry node. Timeouts meanwhile queued more whole copies behind them.
+
+**Roofline.** One copy on one uplink is 0.84 s. A quorum needs the value on four nodes, and the answer needs about five one-way delays
+(70 ms each on average). So about 1.2 s if every uplink carries one copy at the same time.
+
+## Options
+
+| option | uplink of the busiest node | time for 1 MiB, by arithmetic |
+| --- | --- | --- |
+| Star from the owner, nearest three first | 6 copies | 0.84 + 2.5 s and delays |
+| Binomial tree, store and forward | 3 | 0.84 + 1.7 s and delays. Not built. |
+| Stripes: the owner gives each member a sixth to pass to the rest | 1 | As a chain, but 36 flows, and one dead member delays all. Not built. |
+| **A chain in 16 KiB pieces, from the entry node on** | 1 | 0.84 s and delays |
+
+Star and chain were both run on the same transport, with 48 nodes on real links on one machine, 60 puts of each size, one run each:
+
+    ringkeep-load bench links --nodes 48 --measure calm,long --seconds 60
+
+| | 64 KiB: median, worst | 1 MiB: median, worst | failed | other keys' p99 beside 1 MiB: gets, writes |
+| --- | --- | --- | --- | --- |
+| Star (`4be1695` with `piece_len` above 1 MiB) | 444, 1,045 ms | 4.0 s, never | 6 of 60 | 272, 378 ms (calm: 247, 350) |
+| Chain | 359, 600 ms | 1.45, 2.52 s | 0 | 251, 331 ms (calm: 247, 326) |
+
+The star stays in the code for nodes of `720acaf`, and for rings on one network.
+
+## The design
+
+The value is named by its key and SHA-256, and travels apart from the protocol's messages. These go with the value left out, and the
+receiver holds one until the value is whole. To the roles that is only a late message, so nothing in the rules changed. It also lets the
+entry node begin the chain before the owner has ordered the write, and lets a redirected write go to the next owner at no cost.
+
+A chain is as slow as its slowest link, and a dead node breaks it. Three repairs were weighed:
+
+- The owner tracks each member's progress and re-routes. The most code, and it needs progress reports.
+- A marker sent behind the pieces shows that all before it have arrived or been lost. It needs strict order from the transport.
+- **A member that gets the message again, and still lacks pieces, asks its sender, from the last piece backwards.** If the chain is
+  only slow, the two streams meet in the middle. It asks for one piece, and then four for each that proves to be news.
+
+One trap: the transport sent the shortest message first. A piece that is asked for has no chain list, so it would have overtaken the queue and
+set off the whole copy again. The transport now orders by power of two.
+
+## What is left
+
+On 2 Mbit/s uplinks one copy takes over half of the 10 s deadline. With 24 nodes and a 1 MiB put every 4 s, which with the usual load fills
+about three quarters of each uplink, 5 of 10 failed: one was refused at once, and four ended as unknown. The entry node can refuse only for
+its own queue. Other keys' requests did not fail (gets' p99 267 ms).
+
+## One lost packet
+
+Of a write's hops only the first has no spare: a lost `Accept` or receipt just makes the fifth member count. At 0.5% loss that one hop is half of the
+slowest 1%, and each such write waited for a timeout of about 400 ms. A short write now goes twice, 2 ms apart so that the copies are in two packets.
+It costs about 270 bytes a second for each node. Sending the spare through a relay would also hide a cut path, but takes twice the packets and starts a detour.
