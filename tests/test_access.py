@@ -1,11 +1,13 @@
 import os
+import signal
 import socket
 import subprocess
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 import redis
-from harness import READ_TOKEN, RINGKEEP, WRITE_TOKEN, Node, Ring, free_ports, run, wait_for
+from harness import READ_TOKEN, RINGKEEP, WRITE_TOKEN, Node, Ring, free_ports, run, running, wait_for
 
 
 def bearer(token: str) -> dict[str, str]:
@@ -78,16 +80,61 @@ def test_redis_tokens(locked: Node, key: str, protocol: int) -> None:
         with pytest.raises(redis.AuthenticationError):
             locked.redis(password=password, protocol=protocol).get(key)
     reader = locked.redis(password=READ_TOKEN, protocol=protocol)
-    for command in ("SET @ w", "DEL @", "UNLINK @", "GETDEL @", "GETSET @ w", "SETNX @ w", "DELIFEQ @ v"):
+    writes = "SET @ w, DEL @, UNLINK @, GETDEL @, GETSET @ w, SETNX @ w, DELIFEQ @ v, DELEX @"
+    for command in writes.split(", "):
         with pytest.raises(redis.exceptions.NoPermissionError):
             reader.execute_command(*command.replace("@", key).split())
     assert reader.get(key) == b"v"
 
 
-def test_tls_on_both_ports(small_ring: Ring, token_flags: list[str], tmp_path: Path, key: str) -> None:
-    cert, secret = tmp_path / "cert.pem", tmp_path / "key.pem"
+def issue_certificate(folder: Path) -> tuple[Path, Path]:
+    cert, secret = folder / "cert.pem", folder / "key.pem"
     names = ["-subj", "/CN=test", "-addext", "subjectAltName=IP:127.0.0.1"]
     run("openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-keyout", secret, "-out", cert, *names)
+    return cert, secret
+
+
+def test_a_hang_up_replaces_tokens_and_certificates_unless_they_are_bad(tmp_path: Path) -> None:
+    run(RINGKEEP, "init", "--data", tmp_path)
+    node, log, tokens = Node(free_ports(3)), tmp_path / "log", tmp_path / "tokens"
+    tokens.write_text("old")
+    cert, secret = issue_certificate(tmp_path)
+    ports = ["--http=off", f"--resp=127.0.0.1:{node.resp_port}", f"--listen={node.peer_addr}"]
+    files = [f"--data={tmp_path}", f"--token-file={tokens}", f"--tls-cert={cert}", f"--tls-key={secret}"]
+    with running([RINGKEEP, "node", *ports, *files], log) as process:
+
+        def hang_up(text: str, logged: str) -> None:
+            tokens.write_text(text)
+            process.send_signal(signal.SIGHUP)
+            wait_for(lambda: logged in log.read_text(), logged)
+
+        wait_for(lambda: "Redis protocol is on" in log.read_text(), "the port")
+        old = node.redis(ssl=True, ssl_ca_certs=str(cert), password="old")
+        assert old.ping()
+        hang_up("", "stay in force")
+        assert old.ping()
+        issue_certificate(tmp_path)
+        hang_up("new", "files again")
+        assert node.redis(ssl=True, ssl_ca_certs=str(cert), password="new").ping()
+        with pytest.raises(redis.AuthenticationError):
+            old.ping()
+
+
+def test_idle_clients_leave_the_node_files_of_its_own(tmp_path: Path) -> None:
+    run(RINGKEEP, "init", "--data", tmp_path, "--replicas=1")
+    node = Node(free_ports(3))
+    ports = [f"--http=127.0.0.1:{node.http_port}", f"--resp=127.0.0.1:{node.resp_port}"]
+    command = [RINGKEEP, "node", f"--data={tmp_path}", f"--listen={node.peer_addr}", *ports]
+    with running(["prlimit", "--nofile=512", *command], tmp_path / "log") as process, ExitStack() as clients:
+        wait_for(node.is_ready, "the node")
+        for _ in range(600):
+            clients.enter_context(socket.create_connection(("127.0.0.1", node.resp_port)))
+        assert node.http("PUT", "/v1/keys/k", b"v").status == 201
+        assert len(os.listdir(f"/proc/{process.pid}/fd")) < 256
+
+
+def test_tls_on_both_ports(small_ring: Ring, token_flags: list[str], tmp_path: Path, key: str) -> None:
+    cert, secret = issue_certificate(tmp_path)
     with small_ring.joined("tls", "--tls-cert", cert, "--tls-key", secret, *token_flags) as (node, process):
         url = node.url.replace("http", "https")
         curl = ["curl", "-sf", "--cacert", str(cert), "--oauth2-bearer", WRITE_TOKEN]

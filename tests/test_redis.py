@@ -101,6 +101,10 @@ def test_redis_py(ring: Ring, key: str, protocol: int) -> None:
     assert writer.set(key, "new", ifeq=value, get=True) == value
     assert not writer.set(f"{key}-missing", "new", ifeq="")
     assert [writer.execute_command("DELIFEQ", key, old) for old in ("other", "new")] == [0, 1]
+    assert writer.set(key, "new")
+    assert [writer.delex(key, ifeq=old) for old in ("other", "new")] == [0, 1]
+    assert writer.set(key, "new")
+    assert [writer.delex(key), writer.delex(key)] == [1, 0]
     assert reader.info()["server_name"] == "ringkeep"
     assert reader.command()["get"]["arity"] == 2
 

@@ -4,6 +4,7 @@ mod access;
 mod args;
 mod arrival;
 mod check;
+mod credentials;
 mod http;
 mod listener;
 mod local_user;

@@ -19,6 +19,7 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 
 use crate::arrival::{Arrival, Backlog, Dated, Pulse};
+use crate::credentials::Current;
 use crate::local_user::LocalUsers;
 use crate::memory::Pool;
 use crate::metrics::PortMetrics;
@@ -84,7 +85,7 @@ impl Activity {
 }
 
 pub(crate) struct Listener {
-    pub tls: Option<TlsAcceptor>,
+    pub credentials: Current,
     /// Present on a port with no tokens.
     pub local_users: Option<LocalUsers>,
     pub pulse: Pulse,
@@ -156,7 +157,8 @@ impl Listener {
                 .is_some_and(|users| stream.local_addr().is_ok_and(|port| users.is_owner(from, port)));
             let stream = backlog.date(stream);
             let activity = Activity(Arc::new(Mutex::new(Use::NeverServed(Instant::now()))));
-            let (pool, tls, serve) = (self.pool.for_new_borrower(), self.tls.clone(), serve.clone());
+            let (pool, tls, serve) =
+                (self.pool.for_new_borrower(), self.credentials.get().tls.clone(), serve.clone());
             let parts = (activity.clone(), pool.clone(), stopping.clone());
             let task = tasks.spawn(async move {
                 let (activity, pool, stopping) = parts;

@@ -2,20 +2,16 @@
 
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures_util::FutureExt;
 use ringkeep_node::Handle;
+use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, Socket, Type};
-use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::ServerConfig;
-use tokio_rustls::rustls::crypto::aws_lc_rs;
-use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
-use crate::access::{Right, Tokens};
 use crate::arrival::Pulse;
+use crate::credentials::{Credentials, Current, Source};
 use crate::listener::Listener;
 use crate::local_user::LocalUsers;
 use crate::service::Service;
@@ -23,8 +19,8 @@ use crate::{Args, http, resp};
 
 const RESP_DEFAULT: &str = "127.0.0.1:7401";
 const BACKLOG: i32 = 1024;
-/// For a port that other machines can reach, and so can guess at.
-const TOKEN_LEN_MIN: usize = 16;
+/// The descriptors that clients leave to the store and to peers.
+const FILES_RESERVED: u64 = 400;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -54,8 +50,7 @@ pub enum StartError {
 pub struct Server {
     http: Option<Bound>,
     resp: Option<Bound>,
-    tokens: Tokens,
-    tls: Option<TlsAcceptor>,
+    credentials: Current,
     args: Args,
 }
 
@@ -71,15 +66,9 @@ impl Server {
         let resp = resolve("--resp", args.resp.as_deref().unwrap_or(RESP_DEFAULT))?;
         let mut ports = http.into_iter().chain(resp);
         let exposed = ports.find(|(_, addr)| !addr.ip().to_canonical().is_loopback());
-        let token_len_min = if exposed.is_some() { TOKEN_LEN_MIN } else { 1 };
-        let mut tokens = Tokens::default();
-        for (path, right) in [(&args.token_file, Right::Write), (&args.read_token_file, Right::Read)] {
-            let Some(path) = path else { continue };
-            read_tokens(path, right, token_len_min, &mut tokens)
-                .map_err(|cause| StartError::Tokens { path: path.clone(), cause })?;
-        }
-        let tls = args.tls_cert.as_deref().zip(args.tls_key.as_deref());
-        let tls = tls.map(|(chain, key)| read_tls(chain, key)).transpose()?;
+        let source = Source { args: args.clone(), is_exposed: exposed.is_some() };
+        let credentials = source.read()?;
+        let Credentials { tokens, tls } = &credentials;
         if let Some((flag, addr)) = exposed {
             if !tokens.are_needed() {
                 return Err(StartError::NeedsToken { flag, addr });
@@ -106,7 +95,26 @@ impl Server {
             }
             bound => bound?,
         };
-        Ok(Server { http, resp, tokens, tls, args: args.clone() })
+        Ok(Server { http, resp, credentials: Current::new(source, credentials), args: args.clone() })
+    }
+
+    /// Reads the token and TLS files again each time that it is called. After an error the old ones stay in force.
+    pub fn reloader(&self) -> impl Fn() -> Result<(), StartError> + Clone + Send + use<> {
+        let credentials = self.credentials.clone();
+        move || credentials.reload()
+    }
+
+    /// For each port.
+    fn clients_max(&self) -> usize {
+        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let ports = self.http.iter().chain(&self.resp).count().max(1) as u64;
+        let room = (files.saturating_sub(FILES_RESERVED).max(files / 8) / ports).max(1);
+        if room < self.args.max_clients.into() {
+            tracing::info!(
+                "this process may open {files} files, so each client port keeps {room} connections at most"
+            );
+        }
+        room.min(self.args.max_clients.into()) as usize
     }
 
     pub fn http_addr(&self) -> Option<SocketAddr> {
@@ -119,14 +127,15 @@ impl Server {
 
     /// Serves clients until `stop` resolves, then gives replies under way a moment to go out.
     pub async fn serve(self, node: Handle, stop: impl Future<Output = ()>) {
-        let service = Arc::new(Service::new(node, self.tokens, self.args.resp_deadline));
+        let clients_max = self.clients_max();
+        let service = Arc::new(Service::new(node, self.credentials.clone(), self.args.resp_deadline));
         let pulse = Pulse::new(service.resp_limit.margin);
         let stop = stop.shared();
         let listener = |protocol, local_users| Listener {
             local_users,
             pulse: pulse.clone(),
-            tls: self.tls.clone(),
-            clients_max: self.args.max_clients as usize,
+            credentials: self.credentials.clone(),
+            clients_max,
             pool: service.pool.clone(),
             metrics: service.metrics.port(protocol),
         };
@@ -173,41 +182,4 @@ fn listen(addr: SocketAddr) -> io::Result<TcpListener> {
     socket.bind(&addr.into())?;
     socket.listen(BACKLOG)?;
     Ok(socket.into())
-}
-
-fn read_tokens(path: &Path, right: Right, len_min: usize, tokens: &mut Tokens) -> Result<(), String> {
-    let text = std::fs::read_to_string(path).map_err(|error| error.to_string())?;
-    let text = text.trim_start_matches('\u{feff}');
-    if text.trim().is_empty() {
-        return Err("it is empty; write a token to it, such as the output of `openssl rand -hex 32`".into());
-    }
-    for (token, line) in text.lines().map(str::trim).zip(1..).filter(|(token, _)| !token.is_empty()) {
-        if !token.bytes().all(|byte| byte.is_ascii_graphic()) {
-            return Err(format!("line {line} must be one token of printable ASCII, with no spaces"));
-        }
-        if token.len() < len_min {
-            return Err(format!(
-                "line {line} is too short for a port that other machines can reach; \
-                 use {len_min} characters or more, such as the output of `openssl rand -hex 32`"
-            ));
-        }
-        if !tokens.grant(token.as_bytes(), right) {
-            return Err(format!("line {line} is also in --token-file; keep each token in one file"));
-        }
-    }
-    Ok(())
-}
-
-fn read_tls(chain_path: &Path, key_path: &Path) -> Result<TlsAcceptor, StartError> {
-    fn blame<E: ToString>(path: &Path) -> impl FnOnce(E) -> StartError {
-        move |cause| StartError::Tls { path: path.to_owned(), cause: cause.to_string() }
-    }
-    let chain =
-        CertificateDer::pem_file_iter(chain_path).and_then(Iterator::collect).map_err(blame(chain_path))?;
-    let key = PrivateKeyDer::from_pem_file(key_path).map_err(blame(key_path))?;
-    let config = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
-        .with_safe_default_protocol_versions()
-        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
-        .map_err(blame(chain_path))?;
-    Ok(Arc::new(config).into())
 }

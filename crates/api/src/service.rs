@@ -12,8 +12,8 @@ use ringkeep_node::{Deadline, Handle};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use crate::access::Tokens;
 use crate::check::Checker;
+use crate::credentials::Current;
 use crate::memory::Pool;
 use crate::metrics::{Metrics, Operation};
 use crate::readiness::Readiness;
@@ -45,7 +45,7 @@ impl TimeLimit {
 
 pub(crate) struct Service {
     pub node: Handle,
-    pub tokens: Tokens,
+    pub credentials: Current,
     pub http_limit: TimeLimit,
     pub resp_limit: TimeLimit,
     pub pool: Pool,
@@ -57,14 +57,14 @@ pub(crate) struct Service {
 }
 
 impl Service {
-    pub fn new(node: Handle, tokens: Tokens, resp_deadline: Duration) -> Service {
+    pub fn new(node: Handle, credentials: Current, resp_deadline: Duration) -> Service {
         let resp_deadline = resp_deadline.min(node.deadline());
         let margin = MARGIN_MAX.min(resp_deadline / 4);
         Service {
             http_limit: TimeLimit { whole: node.deadline(), margin },
             resp_limit: TimeLimit { whole: resp_deadline, margin },
             node,
-            tokens,
+            credentials,
             pool: Pool::default(),
             metrics: Metrics::new(),
             checker: Checker::default(),

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::{CommandFactory, Parser};
-use ringkeep_api::Server;
+use ringkeep_api::{Server, StartError};
 use ringkeep_node::Runner;
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{oneshot, watch};
 use tracing::level_filters::LevelFilter;
 use tracing_appender::non_blocking::NonBlockingBuilder;
@@ -27,7 +28,7 @@ const STOP_WAIT: Duration = Duration::from_secs(5);
   ringkeep node --config /etc/ringkeep/node.toml
 
 The same command restarts the node. SIGTERM or Ctrl-C stops it and keeps its data; to go for good, use \
-`ringkeep leave`.")]
+`ringkeep leave`. SIGHUP reads the token and TLS files again.")]
 pub struct Args {
     #[command(flatten)]
     node: ringkeep_node::Args,
@@ -54,6 +55,7 @@ pub fn client_ports(flags: &[OsString]) -> anyhow::Result<ringkeep_api::Args> {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let interruption = process::interruption()?;
+    let hang_ups = signal(SignalKind::hangup())?;
     let (log, _flushed_on_drop) = NonBlockingBuilder::default()
         .buffered_lines_limit(LOG_LINES_MAX)
         .thread_name("log")
@@ -76,6 +78,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let ring = move || end.send(process::block_on(async { Ok(runner.run(stopped).await?) }));
     std::thread::Builder::new().name("ring".into()).spawn(ring)?;
     let (close_ports, ports_closed) = oneshot::channel::<()>();
+    tokio::spawn(reload_on(hang_ups, server.reloader()));
     let serving = tokio::spawn(server.serve(handle, async { drop(ports_closed.await) }));
 
     let overdue = async {
@@ -96,4 +99,17 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     drop(close_ports);
     serving.await?;
     result
+}
+
+async fn reload_on(
+    mut hang_ups: Signal,
+    reload: impl Fn() -> Result<(), StartError> + Clone + Send + 'static,
+) {
+    while hang_ups.recv().await.is_some() {
+        match tokio::task::spawn_blocking(reload.clone()).await {
+            Ok(Ok(())) => tracing::info!("read the token and TLS files again"),
+            Ok(Err(error)) => tracing::error!("the old tokens and certificate stay in force: {error}"),
+            Err(_) => break,
+        }
+    }
 }

@@ -164,7 +164,7 @@ fn right_needed(method: &Method, path: &str) -> Right {
 }
 
 fn admit(port: &Port, caller: &Caller, headers: &HeaderMap, needs: Right) -> Result<(), Refusal> {
-    let tokens = &port.service.tokens;
+    let tokens = &port.service.credentials.get().tokens;
     if !tokens.are_needed() && is_foreign(headers, &port.name, needs) {
         let detail =
             "without --token-file, this port answers only to localhost, and to no other site's pages";

@@ -62,6 +62,7 @@ pub(super) static COMMANDS: &[Command] = {
         command("getset", 3, Write, Key(|args| one(Shape::Previous, args, put(args), Option::None))),
         command("getdel", 2, Write, Key(|args| one(Shape::Previous, args, Change::Delete, Option::None))),
         command("delifeq", 3, Write, Key(delete_if_equal)),
+        command("delex", -2, Write, Key(delete_on_condition)),
         command("scan", -2, Read, Other(|_, args| Scan::parse(&args[0], &args[1..]).map(Plan::Scan))),
         command("ping", -1, Read, Other(Session::ping)),
         command("echo", 2, Read, Other(Session::ping)),
@@ -175,6 +176,18 @@ fn deletes(keys: &[Bytes]) -> Planned {
 
 fn delete_if_equal(args: &[Bytes]) -> Planned {
     one(Shape::CountApplied, args, Change::Delete, Some(Condition::ValueIs(detach(&args[1]))))
+}
+
+fn delete_on_condition(args: &[Bytes]) -> Planned {
+    match args {
+        [_] => deletes(args),
+        [key, option, value] => match &option.to_ascii_lowercase()[..] {
+            b"ifeq" => delete_if_equal(&[key.clone(), value.clone()]),
+            b"ifne" | b"ifdeq" | b"ifdne" => Err(unsupported(option, "use IFEQ")),
+            _ => Err(SYNTAX_ERROR),
+        },
+        _ => Err(wrong_arity("delex")),
+    }
 }
 
 fn one(shape: Shape, args: &[Bytes], change: Change, condition: Option<Condition>) -> Planned {

@@ -11,6 +11,7 @@ use super::glob::glob_matches;
 use super::parser::{Parsed, parse_number};
 use super::reply::{Dialect, OK, Reply, SYNTAX_ERROR, quote};
 use crate::access::Right;
+use crate::credentials::Credentials;
 use crate::service::Service;
 
 /// The Redis release whose replies these follow. Clients choose their features by it.
@@ -31,6 +32,9 @@ pub(super) struct Session {
     service: Arc<Service>,
     pub dialect: Dialect,
     pub right: Right,
+    /// What `right` was judged by, and from. A token that is withdrawn ends the rights of those who logged in with it.
+    credentials: Arc<Credentials>,
+    token: Option<Vec<u8>>,
     is_owner: bool,
     id: i64,
     name: Option<Bytes>,
@@ -41,9 +45,12 @@ pub(super) struct Session {
 impl Session {
     pub fn new(service: Arc<Service>, is_owner: bool) -> Session {
         static NEXT_ID: AtomicI64 = AtomicI64::new(1);
+        let credentials = Arc::clone(&service.credentials.get());
         Session {
             dialect: Dialect::Resp2,
-            right: service.tokens.right_of(None, is_owner),
+            right: credentials.tokens.right_of(None, is_owner),
+            credentials,
+            token: None,
             is_owner,
             id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
             name: None,
@@ -53,6 +60,11 @@ impl Session {
     }
 
     pub fn plan(&mut self, parsed: Parsed<'_>) -> Plan {
+        let current = self.service.credentials.get();
+        if !Arc::ptr_eq(&current, &self.credentials) {
+            self.credentials = Arc::clone(&current);
+            self.right = current.tokens.right_of(self.token.as_deref(), self.is_owner);
+        }
         match parsed {
             Parsed::Command(words) => self.dispatch(&words[0], &words[1..]).unwrap_or_else(Plan::Reply),
             Parsed::ArgumentTooLong => Plan::Reply(Failure::ValueLength.into()),
@@ -72,7 +84,7 @@ impl Session {
             self.service.metrics.denied.inc();
             return Err(Reply::error(match self.right {
                 Right::None => "NOAUTH Authentication required.".to_owned(),
-                _ => format!("NOPERM {}", self.service.tokens.why_read_only()),
+                _ => format!("NOPERM {}", self.credentials.tokens.why_read_only()),
             }));
         }
         if is("exec") || is("discard") {
@@ -102,7 +114,7 @@ impl Session {
 
     pub fn auth(&mut self, args: &[Bytes]) -> Planned {
         match args {
-            [_] if !self.service.tokens.are_needed() => {
+            [_] if !self.credentials.tokens.are_needed() => {
                 return Err(Reply::error("ERR AUTH <password> called without any password configured"));
             }
             [token] => self.log_in(b"default", token)?,
@@ -113,12 +125,12 @@ impl Session {
     }
 
     fn log_in(&mut self, user: &[u8], token: &[u8]) -> Result<(), Reply> {
-        let right = self.service.tokens.right_of(Some(token), self.is_owner);
+        let right = self.credentials.tokens.right_of(Some(token), self.is_owner);
         if user != b"default" || right == Right::None {
             self.service.metrics.denied.inc();
             return Err(Reply::error("WRONGPASS invalid username-password pair or user is disabled."));
         }
-        self.right = right;
+        (self.right, self.token) = (right, Some(token.to_vec()));
         Ok(())
     }
 

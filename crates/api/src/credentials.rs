@@ -1,0 +1,96 @@
+//! The tokens and the certificate, which can be replaced while the ports serve.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use arc_swap::{ArcSwap, Guard};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::rustls::crypto::aws_lc_rs;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+
+use crate::access::{Right, Tokens};
+use crate::{Args, StartError};
+
+/// For a port that other machines can reach, and so can guess at.
+const TOKEN_LEN_MIN: usize = 16;
+
+pub(crate) struct Credentials {
+    pub tokens: Tokens,
+    pub tls: Option<TlsAcceptor>,
+}
+
+pub(crate) struct Source {
+    pub args: Args,
+    pub is_exposed: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct Current(Arc<(Source, ArcSwap<Credentials>)>);
+
+impl Source {
+    /// An empty token file is an error, so a reload never opens a port that needed tokens.
+    pub fn read(&self) -> Result<Credentials, StartError> {
+        let (args, token_len_min) = (&self.args, if self.is_exposed { TOKEN_LEN_MIN } else { 1 });
+        let mut tokens = Tokens::default();
+        for (path, right) in [(&args.token_file, Right::Write), (&args.read_token_file, Right::Read)] {
+            let Some(path) = path else { continue };
+            read_tokens(path, right, token_len_min, &mut tokens)
+                .map_err(|cause| StartError::Tokens { path: path.clone(), cause })?;
+        }
+        let tls = args.tls_cert.as_deref().zip(args.tls_key.as_deref());
+        Ok(Credentials { tokens, tls: tls.map(|(chain, key)| read_tls(chain, key)).transpose()? })
+    }
+}
+
+impl Current {
+    pub fn new(source: Source, first: Credentials) -> Current {
+        Current(Arc::new((source, ArcSwap::from_pointee(first))))
+    }
+
+    pub fn get(&self) -> Guard<Arc<Credentials>> {
+        self.0.1.load()
+    }
+
+    pub fn reload(&self) -> Result<(), StartError> {
+        self.0.0.read().map(|credentials| self.0.1.store(Arc::new(credentials)))
+    }
+}
+
+fn read_tokens(path: &Path, right: Right, len_min: usize, tokens: &mut Tokens) -> Result<(), String> {
+    let text = std::fs::read_to_string(path).map_err(|error| error.to_string())?;
+    let text = text.trim_start_matches('\u{feff}');
+    if text.trim().is_empty() {
+        return Err("it is empty; write a token to it, such as the output of `openssl rand -hex 32`".into());
+    }
+    for (token, line) in text.lines().map(str::trim).zip(1..).filter(|(token, _)| !token.is_empty()) {
+        if !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+            return Err(format!("line {line} must be one token of printable ASCII, with no spaces"));
+        }
+        if token.len() < len_min {
+            return Err(format!(
+                "line {line} is too short for a port that other machines can reach; \
+                 use {len_min} characters or more, such as the output of `openssl rand -hex 32`"
+            ));
+        }
+        if !tokens.grant(token.as_bytes(), right) {
+            return Err(format!("line {line} is also in --token-file; keep each token in one file"));
+        }
+    }
+    Ok(())
+}
+
+fn read_tls(chain_path: &Path, key_path: &Path) -> Result<TlsAcceptor, StartError> {
+    fn blame<E: ToString>(path: &Path) -> impl FnOnce(E) -> StartError {
+        move |cause| StartError::Tls { path: path.to_owned(), cause: cause.to_string() }
+    }
+    let chain =
+        CertificateDer::pem_file_iter(chain_path).and_then(Iterator::collect).map_err(blame(chain_path))?;
+    let key = PrivateKeyDer::from_pem_file(key_path).map_err(blame(key_path))?;
+    let config = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
+        .with_safe_default_protocol_versions()
+        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+        .map_err(blame(chain_path))?;
+    Ok(Arc::new(config).into())
+}
