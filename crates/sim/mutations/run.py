@@ -20,6 +20,7 @@ UNSCRIPTED = {"seeds", "scale"}
 # A script that strays from its story shows nothing.
 STRAYED = re.compile(r'kind: "(a snare never fired|a script)')
 FIRST_SEEDS = 64
+SCRIPT_SECONDS_MAX = 20
 
 
 def sources(crate: str) -> str:
@@ -33,7 +34,7 @@ def run(command: list[str], without: str = "") -> subprocess.CompletedProcess[st
 
 @dataclass(frozen=True, order=True)
 class Catch:
-    """The best sorts first: a wrong answer or a lost write, then any broken promise, then a failed assertion."""
+    """The best sorts first: a wrong answer or a lost write, then any broken promise, then an assertion."""
 
     rank: int
     by: str
@@ -53,11 +54,24 @@ class Simulator:
     def failed_scripts(self, without: str, names: list[str]) -> Iterator[Catch]:
         """Leaves out those that fail with every clause in place."""
         for name in names:
-            command = [self.scripts[name], "--exact", name]
+            # Without a clause, a script may wait for ever.
+            command = ["timeout", str(SCRIPT_SECONDS_MAX), self.scripts[name], "--exact", name]
             result = run(command, without)
-            if result.returncode and not STRAYED.search(result.stdout) and not run(command).returncode:
+            if (
+                "FAILED" in result.stdout
+                and not STRAYED.search(result.stdout)
+                and not run(command).returncode
+            ):
                 broken = re.search(r'kind: "(.*?)"', result.stdout)
                 yield Catch.of(f"`{name}`", broken[1] if broken else "an assertion")
+
+    def best_script(self, without: str) -> Iterator[Catch]:
+        catches = []
+        for catch in self.failed_scripts(without, list(self.scripts)):
+            catches.append(catch)
+            if catch.rank == 0:
+                break
+        yield from sorted(catches)[:1]
 
     def failed_seeds(self, without: str, first: int, end: int) -> Iterator[Catch]:
         """Likewise."""
@@ -82,6 +96,7 @@ def build(profile: str) -> Simulator:
     tests = [
         it["executable"] for it in made if it["profile"]["test"] and it["target"]["name"] not in UNSCRIPTED
     ]
+    tests.sort(key=lambda it: "/clauses-" not in it)
     listed = ((re.findall(r"^(\S+): test$", run([it, "--list"]).stdout, re.M), it) for it in tests)
     # The ring's own tests have no replicas in them.
     scripts = {name: it for names, it in listed for name in names if not name.startswith("ring::")}
@@ -94,7 +109,9 @@ def main() -> int:
     parser.add_argument("--seeds", type=int, default=5_000, help="the most to try for each")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="how many clauses to try at once")
     parser.add_argument("--profile", default="dev", help="to build with")
-    parser.add_argument("--record", action="store_true", help=f"try every script, and rewrite {CATCHES.name}")
+    parser.add_argument(
+        "--record", action="store_true", help=f"prefer scripts to seeds, and rewrite {CATCHES.name}"
+    )
     args = parser.parse_args()
 
     clauses = sorted(set(re.findall(r'\bkept\(\s*"([^"]+)"', sources("core"))))
@@ -107,19 +124,15 @@ def main() -> int:
         """The cheapest first. The model checker's own tests remove the clauses that it names."""
         few, recorded = min(args.seeds, FIRST_SEEDS), rows.get(clause, "")
         yield from simulator.failed_scripts(clause, [it for it in simulator.scripts if f"`{it}`" in recorded])
-        yield from simulator.failed_seeds(clause, 0, few)
-        yield from sorted(simulator.failed_scripts(clause, list(simulator.scripts)))
+        if not args.record:
+            yield from simulator.failed_seeds(clause, 0, few)
+        yield from simulator.best_script(clause)
         if f'"{clause}"' in modelled:
             yield Catch.of("the model checker", "a counterexample")
-        yield from simulator.failed_seeds(clause, few, args.seeds)
+        yield from simulator.failed_seeds(clause, 0 if args.record else few, args.seeds)
 
     def catch(clause: str) -> Catch | None:
-        best = (
-            min(simulator.failed_scripts(clause, list(simulator.scripts)), default=None)
-            if args.record
-            else None
-        )
-        return best or next(attempts(clause), None)
+        return next(attempts(clause), None)
 
     chosen, missed = args.names or clauses, []
     with ThreadPoolExecutor(args.jobs) as pool:

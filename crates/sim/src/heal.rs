@@ -131,11 +131,20 @@ impl Ring {
 
     /// Leaves the ring idle until tombstones, moved records and split pieces are gone.
     pub fn clear_away(&mut self) -> Checked {
-        self.insist(self.world.now + CLEAR_AWAY, |ring| {
+        let is_clear = |ring: &mut Ring| {
             ring.run_for(4 * SECOND)?;
             let audit = Audit::take(&mut ring.world);
             Ok(audit.check_placement().and_then(|()| audit.check_disks(&ring.world)))
-        })
+        };
+        let positions = |ring: &mut Ring| {
+            Audit::take(&mut ring.world).nodes.iter().map(|(_, it)| it.me.position()).collect::<Vec<_>>()
+        };
+        let before = positions(self);
+        match self.wait_until(self.world.now + CLEAR_AWAY, is_clear)? {
+            // A node that corrects its position moves ranges, which leaves more to clear away.
+            Err(_) if positions(self) != before => self.insist(self.world.now + CLEAR_AWAY, is_clear),
+            verdict => verdict,
+        }
     }
 
     /// The outer error ends the run at once. The inner is what was still wrong at the deadline.

@@ -45,7 +45,7 @@ pub enum FaultKind {
     Move,
     /// A node restarts under another host's label or a new one, or comes to share another's IP address
     Relabel,
-    /// A node's clock runs at a tenth to ten times the true rate
+    /// A node's clock runs at a tenth to ten times the true rate, or its wall clock leaps
     Clock,
     /// A node or a gateway joins
     Join,
@@ -166,7 +166,7 @@ impl Plan {
             (plan.length, plan.fault_len_max) = (4 * plan.length, 100 * SECOND);
             (plan.fault_gap, plan.workload.gap) = (3 * plan.fault_gap, 4 * plan.workload.gap);
         }
-        plan.settings.tuning = tuning::draw(rng, plan.is_graceful());
+        plan.settings.tuning = tuning::draw(rng, plan.is_graceful(), plan.settings.table_capacity > 100);
         plan.rough_start &= !plan.is_graceful();
         if plan.value_len_max > 0 {
             plan.settings.copy_rate = plan.settings.copy_rate.map(|rate| rate.max(1_000_000));
@@ -193,6 +193,9 @@ fn draw_settings(rng: &mut fastrand::Rng) -> Settings {
         gather: pick(rng, &[0, 0, 0, 200, 3 * MS]),
         wall_clock_error: pick(rng, &[0, 20 * MS, 2 * SECOND, 20 * SECOND]),
         datagram_len: (rng.u8(..8) == 0).then(|| pick(rng, &[1, 1_200])),
+        uplink_mbit_s: (rng.u8(..6) == 0).then_some(100.0),
+        zones: pick(rng, &[0, 0, 0, 1, 2, 4]),
+        wrong_position_percent: pick(rng, &[0, 0, 0, 30]),
         names_hosts: rng.u8(..3) > 0,
         ..Settings::default()
     }

@@ -42,12 +42,11 @@ impl Ring {
 
     /// Writes keys of its own. From then on, no new roster may have fewer copies of them than the last.
     pub(crate) fn write_and_watch(&mut self, keys: usize) -> Checked {
-        // A copy that was made while the ring formed stands for a while, and lacks what is written after it.
-        self.run_for(10 * SECOND)?;
         let (entry, names) = (self.random_entry()?, (0..keys).map(|n| format!("w{n}")));
         let tags: Vec<u64> = names.clone().map(|name| self.begin_write(entry, &name, true)).collect();
         self.wait_for(&tags)?;
-        self.run_for(SECOND)?;
+        // A copy lacks what was written while it was made, and stands for 10 s more.
+        self.run_for(12 * SECOND)?;
         if let Some(ledger) = &mut self.world.ledger {
             ledger.watched = names.map(|name| Id::of_key(name.as_bytes())).collect();
         }

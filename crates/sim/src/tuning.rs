@@ -8,7 +8,7 @@ use crate::pick;
 
 /// Each group of values is real in about half of the seeds. With `is_strict`, no request may fail, so the caps past
 /// which a node sheds load stay real.
-pub(crate) fn draw(rng: &mut fastrand::Rng, is_strict: bool) -> Tuning {
+pub(crate) fn draw(rng: &mut fastrand::Rng, is_strict: bool, has_whole_table: bool) -> Tuning {
     let mut tuning = Tuning { bucket_records_max: rng.u64(2..=8), ..Tuning::default() };
     if rng.u8(..3) == 0 {
         tuning.near = Duration::from_millis(pick(rng, &[0, 0, 1, 60]));
@@ -16,7 +16,8 @@ pub(crate) fn draw(rng: &mut fastrand::Rng, is_strict: bool) -> Tuning {
     if rng.u8(..3) == 0 {
         tuning.large_ring_min = pick(rng, &[1, 4, 8]);
     }
-    if rng.u8(..3) == 0 {
+    // How many peers a node knows without a whole table varies by one or two at any time.
+    if has_whole_table && rng.bool() {
         tuning.outage_nodes_min = pick(rng, &[1, 2]);
     }
     if rng.bool() {

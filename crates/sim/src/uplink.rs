@@ -1,20 +1,65 @@
-//! A capped uplink, and a count of what passes through it.
+//! A capped uplink, and a count of what the real transport would put on it.
+//!
+//! Datagrams go first, then long values, then copies, as the transport's pacing has it. Flows run at the link's rate
+//! from their first byte and downlinks have no limit, so the time that a copy or a long value takes here is a floor.
 
 use std::net::SocketAddr;
 
+use ringkeep_core::{Contact, Id};
 use rustc_hash::FxHashSet;
 
 use crate::network::serial_of;
-use crate::{MS, Micros};
+use crate::{MS, Micros, SECOND};
 
 /// The most that the transport puts in one datagram.
-pub(crate) const PAYLOAD_MAX: usize = 1_150;
-/// IP and UDP headers, and the transport's own.
-const DATAGRAM_OVERHEAD: usize = 75;
-/// The key and invitation that a stranger is shown.
-const INTRODUCTION: usize = 200;
+pub(crate) const PAYLOAD_MAX: usize = 1_198;
+/// IPv4 and UDP headers, and the transport's own.
+const DATAGRAM_OVERHEAD: usize = 28 + 34;
+const FRAGMENT_HEADER: usize = 3;
+const FRAGMENTS_MAX: usize = 3;
+const PIECE_HEADER: usize = 17;
+/// This many pieces of a value share one of parity, which makes good one loss.
+pub(crate) const GROUP_LEN: usize = 16;
+/// At home rates, a receiver acknowledges about this many pieces at once.
+const PIECES_PER_ACK: usize = 5;
+const ACK_LEN: usize = DATAGRAM_OVERHEAD + 20;
+/// What a session's first datagram has more.
+const OPENING: f64 = 24.0;
+/// A session is opened again after this much silence.
+const SESSION_LIFE_S: f64 = 1_575.0;
 /// A home router drops what it can't send within this.
 const BUFFER: Micros = 250 * MS;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Lane {
+    /// Lost if any fragment is.
+    Datagram,
+    Value,
+    Copy,
+}
+
+/// A packet as the transport cuts it up.
+#[derive(Clone, Copy)]
+pub(crate) struct Shape {
+    pub lane: Lane,
+    pub datagrams: usize,
+    bytes: usize,
+}
+
+impl Shape {
+    pub fn of(len: usize, bulk: bool) -> Shape {
+        let fragments = len.div_ceil(PAYLOAD_MAX - FRAGMENT_HEADER);
+        let pieces = len.div_ceil(PAYLOAD_MAX - PIECE_HEADER);
+        let groups = pieces.div_ceil(GROUP_LEN);
+        let (lane, datagrams, header, parity) = match bulk {
+            true => (Lane::Copy, pieces, PIECE_HEADER, 0),
+            false if len <= PAYLOAD_MAX => (Lane::Datagram, 1, 0, 0),
+            false if fragments <= FRAGMENTS_MAX => (Lane::Datagram, fragments, FRAGMENT_HEADER, 0),
+            false => (Lane::Value, pieces + groups, PIECE_HEADER, groups * (PAYLOAD_MAX - PIECE_HEADER)),
+        };
+        Shape { lane, datagrams, bytes: len + parity + datagrams * (header + DATAGRAM_OVERHEAD) }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Uplink {
@@ -26,11 +71,12 @@ pub(crate) struct Uplink {
     /// The part of those that copied ranges.
     pub bulk_bytes: u64,
     pub datagrams: u64,
-    pub overflows: u64,
     /// The addresses sent to or heard from since this was last cleared.
     pub met: FxHashSet<u32>,
-    free_at: Micros,
-    bulk_free_at: Micros,
+    /// By lane, when all that it holds will have left.
+    free_at: [Micros; 3],
+    /// The peers that values are leaving for, and until when.
+    receivers: Vec<(Id, Micros)>,
 }
 
 impl Uplink {
@@ -38,42 +84,86 @@ impl Uplink {
         Uplink { mbit_s, ..Uplink::default() }
     }
 
-    /// Says whether the address is a stranger's.
-    pub fn meet(&mut self, addr: SocketAddr) -> bool {
-        self.met.insert(serial_of(addr))
+    pub fn meet(&mut self, addr: SocketAddr) {
+        self.met.insert(serial_of(addr));
     }
 
-    /// When the last byte will have left, or `None` if the buffer is full. Bulk gets what the rest leaves.
-    pub fn send(&mut self, now: Micros, to: SocketAddr, len: usize, bulk: bool) -> Option<Micros> {
-        let datagrams = len.div_ceil(PAYLOAD_MAX);
-        let bytes = (len + datagrams * DATAGRAM_OVERHEAD + usize::from(self.meet(to)) * INTRODUCTION) as u64;
-        self.bytes += bytes;
-        self.bulk_bytes += if bulk { bytes } else { 0 };
-        self.datagrams += datagrams as u64;
-        if !bulk && self.free_at > now + BUFFER {
-            self.overflows += 1;
+    /// The bytes a second that opening sessions would cost in the long run, which a short run can't show. Of the
+    /// addresses met, they are for those that chance has kept apart for longer than a session lives.
+    pub fn openings_per_s(&self, seconds: f64, nodes: usize) -> f64 {
+        let met_per_s = self.met.len() as f64 / seconds;
+        OPENING * met_per_s * (-met_per_s * SESSION_LIFE_S / nodes as f64).exp()
+    }
+
+    /// When the last byte will have left, or `None` if the buffer is full. `copy_rate` is in bytes a second.
+    pub fn send(
+        &mut self,
+        now: Micros,
+        to: &Contact,
+        shape: Shape,
+        copy_rate: Option<u64>,
+    ) -> Option<Micros> {
+        let Shape { lane, datagrams, bytes } = shape;
+        self.meet(to.addr);
+        self.count(lane, datagrams, bytes);
+        if lane == Lane::Datagram && self.free_at[lane as usize] > now + BUFFER {
             return None;
         }
-        let takes = if self.mbit_s > 0.0 { (bytes as f64 * 8.0 / self.mbit_s) as Micros } else { 0 };
-        self.bulk_free_at = self.bulk_free_at.max(now) + takes;
-        if !bulk {
-            self.free_at = self.free_at.max(now) + takes;
+        let on_link = if self.mbit_s > 0.0 { (bytes as f64 * 8.0 / self.mbit_s) as Micros } else { 0 };
+        let capped = copy_rate.filter(|_| lane == Lane::Copy).map_or(0, |rate| bytes as u64 * SECOND / rate);
+        for free_at in &mut self.free_at[lane as usize..] {
+            *free_at = now.max(*free_at) + on_link.max(capped);
         }
-        Some(self.delay + if bulk { self.bulk_free_at } else { self.free_at })
+        let left = self.free_at[lane as usize];
+        if lane == Lane::Value {
+            self.receivers.retain(|(id, until)| *until > now && *id != to.id());
+            self.receivers.push((to.id(), left));
+        }
+        Some(self.delay + left)
+    }
+
+    /// Counts what this end sends back for a flow.
+    pub fn acknowledge(&mut self, shape: Shape) {
+        let acks = shape.datagrams.div_ceil(PIECES_PER_ACK);
+        self.count(shape.lane, acks, acks * ACK_LEN);
+    }
+
+    fn count(&mut self, lane: Lane, datagrams: usize, bytes: usize) {
+        self.bytes += bytes as u64;
+        self.bulk_bytes += if lane == Lane::Copy { bytes as u64 } else { 0 };
+        self.datagrams += datagrams as u64;
+    }
+
+    /// What the transport tells the core.
+    pub fn reading(&self, now: Micros, copy_rate: Option<u64>) -> ringkeep_core::Uplink {
+        let rate = (self.mbit_s * 125_000.0) as u64;
+        let [datagrams, values, copies] = self.free_at.map(|at| at.saturating_sub(now));
+        let mut reading = ringkeep_core::Uplink::default();
+        (reading.values.rate, reading.values.unsent_bytes) = (rate, (values - datagrams) * rate / SECOND);
+        let rate = copy_rate.filter(|cap| rate == 0 || *cap < rate).unwrap_or(rate);
+        (reading.copies.rate, reading.copies.unsent_bytes) = (rate, (copies - values) * rate / SECOND);
+        reading.receivers.extend(self.receivers.iter().filter(|(_, until)| *until > now).map(|(id, _)| *id));
+        reading
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use ringkeep_core::NodeKey;
+
     use super::*;
 
     #[test]
-    fn requests_pass_bulk_and_overflow_is_dropped() {
-        let (mut uplink, to) = (Uplink::new(8.0), "10.0.0.1:7000".parse().unwrap());
-        assert_eq!(uplink.send(0, to, 725, false), Some(1_000));
-        assert!(uplink.send(0, to, 1_000_000, true) > Some(1_000 * MS));
-        assert_eq!(uplink.send(0, to, 925, false), Some(2_000));
-        let sent = (0..1_000).filter_map(|_| uplink.send(0, to, 925, false)).count();
-        assert_eq!(sent, 249);
+    fn datagrams_pass_values_which_pass_copies_and_overflow_is_dropped() {
+        let (mut uplink, to) =
+            (Uplink::new(8.0), Contact { key: NodeKey([1; 32]), addr: crate::network::address(1, 0) });
+        let mut send = |len, bulk| uplink.send(0, &to, Shape::of(len, bulk), None);
+        assert_eq!(send(938, false), Some(1_000));
+        assert!(send(1_000_000, true) > Some(1_000 * MS));
+        assert!((100 * MS..120 * MS).contains(&send(100_000, false).unwrap()));
+        assert_eq!(send(938, false), Some(2_000));
+        assert_eq!((0..1_000).filter_map(|_| send(938, false)).count(), 249);
+        let reading = uplink.reading(0, None);
+        assert!(reading.is_sending_to(to.id()) && reading.copy_backlog().as_secs() == 1);
     }
 }

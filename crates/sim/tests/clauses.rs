@@ -339,7 +339,7 @@ fn deliver_a_put_to_an_owner_that_has_been_away(ahead: Micros) -> Checked {
 
 #[test]
 fn an_owner_that_wins_its_range_back_refuses_a_write_that_was_declared_void() -> Checked {
-    deliver_a_put_to_an_owner_that_has_been_away(6 * SECOND)
+    deliver_a_put_to_an_owner_that_has_been_away(2 * SECOND)
 }
 
 #[test]
@@ -377,20 +377,15 @@ fn a_hub_does_not_answer_from_a_read_that_began_before_the_question() -> Checked
     let settings =
         Settings { tuning, table_capacity: 100, latency: Latency::Flat(80 * MS), ..Settings::default() };
     let (mut ring, key, _) = with_key(Ring::formed(1, settings, 0..12)?)?;
-    let get_everywhere = |ring: &mut Ring| (4..12).for_each(|m| _ = ring.begin_get(m, &key));
-    for _ in 0..10 {
-        get_everywhere(&mut ring);
-        ring.run_for(300 * MS)?;
+    // Reports from before a put reach a hub after questions from after it.
+    ring.world.noise.reordering = 0.5;
+    for round in 0..60 {
+        assert!(ring.put(1, &key)?.is_ok());
+        for entry in (0..12).cycle().skip(round).take(4) {
+            ring.begin_get(entry, &key);
+        }
     }
+    ring.finish()?;
     assert!(ring.world.totals().modes.has(Mode::HubAnswer));
-    // The members' reports are from before the put, and reach the hubs after the second round of questions.
-    get_everywhere(&mut ring);
-    ring.world.snare((0..12).filter(|&m| m != 1), is!(Entry(Report(_))));
-    ring.run_for(90 * MS)?;
-    assert!(ring.put(1, &key)?.is_ok());
-    get_everywhere(&mut ring);
-    ring.run_for(100 * MS)?;
-    let reports = ring.world.lift_snares();
-    ring.world.deliver(reports);
-    ring.finish()
+    Ok(())
 }

@@ -14,7 +14,6 @@ use super::progress::Progress;
 use super::shard::Shard;
 use super::{Mix, Options};
 use crate::audit::Audit;
-use crate::uplink::Uplink;
 use crate::world::{Flight, Processors};
 use crate::{Checked, Latency, MS, Machine, Micros, Noise, SECOND, Settings, Totals, World};
 
@@ -43,7 +42,6 @@ pub(super) struct Fleet {
     progress: Option<Progress>,
     /// Whether each shard is one host.
     shares_hosts: bool,
-    uplink_mbit_s: f64,
     slow_share: f32,
 }
 
@@ -59,6 +57,7 @@ impl Fleet {
             latency: options.flat.map_or(Latency::Wan, Latency::Flat),
             wan: wan.clone(),
             sync: 2 * MS,
+            uplink_mbit_s: Some(options.uplink.map_or(wan.uplink_mbit_s, |rate| rate as f64)),
             ..Settings::default()
         };
         let stride = settings.one_way_min();
@@ -85,7 +84,6 @@ impl Fleet {
             stride: if count == 1 { stride.max(STRIDE_MIN) } else { stride.max(1) },
             progress: options.progress.then(Progress::default),
             shares_hosts: options.hosts.is_some(),
-            uplink_mbit_s: options.uplink.map_or(wan.uplink_mbit_s, |rate| rate as f64),
             slow_share: troubled,
         }
     }
@@ -108,8 +106,9 @@ impl Fleet {
         let world = &mut self.shards[shard].world;
         let host = if self.shares_hosts { shard } else { self.places.len() };
         let machine = world.add(Id(self.rng.u128(..)), host);
-        let uplink = world.machines[machine].uplink.insert(Uplink::new(self.uplink_mbit_s));
-        if self.rng.f32() < self.slow_share {
+        if let Some(uplink) = &mut world.machines[machine].uplink
+            && self.rng.f32() < self.slow_share
+        {
             uplink.delay = 500 * MS;
         }
         self.places.push(Place { shard, machine });

@@ -29,6 +29,7 @@ const WINDOW: Micros = 30 * SECOND;
 /// How long the end of a run waits for the ring to be right.
 const MENDING_MAX: Micros = 120 * SECOND;
 const LOOKUPS: usize = 2_000;
+const LOOKUPS_AT_ONCE: usize = 50;
 const HOST_CUT_SECONDS: u64 = 120;
 
 #[derive(Args, Clone, Debug, Serialize)]
@@ -211,10 +212,12 @@ fn mend(fleet: &mut Fleet) -> Checked<Recovery> {
 
 fn count_hops(fleet: &mut Fleet) -> Checked<Hops> {
     let audit = fleet.audit();
-    for _ in 0..LOOKUPS {
+    for asked in 1..=LOOKUPS {
         let (entry, id) = (fleet.random_node(), Id(fleet.rng.u128(..)));
         fleet.shards[entry.shard].ask(entry.machine, Request::Locate { id, by_fingers: true });
-        fleet.run_for(MS)?;
+        if asked % LOOKUPS_AT_ONCE == 0 {
+            fleet.run_for(10 * MS)?;
+        }
     }
     fleet.drain()?;
     let mut hops = Hops { log2_nodes: (audit.nodes.len() as f64).log2(), ..Hops::default() };

@@ -144,11 +144,12 @@ impl Window {
         let uplinks =
             machines.filter(|machine| machine.is_running()).filter_map(|machine| machine.uplink.as_ref());
         self.nodes.extend(uplinks.map(|u| {
+            let openings = u.openings_per_s(length, fleet.places.len());
             [
-                u.bytes as f64 / length,
+                u.bytes as f64 / length + openings,
                 u.datagrams as f64 / length,
                 u.met.len() as f64,
-                (u.bytes - u.bulk_bytes) as f64 / length,
+                (u.bytes - u.bulk_bytes) as f64 / length + openings,
             ]
         }));
         self

@@ -1,10 +1,12 @@
 //! Starts a large ring as it would be long after forming: converged, with its records in place.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use rayon::prelude::*;
 use ringkeep_core::{
-    Boot, Config, Id, Lineage, Peer, PlacedRange, Record, SharedRing, Span, Version, found_ranges, placement,
+    Boot, Config, Id, Lineage, Peer, PlacedRange, Record, Row, SharedRing, Span, Table, Version,
+    found_ranges, placement,
 };
 use ringkeep_history::Dataset;
 use ringkeep_history::dataset::PRELOADED;
@@ -42,6 +44,8 @@ pub(super) fn converged(options: &Options, wan: &Arc<Wan>) -> Fleet {
             held.entry(member.id()).or_default().push((peers[(owner - 1) % count].id(), members.clone()));
         }
     }
+    // A record's replicas share one row's memory. They would differ only in a generation that no stamp needs yet.
+    let encoded = vec![OnceLock::new(); ids.len()];
     fleet.shards.par_iter_mut().zip(configs).for_each(|(shard, configs)| {
         shard.world.shared_ring = Some(shared.clone());
         for (m, config) in configs.into_iter().enumerate() {
@@ -54,7 +58,13 @@ pub(super) fn converged(options: &Options, wan: &Arc<Wan>) -> Fleet {
                 Span::of_arc(*start, members[0].id()).into_iter().map(placed)
             });
             let rows = found_ranges(&config, Some(LINEAGE), &ranges.collect::<Vec<_>>());
-            shard.world.machines[m].disk.apply(&rows);
+            let share = |(row, value): (&Row, &Option<Bytes>)| match ids.binary_search(&row.id) {
+                Ok(n) if row.table == Table::Records => {
+                    (*row, encoded[n].get_or_init(|| value.clone()).clone())
+                }
+                _ => (*row, value.clone()),
+            };
+            shard.world.machines[m].disk.apply(&rows.iter().map(share).collect());
             shard.world.start_with(m, Config { shared_ring: Some(shared.clone()), ..config });
         }
     });

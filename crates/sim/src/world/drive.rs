@@ -144,6 +144,9 @@ impl World {
         let machine = &mut self.machines[m];
         let Some(process) = &mut machine.process else { return };
         let (now, node) = (machine.clock.read(self.now), &mut process.node);
+        if let Some(uplink) = &machine.uplink {
+            node.set_uplink(uplink.reading(self.now, self.settings.copy_rate));
+        }
         match input {
             Input::Packet(from, packet) => node.handle_packet(now, from, packet),
             Input::Request(tag, request) => {

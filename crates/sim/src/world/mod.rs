@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ringkeep_core::{
-    Answer, Boot, Config, Contact, Failure, Id, Intake, Lineage, Node, NodeKey, PeerInfo, Request,
+    Answer, Boot, Config, Contact, Failure, Id, Intake, Lineage, Node, NodeKey, PeerInfo, Position, Request,
     SharedRing, Table, Time, Tuning,
 };
 use ringkeep_wan::Wan;
@@ -31,6 +31,7 @@ pub(crate) use self::wire::Flight;
 use crate::machine::{Clock, Input, Process};
 use crate::network::{WAN, address, region_of, serial_of};
 use crate::queue::Queue;
+use crate::uplink::Uplink;
 use crate::{Cut, Disk, Fate, Latency, MS, Machine, Micros, Noise, Rows, Totals, Violation};
 
 /// Prints a line if the world is being traced.
@@ -64,8 +65,14 @@ pub struct Settings {
     pub wall_clock_error: Micros,
     /// Encodes and decodes every packet, split at this many bytes.
     pub datagram_len: Option<usize>,
+    /// Gives each node an uplink of this rate, and cuts packets up as the real transport does.
+    pub uplink_mbit_s: Option<f64>,
     /// Without names, nodes that share a machine or an IP address take each other for one host.
     pub names_hosts: bool,
+    /// If not zero, most hosts name one of this many zones.
+    pub zones: usize,
+    /// How often a node starts with a made-up position.
+    pub wrong_position_percent: u8,
 }
 
 impl Default for Settings {
@@ -83,7 +90,10 @@ impl Default for Settings {
             cold_reads: false,
             wall_clock_error: 20 * MS,
             datagram_len: None,
+            uplink_mbit_s: None,
             names_hosts: true,
+            zones: 0,
+            wrong_position_percent: 0,
         }
     }
 }
@@ -198,13 +208,14 @@ impl World {
         key[..16].copy_from_slice(&id.0.to_be_bytes());
         let contact = Contact { key: NodeKey(key), addr: self.new_address() };
         self.addresses.insert(contact.addr, self.machines.len());
-        self.machines.push(Machine::new(contact, host));
+        let uplink = self.settings.uplink_mbit_s.map(Uplink::new);
+        self.machines.push(Machine { uplink, ..Machine::new(contact, host) });
         self.machines.len() - 1
     }
 
     pub(crate) fn config(&mut self, m: usize) -> Config {
         let (machine, settings) = (&self.machines[m], &self.settings);
-        let me = PeerInfo {
+        let mut me = PeerInfo {
             contact: machine.contact,
             boot: Boot(self.rng.u64(1..)),
             // The real node guesses from a wall clock, which may be wrong.
@@ -214,6 +225,16 @@ impl World {
             intake: Intake::Open,
             profile: Some(Default::default()),
         };
+        if let Some(profile) = &mut me.profile
+            && settings.zones > 0
+            && machine.host % 5 > 0
+        {
+            profile.zone = Some(format!("z{}", machine.host % settings.zones).into());
+        }
+        if settings.wrong_position_percent > 0 && self.rng.u8(..100) < settings.wrong_position_percent {
+            let point = std::array::from_fn(|_| self.rng.i16(-200..200));
+            me.set_position(Position { point, height: self.rng.u16(..300) });
+        }
         Config {
             lineage: self.lineage,
             shared_ring: self.shared_ring.clone(),
@@ -379,6 +400,18 @@ impl World {
                 .node
                 .set_wall_clock(machine.clock.read(self.now), Duration::from_micros(self.now + ahead));
         }
+    }
+
+    /// Sets it ahead by so much that the real driver asks the node's peers whether it has lost time.
+    pub fn leap_wall_clock(&mut self, m: usize, ahead: Micros) {
+        trace!(self, "{:?} CLOCK leaps", self.machines[m].id());
+        let machine = &mut self.machines[m];
+        if let Some(process) = &mut machine.process {
+            machine.clock.has_been_wrong = true;
+            process.node.doubt_clock(machine.clock.read(self.now));
+        }
+        self.set_wall_clock(m, ahead);
+        self.flush(m);
     }
 
     pub fn offer_seed(&mut self, m: usize, seed: usize) {

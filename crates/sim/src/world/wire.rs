@@ -6,7 +6,7 @@ use super::drive::Happening;
 use super::{World, trace};
 use crate::machine::Input;
 use crate::network::serial_of;
-use crate::uplink::PAYLOAD_MAX;
+use crate::uplink::{GROUP_LEN, Lane, PAYLOAD_MAX, Shape};
 use crate::{Micros, seconds};
 
 pub(crate) struct Flight {
@@ -15,6 +15,8 @@ pub(crate) struct Flight {
     from: Sender,
     to: Contact,
     packet: Packet,
+    /// Set if its receiver acknowledges it.
+    flow: Option<Shape>,
 }
 
 impl Flight {
@@ -30,7 +32,7 @@ impl Flight {
 impl World {
     pub(super) fn transmit(&mut self, source: usize, from: Sender, Transmit { to, packet, bulk }: Transmit) {
         let sent = self.now;
-        let flight = |packet| Flight { source, sent, from, to, packet };
+        let flight = |packet| Flight { source, sent, from, to, packet, flow: None };
         if self.machines[source].uplink.is_some() {
             return self.send_metered(flight(packet), bulk);
         }
@@ -45,7 +47,7 @@ impl World {
         }
     }
 
-    /// What doesn't fit a datagram goes over a stream, where a loss costs a round trip instead.
+    /// What doesn't fit three datagrams goes as a flow, where a loss costs a round trip at most.
     fn send_metered(&mut self, mut flight: Flight, bulk: bool) {
         let len = flight.packet.encoded_len();
         let messages = &mut flight.packet.messages;
@@ -56,18 +58,24 @@ impl World {
             self.send_metered(flight, bulk);
             return self.send_metered(second, bulk);
         }
-        let uplink = self.machines[flight.source].uplink.as_mut();
-        let Some(left) = uplink.and_then(|uplink| uplink.send(self.now, flight.to.addr, len, bulk)) else {
+        let (shape, uplink) = (Shape::of(len, bulk), self.machines[flight.source].uplink.as_mut());
+        let Some(left) = uplink.and_then(|it| it.send(self.now, &flight.to, shape, self.settings.copy_rate))
+        else {
             return self.trace_flight(&flight, "OVERFLOW ");
         };
         flight.sent = left;
-        if len <= PAYLOAD_MAX {
-            return self.launch(flight);
-        }
-        if (0..len.div_ceil(PAYLOAD_MAX)).any(|_| self.rng.f32() < self.noise.loss) {
+        let mut losses = |count: usize| (0..count).filter(|_| self.rng.f32() < self.noise.loss).count();
+        let needs_repair = match shape.lane {
+            Lane::Datagram if losses(shape.datagrams - 1) > 0 => return self.trace_flight(&flight, "LOST "),
+            Lane::Datagram => return self.launch(flight),
+            Lane::Value => (0..shape.datagrams.div_ceil(GROUP_LEN + 1))
+                .any(|_| losses(shape.datagrams.min(GROUP_LEN + 1)) > 1),
+            Lane::Copy => losses(shape.datagrams) > 0,
+        };
+        if needs_repair {
             flight.sent += 2 * self.settings.one_way(&mut self.rng, flight.from.contact.addr, flight.to.addr);
         }
-        self.schedule(flight);
+        self.schedule(Flight { flow: Some(shape), ..flight });
     }
 
     fn launch(&mut self, flight: Flight) {
@@ -109,6 +117,7 @@ impl World {
         }
         if let Some(uplink) = &mut self.machines[m].uplink {
             uplink.meet(from);
+            flight.flow.into_iter().for_each(|shape| uplink.acknowledge(shape));
         }
         if self.pass_snares(m, flight.from, &mut flight.packet) {
             if let Some(census) = &mut self.census {
