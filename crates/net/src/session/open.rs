@@ -158,7 +158,9 @@ impl Sessions {
         // Only a peer that has heard us sends short datagrams.
         peer.is_acknowledged |= header.form == Form::Short;
         if let Some(finding) = peer.width.note_received(len, *plain.get(size_of::<u32>())?, now) {
-            self.own_link.note(finding, now);
+            if !peer.shares_ip {
+                self.own_link.note(finding, now);
+            }
             if finding == Finding::Narrow {
                 tracing::warn!(
                     "the path to {source} drops long datagrams, so this node sends short ones on it"

@@ -415,6 +415,24 @@ fn a_path_that_drops_long_datagrams_gets_short_ones_within_seconds() {
 }
 
 #[test]
+fn only_the_node_behind_a_narrow_link_blames_its_own() {
+    let ring = Ring::new();
+    let [mut narrow, mut first, mut second] = [1, 2, 3].map(|number| ring.start(number));
+    for now in 1..100 {
+        for other in [&mut first, &mut second] {
+            for len in [20, 1100] {
+                let passes = |datagram: &&Vec<u8>| datagram.len() <= 1000;
+                for datagram in other.sealed(narrow.me, &vec![7; len], now).iter().filter(passes) {
+                    narrow.open(other.me.addr, datagram, now, &mut |_| {});
+                }
+                other.open(narrow.me.addr, &narrow.sealed(other.me, b"", now)[0], now, &mut |_| {});
+            }
+        }
+    }
+    assert_eq!([narrow, first, second].map(|node| node.own_link.is_narrow(100)), [true, false, false]);
+}
+
+#[test]
 fn random_loss_is_not_taken_for_a_narrow_path() {
     let (mut a, mut b) = warm_pair(&Ring::new());
     let mut rng = fastrand::Rng::with_seed(1);

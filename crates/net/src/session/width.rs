@@ -68,24 +68,26 @@ impl Width {
             (self.trial, self.tried_at) = (class_of(len), now);
         }
         self.turn_epoch(now);
-        let asks = is_own_link_narrow || self.is_own_finding && self.is_narrow(now);
-        self.received[0].max(self.received[1]) << 4 | if asks { ASKS_FOR_SHORT } else { 0 }
+        let asks = if self.is_own_finding && self.is_narrow(now) { ASKS_FOR_SHORT } else { 0 };
+        // With no report, the request says that the fault is here.
+        if is_own_link_narrow { ASKS_FOR_SHORT } else { self.received[0].max(self.received[1]) << 4 | asks }
     }
 
     pub fn note_received(&mut self, len: usize, byte: u8, now: Tick) -> Option<Finding> {
         self.turn_epoch(now);
         self.received[0] = self.received[0].max(class_of(len));
-        if byte & ASKS_FOR_SHORT != 0 && !(self.is_own_finding && self.is_narrow(now)) {
+        let (reported, was_narrow) = (byte >> 4, self.is_narrow(now));
+        if byte & ASKS_FOR_SHORT != 0 && !(self.is_own_finding && was_narrow) {
             (self.narrow_until, self.is_own_finding) = (now + ASKED_FOR, false);
+            return (reported != 0 && !was_narrow).then_some(Finding::Narrow);
         }
-        let reported = byte >> 4;
         if self.trial != 0 && reported >= self.trial {
             (self.trial, self.tried_at, self.strikes) = (0, 0, 0);
             return (reported == CLASS_MAX).then_some(Finding::Wide);
         }
         // A peer that hears nothing at all is cut off, which is another matter.
         let is_due = self.tried_at != 0 && (REPORT_DUE..=EPOCH).contains(&now.saturating_sub(self.tried_at));
-        if reported == 0 || !is_due || self.is_narrow(now) {
+        if reported == 0 || !is_due || was_narrow {
             return None;
         }
         (self.tried_at, self.strikes) = (0, self.strikes + 1);
@@ -96,11 +98,11 @@ impl Width {
     }
 }
 
-/// Tells a narrow link of this node's own from a peer's.
+/// Takes two narrow paths in a row to mean that the narrow link is this node's own.
 #[derive(Default)]
 pub struct OwnLink {
-    /// Narrow paths found since a datagram of full length last got through.
-    findings: u8,
+    /// When a path was last found narrow, unless a datagram of full length has got through since.
+    found_at: Option<Tick>,
     narrow_until: Tick,
 }
 
@@ -110,8 +112,8 @@ impl OwnLink {
     }
 
     pub fn note(&mut self, finding: Finding, now: Tick) {
-        self.findings = if finding == Finding::Wide { 0 } else { self.findings.saturating_add(1) };
-        if self.findings >= 2 {
+        let earlier = std::mem::replace(&mut self.found_at, (finding == Finding::Narrow).then_some(now));
+        if finding == Finding::Narrow && earlier.is_some_and(|at| now < at + ASKED_FOR) {
             self.narrow_until = now + NARROW_FOR;
         }
     }
