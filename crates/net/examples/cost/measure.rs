@@ -31,7 +31,7 @@ impl Usage {
     pub fn report(self, before: Usage, name: &str, exchanges: usize) {
         let each = |total: f64| total / exchanges as f64;
         println!(
-            "{name:<22} {:>8.1} µs {:>6.2} datagrams {:>6.0} bytes sent {:>7.0} bytes kept",
+            "{name:<24} {:>8.1} µs {:>6.2} datagrams {:>6.0} bytes sent {:>7.0} bytes kept",
             each(self.cpu_ns - before.cpu_ns) / 1000.0,
             each((self.datagrams - before.datagrams) as f64),
             each((self.bytes - before.bytes) as f64),
