@@ -59,6 +59,7 @@ pub struct Driver<'a> {
     /// What the transport had sent when the allowance was last told.
     counted_bytes: u64,
     is_revoked: bool,
+    is_unreachable: bool,
     stranger_met_at: Time,
     next_status: Time,
     stop_by: Time,
@@ -77,6 +78,7 @@ impl<'a> Driver<'a> {
             intake,
             counted_bytes: 0,
             is_revoked: false,
+            is_unreachable: false,
             stranger_met_at: Time(0),
             next_status: Time(0),
             stop_by: Time::NEVER,
@@ -214,6 +216,7 @@ impl<'a> Driver<'a> {
     fn handle_finding(&mut self, finding: Finding) {
         match finding {
             Finding::Seed(seed) => self.core.handle_seed(self.now(), seed),
+            Finding::Unreachable(is_unreachable) => self.is_unreachable = is_unreachable,
             Finding::Address(addr) => {
                 self.around.transport.advertise(addr);
                 self.move_to(addr);
@@ -353,6 +356,7 @@ impl<'a> Driver<'a> {
         self.read_wall_clock();
         let now = self.now();
         let intake = self.around.policy.decide(std::time::Instant::now(), space).max(self.review_traffic());
+        let intake = if self.is_unreachable { intake.max(Intake::Closed) } else { intake };
         let board = &self.around.inbox.board;
         if std::mem::replace(&mut self.intake, intake) != intake {
             self.core.set_intake(now, intake);

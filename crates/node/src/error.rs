@@ -31,8 +31,6 @@ pub enum Error {
     Left(PathBuf),
     #[error("the node in {} holds ranges, so it cannot be a gateway; use `ringkeep leave` and an empty folder", .0.display())]
     NotAGateway(PathBuf),
-    #[error("cannot resolve {addr}: {cause}")]
-    Resolve { addr: String, cause: io::Error },
     #[error("cannot listen for peers on {addr}: {cause}; choose another address with --listen")]
     Listen { addr: String, cause: io::Error },
     #[error("{seed} refused this node: {refusal}")]

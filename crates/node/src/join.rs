@@ -13,6 +13,7 @@ use crate::folder::Stage;
 use crate::handle::Handle;
 use crate::life::{Life, Link};
 use crate::placing::{Site, choose_site};
+use crate::reachability;
 use crate::seeds::{self, Backoff};
 use crate::storage::Disk;
 
@@ -59,7 +60,7 @@ impl Life {
             let seed = seeds::first_contact(&link.transport, &self.args.join, &self.board).await?;
             if !must_be_reachable
                 || seed.addr.ip().is_loopback()
-                || seeds::check_reachable(&link.transport, seed, &self.board).await == Some(true)
+                || reachability::check_newcomer(&link.transport, seed, &self.board).await
             {
                 link.seed = Some(seed);
                 return Ok(link);

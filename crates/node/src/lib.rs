@@ -18,6 +18,7 @@ mod life;
 mod machine;
 mod pinned;
 mod placing;
+mod reachability;
 mod report;
 mod runner;
 mod seeds;

@@ -19,6 +19,7 @@ use crate::folder::{Folder, Stage};
 use crate::handle::Inbox;
 use crate::machine;
 use crate::pinned::Pinned;
+use crate::reachability;
 use crate::report::{Board, Topic};
 use crate::seeds::{self, Backoff, Finding};
 use crate::storage::{self, Disk, Engine, IntakePolicy, to_core};
@@ -65,9 +66,12 @@ impl Life {
     }
 
     pub async fn link(&self) -> Result<Link, Error> {
-        let listen = seeds::resolve(&self.args.listen).await?;
+        let listen = seeds::resolve(&self.args.listen, false, &self.board).await;
         let advertise = match &self.args.advertise {
-            Some(addr) => Some(seeds::resolve(addr).await?),
+            Some(addr) => {
+                let is_only_ipv6 = listen.is_ipv6() && !listen.ip().is_unspecified();
+                Some(seeds::resolve(addr, is_only_ipv6, &self.board).await)
+            }
             None => None,
         };
         let is_loopback = advertise.unwrap_or(listen).ip().is_loopback();
@@ -78,6 +82,7 @@ impl Life {
         let lineage = self.folder.state.lineage.map(Lineage).or(identity.lineage());
         let config = TransportConfig {
             advertise,
+            remembered_ip: self.folder.state.public_ip,
             bulk_rate: upload_cap,
             map_port: self.args.map_port,
             ..TransportConfig::new(identity, listen)
@@ -88,10 +93,7 @@ impl Life {
     }
 
     fn config(&self, link: &Link) -> Config {
-        let mut contact = link.transport.contact();
-        if contact.addr.ip().is_unspecified() {
-            contact.addr.set_ip(self.folder.state.public_ip.unwrap_or(contact.addr.ip()));
-        }
+        let contact = link.transport.contact();
         let me = PeerInfo {
             contact,
             boot: link.transport.boot(),
@@ -216,6 +218,9 @@ impl Life {
         }
         if let Some(name) = self.args.advertise.clone().filter(|addr| addr.parse::<SocketAddr>().is_err()) {
             tasks.spawn(seeds::follow_name(name, link.transport.contact().addr, found.clone()));
+        }
+        if matches!(self.folder.state.stage, Stage::Founding | Stage::Member) {
+            tasks.spawn(reachability::watch(link.transport.clone(), Arc::clone(board), found.clone()));
         }
         if !self.args.join.is_empty() {
             let (transport, seeds) = (link.transport.clone(), self.args.join.clone());

@@ -78,6 +78,7 @@ pub(crate) enum Topic {
     Space,
     Traffic,
     Revoked,
+    Name,
     Reachability,
     Width,
     Seeds,

@@ -1,11 +1,12 @@
 //! Finding the ring through the addresses in `--join`, whose names are looked up afresh each time.
 
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ringkeep_core::{Contact, Status};
-use ringkeep_net::{HelloError, Reachability, Refusal, Transport};
+use ringkeep_net::{HelloError, Refusal, Transport};
 use tokio::net::lookup_host;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -23,6 +24,8 @@ const ADVERTISED_REFRESH: Duration = Duration::from_secs(60);
 pub enum Finding {
     Seed(Contact),
     Address(SocketAddr),
+    /// Whether peers have long been unable to reach this node.
+    Unreachable(bool),
 }
 
 /// Waits that double, each a little different so that nodes which started together drift apart.
@@ -39,14 +42,32 @@ impl Backoff {
     }
 }
 
-fn jittered(wait: Duration) -> Duration {
+pub fn jittered(wait: Duration) -> Duration {
     wait.mul_f64(0.75 + fastrand::f64() / 2.0)
 }
 
-pub async fn resolve(addr: &str) -> Result<SocketAddr, Error> {
-    let failed = |cause| Error::Resolve { addr: addr.into(), cause };
-    let found = lookup_host(addr).await.map_err(failed)?.min_by_key(SocketAddr::is_ipv6);
-    found.ok_or_else(|| failed(std::io::ErrorKind::NotFound.into()))
+/// A name's addresses, with those of one family first. The system's order would put IPv6 first wherever there is any.
+async fn look_up(name: &str, prefers_ipv6: bool) -> io::Result<Vec<SocketAddr>> {
+    let mut found: Vec<_> = lookup_host(name).await?.collect();
+    found.sort_by_key(|addr| addr.is_ipv6() != prefers_ipv6);
+    Ok(found)
+}
+
+/// For the node's own addresses. It waits for a name, since at boot DNS may come up later than the node.
+pub async fn resolve(name: &str, prefers_ipv6: bool, board: &Board) -> SocketAddr {
+    let mut backoff = Backoff::new();
+    loop {
+        let why = match look_up(name, prefers_ipv6).await.as_deref() {
+            Ok([first, ..]) => {
+                board.clear(Topic::Name);
+                return *first;
+            }
+            Ok([]) => "it has no address".into(),
+            Err(error) => error.to_string(),
+        };
+        board.raise(Topic::Name, format!("cannot resolve {name} ({why}); still trying"));
+        backoff.wait().await;
+    }
 }
 
 pub enum Miss {
@@ -55,18 +76,20 @@ pub enum Miss {
 }
 
 async fn greet(transport: Transport, seed: String) -> Result<Contact, Miss> {
-    let addrs = lookup_host(&seed).await.map_err(|error| Miss::Silent(error.to_string()))?;
-    let mut miss = Miss::Silent("it is this node".into());
+    let addrs = look_up(&seed, false).await.map_err(|error| Miss::Silent(error.to_string()))?;
+    let mut reasons = Vec::new();
     for addr in addrs {
         match transport.hello(addr).await {
-            Ok(greeting) if greeting.contact.key == transport.contact().key => {}
+            Ok(greeting) if greeting.contact.key == transport.contact().key => {
+                reasons.push("it is this node".into())
+            }
             Ok(greeting) => return Ok(greeting.contact),
-            Err(HelloError::Unreachable(error)) => miss = Miss::Silent(error.to_string()),
-            Err(error @ HelloError::OtherFamily(_)) => miss = Miss::Silent(error.to_string()),
+            Err(HelloError::Unreachable(error)) => reasons.push(error.to_string()),
+            Err(error @ HelloError::OtherFamily(_)) => reasons.push(error.to_string()),
             Err(HelloError::Refused(refusal)) => return Err(Miss::Refused(refusal)),
         }
     }
-    Err(miss)
+    Err(Miss::Silent(reasons.join("; ")))
 }
 
 /// Greets every seed at once, so that a dead one delays nothing.
@@ -108,29 +131,6 @@ pub async fn first_contact(transport: &Transport, seeds: &[String], board: &Boar
     }
 }
 
-/// Whether peers can dial this node, or `None` if the seed did not say. If they can't, says what to do.
-pub async fn check_reachable(transport: &Transport, seed: Contact, board: &Board) -> Option<bool> {
-    let closed = match transport.check_reachable(transport.route_to(seed)).await.ok()? {
-        Reachability { udp: true, tcp: true } => {
-            board.clear(Topic::Reachability);
-            return Some(true);
-        }
-        Reachability { udp: true, .. } => "TCP",
-        Reachability { tcp: true, .. } => "UDP",
-        Reachability { .. } => "UDP and TCP",
-    };
-    let (public, local) = (transport.contact().addr, transport.local_addr().port());
-    board.raise(
-        Topic::Reachability,
-        format!(
-            "peers cannot reach this node at {public}: forward {closed} port {} on the router to port {local} \
-             of this machine and open it in the firewall, or run with --gateway",
-            public.port()
-        ),
-    );
-    Some(false)
-}
-
 /// Offers the seeds often while the node is not ready, and now and then afterwards, which mends a split ring.
 pub async fn keep_offering(
     transport: Transport,
@@ -139,7 +139,6 @@ pub async fn keep_offering(
     board: Arc<Board>,
     findings: mpsc::Sender<Finding>,
 ) {
-    let mut needs_check = !has_just_met && !board.report().gateway;
     let mut backoff = Backoff::new();
     loop {
         if !std::mem::take(&mut has_just_met) {
@@ -148,9 +147,6 @@ pub async fn keep_offering(
                 match greeting {
                     Ok(contact) => {
                         let _ = findings.send(Finding::Seed(contact)).await;
-                        needs_check = needs_check
-                            && !contact.addr.ip().is_loopback()
-                            && check_reachable(&transport, contact, &board).await != Some(true);
                     }
                     Err(Miss::Refused(refusal)) if !board.is_ready() => {
                         board.raise(Topic::Seeds, Error::Refused { seed, refusal }.to_string());
@@ -184,9 +180,9 @@ fn estimate_ring_size(status: &Status) -> Option<u32> {
 pub async fn follow_name(name: String, mut addr: SocketAddr, findings: mpsc::Sender<Finding>) {
     loop {
         sleep(ADVERTISED_REFRESH).await;
-        let found: Vec<_> = lookup_host(&name).await.into_iter().flatten().collect();
+        let found = look_up(&name, addr.is_ipv6()).await.unwrap_or_default();
         if !found.contains(&addr)
-            && let Some(moved) = found.into_iter().min_by_key(SocketAddr::is_ipv6)
+            && let Some(&moved) = found.first().filter(|moved| moved.is_ipv6() == addr.is_ipv6())
         {
             addr = moved;
             let _ = findings.send(Finding::Address(addr)).await;

@@ -1,0 +1,134 @@
+#!/bin/bash
+# Runs real nodes on awkward networks: two families, two addresses, late DNS, no hairpin, a lost forward, a narrow link.
+#
+# Usage, as root: crates/net/tests/addresses.sh [path to ringkeep] [--slow]
+# With --slow it also waits for an unreachable member to hand its ranges over. Needs ip, nft and curl.
+set -euo pipefail
+
+# shellcheck source=crates/net/tests/namespaces.sh
+. "$(dirname "$0")/namespaces.sh"
+
+says() { http "$1" /v1/status | grep -F "$2"; }
+has_no_problem() { says "$1" '"problems":[]'; }
+is_at() { says "$1" "\"addr\":\"$2\"" && http "$1" /readyz; }
+is_whole() { on public1 "$ringkeep" check; }
+
+# Arguments: the machine, and its addresses on the internet.
+server() {
+    machine "$1"
+    plug "$1" eth internet "${@:2}"
+}
+
+# Arguments: the machine, the last byte of its address on the LAN, and the port that is forwarded to it.
+home() {
+    machine "$1"
+    plug "$1" eth lan "192.168.1.$2/24"
+    ip -n "$1" route add default via 192.168.1.1
+    forward "$2" "$3"
+}
+
+forward() {
+    on router nft add rule ip router forwards iifname eth meta l4proto '{ tcp, udp }' th dport "$2" dnat to "192.168.1.$1"
+}
+
+# Values that need a datagram of full length go in through one node and come out through another, each at its first try.
+carries_records() {
+    local key
+    head -c 1100 /dev/urandom >record
+    for key in $(seq 20); do
+        http "$1" "/v1/keys/$key" -X PUT --data-binary @record && http "$2" "/v1/keys/$key" | cmp - record || return
+    done
+}
+
+for network in internet lan; do
+    ip link add "$network" up type bridge
+done
+printf '203.0.113.1 seed.test\n2001:db8::1 seed.test\n' >hosts
+mount --bind hosts /etc/hosts
+"$ringkeep" init --data public1 --replicas 3 >/dev/null
+"$ringkeep" invite --data public1 --out ring.invite >/dev/null
+seed=(--join seed.test:7402)
+
+for number in 1 2 3 4; do
+    server "public$number" "203.0.113.$number/24" "2001:db8::$number/64"
+done
+start public1 --listen '[::]:7402' --advertise 203.0.113.1:7402
+start public2 "${seed[@]}"
+start public3 "${seed[@]}" --listen '[::]:7402'
+start public4 --join '[2001:db8::1]:7402' --listen '[::]:7402'
+eventually "a node with default settings joins through a name with both records" is_at public2 203.0.113.2:7402
+eventually "a dual-stack node takes the ring's family" is_at public3 203.0.113.3:7402
+eventually "it does so even if it greets its seed in the other" is_at public4 203.0.113.4:7402
+server six 2001:db8::6/64
+start six "${seed[@]}" --listen '[2001:db8::6]:7402'
+eventually "a node with only IPv6 says why it can't join" grep "203.0.113.1:7402 is on IPv4" six.log
+
+server late 203.0.113.5/24
+start late --join late-seed.test:7402 --advertise late.test:7402
+eventually "a node says that its name does not resolve" grep "cannot resolve late.test" late.log
+printf '203.0.113.1 late-seed.test\n203.0.113.5 late.test\n' >>hosts
+eventually "it joins once DNS is up" is_at late 203.0.113.5:7402
+
+server router 203.0.113.100/24
+plug router lan lan 192.168.1.1/24
+on router sysctl -q net.ipv4.ip_forward=1
+# It turns nothing back inwards, and sends no ICMP.
+on router nft -f - <<'RULES'
+table ip router {
+    chain forwards { type nat hook prerouting priority dstnat; }
+    chain postrouting { type nat hook postrouting priority srcnat; oifname "eth" masquerade; }
+    chain input { type filter hook input priority filter; drop; }
+    chain narrow { type filter hook forward priority filter; }
+}
+RULES
+
+server twice 203.0.113.20/24 203.0.113.21/24
+# The provider drops what comes from its first address, which the system prefers.
+on twice nft 'add table ip provider; add chain ip provider out { type filter hook output priority filter; }
+    add rule ip provider out ip saddr 203.0.113.20 drop'
+start twice "${seed[@]}" --advertise 203.0.113.21:7402
+eventually "a server with two addresses uses the one that it announces" is_at twice 203.0.113.21:7402
+ip -n public2 address add 203.0.113.22/24 dev eth
+home gateway 9 7409
+start gateway --join 203.0.113.22:7402 --gateway --listen 0.0.0.0:7499
+eventually "a seed answers a gateway from the address that it called" carries_large_value gateway public1
+
+home first 2 7402
+start first "${seed[@]}"
+eventually "a node behind the router joins" is_at first 203.0.113.100:7402
+home second 3 7403
+start second --join 192.168.1.2:7402 --listen 0.0.0.0:7403
+eventually "a node whose seed is on its LAN announces the router's address" is_at second 203.0.113.100:7403
+if grep "reach this node at 192.168.1.3:7403:" second.log; then fail "it was checked at its private address"; fi
+eventually "the two reach each other with no hairpin" carries_large_value first second
+home guest 5 7445
+start guest --join 192.168.1.2:7402 --gateway --listen 0.0.0.0:7405
+eventually "a gateway joins through that seed too" carries_large_value guest public1
+home third 4 7444
+start third --join 192.168.1.2:7402 --listen 0.0.0.0:7404
+eventually "one with no forward is told so, though its seed can reach it" grep "forward UDP and TCP port 7404" third.log
+eventually "the ring is whole" is_whole
+
+on router nft add rule ip router narrow meta length gt 1280 drop
+carries_records first public1 >last.log 2>&1 || fail "a path of 1,280 bytes loses records"
+carries_large_value public1 first >last.log 2>&1 || fail "a path of 1,280 bytes loses a large value"
+has_no_problem first >last.log || fail "a path of 1,280 bytes is reported"
+echo "ok: a path of 1,280 bytes carries everything"
+on router nft add rule ip router narrow meta length gt 900 drop
+eventually "a path that passes only short datagrams is gone round" carries_records first public1
+eventually "it carries a large value" carries_large_value first public1
+eventually "the node reports its link" says first "raise the MTU"
+on router nft flush chain ip router narrow
+
+on router nft flush chain ip router forwards
+eventually "a member whose forward is lost says so" says second "forward UDP and TCP port 7403"
+if [[ ${2:-} == --slow ]]; then
+    sleep 180
+    eventually "it hands its ranges over" says second '"ranges":[]'
+    eventually "it still serves its own clients" carries_records second public1
+fi
+forward 3 7403
+is_quiet_again() { ! says second "cannot reach"; }
+eventually "the advice mends it" is_quiet_again
+eventually "the others never doubted their own ports" has_no_problem public3
+if grep "cannot reach" public?.log; then fail "a public node took itself for unreachable"; fi
