@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody};
 use axum::http::request::Parts;
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, HeaderValue, Method, Request, StatusCode, header};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use http_body_util::BodyExt;
@@ -18,18 +18,18 @@ use ringkeep_node::Deadline;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::refusal::Refusal;
-use super::{Port, site};
+use super::{Port, keys, site};
 use crate::access::Right;
 use crate::arrival::Arrival;
 use crate::listener::{Activity, PATIENCE};
 use crate::memory::{ALLOWANCE, Lease};
 
 /// Unless a handler says otherwise, a browser may not run, embed or keep a reply.
-const SAFE_HEADERS: [(&str, &str); 4] = [
-    ("x-content-type-options", "nosniff"),
-    ("content-security-policy", "default-src 'none'; sandbox"),
-    ("cross-origin-resource-policy", "same-origin"),
-    ("cache-control", "no-store"),
+static SAFE_HEADERS: [(HeaderName, HeaderValue); 4] = [
+    (header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff")),
+    (header::CONTENT_SECURITY_POLICY, HeaderValue::from_static("default-src 'none'; sandbox")),
+    (HeaderName::from_static("cross-origin-resource-policy"), HeaderValue::from_static("same-origin")),
+    (header::CACHE_CONTROL, HeaderValue::from_static("no-store")),
 ];
 
 /// What is known of a connection.
@@ -46,8 +46,8 @@ pub(super) async fn handle(
     request: Request<Incoming>,
 ) -> Response {
     let mut response = pass(port, caller, lease, request).await.unwrap_or_else(Refusal::into_response);
-    for (name, value) in SAFE_HEADERS {
-        response.headers_mut().entry(name).or_insert(HeaderValue::from_static(value));
+    for (name, value) in &SAFE_HEADERS {
+        response.headers_mut().entry(name).or_insert_with(|| value.clone());
     }
     response
 }
@@ -58,7 +58,7 @@ async fn pass(
     mut lease: Lease,
     request: Request<Incoming>,
 ) -> Result<Response, Refusal> {
-    let (mut head, body) = request.into_parts();
+    let (head, body) = request.into_parts();
     let needs = right_needed(&head.method, head.uri.path());
     admit(port, caller, &head.headers, needs).inspect_err(|_| port.service.metrics.denied.inc())?;
     refuse_unread_parts(&head)?;
@@ -66,23 +66,22 @@ async fn pass(
     let (limit, arrival) = (port.service.http_limit, &caller.arrival);
     let (body, arrived) = match head.method {
         _ if needs == Right::None || body.is_end_stream() => (Bytes::new(), arrival.of_latest_read()),
-        Method::POST => read_body(body, BATCH_BODY_MAX, &mut lease, arrival, limit.wait_max()).await?,
-        _ => read_body(body, VALUE_LEN_MAX, &mut lease, arrival, limit.wait_max()).await?,
+        ref method => {
+            let max = if method == Method::POST { BATCH_BODY_MAX } else { VALUE_LEN_MAX };
+            Box::pin(read_body(body, max, &mut lease, arrival, limit.wait_max())).await?
+        }
     };
     let deadline = limit.counted_from(arrived);
     if needs == Right::Write && deadline.is_too_late() {
         let detail = "the request waited too long for this node, and was not begun; send it again";
         return Err(Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", detail));
     }
-    head.extensions.insert(deadline);
-
     let mark_busy = |busy| (needs > Right::None).then(|| caller.activity.set_busy(busy));
     mark_busy(true);
-    let request = Request::from_parts(head, body);
     // The replies to writes are small, and must not be turned into "not applied".
     let response = match needs {
-        Right::Read => read(port, request, lease, deadline).await,
-        _ => Ok(route(port, request).await),
+        Right::Read => read(port, &head, &body, lease, deadline).await,
+        _ => Ok(route(port, &head, &body, deadline).await),
     };
     mark_busy(false);
     response
@@ -91,7 +90,7 @@ async fn pass(
 /// What the node doesn't act on must not change a request's meaning unseen.
 fn refuse_unread_parts(head: &Parts) -> Result<(), Refusal> {
     // A request meant for the key `a?b` would reach `a`.
-    if head.uri.query().is_some() && (!head.method.is_safe() || head.uri.path().starts_with("/v1/keys/")) {
+    if head.uri.query().is_some() && (!head.method.is_safe() || head.uri.path().starts_with(keys::PATH)) {
         return Err(Refusal::bad_request("this request takes no query; write a ? in a key as %3F"));
     }
     // Hyper undoes one `chunked`, and passes on bytes in any other coding as they are.
@@ -111,32 +110,54 @@ fn refuse_unread_parts(head: &Parts) -> Result<(), Refusal> {
     Ok(())
 }
 
-async fn route(port: &Port, request: Request<Bytes>) -> Response {
-    let Ok(response) = port.router.call(request.map(Body::from)).await;
+/// Nearly all requests are for one key, and the router would cost those a dozen allocations.
+async fn route(port: &Port, head: &Parts, body: &Bytes, deadline: Deadline) -> Response {
+    if head.uri.path().starts_with(keys::PATH) {
+        return keys::serve(&port.service, head, body, deadline).await.unwrap_or_else(Refusal::into_response);
+    }
+    let mut request = Request::from_parts(head.clone(), Body::from(body.clone()));
+    request.extensions_mut().insert(deadline);
+    let Ok(response) = Box::pin(port.router.call(request)).await;
     response
 }
 
-/// A reply that finds no memory can't be kept while it waits for some, so it is dropped and read again.
 async fn read(
     port: &Port,
-    request: Request<Bytes>,
-    mut lease: Lease,
+    head: &Parts,
+    body: &Bytes,
+    lease: Lease,
     deadline: Deadline,
 ) -> Result<Response, Refusal> {
-    let size = |response: &Response| response.body().size_hint().lower() as usize;
-    let expiry = deadline.answer_by;
-    let mut response = route(port, request.clone()).await;
-    if size(&response) <= ALLOWANCE {
-        return Ok(response);
+    let response = route(port, head, body, deadline).await;
+    match size(&response) <= ALLOWANCE {
+        true => Ok(response),
+        false => Box::pin(lease_reply(port, head, body, lease, deadline, response)).await,
     }
+}
+
+fn size(response: &Response) -> usize {
+    response.body().size_hint().lower() as usize
+}
+
+/// A reply that finds no memory can't be kept while it waits for some, so it is dropped and read again.
+async fn lease_reply(
+    port: &Port,
+    head: &Parts,
+    body: &Bytes,
+    mut lease: Lease,
+    deadline: Deadline,
+    mut response: Response,
+) -> Result<Response, Refusal> {
+    let expiry = deadline.answer_by;
     while !lease.resize_if_next(size(&response)) {
         let wanted = size(&response);
         drop(response);
-        lease.resize(request.body().len().min(wanted));
+        lease.resize(body.len().min(wanted));
         if !lease.resize_in_turn(wanted, deadline.begin_by).await {
             return Err(Failure::Overloaded.into());
         }
-        response = timeout_at(expiry, route(port, request.clone())).await.map_err(|_| Failure::Overloaded)?;
+        response =
+            timeout_at(expiry, route(port, head, body, deadline)).await.map_err(|_| Failure::Overloaded)?;
     }
     let (head, body) = response.into_parts();
     let bytes = body.collect().await.map_err(|_| Failure::Unavailable)?.to_bytes();

@@ -1,9 +1,9 @@
-//! One record at a time, and the listing.
+//! One record at a time.
 
-use axum::Extension;
-use axum::extract::{Request as HttpRequest, State};
+use std::borrow::Cow;
+
 use axum::http::request::Parts;
-use axum::http::{HeaderName, StatusCode, Uri, header};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Uri, header};
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
@@ -13,8 +13,25 @@ use ringkeep_node::Deadline;
 use super::conditions::Preconditions;
 use super::openapi::{ConditionParams, KeyParam};
 use super::refusal::Refusal;
-use super::{Due, Shared};
 use crate::service::{Service, check_key, write};
+
+pub(super) const PATH: &str = "/v1/keys/";
+/// Room for a get's own headers and the guard's.
+const HEADER_COUNT: usize = 6;
+
+pub(super) async fn serve(
+    service: &Service,
+    head: &Parts,
+    body: &Bytes,
+    deadline: Deadline,
+) -> Result<Response, Refusal> {
+    match head.method {
+        Method::GET | Method::HEAD => get(service, head, deadline).await,
+        Method::PUT => put(service, head, body.clone(), deadline).await,
+        Method::DELETE => delete(service, head, deadline).await,
+        _ => Ok(([(header::ALLOW, "GET,HEAD,PUT,DELETE")], Refusal::bad_method()).into_response()),
+    }
+}
 
 /// The key in a path such as `/v1/keys/{key}`.
 pub(super) fn key_of(uri: &Uri) -> Result<Bytes, Refusal> {
@@ -24,7 +41,7 @@ pub(super) fn key_of(uri: &Uri) -> Result<Bytes, Refusal> {
     if !encoded.split('%').skip(1).all(is_escape) {
         return Err(Refusal::bad_request("the key has a stray %; write it as %25"));
     }
-    valid_key(percent_decode_str(encoded).collect())
+    valid_key(Cow::from(percent_decode_str(encoded)).into_owned().into())
 }
 
 pub(super) fn valid_key(key: Bytes) -> Result<Bytes, Refusal> {
@@ -35,8 +52,9 @@ pub(super) fn valid_key(key: Bytes) -> Result<Bytes, Refusal> {
     }
 }
 
-fn etag(version: Option<Version>) -> AppendHeaders<Option<(HeaderName, String)>> {
-    AppendHeaders(version.map(|version| (header::ETAG, format!("\"{version}\""))))
+fn etag(version: Option<Version>) -> AppendHeaders<Option<(HeaderName, HeaderValue)>> {
+    let quoted = |version| format!("\"{version}\"").try_into().expect("a version is printable");
+    AppendHeaders(version.map(|version| (header::ETAG, quoted(version))))
 }
 
 pub(super) fn put_status(written: &Written) -> Result<StatusCode, Refusal> {
@@ -57,23 +75,24 @@ pub(super) fn put_status(written: &Written) -> Result<StatusCode, Refusal> {
         (status = 404, description = "No record has this key."),
         (status = 412, description = "`If-Match` does not name the record's version."),
     ))]
-pub(super) async fn get(
-    State(service): Shared,
-    Extension(deadline): Due,
-    request: HttpRequest,
-) -> Result<Response, Refusal> {
-    let (key, conditions) = (key_of(request.uri())?, Preconditions::parse(request.headers())?);
+async fn get(service: &Service, head: &Parts, deadline: Deadline) -> Result<Response, Refusal> {
+    let (key, conditions) = (key_of(&head.uri)?, Preconditions::parse(&head.headers)?);
     let record: Option<Record> = service.call(Request::Get { key }, deadline).await?;
     let record = record.ok_or_else(Refusal::no_such_key)?;
     let fails =
         |condition: Option<Condition>| condition.is_some_and(|condition| !condition.holds(Some(&record)));
-    let headers = (etag(Some(record.version)), [(header::CACHE_CONTROL, "private, no-cache")]);
+    let mut headers = HeaderMap::with_capacity(HEADER_COUNT);
+    headers.extend(etag(Some(record.version)).0);
+    headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("private, no-cache"));
     Ok(if fails(conditions.if_match) {
         (headers, Refusal::condition_failed()).into_response()
     } else if fails(conditions.if_none_match) {
         (StatusCode::NOT_MODIFIED, headers).into_response()
     } else {
-        (headers, [(header::CONTENT_TYPE, "application/octet-stream")], record.value).into_response()
+        headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/octet-stream"));
+        let mut response = Response::new(record.value.into());
+        *response.headers_mut() = headers;
+        response
     })
 }
 
@@ -86,16 +105,11 @@ pub(super) async fn get(
         (status = 204, description = "Saved.", headers(("ETag" = String))),
         (status = 412, description = "A condition failed, and nothing was written."),
     ))]
-pub(super) async fn put(
-    State(service): Shared,
-    Extension(deadline): Due,
-    head: Parts,
-    value: Bytes,
-) -> Result<Response, Refusal> {
+async fn put(service: &Service, head: &Parts, value: Bytes, deadline: Deadline) -> Result<Response, Refusal> {
     if head.headers.contains_key(header::CONTENT_RANGE) {
         return Err(Refusal::bad_request("a put replaces the whole value; send it without Content-Range"));
     }
-    let written = apply(&service, &head, Change::Put(value), deadline).await?;
+    let written = apply(service, head, Change::Put(value), deadline).await?;
     Ok((etag(written.version), put_status(&written)).into_response())
 }
 
@@ -106,12 +120,8 @@ pub(super) async fn put(
         (status = 204, description = "The key is gone, or was never there."),
         (status = 412, description = "A condition failed, and nothing was deleted."),
     ))]
-pub(super) async fn delete(
-    State(service): Shared,
-    Extension(deadline): Due,
-    head: Parts,
-) -> Result<Response, Refusal> {
-    let written = apply(&service, &head, Change::Delete, deadline).await?;
+async fn delete(service: &Service, head: &Parts, deadline: Deadline) -> Result<Response, Refusal> {
+    let written = apply(service, head, Change::Delete, deadline).await?;
     Ok(match written.applied {
         true => StatusCode::NO_CONTENT.into_response(),
         false => (etag(written.version), Refusal::condition_failed()).into_response(),

@@ -43,12 +43,9 @@ pub(crate) struct Port {
 
 impl Port {
     pub fn new(service: Arc<Service>, addr: &str) -> Arc<Port> {
-        let record = get(keys::get).put(keys::put).delete(keys::delete);
         let router = Router::new()
             .route("/v1/keys", get(listing::list))
             .route("/v1/list", post(listing::list_unknown))
-            .route("/v1/keys/", record.clone())
-            .route("/v1/keys/{*key}", record)
             .route("/v1/batch/get", post(batch::get))
             .route("/v1/batch/put", post(batch::put))
             .route("/v1/batch/delete", post(batch::delete))
@@ -67,13 +64,7 @@ impl Port {
             .fallback(async || {
                 Refusal::new(StatusCode::NOT_FOUND, "no_such_route", "no such path; /openapi.json lists them")
             })
-            .method_not_allowed_fallback(async || {
-                Refusal::new(
-                    StatusCode::METHOD_NOT_ALLOWED,
-                    "bad_method",
-                    "use a method from the Allow header",
-                )
-            })
+            .method_not_allowed_fallback(async || Refusal::bad_method())
             .layer(axum::extract::DefaultBodyLimit::disable())
             .with_state(service.clone());
         let name = addr.rsplit_once(':').map_or(addr, |(name, _)| name).to_owned();

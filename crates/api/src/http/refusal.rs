@@ -26,6 +26,10 @@ impl Refusal {
         })
     }
 
+    pub(super) fn bad_method() -> Refusal {
+        Refusal::new(StatusCode::METHOD_NOT_ALLOWED, "bad_method", "use a method from the Allow header")
+    }
+
     pub(super) fn bad_request(detail: impl ToString) -> Refusal {
         Refusal::new(StatusCode::BAD_REQUEST, "bad_request", detail)
     }
