@@ -14,7 +14,7 @@ def test_the_description_has_every_route(node: Node) -> None:
     openapi_spec_validator.validate(description)
     router = (ROOT / "crates/api/src/http/mod.rs").read_text()
     routes = {path.replace("*", "") for path in re.findall(r'\.route\("([^"]*[^/])"', router)}
-    assert routes | {"/healthz", "/readyz"} == set(description["paths"])
+    assert routes | {"/v1/keys/{key}", "/healthz", "/readyz"} == set(description["paths"])
     for template, operations in description["paths"].items():
         allowed = node.http("PATCH", template.replace("{", "").replace("}", "")).headers["allow"]
         assert set(allowed.lower().split(",")) - {"head"} == set(operations), template
