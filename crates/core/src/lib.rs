@@ -31,7 +31,7 @@ pub use node::Node;
 pub use replica::disk::decode_set_aside;
 pub use replica::founding::{PlacedRange, found_ranges};
 pub use replica::leave::CannotLeave;
-pub use ring::{Directory, SharedRing};
+pub use ring::Directory;
 pub use types::*;
 pub use wire::ring::OverlayMessage;
 pub use wire::{Malformed, Message, Packet, Transmit};

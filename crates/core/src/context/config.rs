@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::types::{Lineage, PeerInfo, Tuning};
+use crate::types::{Lineage, PeerInfo, SharedRing, Tuning};
 
 pub const REPLICAS_DEFAULT: u8 = 7;
 pub const REPLICAS_MAX: u8 = 15;
@@ -23,7 +23,7 @@ pub struct Config {
     /// The most peers to keep for one-hop routing. With none, every lookup goes by fingers.
     pub table_capacity: usize,
     /// For a process that runs many nodes.
-    pub shared_ring: Option<crate::SharedRing>,
+    pub shared_ring: Option<SharedRing>,
     /// How long a request may take.
     pub deadline: Duration,
     /// The most client requests in flight.

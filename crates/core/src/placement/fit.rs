@@ -7,8 +7,6 @@ use std::array::from_fn;
 
 use crate::types::{DIMENSIONS, Position};
 
-/// Descents from different starts, as one may end in a mirror image.
-const STARTS: usize = 4;
 const STEPS: usize = 60;
 /// A sample that is off by more pulls no harder, as some paths fit no space and some positions are wrong.
 const OUTLIER_MS: f32 = 8.0;
@@ -37,16 +35,18 @@ fn mean_error(position: Position, samples: &[Sample]) -> f32 {
     errors.sum::<f32>() / samples.iter().map(Sample::weight).sum::<f32>()
 }
 
-/// `None` if there are no samples.
-pub fn fit_position(samples: &[Sample], rng: &mut fastrand::Rng) -> Option<Position> {
+/// `None` if there are no samples. It descends from several starts, as one may end in a mirror image. Nothing is
+/// random, so that neighbours whose landmarks leave a choice make the same one.
+pub fn fit_position(samples: &[Sample]) -> Option<Position> {
     let mut nearest = samples.to_vec();
     nearest.sort_by(|a, b| a.round_trip_ms.total_cmp(&b.round_trip_ms));
-    let fits = nearest.iter().cycle().take(STARTS).map(|start| {
-        let point =
-            start.landmark.point.map(|at| f32::from(at) + (rng.f32() - 0.5) * start.round_trip_ms / 2.0);
+    let fits = nearest.iter().cycle().take(DIMENSIONS).enumerate().map(|(turn, start)| {
+        let offset = |axis| start.round_trip_ms * if axis == turn { 0.25 } else { 0.02 };
+        let point = from_fn(|axis| f32::from(start.landmark.point[axis]) + offset(axis));
         descend(point, (nearest[0].round_trip_ms / 2.0).min(15.0), samples)
     });
-    fits.map(|fit| (fit, mean_error(fit, samples))).min_by(|a, b| a.1.total_cmp(&b.1)).map(|(fit, _)| fit)
+    let judged = fits.map(|fit| (fit, mean_error(fit, samples)));
+    judged.reduce(|best, next| if next.1 + 1.0 < best.1 { next } else { best }).map(|(fit, _)| fit)
 }
 
 fn descend(mut point: [f32; DIMENSIONS], mut height: f32, samples: &[Sample]) -> Position {
@@ -68,13 +68,13 @@ fn descend(mut point: [f32; DIMENSIONS], mut height: f32, samples: &[Sample]) ->
 }
 
 /// A position to publish in place of the present one, if the samples leave no doubt that it is better.
-pub fn better_position(present: Position, samples: &[Sample], rng: &mut fastrand::Rng) -> Option<Position> {
+pub fn better_position(present: Position, samples: &[Sample]) -> Option<Position> {
     // What all round trips have gained alike may be a queue, and copying is what fills queues.
     let mut excesses: Vec<f32> = samples.iter().map(|sample| sample.excess_over(present)).collect();
     excesses.sort_by(f32::total_cmp);
     let queue = *excesses.get(excesses.len() / 2)? as u16;
     let queued = Position { height: present.height.saturating_add(queue), ..present };
     let error = mean_error(present, samples).min(mean_error(queued, samples));
-    let best = (error > GAIN_MIN_MS).then(|| fit_position(samples, rng))??;
+    let best = (error > GAIN_MIN_MS).then(|| fit_position(samples))??;
     (error > 1.5 * mean_error(best, samples) + GAIN_MIN_MS).then_some(best)
 }

@@ -127,17 +127,17 @@ fn samples_from(truth: Position, extra_ms: impl Fn(usize) -> f32) -> Vec<Sample>
 fn a_fit_finds_the_position_despite_outliers() {
     let truth = Position { point: [60, -40, 10, 0], height: 20 };
     let samples = samples_from(truth, |index| if index % 8 == 0 { 300.0 } else { 0.0 });
-    let fit = fit_position(&samples, &mut fastrand::Rng::with_seed(2)).unwrap();
+    let fit = fit_position(&samples).unwrap();
     assert!(fit.distance_ms(truth) < 8 && fit.height.abs_diff(truth.height) < 8, "{fit:?}");
 }
 
 #[test]
 fn a_position_is_replaced_for_a_move_but_not_for_jitter_or_a_queue() {
-    let (truth, mut rng) = (Position { point: [60, -40, 10, 0], height: 20 }, fastrand::Rng::with_seed(2));
-    assert_eq!(better_position(truth, &samples_from(truth, |index| (index * 7 % 30) as f32), &mut rng), None);
-    assert_eq!(better_position(truth, &samples_from(truth, |_| 200.0), &mut rng), None);
+    let truth = Position { point: [60, -40, 10, 0], height: 20 };
+    assert_eq!(better_position(truth, &samples_from(truth, |index| (index * 7 % 30) as f32)), None);
+    assert_eq!(better_position(truth, &samples_from(truth, |_| 200.0)), None);
     for wrong in [Position { point: [0, 30, 10, 0], ..truth }, Position { height: 200, ..truth }] {
-        let better = better_position(wrong, &samples_from(truth, |_| 0.0), &mut rng).unwrap();
+        let better = better_position(wrong, &samples_from(truth, |_| 0.0)).unwrap();
         assert!(better.distance_ms(truth) < 8 && better.height < 30, "{better:?}");
     }
 }

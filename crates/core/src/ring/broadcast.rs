@@ -10,11 +10,12 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::env::Env;
 use super::seen::Seen;
-use super::table::shard_of;
-use super::{Overlay, TICK};
+use super::signal::TICK;
+use super::view::View;
 use crate::context::Context;
-use crate::types::{Contact, Id, Mode, Peer, Sender, Span, Time, codec, ms};
+use crate::types::{Contact, Id, Mode, Peer, Sender, Span, Time, codec, ms, shard_of};
 use crate::wire::ring::{News, OverlayMessage, Spread};
 
 const FANOUT: usize = 16;
@@ -59,6 +60,53 @@ pub(super) struct Broadcast {
     guests: Vec<(Contact, Time)>,
 }
 
+fn prefix_span(id: Id, digits: u8) -> Span {
+    let rest = u128::MAX.checked_shr(u32::from(digits) * DIGIT_BITS).unwrap_or(0);
+    Span::new(Id(id.0 & !rest), Id(id.0 | rest))
+}
+
+/// The head of an ID's sixteenth, or one of its stand-ins. They are found by position, so that tables
+/// agree on them even while they differ in much else.
+fn head(view: &View, id: Id, attempt: usize) -> Option<&Peer> {
+    let span = prefix_span(id, 1);
+    let offset = (span.last.0 - span.first.0) / ATTEMPTS as u128 * attempt as u128;
+    view.table.within(Span::new(Id(span.first.0 + offset), span.last)).flatten().next()
+}
+
+fn may_gather(cx: &Context, view: &View) -> bool {
+    let is_head = |attempt| head(view, cx.me.id(), attempt).is_none_or(|head| cx.is_me(head));
+    !view.is_ring_large(cx) || (0..ATTEMPTS).any(is_head)
+}
+
+fn knows(view: &View, span: Span) -> bool {
+    let shards = shard_of(span.first)..=shard_of(span.last);
+    view.table.is_enabled() && !shards.into_iter().any(|shard| view.table.is_filling(shard))
+}
+
+/// Who is to take a span, and how many could. The whole ring goes to a neighbour if this node has no table yet.
+fn pick<'a>(
+    cx: &Context,
+    view: &'a View,
+    spread: &Spread,
+    span: Span,
+    attempt: usize,
+) -> (Option<&'a Peer>, usize) {
+    match spread.digits {
+        0 if knows(view, span) && view.is_ring_large(cx) => (head(view, view.me.id(), attempt), ATTEMPTS),
+        0 => {
+            let successors = &view.chord.successors;
+            (successors.get(attempt).or(successors.first()), successors.len())
+        }
+        1 if view.is_ring_large(cx) => (head(view, span.first, attempt), ATTEMPTS),
+        digits => {
+            let count: usize = view.table.within(span).map(<[Peer]>::len).sum();
+            let first = if digits == 1 { 0 } else { spread.salt.rotate_right(digits.into()) as usize };
+            let index = (first + attempt * (count / ATTEMPTS).clamp(1, STRIDE_MAX)) % count.max(1);
+            (view.table.within(span).flatten().nth(index), count)
+        }
+    }
+}
+
 impl Broadcast {
     /// Says whether a storm has just ended. Its many dead or new nodes may have left holes in the trees.
     pub fn tick(&mut self, now: Time) -> bool {
@@ -83,34 +131,43 @@ impl Broadcast {
         let batches = self.batches.iter().filter(|(news, _)| !news.is_empty()).map(|(_, at)| *at);
         batches.chain(self.deliveries.values().map(|delivery| delivery.due)).min().unwrap_or(Time::NEVER)
     }
-}
 
-fn prefix_span(id: Id, digits: u8) -> Span {
-    let rest = u128::MAX.checked_shr(u32::from(digits) * DIGIT_BITS).unwrap_or(0);
-    Span::new(Id(id.0 & !rest), Id(id.0 | rest))
-}
-
-impl Overlay {
-    /// `digits` is 0 for the whole ring, or 1 for this node's sixteenth of it.
-    pub(super) fn broadcast(&mut self, cx: &mut Context, digits: u8, news: impl IntoIterator<Item = News>) {
-        let (batch, at) = &mut self.broadcast.batches[usize::from(digits)];
-        for news in news {
-            if batch.len() < BATCHED_MAX {
-                batch.push(news);
-                self.wake = self.wake.min(cx.now.max(*at));
+    /// Makes known a change that this node has seen first-hand.
+    pub fn announce(&mut self, env: &mut Env, news: News) {
+        for peer in env.view.chord.near.iter().chain(&env.view.chord.predecessor) {
+            env.cx.send(&peer.contact, OverlayMessage::Tell(news.clone()));
+        }
+        if env.view.table.is_enabled() {
+            match &news {
+                News::Alive(peer) => env.view.table.insert(peer, env.cx.now),
+                News::Dead { id, .. } => env.view.table.remove(*id, env.cx.now),
+            }
+            if !(env.view.is_cut_off && matches!(news, News::Dead { departed: false, .. })) {
+                self.enqueue(env, 0, [news]);
             }
         }
     }
 
-    fn send_batch(&mut self, cx: &mut Context, digits: u8) {
-        let gaps = if self.is_ring_large(cx) { LARGE_RING_BATCH_GAPS } else { BATCH_GAPS };
-        let (batch, at) = &mut self.broadcast.batches[usize::from(digits)];
-        if batch.is_empty() || *at > cx.now {
+    /// `digits` is 0 for the whole ring, or 1 for this node's sixteenth of it.
+    fn enqueue(&mut self, env: &mut Env, digits: u8, news: impl IntoIterator<Item = News>) {
+        let (batch, at) = &mut self.batches[usize::from(digits)];
+        for news in news {
+            if batch.len() < BATCHED_MAX {
+                batch.push(news);
+                env.view.signals.wake_at(env.cx.now.max(*at));
+            }
+        }
+    }
+
+    fn send_batch(&mut self, env: &mut Env, digits: u8) {
+        let gaps = if env.view.is_ring_large(env.cx) { LARGE_RING_BATCH_GAPS } else { BATCH_GAPS };
+        let (batch, at) = &mut self.batches[usize::from(digits)];
+        if batch.is_empty() || *at > env.cx.now {
             return;
         }
-        *at = cx.now + gaps[usize::from(digits)];
+        *at = env.cx.now + gaps[usize::from(digits)];
         if gaps == LARGE_RING_BATCH_GAPS {
-            cx.modes.note(Mode::LargeRing);
+            env.cx.modes.note(Mode::LargeRing);
         }
         let mut batch = std::mem::take(batch).into_iter().peekable();
         while batch.peek().is_some() {
@@ -123,47 +180,24 @@ impl Overlay {
             let news =
                 codec::Shared::new(std::iter::from_fn(|| batch.next_if(&mut fits)).collect::<Vec<_>>());
             let spread = Spread { salt: xxh3_64(&codec::encode(&news)) as u32, digits, must: false, news };
-            if digits > 0 || (self.knows(Span::ALL) && self.may_gather(cx)) {
-                self.fan_out(cx, &spread);
+            if digits > 0 || (knows(env.view, Span::ALL) && may_gather(env.cx, env.view)) {
+                self.fan_out(env, &spread);
             } else {
-                self.deliver(cx, spread, Span::ALL, 0);
+                self.deliver(env, spread, Span::ALL, 0);
             }
         }
     }
 
-    /// A cut shrinks the table, and not the ring.
-    pub(super) fn is_ring_large(&self, cx: &Context) -> bool {
-        self.table.len() >= cx.config.tuning.large_ring_min || self.reach.is_cut_off()
-    }
-
-    fn may_gather(&self, cx: &Context) -> bool {
-        let is_head = |attempt| self.head(self.me.id(), attempt).is_none_or(|head| head.id() == self.me.id());
-        !self.is_ring_large(cx) || (0..ATTEMPTS).any(is_head)
-    }
-
-    /// The head of an ID's sixteenth, or one of its stand-ins. They are found by position, so that tables
-    /// agree on them even while they differ in much else.
-    fn head(&self, id: Id, attempt: usize) -> Option<&Peer> {
-        let span = prefix_span(id, 1);
-        let offset = (span.last.0 - span.first.0) / ATTEMPTS as u128 * attempt as u128;
-        self.table.within(Span::new(Id(span.first.0 + offset), span.last)).flatten().next()
-    }
-
-    fn knows(&self, span: Span) -> bool {
-        let shards = shard_of(span.first)..=shard_of(span.last);
-        self.table.is_enabled() && !shards.into_iter().any(|shard| self.table.is_filling(shard))
-    }
-
-    fn fan_out(&mut self, cx: &mut Context, spread: &Spread) {
-        let me = cx.me.id();
+    fn fan_out(&mut self, env: &mut Env, spread: &Spread) {
+        let me = env.cx.me.id();
         let span = prefix_span(me, spread.digits);
-        if self.table.within(span).map(<[Peer]>::len).sum::<usize>() <= FANOUT {
-            let others = self.table.within(span).flatten().map(|peer| peer.id()).filter(|id| *id != me);
+        if env.view.table.within(span).map(<[Peer]>::len).sum::<usize>() <= FANOUT {
+            let others = env.view.table.within(span).flatten().map(|peer| peer.id()).filter(|id| *id != me);
             for id in others.collect::<Vec<_>>() {
-                self.deliver(cx, Spread { digits: LEAF, ..spread.clone() }, Span::point(id), 0);
+                self.deliver(env, Spread { digits: LEAF, ..spread.clone() }, Span::point(id), 0);
             }
-            for (guest, _) in &self.broadcast.guests {
-                cx.send(guest, OverlayMessage::Spread(0, Spread { digits: LEAF, ..spread.clone() }));
+            for (guest, _) in &self.guests {
+                env.cx.send(guest, OverlayMessage::Spread(0, Spread { digits: LEAF, ..spread.clone() }));
             }
             return;
         }
@@ -172,94 +206,80 @@ impl Overlay {
         for digit in 0..FANOUT as u128 {
             let part = prefix_span(Id(span.first.0 | digit << shift), longer.digits);
             if part.contains(me) && longer.digits > 1 {
-                self.fan_out(cx, &longer);
+                self.fan_out(env, &longer);
             } else {
-                self.deliver(cx, longer.clone(), part, 0);
+                self.deliver(env, longer.clone(), part, 0);
             }
         }
     }
 
-    /// Who is to take a span, and how many could. The whole ring goes to a neighbour if this node has no table yet.
-    fn pick(&self, cx: &Context, spread: &Spread, span: Span, attempt: usize) -> (Option<&Peer>, usize) {
-        match spread.digits {
-            0 if self.knows(span) && self.is_ring_large(cx) => (self.head(self.me.id(), attempt), ATTEMPTS),
-            0 => {
-                let successors = &self.ring.successors;
-                (successors.get(attempt).or(successors.first()), successors.len())
-            }
-            1 if self.is_ring_large(cx) => (self.head(span.first, attempt), ATTEMPTS),
-            digits => {
-                let count: usize = self.table.within(span).map(<[Peer]>::len).sum();
-                let first = if digits == 1 { 0 } else { spread.salt.rotate_right(digits.into()) as usize };
-                let index = (first + attempt * (count / ATTEMPTS).clamp(1, STRIDE_MAX)) % count.max(1);
-                (self.table.within(span).flatten().nth(index), count)
-            }
-        }
-    }
-
-    fn deliver(&mut self, cx: &mut Context, mut spread: Spread, span: Span, attempt: usize) {
+    fn deliver(&mut self, env: &mut Env, mut spread: Spread, span: Span, attempt: usize) {
         if attempt >= ATTEMPTS {
             return;
         }
-        let (Some(to), count) = self.pick(cx, &spread, span, attempt) else { return };
+        let (Some(to), count) = pick(env.cx, env.view, &spread, span, attempt) else { return };
         let to = to.contact;
         spread.must = attempt + 1 >= count.min(REFUSALS + 1);
-        if to.key == cx.me.contact.key {
-            return self.carry_on(cx, &spread);
+        if to.key == env.cx.me.contact.key {
+            return self.carry_on(env, &spread);
         }
-        let number = cx.next_serial() as u32;
-        cx.send(&to, OverlayMessage::Spread(number, spread.clone()));
-        if self.broadcast.deliveries.len() < DELIVERIES_MAX {
-            let due = cx.now + cx.links.timeout(to.id()) * (1 + attempt as u32 / 2) + self.probes.lag();
-            self.broadcast
-                .deliveries
-                .insert(number, Delivery { spread, span, to: to.id(), attempt, sent: cx.now, due });
-            self.wake = self.wake.min(due);
+        let number = env.cx.next_serial() as u32;
+        env.cx.send(&to, OverlayMessage::Spread(number, spread.clone()));
+        if self.deliveries.len() < DELIVERIES_MAX {
+            let due =
+                env.cx.now + env.cx.links.timeout(to.id()) * (1 + attempt as u32 / 2) + env.detector.lag();
+            self.deliveries
+                .insert(number, Delivery { spread, span, to: to.id(), attempt, sent: env.cx.now, due });
+            env.view.signals.wake_at(due);
         }
     }
 
-    fn carry_on(&mut self, cx: &mut Context, spread: &Spread) {
-        if spread.digits == 1 || (spread.digits == 0 && self.is_ring_large(cx) && self.knows(Span::ALL)) {
+    fn carry_on(&mut self, env: &mut Env, spread: &Spread) {
+        if spread.digits == 1
+            || (spread.digits == 0 && env.view.is_ring_large(env.cx) && knows(env.view, Span::ALL))
+        {
             // Several nodes may report one death, and they pick the same heads.
-            let is_new = |news: &&News| self.broadcast.seen.is_new((spread.digits, codec::encode(news)));
+            let is_new = |news: &&News| self.seen.is_new((spread.digits, codec::encode(news)));
             let news: Vec<News> = spread.news.iter().filter(is_new).cloned().collect();
-            self.broadcast(cx, spread.digits, news);
-            self.send_batch(cx, spread.digits);
-        } else if self.broadcast.seen.is_new((spread.salt, spread.digits)) {
-            self.fan_out(cx, spread);
+            self.enqueue(env, spread.digits, news);
+            self.send_batch(env, spread.digits);
+        } else if self.seen.is_new((spread.salt, spread.digits)) {
+            self.fan_out(env, spread);
         }
     }
 
-    pub(super) fn handle_spread(&mut self, cx: &mut Context, from: &Sender, number: u32, mut spread: Spread) {
+    pub fn handle_spread(&mut self, env: &mut Env, from: &Sender, number: u32, mut spread: Spread) {
         spread.digits = spread.digits.min(LEAF);
-        let is_fit = self.knows(prefix_span(cx.me.id(), spread.digits)) && !cx.pace.is_swamped();
-        let takes = spread.digits == LEAF || (self.table.is_enabled() && (spread.must || is_fit));
-        cx.send(&from.contact, OverlayMessage::Spreading(number, takes));
-        self.broadcast.heard[0] += spread.news.len();
-        spread.news.iter().for_each(|news| self.hear_news(cx, news));
+        let is_fit = knows(env.view, prefix_span(env.cx.me.id(), spread.digits)) && !env.cx.pace.is_swamped();
+        let takes = spread.digits == LEAF || (env.view.table.is_enabled() && (spread.must || is_fit));
+        env.cx.send(&from.contact, OverlayMessage::Spreading(number, takes));
+        self.heard[0] += spread.news.len();
+        spread.news.iter().for_each(|news| env.detector.hear_news(env.cx, env.view, news));
         if takes {
-            self.carry_on(cx, &spread);
+            self.carry_on(env, &spread);
         }
     }
 
-    pub(super) fn handle_spreading(&mut self, cx: &mut Context, from: &Sender, number: u32, is_taken: bool) {
-        let Some(delivery) = self.broadcast.deliveries.remove(&number) else { return };
-        cx.note_round_trip(from.id(), delivery.sent);
-        self.note_prediction_error(cx, from.id(), delivery.sent);
+    pub fn handle_spreading(&mut self, env: &mut Env, from: &Sender, number: u32, is_taken: bool) {
+        let Some(delivery) = self.deliveries.remove(&number) else { return };
+        env.cx.note_round_trip(from.id(), delivery.sent);
+        env.view.note_prediction_error(env.cx, from.id(), delivery.sent);
         if !is_taken {
-            self.deliver(cx, delivery.spread, delivery.span, delivery.attempt + 1);
+            self.deliver(env, delivery.spread, delivery.span, delivery.attempt + 1);
         }
     }
 
-    pub(super) fn handle_broadcast_timer(&mut self, cx: &mut Context) {
-        let overdue: Vec<_> = self.broadcast.deliveries.extract_if(|_, it| it.due <= cx.now).collect();
+    pub fn handle_timer(&mut self, env: &mut Env) {
+        let overdue: Vec<_> = self.deliveries.extract_if(|_, it| it.due <= env.cx.now).collect();
         for (_, delivery) in overdue {
             // A pick that has since been found dead isn't counted, or a row of the dead would use up all tries.
             let attempt = delivery.attempt
-                + usize::from(!self.members.graves.contains_key(&delivery.to) || delivery.spread.digits == 0);
-            self.deliver(cx, delivery.spread, delivery.span, attempt);
+                + usize::from(
+                    !env.view.members.deaths.contains_key(&delivery.to) || delivery.spread.digits == 0,
+                );
+            self.deliver(env, delivery.spread, delivery.span, attempt);
         }
-        self.send_batch(cx, 0);
-        self.send_batch(cx, 1);
+        self.send_batch(env, 0);
+        self.send_batch(env, 1);
     }
 }

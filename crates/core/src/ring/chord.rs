@@ -4,13 +4,15 @@
 //! outlive the node before it noticing. A closer successor is adopted only once it has answered.
 
 use std::iter::once;
+use std::ops::Range;
 use std::time::Duration;
 
-use super::members::Evidence;
+use super::echo::Echoes;
+use super::fingers::{FINGERS_MAX, Fingers};
 use super::selection::Selection;
-use super::{Neighbourhood, Overlay, OverlayEvent, TICK};
+use super::signal::{OverlayEvent, Signal, Signals, TICK};
 use crate::context::Context;
-use crate::types::{Boot, Id, Peer, Sender, Time, ms, secs};
+use crate::types::{Boot, Contact, Id, Neighbourhood, Peer, Sender, Time, ms, secs};
 use crate::wire::ring::{OverlayMessage, Stabilize, State};
 
 /// So many successors are listed without gaps.
@@ -19,8 +21,19 @@ const PREDECESSOR_SILENCE: Duration = ms(1100);
 /// How long a lone node that has reason to expect a ring holds back from claiming the whole of it.
 pub(super) const SETTLING: Duration = secs(1);
 
+pub(super) fn is_between(id: Id, start: Id, end: Id) -> bool {
+    id != end && id.is_within(start, end)
+}
+
 #[derive(Default)]
-pub(super) struct Ring {
+pub(super) struct Chord {
+    me: Id,
+    /// A gateway keeps successors and fingers, but is nobody's.
+    pub is_gateway: bool,
+    /// Whether this node has ever had a ring, if only of itself.
+    pub has_joined: bool,
+    pub echoes: Echoes,
+    pub fingers: Fingers,
     pub successors: Vec<Peer>,
     /// The first successors, which the ring itself relies on. The rest are listed for placement.
     pub near: Vec<Peer>,
@@ -53,7 +66,39 @@ pub(super) struct Ring {
     pretender: Option<(Peer, Time)>,
 }
 
-impl Ring {
+impl Chord {
+    pub fn new(cx: &mut Context, has_joined: bool) -> Chord {
+        let (me, is_gateway) = (cx.me.id(), cx.config.gateway);
+        Chord { me, is_gateway, has_joined, echoes: Echoes::new(cx), is_changed: true, ..Chord::default() }
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.has_joined && !self.is_gateway
+    }
+
+    /// The nodes that this one routes by. Some come twice.
+    pub fn contacts(&self) -> impl Iterator<Item = &Peer> {
+        self.near.iter().chain(&self.predecessor).chain(self.fingers.iter())
+    }
+
+    pub fn random_contact(&self, rng: &mut fastrand::Rng) -> Option<Contact> {
+        let count = self.contacts().count();
+        self.contacts().nth(rng.usize(..count.max(1))).map(|peer| peer.contact)
+    }
+
+    /// The powers whose points lie beyond the successor list, and before this node's own range.
+    pub fn finger_powers(&self) -> Range<u8> {
+        let Some(last) = self.successors.iter().take(UNBROKEN).next_back() else { return 0..0 };
+        let bits = |id| u128::BITS - self.me.distance_to(id).leading_zeros();
+        let end = self.range_start().map_or(u128::BITS, bits);
+        bits(last.id()).max(u128::BITS - FINGERS_MAX) as u8..end as u8
+    }
+
+    pub fn depart(&mut self) {
+        (self.is_gateway, self.is_changed) = (true, true);
+        (self.predecessor, self.floor) = (None, None);
+    }
+
     pub fn successor(&self) -> Option<&Peer> {
         self.successors.first()
     }
@@ -86,34 +131,28 @@ impl Ring {
         let heartbeat = self.heartbeat.map_or(Time::NEVER, |(_, due)| due);
         self.candidate.as_ref().map_or(heartbeat, |(_, _, due)| heartbeat.min(*due))
     }
-}
 
-pub(super) fn is_between(id: Id, start: Id, end: Id) -> bool {
-    id != end && id.is_within(start, end)
-}
-
-impl Overlay {
     /// Whether a node would be a closer successor than the present one.
-    pub(super) fn is_closer(&self, id: Id) -> bool {
-        let me = self.me.id();
-        is_between(id, me, self.ring.successor().map_or(me, |peer| peer.id()))
+    pub fn is_closer(&self, id: Id) -> bool {
+        let me = self.me;
+        is_between(id, me, self.successor().map_or(me, |peer| peer.id()))
     }
 
-    pub(super) fn neighbourhood_of(&self, cx: &Context, id: Id) -> Option<Neighbourhood> {
-        let me = self.me.id();
-        let is_alone = self.ring.successors.is_empty();
-        if !self.is_member() || (is_alone && cx.now < self.ring.settled_at) {
+    pub fn neighbourhood_of(&self, cx: &Context, id: Id) -> Option<Neighbourhood> {
+        let me = self.me;
+        let is_alone = self.successors.is_empty();
+        if !self.is_member() || (is_alone && cx.now < self.settled_at) {
             return None;
         }
-        let predecessor = if is_alone { me } else { self.ring.range_start()? };
-        let successors = || self.ring.placement.clone();
+        let predecessor = if is_alone { me } else { self.range_start()? };
+        let successors = || self.placement.clone();
         id.is_within(predecessor, me).then(|| Neighbourhood { predecessor, successors: successors() })
     }
 
     /// Works if the successor list goes all the way round without gaps.
-    pub(super) fn guess_in_small_ring(&self, cx: &Context, id: Id) -> Option<Neighbourhood> {
-        let list = &self.ring.successors;
-        if list.len() >= UNBROKEN || list.last()? != self.ring.predecessor.as_ref()? {
+    pub fn guess_in_small_ring(&self, cx: &Context, id: Id) -> Option<Neighbourhood> {
+        let list = &self.successors;
+        if list.len() >= UNBROKEN || list.last()? != self.predecessor.as_ref()? {
             return None;
         }
         let owner = list.iter().position(|peer| id.is_within(cx.me.id(), peer.id()))?;
@@ -123,26 +162,22 @@ impl Overlay {
     }
 
     /// Asks a node to be the successor, if it is closer than the present one.
-    pub(super) fn consider(&mut self, cx: &mut Context, peer: &Peer) {
+    pub fn consider(&mut self, cx: &mut Context, peer: &Peer) {
         let (me, id) = (cx.me.id(), peer.id());
-        let is_best = self.ring.candidate.as_ref().is_none_or(|(asked, ..)| is_between(id, me, asked.id()));
+        let is_best = self.candidate.as_ref().is_none_or(|(asked, ..)| is_between(id, me, asked.id()));
         if is_best && self.is_closer(id) {
-            self.ring.candidate = Some((peer.clone(), cx.now, cx.now + cx.links.timeout_for(peer)));
+            self.candidate = Some((peer.clone(), cx.now, cx.now + cx.links.timeout_for(peer)));
             self.send_stabilize(cx, peer);
         }
     }
 
     fn send_stabilize(&self, cx: &mut Context, to: &Peer) {
-        let is_successor = self.ring.is_successor(to.id());
-        let is_known = self.is_gateway || (is_successor && self.ring.is_accepted);
+        let is_successor = self.is_successor(to.id());
+        let is_known = self.is_gateway || (is_successor && self.is_accepted);
         let stabilize = Stabilize {
-            stamp: self.stamp(cx.now),
-            version: self
-                .ring
-                .copied
-                .filter(|_| is_successor && !self.ring.has_gaps)
-                .map_or(0, |(_, version)| version),
-            lonely: self.ring.successors.iter().all(|peer| peer.id() == to.id()),
+            echo: self.echoes.at(cx.now),
+            version: self.copied.filter(|_| is_successor && !self.has_gaps).map_or(0, |(_, version)| version),
+            lonely: self.successors.iter().all(|peer| peer.id() == to.id()),
             guest: self.is_gateway,
             me: (!is_known).then(|| cx.me.clone()),
         };
@@ -150,147 +185,148 @@ impl Overlay {
     }
 
     fn send_heartbeat(&mut self, cx: &mut Context) {
-        if let Some(successor) = self.ring.successor().cloned() {
+        if let Some(successor) = self.successor().cloned() {
             self.send_stabilize(cx, &successor);
-            self.ring.heartbeat.get_or_insert((cx.now, cx.now + cx.links.timeout(successor.id())));
+            self.heartbeat.get_or_insert((cx.now, cx.now + cx.links.timeout(successor.id())));
         }
     }
 
-    fn state(&self) -> State {
+    fn state(&self, cx: &Context) -> State {
         State {
-            stamp: None,
-            version: self.ring.version,
-            me: self.me.clone(),
-            predecessor: self.ring.predecessor.clone(),
-            successors: self.ring.successors.clone(),
+            echo: None,
+            version: self.version,
+            me: cx.me.clone(),
+            predecessor: self.predecessor.clone(),
+            successors: self.successors.clone(),
         }
     }
 
-    pub(super) fn handle_stabilize(&mut self, cx: &mut Context, from: &Sender, asked: Stabilize) {
-        if self.is_gateway {
-            return self.send_pong(cx, from, asked.stamp);
+    /// Whether a heartbeat may be answered. If not, this node first looks for its place in the asker's ring.
+    pub fn admits(&mut self, cx: &Context, signals: &mut Signals, from: &Sender, asked: &Stabilize) -> bool {
+        // A lone node's empty list would spread backward through the asker's ring.
+        let is_placed = self.has_joined && (!self.successors.is_empty() || asked.lonely);
+        if !is_placed {
+            self.settled_at = cx.now + SETTLING;
+            signals.raise(Signal::Met(from.contact));
         }
-        // A lone node's empty list would spread backward through the asker's ring: find a place there first.
-        if !self.has_joined || (self.ring.successors.is_empty() && !asked.lonely) {
-            self.ring.settled_at = cx.now + SETTLING;
-            return self.locate(cx, from.contact);
-        }
-        if let Some(peer) = asked.me.and_then(|peer| self.absorb(cx, &peer)) {
-            self.rectify(cx, peer);
-        }
-        if asked.guest {
-            self.broadcast.note_guest(from.contact, cx.now);
-        }
-        let is_predecessor = self.ring.is_predecessor(from.id());
+        is_placed
+    }
+
+    pub fn answer_stabilize(
+        &mut self,
+        cx: &mut Context,
+        signals: &mut Signals,
+        from: &Sender,
+        asked: &Stabilize,
+    ) {
+        let is_predecessor = self.is_predecessor(from.id());
         if is_predecessor {
-            self.ring.predecessor_heard = cx.now;
+            self.predecessor_heard = cx.now;
         }
-        self.flush_ring(cx, Some(from.id()));
-        if (is_predecessor || asked.guest) && asked.version == self.ring.version {
-            cx.send(&from.contact, OverlayMessage::Steady(asked.stamp));
+        self.flush(cx, signals, Some(from.id()));
+        if (is_predecessor || asked.guest) && asked.version == self.version {
+            cx.send(&from.contact, OverlayMessage::Steady(asked.echo));
         } else {
-            cx.send(&from.contact, OverlayMessage::State(State { stamp: Some(asked.stamp), ..self.state() }));
+            cx.send(&from.contact, OverlayMessage::State(State { echo: Some(asked.echo), ..self.state(cx) }));
         }
     }
 
-    fn rectify(&mut self, cx: &mut Context, peer: Peer) {
+    /// Takes a node that has asked to be the predecessor, if it is closer than the present one.
+    pub fn rectify(&mut self, cx: &mut Context, signals: &mut Signals, peer: Peer) {
         let (me, id) = (cx.me.id(), peer.id());
-        match self.ring.predecessor.clone() {
+        match self.predecessor.clone() {
             Some(old) if old.id() == id => {}
             Some(old) if !is_between(id, old.id(), me) => {
-                let rival = self.ring.pretender.as_ref().filter(|(_, asked)| cx.now - *asked < 2 * TICK);
+                let rival = self.pretender.as_ref().filter(|(_, asked)| cx.now - *asked < 2 * TICK);
                 if rival.is_none_or(|(rival, _)| !is_between(rival.id(), id, me)) {
-                    self.ring.pretender = Some((peer, cx.now));
+                    self.pretender = Some((peer, cx.now));
                 }
-                self.probe(cx, &old, cx.now);
+                signals.raise(Signal::Silent(old, cx.now));
             }
             old => {
-                if self.ring.successors.is_empty() {
-                    self.set_successors(cx, std::slice::from_ref(&peer));
+                if self.successors.is_empty() {
+                    self.set_successors(cx, signals, std::slice::from_ref(&peer));
                 }
                 self.set_predecessor(cx, peer);
                 if let Some(old) = old {
-                    self.flush_ring(cx, Some(id));
-                    cx.send(&old.contact, OverlayMessage::State(self.state()));
+                    self.flush(cx, signals, Some(id));
+                    cx.send(&old.contact, OverlayMessage::State(self.state(cx)));
                 }
             }
         }
     }
 
-    pub(super) fn set_predecessor(&mut self, cx: &Context, peer: Peer) {
-        self.ring.floor = Some(peer.id());
-        self.ring.predecessor = Some(peer);
-        self.ring.predecessor_heard = cx.now;
-        self.ring.is_changed = true;
+    pub fn set_predecessor(&mut self, cx: &Context, peer: Peer) {
+        self.floor = Some(peer.id());
+        self.predecessor = Some(peer);
+        self.predecessor_heard = cx.now;
+        self.is_changed = true;
     }
 
-    fn check_predecessor(&mut self, cx: &mut Context) {
-        let heard = self.ring.predecessor_heard;
-        if let Some(peer) = self.ring.predecessor.clone().filter(|_| cx.now - heard > PREDECESSOR_SILENCE) {
-            self.probe(cx, &peer, cx.now);
+    fn check_predecessor(&mut self, cx: &mut Context, signals: &mut Signals) {
+        let heard = self.predecessor_heard;
+        if let Some(peer) = self.predecessor.clone().filter(|_| cx.now - heard > PREDECESSOR_SILENCE) {
+            signals.raise(Signal::Silent(peer.clone(), cx.now));
             // It may be alive and unaware of this node.
             if cx.now - heard > 3 * PREDECESSOR_SILENCE {
-                cx.send(&peer.contact, OverlayMessage::State(self.state()));
+                cx.send(&peer.contact, OverlayMessage::State(self.state(cx)));
             }
         }
     }
 
-    pub(super) fn handle_steady(&mut self, from: &Sender) {
-        if self.ring.is_successor(from.id()) {
-            self.ring.heartbeat = None;
+    pub fn handle_steady(&mut self, from: &Sender) {
+        if self.is_successor(from.id()) {
+            self.heartbeat = None;
         }
     }
 
-    pub(super) fn handle_state(&mut self, cx: &mut Context, from: &Sender, state: State) {
-        self.ring.candidate.take_if(|(asked, ..)| asked.id() == from.id());
-        let Some(sender) = self.absorb(cx, &state.me).filter(|peer| peer.boot == from.boot) else { return };
-        let was_successor = self.ring.is_successor(sender.id());
-        if !was_successor && state.stamp.is_none() {
-            return self.consider(cx, &sender);
+    pub fn note_state_from(&mut self, id: Id) {
+        self.candidate.take_if(|(asked, ..)| asked.id() == id);
+    }
+
+    /// Whether a state is the successor's latest, or a closer node's answer.
+    pub fn wants_state(&mut self, cx: &mut Context, sender: &Peer, state: &State) -> bool {
+        let is_successor = self.is_successor(sender.id());
+        if !is_successor && state.echo.is_none() {
+            self.consider(cx, sender);
+            return false;
         }
-        if !was_successor && !self.is_closer(sender.id()) {
-            return;
+        if !is_successor && !self.is_closer(sender.id()) {
+            return false;
         }
-        if state.stamp.is_some() {
-            self.ring.heartbeat = None;
+        if state.echo.is_some() {
+            self.heartbeat = None;
         }
-        let is_old = |(boot, version)| boot == from.boot && state.version < version;
-        if was_successor && self.ring.copied.is_some_and(is_old) {
-            return;
-        }
-        let displaced = self.ring.successor().filter(|_| !was_successor).cloned();
-        let mut list = vec![sender.clone()];
-        list.extend(state.successors.iter().filter_map(|peer| self.absorb(cx, peer)));
-        self.replace_successors(cx, &list);
-        self.ring.copied = Some((from.boot, state.version));
-        self.ring.has_gaps =
-            state.successors.iter().filter(|peer| peer.id() != cx.me.id()).count() >= list.len();
-        for peer in state.successors.iter().chain(&state.predecessor) {
-            if self.members.is_buried(peer) {
-                self.visit_grave(cx, peer.id());
-            }
-        }
-        self.ring.is_accepted = state.predecessor.as_ref() == Some(&cx.me);
-        if let Some(theirs) = state.predecessor.and_then(|peer| self.absorb(cx, &peer)) {
-            self.consider(cx, &theirs);
-        }
+        let is_old = |(boot, version)| boot == sender.boot && state.version < version;
+        !(is_successor && self.copied.is_some_and(is_old))
+    }
+
+    /// `live` is the sender and then the newest records of its successors, but for this node and the dead.
+    pub fn adopt_state(&mut self, cx: &mut Context, signals: &mut Signals, live: &[Peer], state: &State) {
+        let sender = &live[0];
+        let displaced = self.successor().filter(|peer| peer.id() != sender.id()).cloned();
+        self.replace_successors(cx, signals, live);
+        self.copied = Some((sender.boot, state.version));
+        self.has_gaps = state.successors.iter().filter(|peer| peer.id() != self.me).count() >= live.len();
+        self.is_accepted = state.predecessor.as_ref() == Some(&cx.me);
         // Dropping the only pointer to a live node would undo a merge.
-        if let Some(displaced) = displaced.filter(|peer| !list.contains(peer) && !self.is_gateway) {
+        if let Some(displaced) = displaced.filter(|peer| !live.contains(peer) && !self.is_gateway) {
             cx.send(&sender.contact, OverlayMessage::Introduce(displaced));
         }
     }
 
     /// Also greets the successor, if that is a new one.
-    fn set_successors(&mut self, cx: &mut Context, clockwise: &[Peer]) {
-        self.replace_successors(cx, clockwise);
-        if self.ring.copied.is_none() && self.ring.heartbeat.is_none() {
+    fn set_successors(&mut self, cx: &mut Context, signals: &mut Signals, clockwise: &[Peer]) {
+        self.replace_successors(cx, signals, clockwise);
+        if self.copied.is_none() && self.heartbeat.is_none() {
             self.send_heartbeat(cx);
         }
     }
 
-    pub(super) fn replace_successors<'a>(
+    pub fn replace_successors<'a>(
         &mut self,
         cx: &mut Context,
+        signals: &mut Signals,
         clockwise: impl IntoIterator<Item = &'a Peer>,
     ) {
         let (me, mut reached) = (cx.me.id(), 0);
@@ -299,96 +335,99 @@ impl Overlay {
             std::mem::replace(&mut reached, distance) < distance
         });
         let list = Selection::of(cx.config.replicas, UNBROKEN, one_lap).peers;
-        if list == self.ring.successors {
+        if list == self.successors && !list.iter().zip(&self.successors).any(|(new, old)| new.completes(old))
+        {
             return;
         }
-        let is_new_head = list.first().is_none_or(|head| !self.ring.is_successor(head.id()));
-        let was_alone = std::mem::replace(&mut self.ring.successors, list).is_empty();
-        self.ring.is_changed |= self.ring.cut_near(cx.config.replicas);
-        self.ring.is_far_changed = true;
+        let is_new_head = list.first().is_none_or(|head| !self.is_successor(head.id()));
+        let was_alone = std::mem::replace(&mut self.successors, list).is_empty();
+        self.is_changed |= self.cut_near(cx.config.replicas);
+        self.is_far_changed = true;
         if is_new_head {
-            (self.ring.copied, self.ring.heartbeat, self.ring.is_accepted) = (None, None, false);
-            self.merge.hasten_check(cx.now);
+            (self.copied, self.heartbeat, self.is_accepted) = (None, None, false);
+            signals.raise(Signal::NewSuccessor);
         }
         if was_alone {
-            self.enter_ring(cx);
+            self.has_joined = true;
+            signals.raise(Signal::EnteredRing);
         }
     }
 
-    pub(super) fn update_neighbour(&mut self, cx: &mut Context, new: &Peer) {
-        if self.ring.is_predecessor(new.id()) {
-            self.ring.predecessor = Some(new.clone());
-            self.ring.is_changed = true;
+    pub fn update_neighbour(&mut self, cx: &mut Context, signals: &mut Signals, new: &Peer) {
+        self.fingers.update(new);
+        if self.is_predecessor(new.id()) {
+            self.predecessor = Some(new.clone());
+            self.is_changed = true;
         }
-        if let Some(index) = self.ring.successors.iter().position(|peer| peer.id() == new.id()) {
+        if let Some(index) = self.successors.iter().position(|peer| peer.id() == new.id()) {
             // Versions start again with each run.
-            self.ring.copied.take_if(|_| index == 0);
-            let mut list = self.ring.successors.clone();
+            self.copied.take_if(|_| index == 0);
+            let mut list = self.successors.clone();
             list[index] = new.clone();
-            self.replace_successors(cx, &list);
+            self.replace_successors(cx, signals, &list);
         }
     }
 
-    pub(super) fn drop_neighbour(&mut self, cx: &mut Context, id: Id, evidence: Evidence) {
-        self.ring.candidate.take_if(|(peer, ..)| peer.id() == id);
-        self.ring.pretender.take_if(|(peer, _)| peer.id() == id);
-        let mut lost = self.ring.predecessor.take_if(|peer| peer.id() == id);
+    pub fn drop_neighbour(&mut self, cx: &mut Context, signals: &mut Signals, id: Id, has_departed: bool) {
+        self.fingers.remove(id);
+        self.candidate.take_if(|(peer, ..)| peer.id() == id);
+        self.pretender.take_if(|(peer, _)| peer.id() == id);
+        let mut lost = self.predecessor.take_if(|peer| peer.id() == id);
         if lost.is_some() {
-            self.ring.is_changed = true;
-            if let Some((peer, _)) = self.ring.pretender.take().filter(|(_, at)| cx.now - *at < 2 * TICK) {
+            self.is_changed = true;
+            if let Some((peer, _)) = self.pretender.take().filter(|(_, at)| cx.now - *at < 2 * TICK) {
                 self.set_predecessor(cx, peer);
             }
         }
-        if let Some(index) = self.ring.successors.iter().position(|peer| peer.id() == id) {
-            let mut list = self.ring.successors.clone();
+        if let Some(index) = self.successors.iter().position(|peer| peer.id() == id) {
+            let mut list = self.successors.clone();
             lost = Some(list.remove(index));
             if list.is_empty() {
                 let others = self.contacts().filter(|peer| peer.id() != id);
                 list.extend(others.min_by_key(|peer| cx.me.id().distance_to(peer.id())).cloned());
             }
-            self.ring.has_gaps = true;
-            self.set_successors(cx, &list);
+            self.has_gaps = true;
+            self.set_successors(cx, signals, &list);
         }
-        if let Some(lost) = lost.filter(|_| evidence != Evidence::Departed) {
-            self.merge.add_stray(cx, lost.contact);
+        if let Some(lost) = lost.filter(|_| !has_departed) {
+            signals.raise(Signal::NeighbourLost(lost.contact));
         }
     }
 
     /// Makes a change known: to this node's own replication, and backward round the ring.
     /// `answering` is about to be sent the state anyway.
-    pub(super) fn flush_ring(&mut self, cx: &mut Context, answering: Option<Id>) {
-        let is_urgent = std::mem::take(&mut self.ring.is_changed);
-        if !std::mem::take(&mut self.ring.is_far_changed) && !is_urgent {
+    pub fn flush(&mut self, cx: &mut Context, signals: &mut Signals, answering: Option<Id>) {
+        let is_urgent = std::mem::take(&mut self.is_changed);
+        if !std::mem::take(&mut self.is_far_changed) && !is_urgent {
             return;
         }
-        self.ring.cut_near(cx.config.replicas);
-        let placement = Selection::of(cx.config.replicas, 0, once(&cx.me).chain(&self.ring.successors));
-        (self.ring.placement, self.ring.open_hosts) = (placement.peers, placement.open_hosts);
-        self.ring.has_gaps |=
-            std::mem::replace(&mut self.ring.replicas, cx.config.replicas) < cx.config.replicas;
-        self.ring.version += 1;
-        self.events.push_back(OverlayEvent::NeighboursChanged);
+        self.cut_near(cx.config.replicas);
+        let placement = Selection::of(cx.config.replicas, 0, once(&cx.me).chain(&self.successors));
+        (self.placement, self.open_hosts) = (placement.peers, placement.open_hosts);
+        self.has_gaps |= std::mem::replace(&mut self.replicas, cx.config.replicas) < cx.config.replicas;
+        self.version += 1;
+        signals.report(OverlayEvent::NeighboursChanged);
         // On an overloaded machine the next heartbeat's answer is soon enough for the far successors.
         let is_due = |peer: &&Peer| Some(peer.id()) != answering && (is_urgent || !cx.pace.is_slowed());
-        if let Some(predecessor) = self.ring.predecessor.as_ref().filter(is_due) {
-            cx.send(&predecessor.contact, OverlayMessage::State(self.state()));
+        if let Some(predecessor) = self.predecessor.as_ref().filter(is_due) {
+            cx.send(&predecessor.contact, OverlayMessage::State(self.state(cx)));
         }
     }
 
-    pub(super) fn tick_ring(&mut self, cx: &mut Context) {
-        self.ring.is_changed |= self.ring.replicas != cx.config.replicas;
+    pub fn tick(&mut self, cx: &mut Context, signals: &mut Signals) {
+        self.is_changed |= self.replicas != cx.config.replicas;
         self.send_heartbeat(cx);
-        self.check_predecessor(cx);
+        self.check_predecessor(cx, signals);
     }
 
-    pub(super) fn handle_ring_timer(&mut self, cx: &mut Context) {
-        if let Some((sent, _)) = self.ring.heartbeat.take_if(|(_, due)| *due <= cx.now)
-            && let Some(successor) = self.ring.successor().cloned()
+    pub fn handle_timer(&mut self, cx: &mut Context, signals: &mut Signals) {
+        if let Some((sent, _)) = self.heartbeat.take_if(|(_, due)| *due <= cx.now)
+            && let Some(successor) = self.successor().cloned()
         {
-            self.probe(cx, &successor, sent);
+            signals.raise(Signal::Silent(successor, sent));
         }
-        if let Some((peer, sent, _)) = self.ring.candidate.take_if(|(.., due)| *due <= cx.now) {
-            self.probe(cx, &peer, sent);
+        if let Some((peer, sent, _)) = self.candidate.take_if(|(.., due)| *due <= cx.now) {
+            signals.raise(Signal::Silent(peer, sent));
         }
     }
 }

@@ -1,17 +1,14 @@
 //! Chord's finger table: for each power of two, the successor of the point that far ahead.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use super::Overlay;
-use super::chord::UNBROKEN;
-use super::lookup::Purpose;
-use crate::context::Context;
 use crate::types::{Id, Peer};
 
 /// Ticks between refreshes of one finger, while the last refresh changed nothing.
 const REFRESH_TICKS: u32 = 8;
 /// More are of use only in a ring of billions.
-const FINGERS_MAX: u32 = 32;
+pub(super) const FINGERS_MAX: u32 = 32;
 
 #[derive(Default)]
 pub(super) struct Fingers {
@@ -30,6 +27,10 @@ impl Fingers {
         self.entries.values()
     }
 
+    pub fn get(&self, power: u8) -> Option<&Peer> {
+        self.entries.get(&power)
+    }
+
     pub fn set(&mut self, power: u8, peer: Peer) {
         if self.entries.insert(power, peer.clone()).is_some_and(|old| old != peer) {
             // Where one finger was stale, others are likely to be.
@@ -44,35 +45,19 @@ impl Fingers {
     pub fn remove(&mut self, id: Id) {
         self.entries.retain(|_, peer| peer.id() != id);
     }
-}
 
-impl Overlay {
-    /// The powers whose points lie beyond the successor list, and before this node's own range.
-    pub(super) fn finger_powers(&self) -> std::ops::Range<u8> {
-        let me = self.me.id();
-        let Some(last) = self.ring.successors.iter().take(UNBROKEN).next_back() else { return 0..0 };
-        let bits = |id| u128::BITS - me.distance_to(id).leading_zeros();
-        let end = self.ring.range_start().map_or(u128::BITS, bits);
-        bits(last.id()).max(u128::BITS - FINGERS_MAX) as u8..end as u8
-    }
-
-    pub(super) fn tick_fingers(&mut self, cx: &mut Context) {
-        let powers = self.finger_powers();
-        self.fingers.entries.retain(|power, _| powers.contains(power));
-        let mut due: Vec<u8> = powers.clone().filter(|it| !self.fingers.entries.contains_key(it)).collect();
-        if self.fingers.rest_ticks > 0 {
-            self.fingers.rest_ticks -= 1;
+    /// The powers to look up in this tick: those that have no finger, and now and then one of the others.
+    pub fn tick(&mut self, powers: Range<u8>) -> Vec<u8> {
+        self.entries.retain(|power, _| powers.contains(power));
+        let mut due: Vec<u8> = powers.clone().filter(|power| !self.entries.contains_key(power)).collect();
+        if self.rest_ticks > 0 {
+            self.rest_ticks -= 1;
         } else if !powers.is_empty() {
-            let next = self.fingers.last_refreshed + 1;
-            self.fingers.last_refreshed = if powers.contains(&next) { next } else { powers.start };
-            self.fingers.rest_ticks = REFRESH_TICKS;
-            due.push(self.fingers.last_refreshed);
+            let next = self.last_refreshed + 1;
+            self.last_refreshed = if powers.contains(&next) { next } else { powers.start };
+            self.rest_ticks = REFRESH_TICKS;
+            due.push(self.last_refreshed);
         }
-        for power in due {
-            if !self.lookups.has(Purpose::Finger(power)) {
-                let present = self.fingers.entries.get(&power).map(|peer| peer.contact);
-                self.start_lookup(cx, Purpose::Finger(power), finger_target(cx.me.id(), power), present);
-            }
-        }
+        due
     }
 }

@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::{Overlay, OverlayEvent};
+use super::env::Env;
+use super::signal::{OverlayEvent, Signal};
 use crate::context::Context;
 use crate::types::{Boot, Contact, Event, Peer, PeerInfo, Sender, Stop, Time, ms, secs};
 use crate::wire::ring::{News, OverlayMessage, TwinMessage};
@@ -101,86 +102,99 @@ impl Identity {
             _ => self.challenge(cx, from.contact),
         }
     }
-}
 
-impl Overlay {
-    pub(super) fn see_own_record(&mut self, cx: &mut Context, record: &Peer) {
-        if record.boot == cx.me.boot {
+    pub fn see_own_record(&mut self, env: &mut Env, record: &Peer) {
+        if record.boot == env.cx.me.boot {
             return;
         }
-        if record.contact != cx.me.contact {
-            self.identity.challenge(cx, record.contact);
+        if record.contact != env.cx.me.contact {
+            self.challenge(env.cx, record.contact);
         }
-        self.refute(cx, record.incarnation);
+        self.refute(env, record.incarnation);
     }
 
     /// Rises above an incarnation that is held dead, or that belongs to another run.
-    pub(super) fn refute(&mut self, cx: &mut Context, incarnation: u64) {
-        if self.is_gateway || incarnation < cx.me.incarnation {
+    pub fn refute(&mut self, env: &mut Env, incarnation: u64) {
+        if env.view.chord.is_gateway || incarnation < env.cx.me.incarnation {
             return;
         }
-        if cx.now < self.identity.refute_after {
-            self.identity.owed = self.identity.owed.max(Some(incarnation));
+        if env.cx.now < self.refute_after {
+            self.owed = self.owed.max(Some(incarnation));
             return;
         }
-        self.identity.refute_after = cx.now + REFUTE_GAP;
+        self.refute_after = env.cx.now + REFUTE_GAP;
         // In a small ring the news goes out by this node's own table, which has holes after a cut. Tables follow
         // the majority, so if it reached about half of them they would take long to agree.
-        self.identity.repeat_at = (!self.is_ring_large(cx)).then_some(cx.now + REPEAT_AFTER);
-        self.note_burial(cx);
-        self.publish(cx, PeerInfo { incarnation: incarnation.saturating_add(1), ..(*cx.me).clone() });
+        self.repeat_at = (!env.view.is_ring_large(env.cx)).then_some(env.cx.now + REPEAT_AFTER);
+        Identity::note_held_dead(env);
+        Identity::publish(
+            env,
+            PeerInfo { incarnation: incarnation.saturating_add(1), ..(*env.cx.me).clone() },
+        );
     }
 
     /// No news is sent to the dead.
-    pub(super) fn note_burial(&mut self, cx: &Context) {
-        self.sync.hasten();
-        self.table_is_stale_until = cx.now + MENDING_TIME;
+    pub fn note_held_dead(env: &mut Env) {
+        env.raise(Signal::TableInDoubt);
+        env.view.table_is_stale_until = env.cx.now + MENDING_TIME;
     }
 
-    pub(super) fn publish(&mut self, cx: &mut Context, me: PeerInfo) {
-        cx.me = Peer::new(me);
-        self.me = cx.me.clone();
-        self.events.push_back(OverlayEvent::NeighboursChanged);
-        self.ring.is_changed = true;
-        if self.is_member() {
-            self.announce(cx, News::Alive(cx.me.clone()));
+    fn publish(env: &mut Env, me: PeerInfo) {
+        env.cx.links.position = me.position();
+        env.cx.me = Peer::new(me);
+        env.view.me = env.cx.me.clone();
+        env.view.signals.report(OverlayEvent::NeighboursChanged);
+        env.view.chord.is_changed = true;
+        if env.view.chord.is_member() {
+            env.raise(Signal::Announce(News::Alive(env.cx.me.clone())));
         }
     }
 
-    pub(super) fn handle_correct(
+    /// Publishes a change to this node's record, under the next incarnation.
+    pub fn revise(env: &mut Env, change: impl FnOnce(&mut PeerInfo)) {
+        let mut me =
+            PeerInfo { incarnation: env.cx.me.incarnation.saturating_add(1), ..(*env.cx.me).clone() };
+        change(&mut me);
+        Identity::publish(env, me);
+    }
+
+    pub fn handle_correct(
         &mut self,
-        cx: &mut Context,
+        env: &mut Env,
         from: &Sender,
         record: Option<Peer>,
-        buried: Option<u64>,
+        held_dead: Option<u64>,
     ) {
-        let record = record.filter(|record| record.id() == cx.me.id());
-        if buried >= Some(cx.me.incarnation) {
-            self.note_burial(cx);
+        let record = record.filter(|record| record.id() == env.cx.me.id());
+        if held_dead >= Some(env.cx.me.incarnation) {
+            Identity::note_held_dead(env);
         }
         // A refutation costs every node a message. A neighbour hears what the ring hears, but anyone else
         // may have been cut off, and has a ping to go by.
-        let is_credible = !self.is_ring_large(cx) || self.ring.is_next_to(from.id());
-        let buried = buried.filter(|incarnation| is_credible || *incarnation < cx.me.incarnation);
-        let to_beat = buried.max(record.as_ref().filter(|it| it.boot != cx.me.boot).map(|it| it.incarnation));
+        let is_credible = !env.view.is_ring_large(env.cx) || env.view.chord.is_next_to(from.id());
+        let held_dead = held_dead.filter(|incarnation| is_credible || *incarnation < env.cx.me.incarnation);
+        let to_beat =
+            held_dead.max(record.as_ref().filter(|it| it.boot != env.cx.me.boot).map(|it| it.incarnation));
         if let Some(incarnation) = to_beat {
-            self.refute(cx, incarnation);
+            self.refute(env, incarnation);
         }
         if let Some(record) = &record {
-            self.see_own_record(cx, record);
+            self.see_own_record(env, record);
         }
-        if !self.is_gateway && to_beat.is_some_and(|incarnation| incarnation < cx.me.incarnation) {
-            cx.send(&from.contact, OverlayMessage::Tell(News::Alive(cx.me.clone())));
+        if !env.view.chord.is_gateway
+            && to_beat.is_some_and(|incarnation| incarnation < env.cx.me.incarnation)
+        {
+            env.cx.send(&from.contact, OverlayMessage::Tell(News::Alive(env.cx.me.clone())));
         }
     }
 
-    pub(super) fn tick_identity(&mut self, cx: &mut Context) {
-        self.identity.repeat_challenge(cx);
-        if self.identity.repeat_at.take_if(|at| *at <= cx.now).is_some() && self.is_member() {
-            self.announce(cx, News::Alive(cx.me.clone()));
+    pub fn tick(&mut self, env: &mut Env) {
+        self.repeat_challenge(env.cx);
+        if self.repeat_at.take_if(|at| *at <= env.cx.now).is_some() && env.view.chord.is_member() {
+            env.raise(Signal::Announce(News::Alive(env.cx.me.clone())));
         }
-        if let Some(incarnation) = self.identity.owed.take() {
-            self.refute(cx, incarnation);
+        if let Some(incarnation) = self.owed.take() {
+            self.refute(env, incarnation);
         }
     }
 }

@@ -6,11 +6,14 @@
 
 use std::time::Duration;
 
+use super::env::Env;
+use super::identity::Identity;
+use super::view::View;
 use crate::context::Context;
 use crate::placement::{Sample, better_position, fit_position};
-use crate::types::{Contact, Id, Peer, Position, Time, ms, secs};
+use crate::types::{Id, Peer, Position, Span, Time, ms, secs};
 
-pub(super) const LANDMARKS: usize = 32;
+const LANDMARKS: usize = 32;
 /// Fewer round trips than this fit some other position better by chance, unless they are to half of the ring.
 const SAMPLES_MIN: usize = 16;
 const ROUNDS: u8 = 3;
@@ -44,39 +47,88 @@ struct Survey {
     due: Time,
 }
 
-pub(super) enum Step {
-    Ping(Vec<Contact>),
-    /// The survey is over, perhaps with a position to publish.
-    Done(Option<Position>),
-}
-
 pub(super) struct Locator {
     survey: Option<Survey>,
     reviewed_at: Time,
     /// The part of the gap that this node waits, so that nodes that start together don't publish together.
     phase: f32,
     surveys: u32,
+    turns_waited: usize,
+    /// The successor that a newcomer will ask once it has its position.
+    joining_at: Option<Peer>,
 }
 
 impl Locator {
     pub fn new(cx: &mut Context) -> Locator {
-        Locator { survey: None, reviewed_at: cx.now, phase: cx.rng.f32(), surveys: 0 }
+        Locator {
+            survey: None,
+            reviewed_at: cx.now,
+            phase: cx.rng.f32(),
+            surveys: 0,
+            turns_waited: 0,
+            joining_at: None,
+        }
     }
 
     pub fn next_timer(&self) -> Time {
         self.survey.as_ref().map_or(Time::NEVER, |survey| survey.due)
     }
 
-    /// Says whether the join must wait. It waits for one round of pings, once.
-    pub fn survey_before_joining(&mut self, cx: &Context, successors: &[Peer]) -> bool {
+    /// Asks the owner of this node's place to be its successor. A newcomer first pings its successors, once.
+    pub fn join_at(&mut self, Env { cx, view, .. }: &mut Env, owner: &Peer, successors: &[Peer]) {
+        let is_newcomer = !view.chord.has_joined && !view.chord.is_gateway && cx.me.position().is_none();
         let landmarks = successors.iter().filter(|peer| peer.position().is_some() && !cx.is_me(peer));
-        if self.surveys == 0 && cx.me.position().is_none() && landmarks.clone().next().is_some() {
+        if is_newcomer && self.surveys == 0 && 2 * landmarks.clone().count() > successors.len() {
             self.begin(cx, landmarks.take(LANDMARKS).cloned().collect(), 1);
         }
-        self.survey.is_some()
+        if is_newcomer && self.survey.is_some() {
+            self.joining_at = Some(owner.clone());
+        } else {
+            view.chord.consider(cx, owner);
+        }
     }
 
-    pub fn take_review(&mut self, cx: &mut Context, ring_size: usize) -> bool {
+    pub fn tick(&mut self, Env { cx, view, .. }: &mut Env, is_storming: bool) {
+        let is_calm = !cx.pace.is_slowed() && !is_storming && !view.is_cut_off;
+        if view.chord.successor().is_none() || !is_calm {
+            return;
+        }
+        let is_early = || view.table.within(Span::ALL).flatten().take(LANDMARKS).any(|peer| cx.is_me(peer));
+        let ring_size = if cx.me.position().is_none() && is_early() { 0 } else { view.table.len() };
+        if self.take_review(cx, ring_size) && is_in_doubt(cx, view) {
+            let landmarks = self.choose_landmarks(cx, view);
+            if !landmarks.is_empty() {
+                self.begin(cx, landmarks, ROUNDS);
+            }
+        }
+    }
+
+    /// Random nodes that have a position, or none if it is not this node's turn. Nodes that all fit themselves to
+    /// a few landmarks at once end in a tangle that no single move improves. So the first ones go in ID order,
+    /// and the very first measures nodes that have no position.
+    fn choose_landmarks(&mut self, cx: &mut Context, view: &View) -> Vec<Peer> {
+        let peers = view.known_peers();
+        let others = || peers.iter().filter(|peer| peer.id() != view.me.id());
+        let mut landmarks =
+            cx.rng.choose_multiple(others().filter(|peer| peer.position().is_some()), LANDMARKS);
+        if cx.me.position().is_none() && landmarks.len() < LANDMARKS {
+            let is_waiting = |peer: &&Peer| peer.profile.is_some() && peer.position().is_none();
+            let ahead = others().take_while(|peer| peer.id() < view.me.id()).filter(is_waiting).count();
+            // One that can't measure must not hold the rest up for ever.
+            self.turns_waited += usize::from(!landmarks.is_empty());
+            if ahead > landmarks.len() / 3 + self.turns_waited / 8 {
+                landmarks.clear();
+            } else if landmarks.is_empty()
+                && peers.len() > cx.config.replicas.into()
+                && view.chord.is_member()
+            {
+                landmarks = cx.rng.choose_multiple(others(), LANDMARKS);
+            }
+        }
+        landmarks.into_iter().cloned().collect()
+    }
+
+    fn take_review(&mut self, cx: &mut Context, ring_size: usize) -> bool {
         let least = GAP_MIN.max(GAP_PER_NODE * ring_size as u32);
         let gap = (least * (1 << self.surveys.min(8))).min(GAP_MAX.max(2 * least));
         let is_due = self.survey.is_none() && cx.now - self.reviewed_at >= gap.mul_f32(self.phase);
@@ -84,19 +136,6 @@ impl Locator {
             (self.reviewed_at, self.phase) = (cx.now, 0.5 + cx.rng.f32() / 2.0);
         }
         is_due
-    }
-
-    /// Whether the round trips that are known anyway call for a survey.
-    pub fn is_in_doubt(cx: &mut Context, measured: &[Sample], ring_size: usize) -> bool {
-        cx.me.position().is_none_or(|present| {
-            measured.len() >= SAMPLES_MIN.min(ring_size / 2)
-                && better_position(present, measured, &mut cx.rng).is_some()
-        })
-    }
-
-    /// If none of the landmarks has a position, this node is to be the first with one.
-    pub fn survey(&mut self, cx: &Context, landmarks: Vec<Peer>) {
-        self.begin(cx, landmarks, ROUNDS);
     }
 
     fn begin(&mut self, cx: &Context, landmarks: Vec<Peer>, rounds: u8) {
@@ -118,18 +157,37 @@ impl Locator {
         }
     }
 
-    pub fn handle_timer(&mut self, cx: &mut Context) -> Option<Step> {
-        let survey = self.survey.as_mut().filter(|survey| survey.due <= cx.now)?;
+    pub fn handle_timer(&mut self, env: &mut Env) {
+        let Some(survey) = self.survey.as_mut().filter(|survey| survey.due <= env.cx.now) else { return };
         if survey.rounds_begun < survey.rounds {
-            (survey.rounds_begun, survey.due) = (survey.rounds_begun + 1, cx.now + ROUND_TIME);
-            return Some(Step::Ping(survey.landmarks.iter().map(|it| it.peer.contact).collect()));
+            (survey.rounds_begun, survey.due) = (survey.rounds_begun + 1, env.cx.now + ROUND_TIME);
+            return survey
+                .landmarks
+                .iter()
+                .for_each(|it| env.view.chord.echoes.ping(env.cx, &it.peer.contact));
         }
-        Some(Step::Done(self.survey.take()?.conclude(cx)))
+        if let Some(position) = self.survey.take().and_then(|survey| survey.conclude(env.cx)) {
+            Identity::revise(env, |me| me.set_position(position));
+        }
+        if let Some(successor) = self.joining_at.take() {
+            env.view.chord.consider(env.cx, &successor);
+        }
     }
 }
 
+/// Whether the round trips that are known anyway call for a survey.
+fn is_in_doubt(cx: &Context, view: &View) -> bool {
+    let Some(present) = cx.me.position() else { return true };
+    let sample = |(id, took): (Id, Duration)| {
+        Some(Sample { landmark: view.peer(id)?.position()?, round_trip_ms: took.as_secs_f32() * 1000.0 })
+    };
+    let samples: Vec<Sample> = cx.links.shortest_round_trips().filter_map(sample).take(LANDMARKS).collect();
+    samples.len() >= SAMPLES_MIN.min(view.known_peer_count() / 2)
+        && better_position(present, &samples).is_some()
+}
+
 impl Survey {
-    fn conclude(self, cx: &mut Context) -> Option<Position> {
+    fn conclude(self, cx: &Context) -> Option<Position> {
         let measured =
             || self.landmarks.iter().filter_map(|it| Some((&it.peer, it.round_trip_ms(self.rounds)?)));
         // An overloaded machine measures its own queues, and a node that is cut off sees one side.
@@ -140,8 +198,8 @@ impl Survey {
             |(peer, round_trip_ms): (&Peer, f32)| Some(Sample { landmark: peer.position()?, round_trip_ms });
         let samples: Vec<Sample> = measured().filter_map(sample).collect();
         match cx.me.position() {
-            Some(present) => better_position(present, &samples, &mut cx.rng),
-            None => fit_position(&samples, &mut cx.rng).or_else(|| {
+            Some(present) => better_position(present, &samples),
+            None => fit_position(&samples).or_else(|| {
                 let least = measured().map(|(_, round_trip)| round_trip).min_by(f32::total_cmp)?;
                 let is_spread = measured().any(|(_, round_trip)| round_trip > least + ONE_NETWORK_MS);
                 is_spread.then(|| Position { height: (least / 2.0) as u16, ..Position::default() })

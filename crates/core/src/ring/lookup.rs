@@ -8,10 +8,11 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::chord::{UNBROKEN, is_between};
+use super::env::Env;
+use super::fingers::finger_target;
 use super::seen::Seen;
-use super::{Neighbourhood, Overlay, OverlayEvent};
-use crate::context::Context;
-use crate::types::{Contact, Id, Peer, Sender, Time, ms, secs};
+use super::signal::{OverlayEvent, Signal};
+use crate::types::{Contact, Id, Neighbourhood, Peer, Sender, Time, ms, secs};
 use crate::wire::ring::{OverlayMessage, Query, Want};
 
 const LOOKUP_LIFE: Duration = secs(5);
@@ -74,35 +75,37 @@ impl Lookups {
         let retries = self.own.values().map(|lookup| lookup.retry_at);
         retries.chain(self.hops.values().map(|hop| hop.due)).min().unwrap_or(Time::NEVER)
     }
-}
 
-impl Overlay {
     /// `owner` is a guess at the answer, to be tried first.
-    pub(super) fn start_lookup(
-        &mut self,
-        cx: &mut Context,
-        purpose: Purpose,
-        target: Id,
-        owner: Option<Contact>,
-    ) {
-        if self.lookups.own.len() >= LOOKUPS_MAX {
-            return self.finish_lookup(cx, purpose, None, 0);
+    pub fn start(&mut self, env: &mut Env, purpose: Purpose, target: Id, owner: Option<Contact>) {
+        if self.own.len() >= LOOKUPS_MAX {
+            return self.finish(env, purpose, None, 0);
         }
-        let serial = cx.next_serial() as u32;
+        let serial = env.cx.next_serial() as u32;
         let lookup =
-            Lookup { purpose, target, attempts: 0, retry_at: cx.now, deadline: cx.now + LOOKUP_LIFE };
-        self.lookups.own.insert(serial, lookup);
-        self.attempt(cx, serial, owner);
+            Lookup { purpose, target, attempts: 0, retry_at: env.cx.now, deadline: env.cx.now + LOOKUP_LIFE };
+        self.own.insert(serial, lookup);
+        self.attempt(env, serial, owner);
     }
 
-    fn attempt(&mut self, cx: &mut Context, serial: u32, owner: Option<Contact>) {
-        let Some(lookup) = self.lookups.own.get_mut(&serial) else { return };
+    pub fn refresh_fingers(&mut self, env: &mut Env) {
+        let powers = env.view.chord.finger_powers();
+        for power in env.view.chord.fingers.tick(powers) {
+            if !self.has(Purpose::Finger(power)) {
+                let present = env.view.chord.fingers.get(power).map(|peer| peer.contact);
+                self.start(env, Purpose::Finger(power), finger_target(env.cx.me.id(), power), present);
+            }
+        }
+    }
+
+    fn attempt(&mut self, env: &mut Env, serial: u32, owner: Option<Contact>) {
+        let Some(lookup) = self.own.get_mut(&serial) else { return };
         lookup.attempts += 1;
         // A newcomer has measured only its seed, which tells little of the ring.
-        let least = if self.has_joined { RETRY_WAIT_MIN } else { 4 * RETRY_WAIT_MIN };
-        let wait = (4 * cx.links.stranger_timeout()).max(least * lookup.attempts);
-        lookup.retry_at = lookup.deadline.min(cx.now + wait.min(RETRY_WAIT_MAX));
-        self.wake = self.wake.min(lookup.retry_at);
+        let least = if env.view.chord.has_joined { RETRY_WAIT_MIN } else { 4 * RETRY_WAIT_MIN };
+        let wait = (4 * env.cx.links.stranger_timeout()).max(least * lookup.attempts);
+        lookup.retry_at = lookup.deadline.min(env.cx.now + wait.min(RETRY_WAIT_MAX));
+        env.view.signals.wake_at(lookup.retry_at);
         let (purpose, target, attempt) = (lookup.purpose, lookup.target, lookup.attempts);
         let is_retry = attempt > 1;
         let want = match purpose {
@@ -115,181 +118,171 @@ impl Overlay {
             && match purpose {
                 Purpose::Caller { by_fingers, .. } => !by_fingers,
                 // A node that has a place is checking the ring itself.
-                Purpose::Place(_) => self.ring.successors.is_empty(),
+                Purpose::Place(_) => env.view.chord.successors.is_empty(),
                 Purpose::Finger(_) | Purpose::Record => true,
             };
         let mut query =
             Query { serial, target, want, hops: 0, past: false, asker: None, via: None, attempt, by_table };
         if let Purpose::Place(through) = purpose {
             query.via = is_retry.then_some(through);
-            return self.send_hop(cx, query, through, false, Vec::new());
+            return self.send_hop(env, query, through, false, Vec::new());
         }
         if is_retry {
-            query.via = self.random_contact(cx).map(|peer| peer.contact);
+            query.via = env.view.chord.random_contact(&mut env.cx.rng);
         }
         match owner {
-            Some(owner) => self.send_hop(cx, query, owner, true, Vec::new()),
-            None => self.route(cx, query, Vec::new()),
+            Some(owner) => self.send_hop(env, query, owner, true, Vec::new()),
+            None => self.route(env, query, Vec::new()),
         }
     }
 
-    fn route(&mut self, cx: &mut Context, query: Query, tried: Vec<Id>) {
-        if let Some(mut found) = self.neighbourhood_of(cx, query.target) {
+    fn route(&mut self, env: &mut Env, query: Query, tried: Vec<Id>) {
+        if let Some(mut found) = env.view.chord.neighbourhood_of(env.cx, query.target) {
             if query.want == Want::Owner {
                 found.successors.truncate(1);
             }
-            return self.answer(cx, &query, Some(found));
+            return self.answer(env, &query, Some(found));
         }
         let may_go_on = tried.len() < TRIES_MAX && query.hops < HOPS_MAX;
-        match self.next_hop(&query, &tried).filter(|_| may_go_on) {
-            Some((next, past)) => self.send_hop(cx, query, next, past, tried),
+        match Lookups::next_hop(env, &query, &tried).filter(|_| may_go_on) {
+            Some((next, past)) => self.send_hop(env, query, next, past, tried),
             // Restarted nodes may be waiting for each other. Any successor will do for a start.
-            None if query.want == Want::Place && self.is_member() => {
-                let successors = self.ring.placement.clone();
+            None if query.want == Want::Place && env.view.chord.is_member() => {
+                let successors = env.view.chord.placement.clone();
                 self.answer(
-                    cx,
+                    env,
                     &query,
-                    Some(Neighbourhood { predecessor: cx.me.id().previous(), successors }),
+                    Some(Neighbourhood { predecessor: env.cx.me.id().previous(), successors }),
                 );
             }
-            None => self.answer(cx, &query, None),
+            None => self.answer(env, &query, None),
         }
     }
 
     /// Where a query goes next, and whether that is past its target.
-    fn next_hop(&self, query: &Query, tried: &[Id]) -> Option<(Contact, bool)> {
-        let (me, target) = (self.me.id(), query.target);
+    fn next_hop(env: &Env, query: &Query, tried: &[Id]) -> Option<(Contact, bool)> {
+        let (me, target) = (env.view.me.id(), query.target);
         let seeker = query.asker.filter(|_| query.want == Want::Place).map(|asker| asker.id());
         let is_usable = |peer: &&Peer| !tried.contains(&peer.id()) && Some(peer.id()) != seeker;
-        let usable = || self.contacts().filter(is_usable);
-        let by_table = query.by_table && !self.reach.is_cut_off();
-        let listed = by_table.then(|| self.table.clockwise(target).find(is_usable)).flatten();
+        let usable = || env.view.chord.contacts().filter(is_usable);
+        let by_table = query.by_table && !env.view.is_cut_off;
+        let listed = by_table.then(|| env.view.table.clockwise(target).find(is_usable)).flatten();
         let first_after = usable().chain(listed).min_by_key(|peer| target.distance_to(peer.id()));
         let back = first_after.filter(|peer| target.distance_to(peer.id()) < target.distance_to(me));
-        let last_listed = self.ring.successors.iter().take(UNBROKEN).next_back()?;
+        let last_listed = env.view.chord.successors.iter().take(UNBROKEN).next_back()?;
         if query.past || listed.is_some_and(|peer| peer.id() != me) || target.is_within(me, last_listed.id())
         {
             return back.map(|peer| (peer.contact, true));
         }
         let onward = usable().filter(|peer| peer.id().is_within(me, target));
         let best =
-            onward.min_by_key(|peer| (self.probes.is_overdue(peer.id()), peer.id().distance_to(target)));
+            onward.min_by_key(|peer| (env.detector.is_overdue(peer.id()), peer.id().distance_to(target)));
         best.map(|peer| (peer.contact, peer.id() == target)).or(back.map(|peer| (peer.contact, true)))
     }
 
-    fn send_hop(&mut self, cx: &mut Context, query: Query, to: Contact, past: bool, tried: Vec<Id>) {
-        let number = cx.next_serial() as u32;
-        cx.send(&to, OverlayMessage::Lookup(number, Query { hops: query.hops + 1, past, ..query.clone() }));
-        if self.lookups.hops.len() < LOOKUPS_MAX {
-            let due = cx.now + cx.links.timeout(to.id()) + self.probes.lag();
-            self.lookups.hops.insert(number, Hop { query, to, tried, sent: cx.now, due });
-            self.wake = self.wake.min(due);
+    fn send_hop(&mut self, env: &mut Env, query: Query, to: Contact, past: bool, tried: Vec<Id>) {
+        let number = env.cx.next_serial() as u32;
+        env.cx
+            .send(&to, OverlayMessage::Lookup(number, Query { hops: query.hops + 1, past, ..query.clone() }));
+        if self.hops.len() < LOOKUPS_MAX {
+            let due = env.cx.now + env.cx.links.timeout(to.id()) + env.detector.lag();
+            self.hops.insert(number, Hop { query, to, tried, sent: env.cx.now, due });
+            env.view.signals.wake_at(due);
         }
     }
 
-    fn answer(&mut self, cx: &mut Context, query: &Query, result: Option<Neighbourhood>) {
+    fn answer(&mut self, env: &mut Env, query: &Query, result: Option<Neighbourhood>) {
         let Some(asker) =
-            query.asker.filter(|asker| asker.key != cx.me.contact.key || query.want == Want::Place)
+            query.asker.filter(|asker| asker.key != env.cx.me.contact.key || query.want == Want::Place)
         else {
-            return self.handle_found(cx, query.serial, query.hops, result);
+            return self.handle_found(env, query.serial, query.hops, result);
         };
         let found = OverlayMessage::Found { serial: query.serial, hops: query.hops, result };
-        if let Some(via) = query.via.filter(|via| via.key != cx.me.contact.key) {
-            cx.send_via(&via, &asker, found.clone());
+        if let Some(via) = query.via.filter(|via| via.key != env.cx.me.contact.key) {
+            env.cx.send_via(&via, &asker, found.clone());
         }
-        cx.send(&asker, found);
+        env.cx.send(&asker, found);
     }
 
-    pub(super) fn handle_lookup(&mut self, cx: &mut Context, from: &Sender, number: u32, mut query: Query) {
+    pub fn handle_lookup(&mut self, env: &mut Env, from: &Sender, number: u32, mut query: Query) {
         let is_seed = query.want == Want::Place && query.asker.is_none();
-        let is_placed =
-            self.is_member() && (self.ring.settled_at <= cx.now || self.ring.successor().is_some());
-        let takes = is_placed || (is_seed && self.is_gateway && self.is_joined());
-        cx.send(&from.contact, OverlayMessage::Taken(number, takes));
-        if takes && self.lookups.seen.is_new((query.target, query.serial, query.attempt, query.past)) {
+        let is_placed = env.view.chord.is_member()
+            && (env.view.chord.settled_at <= env.cx.now || env.view.chord.successor().is_some());
+        let takes = is_placed || (is_seed && env.view.chord.is_gateway && env.view.is_joined());
+        env.cx.send(&from.contact, OverlayMessage::Taken(number, takes));
+        if takes && self.seen.is_new((query.target, query.serial, query.attempt, query.past)) {
             query.asker.get_or_insert(from.contact);
-            self.route(cx, query, Vec::new());
+            self.route(env, query, Vec::new());
         }
     }
 
-    pub(super) fn handle_taken(&mut self, cx: &mut Context, from: &Sender, number: u32, is_taken: bool) {
-        let Some(hop) = self.lookups.hops.remove(&number) else { return };
-        cx.note_round_trip(from.id(), hop.sent);
-        self.note_prediction_error(cx, from.id(), hop.sent);
+    pub fn handle_taken(&mut self, env: &mut Env, from: &Sender, number: u32, is_taken: bool) {
+        let Some(hop) = self.hops.remove(&number) else { return };
+        env.cx.note_round_trip(from.id(), hop.sent);
+        env.view.note_prediction_error(env.cx, from.id(), hop.sent);
         if !is_taken {
-            self.fingers.remove(hop.to.id());
-            self.reroute(cx, hop);
+            env.view.chord.fingers.remove(hop.to.id());
+            self.reroute(env, hop);
         }
     }
 
-    fn reroute(&mut self, cx: &mut Context, mut hop: Hop) {
+    fn reroute(&mut self, env: &mut Env, mut hop: Hop) {
         if hop.query.want == Want::Place && hop.query.asker.is_none() {
-            return self.answer(cx, &hop.query, None);
+            return self.answer(env, &hop.query, None);
         }
         if hop.query.asker.is_none() && hop.query.via.is_none() {
             // The silent node may be the owner, with no direct path for its answer either.
-            hop.query.via = self.random_contact(cx).map(|peer| peer.contact);
+            hop.query.via = env.view.chord.random_contact(&mut env.cx.rng);
         }
         hop.tried.push(hop.to.id());
-        self.route(cx, hop.query, hop.tried);
+        self.route(env, hop.query, hop.tried);
     }
 
-    pub(super) fn handle_found(
-        &mut self,
-        cx: &mut Context,
-        serial: u32,
-        hops: u32,
-        result: Option<Neighbourhood>,
-    ) {
-        let Some(lookup) = self.lookups.own.get_mut(&serial) else { return };
+    pub fn handle_found(&mut self, env: &mut Env, serial: u32, hops: u32, result: Option<Neighbourhood>) {
+        let Some(lookup) = self.own.get_mut(&serial) else { return };
         let Some(found) = result.filter(|found| !found.successors.is_empty()) else {
-            lookup.retry_at = lookup.retry_at.min(cx.now + DEAD_END_PAUSE);
-            self.wake = self.wake.min(lookup.retry_at);
+            lookup.retry_at = lookup.retry_at.min(env.cx.now + DEAD_END_PAUSE);
+            env.view.signals.wake_at(lookup.retry_at);
             return;
         };
         let purpose = lookup.purpose;
-        self.lookups.own.remove(&serial);
-        self.finish_lookup(cx, purpose, Some(found), hops);
+        self.own.remove(&serial);
+        self.finish(env, purpose, Some(found), hops);
     }
 
-    fn finish_lookup(
-        &mut self,
-        cx: &mut Context,
-        purpose: Purpose,
-        result: Option<Neighbourhood>,
-        hops: u32,
-    ) {
-        let owner = result.as_ref().and_then(|found| self.absorb(cx, &found.successors[0]));
+    fn finish(&mut self, env: &mut Env, purpose: Purpose, result: Option<Neighbourhood>, hops: u32) {
+        let owner = result.as_ref().and_then(|found| env.view.absorb(env.cx, &found.successors[0]));
         match (purpose, owner, result) {
             (Purpose::Caller { tag, .. }, _, result) => {
-                self.events.push_back(OverlayEvent::Found { tag, result, hops });
+                env.view.signals.report(OverlayEvent::Found { tag, result, hops });
             }
-            (Purpose::Finger(power), Some(owner), _) => self.fingers.set(power, owner),
+            (Purpose::Finger(power), Some(owner), _) => env.view.chord.fingers.set(power, owner),
             (Purpose::Place(through), Some(owner), Some(found)) => {
-                if self.ring.floor.is_none() && is_between(cx.me.id(), found.predecessor, owner.id()) {
-                    self.ring.floor = Some(found.predecessor);
+                if env.view.chord.floor.is_none() && is_between(env.cx.me.id(), found.predecessor, owner.id())
+                {
+                    env.view.chord.floor = Some(found.predecessor);
                 }
-                self.handle_place(cx, through, &owner, &found);
+                env.raise(Signal::PlaceFound { through, owner, found });
             }
             _ => {}
         }
     }
 
-    pub(super) fn handle_lookup_timer(&mut self, cx: &mut Context) {
-        let overdue: Vec<_> = self.lookups.hops.extract_if(|_, hop| hop.due <= cx.now).collect();
+    pub fn handle_timer(&mut self, env: &mut Env) {
+        let overdue: Vec<_> = self.hops.extract_if(|_, hop| hop.due <= env.cx.now).collect();
         for (_, hop) in overdue {
-            if let Some(peer) = self.peer(hop.to.id()).cloned() {
-                self.probe(cx, &peer, hop.sent);
+            if let Some(peer) = env.view.peer(hop.to.id()).cloned() {
+                env.probe(&peer, hop.sent);
             }
-            self.reroute(cx, hop);
+            self.reroute(env, hop);
         }
-        let expired: Vec<_> = self.lookups.own.extract_if(|_, lookup| lookup.deadline <= cx.now).collect();
+        let expired: Vec<_> = self.own.extract_if(|_, lookup| lookup.deadline <= env.cx.now).collect();
         for (_, lookup) in expired {
-            self.finish_lookup(cx, lookup.purpose, None, 0);
+            self.finish(env, lookup.purpose, None, 0);
         }
-        let due = self.lookups.own.iter().filter(|(_, lookup)| lookup.retry_at <= cx.now);
+        let due = self.own.iter().filter(|(_, lookup)| lookup.retry_at <= env.cx.now);
         for serial in due.map(|(serial, _)| *serial).collect::<Vec<_>>() {
-            self.attempt(cx, serial, None);
+            self.attempt(env, serial, None);
         }
     }
 }

@@ -1,23 +1,24 @@
 //! Joining and merging, which are one thing: asking some node where this one belongs in its ring.
 //!
-//! Seeds, peers remembered from the last run and neighbours given up for dead are all "strays". They are
+//! Given seeds, peers remembered from the last run and neighbours given up for dead are all seeds here. They are
 //! pinged for ever, until one answers. From one shared link stabilization zips two rings together.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::chord::is_between;
-use super::lookup::Purpose;
-use super::{Neighbourhood, Overlay};
+use super::env::Env;
+use super::lookup::{Lookups, Purpose};
+use super::signal::Signal;
 use crate::context::Context;
-use crate::types::{Contact, Id, Peer, Sender, Time, secs};
-use crate::wire::ring::{News, OverlayMessage};
+use crate::types::{Contact, Id, Neighbourhood, Peer, Sender, Time, secs};
+use crate::wire::ring::OverlayMessage;
 
-const STRAYS_MAX: usize = 12;
-/// Each stray is pinged once in so many ticks.
-const STRAY_CYCLE_TICKS: usize = 28;
+const SEEDS_MAX: usize = 12;
+/// Each seed is pinged once in so many ticks.
+const SEED_CYCLE_TICKS: usize = 28;
 /// A node with no ring pings so many in each tick.
-const STRAYS_PER_LONE_TICK: usize = 4;
+const SEEDS_PER_LONE_TICK: usize = 4;
 const PLACES_SOUGHT_MAX: usize = 3;
 /// So many nodes are told of a ring that has just been found, so that the zip starts in many places.
 const MEET_FANOUT: usize = 3;
@@ -30,7 +31,7 @@ const REMEMBER_GAP: Duration = secs(3);
 #[derive(Default)]
 pub(super) struct Merge {
     /// Oldest first.
-    strays: VecDeque<Contact>,
+    seeds: VecDeque<Contact>,
     cursor: usize,
     credit: usize,
     /// When to check this node's place from afar, which is what finds a ring that winds round twice.
@@ -42,17 +43,40 @@ pub(super) struct Merge {
     pub to_remember: Option<Vec<Contact>>,
 }
 
+/// Looks for this node's place in the ring of another.
+pub(super) fn locate(env: &mut Env, lookups: &mut Lookups, through: Contact) {
+    let purpose = Purpose::Place(through);
+    let is_busy = lookups.has(purpose) || lookups.places_sought() >= PLACES_SOUGHT_MAX;
+    if !is_busy && through.key != env.cx.me.contact.key {
+        lookups.start(env, purpose, env.cx.me.id().next(), None);
+    }
+}
+
+/// Passes a node on toward its predecessor, who may not know of it.
+pub(super) fn introduce(Env { cx, view, .. }: &mut Env, peer: &Peer) {
+    let (me, id) = (cx.me.id(), peer.id());
+    view.chord.consider(cx, peer);
+    let before = view.chord.contacts().filter(|other| other.id() != id && other.id().is_within(me, id));
+    if let Some(next) = before.min_by_key(|other| other.id().distance_to(id)) {
+        cx.send(&next.contact, OverlayMessage::Introduce(peer.clone()));
+    }
+}
+
 impl Merge {
-    pub fn add_stray(&mut self, cx: &mut Context, contact: Contact) {
-        if contact.key == cx.me.contact.key || self.strays.contains(&contact) {
+    pub fn add_seed(&mut self, cx: &mut Context, contact: Contact) {
+        if contact.key == cx.me.contact.key || self.seeds.contains(&contact) {
             return;
         }
-        if self.strays.len() == STRAYS_MAX {
+        if self.seeds.len() == SEEDS_MAX {
             // Mostly the recent ones go, so that churn during a long cut leaves some from the other side.
-            let index = (0..3).map(|_| cx.rng.usize(..STRAYS_MAX)).max().unwrap_or_default();
-            self.strays.remove(index);
+            let index = (0..3).map(|_| cx.rng.usize(..SEEDS_MAX)).max().unwrap_or_default();
+            self.seeds.remove(index);
         }
-        self.strays.push_back(contact);
+        self.seeds.push_back(contact);
+    }
+
+    pub fn has_seeds(&self) -> bool {
+        !self.seeds.is_empty()
     }
 
     pub fn rest(&mut self, cx: &mut Context) {
@@ -64,152 +88,94 @@ impl Merge {
         self.check_gap = CHECK_GAP_MIN;
         self.check_at = self.check_at.min(now + CHECK_GAP_MIN);
     }
-}
 
-impl Overlay {
-    /// The only node of a ring that has lost its store has nobody to join, so it could never be recovered.
-    pub fn stand_alone_if_only_node(&mut self, cx: &mut Context) {
-        if !self.has_joined && !self.is_gateway && cx.config.replicas == 1 && self.merge.strays.is_empty() {
-            self.has_joined = true;
-            self.list_only_self(cx);
+    pub fn greet(&mut self, env: &mut Env, contact: Contact) {
+        if contact.key != env.cx.me.contact.key {
+            self.add_seed(env.cx, contact);
+            env.view.chord.echoes.ping(env.cx, &contact);
         }
     }
 
-    pub(super) fn list_only_self(&mut self, cx: &Context) {
-        self.table.insert(&cx.me, cx.now);
-        (0..=u8::MAX).for_each(|shard| self.table.set_whole(shard, true));
-    }
-
-    pub(super) fn greet(&mut self, cx: &mut Context, contact: Contact) {
-        if contact.key != cx.me.contact.key {
-            self.merge.add_stray(cx, contact);
-            self.ping(cx, &contact);
-        }
-    }
-
-    pub(super) fn handle_stray_answer(&mut self, cx: &mut Context, from: &Sender) {
-        if let Some(stray) = self.merge.strays.iter().find(|stray| stray.key == from.contact.key) {
-            self.locate(cx, Contact { addr: from.contact.addr, ..*stray });
+    pub fn handle_answer(&self, env: &mut Env, from: &Sender) {
+        if let Some(seed) = self.seeds.iter().find(|seed| seed.key == from.contact.key) {
+            env.raise(Signal::Met(Contact { addr: from.contact.addr, ..*seed }));
         }
     }
 
     /// Whether a node that has answered a ping may be asked to be the successor. To a node with no ring
     /// any would do, and it would then walk back from there to its place: a lookup is far quicker.
-    pub(super) fn is_worth_asking(&self, cx: &Context, id: Id) -> bool {
-        let is_nearest = !self.merge.strays.iter().any(|stray| is_between(stray.id(), cx.me.id(), id));
-        let is_settling = cx.now < self.ring.settled_at;
-        self.ring.successor().is_some() || (self.is_member() && is_settling && is_nearest)
-    }
-
-    pub(super) fn locate(&mut self, cx: &mut Context, through: Contact) {
-        let purpose = Purpose::Place(through);
-        let is_busy = self.lookups.has(purpose) || self.lookups.places_sought() >= PLACES_SOUGHT_MAX;
-        if !is_busy && through.key != cx.me.contact.key {
-            self.start_lookup(cx, purpose, cx.me.id().next(), None);
-        }
+    pub fn is_worth_asking(&self, env: &Env, id: Id) -> bool {
+        let is_nearest = !self.seeds.iter().any(|seed| is_between(seed.id(), env.cx.me.id(), id));
+        let is_settling = env.cx.now < env.view.chord.settled_at;
+        env.view.chord.successor().is_some() || (env.view.chord.is_member() && is_settling && is_nearest)
     }
 
     /// `owner` would be this node's successor in the ring of `through`.
-    pub(super) fn handle_place(
-        &mut self,
-        cx: &mut Context,
-        through: Contact,
-        owner: &Peer,
-        found: &Neighbourhood,
-    ) {
-        if !self.has_joined && !self.is_gateway && self.locator.survey_before_joining(cx, &found.successors) {
-            self.joining_at = Some(owner.clone());
-        } else {
-            self.consider(cx, owner);
-        }
-        let Some(successor) = self.ring.successor().map(|peer| peer.id()) else {
+    pub fn handle_place(&mut self, env: &mut Env, through: Contact, owner: &Peer, found: &Neighbourhood) {
+        let Some(successor) = env.view.chord.successor().map(|peer| peer.id()) else {
             // The seed may die before the join is done.
             for peer in found.successors.iter().take(REMEMBERED_SUCCESSORS) {
-                self.merge.add_stray(cx, peer.contact);
+                self.add_seed(env.cx, peer.contact);
             }
             return;
         };
-        if successor == owner.id() || self.is_gateway {
-            return self.merge.strays.retain(|stray| stray.key != through.key);
+        if successor == owner.id() || env.view.chord.is_gateway {
+            return self.seeds.retain(|seed| seed.key != through.key);
         }
-        self.introduce(cx, owner);
-        self.merge.hasten_check(cx.now);
-        self.sync.hasten();
-        if cx.now < self.merge.meet_after {
+        introduce(env, owner);
+        self.hasten_check(env.cx.now);
+        env.raise(Signal::TableInDoubt);
+        if env.cx.now < self.meet_after {
             return;
         }
-        self.merge.meet_after = cx.now + MEET_GAP;
+        self.meet_after = env.cx.now + MEET_GAP;
         for _ in 0..MEET_FANOUT {
-            if let Some(peer) = self.random_contact(cx) {
-                cx.send(&peer.contact, OverlayMessage::Meet(owner.contact));
+            if let Some(contact) = env.view.chord.random_contact(&mut env.cx.rng) {
+                env.cx.send(&contact, OverlayMessage::Meet(owner.contact));
             }
         }
     }
 
-    pub(super) fn introduce(&mut self, cx: &mut Context, peer: &Peer) {
-        let (me, id) = (cx.me.id(), peer.id());
-        self.consider(cx, peer);
-        let before = self.contacts().filter(|other| other.id() != id && other.id().is_within(me, id));
-        if let Some(next) = before.min_by_key(|other| other.id().distance_to(id)) {
-            cx.send(&next.contact, OverlayMessage::Introduce(peer.clone()));
-        }
-    }
-
-    /// This node has a successor, having had none.
-    pub(super) fn enter_ring(&mut self, cx: &mut Context) {
-        self.has_joined = true;
-        self.members.forget_unwitnessed();
-        self.remember();
-        if self.table.is_enabled() {
-            if self.ring.successors.iter().skip(1).any(|peer| self.table.get(peer.id()).is_none()) {
-                self.refill(cx);
-            }
-            if self.is_member() {
-                self.announce(cx, News::Alive(cx.me.clone()));
-            }
-            self.start_pulls(cx);
-        }
-    }
-
-    pub(super) fn tick_merge(&mut self, cx: &mut Context) {
-        let count = self.merge.strays.len();
-        self.merge.credit += count;
-        let mut pings = self.merge.credit / STRAY_CYCLE_TICKS;
-        self.merge.credit %= STRAY_CYCLE_TICKS;
-        if self.ring.successors.is_empty() {
-            pings = STRAYS_PER_LONE_TICK;
+    pub fn tick(&mut self, env: &mut Env) {
+        let count = self.seeds.len();
+        self.credit += count;
+        let mut pings = self.credit / SEED_CYCLE_TICKS;
+        self.credit %= SEED_CYCLE_TICKS;
+        if env.view.chord.successors.is_empty() {
+            pings = SEEDS_PER_LONE_TICK;
         }
         for _ in 0..pings.min(count) {
-            self.merge.cursor = (self.merge.cursor + 1) % count;
-            self.ping(cx, &self.merge.strays[self.merge.cursor]);
+            self.cursor = (self.cursor + 1) % count;
+            env.view.chord.echoes.ping(env.cx, &self.seeds[self.cursor]);
         }
-        if cx.now >= self.merge.check_at
-            && let Some(peer) = self.random_contact(cx)
+        if env.cx.now >= self.check_at
+            && let Some(contact) = env.view.chord.random_contact(&mut env.cx.rng)
         {
-            self.merge.check_gap = (3 * self.merge.check_gap).clamp(CHECK_GAP_MIN, CHECK_GAP_MAX);
-            self.merge.check_at = cx.now + cx.jitter(self.merge.check_gap);
-            self.locate(cx, peer.contact);
+            self.check_gap = (3 * self.check_gap).clamp(CHECK_GAP_MIN, CHECK_GAP_MAX);
+            self.check_at = env.cx.now + env.cx.jitter(self.check_gap);
+            env.raise(Signal::Met(contact));
         }
-        if cx.now >= self.merge.remember_after {
-            self.merge.remember_after = cx.now + REMEMBER_GAP;
-            self.remember();
+        if env.cx.now >= self.remember_after {
+            self.remember_after = env.cx.now + REMEMBER_GAP;
+            self.remember(env);
         }
     }
 
-    fn remember(&mut self) {
-        let near = self.ring.successors.iter().take(REMEMBERED_SUCCESSORS).chain(&self.ring.predecessor);
-        let far = self.fingers.iter().chain(self.ring.successors.iter().rev());
-        let live = near.chain(far).map(|peer| peer.contact).take(STRAYS_MAX * 3 / 4);
+    pub fn remember(&mut self, env: &Env) {
+        let near =
+            env.view.chord.successors.iter().take(REMEMBERED_SUCCESSORS).chain(&env.view.chord.predecessor);
+        let far = env.view.chord.fingers.iter().chain(env.view.chord.successors.iter().rev());
+        let live = near.chain(far).map(|peer| peer.contact).take(SEEDS_MAX * 3 / 4);
         let mut contacts = Vec::new();
-        for contact in live.chain(self.merge.strays.iter().copied()) {
-            if contacts.len() < STRAYS_MAX && !contacts.contains(&contact) {
+        for contact in live.chain(self.seeds.iter().copied()) {
+            if contacts.len() < SEEDS_MAX && !contacts.contains(&contact) {
                 contacts.push(contact);
             }
         }
-        let new = contacts.iter().filter(|contact| !self.merge.remembered.contains(contact)).count();
+        let new = contacts.iter().filter(|contact| !self.remembered.contains(contact)).count();
         if 4 * new > contacts.len() {
-            self.merge.remembered.clone_from(&contacts);
-            self.merge.to_remember = Some(contacts);
+            self.remembered.clone_from(&contacts);
+            self.to_remember = Some(contacts);
         }
     }
 }

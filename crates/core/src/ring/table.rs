@@ -1,65 +1,14 @@
 //! The table of all peers, in shards by the first byte of the ID. Beyond its cap it keeps the nearest shards.
 
-use std::hash::BuildHasher;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-use super::chord::UNBROKEN;
-use super::fingers::finger_target;
 use super::selection::Selection;
-use super::{Neighbourhood, Overlay};
-use crate::context::Context;
-use crate::types::{Id, Peer, Span, Time};
+use crate::types::{Id, Neighbourhood, Peer, SHARDS, Shard, SharedRing, Span, Time, shard_of};
 
-pub(super) const SHARDS: usize = 256;
 /// A reach that takes in every shard.
 const REACH_ALL: usize = SHARDS / 2 + 1;
 /// After so many nodes, a walk stops looking for more hosts than the ring is known to have.
 const WALK_LEN: usize = 64;
-
-#[derive(Clone, Debug, Default)]
-struct Shard {
-    /// In ID order.
-    peers: Vec<Peer>,
-    /// Of the peers' fingerprints, by exclusive or.
-    sum: u64,
-}
-
-/// For a process that runs many nodes, as the simulator does. Their tables share the shards that are equal,
-/// and a node that is listed here starts out knowing all of the others.
-#[derive(Clone, Debug)]
-pub struct SharedRing(Arc<SharedShards>);
-
-#[derive(Debug)]
-struct SharedShards {
-    initial: Vec<Arc<Shard>>,
-    by_sum: Mutex<FxHashMap<u64, Weak<Shard>>>,
-}
-
-impl SharedRing {
-    pub fn new(peers: Vec<Peer>) -> SharedRing {
-        let mut table = Table::new(Id::MIN, usize::MAX, None);
-        peers.iter().for_each(|peer| table.insert(peer, Time::default()));
-        let by_sum = table.shards.iter().map(|shard| (shard.sum, Arc::downgrade(shard))).collect();
-        SharedRing(Arc::new(SharedShards { initial: table.shards, by_sum: Mutex::new(by_sum) }))
-    }
-
-    fn intern(&self, sum: u64, make: impl FnOnce() -> Shard) -> Arc<Shard> {
-        let mut by_sum = self.0.by_sum.lock().expect("nothing panics under this lock");
-        by_sum.get(&sum).and_then(Weak::upgrade).unwrap_or_else(|| {
-            if by_sum.len() == by_sum.capacity() {
-                by_sum.retain(|_, shard| shard.strong_count() > 0);
-                let len = by_sum.len();
-                by_sum.reserve(len);
-            }
-            let shard = Arc::new(make());
-            by_sum.insert(sum, Arc::downgrade(&shard));
-            shard
-        })
-    }
-}
 
 /// A snapshot of the table, by which the transport knows members without their credentials.
 #[derive(Clone, Default)]
@@ -71,7 +20,7 @@ pub struct Directory {
 
 impl Directory {
     pub fn of(peers: Vec<Peer>) -> Directory {
-        Directory { shards: SharedRing::new(peers).0.initial.clone(), lists_this_node: true }
+        Directory { shards: Shard::all_of(peers), lists_this_node: true }
     }
 
     /// The member whose key begins with these eight bytes.
@@ -79,21 +28,6 @@ impl Directory {
         let peers = &self.shards.get(usize::from(prefix.to_be_bytes()[0]))?.peers;
         peers.binary_search_by_key(&prefix, |peer| (peer.id().0 >> 64) as u64).ok().map(|at| &peers[at])
     }
-}
-
-impl Overlay {
-    pub fn directory(&self) -> Directory {
-        Directory { shards: self.table.shards.clone(), lists_this_node: self.is_member() && self.is_joined() }
-    }
-}
-
-pub(super) fn shard_of(id: Id) -> u8 {
-    id.0.to_be_bytes()[0]
-}
-
-/// A record changes only together with its incarnation or its boot.
-pub(super) fn fingerprint(peer: &Peer) -> u64 {
-    xxh3_64_with_seed(&peer.contact.key.0, rustc_hash::FxBuildHasher.hash_one((peer.boot, peer.incarnation)))
 }
 
 pub(super) struct Table {
@@ -125,7 +59,7 @@ impl Table {
 
     /// The whole of a shared ring as it was made, with no cap yet.
     pub fn of_shared(me: Id, shared: &SharedRing) -> Table {
-        let shards = shared.0.initial.clone();
+        let shards = shared.initial().to_vec();
         let len = shards.iter().map(|shard| shard.peers.len()).sum();
         Table { shards, len, is_whole: [true; SHARDS], ..Table::new(me, usize::MAX, Some(shared.clone())) }
     }
@@ -188,7 +122,16 @@ impl Table {
     }
 
     pub fn sum(&self, shard: u8) -> u64 {
-        self.shards[usize::from(shard)].sum
+        self.shards[usize::from(shard)].sums.all
+    }
+
+    /// Whether a shard has a record without a profile.
+    pub fn has_stripped(&self, shard: u8) -> bool {
+        self.shards[usize::from(shard)].sums.stripped != 0
+    }
+
+    pub fn directory(&self, lists_this_node: bool) -> Directory {
+        Directory { shards: self.shards.clone(), lists_this_node }
     }
 
     pub fn changed(&self, shard: u8) -> Time {
@@ -204,7 +147,8 @@ impl Table {
     }
 
     pub fn insert(&mut self, peer: &Peer, now: Time) {
-        if self.distance(shard_of(peer.id())) < self.reach && self.get(peer.id()) != Some(peer) {
+        let is_listed = self.get(peer.id()).is_some_and(|listed| listed == peer && !peer.completes(listed));
+        if self.distance(shard_of(peer.id())) < self.reach && !is_listed {
             self.replace(peer.id(), Some(peer), now);
             self.set_capacity(self.capacity);
         }
@@ -221,15 +165,7 @@ impl Table {
         self.len = self.len - old.len() + usize::from(new.is_some());
         self.changed[usize::from(shard_of(id))] = now;
         let shard = &mut self.shards[usize::from(shard_of(id))];
-        let sum = shard.peers[old.clone()].iter().chain(new).fold(shard.sum, |sum, it| sum ^ fingerprint(it));
-        let make = || {
-            let peers = shard.peers[..old.start].iter().chain(new).chain(&shard.peers[old.end..]);
-            Shard { peers: peers.cloned().collect(), sum }
-        };
-        *shard = match &self.shared {
-            Some(shared) => shared.intern(sum, make),
-            None => Arc::new(make()),
-        };
+        *shard = shard.splice(old, new, self.shared.as_ref());
     }
 
     /// The peers in a span, a shard at a time.
@@ -278,27 +214,5 @@ impl Table {
 
     pub fn random(&self, rng: &mut fastrand::Rng) -> Option<&Peer> {
         self.within(Span::ALL).flatten().nth(rng.usize(..self.len.max(1)))
-    }
-}
-
-impl Overlay {
-    /// Starts as if this node had long been on the shared ring, if it is listed there.
-    pub(super) fn assume_shared_ring(&mut self, cx: &mut Context) {
-        let me = cx.me.id();
-        let table = cx.config.shared_ring.as_ref().map(|shared| Table::of_shared(me, shared));
-        let Some(mut table) = table.filter(|table| table.get(me) == Some(&cx.me)) else { return };
-        self.has_joined = true;
-        self.ring.successors = Selection::of(cx.config.replicas, UNBROKEN, table.clockwise(me).skip(1)).peers;
-        if let Some(predecessor) = table.before(me).filter(|peer| peer.id() != me) {
-            self.set_predecessor(cx, predecessor.clone());
-        }
-        for power in self.finger_powers() {
-            if let Some(finger) = table.clockwise(finger_target(me, power)).next() {
-                self.fingers.set(power, finger.clone());
-            }
-        }
-        self.merge.rest(cx);
-        table.set_capacity(cx.config.table_capacity);
-        self.table = table;
     }
 }

@@ -167,6 +167,11 @@ impl PeerInfo {
         self.profile.as_ref().is_some_and(|profile| profile.features.includes(features))
     }
 
+    /// Whether this is the same record with the profile that the other has lost.
+    pub fn completes(&self, other: &PeerInfo) -> bool {
+        self.profile.is_some() && other.profile.is_none() && self == other
+    }
+
     pub fn position(&self) -> Option<Position> {
         self.profile.as_ref()?.position
     }

@@ -8,7 +8,7 @@ use crate::types::{Boot, Contact, Id, Neighbourhood, Peer};
 /// The asker's clock, echoed in the reply, so that every reply measures a round trip.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
-pub struct Stamp(#[n(0)] pub u32);
+pub struct Echo(#[n(0)] pub u32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(index_only)]
@@ -25,7 +25,7 @@ pub enum Role {
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 pub struct Stabilize {
     #[n(0)]
-    pub stamp: Stamp,
+    pub echo: Echo,
     /// Of the receiver's [`State`], as the sender holds it.
     #[n(1)]
     pub version: u32,
@@ -44,7 +44,7 @@ pub struct Stabilize {
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 pub struct State {
     #[n(0)]
-    pub stamp: Option<Stamp>,
+    pub echo: Option<Echo>,
     #[n(1)]
     pub version: u32,
     #[n(2)]
@@ -141,7 +141,7 @@ pub struct Pull {
     pub is_desperate: bool,
     /// Short hashes of the records that the sender has.
     #[n(4)]
-    pub marks: Vec<u32>,
+    pub hashes: Vec<u32>,
 }
 
 /// Ends the answer to a [`Pull`].
@@ -154,7 +154,7 @@ pub struct Pulled {
     pub last: Option<u8>,
     #[n(2)]
     pub records: u32,
-    /// The marks that match no record here.
+    /// The hashes that match no record here.
     #[n(3)]
     pub unknown: Vec<u32>,
     /// The first shard lies beyond the sender's cap.
@@ -182,14 +182,14 @@ pub enum TwinMessage {
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 pub enum OverlayMessage {
     #[n(0)]
-    Ping(#[n(0)] Stamp),
+    Ping(#[n(0)] Echo),
     #[n(1)]
-    Pong(#[n(0)] Stamp, #[n(1)] Peer, #[n(2)] Role),
+    Pong(#[n(0)] Echo, #[n(1)] Peer, #[n(2)] Role),
     #[n(2)]
     Stabilize(#[n(0)] Stabilize),
     /// Answers [`Stabilize`] when nothing has changed.
     #[n(3)]
-    Steady(#[n(0)] Stamp),
+    Steady(#[n(0)] Echo),
     #[n(4)]
     State(#[n(0)] State),
     /// One hop of a lookup, with the number that [`OverlayMessage::Taken`] echoes.
@@ -210,10 +210,10 @@ pub enum OverlayMessage {
     },
     /// Asks a witness to ping a silent node.
     #[n(8)]
-    Check(#[n(0)] Stamp, #[n(1)] Peer),
+    Check(#[n(0)] Echo, #[n(1)] Peer),
     /// The witness's answer: the node's record if it answered.
     #[n(9)]
-    Report(#[n(0)] Stamp, #[n(1)] Id, #[n(2)] Option<Peer>),
+    Report(#[n(0)] Echo, #[n(1)] Id, #[n(2)] Option<Peer>),
     /// What the sender holds about the receiver seems out of date.
     #[n(10)]
     Correct {
@@ -221,7 +221,7 @@ pub enum OverlayMessage {
         record: Option<Peer>,
         /// The incarnation that it holds dead.
         #[n(1)]
-        buried: Option<u64>,
+        held_dead: Option<u64>,
     },
     /// For the receiver alone.
     #[n(11)]

@@ -27,11 +27,11 @@ pub(super) fn learn(nodes: &mut [&mut PeerInfo], settings: &Settings, rng: &mut 
     };
     for newcomer in 1..nodes.len() {
         let samples = survey(newcomer, FIRST_LANDMARKS, &positions, rng);
-        positions.extend(fit_position(&samples, rng));
+        positions.extend(fit_position(&samples));
         for _ in 0..REVIEWS {
             let node = rng.usize(..positions.len());
             let samples = survey(node, LANDMARKS, &positions, rng);
-            positions[node] = better_position(positions[node], &samples, rng).unwrap_or(positions[node]);
+            positions[node] = better_position(positions[node], &samples).unwrap_or(positions[node]);
         }
     }
     nodes.iter_mut().zip(positions).for_each(|(node, position)| node.set_position(position));

@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use self::pull::{LANES, Lane, mark};
-use super::Overlay;
-use super::table::{SHARDS, shard_of};
-use crate::context::Context;
-use crate::types::{Contact, Id, Peer, Sender, Time, secs};
+use self::pull::{LANES, Lane, short_hash};
+use super::env::Env;
+use super::signal::Signal;
+use super::table::Table;
+use crate::types::{Contact, Id, Peer, SHARDS, Sender, Time, secs, shard_of};
 use crate::wire::ring::{News, OverlayMessage};
 
 const GROUP_LEN: u8 = 16;
@@ -36,6 +36,8 @@ const UNLISTED_MIN: usize = 3;
 const MERGING_TIME: Duration = secs(10);
 /// Ticks that a successor may be missing from the table before this node announces it.
 const UNLISTED_TICKS: u32 = 3;
+/// Rounds between two pulls of stripped records, while those bring no profile: the nodes may have none.
+const RESTORE_REST: u32 = 32;
 
 #[derive(Default)]
 pub(super) struct Sync {
@@ -62,6 +64,21 @@ pub(super) struct Sync {
     unlisted_ticks: u32,
     /// Others' tables are capped, so a shard has to be pulled from a node near it.
     has_met_cap: bool,
+    is_storming: bool,
+    /// The shard whose stripped records this round asks for.
+    restoring: Option<u8>,
+    /// Rounds until the next one that does.
+    restore_rest: u32,
+}
+
+/// Zero for a shard that isn't whole.
+fn shard_sums(table: &Table, group: u8) -> impl Iterator<Item = u32> {
+    let shards = (0..GROUP_LEN).map(move |index| group * GROUP_LEN + index);
+    shards.map(|shard| if table.is_whole(shard) { table.sum(shard) as u32 | 1 } else { 0 })
+}
+
+fn group_sums(table: &Table) -> impl Iterator<Item = u32> {
+    (0..=u8::MAX / GROUP_LEN).map(|group| shard_sums(table, group).fold(0, u32::wrapping_add))
 }
 
 impl Sync {
@@ -95,145 +112,162 @@ impl Sync {
         (self.round, self.round_ticks, self.is_settled) = (self.round.wrapping_add(1), 0, false);
         self.hasty_rounds = self.hasty_rounds.saturating_sub(is_hasty.into());
     }
-}
 
-impl Overlay {
-    /// Zero for a shard that isn't whole.
-    fn shard_sums(&self, group: u8) -> impl Iterator<Item = u32> {
-        let shards = (0..GROUP_LEN).map(move |index| group * GROUP_LEN + index);
-        shards.map(|shard| if self.table.is_whole(shard) { self.table.sum(shard) as u32 | 1 } else { 0 })
-    }
-
-    fn group_sums(&self) -> impl Iterator<Item = u32> {
-        (0..=u8::MAX / GROUP_LEN).map(|group| self.shard_sums(group).fold(0, u32::wrapping_add))
-    }
-
-    fn random_peer(&self, cx: &mut Context) -> Option<Contact> {
+    fn random_peer(env: &mut Env) -> Option<Contact> {
         // A young table is mostly other newcomers, or empty.
-        let is_useful = self.table.len() > 1 && cx.rng.u8(..8) > 0;
-        let listed = self.table.random(&mut cx.rng).filter(|peer| is_useful && peer.id() != cx.me.id());
-        listed.cloned().or_else(|| self.random_contact(cx)).map(|peer| peer.contact)
+        let is_useful = env.view.table.len() > 1 && env.cx.rng.u8(..8) > 0;
+        let listed =
+            env.view.table.random(&mut env.cx.rng).filter(|peer| is_useful && peer.id() != env.cx.me.id());
+        listed.map(|peer| peer.contact).or_else(|| env.view.chord.random_contact(&mut env.cx.rng))
     }
 
-    pub(super) fn tick_sync(&mut self, cx: &mut Context) {
-        self.vouch_for_gap(cx);
-        let sync = &mut self.sync;
-        sync.round_ticks += 1;
+    pub fn tick(&mut self, env: &mut Env, is_storming: bool) {
+        self.is_storming = is_storming;
+        self.vouch_for_gap(env);
+        self.round_ticks += 1;
         // In a storm, tables differ mostly by news that is on its way.
-        let is_hasty = sync.hasty_rounds > 0 && !self.broadcast.is_storming();
-        if !sync.is_settled && (is_hasty || sync.round_ticks >= SETTLE_TICKS) {
-            sync.is_settled = true;
-            sync.differing.retain(|shard| is_hasty || cx.now - self.table.changed(*shard) > QUIET);
+        let is_hasty = self.hasty_rounds > 0 && !self.is_storming;
+        if !self.is_settled && (is_hasty || self.round_ticks >= SETTLE_TICKS) {
+            self.is_settled = true;
+            self.differing.retain(|shard| is_hasty || env.cx.now - env.view.table.changed(*shard) > QUIET);
         }
-        let is_due = (is_hasty || sync.round_ticks >= ROUND_TICKS) && !self.reach.is_cut_off();
-        if is_due && sync.is_settled && sync.differing.is_empty() {
-            sync.begin_round(is_hasty);
-            self.sync.partner = self.random_peer(cx);
-            if let Some(partner) = self.sync.partner {
-                cx.send(&partner, OverlayMessage::Compare(self.group_sums().collect()));
+        let is_due = (is_hasty || self.round_ticks >= ROUND_TICKS) && !env.view.is_cut_off;
+        if is_due && self.is_settled && self.differing.is_empty() {
+            self.begin_round(is_hasty);
+            self.partner = Sync::random_peer(env);
+            if let Some(partner) = self.partner {
+                env.cx.send(&partner, OverlayMessage::Compare(group_sums(&env.view.table).collect()));
+                self.plan_restoring(env, partner);
             }
         }
-        self.start_pulls(cx);
+        self.start_pulls(env);
+    }
+
+    /// Digests don't show that the first release has stripped a record, so some rounds ask for such records anew.
+    fn plan_restoring(&mut self, env: &mut Env, partner: Contact) {
+        let last = self.restoring.take().unwrap_or_else(|| env.cx.rng.u8(..));
+        self.restore_rest = self.restore_rest.saturating_sub(1);
+        let is_upgraded = env.view.record(partner.id()).is_some_and(|peer| peer.profile.is_some());
+        if self.restore_rest == 0 && is_upgraded {
+            let mut shards = (1..=u8::MAX).chain([0]).map(|step| last.wrapping_add(step));
+            self.restoring =
+                shards.find(|shard| env.view.table.has_stripped(*shard) && env.view.table.is_whole(*shard));
+            self.differing.extend(self.restoring);
+            self.restore_rest = RESTORE_REST;
+        }
     }
 
     /// The ring is the authority: each node sees to it that its successor is next to it in the table.
-    fn vouch_for_gap(&mut self, cx: &mut Context) {
-        let Some(successor) = self.ring.successor().filter(|_| self.is_member()).cloned() else { return };
-        let is_unlisted =
-            |peer: &&Peer| self.table.is_whole(shard_of(peer.id())) && self.table.get(peer.id()).is_none();
-        if self.contacts().filter(is_unlisted).count() >= UNLISTED_MIN {
-            self.sync.merging_until = cx.now + MERGING_TIME;
-            self.sync.hasten();
+    fn vouch_for_gap(&mut self, env: &mut Env) {
+        let Some(successor) = env.view.chord.successor().filter(|_| env.view.chord.is_member()).cloned()
+        else {
+            return;
+        };
+        let is_unlisted = |peer: &&Peer| {
+            env.view.table.is_whole(shard_of(peer.id())) && env.view.table.get(peer.id()).is_none()
+        };
+        if env.view.chord.contacts().filter(is_unlisted).count() >= UNLISTED_MIN {
+            self.merging_until = env.cx.now + MERGING_TIME;
+            self.hasten();
         }
-        self.sync.unlisted_ticks = if is_unlisted(&&successor) { self.sync.unlisted_ticks + 1 } else { 0 };
-        if self.sync.unlisted_ticks >= UNLISTED_TICKS {
-            self.announce(cx, News::Alive(successor));
+        self.unlisted_ticks = if is_unlisted(&&successor) { self.unlisted_ticks + 1 } else { 0 };
+        if self.unlisted_ticks >= UNLISTED_TICKS {
+            env.raise(Signal::Announce(News::Alive(successor)));
         }
-        self.sweep(cx);
+        env.detector.probe_ahead(env.cx, env.view);
     }
 
-    pub(super) fn handle_compare(&mut self, cx: &mut Context, from: &Sender, theirs: &[u32]) {
-        for (group, (mine, theirs)) in (0..).zip(self.group_sums().zip(theirs)) {
+    pub fn handle_compare(env: &mut Env, from: &Sender, theirs: &[u32]) {
+        for (group, (mine, theirs)) in (0..).zip(group_sums(&env.view.table).zip(theirs)) {
             if mine != *theirs && mine != 0 && *theirs != 0 {
-                cx.send(&from.contact, OverlayMessage::Sums(group, self.shard_sums(group).collect()));
+                env.cx.send(
+                    &from.contact,
+                    OverlayMessage::Sums(group, shard_sums(&env.view.table, group).collect()),
+                );
             }
         }
     }
 
-    pub(super) fn handle_sums(&mut self, cx: &mut Context, from: &Sender, group: u8, theirs: &[u32]) {
-        let is_awaited = self.sync.partner.is_some_and(|partner| partner.key == from.contact.key);
-        if !is_awaited || self.sync.is_settled || group > u8::MAX / GROUP_LEN {
+    pub fn handle_sums(&mut self, env: &mut Env, from: &Sender, group: u8, theirs: &[u32]) {
+        let is_awaited = self.partner.is_some_and(|partner| partner.key == from.contact.key);
+        if !is_awaited || self.is_settled || group > u8::MAX / GROUP_LEN {
             return;
         }
-        let sums: Vec<u32> = self.shard_sums(group).collect();
+        let sums: Vec<u32> = shard_sums(&env.view.table, group).collect();
         for (shard, (mine, theirs)) in (group * GROUP_LEN..=u8::MAX).zip(sums.into_iter().zip(theirs)) {
-            let sync = &mut self.sync;
-            let has_room = cx.now < sync.merging_until || sync.undisputed < BREADTH_MIN + sync.breadth;
-            let is_disputed = sync.disputed.contains(&shard);
+            let has_room = env.cx.now < self.merging_until || self.undisputed < BREADTH_MIN + self.breadth;
+            let is_disputed = self.disputed.contains(&shard);
             let differs = mine != *theirs && mine != 0 && *theirs != 0;
-            if differs && (has_room || is_disputed) && !sync.differing.contains(&shard) {
-                sync.undisputed += usize::from(!is_disputed);
-                sync.differing.push(shard);
+            if differs && (has_room || is_disputed) && !self.differing.contains(&shard) {
+                self.undisputed += usize::from(!is_disputed);
+                self.differing.push(shard);
             }
         }
-        self.start_pulls(cx);
+        self.start_pulls(env);
     }
 
     /// Takes a record that a partner has and this table lacks, at once or when enough partners have had it.
-    fn weigh(&mut self, cx: &mut Context, from: &Sender, peer: &Peer, is_far_behind: bool) {
+    fn weigh(&mut self, env: &mut Env, from: &Sender, peer: &Peer, is_far_behind: bool) {
         let id = peer.id();
-        let is_known = self.table.get(id).is_some() || id == cx.me.id();
+        let is_known = env.view.table.get(id).is_some() || id == env.cx.me.id();
+        if let Some(listed) = env.view.table.get(id).filter(|listed| *listed == peer) {
+            if peer.completes(listed) {
+                self.restore_rest = 0;
+                env.view.list(env.cx, peer);
+            }
+            return;
+        }
         if is_known {
             // The partner has another version, which is not to lack it.
-            self.sync.disputes.insert(id, (self.sync.round, 0));
+            self.disputes.insert(id, (self.round, 0));
         }
         let is_trusted = is_far_behind
-            || cx.now < self.sync.merging_until
+            || env.cx.now < self.merging_until
             || id == from.id()
-            || !self.table.is_whole(shard_of(id));
-        if is_known || is_trusted || self.sync.dispute(id) >= ROUNDS_TO_ADD {
-            self.mend(cx, peer);
+            || !env.view.table.is_whole(shard_of(id));
+        if is_known || is_trusted || self.dispute(id) >= ROUNDS_TO_ADD {
+            self.mend(env, peer);
         }
     }
 
     /// Lists a record that no broadcast has brought.
-    fn mend(&mut self, cx: &mut Context, peer: &Peer) {
+    fn mend(&mut self, env: &mut Env, peer: &Peer) {
         let shard = shard_of(peer.id());
-        let before = self.table.sum(shard);
-        self.list(cx, peer);
+        let before = env.view.table.sum(shard);
+        env.view.list(env.cx, peer);
         // Others have had time to hear of this death, so it may be one that never was.
-        if self.dead_since(peer.id()).is_some_and(|since| cx.now - since > QUIET)
-            && self.probes.may_ping(peer.id(), 0, cx.now)
+        if env.view.dead_since(peer.id()).is_some_and(|since| env.cx.now - since > QUIET)
+            && env.detector.may_ping(peer.id(), 0, env.cx.now)
         {
-            self.ping(cx, &peer.contact);
+            env.view.chord.echoes.ping(env.cx, &peer.contact);
         }
-        if self.table.sum(shard) != before {
-            self.sync.note_mended();
+        if env.view.table.sum(shard) != before {
+            self.note_mended();
         }
     }
 
-    fn doubt(&mut self, cx: &mut Context, shard: u8, serial: u32, unknown: &[u32]) {
-        let lacked = self.table.shard(shard).iter().filter(|peer| unknown.contains(&mark(peer, serial)));
+    fn doubt(&mut self, env: &mut Env, shard: u8, serial: u32, unknown: &[u32]) {
+        let lacked =
+            env.view.table.shard(shard).iter().filter(|peer| unknown.contains(&short_hash(peer, serial)));
         for id in lacked.map(|peer| peer.id()).collect::<Vec<_>>() {
-            if (cx.now < self.sync.merging_until && id != cx.me.id())
-                || self.sync.dispute(id) < ROUNDS_TO_DROP
+            if (env.cx.now < self.merging_until && id != env.cx.me.id()) || self.dispute(id) < ROUNDS_TO_DROP
             {
                 continue;
             }
-            self.sync.disputes.remove(&id);
-            if id != cx.me.id() {
-                self.table.remove(id, cx.now);
-                self.sync.note_mended();
-            } else if self.is_member() {
-                self.refute(cx, cx.me.incarnation);
+            self.disputes.remove(&id);
+            if id != env.cx.me.id() {
+                env.view.table.remove(id, env.cx.now);
+                self.note_mended();
+            } else if env.view.chord.is_member() {
+                env.raise(Signal::CalledDead(env.cx.me.incarnation));
             }
         }
     }
 
     /// The table lacks nodes that this one has just met: it has joined a ring that it didn't know.
-    pub(super) fn refill(&mut self, cx: &mut Context) {
-        (0..=u8::MAX).for_each(|shard| self.table.set_whole(shard, false));
-        self.sync = Sync::default();
-        self.start_pulls(cx);
+    pub fn refill(&mut self, env: &mut Env) {
+        (0..=u8::MAX).for_each(|shard| env.view.table.set_whole(shard, false));
+        *self = Sync::default();
+        self.start_pulls(env);
     }
 }

@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use ringkeep_wan::Wan;
+
 use super::mean_hops;
 use super::net::Net;
 use crate::types::{ms, secs};
@@ -10,17 +12,19 @@ use crate::types::{ms, secs};
 const NODES: usize = 20_000;
 const UNCAPPED: usize = 100_000;
 
-/// Spreads the nodes over the regions of the load tool's `wan.json`.
+/// The file that `RING_NETWORK` names, or else the assumed internet.
+pub(super) fn network() -> Wan {
+    std::env::var("RING_NETWORK").map_or_else(|_| Wan::assumed(), |path| Wan::read(path).expect("a network"))
+}
+
+pub(super) fn region_of(wan: &Wan, process: usize) -> usize {
+    wan.region(fastrand::Rng::with_seed(process as u64).f64())
+}
+
 fn use_wan(net: &mut Net) {
-    let text = include_str!("../../../../load/data/wan.json");
-    let wan: serde_json::Value = serde_json::from_str(text).expect("JSON");
-    let shares: Vec<f64> = serde_json::from_value(wan["share"].clone()).expect("shares");
-    let trips: Vec<Vec<u64>> = serde_json::from_value(wan["round_trip_ms"].clone()).expect("round trips");
-    let by_share =
-        shares.iter().enumerate().flat_map(|(region, share)| vec![region; (share * 100.0) as usize]);
-    let regions: Vec<usize> = by_share.collect();
-    let region = move |index: usize| regions[index % regions.len()];
-    net.paths = Box::new(move |from, to| Some(ms(trips[region(from)][region(to)]) / 2));
+    let wan = network();
+    let regions: Vec<usize> = (0..2 * NODES).map(|process| region_of(&wan, process)).collect();
+    net.paths = Box::new(move |from, to| Some(wan.one_way(regions[from], regions[to], 0.0)));
 }
 
 fn percentiles<T: Ord + Copy + std::fmt::Debug>(mut values: Vec<T>) -> String {
@@ -146,4 +150,32 @@ fn a_tenth_cut_off_for_two_minutes() {
     print_upkeep(&mut net, "5000 nodes, during the cut", 120, |_, _| {});
     net.paths = Box::new(super::net::flat);
     print_spread(&mut net, "  after it");
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn positions_from_nothing() {
+    let wan = network();
+    for (seed, count, gap) in [(1, 48, 100), (2, 48, 100), (3, 300, 30), (4, 300, 30), (5, 1000, 20)] {
+        let mut net = Net::new(seed, UNCAPPED);
+        use_wan(&mut net);
+        super::grow(&mut net, count, ms(gap));
+        print!("{count} nodes, {gap} ms apart.");
+        for (wait, age) in [(30, 30), (30, 60), (60, 120), (180, 300), (600, 900)] {
+            net.run(secs(wait));
+            let mut errors: Vec<u128> = (0..4000)
+                .filter_map(|_| {
+                    let (from, to) = (net.rng.usize(..count), net.rng.usize(..count));
+                    let truth = 2 * wan.one_way(region_of(&wan, from), region_of(&wan, to), 0.5);
+                    Some(net.peer(from).round_trip_to(&net.peer(to))?.abs_diff(truth).as_millis())
+                })
+                .collect();
+            errors.sort_unstable();
+            let at = |percent: usize| errors.get(errors.len() * percent / 100).copied().unwrap_or(0);
+            let published =
+                net.ring().iter().map(|peer| peer.incarnation - 1).sum::<u64>() as f64 / count as f64;
+            print!(" {age} s: {published:.1} each, off by {}/{} ms.", at(50), at(90));
+        }
+        println!();
+    }
 }

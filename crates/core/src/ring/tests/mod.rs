@@ -2,6 +2,7 @@
 
 mod figures;
 mod net;
+mod positions;
 mod table;
 
 use std::time::Duration;
@@ -297,7 +298,7 @@ fn lists_grow_with_the_replica_count() {
         for (replicas, len) in [(3, 10), (11, 18)] {
             net.nodes.iter_mut().for_each(|node| node.cx.config.replicas = replicas);
             net.run_until(secs(4), |net| {
-                net.nodes.iter().all(|node| node.overlay.ring.placement.len() == len)
+                net.nodes.iter().all(|node| node.overlay.chord.placement.len() == len)
             });
         }
     });

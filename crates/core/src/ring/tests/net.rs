@@ -10,9 +10,12 @@ use rustc_hash::FxHashMap;
 use crate::context::Context;
 use crate::context::config::Config;
 use crate::ring::selection::Selection;
-use crate::ring::table::{Table, fingerprint};
-use crate::ring::{Neighbourhood, Overlay, OverlayEvent, SharedRing};
-use crate::types::{Boot, Contact, Id, Intake, NodeKey, Peer, PeerInfo, Sender, Time, ms};
+use crate::ring::table::Table;
+use crate::ring::{Overlay, OverlayEvent};
+use crate::types::{
+    Boot, Contact, Id, Intake, Neighbourhood, NodeKey, Peer, PeerInfo, Sender, SharedRing, Time, ms,
+    record_hash,
+};
 use crate::wire::Message;
 
 /// IP and UDP headers, and the transport's envelope.
@@ -230,7 +233,8 @@ impl Net {
 
     /// The live members' indices, in ring order.
     pub fn members(&self) -> Vec<usize> {
-        let is_member = |index: &usize| self.nodes[*index].is_up && !self.nodes[*index].overlay.is_gateway;
+        let is_member =
+            |index: &usize| self.nodes[*index].is_up && !self.nodes[*index].overlay.chord.is_gateway;
         let mut members: Vec<usize> = (0..self.nodes.len()).filter(is_member).collect();
         members.sort_by_key(|index| self.nodes[*index].cx.me.id());
         members
@@ -252,7 +256,7 @@ impl Net {
 
     /// How many members have a table that differs from the true one. Quick for large rings.
     pub fn wrong_tables(&self) -> usize {
-        let sum = self.ring().iter().map(fingerprint).fold(0, |sum, print| sum ^ print);
+        let sum = self.ring().iter().map(record_hash).fold(0, |sum, print| sum ^ print);
         let is_right = |table: &Table| {
             (0..=u8::MAX).all(|shard| table.is_whole(shard))
                 && (0..=u8::MAX).fold(0, |sum, shard| sum ^ table.sum(shard)) == sum

@@ -1,25 +1,30 @@
-//! Pinging silent nodes, for this node's own sake or as another's witness.
+//! The failure detector, after SWIM. It pings silent nodes, for this node's own sake or as another's witness.
 //!
 //! Only an answer proves life: a node that sends but can't hear is of no use to anyone.
+
+mod reach;
+mod rumours;
+mod trial;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::Overlay;
-use super::lookup::Purpose;
-use super::members::{Evidence, GRAVE_LIFE};
-use super::trial::Trial;
+use self::reach::Reach;
+use self::trial::Trial;
+use super::members::{DEATH_LIFE, Evidence};
+use super::signal::Signal;
+use super::view::View;
 use crate::context::Context;
 use crate::types::{Contact, Id, Peer, Sender, Time, ms, secs};
-use crate::wire::ring::{OverlayMessage, Role, Stamp};
+use crate::wire::ring::{Echo, OverlayMessage};
 
 /// The least silence, beyond one timeout, that makes a verdict.
 pub(super) const PATIENCE: Duration = secs(1);
 const WITNESS_PATIENCE: Duration = ms(750);
 /// For a node that is still sending, and for verdicts on weak evidence.
-pub(super) const LONG_PATIENCE: Duration = secs(4);
+const LONG_PATIENCE: Duration = secs(4);
 const PING_GAP_MIN: Duration = ms(125);
 const PING_GAP_MAX: Duration = ms(400);
 /// After an answer, or between pings of a dead node.
@@ -39,23 +44,24 @@ struct Probe {
     next_ping: Time,
     pings: u32,
     pinged_at: Option<Time>,
-    /// Nodes that wait for this one's last_writer.
-    askers: Vec<(Contact, Stamp)>,
+    /// Nodes that wait for this one's testimony.
+    askers: Vec<(Contact, Echo)>,
     /// Set if this node wants a verdict itself.
     trial: Option<Trial>,
 }
 
 #[derive(Default)]
-pub(super) struct Probes {
+pub(super) struct Detector {
+    reach: Reach,
     running: FxHashMap<Id, Probe>,
     resting: FxHashMap<Id, Time>,
     /// The nodes that answered last, newest first.
-    pub answers: VecDeque<(Id, Time)>,
+    answers: VecDeque<(Id, Time)>,
     /// How late this node's timers have lately been: a measure of its machine's overload.
     lag: Duration,
 }
 
-impl Probes {
+impl Detector {
     pub fn cancel(&mut self, id: Id) {
         self.running.remove(&id);
     }
@@ -82,16 +88,17 @@ impl Probes {
         }
     }
 
-    pub fn tick(&mut self, now: Time) {
+    pub fn tick(&mut self, cx: &mut Context, view: &mut View) {
         self.lag -= self.lag / 16;
-        self.resting.retain(|_, until| *until > now);
+        self.resting.retain(|_, until| *until > cx.now);
+        self.reach.tick(cx, view);
     }
 
     pub fn next_timer(&self) -> Time {
         self.running.values().map(|probe| probe.next_ping).min().unwrap_or(Time::NEVER)
     }
 
-    fn note_answer(&mut self, id: Id, at: Time) {
+    fn note_answerer(&mut self, id: Id, at: Time) {
         self.answers.retain(|(answerer, _)| *answerer != id);
         self.answers.truncate(ANSWERS_KEPT - 1);
         self.answers.push_front((id, at));
@@ -123,143 +130,106 @@ impl Probes {
         };
         (self.running.len() < PROBES_MAX).then(|| self.running.entry(peer.id()).or_insert_with(new))
     }
-}
 
-impl Overlay {
     /// Seeks a verdict on a node that was first asked something at `since`.
-    pub(super) fn probe(&mut self, cx: &mut Context, peer: &Peer, since: Time) {
+    pub fn probe(&mut self, cx: &mut Context, view: &mut View, peer: &Peer, since: Time) {
         let is_unanswered = since < cx.now && cx.links.timeout(peer.id()) < PATIENCE;
-        if (is_unanswered || !self.probes.is_resting(peer.id(), cx.now)) && !self.members.is_buried(peer) {
+        if (is_unanswered || !self.is_resting(peer.id(), cx.now)) && !view.members.is_dead(peer) {
             // What was asked before a pause may have been answered into a full buffer.
             let since = if cx.now - since > cx.links.timeout(peer.id()) + PAUSE { cx.now } else { since };
-            self.start_trial(cx, peer, since);
+            self.start_trial(cx, view, peer, since);
         }
     }
 
-    fn start_trial(&mut self, cx: &mut Context, peer: &Peer, since: Time) {
-        if let Some(probe) = self.probes.open(peer, since, cx.now) {
+    fn start_trial(&mut self, cx: &mut Context, view: &mut View, peer: &Peer, since: Time) {
+        if let Some(probe) = self.open(peer, since, cx.now) {
             let next_ask = since + cx.links.timeout(peer.id());
             probe.trial.get_or_insert_with(|| Trial { next_ask, ..Trial::default() });
-            self.wake = self.wake.min(probe.next_ping);
+            view.signals.wake_at(probe.next_ping);
         }
     }
 
-    /// Keeps a dead node's grave, and looks for signs that it is back.
-    pub(super) fn visit_grave(&mut self, cx: &mut Context, id: Id) {
-        let Some(grave) = self.members.graves.get_mut(&id) else { return };
-        grave.until = cx.now + GRAVE_LIFE;
-        if !self.probes.may_ping(id, grave.pings_ignored, cx.now) {
+    /// Keeps a node's death on record, and looks for signs that it is back.
+    pub fn look_for_return(&mut self, cx: &mut Context, view: &mut View, id: Id) {
+        let Some(death) = view.members.deaths.get_mut(&id) else { return };
+        death.until = cx.now + DEATH_LIFE;
+        if !self.may_ping(id, death.pings_ignored, cx.now) {
             return;
         }
-        grave.pings = (grave.pings + 1) % PINGS_PER_REPROBE;
-        let is_reprobe = grave.pings == 0;
-        let Some(peer) = self.record(id).cloned() else { return };
-        self.ping(cx, &peer.contact);
+        death.pings = (death.pings + 1) % PINGS_PER_REPROBE;
+        let is_reprobe = death.pings == 0;
+        let Some(peer) = view.record(id).cloned() else { return };
+        view.chord.echoes.ping(cx, &peer.contact);
         if is_reprobe {
-            self.start_trial(cx, &peer, cx.now);
-            self.start_lookup(cx, Purpose::Record, id, None);
+            self.start_trial(cx, view, &peer, cx.now);
+            view.signals.raise(Signal::Sought(id));
         }
     }
 
-    pub(super) fn ping(&self, cx: &mut Context, to: &Contact) {
-        cx.send(to, OverlayMessage::Ping(self.stamp(cx.now)));
-    }
-
-    pub(super) fn send_pong(&self, cx: &mut Context, to: &Sender, stamp: Stamp) {
-        let role = match (self.is_gateway, self.has_joined) {
-            (true, _) => Role::Gateway,
-            (false, true) => Role::Member,
-            (false, false) => Role::Joining,
-        };
-        cx.send(&to.contact, OverlayMessage::Pong(stamp, cx.me.clone(), role));
-    }
-
-    /// Takes an echoed stamp as proof of life, unless it is too old to be one. Says which.
-    pub(super) fn note_answer(&mut self, cx: &mut Context, from: &Sender, stamp: Stamp) -> bool {
-        let id = from.id();
-        let Some(asked) = self.stamp_time(stamp, cx.now) else { return false };
-        cx.note_round_trip(id, asked);
-        self.locator.note_round_trip(id, cx.pace.stretch(cx.now - asked), cx.now);
-        self.probes.note_answer(id, asked);
-        if self.ring.successors.is_empty() {
-            self.members.forget_unwitnessed();
-        }
-        if self.members.graves.get(&id).is_some_and(|grave| grave.evidence != Evidence::Departed) {
-            self.members.graves.remove(&id);
-        }
-        if let Some(probe) = self.probes.running.remove(&id) {
-            // A node that was slow to answer will be so again.
-            self.probes.resting.insert(id, cx.now + REST.max(2 * (cx.now - asked)));
-            let record = self.record(id).unwrap_or(&probe.peer);
-            for (asker, stamp) in &probe.askers {
-                cx.send(asker, OverlayMessage::Report(*stamp, id, Some(record.clone())));
-            }
-        }
-        true
-    }
-
-    pub(super) fn handle_pong(
+    /// Takes an echoed echo as proof of life, unless it is too old to be one. Gives when it was sent.
+    pub fn note_answer(
         &mut self,
         cx: &mut Context,
+        view: &mut View,
         from: &Sender,
-        stamp: Stamp,
-        peer: Peer,
-        role: Role,
-    ) {
-        let Some(asked) = self.stamp_time(stamp, cx.now).filter(|_| peer.id() == from.id()) else { return };
-        self.note_prediction_error(cx, from.id(), asked);
-        let known = self.record(from.id()).map(|known| known.incarnation);
-        self.note_answer(cx, from, stamp);
-        self.note_sample_answer(cx, from.id());
-        match (role, known) {
-            (Role::Gateway, Some(incarnation)) => self.bury(cx, from.id(), incarnation, Evidence::Departed),
-            (Role::Gateway, None) => {}
-            _ => {
-                // A node that has departed can be back in a later run.
-                if let Some(grave) = self.members.graves.get_mut(&from.id()) {
-                    grave.evidence = Evidence::Witnessed;
-                    self.correct(cx, from);
-                }
-                if let Some(peer) = self.absorb(cx, &peer).filter(|_| role == Role::Member)
-                    && self.is_worth_asking(cx, peer.id())
-                {
-                    self.consider(cx, &peer);
-                }
+        echo: Echo,
+    ) -> Option<Time> {
+        let (id, asked) = (from.id(), view.chord.echoes.sent_at(echo, cx.now)?);
+        cx.note_round_trip(id, asked);
+        self.note_answerer(id, asked);
+        if view.chord.successors.is_empty() {
+            view.members.forget_unwitnessed();
+        }
+        if view.members.deaths.get(&id).is_some_and(|death| death.evidence != Evidence::Departed) {
+            view.members.deaths.remove(&id);
+        }
+        if let Some(probe) = self.running.remove(&id) {
+            // A node that was slow to answer will be so again.
+            self.resting.insert(id, cx.now + REST.max(2 * (cx.now - asked)));
+            let record = view.record(id).unwrap_or(&probe.peer);
+            for (asker, echo) in &probe.askers {
+                cx.send(asker, OverlayMessage::Report(*echo, id, Some(record.clone())));
             }
         }
-        if role != Role::Joining {
-            self.handle_stray_answer(cx, from);
-        }
+        Some(asked)
     }
 
-    pub(super) fn handle_check(&mut self, cx: &mut Context, from: &Sender, stamp: Stamp, peer: &Peer) {
-        let newest = self.record(peer.id()).filter(|it| it.incarnation > peer.incarnation).unwrap_or(peer);
+    pub fn handle_check(
+        &mut self,
+        cx: &mut Context,
+        view: &mut View,
+        from: &Sender,
+        echo: Echo,
+        peer: &Peer,
+    ) {
+        let newest = view.record(peer.id()).filter(|it| it.incarnation > peer.incarnation).unwrap_or(peer);
         if peer.id() != cx.me.id()
-            && let Some(probe) = self.probes.open(&newest.clone(), cx.now, cx.now)
+            && let Some(probe) = self.open(&newest.clone(), cx.now, cx.now)
         {
             probe.askers.retain(|(asker, _)| *asker != from.contact);
             probe.askers.truncate(ASKERS_MAX - 1);
-            probe.askers.push((from.contact, stamp));
-            self.wake = self.wake.min(probe.next_ping);
+            probe.askers.push((from.contact, echo));
+            view.signals.wake_at(probe.next_ping);
         }
     }
 
-    pub(super) fn handle_report(
+    pub fn handle_report(
         &mut self,
         cx: &mut Context,
+        view: &mut View,
         from: &Sender,
-        stamp: Stamp,
+        echo: Echo,
         id: Id,
         record: Option<Peer>,
     ) {
-        let Some(asked) = self.stamp_time(stamp, cx.now) else { return };
-        if self.probes.last_answer(from.id()).is_none_or(|at| at < asked) {
-            self.probes.note_answer(from.id(), asked);
+        let Some(asked) = view.chord.echoes.sent_at(echo, cx.now) else { return };
+        if self.last_answer(from.id()).is_none_or(|at| at < asked) {
+            self.note_answerer(from.id(), asked);
         }
         if let Some(record) = &record {
-            self.absorb(cx, record);
+            view.absorb(cx, record);
         }
-        let Some(probe) = self.probes.running.get_mut(&id).filter(|probe| probe.since <= asked) else {
+        let Some(probe) = self.running.get_mut(&id).filter(|probe| probe.since <= asked) else {
             return;
         };
         let Some(trial) = &mut probe.trial else { return };
@@ -276,56 +246,56 @@ impl Overlay {
         }
     }
 
-    pub(super) fn handle_probe_timer(&mut self, cx: &mut Context) {
-        let due = self.probes.running.iter().filter(|(_, probe)| probe.next_ping <= cx.now);
+    pub fn handle_timer(&mut self, cx: &mut Context, view: &mut View) {
+        let due = self.running.iter().filter(|(_, probe)| probe.next_ping <= cx.now);
         for id in due.map(|(id, _)| *id).collect::<Vec<_>>() {
-            if let Some(mut probe) = self.probes.running.remove(&id)
-                && self.advance(cx, &mut probe)
+            if let Some(mut probe) = self.running.remove(&id)
+                && self.advance(cx, view, &mut probe)
             {
-                self.probes.running.insert(id, probe);
+                self.running.insert(id, probe);
             }
         }
-        self.sweep(cx);
+        self.probe_ahead(cx, view);
     }
 
     /// Says whether the probe goes on.
-    fn advance(&mut self, cx: &mut Context, probe: &mut Probe) -> bool {
+    fn advance(&mut self, cx: &mut Context, view: &mut View, probe: &mut Probe) -> bool {
         let id = probe.peer.id();
         let timeout = cx.links.timeout(id);
         // What was on its way when the node died doesn't count.
         let is_sending = cx.links.last_heard(id).is_some_and(|heard| heard > probe.since + timeout);
-        let allowance = 4 * self.probes.lag + if is_sending { LONG_PATIENCE } else { Duration::ZERO };
+        let allowance = 4 * self.lag + if is_sending { LONG_PATIENCE } else { Duration::ZERO };
         let testify_at = probe.since + WITNESS_PATIENCE.max(timeout * 3 / 2) + allowance;
         let judge_at = probe.since + (PATIENCE + timeout).max(timeout * 5 / 2) + allowance;
         if cx.now >= testify_at && probe.pings > 1 {
-            for (asker, stamp) in probe.askers.drain(..) {
-                cx.send(&asker, OverlayMessage::Report(stamp, id, None));
+            for (asker, echo) in probe.askers.drain(..) {
+                cx.send(&asker, OverlayMessage::Report(echo, id, None));
             }
         }
         let goes_on = match &mut probe.trial {
             None => !probe.askers.is_empty(),
             Some(Trial { reached: Some((via, at)), .. }) if *at <= cx.now => {
                 cx.links.set_detour(id, *via, cx.now);
-                self.probes.resting.insert(id, cx.now + REST);
-                self.ping(cx, &probe.peer.contact);
+                self.resting.insert(id, cx.now + REST);
+                view.chord.echoes.ping(cx, &probe.peer.contact);
                 false
             }
             Some(Trial { reached: Some(_), .. }) => true,
             Some(trial) => {
                 let is_ripe = trial.rounds > 0 && cx.now >= judge_at;
-                let is_over = is_ripe && self.judge(cx, &probe.peer, trial, probe.since);
+                let is_over = is_ripe && self.judge(cx, view, &probe.peer, trial, probe.since);
                 if !is_over && cx.now >= trial.next_ask {
-                    self.ask_witnesses(cx, &probe.peer, trial);
+                    self.ask_witnesses(cx, view, &probe.peer, trial);
                 }
                 !is_over
             }
         };
         if goes_on {
-            let gap = (timeout + self.probes.lag).max(PING_GAP_MIN * (probe.pings / 2 + 1));
+            let gap = (timeout + self.lag).max(PING_GAP_MIN * (probe.pings / 2 + 1));
             let gap = gap.min(PING_GAP_MAX.max(timeout / 2));
             let gap = if is_sending && probe.pings > 2 { gap.max(REST) } else { gap };
             if probe.pinged_at.is_none_or(|at| cx.now - at >= gap / 2) {
-                self.ping(cx, &probe.peer.contact);
+                view.chord.echoes.ping(cx, &probe.peer.contact);
                 (probe.pings, probe.pinged_at) = (probe.pings + 1, Some(cx.now));
             }
             let next = if cx.now >= judge_at && cx.now < judge_at + PATIENCE { PING_GAP_MIN } else { gap };

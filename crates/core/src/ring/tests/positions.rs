@@ -1,0 +1,91 @@
+//! Positions, as whole rings learn and spread them.
+
+use super::grow;
+use super::net::Net;
+use crate::types::{Peer, PeerInfo, Position, ms, secs};
+
+/// Round trips between three regions. A process is in the one of its index, modulo three.
+const TRIPS: [[u64; 3]; 3] = [[20, 100, 240], [100, 30, 180], [240, 180, 40]];
+
+fn three_regions(seed: u64, table_capacity: usize, count: usize) -> Net {
+    let mut net = Net::new(seed, table_capacity);
+    net.paths = Box::new(|from, to| Some(ms(TRIPS[from % 3][to % 3]) / 2));
+    grow(&mut net, count, ms(100));
+    net.run(secs(120));
+    net
+}
+
+/// In milliseconds, in order, over all pairs that these processes are in.
+fn errors(net: &Net, processes: impl Iterator<Item = usize>) -> Vec<u64> {
+    let error = |from: usize, to: usize| {
+        let estimate = net.peer(from).round_trip_to(&net.peer(to)).expect("two positions");
+        (estimate.as_millis() as u64).abs_diff(TRIPS[from % 3][to % 3])
+    };
+    let pairs = processes.flat_map(|from| (0..net.nodes.len()).map(move |to| (from, to)));
+    let mut errors: Vec<u64> =
+        pairs.filter(|(from, to)| from != to).map(|(from, to)| error(from, to)).collect();
+    errors.sort_unstable();
+    errors
+}
+
+#[test]
+fn a_new_ring_learns_its_round_trips_and_then_publishes_nothing_under_jitter() {
+    for (seed, table_capacity) in [(1, 100_000), (2, 100_000), (3, 0)] {
+        let mut net = three_regions(seed, table_capacity, 90);
+        let errors = errors(&net, 0..90);
+        let (median, high) = (errors[errors.len() / 2], errors[errors.len() * 95 / 100]);
+        assert!(median < 12 && high < 35, "seed {seed}: {median} and {high} ms");
+
+        net.run(secs(600));
+        let before = net.ring();
+        let draws = std::cell::RefCell::new(fastrand::Rng::with_seed(seed));
+        net.paths =
+            Box::new(move |from, to| Some(ms(TRIPS[from % 3][to % 3] / 2 + draws.borrow_mut().u64(..20))));
+        net.run(secs(600));
+        assert_eq!(net.ring().iter().filter(|peer| !before.contains(peer)).count(), 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_newcomer_has_its_position_before_any_table_lists_it() {
+    let mut net = three_regions(4, 100_000, 60);
+    let newcomer = net.join(Some(0), |_| {});
+    let id = net.peer(newcomer).id();
+    net.run_until(secs(3), |net| net.nodes[..60].iter().any(|node| node.overlay.table.get(id).is_some()));
+    assert!(errors(&net, [newcomer].into_iter())[30] < 15);
+}
+
+#[test]
+fn a_wrong_position_is_put_right() {
+    let mut net = three_regions(5, 100_000, 60);
+    let wrong = Position { point: [300, -300, 200, 0], height: 5 };
+    let node = net.join(Some(0), |config| config.me.set_position(wrong));
+    net.run(secs(300));
+    assert!(errors(&net, [node].into_iter())[30] < 15);
+}
+
+#[test]
+fn a_ring_on_one_network_has_no_positions() {
+    let mut net = Net::new(6, 100_000);
+    grow(&mut net, 30, ms(100));
+    net.run(secs(300));
+    assert!(net.ring().iter().all(|peer| peer.position().is_none()));
+}
+
+#[test]
+fn a_table_gets_back_the_profiles_that_the_first_release_stripped() {
+    let mut net = Net::new(7, 100_000);
+    grow(&mut net, 40, ms(100));
+    net.run_until(secs(30), Net::is_converged);
+    let ring = net.ring();
+    net.with(0, |overlay, cx| {
+        for peer in ring.iter().filter(|peer| !cx.is_me(peer)) {
+            overlay.view.table.remove(peer.id(), cx.now);
+            overlay.view.table.insert(&Peer::new(PeerInfo { profile: None, ..(**peer).clone() }), cx.now);
+        }
+    });
+    let is_restored =
+        |net: &Net| net.nodes[0].overlay.known_peers().iter().all(|peer| peer.profile.is_some());
+    assert!(!is_restored(&net));
+    net.run_until(secs(400), is_restored);
+}

@@ -1,0 +1,119 @@
+//! What the layers above the ring may ask of it.
+
+use super::View;
+use crate::context::Context;
+use crate::ring::table::Directory;
+use crate::types::{Contact, Id, Neighbourhood, Peer, Span, Time};
+
+/// A run may start below an earlier one's incarnation. The one that was heard last is the one that is there.
+fn is_of_a_past_run(cx: &Context, known: &Peer, seat: &Peer) -> bool {
+    known.boot != seat.boot && cx.links.heard_at(seat.id(), seat.boot).is_some()
+}
+
+impl View {
+    /// The newest record of another node, dead or alive.
+    pub fn record(&self, id: Id) -> Option<&Peer> {
+        let neighbour = || self.chord.contacts().chain(&self.chord.successors).find(|peer| peer.id() == id);
+        self.members.get(id).or_else(|| self.table.get(id)).or_else(neighbour)
+    }
+
+    pub fn directory(&self) -> Directory {
+        self.table.directory(self.chord.is_member())
+    }
+
+    /// Whether lookups can be made.
+    pub fn is_joined(&self) -> bool {
+        self.chord.is_member() || self.chord.successor().is_some()
+    }
+
+    pub fn predecessor(&self) -> Option<Peer> {
+        self.chord.predecessor.clone()
+    }
+
+    pub fn successors(&self) -> Vec<Peer> {
+        self.chord.successors.clone()
+    }
+
+    /// Every live peer that this node knows of, in ID order.
+    pub fn known_peers(&self) -> Vec<Peer> {
+        let mut peers = self.unlisted_peers();
+        peers.extend(self.table.within(Span::ALL).flatten().cloned());
+        peers.sort_by_key(|peer| peer.id());
+        peers
+    }
+
+    pub fn known_peer_count(&self) -> usize {
+        self.table.len() + self.unlisted_peers().len()
+    }
+
+    /// First-hand, if this node is the ID's successor. Cheap.
+    pub fn own_neighbourhood(&self, cx: &Context, id: Id) -> Option<Neighbourhood> {
+        self.chord.neighbourhood_of(cx, id)
+    }
+
+    /// From memory, if this node believes that it knows every node there. Called for each request.
+    pub fn guess(&self, cx: &Context, id: Id) -> Option<Neighbourhood> {
+        self.chord.neighbourhood_of(cx, id).or_else(|| self.chord.guess_in_small_ring(cx, id)).or_else(|| {
+            let table = Some(&self.table).filter(|_| !self.is_cut_off)?;
+            table.neighbourhood(id, cx.config.replicas, self.chord.open_hosts)
+        })
+    }
+
+    /// The newest record of a live node, if there is one.
+    pub fn peer(&self, id: Id) -> Option<&Peer> {
+        if id == self.me.id() {
+            return self.chord.is_member().then_some(&self.me);
+        }
+        self.record(id).filter(|_| !self.members.deaths.contains_key(&id))
+    }
+
+    /// Whether news of a node's death would reach this one. A record that was only met in passing can outlive its node.
+    pub fn is_watching(&self, id: Id, now: Time) -> bool {
+        let mut neighbours = self.chord.successors.iter().chain(&self.chord.predecessor);
+        now >= self.table_is_stale_until
+            && self.table.clockwise(id).next().is_some_and(|peer| peer.id() == id)
+            || neighbours.any(|peer| peer.id() == id)
+    }
+
+    /// Since when a node has been known dead, on the first-hand evidence of more than one peer
+    /// (or of this one, if there is no other to ask), or on its own word.
+    pub fn dead_since(&self, id: Id) -> Option<Time> {
+        self.members.deaths.get(&id).map(|death| death.since)
+    }
+
+    /// The live nodes known here that the table lacks.
+    fn unlisted_peers(&self) -> Vec<Peer> {
+        let known = self
+            .chord
+            .contacts()
+            .chain(&self.chord.successors)
+            .chain(self.chord.is_member().then_some(&self.me));
+        let mut peers: Vec<Peer> =
+            known.filter(|peer| self.table.get(peer.id()).is_none()).cloned().collect();
+        peers.sort_by_key(|peer| peer.id());
+        peers.dedup_by_key(|peer| peer.id());
+        peers
+    }
+
+    fn newest<'a>(&'a self, cx: &'a Context, seat: &'a Peer) -> &'a Peer {
+        if cx.is_me(seat) {
+            return &cx.me;
+        }
+        let is_newer =
+            |known: &&Peer| known.incarnation >= seat.incarnation && !is_of_a_past_run(cx, known, seat);
+        self.peer(seat.id()).filter(is_newer).unwrap_or(seat)
+    }
+
+    /// The newest record of a node that a roster names.
+    pub fn latest(&self, cx: &Context, seat: &Peer) -> Peer {
+        self.newest(cx, seat).clone()
+    }
+
+    /// Even of a node that is off the ring: one that is leaving can still be told of a seat.
+    pub fn latest_contact(&self, cx: &Context, seat: &Peer) -> Contact {
+        let is_newer =
+            |known: &&Peer| known.incarnation > seat.incarnation && !is_of_a_past_run(cx, known, seat);
+        let known = self.record(seat.id()).filter(is_newer);
+        known.filter(|_| !cx.is_me(seat)).unwrap_or_else(|| self.newest(cx, seat)).contact
+    }
+}
