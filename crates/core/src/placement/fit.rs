@@ -12,6 +12,8 @@ const STEPS: usize = 60;
 const OUTLIER_MS: f32 = 8.0;
 /// A published position stands until its mean error is this much and half again above the best one's.
 const GAIN_MIN_MS: f32 = 8.0;
+/// A landmark with a shorter round trip is a neighbour, and one that seems farther by as much again is misplaced.
+const NEIGHBOUR_MS: f32 = 50.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Sample {
@@ -64,7 +66,18 @@ fn descend(mut point: [f32; DIMENSIONS], mut height: f32, samples: &[Sample]) ->
         point = from_fn(|axis| point[axis] + 1.5 * push[axis] / weights);
         height = (height + 0.5 * lift / weights).max(0.0);
     }
-    Position { point: point.map(|at| at.round() as i16), height: height.round() as u16 }
+    Position {
+        point: point.map(|at| at.round() as i16),
+        height: height.round() as u16,
+        remoteness: remoteness(samples),
+    }
+}
+
+fn remoteness(samples: &[Sample]) -> u16 {
+    // A landmark's own slow line is as far from everyone.
+    let reach = |sample: &Sample| (sample.round_trip_ms - f32::from(sample.landmark.height)).max(0.0);
+    let fourth_powers: f32 = samples.iter().map(|sample| (reach(sample) * reach(sample)).powi(2)).sum();
+    (fourth_powers / samples.len() as f32).sqrt().sqrt() as u16
 }
 
 /// A position to publish in place of the present one, if the samples leave no doubt that it is better.
@@ -76,5 +89,17 @@ pub fn better_position(present: Position, samples: &[Sample]) -> Option<Position
     let queued = Position { height: present.height.saturating_add(queue), ..present };
     let error = mean_error(present, samples).min(mean_error(queued, samples));
     let best = (error > GAIN_MIN_MS).then(|| fit_position(samples))??;
-    (error > 1.5 * mean_error(best, samples) + GAIN_MIN_MS).then_some(best)
+    let best_error = mean_error(best, samples);
+    let is_plain = error > 1.5 * best_error + GAIN_MIN_MS;
+    let joins_neighbours =
+        is_region_split(present, samples) && best.distance_ms(present) as f32 > NEIGHBOUR_MS;
+    (is_plain || (joins_neighbours && best_error < error)).then_some(best)
+}
+
+/// The nodes of one region can settle on two points that mirror each other. If the halves are about equal, none
+/// gains much by a move, yet the region would count as two zones.
+fn is_region_split(position: Position, samples: &[Sample]) -> bool {
+    let neighbours = samples.iter().filter(|sample| sample.round_trip_ms < NEIGHBOUR_MS);
+    let misplaced = neighbours.clone().filter(|sample| sample.excess_over(position) < -NEIGHBOUR_MS).count();
+    misplaced > 1 && 3 * misplaced >= neighbours.count()
 }

@@ -3,7 +3,6 @@
 //! The answer follows from the records of the range's next successors alone, so all nodes agree on it, and it
 //! changes only when one of those records does.
 
-mod distance;
 mod fit;
 mod interim;
 mod set;
@@ -13,7 +12,6 @@ mod zones;
 
 use smallvec::SmallVec;
 
-use self::distance::Distances;
 pub use self::fit::{Sample, better_position, fit_position};
 pub use self::interim::interim;
 use self::set::Set;
@@ -23,9 +21,11 @@ use crate::types::{Features, Peer, Position};
 
 /// A range's replicas come from so many hosts at most, clockwise from its end.
 pub const HOSTS_MAX: usize = 16;
-/// What it costs to seat a node one place farther along, against milliseconds of the readers' wait. Without
-/// it, every join would reshuffle the rosters around it for next to nothing.
-const COST_PER_PLACE: f32 = 1.5;
+/// One place farther along the ring costs as much as so many milliseconds of remoteness. With less, a join or a
+/// death would move more ranges, for next to no gain.
+const COST_PER_PLACE: u32 = 3;
+/// So that not even the slowest line outweighs a region.
+const REMOTENESS_MAX: u16 = 600;
 
 type Candidates<'a> = SmallVec<[&'a Peer; HOSTS_MAX]>;
 
@@ -37,7 +37,7 @@ pub fn window(replicas: usize) -> usize {
 /// A range's rightful holders in ring order, chosen from the eligible nodes clockwise from its end.
 ///
 /// The first always has a seat. The others are those that come next, but for two aims: no zone holds a
-/// quorum, and readers everywhere have a quorum near them.
+/// quorum, and nodes that are near the rest of the ring go before remote ones.
 pub fn replicas<'a>(
     clockwise: impl IntoIterator<Item = &'a Peer>,
     count: usize,
@@ -63,14 +63,28 @@ pub fn replicas<'a>(
     choose(&candidates, count).iter().map(|index| candidates[index].clone()).collect()
 }
 
+/// Gives each seat in turn to the candidate that costs least, given those that are seated.
 fn choose(candidates: &[&Peer], count: usize) -> Set {
     let positions = positions_if_apart(candidates);
     let zones = Zones::new(candidates, &positions, count);
-    let seats = zones.spread(candidates.len(), count);
-    match positions.is_empty() {
-        true => seats,
-        false => improve(seats, candidates.len(), &zones, &Distances::new(&positions, count)),
+    let own_cost = |index: usize| {
+        let remoteness = positions.get(index).map_or(0, |position| position.remoteness.min(REMOTENESS_MAX));
+        u32::from(remoteness) + COST_PER_PLACE * index as u32
+    };
+    let mut waiting: SmallVec<[usize; HOSTS_MAX]> = (1..candidates.len()).collect();
+    waiting.sort_by_key(|index| own_cost(*index));
+    let mut seats = Set::first(1);
+    while seats.len() < count {
+        let (crowding, mut best) = (zones.cost(seats), (u32::MAX, 0));
+        for (at, &index) in waiting.iter().enumerate() {
+            if crowding + own_cost(index) >= best.0 {
+                break;
+            }
+            best = best.min((zones.cost(seats.with(index)) + own_cost(index), at));
+        }
+        seats = seats.with(waiting.remove(best.1));
     }
+    seats
 }
 
 /// None if all are in one place. A node that has no position yet is taken to be with the first that has.
@@ -79,28 +93,6 @@ fn positions_if_apart(candidates: &[&Peer]) -> SmallVec<[Position; HOSTS_MAX]> {
     let positions = candidates.iter().map(|peer| peer.position().unwrap_or(first));
     let is_apart = positions.clone().any(|position| position.distance_ms(first) >= zones::ONE_PLACE_MS);
     positions.filter(|_| is_apart).collect()
-}
-
-/// Makes the best swap of a seated node for another, until none gains anything.
-fn improve(mut seats: Set, candidates: usize, zones: &Zones, distances: &Distances) -> Set {
-    let cost_of_places = |seats: Set| COST_PER_PLACE * seats.iter().sum::<usize>() as f32;
-    let mut least = distances.wait(seats) + cost_of_places(seats) + zones.cost(seats);
-    loop {
-        let before = seats;
-        for leaver in before.iter().skip(1) {
-            let wait_with = distances.waits_with_one_more(before.without(leaver));
-            for newcomer in (0..candidates).filter(|index| !before.has(*index)) {
-                let trial = before.without(leaver).with(newcomer);
-                let cost = wait_with(newcomer) + cost_of_places(trial);
-                if cost < least && cost + zones.cost(trial) < least {
-                    (seats, least) = (trial, cost + zones.cost(trial));
-                }
-            }
-        }
-        if seats == before {
-            return seats;
-        }
-    }
 }
 
 /// The most open hosts that can come before a seated node, in a range of this owner's or any before it.

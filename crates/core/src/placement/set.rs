@@ -16,14 +16,6 @@ impl Set {
         Set(self.0 | 1 << index)
     }
 
-    pub fn without(self, index: usize) -> Set {
-        Set(self.0 & !(1 << index))
-    }
-
-    pub fn has(self, index: usize) -> bool {
-        self.0 >> index & 1 == 1
-    }
-
     pub fn includes(self, other: Set) -> bool {
         other.0 & !self.0 == 0
     }
@@ -39,7 +31,7 @@ impl Set {
     pub fn iter(mut self) -> impl Iterator<Item = usize> {
         std::iter::from_fn(move || {
             let index = (self.0 != 0).then(|| self.0.trailing_zeros() as usize)?;
-            self = self.without(index);
+            self.0 &= self.0 - 1;
             Some(index)
         })
     }

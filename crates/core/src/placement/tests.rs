@@ -26,7 +26,11 @@ fn by_region(letter: u8, info: &mut PeerInfo) {
     match letter {
         b'-' => info.profile = None,
         b'?' => {}
-        _ => info.set_position(Position { point: [100 * i16::from(letter - b'a'), 0, 0, 0], height: 10 }),
+        _ => info.set_position(Position {
+            point: [100 * i16::from(letter - b'a'), 0, 0, 0],
+            height: 10,
+            ..Position::default()
+        }),
     }
 }
 
@@ -46,7 +50,11 @@ fn seats(ring: &[Peer], count: usize) -> Vec<u8> {
 fn a_ring_on_one_network_is_placed_in_ring_order() {
     let noisy = |_, info: &mut PeerInfo| {
         let noise = i16::from(info.contact.key.0[0]) * 7 % 11;
-        info.set_position(Position { point: [noise, -noise, 0, 3], height: 40 + 20 * noise as u16 });
+        info.set_position(Position {
+            point: [noise, -noise, 0, 3],
+            height: 40 + 20 * noise as u16,
+            ..Position::default()
+        });
     };
     for edit in [|_, _: &mut PeerInfo| {}, noisy, by_label, by_provider] {
         assert_eq!(seats(&ring(&"a".repeat(20), edit), 7), [0, 1, 2, 3, 4, 5, 6]);
@@ -77,10 +85,19 @@ fn a_label_counts_for_more_than_a_region() {
 }
 
 #[test]
-fn nodes_that_are_far_from_most_readers_give_way() {
-    // In ring order, every reader in the middle would need one of the four at the ends.
-    let seats = seats(&ring("eaiaidfedfedfedf", by_region), 7);
-    assert!(seats.iter().filter(|seat| (1..=4).contains(*seat)).count() < 4, "{seats:?}");
+fn a_remote_node_gives_way_unless_it_is_the_owner_or_hardly_worse() {
+    let with_remoteness = |remote: u16| {
+        move |letter: u8, info: &mut PeerInfo| {
+            let point = [100 * i16::from(letter - b'a'), 0, 0, 0];
+            info.set_position(Position {
+                point,
+                height: 10,
+                remoteness: if letter == b'z' { remote } else { 150 },
+            });
+        }
+    };
+    assert_eq!(seats(&ring("zzabcabcabc", with_remoteness(280)), 7), [0, 2, 3, 4, 5, 6, 7]);
+    assert_eq!(seats(&ring("zzabcabcabc", with_remoteness(160)), 7), [0, 1, 2, 3, 4, 5, 6]);
 }
 
 #[test]
@@ -117,7 +134,11 @@ fn only_public_addresses_have_a_provider() {
 fn samples_from(truth: Position, extra_ms: impl Fn(usize) -> f32) -> Vec<Sample> {
     let mut rng = fastrand::Rng::with_seed(1);
     let sample = |index| {
-        let landmark = Position { point: std::array::from_fn(|_| rng.i16(-100..100)), height: 10 };
+        let landmark = Position {
+            point: std::array::from_fn(|_| rng.i16(-100..100)),
+            height: 10,
+            ..Position::default()
+        };
         Sample { landmark, round_trip_ms: truth.round_trip_ms(landmark) as f32 + extra_ms(index) }
     };
     (0..32).map(sample).collect()
@@ -125,7 +146,7 @@ fn samples_from(truth: Position, extra_ms: impl Fn(usize) -> f32) -> Vec<Sample>
 
 #[test]
 fn a_fit_finds_the_position_despite_outliers() {
-    let truth = Position { point: [60, -40, 10, 0], height: 20 };
+    let truth = Position { point: [60, -40, 10, 0], height: 20, ..Position::default() };
     let samples = samples_from(truth, |index| if index % 8 == 0 { 300.0 } else { 0.0 });
     let fit = fit_position(&samples).unwrap();
     assert!(fit.distance_ms(truth) < 8 && fit.height.abs_diff(truth.height) < 8, "{fit:?}");
@@ -133,7 +154,7 @@ fn a_fit_finds_the_position_despite_outliers() {
 
 #[test]
 fn a_position_is_replaced_for_a_move_but_not_for_jitter_or_a_queue() {
-    let truth = Position { point: [60, -40, 10, 0], height: 20 };
+    let truth = Position { point: [60, -40, 10, 0], height: 20, ..Position::default() };
     assert_eq!(better_position(truth, &samples_from(truth, |index| (index * 7 % 30) as f32)), None);
     assert_eq!(better_position(truth, &samples_from(truth, |_| 200.0)), None);
     for wrong in [Position { point: [0, 30, 10, 0], ..truth }, Position { height: 200, ..truth }] {

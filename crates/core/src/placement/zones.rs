@@ -11,12 +11,12 @@ use crate::types::{Peer, Position, majority};
 /// Nodes with less between them are in one place.
 pub(super) const ONE_PLACE_MS: u32 = 25;
 
-// The cost of each seat too many in a zone, against milliseconds of the readers' wait.
-const LABEL_COST: f32 = 20_000.0;
-const PROVIDER_COST: f32 = 1_000.0;
+// The cost of each seat too many in a zone, against milliseconds of one member's remoteness.
+const LABEL_COST: u32 = 100_000;
+const PROVIDER_COST: u32 = 4_000;
 /// The world has no sharp regions, so every candidate is the centre of three: about a country, half a continent
 /// and a whole one. Where the wider can't be kept from a quorum, the narrower still is.
-const REGIONS: [(u32, f32); 3] = [(ONE_PLACE_MS, 1_000.0), (45, 200.0), (70, 40.0)];
+const REGIONS: [(u32, u32); 3] = [(ONE_PLACE_MS, 4_000), (45, 800), (70, 240)];
 
 /// The block that a public address is from, with its length in bits. Providers are given blocks of about this size.
 pub fn provider_network(address: IpAddr) -> Option<(IpAddr, u8)> {
@@ -38,7 +38,7 @@ pub(super) struct Zones {
     /// The most seats that a roster can lose.
     seats_max: usize,
     /// For each kind of zone: the cost, and the zones that have more candidates than that.
-    kinds: SmallVec<[(f32, SmallVec<[Set; HOSTS_MAX]>); 2 + REGIONS.len()]>,
+    kinds: SmallVec<[(u32, SmallVec<[Set; HOSTS_MAX]>); 2 + REGIONS.len()]>,
 }
 
 impl Zones {
@@ -62,13 +62,13 @@ impl Zones {
         zones
     }
 
-    fn add_named<Name: PartialEq>(&mut self, cost: f32, names: impl Iterator<Item = Option<Name>>) {
+    fn add_named<Name: PartialEq>(&mut self, cost: u32, names: impl Iterator<Item = Option<Name>>) {
         let names: SmallVec<[Option<Name>; HOSTS_MAX]> = names.collect();
         let named = names.iter().filter(|name| name.is_some());
         self.add(cost, named.map(|name| Set::of(names.len(), |other| names[other] == *name)));
     }
 
-    fn add(&mut self, cost: f32, zones: impl Iterator<Item = Set>) {
+    fn add(&mut self, cost: u32, zones: impl Iterator<Item = Set>) {
         let mut widest = SmallVec::<[Set; HOSTS_MAX]>::new();
         for zone in zones.filter(|zone| zone.len() > self.seats_max) {
             if !widest.iter().any(|other| other.includes(zone)) {
@@ -82,29 +82,10 @@ impl Zones {
     }
 
     /// Nothing if the loss of any one zone leaves a quorum.
-    pub fn cost(&self, seats: Set) -> f32 {
+    pub fn cost(&self, seats: Set) -> u32 {
         let excess = |zones: &[Set]| {
             zones.iter().map(|zone| zone.shared_with(seats)).max().unwrap_or(0).saturating_sub(self.seats_max)
         };
-        self.kinds.iter().map(|(cost, zones)| cost * excess(zones) as f32).sum()
-    }
-
-    /// Seats candidates in ring order, passing over those that crowd a zone while another crowds it less.
-    pub fn spread(&self, candidates: usize, count: usize) -> Set {
-        let (mut seats, mut cost) = (Set::first(self.seats_max), 0.0);
-        while seats.len() < count {
-            let mut best = (seats, f32::INFINITY);
-            for trial in (0..candidates).filter(|index| !seats.has(*index)).map(|index| seats.with(index)) {
-                let trial_cost = self.cost(trial);
-                if trial_cost < best.1 {
-                    best = (trial, trial_cost);
-                }
-                if trial_cost <= cost {
-                    break;
-                }
-            }
-            (seats, cost) = best;
-        }
-        seats
+        self.kinds.iter().map(|(cost, zones)| cost * excess(zones) as u32).sum()
     }
 }

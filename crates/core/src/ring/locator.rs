@@ -16,6 +16,9 @@ use crate::types::{Id, Peer, Position, Span, Time, ms, secs};
 const LANDMARKS: usize = 32;
 /// Fewer round trips than this fit some other position better by chance, unless they are to half of the ring.
 const SAMPLES_MIN: usize = 16;
+/// So many of a ring's first positions are measured one at a time.
+const ONE_BY_ONE: usize = 12;
+const STALLED_REVIEWS: usize = 12;
 const ROUNDS: u8 = 3;
 const ROUND_TIME: Duration = ms(700);
 /// Reviews are this far apart for each node of the ring, so that all of it publishes 20 positions a second at most.
@@ -44,6 +47,8 @@ struct Survey {
     landmarks: Vec<Landmark>,
     rounds: u8,
     rounds_begun: u8,
+    /// A join or the next node in turn waits for it, so each round ends with its last answer.
+    is_awaited: bool,
     due: Time,
 }
 
@@ -53,7 +58,10 @@ pub(super) struct Locator {
     /// The part of the gap that this node waits, so that nodes that start together don't publish together.
     phase: f32,
     surveys: u32,
-    turns_waited: usize,
+    /// How many nodes had a position at the last review, and for how many reviews that has been so.
+    stalled: (usize, usize),
+    /// How many landmarks the position rests on, if this run measured it with too few.
+    provisional: Option<usize>,
     /// The successor that a newcomer will ask once it has its position.
     joining_at: Option<Peer>,
 }
@@ -65,7 +73,8 @@ impl Locator {
             reviewed_at: cx.now,
             phase: cx.rng.f32(),
             surveys: 0,
-            turns_waited: 0,
+            stalled: (0, 0),
+            provisional: None,
             joining_at: None,
         }
     }
@@ -90,17 +99,31 @@ impl Locator {
 
     pub fn tick(&mut self, Env { cx, view, .. }: &mut Env, is_storming: bool) {
         let is_calm = !cx.pace.is_slowed() && !is_storming && !view.is_cut_off;
-        if view.chord.successor().is_none() || !is_calm {
+        let has_ring =
+            view.chord.successor().is_some() && (view.chord.predecessor.is_some() || view.chord.is_gateway);
+        // One that doesn't know the others yet could take itself for the first.
+        let is_blind =
+            || cx.me.position().is_none() && (0..=u8::MAX).any(|shard| view.table.is_filling(shard));
+        if !has_ring || !is_calm || is_blind() {
             return;
         }
         let is_early = || view.table.within(Span::ALL).flatten().take(LANDMARKS).any(|peer| cx.is_me(peer));
-        let ring_size = if cx.me.position().is_none() && is_early() { 0 } else { view.table.len() };
-        if self.take_review(cx, ring_size) && is_in_doubt(cx, view) {
+        let is_early = cx.me.position().is_none() && is_early();
+        let awaits_turn = is_early && self.surveys == 0;
+        if !awaits_turn && !self.take_review(cx, if is_early { 0 } else { view.table.len() }) {
+            return;
+        }
+        let is_in_doubt = is_in_doubt(cx, view);
+        if is_in_doubt || self.provisional.is_some() {
             let landmarks = self.choose_landmarks(cx, view);
-            if !landmarks.is_empty() {
+            if !landmarks.is_empty() && (is_in_doubt || self.is_outgrown(landmarks.len())) {
                 self.begin(cx, landmarks, ROUNDS);
             }
         }
+    }
+
+    fn is_outgrown(&self, landmarks: usize) -> bool {
+        self.provisional.is_some_and(|had| landmarks > 3 * had.max(1))
     }
 
     /// Random nodes that have a position, or none if it is not this node's turn. Nodes that all fit themselves to
@@ -115,8 +138,9 @@ impl Locator {
             let is_waiting = |peer: &&Peer| peer.profile.is_some() && peer.position().is_none();
             let ahead = others().take_while(|peer| peer.id() < view.me.id()).filter(is_waiting).count();
             // One that can't measure must not hold the rest up for ever.
-            self.turns_waited += usize::from(!landmarks.is_empty());
-            if ahead > landmarks.len() / 3 + self.turns_waited / 8 {
+            let (had, reviews) = self.stalled;
+            self.stalled = (landmarks.len(), if had > 0 && had == landmarks.len() { reviews + 1 } else { 0 });
+            if ahead > landmarks.len().saturating_sub(ONE_BY_ONE) + self.stalled.1 / STALLED_REVIEWS {
                 landmarks.clear();
             } else if landmarks.is_empty()
                 && peers.len() > cx.config.replicas.into()
@@ -141,7 +165,8 @@ impl Locator {
     fn begin(&mut self, cx: &Context, landmarks: Vec<Peer>, rounds: u8) {
         let landmarks =
             landmarks.into_iter().map(|peer| Landmark { peer, round_trips_ms: Vec::new() }).collect();
-        self.survey = Some(Survey { landmarks, rounds, rounds_begun: 0, due: cx.now });
+        let is_awaited = cx.me.position().is_none();
+        self.survey = Some(Survey { landmarks, rounds, rounds_begun: 0, is_awaited, due: cx.now });
         self.surveys += 1;
     }
 
@@ -152,7 +177,8 @@ impl Locator {
         if let Some(landmark) = survey.landmarks.iter_mut().find(has_room) {
             landmark.round_trips_ms.push(took.as_secs_f32() * 1000.0);
         }
-        if survey.rounds == 1 && survey.landmarks.iter().all(|it| !it.round_trips_ms.is_empty()) {
+        let has_answered = |it: &Landmark| it.round_trips_ms.len() >= survey.rounds_begun.into();
+        if survey.is_awaited && survey.landmarks.iter().all(has_answered) {
             survey.due = now;
         }
     }
@@ -166,12 +192,41 @@ impl Locator {
                 .iter()
                 .for_each(|it| env.view.chord.echoes.ping(env.cx, &it.peer.contact));
         }
-        if let Some(position) = self.survey.take().and_then(|survey| survey.conclude(env.cx)) {
+        if let Some((position, landmarks)) =
+            self.survey.take().and_then(|survey| self.conclude(env.cx, &survey))
+        {
+            self.provisional = Some(landmarks).filter(|count| *count < LANDMARKS / 3);
             Identity::revise(env, |me| me.set_position(position));
         }
         if let Some(successor) = self.joining_at.take() {
             env.view.chord.consider(env.cx, &successor);
         }
+    }
+
+    /// The position to publish, if any, and how many landmarks it rests on.
+    fn conclude(&self, cx: &Context, survey: &Survey) -> Option<(Position, usize)> {
+        let measured =
+            || survey.landmarks.iter().filter_map(|it| Some((&it.peer, it.round_trip_ms(survey.rounds)?)));
+        // An overloaded machine measures its own queues, and a node that is cut off sees one side.
+        if cx.pace.is_slowed() || 2 * measured().count() <= survey.landmarks.len() {
+            return None;
+        }
+        let sample =
+            |(peer, round_trip_ms): (&Peer, f32)| Some(Sample { landmark: peer.position()?, round_trip_ms });
+        let samples: Vec<Sample> = measured().filter_map(sample).collect();
+        let position = match cx.me.position().filter(|_| !self.is_outgrown(samples.len())) {
+            Some(present) => better_position(present, &samples),
+            None => fit_position(&samples).or_else(|| {
+                let least = measured().map(|(_, round_trip)| round_trip).min_by(f32::total_cmp)?;
+                let is_spread = measured().any(|(_, round_trip)| round_trip > least + ONE_NETWORK_MS);
+                is_spread.then(|| Position {
+                    height: (least / 2.0) as u16,
+                    remoteness: least as u16,
+                    ..Position::default()
+                })
+            }),
+        };
+        Some((position?, samples.len()))
     }
 }
 
@@ -184,26 +239,4 @@ fn is_in_doubt(cx: &Context, view: &View) -> bool {
     let samples: Vec<Sample> = cx.links.shortest_round_trips().filter_map(sample).take(LANDMARKS).collect();
     samples.len() >= SAMPLES_MIN.min(view.known_peer_count() / 2)
         && better_position(present, &samples).is_some()
-}
-
-impl Survey {
-    fn conclude(self, cx: &Context) -> Option<Position> {
-        let measured =
-            || self.landmarks.iter().filter_map(|it| Some((&it.peer, it.round_trip_ms(self.rounds)?)));
-        // An overloaded machine measures its own queues, and a node that is cut off sees one side.
-        if cx.pace.is_slowed() || 2 * measured().count() <= self.landmarks.len() {
-            return None;
-        }
-        let sample =
-            |(peer, round_trip_ms): (&Peer, f32)| Some(Sample { landmark: peer.position()?, round_trip_ms });
-        let samples: Vec<Sample> = measured().filter_map(sample).collect();
-        match cx.me.position() {
-            Some(present) => better_position(present, &samples),
-            None => fit_position(&samples).or_else(|| {
-                let least = measured().map(|(_, round_trip)| round_trip).min_by(f32::total_cmp)?;
-                let is_spread = measured().any(|(_, round_trip)| round_trip > least + ONE_NETWORK_MS);
-                is_spread.then(|| Position { height: (least / 2.0) as u16, ..Position::default() })
-            }),
-        }
-    }
 }

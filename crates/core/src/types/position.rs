@@ -14,6 +14,9 @@ pub struct Position {
     /// What the node's own line adds to every round trip.
     #[n(1)]
     pub height: u16,
+    /// How far the rest of the ring is: a mean of round trips in which the longest count most.
+    #[n(2)]
+    pub remoteness: u16,
 }
 
 impl Position {

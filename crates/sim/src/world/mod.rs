@@ -233,7 +233,7 @@ impl World {
         }
         if settings.wrong_position_percent > 0 && self.rng.u8(..100) < settings.wrong_position_percent {
             let point = std::array::from_fn(|_| self.rng.i16(-200..200));
-            me.set_position(Position { point, height: self.rng.u16(..300) });
+            me.set_position(Position { point, height: self.rng.u16(..300), remoteness: self.rng.u16(..400) });
         }
         Config {
             lineage: self.lineage,
