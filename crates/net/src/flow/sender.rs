@@ -70,6 +70,8 @@ pub struct Sender {
     cap: Pacer,
     pieces_acked: usize,
     last_piece_at: Seconds,
+    /// When a peer last had to be asked what became of its pieces.
+    pub probed_at: Seconds,
     /// Messages that were given up.
     pub dropped: u64,
 }
@@ -90,6 +92,7 @@ impl Sender {
             cap: Pacer::new(cap.map_or(f64::INFINITY, |cap| cap.max(1) as f64)),
             pieces_acked: 0,
             last_piece_at: 0.0,
+            probed_at: Seconds::MIN,
             dropped: 0,
         }
     }
@@ -174,6 +177,7 @@ impl Sender {
         let (mut best, mut wake) = (None::<(Rank, _, _, _)>, f64::INFINITY);
         for (place, path) in self.paths.iter().enumerate() {
             if path.probe_due().is_some_and(|due| due <= now) {
+                self.probed_at = now;
                 return self.write(place, None, true, now, out);
             }
             let end = path.messages.is_empty().then_some(path.waiting_since + IDLE_MAX);

@@ -12,8 +12,10 @@ use crate::wire::{Lane, frame};
 
 /// So that a fast link can't keep the caller from its other work.
 const PIECES_A_TURN: usize = 256;
-/// Bytes a second. Below it few pieces are due at once, and a firewall on the same host sees a run as one long packet.
+/// Bytes a second. Below it, few pieces are due at once.
 const RUNS_FROM_RATE: u64 = 4_000_000;
+/// After a peer's silence. A firewall on the same host sees a run as one long packet, and may have dropped it.
+const RUNS_PAUSE: Seconds = 60.0;
 
 pub struct Flows {
     pub sender: flow::Sender,
@@ -62,8 +64,9 @@ impl Shared {
     pub fn send_pieces(self: &Arc<Self>, state: &mut State) {
         let (mut piece, now) = (Vec::new(), self.seconds());
         let mut wake_at = Some(now);
-        state.run.is_open = state.flows.sender.rate(Lane::Requests) > RUNS_FROM_RATE
-            && !state.sessions.own_link.is_narrow(self.now());
+        let sender = &state.flows.sender;
+        state.run.is_open =
+            sender.rate(Lane::Requests) > RUNS_FROM_RATE && now > sender.probed_at + RUNS_PAUSE;
         for _ in 0..PIECES_A_TURN {
             match state.flows.sender.next(now, &mut piece) {
                 Next::Piece(to) => self.seal(state, to, frame::PIECE, &piece),
