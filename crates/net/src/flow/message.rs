@@ -23,11 +23,11 @@ pub struct Message {
 }
 
 impl Message {
-    pub fn new(number: u16, lane: Lane, kind: u8, bytes: Vec<u8>, since: Seconds) -> Message {
+    pub fn new(number: u16, lane: Lane, kind: u8, bytes: Vec<u8>, since: Seconds, is_far: bool) -> Message {
         let shape = Shape { len: bytes.len() };
         let (pieces, groups) = (shape.pieces(), shape.groups());
         // Parity spares a value the round trip that a lost piece would cost. A copy has other chunks to get on with.
-        let guarded = if lane == Lane::Requests { groups.min(GUARDED_GROUPS) } else { 0 };
+        let guarded = if lane == Lane::Requests && is_far { groups.min(GUARDED_GROUPS) } else { 0 };
         let due = (0..pieces).chain(pieces + groups - guarded..pieces + groups).map(|it| it as u16).collect();
         let is_acked = vec![false; pieces + groups];
         Message { number, lane, kind, bytes, since, due, is_acked, open_groups: groups, is_begun: false }

@@ -13,6 +13,8 @@ use crate::wire::Lane;
 
 /// Until the first acknowledgement.
 const ROUND_TRIP_GUESS: Seconds = 0.3;
+/// Within it, to send a piece again is cheaper than parity.
+const NEAR: Seconds = 0.01;
 const REORDERING_MIN: Seconds = 0.008;
 const PROBE_INTERVAL_MAX: Seconds = 1.0;
 
@@ -74,7 +76,7 @@ impl Path {
 
     pub fn push(&mut self, lane: Lane, kind: u8, bytes: Vec<u8>, now: Seconds) {
         self.numbers = self.numbers.wrapping_add(1);
-        self.messages.push(Message::new(self.numbers, lane, kind, bytes, now));
+        self.messages.push(Message::new(self.numbers, lane, kind, bytes, now, self.round_trip() > NEAR));
     }
 
     pub fn round_trip(&self) -> Seconds {
