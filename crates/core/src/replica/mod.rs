@@ -191,7 +191,6 @@ impl Replica {
         env.disk.tidy();
         env.marks.tidy(&env.disk.slots, env.cx.now);
         env.announced.tidy(env.cx.now);
-        env.outage.note_ring_size(env.ring.known_peer_count(), env.cx.now);
         self.owner.tidy(env);
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use rand::seq::IndexedRandom;
 use ringkeep_wan::Lateness;
 
@@ -11,6 +11,7 @@ use super::status::{Location, Status};
 use crate::http;
 
 const POLL_EVERY: Duration = Duration::from_millis(200);
+const RECORDS_KEPT: Duration = Duration::from_secs(40);
 
 impl Ring {
     pub fn status(&self, node: usize) -> Result<Status> {
@@ -73,6 +74,27 @@ impl Ring {
     /// Until `ringkeep check` passes.
     pub fn wait_whole(&mut self, limit: Duration) -> Result<()> {
         self.wait_until(limit, |ring| ring.run(&["check", "--node", &ring.url(ring.any_member()?)]).map(drop))
+    }
+
+    /// Waits until no range has moved, or awaited a move, for as long as a former holder keeps its records.
+    /// A copy to such a node would cost nothing.
+    pub fn wait_at_rest(&mut self, limit: Duration) -> Result<()> {
+        let (mut rosters, mut since) = (Vec::new(), Instant::now());
+        self.wait_until(limit, |ring| {
+            let held =
+                ring.members().into_iter().map(|node| ring.status(node)).collect::<Result<Vec<_>>>()?;
+            let seats = held.iter().flat_map(|status| &status.ranges).flat_map(|range| &range.members);
+            let seats: Vec<_> = seats.map(|member| member.addr).collect();
+            if seats != rosters {
+                (rosters, since) = (seats, Instant::now());
+            }
+            ensure!(since.elapsed() > RECORDS_KEPT, "ranges are still moving");
+            let check = ring.run(&["check", "--json", "--node", &ring.url(ring.any_member()?)])?;
+            let awaiting =
+                serde_json::from_str::<serde_json::Value>(&check)?["awaiting_better_place"].as_u64();
+            ensure!(awaiting.unwrap_or(0) == 0, "ranges await a better place");
+            Ok(())
+        })
     }
 
     /// Polls until `test` passes. Gives its last error after `limit`, and fails at once if a node crashes.

@@ -1,5 +1,6 @@
 //! Looks after the spans that a node holds but does not own: finds them an owner when they have none,
-//! and says where they are until they may be dropped. It affects when things happen, never what is true.
+//! and says where they are until they may be dropped. Its doubts and bids affect only when things happen.
+//! An operator's recovery, which may lose writes, also begins here.
 
 mod bids;
 mod doubt;

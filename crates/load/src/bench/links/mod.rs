@@ -21,6 +21,7 @@ const KEYS: u64 = 20_000;
 const KEYS_PER_NODE: u64 = 25_000;
 /// Of the preloaded keys that were not written again.
 const READ_BACK_SAMPLE: u64 = 20_000;
+const REST_LIMIT: Duration = Duration::from_secs(100);
 
 /// In the order in which they run.
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum, serde::Serialize)]
@@ -112,7 +113,10 @@ impl Links {
         impose(trial, conditions)?;
         let mut report = json!({});
         for phase in Phase::value_variants().iter().filter(|phase| self.measure.contains(phase)) {
-            let figures = match phase {
+            // A gentle move of a long range takes minutes, so the report only says whether one was under way.
+            let was_at_rest = matches!(phase, Phase::Handoff | Phase::Join | Phase::Crash)
+                .then(|| trial.ring.wait_at_rest(REST_LIMIT).is_ok());
+            let mut figures = match phase {
                 Phase::Calm => {
                     let span = Span::begin(trial, "calm");
                     trial.watch(trial.seconds, None)?;
@@ -125,6 +129,9 @@ impl Links {
                 Phase::Join => copying::join(trial, self.give_up)?,
                 Phase::Crash => copying::crash(trial, conditions, self.give_up)?,
             };
+            if let Some(was_at_rest) = was_at_rest {
+                figures["was_at_rest"] = was_at_rest.into();
+            }
             let name = phase.to_possible_value().expect("no phase is hidden").get_name().to_owned();
             trial.note(&format!("{name}: {figures}"));
             let gave_up = figures.get("all_copies_s").is_some_and(Value::is_null);
