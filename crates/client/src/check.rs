@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use ringkeep_json::{Check, FindingKind, LostRange};
+use ringkeep_json::{Check, Domain, FindingKind, Loss, LostRange};
 
 use crate::Exit;
 use crate::http::{Client, HttpError, Request};
@@ -67,6 +67,7 @@ fn describe(check: &Check) -> Vec<String> {
             lines
                 .push(format!("Some copies of {ranges} will move to better-placed nodes, at a gentle pace."));
         }
+        lines.extend(describe_losses(&check.worst_losses));
         return lines;
     }
     lines.push(format!(
@@ -84,12 +85,34 @@ fn describe(check: &Check) -> Vec<String> {
     if others.len() > FINDINGS_SHOWN {
         lines.push("- and more, which --json lists".into());
     }
+    lines.extend(describe_losses(&check.worst_losses).filter(|_| check.no_quorum.is_empty()));
     lines.push(if check.no_quorum.is_empty() {
         "The ring mends what joins, leaves and crashes cause. See whether this lasts: `ringkeep check --wait 120`.".into()
     } else {
         "Bring back the nodes that are waited for. Only if they are gone for good, run `ringkeep recover`.".into()
     });
     lines
+}
+
+fn describe_losses(losses: &[Loss]) -> impl Iterator<Item = String> {
+    let kind = |loss: &Loss| match loss.domain {
+        Domain::Host => ("host", "host"),
+        Domain::Zone => ("zone", "zone"),
+        Domain::Provider => ("provider's network", "the network"),
+        Domain::Region => ("region", "the region around"),
+    };
+    let survived: Vec<_> =
+        losses.iter().filter(|loss| loss.ranges_without_quorum == 0).map(|loss| kind(loss).0).collect();
+    let survives = (!survived.is_empty())
+        .then(|| format!("It would survive the loss of any one {}.", survived.join(" or ")));
+    survives.into_iter().chain(losses.iter().filter(|loss| loss.ranges_without_quorum > 0).map(move |loss| {
+        let (nodes, ranges) = (count(loss.nodes, "node"), count(loss.ranges_without_quorum, "range"));
+        format!(
+            "The loss of {} {:?}, with {nodes}, would leave {ranges} without a quorum.",
+            kind(loss).1,
+            loss.name
+        )
+    }))
 }
 
 pub fn describe_lost(range: &LostRange) -> Vec<String> {

@@ -37,6 +37,31 @@ pub struct Check {
     /// The invitations that the ring's nodes joined with.
     #[serde(default)]
     pub invitations: Vec<InvitationUse>,
+    /// For each kind of failure domain that the ring has, the one whose loss would cost the most.
+    #[serde(default)]
+    pub worst_losses: Vec<Loss>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Domain {
+    Host,
+    /// The nodes with one `--zone` label.
+    Zone,
+    /// One block of public addresses.
+    Provider,
+    /// The nodes within 45 ms of one host, their own lines aside.
+    Region,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Loss {
+    pub domain: Domain,
+    /// The host, the label, the block, or the host at the region's centre.
+    pub name: String,
+    pub nodes: u64,
+    /// Of those that have one now. With 0, the ring survives the loss of any one domain of this kind.
+    pub ranges_without_quorum: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -27,7 +27,7 @@ mod status;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-pub use check::{Check, Finding, FindingKind, InvitationUse, LostRange, Survivor};
+pub use check::{Check, Domain, Finding, FindingKind, InvitationUse, Loss, LostRange, Survivor};
 pub use records::{
     BATCH_BODY_MAX, BATCH_ITEMS_MAX, BatchDelete, BatchGet, BatchPut, BatchReply, Delete, LIST_LIMIT_MAX,
     LeftOut, ListQuery, ListRequest, Listing, Outcome, Put, Record,

@@ -6,6 +6,7 @@ use rangemap::RangeInclusiveSet;
 use ringkeep_core::{Id, Intake, Peer, RangePhase, RangeStatus, Span, placement};
 use ringkeep_json::{self as json, Check, Finding, FindingKind, InvitationUse, LostRange, RingId, Survivor};
 
+use super::survival::worst_losses;
 use super::walk::{Seen, Walk};
 
 /// The IDs after the first, up to and including the second.
@@ -96,6 +97,9 @@ pub(super) fn judge(walk: &Walk) -> Check {
     }
     let mut silent: Vec<_> = walk.named.values().filter(|peer| !walk.seen.contains_key(&peer.id())).collect();
     silent.sort_by_key(|peer| peer.id());
+    let newest =
+        held.values().filter_map(|copies| copies.iter().map(|copy| copy.range).max_by_key(|it| it.epoch));
+    let rosters: Vec<&[Peer]> = newest.map(|range| &range.members[..]).collect();
     let check = Check {
         nodes: ring.len() as u64,
         hosts: ring.iter().map(|peer| &peer.host).collect::<HashSet<_>>().len() as u64,
@@ -103,6 +107,7 @@ pub(super) fn judge(walk: &Walk) -> Check {
         unreachable: json::Peer::list(silent),
         revoked: json::Peer::list(walk.revoked.iter().filter_map(|id| walk.named.get(id))),
         invitations: count_invitations(walk),
+        worst_losses: worst_losses(&ring, &rosters),
         ..Check::default()
     };
     let mut judge = Judge { walk, check, lost: RangeInclusiveSet::new() };

@@ -1,6 +1,7 @@
 //! Checks the whole ring: `walk` asks every node for its state, and `judge` says what is wrong with it.
 
 mod judge;
+mod survival;
 #[cfg(test)]
 mod tests;
 mod walk;

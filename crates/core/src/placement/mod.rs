@@ -16,7 +16,7 @@ pub use self::fit::{Sample, better_position, fit_position};
 pub use self::interim::interim;
 use self::set::Set;
 use self::zones::Zones;
-pub use self::zones::provider_network;
+pub use self::zones::{REGION_MS, provider_network};
 use crate::types::{Features, Peer, Position};
 
 /// A range's replicas come from so many hosts at most, clockwise from its end.

@@ -1,0 +1,117 @@
+//! What a ring would survive: for each kind of failure domain, the one whose loss would cost the most.
+
+use std::collections::{BTreeMap, HashMap};
+
+use ringkeep_core::placement::{REGION_MS, provider_network};
+use ringkeep_core::{Id, Peer, Position, majority};
+use ringkeep_json::{Domain, Loss};
+
+/// The nodes of one failure domain, by their places in the ring.
+type Group = (String, Vec<usize>);
+
+/// `ring` is the nodes that answered, and `rosters` the members of each range.
+pub(super) fn worst_losses(ring: &[&Peer], rosters: &[&[Peer]]) -> Vec<Loss> {
+    let places: HashMap<Id, usize> = ring.iter().enumerate().map(|(at, peer)| (peer.id(), at)).collect();
+    let mut seats = vec![Vec::new(); ring.len()];
+    let mut spare = Vec::new();
+    for members in rosters {
+        let present: Vec<usize> =
+            members.iter().filter_map(|member| places.get(&member.id()).copied()).collect();
+        // One that has no quorum now is a problem of its own.
+        if let Some(count) = present.len().checked_sub(majority(members.len())) {
+            present.into_iter().for_each(|at| seats[at].push(spare.len()));
+            spare.push(count);
+        }
+    }
+    let loss = |domain, (name, nodes): Group| {
+        let mut lost = HashMap::<usize, usize>::new();
+        nodes.iter().flat_map(|at| &seats[*at]).for_each(|range| *lost.entry(*range).or_default() += 1);
+        let ranges_without_quorum =
+            lost.iter().filter(|(range, count)| **count > spare[**range]).count() as u64;
+        Loss { domain, name, nodes: nodes.len() as u64, ranges_without_quorum }
+    };
+    let provider =
+        |peer: &Peer| provider_network(peer.contact.addr.ip()).map(|(at, bits)| format!("{at}/{bits}"));
+    let kinds = [
+        (Domain::Host, by_name(ring, |peer| Some(peer.host.clone()))),
+        (Domain::Zone, by_name(ring, |peer| peer.zone().map(Into::into))),
+        (Domain::Provider, by_name(ring, provider)),
+        (Domain::Region, regions(ring)),
+    ];
+    let worst = |(domain, groups): (Domain, Vec<Group>)| {
+        let losses = groups.into_iter().map(|group| loss(domain, group));
+        losses.max_by_key(|loss| (loss.ranges_without_quorum, loss.nodes))
+    };
+    kinds.into_iter().filter_map(worst).collect()
+}
+
+fn by_name(ring: &[&Peer], name: impl Fn(&Peer) -> Option<String>) -> Vec<Group> {
+    let mut groups = BTreeMap::<String, Vec<usize>>::new();
+    for (at, peer) in ring.iter().enumerate() {
+        name(peer).into_iter().for_each(|name| groups.entry(name).or_default().push(at));
+    }
+    groups.into_iter().collect()
+}
+
+/// Each is named after the host at its centre. Centres are spaced out, so that a large ring has few.
+fn regions(ring: &[&Peer]) -> Vec<Group> {
+    let placed = || ring.iter().enumerate().filter_map(|(at, peer)| Some((at, peer.position()?)));
+    let mut centres: Vec<(usize, Position)> = Vec::new();
+    for (at, position) in placed() {
+        if centres.iter().all(|(_, centre)| centre.distance_ms(position) > REGION_MS / 2) {
+            centres.push((at, position));
+        }
+    }
+    let region = |(at, centre): (usize, Position)| {
+        let within = placed().filter(|(_, position)| position.distance_ms(centre) < REGION_MS);
+        (ring[at].host.clone(), within.map(|(at, _)| at).collect())
+    };
+    centres.into_iter().map(region).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use ringkeep_core::{Boot, Contact, Intake, NodeKey, PeerInfo, Profile};
+
+    use super::*;
+
+    /// Two nodes of each of three zones. The first two zones share a provider, and the last two a region.
+    fn node(number: u8) -> Peer {
+        let zone = number / 2;
+        let position = Position { point: [200 * i16::from(zone.min(1)), 0, 0, 0], ..Position::default() };
+        Peer::new(PeerInfo {
+            contact: Contact { key: NodeKey([number; 32]), addr: ([203, zone / 2, 0, number], 1).into() },
+            boot: Boot(1),
+            incarnation: 0,
+            host: format!("h{number}"),
+            machine: None,
+            intake: Intake::Open,
+            profile: Some(Profile {
+                position: Some(position),
+                zone: Some(format!("z{zone}").into()),
+                ..Profile::default()
+            }),
+        })
+    }
+
+    fn losses(answering: &[u8], rosters: &[[u8; 3]]) -> Vec<(String, u64, u64)> {
+        let ring: Vec<Peer> = answering.iter().copied().map(node).collect();
+        let rosters: Vec<[Peer; 3]> = rosters.iter().map(|members| members.map(node)).collect();
+        let rosters: Vec<&[Peer]> = rosters.iter().map(|members| &members[..]).collect();
+        let losses = worst_losses(&ring.iter().collect::<Vec<_>>(), &rosters);
+        losses.into_iter().map(|loss| (loss.name, loss.nodes, loss.ranges_without_quorum)).collect()
+    }
+
+    #[test]
+    fn each_kind_of_domain_is_judged_by_its_worst() {
+        let expected = [("h5", 1, 0), ("z0", 2, 1), ("203.0.0.0/16", 4, 2), ("h2", 4, 2)];
+        let expected = expected.map(|(name, nodes, ranges)| (name.to_owned(), nodes, ranges));
+        assert_eq!(losses(&[0, 1, 2, 3, 4, 5], &[[0, 2, 4], [0, 1, 4]])[..3], expected[..3]);
+        assert_eq!(losses(&[0, 1, 2, 3, 4, 5], &[[0, 2, 4], [1, 3, 5]])[3], expected[3]);
+    }
+
+    #[test]
+    fn a_member_that_is_missing_already_leaves_less_to_spare() {
+        assert_eq!(losses(&[0, 2], &[[0, 2, 4], [0, 3, 4]])[0], ("h2".into(), 1, 1));
+    }
+}
