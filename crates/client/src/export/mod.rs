@@ -1,6 +1,7 @@
 //! `export`: the ring's records, or what has changed since an earlier export, as JSON Lines in ID order.
 
 pub mod diff;
+mod lanes;
 mod output;
 mod slice;
 mod walk;
@@ -23,6 +24,7 @@ use crate::http::Client;
 use crate::progress::Progress;
 use crate::retry::{Interrupts, Patience};
 use crate::words::{self, count, print_json};
+use lanes::Lanes;
 use output::{Output, Position, Safeguards};
 pub use slice::{Form, Source};
 pub use walk::Walk;
@@ -137,6 +139,21 @@ fn refer_to(base: &Backup, later: Option<&Path>) -> anyhow::Result<Earlier> {
     Ok(Earlier { file, sha256: base.sha256.clone(), counts: Default::default() })
 }
 
+enum Chunks {
+    Walk(Walk),
+    Lanes(Lanes),
+}
+
+impl Chunks {
+    /// The next chunk, and how many IDs beyond it have been fetched.
+    async fn next(&mut self) -> anyhow::Result<Option<(slice::Chunk, u128)>> {
+        Ok(match self {
+            Chunks::Walk(walk) => walk.next().await?.map(|chunk| (chunk, 0)),
+            Chunks::Lanes(lanes) => lanes.next().await?.map(|chunk| (chunk, lanes.ahead())),
+        })
+    }
+}
+
 struct Export {
     span: Span,
     output: Option<Output>,
@@ -163,7 +180,11 @@ impl Export {
             Some(RingId(through)) => self.span.without(Span::new(Id::MIN, through)).next(),
             None => Some(self.span),
         };
-        let mut walk = Walk::new(source, rest, backup)?;
+        // A backup is read in order, and leaves little to fetch.
+        let mut chunks = match self.output.as_ref().filter(|_| backup.is_none()) {
+            Some(output) => Chunks::Lanes(Lanes::new(source, rest, output.folder())),
+            None => Chunks::Walk(Walk::new(source, rest, backup)?),
+        };
         // With nothing to save, the signals keep their usual effect, even on a blocked pipe.
         let mut interrupts = self.output.as_ref().map(|_| Interrupts::catch()).transpose()?;
         let mut progress = if self.output.is_none() && io::IsTerminal::is_terminal(&io::stdout()) {
@@ -174,10 +195,10 @@ impl Export {
         let mut saved = Instant::now();
         loop {
             let chunk = tokio::select! {
-                chunk = walk.next() => chunk?,
+                chunk = chunks.next() => chunk?,
                 Some(()) = async { interrupts.as_mut()?.next().await; Some(()) } => return Ok(Exit::Interrupted),
             };
-            let Some(chunk) = chunk else { break };
+            let Some((chunk, ahead)) = chunk else { break };
             self.write(&chunk.bytes)?;
             self.position.through = Some(RingId(chunk.covered.last));
             self.position.records += chunk.lines;
@@ -187,8 +208,12 @@ impl Export {
                 saved = Instant::now();
             }
             if let Some(progress) = &mut progress {
-                let share = first.distance_to(chunk.covered.last) as f64 / first.distance_to(last) as f64;
-                progress.update(Some(share), words::records(self.position.records, self.position.bytes));
+                let share = (first.distance_to(chunk.covered.last) as f64 + ahead as f64)
+                    / first.distance_to(last) as f64;
+                progress.update(
+                    Some(share),
+                    words::records(self.position.records, self.position.bytes) + " written",
+                );
             }
         }
         if self.position.bytes == 0 {

@@ -137,6 +137,10 @@ impl Output {
         Ok((Output { file, name: name.into(), job, allows_shrink, began, worked, opened }, position))
     }
 
+    pub fn folder(&self) -> PathBuf {
+        checkpoint::folder_of(&self.name).into()
+    }
+
     pub fn write(&mut self, bytes: &[u8]) -> anyhow::Result<()> {
         self.file.write_all(bytes).with_context(|| format!("can't write {}", partial(&self.name).display()))
     }

@@ -24,6 +24,7 @@ pub struct Walk {
     /// Unknown until the first page has shown how dense the ring is.
     width: Option<u128>,
     turn: usize,
+    slices_max: usize,
     backup: Option<mpsc::Receiver<anyhow::Result<Vec<Known>>>>,
     /// The backup's next records, from the start of `uncut`.
     known: VecDeque<Known>,
@@ -34,12 +35,26 @@ impl Walk {
         let backup =
             backup.zip(span).map(|(backup, span)| backup.read(span, source.prefix.0.clone())).transpose()?;
         let (in_flight, known) = Default::default();
-        Ok(Walk { source, in_flight, uncut: span, width: None, turn: 0, backup, known })
+        Ok(Walk {
+            source,
+            in_flight,
+            uncut: span,
+            width: None,
+            turn: 0,
+            slices_max: SLICES_IN_FLIGHT,
+            backup,
+            known,
+        })
+    }
+
+    /// For one of many walks, which starts at the `turn`th node.
+    pub fn narrowed(self, slices_max: usize, turn: usize) -> Walk {
+        Walk { slices_max, turn, ..self }
     }
 
     /// Each chunk starts where the last one ended.
     pub async fn next(&mut self) -> anyhow::Result<Option<Chunk>> {
-        while let Some(uncut) = self.uncut.filter(|_| self.in_flight.len() < SLICES_IN_FLIGHT) {
+        while let Some(uncut) = self.uncut.filter(|_| self.in_flight.len() < self.slices_max) {
             let last = Id(uncut.first.0.saturating_add(self.width.unwrap_or(u128::MAX))).min(uncut.last);
             let (known, last) = self.take_known(last).await?;
             let slice = Span::new(uncut.first, last);
