@@ -25,7 +25,7 @@ use self::admin::{Inquiries, Inquiry};
 use self::admission::{Admission, Decision, Queued};
 use self::batches::{Batches, Wanted};
 pub(crate) use self::env::{Env, LocalReplica};
-use self::hot::Gets;
+use self::hot::{Asker, Gets};
 use self::rounds::{Reader, Rounds};
 use self::write::Forwards;
 use crate::types::{
@@ -241,10 +241,10 @@ impl Entry {
                 let answer = found.map(|record| Response::Value(record.filter(|it| it.key == key).cloned()));
                 if is_counted { self.answer(env, ticket, answer) } else { self.deliver(env, ticket, answer) }
             }
-            Reader::Peer { contact, tag, have } => {
+            Reader::Peer(asker) => {
                 self.peers -= 1;
                 if let Ok(record) = found {
-                    self.gets.tell(env, (contact, tag, have), (id, record), is_hot);
+                    self.gets.tell(env, asker, (id, record), is_hot);
                 }
             }
             Reader::ReadBack(serial) => self.forwards.handle_read_back(env, serial, found.ok().flatten()),
@@ -279,11 +279,13 @@ impl Entry {
             }
             ToEntry::Declined { batch, index } => self.batches.handle_declined(env, batch, index),
             ToEntry::Inspected { tag, status } => self.inquiries.finish(tag, Ok(Response::Status(status))),
-            ToEntry::Ask { tag, id, have } => {
+            ToEntry::Ask { tag, id, have, wants_ack } => {
                 if self.peers < env.cx.config.tuning.hub_askers_max && env.ring.is_joined() {
                     self.peers += 1;
                     let deadline = env.cx.pace.real_now() + env.cx.config.deadline;
-                    self.rounds.join(env, id, Reader::Peer { contact: from.contact, tag, have }, deadline);
+                    let mut asker = Asker { contact: from.contact, tag, have, wants_ack };
+                    asker.acknowledge(env, self.rounds.memory(id));
+                    self.rounds.join(env, id, Reader::Peer(asker), deadline);
                 }
             }
             message => self.gets.handle(env, from, message),

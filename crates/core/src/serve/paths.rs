@@ -4,8 +4,89 @@
 use std::time::Duration;
 
 use super::Env;
-use crate::types::{Contact, Id};
+use crate::types::{Contact, Id, Peer, majority, ms};
 use crate::wire::Message;
+
+pub(crate) fn knob(name: &'static str, default: u32) -> u32 {
+    static KNOBS: std::sync::LazyLock<rustc_hash::FxHashMap<String, u32>> = std::sync::LazyLock::new(|| {
+        std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_string(), v.parse().ok()?))).collect()
+    });
+    KNOBS.get(name).copied().unwrap_or(default)
+}
+
+/// What this node expects of the way to another.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Path {
+    /// As measured, or as the two nodes' positions have it.
+    pub round_trip: Option<Duration>,
+    /// How long to wait for a reply before taking it for lost.
+    pub timeout: Duration,
+    /// Whether a round trip costs less than the work of a spare message.
+    pub is_near: bool,
+    is_unresponsive: bool,
+}
+
+impl Path {
+    pub fn to(env: &Env, node: &Peer) -> Path {
+        if env.cx.is_me(node) {
+            let timeout = Duration::ZERO;
+            return Path { round_trip: Some(timeout), timeout, is_near: true, is_unresponsive: false };
+        }
+        let links = &env.cx.links;
+        Path {
+            round_trip: links.round_trip(node),
+            timeout: links.timeout_for(node),
+            is_near: links.is_near(node.id()),
+            is_unresponsive: links.is_unresponsive(node.id(), env.cx.now),
+        }
+    }
+
+    /// When a reply is late enough to ask another node too. That is cheap, so it comes well before the timeout.
+    pub fn patience(&self) -> Option<Duration> {
+        self.round_trip.map(|round_trip| round_trip * (100 + knob("PAT", 15)) / 100 + ms(knob("PATMS", 20).into()))
+    }
+
+    /// Sorts a key's members with the best to ask first. Near ones fall in an order that depends on the key,
+    /// which spreads a range's reads over them all.
+    pub fn rank(&self, node: Id, key: Id) -> impl Ord + use<> {
+        let is_remote = self.round_trip != Some(Duration::ZERO);
+        let distance = if self.is_near { Duration::ZERO } else { self.round_trip.unwrap_or(Duration::MAX) };
+        (is_remote, self.is_unresponsive, distance, (node.0 as u32 ^ key.0 as u32).wrapping_mul(0x9e37_79b9))
+    }
+}
+
+/// How many of a key's members a get asks at first, best first.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Fanout {
+    pub asked: usize,
+    /// Those that send the record, and not only its stamp.
+    pub sources: usize,
+}
+
+impl Fanout {
+    pub fn all(members: usize) -> Fanout {
+        Fanout { asked: members, sources: members }
+    }
+
+    /// On one network a retry is cheap and messages are not, so a bare quorum is asked. Across the internet
+    /// a spare hides one loss, and so is any member that may well answer before the quorum's last.
+    pub fn over(paths: &[Path]) -> Fanout {
+        let quorum = majority(paths.len());
+        if paths.iter().all(|path| path.is_near) {
+            return Fanout { asked: quorum, sources: 1 };
+        }
+        let trips: Option<Vec<Duration>> = paths.iter().map(|path| path.round_trip).collect();
+        let Some(trips) = trips.filter(|trips| trips.len() > 1 && knob("ALL", 0) == 0) else { return Fanout::all(paths.len()) };
+        if trips[0] * 100 > trips[quorum - 1] * knob("REMOTE", 50) {
+            return Fanout { asked: paths.len(), sources: 2 };
+        }
+        let rivals = trips.iter().filter(|trip| **trip <= trips[quorum - 1] * (100 + knob("RIVAL", 10)) / 100).count();
+        // One source will do if, when it fails, the next could still beat the farthest member.
+        let has_slack = paths[0].patience().map(|patience| patience + trips[1]) <= trips.iter().copied().max();
+        let sources = match knob("SRC", 0) { 0 => if has_slack { 1 } else { 2 }, n => n as usize };
+        Fanout { asked: rivals.min(knob("MAX", 7) as usize).max(quorum + knob("SPARE", 1) as usize).min(paths.len()), sources }
+    }
+}
 
 /// Whether a node is this one, or so close that a round trip costs less than the work of a spare message.
 pub(super) fn is_near(env: &Env, node: Id) -> bool {
@@ -15,13 +96,6 @@ pub(super) fn is_near(env: &Env, node: Id) -> bool {
 /// How long to wait for a node's reply before taking it for lost.
 pub(super) fn timeout(env: &Env, node: Id) -> Duration {
     env.cx.links.timeout(node)
-}
-
-/// Sorts a key's members with the best to ask first. Equals fall in an order that depends on the key, which
-/// spreads a range's reads over them all.
-pub(super) fn rank(env: &Env, node: Id, key: Id) -> impl Ord + use<> {
-    let spread = (node.0 as u32 ^ key.0 as u32).wrapping_mul(0x9e37_79b9);
-    (node != env.cx.me.id(), env.cx.links.is_unresponsive(node, env.cx.now), spread)
 }
 
 /// Sends a message through one of the `relays`, if any will do. Some pairs of homes can't reach each other.

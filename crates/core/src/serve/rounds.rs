@@ -10,15 +10,18 @@ use rustc_hash::FxHashMap;
 
 use super::Env;
 use super::agenda::{Agenda, Timed};
+use super::hot::Asker;
 use crate::context::pace::RealTime;
-use crate::types::{Contact, Id, Recent, Record, Ticket, Time, Version, kept, ms};
+use crate::types::{Id, Recent, Record, Ticket, Time, kept, ms};
 
 /// However many clients ask for one key, its members get about this many reads from this node in one timeout.
 const ROUNDS_PER_TIMEOUT: u32 = 8;
 /// A key that keeps changing gets one round in this time for each of its bytes, within a limit.
 const CHANGING_GAP_PER_BYTE: Duration = Duration::from_micros(200);
-const CHANGING_LIFE: Duration = ms(2000);
 const CHANGING_GAP_MAX: Duration = ms(150);
+/// So many rounds may run ahead of a hub's share.
+const BURST: u32 = 8;
+const PACED_KEYS_MAX: usize = 256;
 const CACHE_ENTRY_COST: usize = 150;
 
 /// Who waits for a key's record.
@@ -26,8 +29,8 @@ const CACHE_ENTRY_COST: usize = 150;
 pub(super) enum Reader {
     /// With the key itself, to be sure that no other key has its ID.
     Client { ticket: Ticket, key: Bytes, is_counted: bool },
-    /// Another node's get, and the version that it holds.
-    Peer { contact: Contact, tag: u64, have: Option<Version> },
+    /// Another node's get.
+    Peer(Asker),
     /// A put whose owner fell silent, by its serial.
     ReadBack(u64),
 }
@@ -57,8 +60,23 @@ impl Timed for Round {
 
 struct Cached {
     record: Record,
-    /// When a get last found it changed. Soon after that, the next will likely have members send it too.
-    changed_at: Option<Time>,
+    /// A bit for each of the last rounds, set if it found the record changed.
+    changes: u8,
+}
+
+impl Cached {
+    /// Whether the next round will likely find yet another record, and the members at odds.
+    fn is_changing(&self) -> bool {
+        self.changes.count_ones() >= 2
+    }
+}
+
+/// What earlier rounds have shown of a key.
+#[derive(Clone, Default)]
+pub(super) struct Memory {
+    /// If the key still has it, nobody need send it.
+    pub record: Option<Record>,
+    pub is_changing: bool,
 }
 
 #[derive(Default)]
@@ -68,6 +86,8 @@ pub(super) struct Rounds {
     latest: FxHashMap<Id, u64>,
     /// Records read lately. They spare bytes, never a round.
     cache: Recent<Id, Cached>,
+    /// When the rounds that this node has made of a key as a hub will have been paid for.
+    paid_at: Recent<Id, Time>,
 }
 
 impl Rounds {
@@ -88,28 +108,47 @@ impl Rounds {
                 self.rounds.update(tag, |round| round.readers.push((reader, deadline)));
                 return;
             }
-            Some((_, round)) if !env.cx.links.is_on_one_network() => round.begin_at + self.gap(env, id),
-            _ => env.cx.now,
+            _ if env.cx.links.is_on_one_network() => env.cx.now,
+            _ if matches!(reader, Reader::Peer(_)) => self.next_turn(env, id),
+            Some((_, round)) => round.begin_at + self.gap(env, id),
+            None => env.cx.now,
         };
         let tag = env.cx.next_serial();
         self.latest.insert(id, tag);
         self.rounds.insert(tag, Round { id, readers: vec![(reader, deadline)], begin_at, has_begun: false });
     }
 
+    fn changing_len(&self, id: Id) -> u32 {
+        self.cache.peek(&id).filter(|cached| cached.is_changing()).map_or(0, |it| it.record.len() as u32)
+    }
+
     fn gap(&self, env: &Env, id: Id) -> Duration {
-        let is_changing =
-            |cached: &&Cached| cached.changed_at.is_some_and(|at| env.cx.now - at < CHANGING_LIFE);
-        let changing_len = self.cache.peek(&id).filter(is_changing).map_or(0, |cached| cached.record.len());
-        let for_bytes = (CHANGING_GAP_PER_BYTE * changing_len as u32).min(CHANGING_GAP_MAX);
+        let for_bytes = (CHANGING_GAP_PER_BYTE * self.changing_len(id)).min(CHANGING_GAP_MAX);
         for_bytes.max(env.cx.links.stranger_timeout() / ROUNDS_PER_TIMEOUT)
     }
 
+    /// A hub's round begins at once, until the hub has used up its share of what the key's members can answer.
+    fn next_turn(&mut self, env: &Env, id: Id) -> Time {
+        let per_hub = super::paths::knob("GAP", 330) + self.changing_len(id) * super::paths::knob("CGAP", 75) / 100;
+        let cost = (Duration::from_micros(per_hub.into()) * super::hot::hub_count(env) as u32).min(CHANGING_GAP_MAX);
+        let paid_at = self.paid_at.touch(id, PACED_KEYS_MAX, Time::default, |_| 1);
+        let wait = (*paid_at - env.cx.now).saturating_sub(cost * BURST);
+        *paid_at = env.cx.now.max(*paid_at) + cost;
+        env.cx.now + wait
+    }
+
     /// Closes a round whose time has come to new readers. The caller must now get its key.
-    pub fn begin_next(&mut self, now: Time) -> Option<(u64, &Round, Option<Record>)> {
+    pub fn begin_next(&mut self, now: Time) -> Option<(u64, &Round, Memory)> {
         let tag = self.rounds.first_due(now)?;
         self.rounds.update(tag, |round| round.has_begun = true);
         let round = self.rounds.get(tag)?;
-        Some((tag, round, self.cache.peek(&round.id).map(|cached| cached.record.clone())))
+        Some((tag, round, self.memory(round.id)))
+    }
+
+    pub fn memory(&self, id: Id) -> Memory {
+        let cached = self.cache.peek(&id);
+        let is_changing = cached.is_some_and(|cached| cached.is_changing());
+        Memory { record: cached.map(|cached| cached.record.clone()), is_changing }
     }
 
     pub fn finish(&mut self, env: &Env, tag: u64, record: Option<&Record>) -> Option<Round> {
@@ -118,11 +157,10 @@ impl Rounds {
         if let Some(record) = record.filter(|record| record.len() < budget / 8)
             && !env.cx.links.is_on_one_network()
         {
-            let new = || Cached { record: record.clone(), changed_at: None };
+            let new = || Cached { record: record.clone(), changes: 0 };
             let cached = self.cache.touch(round.id, budget, new, |it| it.record.len() + CACHE_ENTRY_COST);
-            if cached.record.version != record.version {
-                *cached = Cached { record: record.clone(), changed_at: Some(env.cx.now) };
-            }
+            cached.changes = cached.changes << 1 | u8::from(cached.record.version != record.version);
+            cached.record = record.clone();
         }
         Some(round)
     }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use crate::placement;
-use crate::serve::{Env, paths};
+use crate::serve::Env;
+use crate::serve::paths::Path;
 use crate::types::{Contact, Id, Neighbourhood, Peer, Sender, Time, fingerprint};
 use crate::wire::{Read, Route};
 
@@ -13,6 +14,7 @@ const ASKED_MAX: usize = 48;
 #[derive(Clone, Copy)]
 pub(super) struct Candidate {
     pub contact: Contact,
+    pub path: Path,
     /// In the current round.
     pub is_awaited: bool,
     pub has_answered: bool,
@@ -26,6 +28,15 @@ impl Candidate {
 
     pub fn is_unasked(&self) -> bool {
         !self.is_awaited && !self.has_answered
+    }
+
+    /// When its first answer will be late, if it is still awaited and its distance is known.
+    pub fn late_at(&self) -> Option<Time> {
+        Some(self.first_asked_at.filter(|_| !self.has_answered)? + self.path.patience()?)
+    }
+
+    pub fn is_late(&self, now: Time) -> bool {
+        self.late_at().is_some_and(|at| at <= now)
     }
 
     pub fn ask(&mut self, env: &mut Env, read: Read) {
@@ -50,30 +61,30 @@ pub(super) fn likely_members(env: &Env, around: &Neighbourhood) -> Vec<Peer> {
 }
 
 impl Search {
-    pub fn add(&mut self, members: impl Iterator<Item = Contact> + Clone) {
-        self.assumed = fingerprint(members.clone().map(|contact| contact.id()));
-        for contact in members {
-            if self.nodes.len() < ASKED_MAX && !self.nodes.iter().any(|node| node.contact == contact) {
-                self.nodes.push(Candidate {
-                    contact,
-                    is_awaited: false,
-                    has_answered: false,
-                    first_asked_at: None,
-                });
-            }
+    pub fn add(&mut self, env: &Env, members: &[Peer]) {
+        self.assumed = fingerprint(members.iter().map(|member| member.id()));
+        self.nodes.reserve(members.len().saturating_sub(self.nodes.len()));
+        members.iter().for_each(|member| self.add_one(env, member.contact, member));
+    }
+
+    fn add_one(&mut self, env: &Env, contact: Contact, peer: &Peer) {
+        if self.nodes.len() < ASKED_MAX && !self.nodes.iter().any(|node| node.contact == contact) {
+            let path = Path::to(env, peer);
+            self.nodes.push(Candidate { contact, path, is_awaited: false, has_answered: false, first_asked_at: None });
         }
     }
 
     pub fn add_route(&mut self, env: &Env, route: &Route) {
-        self.add(route.roster.seats.iter().map(|seat| env.latest_contact(seat)));
+        self.assumed = fingerprint(route.roster.seats.iter().map(|seat| seat.id()));
+        route.roster.seats.iter().for_each(|seat| self.add_one(env, env.latest_contact(seat), &env.latest(seat)));
     }
 
     pub fn add_found(&mut self, env: &Env, found: &Option<Neighbourhood>) {
         self.lookup = None;
         if let Some(around) = found {
             // The successor is asked even if it holds nothing, as the holders announce themselves to it.
-            self.add(around.successors.iter().take(1).map(|peer| peer.contact));
-            self.add(likely_members(env, around).iter().map(|peer| peer.contact));
+            around.successors.iter().take(1).for_each(|peer| self.add_one(env, peer.contact, peer));
+            self.add(env, &likely_members(env, around));
         }
     }
 
@@ -82,7 +93,7 @@ impl Search {
         if let Some(route) = env.likely_route(id) {
             self.add_route(env, &route);
         } else if let Some(around) = env.ring.guess(env.cx, id) {
-            self.add(likely_members(env, &around).iter().map(|peer| peer.contact));
+            self.add(env, &likely_members(env, &around));
         } else {
             return false;
         }
@@ -124,7 +135,10 @@ impl Search {
     pub fn timeout(&self, env: &Env) -> Duration {
         let awaited =
             self.nodes.iter().filter(|node| node.is_awaited && node.contact.key != env.cx.me.contact.key);
-        let slowest = awaited.map(|node| paths::timeout(env, node.id())).max();
+        let slowest = awaited.map(|node| match node.has_answered {
+ true => env.cx.links.timeout(node.id()),
+ false => node.path.timeout,
+}).max();
         slowest.unwrap_or_else(|| env.cx.links.stranger_timeout())
     }
 }

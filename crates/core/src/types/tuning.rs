@@ -79,7 +79,7 @@ impl Default for Tuning {
 
             hub_ring_min: 64,
             hubs_min: 16,
-            hub_listeners_max: 800,
+            hub_listeners_max: 400,
             hub_askers_max: 4096,
             crowd_reads: 90,
             crowded_ring_min: 4000,

@@ -64,10 +64,10 @@ pub enum ToEntry {
     #[n(3)] Inspect { #[n(0)] tag: u64 },
     #[n(4)] Inspected { #[n(0)] tag: u64, #[n(1)] status: Box<Status> },
     /// Asks a hub to get a key. `have` spares the bytes of a record that the asker holds.
-    #[n(5)] Ask { #[n(0)] tag: u64, #[n(1)] id: Id, #[n(2)] have: Option<Version> },
+    #[n(5)] Ask { #[n(0)] tag: u64, #[n(1)] id: Id, #[n(2)] have: Option<Version>, #[n(3)] #[cbor(default)] wants_ack: bool },
     #[n(6)] Told { #[n(0)] tag: u64, #[n(1)] told: Told, #[n(2)] is_hot: bool },
     #[n(7)] Hail { #[n(0)] tag: u64 },
-    #[n(8)] Hailed { #[n(0)] tag: u64 },
+    #[n(8)] Hailed { #[n(0)] tag: u64, #[n(1)] #[cbor(default)] acks: bool },
     /// The sender has chosen this hub, and wants to hear of hot keys.
     #[n(9)] Enlist,
     #[n(10)] HubFull,
@@ -79,6 +79,8 @@ pub enum ToEntry {
     #[n(24)] Got { #[n(0)] batch: u64, #[n(1)] index: u8, #[n(2)] record: Option<Record> },
     /// That get, or with no index the whole batch, must be read from the members.
     #[n(25)] Declined { #[n(0)] batch: u64, #[n(1)] index: Option<u8> },
+    /// A hub has the question. `likely` is a record that the key has had, and is no answer yet.
+    #[n(26)] Taken { #[n(0)] tag: u64, #[n(1)] likely: Option<Record> },
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -86,6 +88,8 @@ pub enum ToEntry {
 pub enum Told {
     #[n(0)] Unchanged,
     #[n(1)] Value(#[n(0)] Option<Record>),
+    /// The asker holds that version, or was sent it in [`ToEntry::Taken`].
+    #[n(2)] Version(#[n(0)] Version),
 }
 
 /// What an owner's request is about, under which ballot, and how replies name it.

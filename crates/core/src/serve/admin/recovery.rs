@@ -50,7 +50,7 @@ impl Recovery {
                 continue;
             };
             part.search.add_found(env, found);
-            part.search.add(around.successors.iter().map(|peer| peer.contact));
+            part.search.add(env, &around.successors);
             part.ask_the_rest(env, tag);
             part.successor = Some((successor.contact, span));
             if has_room && span.last < part.rest.last {

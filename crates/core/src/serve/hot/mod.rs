@@ -4,6 +4,7 @@
 //! It answers only from reads that began after the question came, so its answers are as fresh as any.
 //! Every other get passes straight through to [`Reads`].
 
+mod answers;
 mod choice;
 mod question;
 mod subscribers;
@@ -11,14 +12,18 @@ mod subscribers;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use self::choice::Choice;
+use self::answers::Answers;
+pub(super) use self::answers::Asker;
+use self::choice::{Choice, Hub};
+pub(super) use self::choice::hub_count;
 use self::question::{Question, Step};
 use self::subscribers::Subscribers;
 use super::Env;
 use super::agenda::Agenda;
+use super::rounds::Memory;
 use super::read::{self, Reads, Standing};
-use crate::types::{Contact, Id, Mode, Neighbourhood, Recent, Record, Sender, Time, Version, secs};
-use crate::wire::{Report, ToEntry, Told};
+use crate::types::{Id, Neighbourhood, Recent, Record, Sender, Time, secs};
+use crate::wire::{Report, ToEntry};
 
 const HOT_KEYS_MAX: usize = 256;
 const HOT_LIFE: Duration = secs(900);
@@ -38,6 +43,7 @@ pub(super) struct Gets {
     hot: Recent<Id, Time>,
     choice: Choice,
     subscribers: Subscribers,
+    answers: Answers,
 }
 
 impl Gets {
@@ -54,17 +60,21 @@ impl Gets {
     }
 
     /// A get that `serves_peers` goes to the members whatever the heat, or hubs could wait for each other.
-    pub fn begin(&mut self, env: &mut Env, (tag, id): (u64, Id), cached: Option<Record>, serves_peers: bool) {
+    pub fn begin(&mut self, env: &mut Env, (tag, id): (u64, Id), memory: Memory, serves_peers: bool) {
         let is_hot = self.is_hot(id, env.cx.now);
-        let standing = match self.choice.hub() {
+        let standing = match self.choice.hub(env) {
             _ if serves_peers => Standing::Privileged,
             Some(hub) if is_hot => {
-                return self.questions.insert(tag, Question::begin(env, (tag, id), hub, cached));
+                if super::paths::knob("TWO", 0) == 1 && let Some(second) = self.choice.spare_for(hub) {
+                    let have = memory.record.as_ref().map(|it| it.version);
+                    env.cx.send(&second.contact, ToEntry::Ask { tag, id, have, wants_ack: false });
+                }
+                return self.questions.insert(tag, Question::begin(env, (tag, id), hub, memory.record));
             }
             Some(_) => Standing::Replaceable,
             None => Standing::Plain,
         };
-        self.reads.begin(env, (tag, id), cached, standing, is_hot && !serves_peers);
+        self.reads.begin(env, (tag, id), memory.record, standing, (is_hot && !serves_peers, memory.is_changing));
     }
 
     pub fn cancel(&mut self, tag: u64) {
@@ -81,7 +91,7 @@ impl Gets {
             // If it is news here, it may be to the hub too.
             if !self.is_hot(id, env.cx.now) {
                 self.note_heat(id, true, env.cx.now);
-                self.choice.hub().iter().for_each(|hub| env.cx.send(hub, ToEntry::FoundHot(id)));
+                self.choice.hub(env).iter().for_each(|hub| env.cx.send(&hub.contact, ToEntry::FoundHot(id)));
             }
             self.subscribers.note_hot(env, id);
         }
@@ -101,9 +111,10 @@ impl Gets {
                 }
             }
             ToEntry::Hail { tag } if self.subscribers.has_room_for(env, &from.contact) => {
-                env.cx.send(&from.contact, ToEntry::Hailed { tag })
+                env.cx.send(&from.contact, ToEntry::Hailed { tag, acks: super::paths::knob("ACK", 1) == 1 })
             }
-            ToEntry::Hailed { tag } => self.choice.handle_hailed(env, &from.contact, tag),
+            ToEntry::Hailed { tag, acks } => self.choice.handle_hailed(env, Hub { contact: from.contact, acks }, tag),
+            ToEntry::Taken { tag, likely } => _ = self.questions.update(tag, |question| question.handle_taken(env, from, likely)),
             ToEntry::Enlist => self.subscribers.handle_enlist(env, &from.contact),
             ToEntry::HubFull => self.choice.handle_full(env, &from.contact),
             ToEntry::FoundHot(id) => self.subscribers.note_hot(env, id),
@@ -113,30 +124,20 @@ impl Gets {
     }
 
     /// Answers a question that was put to this node as a hub.
-    pub fn tell(
-        &self,
-        env: &mut Env,
-        (asker, tag, have): (Contact, u64, Option<Version>),
-        (id, record): (Id, Option<&Record>),
-        is_hot: bool,
-    ) {
-        let told = match record {
-            Some(record) if Some(record.version) == have => Told::Unchanged,
-            record => Told::Value(record.cloned()),
-        };
-        env.cx.modes.note(Mode::HubAnswer);
-        env.cx.send(&asker, ToEntry::Told { tag, told, is_hot: is_hot || self.subscribers.is_hot(id) });
+    pub fn tell(&mut self, env: &mut Env, asker: Asker, (id, record): (Id, Option<&Record>), is_hot: bool) {
+        self.answers.tell(env, asker, record, is_hot || self.subscribers.is_hot(id));
     }
 
     pub fn handle_timer(&mut self, env: &mut Env) {
         self.reads.handle_timer(env);
+        self.answers.handle_timer(env);
         for tag in self.questions.due(env.cx.now) {
-            if self.questions.update(tag, |question| question.handle_timer(env)) == Some(Step::Failed)
+            if self.questions.update(tag, |question| question.handle_timer(env, &self.choice)) == Some(Step::Failed)
                 && let Some(Question { id, cached, .. }) = self.questions.remove(tag)
             {
                 match self.awaits_reports(tag) {
                     true => self.reads.resume(env, tag),
-                    false => self.reads.begin(env, (tag, id), cached, Standing::Plain, true),
+                    false => self.reads.begin(env, (tag, id), cached, Standing::Plain, (true, false)),
                 }
             }
         }
@@ -157,7 +158,7 @@ impl Gets {
                 }
                 read::Progress::NeedsOwner => return Some((tag, Progress::NeedsOwner)),
                 // Asking swamped members again would keep them so, and a hub's one read serves many.
-                read::Progress::Swamped => match self.reads.key_of(tag).zip(self.choice.hub()) {
+                read::Progress::Swamped => match self.reads.key_of(tag).zip(self.choice.hub(env)) {
                     Some((id, hub)) => self.questions.insert(tag, Question::begin(env, (tag, id), hub, None)),
                     None => self.reads.resume(env, tag),
                 },
@@ -167,6 +168,6 @@ impl Gets {
     }
 
     pub fn next_timer(&self) -> Time {
-        self.reads.next_timer().min(self.questions.next_timer())
+        self.reads.next_timer().min(self.questions.next_timer()).min(self.answers.next_timer())
     }
 }

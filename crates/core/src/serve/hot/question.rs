@@ -1,8 +1,9 @@
 //! A get that has been put to a hub.
 
+use super::choice::{Choice, Hub};
 use crate::serve::Env;
 use crate::serve::agenda::Timed;
-use crate::types::{Contact, Id, Record, Time};
+use crate::types::{Id, Record, Sender, Time};
 use crate::wire::{ToEntry, Told};
 
 const TRIES_MAX: u8 = 8;
@@ -17,56 +18,88 @@ pub(super) enum Step {
 pub(super) struct Question {
     tag: u64,
     pub id: Id,
-    hub: Contact,
+    hub: Hub,
     /// What "unchanged" would refer to.
     pub cached: Option<Record>,
+    /// The records that came with acknowledgements.
+    offered: Vec<Record>,
     tries: u8,
     asked_at: Time,
-    wake_at: Time,
+    /// When the acknowledgement will be late, until it comes.
+    hedge_at: Time,
+    timeout_at: Time,
 }
 
 impl Timed for Question {
     fn wake_at(&self) -> Time {
-        self.wake_at
+        self.hedge_at.min(self.timeout_at)
     }
 }
 
 impl Question {
-    pub fn begin(env: &mut Env, (tag, id): (u64, Id), hub: Contact, cached: Option<Record>) -> Question {
+    pub fn begin(env: &mut Env, (tag, id): (u64, Id), hub: Hub, cached: Option<Record>) -> Question {
         let now = env.cx.now;
-        let mut question = Question { tag, id, hub, cached, tries: 0, asked_at: now, wake_at: now };
-        question.ask(env);
+        let hedge_at = if hub.acks { now + env.cx.links.timeout(hub.contact.id()) } else { Time::NEVER };
+        let mut question = Question { tag, id, hub, cached, offered: Vec::new(), tries: 0, asked_at: now, hedge_at, timeout_at: now };
+        question.try_again(env);
         question
     }
 
-    fn ask(&mut self, env: &mut Env) {
+    fn ask(&self, env: &mut Env, hub: Hub) {
         let have = self.cached.as_ref().map(|record| record.version);
-        env.cx.send(&self.hub, ToEntry::Ask { tag: self.tag, id: self.id, have });
-        (self.tries, self.asked_at) = (self.tries + 1, env.cx.now);
-        self.wake_at = env.cx.now + env.cx.links.stranger_timeout() * 5 / 4;
+        env.cx.send(&hub.contact, ToEntry::Ask { tag: self.tag, id: self.id, have, wants_ack: true });
     }
 
-    /// The record that a hub's answer stands for, or `None` if the answer makes no sense.
+    fn try_again(&mut self, env: &mut Env) {
+        self.ask(env, self.hub);
+        (self.tries, self.asked_at) = (self.tries + 1, env.cx.now);
+        self.timeout_at = env.cx.now + env.cx.links.timeout(self.hub.contact.id()) + env.cx.links.stranger_timeout();
+    }
+
+    pub fn handle_taken(&mut self, env: &mut Env, from: &Sender, likely: Option<Record>) {
+        if self.hedge_at != Time::NEVER && from.contact == self.hub.contact {
+            env.cx.note_reply(from, self.asked_at);
+        }
+        self.hedge_at = Time::NEVER;
+        if self.offered.len() < usize::from(TRIES_MAX) {
+            self.offered.extend(likely);
+        }
+    }
+
+    /// The record that a hub's answer stands for, or `None` if this node lacks its bytes.
     pub fn record_of(&self, told: Told) -> Option<Option<Record>> {
         match told {
             Told::Unchanged => self.cached.clone().map(Some),
+            Told::Version(version) => {
+                self.cached.iter().chain(&self.offered).find(|record| record.version == version).cloned().map(Some)
+            }
             Told::Value(record) => Some(record),
         }
     }
 
     /// Asks again, unless the hub has twice been silent. One that is alive but slow is waiting for swamped
     /// members, and going round it would keep them so.
-    pub fn handle_timer(&mut self, env: &mut Env) -> Step {
+    pub fn handle_timer(&mut self, env: &mut Env, choice: &Choice) -> Step {
+        let hub = self.hub.contact;
+        if self.hedge_at < self.timeout_at {
+            self.hedge_at = Time::NEVER;
+            self.ask(env, choice.spare_for(self.hub).unwrap_or(self.hub));
+            // If the hub is dead and not just unlucky, the next question must not wait for it.
+            env.cx.links.note_unanswered(hub.id(), env.cx.now);
+            env.cx.send(&hub, ToEntry::Hail { tag: self.tag });
+            return Step::Waiting;
+        }
+        self.hedge_at = Time::NEVER;
         env.cx.resends.late_requests += u64::from(self.tries == 1);
-        let is_alive = env.cx.links.last_heard(self.hub.id()).is_some_and(|at| at > self.asked_at);
+        let is_alive = env.cx.links.last_heard(hub.id()).is_some_and(|at| at > self.asked_at);
         if self.tries >= 2 && !is_alive {
-            env.cx.links.note_unanswered(self.hub.id(), env.cx.now);
+            env.cx.links.note_unanswered(hub.id(), env.cx.now);
             return Step::Failed;
         } else if self.tries >= TRIES_MAX {
             return Step::Failed;
-        } else if env.cx.may_resend(&mut self.wake_at, 1, 0) {
-            env.cx.send(&self.hub, ToEntry::Hail { tag: self.tag });
-            self.ask(env);
+        } else if env.cx.may_resend(&mut self.timeout_at, 1, 0) {
+            env.cx.send(&hub, ToEntry::Hail { tag: self.tag });
+            self.try_again(env);
         }
         Step::Waiting
     }

@@ -1,7 +1,7 @@
 //! What a get has heard from the members, and what follows from it.
 
 use crate::rules::proof::proven;
-use crate::types::{Ballot, Contact, Record, Version, majority};
+use crate::types::{Ballot, Contact, Record, Stamp, Version, majority};
 use crate::wire::{Content, KeyState};
 
 const REPORTS_MAX: usize = 64;
@@ -17,6 +17,8 @@ pub(super) struct Evidence {
     records: Vec<Record>,
     /// The highest ballot that is known to be on its way to the members.
     front: Ballot,
+    /// Whether some report was not a fresh member's, or differed from another.
+    is_mixed: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -34,7 +36,13 @@ impl Evidence {
         }
     }
 
-    pub fn add_state(&mut self, reporter: Contact, state: KeyState) {
+    pub fn add(&mut self, reporter: Contact, state: Option<KeyState>, record: Option<Record>) {
+        record.into_iter().for_each(|record| self.add_record(record));
+        let differs = |state: KeyState, other: &KeyState| {
+            (state.stamp.ballot, state.content) != (other.stamp.ballot, other.content)
+        };
+        self.is_mixed |= state.is_none_or(|state| !state.vote.fresh || self.states.first().is_some_and(|first| differs(state, first)));
+        let Some(state) = state else { return };
         if self.states.len() == REPORTS_MAX {
             self.states.remove(0);
             self.reporters.remove(0);
@@ -70,6 +78,25 @@ impl Evidence {
         finding
     }
 
+    /// Whether a bare quorum of reports may yet be enough.
+    pub fn is_unanimous(&self) -> bool {
+        !self.is_mixed
+    }
+
+    /// Whether no member is known to hold what could be answered without more bytes.
+    pub fn lacks_record(&self) -> bool {
+        !self.states.iter().any(|state| match state.content {
+            Content::Present { version, .. } => self.record(version).is_some(),
+            content => content == Content::Absent,
+        })
+    }
+
+    /// The longest record that a member has reported.
+    pub fn len_max(&self) -> u32 {
+        let len = |state: &KeyState| if let Content::Present { len, .. } = state.content { len } else { 0 };
+        self.states.iter().map(len).max().unwrap_or(0)
+    }
+
     fn reports(&self) -> impl Iterator<Item = (Contact, &KeyState)> {
         self.reporters.iter().copied().zip(&self.states)
     }
@@ -82,9 +109,17 @@ impl Evidence {
         self.reports().filter(move |(_, state)| state.content == content).map(|(holder, _)| holder)
     }
 
-    /// The members whose reports will soon be out of date, and can't be counted with the newest.
-    pub fn laggards(&self) -> impl Iterator<Item = Contact> {
-        self.reports().filter(|(_, state)| state.stamp.ballot < self.front).map(|(laggard, _)| laggard)
+    /// The members whose reports will soon be out of date, and can't be counted with the newest. Those behind
+    /// on a write count only once a quorum has reported, as until then a later write may be the one to wait for.
+    pub fn laggards(&self, minds_writes: bool) -> impl Iterator<Item = Contact> {
+        let mut stamps: Vec<Stamp> = Vec::new();
+        if minds_writes && self.is_mixed {
+            stamps.extend(self.states.iter().map(|state| state.stamp));
+            stamps.sort_unstable();
+        }
+        let goal = self.states.first().and_then(|state| stamps.get(majority(state.size.into()) - 1).copied());
+        let lags = move |state: &KeyState| state.stamp.ballot < self.front || Some(state.stamp) < goal;
+        self.reports().filter(move |(_, state)| lags(state)).map(|(laggard, _)| laggard)
     }
 
     /// Whether there are reports enough for a proof, so that only their disagreement stands in its way.

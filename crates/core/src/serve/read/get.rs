@@ -8,13 +8,15 @@ use std::time::Duration;
 use super::evidence::{Evidence, Finding};
 use crate::context::links::{Links, backoff};
 use crate::serve::agenda::Timed;
+use crate::serve::paths::{Fanout, Path, knob};
 use crate::serve::search::{Candidate, Search};
 use crate::serve::{Env, paths};
-use crate::types::{Ballot, Contact, Id, Mode, Neighbourhood, Record, Sender, Time, majority, secs};
+use crate::types::{Ballot, Contact, Id, Mode, Neighbourhood, Record, Sender, Time, secs};
 use crate::wire::{Content, Read, Report, Route};
 
 /// Duplicate reports must not each bring on another request for the record.
 const FETCHES_MAX: u8 = 2;
+const SOURCES_MAX: usize = 3;
 /// In a crowd, one retry in so many uses relays and lookups, which would otherwise swamp the members too.
 const CROWD_DIGGERS: u8 = 16;
 const RETRY_MAX: Duration = secs(1);
@@ -23,8 +25,8 @@ const RETRY_MAX: Duration = secs(1);
 pub(super) enum State {
     /// This node knows of no member, and waits for a lookup.
     Locating,
-    /// The first reads are out. Nearly every get ends here.
-    Asking,
+    /// The nearest members have been asked, and each that is late is replaced. Nearly every get ends here.
+    Asking(Fanout),
     /// The answer is proven, and a member that has it has been asked for its bytes.
     Fetching { fetches: u8 },
     /// Everyone is asked again at each timeout.
@@ -44,6 +46,16 @@ pub(in crate::serve) enum Standing {
     Replaceable,
 }
 
+/// Whether the key is being written so often that its members will likely disagree.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(in crate::serve) enum Churn {
+    #[default]
+    Still,
+    Changing,
+    /// And other gets of it follow closely, which lend this one their reports and records.
+    ChangingInCompany,
+}
+
 #[derive(Debug, PartialEq)]
 pub(in crate::serve) enum Step {
     Waiting,
@@ -58,14 +70,18 @@ pub(super) struct Get {
     tag: u64,
     pub id: Id,
     pub(super) state: State,
-    wake_at: Time,
+    timeout_at: Time,
+    /// When the next member will be late, if something could be done about that.
+    hedge_at: Time,
     standing: Standing,
+    churn: Churn,
+    repeats: u32,
     /// Whether the members say that the key has too many readers.
     pub is_hot: bool,
     search: Search,
     evidence: Evidence,
-    /// The member that is asked for the record, however long it is.
-    source: Option<Id>,
+    /// The members that were asked for the record. The first sends it however long it is.
+    sources: Vec<Id>,
     /// The members that were asked again for lagging.
     prompted: Vec<Id>,
     asked_at: Time,
@@ -76,7 +92,7 @@ pub(super) struct Get {
 
 impl Timed for Get {
     fn wake_at(&self) -> Time {
-        self.wake_at
+        self.timeout_at.min(self.hedge_at)
     }
 }
 
@@ -87,20 +103,23 @@ impl Get {
         (tag, id): (u64, Id),
         cached: Option<Record>,
         standing: Standing,
-        is_hot: bool,
+        (is_hot, churn): (bool, Churn),
     ) -> Get {
         let mut get = Get {
             tag,
             id,
             state: State::Locating,
-            wake_at: env.cx.now + RETRY_MAX,
+            timeout_at: env.cx.now + RETRY_MAX,
+hedge_at: Time::NEVER,
+churn,
             standing,
             is_hot,
             search: Search::default(),
             evidence: Evidence::default(),
-            source: None,
+            sources: Vec::new(),
             prompted: Vec::new(),
             asked_at: env.cx.now,
+            repeats: 0,
             timeouts: 0,
             retries: 0,
             has_asked_owner: false,
@@ -130,38 +149,90 @@ impl Get {
         }
     }
 
-    /// On one network a retry is cheap and messages are not, so only a majority is asked. Across the
-    /// internet it is the other way round, so all are.
     fn ask_first(&mut self, env: &mut Env) {
         let members = &mut self.search.nodes;
-        let is_near = members.iter().all(|member| paths::is_near(env, member.id()));
-        let count = if is_near { majority(members.len()) } else { members.len() };
-        members.sort_by_cached_key(|member| paths::rank(env, member.id(), self.id));
-        env.cx.modes.note(if is_near { Mode::NearGet } else { Mode::FarGet });
-        (self.state, self.source) = (State::Asking, members.first().map(Candidate::id));
-        self.ask(env, if is_near { 0 } else { env.cx.config.tuning.short_record_max }, |rank, _| {
-            rank < count
-        });
+        members.sort_by_key(|member| member.path.rank(member.id(), self.id));
+        let paths: Vec<Path> = members.iter().map(|member| member.path).collect();
+        env.cx.modes.note(if paths.iter().all(|path| path.is_near) { Mode::NearGet } else { Mode::FarGet });
+        let fanout = match self.churn {
+            Churn::Still => Fanout::over(&paths),
+            Churn::Changing => Fanout::all(paths.len()),
+            Churn::ChangingInCompany => {
+                if knob("FAR", 1) == 1 { members[..paths.len().div_ceil(2)].reverse() } else { env.cx.rng.shuffle(&mut members[..paths.len().div_ceil(2)]); }
+                Fanout { asked: paths.len(), sources: knob("CSRC", 1) as usize }
+            }
+        };
+        self.sources = members.iter().take(fanout.sources).map(Candidate::id).collect();
+        self.state = State::Asking(fanout);
+        self.ask(env, |rank, _| rank < fanout.asked);
+        self.hedge(env);
     }
 
-    fn ask(&mut self, env: &mut Env, len_max: u32, is_chosen: impl Fn(usize, &Candidate) -> bool) {
+    fn ask(&mut self, env: &mut Env, is_chosen: impl Fn(usize, &Candidate) -> bool) {
         let mut has_asked = false;
         for index in 0..self.search.nodes.len() {
             let member = self.search.nodes[index];
             if is_chosen(index, &member) {
-                let read = self.read(if self.source == Some(member.id()) { u32::MAX } else { len_max });
+                let len_max = match self.sources.iter().position(|source| *source == member.id()) {
+                    Some(0) => u32::MAX,
+                    None if matches!(self.state, State::Asking(_)) && member.is_unasked() && self.evidence.is_unanimous() => 0,
+                    _ => env.cx.config.tuning.short_record_max,
+                };
+                let read = self.read(len_max);
                 self.search.nodes[index].ask(env, read);
                 has_asked = true;
             }
         }
         if has_asked {
             let timeout = backoff(self.search.timeout(env), self.retries.saturating_sub(1) / 2);
-            (self.asked_at, self.wake_at) = (env.cx.now, env.cx.now + timeout.min(RETRY_MAX));
+            (self.asked_at, self.timeout_at) = (env.cx.now, env.cx.now + timeout.min(RETRY_MAX));
         }
     }
 
     fn ask_the_rest(&mut self, env: &mut Env) {
-        self.ask(env, env.cx.config.tuning.short_record_max, |_, member| member.is_unasked());
+        self.ask(env, |_, member| member.is_unasked());
+    }
+
+    /// Whether a member that was asked for the record may yet send it. A long one is never late.
+    fn awaits_source(&self, env: &Env) -> bool {
+        let is_long = self.evidence.len_max() > env.cx.config.tuning.short_record_max;
+        let sources = &self.sources[..if is_long { self.sources.len().min(1) } else { self.sources.len() }];
+        let is_awaited = |member: &&Candidate| member.is_awaited && (is_long || !member.is_late(env.cx.now));
+        self.search.nodes.iter().filter(is_awaited).any(|member| sources.contains(&member.id()))
+    }
+
+    /// Asks the next nearest member in place of each that is late, for its report or for the record.
+    fn hedge(&mut self, env: &mut Env) {
+        self.hedge_at = Time::NEVER;
+        let State::Asking(fanout) = self.state else { return };
+        if self.search.nodes.iter().all(|member| member.path.is_near) {
+            return;
+        }
+        let now = env.cx.now;
+        if self.evidence.lacks_record() && !self.awaits_source(env) && self.sources.len() < SOURCES_MAX {
+            let is_fit = |member: &&Candidate| !member.is_late(now) && !self.sources.contains(&member.id());
+            if let Some(source) = self.search.nodes.iter().find(is_fit).map(Candidate::id) {
+                self.sources.push(source);
+                self.ask(env, |_, member| member.id() == source);
+            }
+        }
+        let late = self.search.nodes.iter().filter(|member| member.is_late(now)).count();
+        let asked = if self.evidence.is_unanimous() { fanout.asked + late } else { usize::MAX };
+        self.ask(env, |rank, member| rank < asked && member.is_unasked());
+        if asked < self.search.nodes.len() || self.evidence.lacks_record() {
+            let times = self.search.nodes.iter().filter_map(Candidate::late_at);
+            self.hedge_at = times.filter(|at| *at > now).min().unwrap_or(Time::NEVER);
+        }
+        if self.churn != Churn::Still && self.repeats < knob("REP", 2) && let Some(began) = self.search.nodes[0].first_asked_at {
+            let gap = crate::types::ms(knob("REPGAP", 35).into());
+            if now >= began + gap * (self.repeats + 1) {
+                self.repeats += 1;
+                self.search.nodes.iter().take(5).for_each(|member| env.cx.send(&member.contact, self.read(if knob("RSRC", 0) == 1 && self.churn == Churn::ChangingInCompany && self.sources[0] == member.id() { 1100 } else { 0 })));
+            }
+            if self.repeats < knob("REP", 2) {
+                self.hedge_at = self.hedge_at.min(began + gap * (self.repeats + 1));
+            }
+        }
     }
 
     pub fn handle_found(&mut self, env: &mut Env, found: &Option<Neighbourhood>) {
@@ -176,13 +247,10 @@ impl Get {
     pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: Report) -> Step {
         self.search.note_answer(env, from);
         self.is_hot |= report.is_hot;
-        report.record.into_iter().for_each(|record| self.evidence.add_record(record));
-        report.state.into_iter().for_each(|state| self.evidence.add_state(from.contact, state));
-        match self.evidence.finding() {
-            Finding::Proven(record) => Step::Done(record),
+        self.evidence.add(from.contact, report.state, report.record);
+        let step = match self.evidence.finding() {
+            Finding::Proven(record) => return Step::Done(record),
             _ if self.state == State::Suspended => Step::Waiting,
-            // By the time that a member was asked again, a hot key might have changed again.
-            Finding::Lacking(_) if self.is_hot && self.standing == Standing::Replaceable => self.suspend(),
             Finding::Lacking(content) => self.fetch(env, content),
             Finding::Unproven => {
                 if let Some(route) = report.route.filter(|route| route.roster.is_well_formed()) {
@@ -190,6 +258,21 @@ impl Get {
                 }
                 self.seek_proof(env)
             }
+        };
+        self.hedge(env);
+        step
+    }
+
+    pub fn note_followed(&mut self) {
+        self.repeats += 1;
+    }
+
+    /// Takes a report that was made for a later get of the same key, and so after this one began.
+    pub fn overhear(&mut self, from: &Sender, report: &Report) -> Step {
+        self.evidence.add(from.contact, report.state, report.record.clone());
+        match self.evidence.finding() {
+            Finding::Proven(record) => Step::Done(record),
+            _ => Step::Waiting,
         }
     }
 
@@ -206,7 +289,7 @@ impl Get {
     /// Acts at once on what reports have shown, where waiting for the timeout would only waste it.
     fn seek_proof(&mut self, env: &mut Env) -> Step {
         if !env.cx.links.is_on_one_network() {
-            let laggards: Vec<Contact> = self.evidence.laggards().collect();
+            let laggards: Vec<Contact> = self.evidence.laggards(knob("LAG", 1) == 1).collect();
             for laggard in laggards {
                 if !self.prompted.contains(&laggard.id()) {
                     self.prompted.push(laggard.id());
@@ -221,30 +304,34 @@ impl Get {
         } else if self.search.nodes.iter().any(Candidate::is_unasked) {
             self.ask_the_rest(env);
             Step::Waiting
-        } else if self.state == State::Asking {
+        } else if matches!(self.state, State::Asking(_)) {
             self.retry(env)
         } else {
             Step::Waiting
         }
     }
 
-    /// The source gets time to send the proven record if it still may, and otherwise a holder is asked.
+    /// A source gets time to send the proven record if it still may, and otherwise a holder is asked.
     fn fetch(&mut self, env: &mut Env, content: Content) -> Step {
         let fetches = if let State::Fetching { fetches } = self.state { fetches } else { 0 };
-        let is_source_awaited =
-            self.search.nodes.iter().any(|member| member.is_awaited && Some(member.id()) == self.source);
-        if !is_source_awaited && fetches < FETCHES_MAX {
-            let holder = env.cx.rng.choice(self.evidence.holders(content).collect::<Vec<_>>());
-            (self.state, self.source) = (State::Fetching { fetches: fetches + 1 }, holder.map(|it| it.id()));
-            self.ask(env, 0, |_, member| holder.is_some_and(|holder| holder.id() == member.id()));
+        let len = if let Content::Present { len, .. } = content { len } else { 0 };
+        if !self.awaits_source(env) && fetches < FETCHES_MAX {
+            // By the time that a member was asked again, a hot key might have changed again.
+            if self.is_hot && self.standing == Standing::Replaceable {
+                return self.suspend();
+            }
+            let is_holder = |id: &Id| self.evidence.holders(content).any(|holder| holder.id() == *id);
+            let holders = self.search.nodes.iter().map(Candidate::id).filter(is_holder);
+            let sources: Vec<Id> = holders.take(if len > env.cx.config.tuning.short_record_max { 1 } else { 2 }).collect();
+            (self.state, self.sources) = (State::Fetching { fetches: fetches + 1 }, sources.clone());
+            self.ask(env, |_, member| sources.contains(&member.id()));
         }
-        let len = if let Content::Present { len, .. } = content { len as usize } else { 0 };
-        self.wake_at = self.asked_at + self.search.timeout(env) + Links::transfer_time(2 * len);
+        self.timeout_at = self.asked_at + self.search.timeout(env) + Links::transfer_time(2 * len as usize);
         Step::Waiting
     }
 
     fn suspend(&mut self) -> Step {
-        (self.state, self.wake_at) = (State::Suspended, Time::NEVER);
+        (self.state, self.timeout_at, self.hedge_at) = (State::Suspended, Time::NEVER, Time::NEVER);
         Step::Swamped
     }
 
@@ -255,21 +342,25 @@ impl Get {
     }
 
     pub fn handle_timer(&mut self, env: &mut Env) -> Step {
-        self.timeouts += 1;
+        if env.cx.now < self.timeout_at {
+            self.hedge(env);
+            return Step::Waiting;
+        }
+        (self.timeouts, self.hedge_at) = (self.timeouts + 1, Time::NEVER);
         env.cx.resends.late_requests += u64::from(self.timeouts == 1);
         let answered = self.search.nodes.iter().filter(|member| member.has_answered).count();
-        let is_mostly_silent = 2 * answered < self.search.nodes.len();
+        let is_mostly_silent = 2 * answered < self.search.nodes.iter().filter(|member| !member.is_unasked()).count();
         if self.standing == Standing::Replaceable && (self.is_hot || is_mostly_silent) {
             // So many replies are seldom lost, but far members are likelier than swamped ones.
             if !self.is_hot && self.timeouts == 1 {
-                self.wake_at = env.cx.now + env.cx.links.stranger_timeout();
+                self.timeout_at = env.cx.now + env.cx.links.stranger_timeout();
                 return Step::Waiting;
             }
             return self.suspend();
         }
         let (copies, len) =
             (self.search.nodes.len().max(1), env.cx.config.tuning.short_record_max as usize / 2);
-        if env.cx.may_resend(&mut self.wake_at, copies, len) { self.retry(env) } else { Step::Waiting }
+        if env.cx.may_resend(&mut self.timeout_at, copies, len) { self.retry(env) } else { Step::Waiting }
     }
 
     /// Asks everyone again. From the second time the silent are also asked through relays, and from the third
@@ -277,7 +368,7 @@ impl Get {
     fn retry(&mut self, env: &mut Env) -> Step {
         env.cx.counters.slow_gets += u64::from(self.retries == 0);
         (self.state, self.retries) = (State::Retrying, self.retries + 1);
-        self.wake_at = env.cx.now + RETRY_MAX;
+        self.timeout_at = env.cx.now + RETRY_MAX;
         let may_dig = !self.is_in_crowd() || env.cx.rng.u8(..CROWD_DIGGERS) == 0;
         for silent in self.search.nodes.iter().filter(|member| member.is_awaited) {
             env.cx.links.note_unanswered(silent.id(), env.cx.now);
@@ -294,10 +385,10 @@ impl Get {
         if is_lost || may_dig && self.retries >= 3 {
             self.search.look_up(env, self.tag, self.id);
         }
-        self.source = env.cx.rng.choice(self.evidence.reporters()).map(Contact::id);
-        self.ask(env, env.cx.config.tuning.short_record_max, |_, _| true);
+        self.sources = env.cx.rng.choice(self.evidence.reporters()).map(Contact::id).into_iter().collect();
+        self.ask(env, |_, _| true);
         if self.is_in_crowd() {
-            self.wake_at = env.cx.now + RETRY_MAX;
+            self.timeout_at = env.cx.now + RETRY_MAX;
         }
         // One retry nearly always settles a disagreement, as its reports are all at or above the first ones.
         let needs_owner = self.evidence.is_contested() && self.retries >= 2 && !self.has_asked_owner;

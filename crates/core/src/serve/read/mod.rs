@@ -5,10 +5,10 @@ mod get;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 pub(super) use self::get::Standing;
-use self::get::{Get, Step};
+use self::get::{Churn, Get, Step};
 use super::Env;
 use super::agenda::Agenda;
 use crate::types::{Id, Neighbourhood, Record, Sender, Time};
@@ -30,6 +30,7 @@ pub(super) enum Progress {
 #[derive(Default)]
 pub(super) struct Reads {
     gets: Agenda<Get>,
+    by_key: BTreeSet<(Id, u64)>,
     progress: VecDeque<(u64, Progress)>,
 }
 
@@ -40,13 +41,33 @@ impl Reads {
         (tag, id): (u64, Id),
         cached: Option<Record>,
         standing: Standing,
-        is_hot: bool,
+        (is_hot, is_changing): (bool, bool),
     ) {
-        self.gets.insert(tag, Get::begin(env, (tag, id), cached, standing, is_hot));
+        let churn = match self.earlier(id, tag).nth(crate::serve::paths::knob("COMPANY", 1) as usize) {
+            _ if !is_changing => Churn::Still,
+            None => Churn::Changing,
+            Some(_) => Churn::ChangingInCompany,
+        };
+        for earlier in self.earlier(id, tag).collect::<Vec<_>>() {
+            self.gets.update(earlier, Get::note_followed);
+        }
+        if !env.cx.links.is_on_one_network() {
+            self.by_key.insert((id, tag));
+        }
+        self.gets.insert(tag, Get::begin(env, (tag, id), cached, standing, (is_hot, churn)));
+    }
+
+    /// A key's gets with lower tags. The caller gives tags in the order in which their readers came.
+    fn earlier(&self, id: Id, tag: u64) -> impl Iterator<Item = u64> {
+        self.by_key.range((id, 0)..(id, tag)).map(|(_, tag)| *tag)
+    }
+
+    fn remove(&mut self, tag: u64) -> Option<Get> {
+        self.gets.remove(tag).inspect(|get| _ = self.by_key.remove(&(get.id, tag)))
     }
 
     pub fn cancel(&mut self, tag: u64) {
-        self.gets.remove(tag);
+        self.remove(tag);
     }
 
     /// The key that a get is reading, if it is under way.
@@ -59,6 +80,11 @@ impl Reads {
     }
 
     pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: Report) {
+        if let Some(id) = self.key_of(report.tag).filter(|_| crate::serve::paths::knob("OVERHEAR", 1) == 1) {
+            for earlier in self.earlier(id, report.tag).collect::<Vec<_>>() {
+                self.step(earlier, |get| get.overhear(from, &report));
+            }
+        }
         self.step(report.tag, |get| get.handle_report(env, from, report));
     }
 
@@ -78,7 +104,7 @@ impl Reads {
             Some(Step::Swamped) => Progress::Swamped,
             Some(Step::NeedsOwner) => Progress::NeedsOwner,
             Some(Step::Done(record)) => {
-                Progress::Done { record, is_hot: self.gets.remove(tag).is_some_and(|get| get.is_hot) }
+                Progress::Done { record, is_hot: self.remove(tag).is_some_and(|get| get.is_hot) }
             }
         };
         self.progress.push_back((tag, progress));
