@@ -1,9 +1,25 @@
 //! Keys with too many readers for their members.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use ringkeep_core::{Message, Version};
 use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings, is};
 
 #[test]
 fn a_node_that_has_never_read_a_hot_key_goes_through_its_hub_from_the_first() -> Checked {
+    let (mut ring, newcomer, written) = ring_with_a_hot_key()?;
+    // With members' reports held back, only a hub can answer.
+    ring.world.screen([newcomer], is!(Entry(Report(_))));
+    let asked_at = ring.world.now;
+    assert_eq!(ring.version(newcomer, "k0")?, written);
+    assert!(ring.world.now - asked_at < 200 * MS);
+    assert!(ring.world.lift_snares().is_empty());
+    Ok(())
+}
+
+/// A ring in which `k0` is hot, a node that is no hub, and the key's version.
+fn ring_with_a_hot_key() -> Checked<(Ring, usize, Option<Version>)> {
     let settings = Settings { table_capacity: 1_000, latency: Latency::Flat(80 * MS), ..Settings::default() };
     let mut ring = Ring::formed(1, settings, 0..70)?;
     ring.fill(1)?;
@@ -15,11 +31,24 @@ fn a_node_that_has_never_read_a_hot_key_goes_through_its_hub_from_the_first() ->
     // Just after another node, so that it is no hub itself.
     let newcomer = ring.join_at(ring.world.machines[5].id().next(), 70);
     ring.run_for(10 * SECOND)?;
-    // With members' reports held back, only a hub can answer.
-    ring.world.screen([newcomer], is!(Entry(Report(_))));
+    Ok((ring, newcomer, written))
+}
+
+/// Gets the hot key while the first message that passes a test is lost, and returns how long that took.
+fn wait_despite(is_lost: impl Fn(&Message) -> bool + Send + 'static) -> Checked<u64> {
+    let (mut ring, newcomer, written) = ring_with_a_hot_key()?;
+    let has_struck = AtomicBool::new(false);
+    ring.world.snare(0..=newcomer, move |message| is_lost(message) && !has_struck.swap(true, Relaxed));
     let asked_at = ring.world.now;
     assert_eq!(ring.version(newcomer, "k0")?, written);
-    assert!(ring.world.now - asked_at < 200 * MS);
-    assert!(ring.world.lift_snares().is_empty());
+    assert_eq!(ring.world.lift_snares().len(), 1);
+    Ok(ring.world.now - asked_at)
+}
+
+#[test]
+fn a_lost_answer_costs_no_round_trip_and_a_lost_question_only_one_to_the_hub() -> Checked {
+    assert!(wait_despite(is!(Entry(Told { .. })))? < 200 * MS);
+    assert!(wait_despite(is!(Entry(Ask { .. })))? < 320 * MS);
+    assert!(wait_despite(is!(Entry(Taken { .. })))? < 320 * MS);
     Ok(())
 }

@@ -7,13 +7,6 @@ use super::Env;
 use crate::types::{Contact, Id, Peer, majority, ms};
 use crate::wire::Message;
 
-pub(crate) fn knob(name: &'static str, default: u32) -> u32 {
-    static KNOBS: std::sync::LazyLock<rustc_hash::FxHashMap<String, u32>> = std::sync::LazyLock::new(|| {
-        std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_string(), v.parse().ok()?))).collect()
-    });
-    KNOBS.get(name).copied().unwrap_or(default)
-}
-
 /// What this node expects of the way to another.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Path {
@@ -43,7 +36,7 @@ impl Path {
 
     /// When a reply is late enough to ask another node too. That is cheap, so it comes well before the timeout.
     pub fn patience(&self) -> Option<Duration> {
-        self.round_trip.map(|round_trip| round_trip * (100 + knob("PAT", 15)) / 100 + ms(knob("PATMS", 20).into()))
+        self.round_trip.map(|round_trip| round_trip + round_trip / 7 + ms(20))
     }
 
     /// Sorts a key's members with the best to ask first. Near ones fall in an order that depends on the key,
@@ -68,23 +61,25 @@ impl Fanout {
         Fanout { asked: members, sources: members }
     }
 
-    /// On one network a retry is cheap and messages are not, so a bare quorum is asked. Across the internet
-    /// a spare hides one loss, and so is any member that may well answer before the quorum's last.
+    /// On one network a retry is cheap and messages are not, so a bare quorum is asked. Across the internet a
+    /// spare hides one loss, and any member is asked that may well answer before the quorum's last.
     pub fn over(paths: &[Path]) -> Fanout {
         let quorum = majority(paths.len());
         if paths.iter().all(|path| path.is_near) {
             return Fanout { asked: quorum, sources: 1 };
         }
         let trips: Option<Vec<Duration>> = paths.iter().map(|path| path.round_trip).collect();
-        let Some(trips) = trips.filter(|trips| trips.len() > 1 && knob("ALL", 0) == 0) else { return Fanout::all(paths.len()) };
-        if trips[0] * 100 > trips[quorum - 1] * knob("REMOTE", 50) {
+        let Some(trips) = trips.filter(|trips| trips.len() > 1) else { return Fanout::all(paths.len()) };
+        let to_quorum = trips[quorum - 1];
+        // A reader that is far from all the members has no time for second thoughts.
+        if trips[0] > to_quorum / 2 {
             return Fanout { asked: paths.len(), sources: 2 };
         }
-        let rivals = trips.iter().filter(|trip| **trip <= trips[quorum - 1] * (100 + knob("RIVAL", 10)) / 100).count();
+        let rivals = trips.iter().filter(|trip| **trip <= to_quorum + to_quorum / 10).count();
         // One source will do if, when it fails, the next could still beat the farthest member.
-        let has_slack = paths[0].patience().map(|patience| patience + trips[1]) <= trips.iter().copied().max();
-        let sources = match knob("SRC", 0) { 0 => if has_slack { 1 } else { 2 }, n => n as usize };
-        Fanout { asked: rivals.min(knob("MAX", 7) as usize).max(quorum + knob("SPARE", 1) as usize).min(paths.len()), sources }
+        let has_slack =
+            paths[0].patience().map(|patience| patience + trips[1]) <= trips.iter().copied().max();
+        Fanout { asked: rivals.max(quorum + 1).min(paths.len()), sources: if has_slack { 1 } else { 2 } }
     }
 }
 
@@ -109,5 +104,29 @@ pub(super) fn send_by_relay(
     let relays: Vec<Contact> = relays.filter(|relay| ![me, to.id()].contains(&relay.id())).collect();
     if let Some(relay) = env.cx.rng.choice(relays).filter(|_| to.id() != me) {
         env.cx.send_via(&relay, to, message);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn fanout(trips: [u64; 7]) -> (usize, usize) {
+        let path = |trip| {
+            let round_trip = (trip > 0).then_some(ms(trip));
+            Path { round_trip, timeout: ms(400), is_near: trip == 1, is_unresponsive: false }
+        };
+        let Fanout { asked, sources } = Fanout::over(&trips.map(path));
+        (asked, sources)
+    }
+
+    #[test]
+    fn members_are_spared_only_where_a_loss_could_be_made_good_in_time() {
+        assert_eq!(fanout([1; 7]), (4, 1));
+        assert_eq!(fanout([25, 25, 45, 100, 160, 160, 240]), (5, 1));
+        assert_eq!(fanout([25, 25, 45, 100, 100, 105, 240]), (6, 1));
+        assert_eq!(fanout([40, 125, 125, 125, 180, 180, 180]), (5, 2));
+        assert_eq!(fanout([80; 7]), (7, 2));
+        assert_eq!(fanout([25, 25, 45, 100, 160, 160, 0]), (7, 7));
     }
 }

@@ -3,6 +3,7 @@
 //! A reader never joins a round that is under way: its reports may be older than a write that was
 //! acknowledged before the reader came.
 
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::Env;
 use super::agenda::{Agenda, Timed};
-use super::hot::Asker;
+use super::hot::{Asker, hub_count};
 use crate::context::pace::RealTime;
 use crate::types::{Id, Recent, Record, Ticket, Time, kept, ms};
 
@@ -19,6 +20,11 @@ const ROUNDS_PER_TIMEOUT: u32 = 8;
 /// A key that keeps changing gets one round in this time for each of its bytes, within a limit.
 const CHANGING_GAP_PER_BYTE: Duration = Duration::from_micros(200);
 const CHANGING_GAP_MAX: Duration = ms(150);
+/// What one round takes of the time that a key's members have for all hubs together. They then answer 3,000 a
+/// second, which is a third of a home uplink. A changing record is sent anew in each round.
+const READ_COST: Duration = Duration::from_micros(330);
+const READ_COST_PER_BYTE: Duration = Duration::from_nanos(300);
+const UNDER_WAY_USUAL: u32 = 6;
 /// So many rounds may run ahead of a hub's share.
 const BURST: u32 = 8;
 const PACED_KEYS_MAX: usize = 256;
@@ -82,8 +88,8 @@ pub(super) struct Memory {
 #[derive(Default)]
 pub(super) struct Rounds {
     rounds: Agenda<Round>,
-    /// Each key's last round, begun or not.
-    latest: FxHashMap<Id, u64>,
+    /// Each key's last round, begun or not, and how many rounds the key has.
+    latest: FxHashMap<Id, (u64, u32)>,
     /// Records read lately. They spare bytes, never a round.
     cache: Recent<Id, Cached>,
     /// When the rounds that this node has made of a key as a hub will have been paid for.
@@ -101,7 +107,7 @@ impl Rounds {
     }
 
     pub fn join(&mut self, env: &mut Env, id: Id, reader: Reader, deadline: RealTime) {
-        let latest = self.latest.get(&id).and_then(|tag| Some((*tag, self.rounds.get(*tag)?)));
+        let latest = self.latest.get(&id).and_then(|(tag, _)| Some((*tag, self.rounds.get(*tag)?)));
         let may_be_stale = !kept("a-hub-reads-after-the-question") && matches!(reader, Reader::Peer { .. });
         let begin_at = match latest {
             Some((tag, round)) if !round.has_begun || may_be_stale => {
@@ -109,12 +115,16 @@ impl Rounds {
                 return;
             }
             _ if env.cx.links.is_on_one_network() => env.cx.now,
-            _ if matches!(reader, Reader::Peer(_)) => self.next_turn(env, id),
+            _ if matches!(reader, Reader::Peer(_)) => {
+                let under_way = self.latest.get(&id).map_or(0, |(_, count)| *count);
+                self.next_turn(env, id, under_way)
+            }
             Some((_, round)) => round.begin_at + self.gap(env, id),
             None => env.cx.now,
         };
         let tag = env.cx.next_serial();
-        self.latest.insert(id, tag);
+        let (latest, count) = self.latest.entry(id).or_default();
+        (*latest, *count) = (tag, *count + 1);
         self.rounds.insert(tag, Round { id, readers: vec![(reader, deadline)], begin_at, has_begun: false });
     }
 
@@ -128,12 +138,14 @@ impl Rounds {
     }
 
     /// A hub's round begins at once, until the hub has used up its share of what the key's members can answer.
-    fn next_turn(&mut self, env: &Env, id: Id) -> Time {
-        let per_hub = super::paths::knob("GAP", 330) + self.changing_len(id) * super::paths::knob("CGAP", 75) / 100;
-        let cost = (Duration::from_micros(per_hub.into()) * super::hot::hub_count(env) as u32).min(CHANGING_GAP_MAX);
+    /// Rounds that pile up show that they can answer less.
+    fn next_turn(&mut self, env: &Env, id: Id, under_way: u32) -> Time {
+        let on_uplinks = READ_COST + READ_COST_PER_BYTE * self.changing_len(id);
+        let share = (on_uplinks * hub_count(env) as u32).min(CHANGING_GAP_MAX);
+        let excess = share * under_way.saturating_sub(UNDER_WAY_USUAL).min(BURST);
         let paid_at = self.paid_at.touch(id, PACED_KEYS_MAX, Time::default, |_| 1);
-        let wait = (*paid_at - env.cx.now).saturating_sub(cost * BURST);
-        *paid_at = env.cx.now.max(*paid_at) + cost;
+        let wait = (*paid_at - env.cx.now).saturating_sub(share * BURST);
+        *paid_at = env.cx.now.max(*paid_at) + share + excess;
         env.cx.now + wait
     }
 
@@ -167,8 +179,11 @@ impl Rounds {
 
     fn remove(&mut self, tag: u64) -> Option<Round> {
         let round = self.rounds.remove(tag)?;
-        if self.latest.get(&round.id) == Some(&tag) {
-            self.latest.remove(&round.id);
+        if let Entry::Occupied(mut key) = self.latest.entry(round.id) {
+            key.get_mut().1 -= 1;
+            if key.get().1 == 0 {
+                key.remove();
+            }
         }
         Some(round)
     }

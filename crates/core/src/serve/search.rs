@@ -70,13 +70,23 @@ impl Search {
     fn add_one(&mut self, env: &Env, contact: Contact, peer: &Peer) {
         if self.nodes.len() < ASKED_MAX && !self.nodes.iter().any(|node| node.contact == contact) {
             let path = Path::to(env, peer);
-            self.nodes.push(Candidate { contact, path, is_awaited: false, has_answered: false, first_asked_at: None });
+            self.nodes.push(Candidate {
+                contact,
+                path,
+                is_awaited: false,
+                has_answered: false,
+                first_asked_at: None,
+            });
         }
     }
 
     pub fn add_route(&mut self, env: &Env, route: &Route) {
         self.assumed = fingerprint(route.roster.seats.iter().map(|seat| seat.id()));
-        route.roster.seats.iter().for_each(|seat| self.add_one(env, env.latest_contact(seat), &env.latest(seat)));
+        route
+            .roster
+            .seats
+            .iter()
+            .for_each(|seat| self.add_one(env, env.latest_contact(seat), &env.latest(seat)));
     }
 
     pub fn add_found(&mut self, env: &Env, found: &Option<Neighbourhood>) {
@@ -135,10 +145,12 @@ impl Search {
     pub fn timeout(&self, env: &Env) -> Duration {
         let awaited =
             self.nodes.iter().filter(|node| node.is_awaited && node.contact.key != env.cx.me.contact.key);
-        let slowest = awaited.map(|node| match node.has_answered {
- true => env.cx.links.timeout(node.id()),
- false => node.path.timeout,
-}).max();
+        let slowest = awaited
+            .map(|node| match node.has_answered {
+                true => env.cx.links.timeout(node.id()),
+                false => node.path.timeout,
+            })
+            .max();
         slowest.unwrap_or_else(|| env.cx.links.stranger_timeout())
     }
 }

@@ -170,12 +170,6 @@ impl Report {
         let (probes, load): (Vec<_>, Vec<&Record>) =
             measured.into_iter().partition(|record| record.generator == PROBE);
         let (gets, writes): (Vec<_>, Vec<&Record>) = load.iter().partition(|record| record.is_get());
-        for (a, b) in [(0, 1), (1, 4), (4, 16), (16, 64), (64, 256), (256, u64::MAX)] { // TEMP
-            let w = Waits::of(&gets, |r| (a..b).contains(&r.key));
-            let over = gets.iter().filter(|r| (a..b).contains(&r.key) && r.wait() > 320_000).count();
-            eprint!("{}{a}: {:.1}% {}/{} >320: {:.3}% | ", if a == 0 { "rank " } else { "" }, 100.0 * w.count as f64 / gets.len() as f64, w.ms.p50, w.ms.p99, 100.0 * over as f64 / gets.len() as f64);
-        }
-        eprintln!();
         let all = Waits::of(&load, |_| true);
         // A request that is still open when the cut heals would pass for served.
         let deadline = Settings::default().deadline.as_micros() as Micros;

@@ -7,11 +7,15 @@ use rustc_hash::FxHashMap;
 use crate::types::{Id, Time, Tuning, secs};
 
 const PERIOD: Duration = secs(1);
+/// A quarter of a home uplink.
+const SENT_LEN_PER_MS: usize = 300;
 const KEYS_MAX: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Heat {
     counts: FxHashMap<Id, u16>,
+    /// The bytes of hot keys' records that have been sent in this period.
+    sent_len: usize,
     /// The last period's counts, of the keys that may be hot.
     earlier: FxHashMap<Id, u16>,
     total: u16,
@@ -31,9 +35,19 @@ pub(crate) enum Level {
 }
 
 impl Heat {
+    /// Whether hot keys' records have taken less than their share of this period so far.
+    pub fn has_room(&self, now: Time) -> bool {
+        let passed = PERIOD.saturating_sub(self.period_ends - now) + PERIOD / 10;
+        self.sent_len < SENT_LEN_PER_MS * passed.as_millis() as usize
+    }
+
+    pub fn note_sent(&mut self, len: usize) {
+        self.sent_len += len;
+    }
+
     pub fn note_read(&mut self, tuning: &Tuning, id: Id, now: Time, ring_size: usize) -> Level {
         if now >= self.period_ends {
-            self.period_ends = now + PERIOD;
+            (self.period_ends, self.sent_len) = (now + PERIOD, 0);
             self.earlier = self.counts.drain().filter(|(_, count)| *count > tuning.hot_key_reads).collect();
             self.earlier_total = std::mem::take(&mut self.total);
         }

@@ -44,12 +44,10 @@ impl Reads {
         if !is_hot && !env.cx.links.is_on_one_network() {
             self.rereads.note(&env.disk.slots, from, read, env.cx.now);
         }
+        let is_sparing =
+            heat == Level::Flooded && read.may_be_shed || is_hot && !self.heat.has_room(env.cx.now);
         // Each reader asks one member for the record whatever its length, and that is enough.
-        let len_max = if heat == Level::Flooded && read.may_be_shed && read.len_max < u32::MAX {
-            0
-        } else {
-            read.len_max as usize
-        };
+        let len_max = if is_sparing && read.len_max < u32::MAX { 0 } else { read.len_max as usize };
         let void_proof = read.owner_silent.then(|| env.marks.latest(read.id)).flatten();
         let (holding, barrier) = env.disk.holding_to_report(read.id);
         let holding = holding.cloned();
@@ -64,6 +62,9 @@ impl Reads {
             report.state = Some(state);
             report.record =
                 record_unless_had(cell, state.content, read.have).filter(|record| record.len() <= len_max);
+        }
+        if is_hot {
+            self.heat.note_sent(report.record.as_ref().map_or(0, |record| record.len()));
         }
         if !is_assumed_right {
             report.route = env.known_route(read.id);

@@ -28,7 +28,8 @@ impl Asker {
     pub fn acknowledge(&mut self, env: &mut Env, memory: Memory) {
         if self.wants_ack {
             let is_worth_sending = |record: &Record| {
-                Some(record.version) != self.have && record.len() <= env.cx.config.tuning.short_record_max as usize
+                Some(record.version) != self.have
+                    && record.len() <= env.cx.config.tuning.short_record_max as usize
             };
             let likely = memory.record.filter(|record| !memory.is_changing && is_worth_sending(record));
             self.have = likely.as_ref().map(|record| record.version).or(self.have);
@@ -45,13 +46,15 @@ pub(super) struct Answers {
 impl Answers {
     pub fn tell(&mut self, env: &mut Env, asker: Asker, record: Option<&Record>, is_hot: bool) {
         let told = match record {
-            Some(record) if Some(record.version) == asker.have && asker.wants_ack => Told::Version(record.version),
+            Some(record) if Some(record.version) == asker.have && asker.wants_ack => {
+                Told::Version(record.version)
+            }
             Some(record) if Some(record.version) == asker.have => Told::Unchanged,
             record => Told::Value(record.cloned()),
         };
         let is_short = !matches!(told, Told::Value(Some(_)));
         let answer = ToEntry::Told { tag: asker.tag, told, is_hot };
-        if is_short && crate::serve::paths::knob("ECHO", 1) == 1 {
+        if is_short {
             self.echoes.push_back((env.cx.now + ECHO_DELAY, asker.contact, answer.clone()));
         }
         env.cx.modes.note(Mode::HubAnswer);

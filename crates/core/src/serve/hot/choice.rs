@@ -5,19 +5,19 @@
 use std::time::Duration;
 
 use crate::serve::Env;
-use crate::serve::paths::{Path, knob};
+use crate::serve::paths::Path;
 use crate::types::{Contact, Id, Peer, Time, secs};
 use crate::wire::ToEntry;
 
-const NODES_PER_HUB: usize = 400;
-/// How many hubs are hailed. The first to answer is the nearest.
+const NODES_PER_HUB: usize = 200;
+/// So many of the hubs that seem nearest are hailed. A full one doesn't answer, and the first that does is taken.
 const HAILS: usize = 16;
 const SILENCE_MAX: Duration = secs(1);
 const HAIL_INTERVAL: Duration = secs(5);
 pub(super) const CHOICE_LIFE: Duration = secs(600);
 
 pub(in crate::serve) fn hub_count(env: &Env) -> usize {
-    (env.ring.known_peer_count() / knob("PERHUB", NODES_PER_HUB as u32) as usize).max(env.cx.config.tuning.hubs_min).next_power_of_two()
+    (env.ring.known_peer_count() / NODES_PER_HUB).max(env.cx.config.tuning.hubs_min).next_power_of_two()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -52,7 +52,8 @@ impl Choice {
 
     /// Chooses a hub now and then, before it is needed: a flash crowd leaves no time.
     pub fn handle_tick(&mut self, env: &mut Env) {
-        let is_silent = self.hubs.first().is_some_and(|hub| env.cx.links.is_unresponsive(hub.contact.id(), env.cx.now));
+        let is_silent =
+            self.hubs.first().is_some_and(|hub| env.cx.links.is_unresponsive(hub.contact.id(), env.cx.now));
         // One lost packet makes a hub look silent for a round trip.
         self.silent_since = is_silent.then(|| self.silent_since.unwrap_or(env.cx.now));
         if self.silent_since.take_if(|since| env.cx.now - *since >= SILENCE_MAX).is_some() {
@@ -61,17 +62,19 @@ impl Choice {
         }
         let count = hub_count(env);
         let is_due = env.cx.now >= self.hail_at || count > self.count;
-        if !is_due || env.ring.known_peer_count() < env.cx.config.tuning.hub_ring_min || env.cx.links.is_on_one_network() {
+        if !is_due
+            || env.ring.known_peer_count() < env.cx.config.tuning.hub_ring_min
+            || env.cx.links.is_on_one_network()
+        {
             return;
         }
         let tag = env.cx.next_serial();
         (self.hail, self.hail_at, self.count) = ((tag, 0), env.cx.now + HAIL_INTERVAL, count);
         let hub_at = |index| env.ring.guess(env.cx, Id(index << (u128::BITS - count.ilog2())));
-        let mut hubs: Vec<Peer> = (0..count as u128).filter_map(hub_at).map(|around| around.successors[0].clone()).collect();
+        let mut hubs: Vec<Peer> =
+            (0..count as u128).filter_map(hub_at).map(|around| around.successors[0].clone()).collect();
         env.cx.rng.shuffle(&mut hubs);
-        if knob("NEAR", 1) == 1 {
-            hubs.sort_by_cached_key(|hub| Path::to(env, hub).round_trip.unwrap_or(Duration::MAX));
-        }
+        hubs.sort_by_cached_key(|hub| Path::to(env, hub).round_trip.unwrap_or(Duration::MAX));
         hubs.iter().take(HAILS).for_each(|hub| env.cx.send(&hub.contact, ToEntry::Hail { tag }));
     }
 

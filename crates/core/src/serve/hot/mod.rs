@@ -14,14 +14,14 @@ use std::time::Duration;
 
 use self::answers::Answers;
 pub(super) use self::answers::Asker;
-use self::choice::{Choice, Hub};
 pub(super) use self::choice::hub_count;
+use self::choice::{Choice, Hub};
 use self::question::{Question, Step};
 use self::subscribers::Subscribers;
 use super::Env;
 use super::agenda::Agenda;
-use super::rounds::Memory;
 use super::read::{self, Reads, Standing};
+use super::rounds::Memory;
 use crate::types::{Id, Neighbourhood, Recent, Record, Sender, Time, secs};
 use crate::wire::{Report, ToEntry};
 
@@ -65,16 +65,18 @@ impl Gets {
         let standing = match self.choice.hub(env) {
             _ if serves_peers => Standing::Privileged,
             Some(hub) if is_hot => {
-                if super::paths::knob("TWO", 0) == 1 && let Some(second) = self.choice.spare_for(hub) {
-                    let have = memory.record.as_ref().map(|it| it.version);
-                    env.cx.send(&second.contact, ToEntry::Ask { tag, id, have, wants_ack: false });
-                }
                 return self.questions.insert(tag, Question::begin(env, (tag, id), hub, memory.record));
             }
             Some(_) => Standing::Replaceable,
             None => Standing::Plain,
         };
-        self.reads.begin(env, (tag, id), memory.record, standing, (is_hot && !serves_peers, memory.is_changing));
+        self.reads.begin(
+            env,
+            (tag, id),
+            memory.record,
+            standing,
+            (is_hot && !serves_peers, memory.is_changing),
+        );
     }
 
     pub fn cancel(&mut self, tag: u64) {
@@ -111,10 +113,14 @@ impl Gets {
                 }
             }
             ToEntry::Hail { tag } if self.subscribers.has_room_for(env, &from.contact) => {
-                env.cx.send(&from.contact, ToEntry::Hailed { tag, acks: super::paths::knob("ACK", 1) == 1 })
+                env.cx.send(&from.contact, ToEntry::Hailed { tag, acks: true })
             }
-            ToEntry::Hailed { tag, acks } => self.choice.handle_hailed(env, Hub { contact: from.contact, acks }, tag),
-            ToEntry::Taken { tag, likely } => _ = self.questions.update(tag, |question| question.handle_taken(env, from, likely)),
+            ToEntry::Hailed { tag, acks } => {
+                self.choice.handle_hailed(env, Hub { contact: from.contact, acks }, tag)
+            }
+            ToEntry::Taken { tag, likely } => {
+                _ = self.questions.update(tag, |question| question.handle_taken(env, from, likely))
+            }
             ToEntry::Enlist => self.subscribers.handle_enlist(env, &from.contact),
             ToEntry::HubFull => self.choice.handle_full(env, &from.contact),
             ToEntry::FoundHot(id) => self.subscribers.note_hot(env, id),
@@ -132,7 +138,8 @@ impl Gets {
         self.reads.handle_timer(env);
         self.answers.handle_timer(env);
         for tag in self.questions.due(env.cx.now) {
-            if self.questions.update(tag, |question| question.handle_timer(env, &self.choice)) == Some(Step::Failed)
+            if self.questions.update(tag, |question| question.handle_timer(env, &self.choice))
+                == Some(Step::Failed)
                 && let Some(Question { id, cached, .. }) = self.questions.remove(tag)
             {
                 match self.awaits_reports(tag) {

@@ -1,12 +1,16 @@
 //! A get that has been put to a hub.
 
+use std::time::Duration;
+
 use super::choice::{Choice, Hub};
 use crate::serve::Env;
 use crate::serve::agenda::Timed;
-use crate::types::{Id, Record, Sender, Time};
+use crate::types::{Id, Record, Sender, Time, secs};
 use crate::wire::{ToEntry, Told};
 
 const TRIES_MAX: u8 = 8;
+/// A dead hub must leave time to ask the members, however slow the network has seemed.
+const TIMEOUT_MAX: Duration = secs(1);
 
 #[derive(Debug, PartialEq)]
 pub(super) enum Step {
@@ -39,8 +43,22 @@ impl Timed for Question {
 impl Question {
     pub fn begin(env: &mut Env, (tag, id): (u64, Id), hub: Hub, cached: Option<Record>) -> Question {
         let now = env.cx.now;
-        let hedge_at = if hub.acks { now + env.cx.links.timeout(hub.contact.id()) } else { Time::NEVER };
-        let mut question = Question { tag, id, hub, cached, offered: Vec::new(), tries: 0, asked_at: now, hedge_at, timeout_at: now };
+        let hedge_at = if hub.acks {
+            now + env.cx.links.timeout(hub.contact.id()).min(TIMEOUT_MAX * 3 / 4)
+        } else {
+            Time::NEVER
+        };
+        let mut question = Question {
+            tag,
+            id,
+            hub,
+            cached,
+            offered: Vec::new(),
+            tries: 0,
+            asked_at: now,
+            hedge_at,
+            timeout_at: now,
+        };
         question.try_again(env);
         question
     }
@@ -53,7 +71,8 @@ impl Question {
     fn try_again(&mut self, env: &mut Env) {
         self.ask(env, self.hub);
         (self.tries, self.asked_at) = (self.tries + 1, env.cx.now);
-        self.timeout_at = env.cx.now + env.cx.links.timeout(self.hub.contact.id()) + env.cx.links.stranger_timeout();
+        let timeout = env.cx.links.timeout(self.hub.contact.id()) + env.cx.links.stranger_timeout();
+        self.timeout_at = env.cx.now + timeout.min(TIMEOUT_MAX);
     }
 
     pub fn handle_taken(&mut self, env: &mut Env, from: &Sender, likely: Option<Record>) {
@@ -70,9 +89,13 @@ impl Question {
     pub fn record_of(&self, told: Told) -> Option<Option<Record>> {
         match told {
             Told::Unchanged => self.cached.clone().map(Some),
-            Told::Version(version) => {
-                self.cached.iter().chain(&self.offered).find(|record| record.version == version).cloned().map(Some)
-            }
+            Told::Version(version) => self
+                .cached
+                .iter()
+                .chain(&self.offered)
+                .find(|record| record.version == version)
+                .cloned()
+                .map(Some),
             Told::Value(record) => Some(record),
         }
     }

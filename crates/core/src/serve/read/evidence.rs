@@ -41,7 +41,9 @@ impl Evidence {
         let differs = |state: KeyState, other: &KeyState| {
             (state.stamp.ballot, state.content) != (other.stamp.ballot, other.content)
         };
-        self.is_mixed |= state.is_none_or(|state| !state.vote.fresh || self.states.first().is_some_and(|first| differs(state, first)));
+        self.is_mixed |= state.is_none_or(|state| {
+            !state.vote.fresh || self.states.first().is_some_and(|first| differs(state, first))
+        });
         let Some(state) = state else { return };
         if self.states.len() == REPORTS_MAX {
             self.states.remove(0);

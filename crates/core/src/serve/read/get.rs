@@ -8,15 +8,20 @@ use std::time::Duration;
 use super::evidence::{Evidence, Finding};
 use crate::context::links::{Links, backoff};
 use crate::serve::agenda::Timed;
-use crate::serve::paths::{Fanout, Path, knob};
+use crate::serve::paths::{Fanout, Path};
 use crate::serve::search::{Candidate, Search};
 use crate::serve::{Env, paths};
-use crate::types::{Ballot, Contact, Id, Mode, Neighbourhood, Record, Sender, Time, secs};
+use crate::types::{Ballot, Contact, Id, Mode, Neighbourhood, Record, Sender, Time, majority, ms, secs};
 use crate::wire::{Content, Read, Report, Route};
 
 /// Duplicate reports must not each bring on another request for the record.
 const FETCHES_MAX: u8 = 2;
+/// The most members that are asked for the record because others are late with it.
 const SOURCES_MAX: usize = 3;
+/// The nearest members of a changing key are asked again so often and so far apart. The first reports show
+/// what can't have been overwritten, and the later ones that a quorum has caught up with it.
+const REPEATS: u32 = 2;
+const REPEAT_GAP: Duration = ms(35);
 /// In a crowd, one retry in so many uses relays and lookups, which would otherwise swamp the members too.
 const CROWD_DIGGERS: u8 = 16;
 const RETRY_MAX: Duration = secs(1);
@@ -46,14 +51,13 @@ pub(in crate::serve) enum Standing {
     Replaceable,
 }
 
-/// Whether the key is being written so often that its members will likely disagree.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(in crate::serve) enum Churn {
-    #[default]
-    Still,
-    Changing,
-    /// And other gets of it follow closely, which lend this one their reports and records.
-    ChangingInCompany,
+/// Whether the key is written so often that its members will likely disagree.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(in crate::serve) enum Writes {
+    Rare,
+    Frequent,
+    /// And so are gets of it here, which lend each other their reports and records.
+    FrequentInCompany,
 }
 
 #[derive(Debug, PartialEq)]
@@ -71,10 +75,10 @@ pub(super) struct Get {
     pub id: Id,
     pub(super) state: State,
     timeout_at: Time,
-    /// When the next member will be late, if something could be done about that.
+    /// When more members may have to be asked, well before the timeout.
     hedge_at: Time,
     standing: Standing,
-    churn: Churn,
+    writes: Writes,
     repeats: u32,
     /// Whether the members say that the key has too many readers.
     pub is_hot: bool,
@@ -103,15 +107,15 @@ impl Get {
         (tag, id): (u64, Id),
         cached: Option<Record>,
         standing: Standing,
-        (is_hot, churn): (bool, Churn),
+        (is_hot, writes): (bool, Writes),
     ) -> Get {
         let mut get = Get {
             tag,
             id,
             state: State::Locating,
             timeout_at: env.cx.now + RETRY_MAX,
-hedge_at: Time::NEVER,
-churn,
+            hedge_at: Time::NEVER,
+            writes,
             standing,
             is_hot,
             search: Search::default(),
@@ -154,12 +158,13 @@ churn,
         members.sort_by_key(|member| member.path.rank(member.id(), self.id));
         let paths: Vec<Path> = members.iter().map(|member| member.path).collect();
         env.cx.modes.note(if paths.iter().all(|path| path.is_near) { Mode::NearGet } else { Mode::FarGet });
-        let fanout = match self.churn {
-            Churn::Still => Fanout::over(&paths),
-            Churn::Changing => Fanout::all(paths.len()),
-            Churn::ChangingInCompany => {
-                if knob("FAR", 1) == 1 { members[..paths.len().div_ceil(2)].reverse() } else { env.cx.rng.shuffle(&mut members[..paths.len().div_ceil(2)]); }
-                Fanout { asked: paths.len(), sources: knob("CSRC", 1) as usize }
+        let fanout = match self.writes {
+            Writes::Rare => Fanout::over(&paths),
+            Writes::Frequent => Fanout::all(paths.len()),
+            Writes::FrequentInCompany => {
+                // The members take turns, as each new record of such a key is a heavy load.
+                env.cx.rng.shuffle(&mut members[..majority(paths.len())]);
+                Fanout { asked: paths.len(), sources: 1 }
             }
         };
         self.sources = members.iter().take(fanout.sources).map(Candidate::id).collect();
@@ -175,7 +180,12 @@ churn,
             if is_chosen(index, &member) {
                 let len_max = match self.sources.iter().position(|source| *source == member.id()) {
                     Some(0) => u32::MAX,
-                    None if matches!(self.state, State::Asking(_)) && member.is_unasked() && self.evidence.is_unanimous() => 0,
+                    None if matches!(self.state, State::Asking(_))
+                        && member.is_unasked()
+                        && self.evidence.is_unanimous() =>
+                    {
+                        0
+                    }
                     _ => env.cx.config.tuning.short_record_max,
                 };
                 let read = self.read(len_max);
@@ -205,7 +215,9 @@ churn,
     fn hedge(&mut self, env: &mut Env) {
         self.hedge_at = Time::NEVER;
         let State::Asking(fanout) = self.state else { return };
-        if self.search.nodes.iter().all(|member| member.path.is_near) {
+        if self.writes == Writes::FrequentInCompany
+            || self.search.nodes.iter().all(|member| member.path.is_near)
+        {
             return;
         }
         let now = env.cx.now;
@@ -223,16 +235,20 @@ churn,
             let times = self.search.nodes.iter().filter_map(Candidate::late_at);
             self.hedge_at = times.filter(|at| *at > now).min().unwrap_or(Time::NEVER);
         }
-        if self.churn != Churn::Still && self.repeats < knob("REP", 2) && let Some(began) = self.search.nodes[0].first_asked_at {
-            let gap = crate::types::ms(knob("REPGAP", 35).into());
-            if now >= began + gap * (self.repeats + 1) {
-                self.repeats += 1;
-                self.search.nodes.iter().take(5).for_each(|member| env.cx.send(&member.contact, self.read(if knob("RSRC", 0) == 1 && self.churn == Churn::ChangingInCompany && self.sources[0] == member.id() { 1100 } else { 0 })));
-            }
-            if self.repeats < knob("REP", 2) {
-                self.hedge_at = self.hedge_at.min(began + gap * (self.repeats + 1));
-            }
+        if self.writes == Writes::Frequent {
+            self.repeat(env);
         }
+    }
+
+    fn repeat(&mut self, env: &mut Env) {
+        let began = self.search.nodes.first().and_then(|member| member.first_asked_at);
+        let next_at = |repeats| Some(began? + REPEAT_GAP * (repeats + 1)).filter(|_| repeats < REPEATS);
+        if next_at(self.repeats).is_some_and(|at| at <= env.cx.now) {
+            self.repeats += 1;
+            let nearest = self.search.nodes.iter().take(majority(self.search.nodes.len()) + 1);
+            nearest.for_each(|member| env.cx.send(&member.contact, self.read(0)));
+        }
+        self.hedge_at = self.hedge_at.min(next_at(self.repeats).unwrap_or(Time::NEVER));
     }
 
     pub fn handle_found(&mut self, env: &mut Env, found: &Option<Neighbourhood>) {
@@ -263,10 +279,6 @@ churn,
         step
     }
 
-    pub fn note_followed(&mut self) {
-        self.repeats += 1;
-    }
-
     /// Takes a report that was made for a later get of the same key, and so after this one began.
     pub fn overhear(&mut self, from: &Sender, report: &Report) -> Step {
         self.evidence.add(from.contact, report.state, report.record.clone());
@@ -289,11 +301,19 @@ churn,
     /// Acts at once on what reports have shown, where waiting for the timeout would only waste it.
     fn seek_proof(&mut self, env: &mut Env) -> Step {
         if !env.cx.links.is_on_one_network() {
-            let laggards: Vec<Contact> = self.evidence.laggards(knob("LAG", 1) == 1).collect();
+            let laggards: Vec<Contact> =
+                self.evidence.laggards(self.writes != Writes::FrequentInCompany).collect();
             for laggard in laggards {
                 if !self.prompted.contains(&laggard.id()) {
                     self.prompted.push(laggard.id());
-                    env.cx.send(&laggard, self.read(env.cx.config.tuning.short_record_max));
+                    env.cx.send(
+                        &laggard,
+                        self.read(if self.evidence.lacks_record() {
+                            env.cx.config.tuning.short_record_max
+                        } else {
+                            0
+                        }),
+                    );
                 }
             }
         }
@@ -315,6 +335,10 @@ churn,
     fn fetch(&mut self, env: &mut Env, content: Content) -> Step {
         let fetches = if let State::Fetching { fetches } = self.state { fetches } else { 0 };
         let len = if let Content::Present { len, .. } = content { len } else { 0 };
+        // If one source has left the record out, so will the others but the first.
+        if self.evidence.holders(content).any(|holder| self.sources.contains(&holder.id())) {
+            self.sources.truncate(1);
+        }
         if !self.awaits_source(env) && fetches < FETCHES_MAX {
             // By the time that a member was asked again, a hot key might have changed again.
             if self.is_hot && self.standing == Standing::Replaceable {
@@ -322,7 +346,8 @@ churn,
             }
             let is_holder = |id: &Id| self.evidence.holders(content).any(|holder| holder.id() == *id);
             let holders = self.search.nodes.iter().map(Candidate::id).filter(is_holder);
-            let sources: Vec<Id> = holders.take(if len > env.cx.config.tuning.short_record_max { 1 } else { 2 }).collect();
+            let sources: Vec<Id> =
+                holders.take(if len > env.cx.config.tuning.short_record_max { 1 } else { 2 }).collect();
             (self.state, self.sources) = (State::Fetching { fetches: fetches + 1 }, sources.clone());
             self.ask(env, |_, member| sources.contains(&member.id()));
         }
@@ -349,7 +374,8 @@ churn,
         (self.timeouts, self.hedge_at) = (self.timeouts + 1, Time::NEVER);
         env.cx.resends.late_requests += u64::from(self.timeouts == 1);
         let answered = self.search.nodes.iter().filter(|member| member.has_answered).count();
-        let is_mostly_silent = 2 * answered < self.search.nodes.iter().filter(|member| !member.is_unasked()).count();
+        let is_mostly_silent =
+            2 * answered < self.search.nodes.iter().filter(|member| !member.is_unasked()).count();
         if self.standing == Standing::Replaceable && (self.is_hot || is_mostly_silent) {
             // So many replies are seldom lost, but far members are likelier than swamped ones.
             if !self.is_hot && self.timeouts == 1 {
@@ -381,7 +407,10 @@ churn,
                 );
             }
         }
-        let is_lost = !self.search.recall(env, self.id) && self.evidence.reporters().is_empty();
+        // Nodes that all answer, and with nothing, are the wrong ones and not swamped ones.
+        let is_misled = self.search.nodes.iter().all(|member| member.has_answered);
+        let is_lost = (!self.search.recall(env, self.id) || is_misled && self.retries >= 2)
+            && self.evidence.reporters().is_empty();
         if is_lost || may_dig && self.retries >= 3 {
             self.search.look_up(env, self.tag, self.id);
         }

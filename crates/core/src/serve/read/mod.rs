@@ -8,7 +8,7 @@ mod tests;
 use std::collections::{BTreeSet, VecDeque};
 
 pub(super) use self::get::Standing;
-use self::get::{Churn, Get, Step};
+use self::get::{Get, Step, Writes};
 use super::Env;
 use super::agenda::Agenda;
 use crate::types::{Id, Neighbourhood, Record, Sender, Time};
@@ -30,6 +30,7 @@ pub(super) enum Progress {
 #[derive(Default)]
 pub(super) struct Reads {
     gets: Agenda<Get>,
+    /// Left empty on one network, where a get is over before the next could help it.
     by_key: BTreeSet<(Id, u64)>,
     progress: VecDeque<(u64, Progress)>,
 }
@@ -43,18 +44,15 @@ impl Reads {
         standing: Standing,
         (is_hot, is_changing): (bool, bool),
     ) {
-        let churn = match self.earlier(id, tag).nth(crate::serve::paths::knob("COMPANY", 1) as usize) {
-            _ if !is_changing => Churn::Still,
-            None => Churn::Changing,
-            Some(_) => Churn::ChangingInCompany,
+        let writes = match self.earlier(id, tag).next() {
+            _ if !is_changing => Writes::Rare,
+            None => Writes::Frequent,
+            Some(_) => Writes::FrequentInCompany,
         };
-        for earlier in self.earlier(id, tag).collect::<Vec<_>>() {
-            self.gets.update(earlier, Get::note_followed);
-        }
         if !env.cx.links.is_on_one_network() {
             self.by_key.insert((id, tag));
         }
-        self.gets.insert(tag, Get::begin(env, (tag, id), cached, standing, (is_hot, churn)));
+        self.gets.insert(tag, Get::begin(env, (tag, id), cached, standing, (is_hot, writes)));
     }
 
     /// A key's gets with lower tags. The caller gives tags in the order in which their readers came.
@@ -80,7 +78,7 @@ impl Reads {
     }
 
     pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: Report) {
-        if let Some(id) = self.key_of(report.tag).filter(|_| crate::serve::paths::knob("OVERHEAR", 1) == 1) {
+        if let Some(id) = self.key_of(report.tag) {
             for earlier in self.earlier(id, report.tag).collect::<Vec<_>>() {
                 self.step(earlier, |get| get.overhear(from, &report));
             }

@@ -1,14 +1,15 @@
 //! A get's transitions.
 
-use super::get::{Get, Standing, State, Step};
+use super::get::{Get, Standing, State, Step, Writes};
+use super::{Progress, Reads};
 use crate::serve::agenda::Timed;
 use crate::serve::bench::{Bench, TAG, key, node, record, report};
-use crate::types::{Boot, Record, Sender, Time};
+use crate::types::{Boot, Record, Sender, Time, ms};
 use crate::wire::{Message, Report, ToMember};
 
 fn begin(cached: Option<Record>, standing: Standing) -> (Bench, Get) {
     let mut bench = Bench::new();
-    let get = Get::begin(&mut bench.env(), (TAG, key()), cached, standing, false);
+    let get = Get::begin(&mut bench.env(), (TAG, key()), cached, standing, (false, Writes::Rare));
     (bench, get)
 }
 
@@ -38,7 +39,7 @@ fn reads(bench: &mut Bench) -> Vec<(u8, bool)> {
 #[test]
 fn a_quorum_that_agrees_ends_the_get() {
     let (mut bench, mut get) = begin(Some(record(1)), Standing::Plain);
-    assert_eq!((get.state, reads(&mut bench).len()), (State::Asking, 7));
+    assert!(matches!(get.state, State::Asking(_)) && reads(&mut bench).len() == 7);
     assert_eq!(hear(&mut bench, &mut get, &[0, 1, 1, 2, 3], 1), Step::Done(Some(record(1))));
 }
 
@@ -94,4 +95,53 @@ fn a_resumed_get_never_gives_way_again() {
     get.resume(&mut bench.env());
     assert_eq!((get.state, reads(&mut bench).len()), (State::Retrying, 7));
     assert!((0..5).all(|_| time_out(&mut bench, &mut get) == Step::Waiting));
+}
+
+/// Seat 0 is the nearest, and seats 4 and up are plainly farther than a quorum.
+fn begin_with_distances() -> (Bench, Get) {
+    let mut bench = Bench::new();
+    for (seat, round_trip) in (0..).zip([20, 30, 50, 100, 150, 200, 300]) {
+        bench.cx.links.note_round_trip(node(seat).id(), ms(round_trip));
+    }
+    let get = Get::begin(&mut bench.env(), (TAG, key()), None, Standing::Plain, (false, Writes::Rare));
+    assert_eq!(reads(&mut bench), [(0, true), (1, false), (2, false), (3, false), (4, false)]);
+    (bench, get)
+}
+
+#[test]
+fn a_late_source_is_replaced_before_the_quorum_has_answered() {
+    let (mut bench, mut get) = begin_with_distances();
+    hear(&mut bench, &mut get, &[1], 1);
+    time_out(&mut bench, &mut get);
+    assert!(bench.cx.now < Time(0) + ms(50));
+    assert_eq!(reads(&mut bench), [(1, false), (5, false)]);
+    get.handle_report(&mut bench.env(), &node(1), Report { record: Some(record(1)), ..report(1, 1) });
+    assert_eq!(hear(&mut bench, &mut get, &[2, 3, 4], 1), Step::Done(Some(record(1))));
+}
+
+#[test]
+fn the_first_disagreement_brings_in_the_far_members() {
+    let (mut bench, mut get) = begin_with_distances();
+    get.handle_report(&mut bench.env(), &node(0), Report { record: Some(record(1)), ..report(0, 1) });
+    assert_eq!(reads(&mut bench), []);
+    hear(&mut bench, &mut get, &[1], 2);
+    assert_eq!(reads(&mut bench), [(5, false), (6, false)]);
+}
+
+#[test]
+fn a_get_counts_a_later_gets_reports_and_never_an_earlier_ones() {
+    for (answered, done) in [(TAG, vec![TAG]), (TAG + 1, vec![TAG, TAG + 1])] {
+        let (mut bench, mut gets) = (Bench::new(), Reads::default());
+        for tag in [TAG, TAG + 1] {
+            gets.begin(&mut bench.env(), (tag, key()), Some(record(1)), Standing::Plain, (false, false));
+        }
+        for seat in 0..4 {
+            gets.handle_report(&mut bench.env(), &node(seat), Report { tag: answered, ..report(seat, 1) });
+        }
+        let answer = |tag| (tag, Progress::Done { record: Some(record(1)), is_hot: false });
+        assert_eq!(
+            std::iter::from_fn(|| gets.poll()).collect::<Vec<_>>(),
+            done.into_iter().map(answer).collect::<Vec<_>>()
+        );
+    }
 }
