@@ -38,7 +38,8 @@ and so never ran the client that the docs showed.
 Loopback was taken to mean the owner. A Unix socket or a token file by default would have broken the README's `curl` and
 `redis-cli` lines. The kernel knows the owner of the client's socket, and one `sock_diag` question finds it; `/proc/net/tcp`
 would list every socket for each connection. A socket that its program has closed is reported as root's, so an answer with no
-inode counts as nobody. Missed because every test ran as one user.
+inode counts as nobody. The Arm build then refused to start under `qemu-user`, which has no `sock_diag`, so there the node reads
+`/proc/net/tcp` after all. Missed because every test ran as one user.
 
 ## Backups and totals
 

@@ -7,7 +7,7 @@ port=${PORT:-17400}
 work=$(mktemp -d)
 nodes=
 # shellcheck disable=SC2086 # A list of process IDs.
-trap 'kill $nodes || true; wait; rm -rf "$work"' EXIT
+trap 'kill $nodes 2>/dev/null || true; wait; rm -rf "$work"' EXIT
 cd "$work"
 dpkg-deb --extract "$package" root
 case $(dpkg-deb --field "$package" Architecture) in

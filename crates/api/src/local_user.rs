@@ -1,7 +1,7 @@
 //! Which of this machine's users is at the other end of a loopback connection.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
 use std::os::fd::OwnedFd;
 
 use netlink_packet_core::{NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
@@ -10,11 +10,13 @@ use netlink_packet_sock_diag::{AF_INET, AF_INET6, IPPROTO_TCP, SockDiagMessage};
 use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink};
 
 const ROOT: u32 = 0;
+const TABLES: [&str; 2] = ["/proc/net/tcp", "/proc/net/tcp6"];
 const ANY_COOKIE: [u8; 8] = [0xff; 8];
 
 /// A line to the kernel's table of sockets, the one that `ss` reads.
 pub(crate) struct LocalUsers {
-    kernel: OwnedFd,
+    /// `None` where it doesn't work, as under emulators and in some sandboxes. `/proc` then lists the table, slowly.
+    kernel: Option<OwnedFd>,
     own: u32,
 }
 
@@ -22,8 +24,19 @@ impl LocalUsers {
     pub fn open() -> io::Result<LocalUsers> {
         let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
         let kernel =
-            net::socket_with(AddressFamily::NETLINK, SocketType::DGRAM, flags, Some(netlink::SOCK_DIAG))?;
-        Ok(LocalUsers { kernel, own: rustix::process::geteuid().as_raw() })
+            net::socket_with(AddressFamily::NETLINK, SocketType::DGRAM, flags, Some(netlink::SOCK_DIAG));
+        let users = LocalUsers { kernel: kernel.ok(), own: rustix::process::geteuid().as_raw() };
+        if users.knows_itself().unwrap_or(false) {
+            return Ok(users);
+        }
+        std::fs::File::open(TABLES[0])?;
+        Ok(LocalUsers { kernel: None, ..users })
+    }
+
+    fn knows_itself(&self) -> io::Result<bool> {
+        let listener = TcpListener::bind("127.0.0.1:0")?;
+        let client = TcpStream::connect(listener.local_addr()?)?;
+        Ok(self.user_of(client.local_addr()?, listener.local_addr()?) == Some(self.own))
     }
 
     /// Whether the client is known to be root or the node's own user.
@@ -32,6 +45,7 @@ impl LocalUsers {
     }
 
     fn user_of(&self, client: SocketAddr, port: SocketAddr) -> Option<u32> {
+        let Some(kernel) = &self.kernel else { return listed_user_of(client, port) };
         let socket_id = SocketId {
             source_address: client.ip().to_canonical(),
             source_port: client.port(),
@@ -52,8 +66,8 @@ impl LocalUsers {
         let mut buffer = [0; 1024];
         question.serialize(&mut buffer);
         // The kernel has answered by the time that `send` returns.
-        net::send(&self.kernel, &buffer[..question.buffer_len()], SendFlags::empty()).ok()?;
-        let (len, _) = net::recv(&self.kernel, &mut buffer, RecvFlags::empty()).ok()?;
+        net::send(kernel, &buffer[..question.buffer_len()], SendFlags::empty()).ok()?;
+        let (len, _) = net::recv(kernel, &mut buffer, RecvFlags::empty()).ok()?;
         let NetlinkPayload::InnerMessage(SockDiagMessage::InetResponse(answer)) =
             NetlinkMessage::deserialize(&buffer[..len]).ok()?.payload
         else {
@@ -66,21 +80,49 @@ impl LocalUsers {
     }
 }
 
+fn listed_user_of(client: SocketAddr, port: SocketAddr) -> Option<u32> {
+    let ends = [client, port].map(|end| Some(SocketAddr::new(end.ip().to_canonical(), end.port())));
+    let user_in = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
+        [_, local, remote, _, _, _, _, user, _, inode, ..]
+            if inode != "0" && [local, remote].map(listed_address) == ends =>
+        {
+            user.parse().ok()
+        }
+        _ => None,
+    };
+    TABLES.iter().find_map(|table| std::fs::read_to_string(table).ok()?.lines().find_map(user_in))
+}
+
+/// The address is listed as 32-bit words in the machine's own byte order.
+fn listed_address(text: &str) -> Option<SocketAddr> {
+    let (words, port) = text.split_once(':')?;
+    let word = |at: usize| Some(u32::from_str_radix(words.get(8 * at..8 * at + 8)?, 16).ok()?.to_ne_bytes());
+    let ip = match words.len() {
+        8 => IpAddr::from(word(0)?),
+        _ => {
+            IpAddr::from(<[u8; 16]>::try_from([word(0)?, word(1)?, word(2)?, word(3)?].as_flattened()).ok()?)
+        }
+    };
+    Some(SocketAddr::new(ip.to_canonical(), u16::from_str_radix(port, 16).ok()?))
+}
+
 #[cfg(test)]
 mod tests {
-    use std::net::{TcpListener, TcpStream};
-
     use super::*;
 
     #[test]
     fn a_client_has_a_user_only_while_it_keeps_its_socket() {
-        let (users, listener) = (LocalUsers::open().unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
-        let port = listener.local_addr().unwrap();
-        let client = TcpStream::connect(port).unwrap();
-        let (_accepted, from) = listener.accept().unwrap();
-        assert_eq!(users.user_of(from, port), Some(users.own));
-        drop(client);
-        assert_eq!(users.user_of(from, port), None);
-        assert_eq!(users.user_of(port, "127.0.0.1:1".parse().unwrap()), None);
+        let asking = LocalUsers::open().unwrap();
+        for users in [LocalUsers { kernel: None, own: asking.own }, asking] {
+            for listener in ["127.0.0.1:0", "[::1]:0"].into_iter().flat_map(TcpListener::bind) {
+                let port = listener.local_addr().unwrap();
+                let client = TcpStream::connect(port).unwrap();
+                let (_accepted, from) = listener.accept().unwrap();
+                assert_eq!(users.user_of(from, port), Some(users.own));
+                drop(client);
+                assert_eq!(users.user_of(from, port), None);
+                assert_eq!(users.user_of(port, SocketAddr::new(port.ip(), 1)), None);
+            }
+        }
     }
 }
