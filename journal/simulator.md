@@ -8,6 +8,8 @@ with other work.
 The protocol has no proof, and its model left out timing, routing, placement, digests and storage. Something had to run
 the real code through faults, cheaply enough for 100,000 runs, and give verdicts that can be believed both ways.
 
+This is the first release's simulator. [What the seeds missed](what-the-seeds-missed.md) has what changed since, and why.
+
 ## Staying inside the promises
 
 A simulator that breaks the stated limits reports noise. The obvious guard reads every node's rosters and allows a loss

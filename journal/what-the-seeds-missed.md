@@ -1,0 +1,74 @@
+# What the seeds missed
+
+All figures are simulated. Seed numbers are left out, since a seed's story changes with the code.
+
+## The problem
+
+The first release passed 100,000 seeds and lost acknowledged writes in five ways. None of those needed luck. Each lay outside
+what a seed could do or a check could see.
+
+| fault | how it got past | now |
+| --- | --- | --- |
+| Empty disks vote | The simulator copied the old promise's limit of one bad host, so two blank disks never met. | Any number. A `blackout` crashes laggards, lets writes pass, and brings the laggards back first with the blank disks. |
+| Two runs taken for one | It takes one late promise, a seal and a restart on an old disk, within one bid. | A script, and the model checker. |
+| Memory snapshots | A crash always ended a run. | `revert`. |
+| A roster shrinks to one host | Labels never changed, and the check of promise 2 asked for two hosts because "a roster may shrink". | `relabel`, and checks against every roster that a disk was given. |
+| A join weakens a range | Promise 9 was checked by failed requests alone, and a weak range fails none. | Copies of quiet keys are counted at each new roster. |
+| Joined fences, hubs | Both began past thresholds that 26 nodes never reached. | Thresholds are drawn for each seed. Fences are no longer joined. |
+
+The common cause: the simulator's limits and checks were fitted to what the code did, and nothing counted what seeds reached.
+A campaign now fails if a mode or a plight never occurs. Of 6,000 seeds, 589 had several blank hosts, 243 a blank majority, 305 an
+old disk beside a blank one, 1,363 a hub's answer, 943 large-ring mode, and 614 a write refused for lack of hosts.
+
+## Snapshots without cloning a node
+
+| option | why not |
+| --- | --- |
+| Derive `Clone` through the core | Every later field would have to follow, for a test's sake. |
+| Log one node's inputs and play them again | It must know every call that a driver makes, and goes wrong silently when one is added. |
+| **Run the seed again up to that moment, and take the machine** | Chosen. It needs only the determinism that a test already checks. A seed has two reverts at most, as each replays those before it. |
+
+A reverted node whose clocks went back too can do harm before anything gives it away, and the promises say so. Seeds therefore
+keep it from all but pulses. That tests less than it may seem, so scripts cover the first packets without it.
+
+## Judging from disks
+
+Checks used to go by nodes' status, which a crashed or wiped node doesn't give. The simulator now reads rosters from the batches
+that nodes write. That gives the true newest roster for deciding whether an operator may step in, and the true majority for promise 2.
+
+## What the wider seeds found
+
+| bug | how it showed | rate |
+| --- | --- | --- |
+| An owner that every member answered never gave up, though most were blank | The range showed no lack of quorum, and could not be recovered | with the next, 18 in 5,000 |
+| A late blank vote from an earlier roster marked a member blank for good | No seal had a quorum once that member restarted | |
+| A run was seated before its disk had recorded it | A plain power cut left the seat blank, and the range stuck | 1 in 8,000 |
+| An owner that had forgotten old senders refused the incarnation in its own seat | Writes ended as unknown on a healed ring | 1 in 8,000 |
+| Peers cleared a reverted node whose wall clock had leapt by 2 to 5 s, or of whose clock they knew nothing | Stale reads and lost writes | 8 in 6,000 |
+| A packet overtook the one with the pulse | A reverted node and a laggard gave a stale answer | a script |
+
+## A cure that was worse
+
+A reverted owner sweeps its own copy under its old ballot, with a sequence number above the write that it has forgotten. That
+outranks the write even after the node has become a new run, which an old disk alone never does.
+
+The first cure made a node blank wherever it had written last, once peers found it behind. But a slow or frozen clock looks the
+same to them. 7 of 10,000 seeds then needed an operator after losing only a minority, and a blank owner beside one old disk could
+lose writes that were safe before. It was dropped, and the case is a stated limit.
+
+## Removing clauses
+
+Matching source text took a build for each clause, so CI never ran it. Named switches share one build. Trying 64 seeds and then
+every script still took 11 minutes of processor time, much of it on clauses that nothing caught, so the run now records what caught
+each clause and tries that first.
+
+The hubs' freshness rule fell to seeds only after 232 to 1,408 of them. Three scripts that held reports back missed it: a hub's own
+reading cools the key, and the askers then went to the members. Sixty puts under reordering, each followed by four gets, catch it.
+
+## Large rings
+
+A profile of 4,000 nodes is flat: no function of ours has over 4%, and page faults have 10%. Memory is what keeps runs from
+sharing a machine, and 1 GB of 3.3 was the same preloaded rows on seven disks, which now share them.
+
+The first model of sessions charged 200 bytes for each address not met in 30 s. The transport now keeps a session for 26 minutes,
+which no run lasts, so the cost of openings is worked out from the rate at which a node meets addresses.
