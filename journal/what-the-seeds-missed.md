@@ -47,6 +47,14 @@ that nodes write. That gives the true newest roster for deciding whether an oper
 | Peers cleared a reverted node whose wall clock had leapt by 2 to 5 s, or of whose clock they knew nothing | Stale reads and lost writes | 8 in 6,000 |
 | A packet overtook the one with the pulse | A reverted node and a laggard gave a stale answer | a script |
 
+## Asking peers about a leap of the wall clock
+
+To spare a restart when a clock is merely set, a node whose wall clock had leapt asked its peers whether it had lost time. Seeds
+found wrong answers at once. A stricter inquiry, for leaps of 30 s or more only (`8b5d5cd`), still gave two in 3,000 seeds: the node
+went on taking clients' writes under serials that it had used before, and one was cleared although it had been reverted by 19 s.
+A peer that has just heard the reverted node, or has never learned its clock's rate, vouches for it, and a node with no ranges has
+nobody to ask. The inquiry is gone, and any leap ends the run.
+
 ## A cure that was worse
 
 A reverted owner sweeps its own copy under its old ballot, with a sequence number above the write that it has forgotten. That

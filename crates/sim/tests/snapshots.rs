@@ -1,7 +1,7 @@
 //! A node goes back to a snapshot of its disk and memory. It is still the run that its seats name, so its votes
 //! would count in full.
 
-use ringkeep_sim::{Checked, Clocks, Cut, Plight, Ring, SECOND, Settings, Snapshot};
+use ringkeep_sim::{Checked, Clocks, Cut, Plight, Ring, SECOND, Settings, Snapshot, is};
 
 const REVERTED: usize = 2;
 
@@ -53,7 +53,10 @@ fn a_laggard_whose_clock_has_run_on_gives_away_a_node_whose_clock_has_not() -> C
     ring.run_for(20 * SECOND)?;
     ring.world.cuts = vec![Cut::Apart(vec![0])];
     ring.world.revert(snapshot, Clocks::GoBack);
+    // The first pulse is lost.
+    ring.world.snare([REVERTED], is!(Pulse(_)));
     ring.world.resume(1);
+    ring.await_snared(REVERTED)?;
     let _unavailable = ring.get(1, &key)?;
     finish_with_a_new_run(ring)
 }

@@ -54,13 +54,6 @@ impl Node {
         self.cx.wake_after(Duration::ZERO);
     }
 
-    /// The wall clock has leapt ahead, as it does when it is set after a snapshot is restored. The node votes on
-    /// nothing until its peers' clocks have cleared it, and otherwise ends with [`crate::Stop::LostTime`].
-    pub fn doubt_clock(&mut self, now: Time) {
-        let now = self.set_time(now);
-        self.replica.doubt_clock(now);
-    }
-
     fn is_of_this_archive(&mut self, from: &Sender, theirs: Option<Lineage>) -> bool {
         match (self.replica.lineage(), theirs) {
             (Some(ours), Some(theirs)) if ours != theirs => {

@@ -47,8 +47,6 @@ struct Inquiry {
     answered: Vec<Id>,
     /// Those that find this node's clock behind.
     accusers: Vec<Id>,
-    /// The node's own wall clock has leapt, so only peers that know its other clock can clear it, and all must agree.
-    needs_answers: bool,
     deferred: Vec<(Sender, Message)>,
     ask_at: Time,
     end_at: Time,
@@ -57,14 +55,7 @@ struct Inquiry {
 impl Inquiry {
     fn new(now: Time) -> Inquiry {
         let (answered, accusers, deferred) = Default::default();
-        Inquiry {
-            answered,
-            accusers,
-            needs_answers: false,
-            deferred,
-            ask_at: now,
-            end_at: now + INQUIRY_TIME_MAX,
-        }
+        Inquiry { answered, accusers, deferred, ask_at: now, end_at: now + INQUIRY_TIME_MAX }
     }
 
     fn has_heard_enough(&self, env: &Env, fellows: usize) -> bool {
@@ -74,14 +65,6 @@ impl Inquiry {
             holding.superseded.is_some() || answered.count() >= majority(holding.roster.seats.len())
         });
         has_majority && (self.accusers.is_empty() || self.answered.len() >= ANSWERS_MIN.min(fellows))
-    }
-}
-
-impl super::Replica {
-    pub fn doubt_clock(&mut self, now: Time) {
-        let inquiry = self.rollback.inquiry.get_or_insert_with(|| Inquiry::new(now));
-        inquiry.needs_answers = true;
-        inquiry.answered.clear();
     }
 }
 
@@ -172,10 +155,7 @@ impl Rollback {
         }
         self.has_news = true;
         pulse.yours.into_iter().for_each(|recollection| self.compare(env, from, recollection));
-        let knows_my_clock =
-            pulse.yours.is_some_and(|it| it.run == run_of(env.cx.me.boot) && it.least.seconds > 0);
         if let Some(inquiry) = self.inquiry.as_mut().filter(|inquiry| !inquiry.answered.contains(&from.id()))
-            && (knows_my_clock || !inquiry.needs_answers)
         {
             inquiry.answered.push(from.id());
         }
@@ -204,11 +184,6 @@ impl Rollback {
         self.fellows.clear();
     }
 
-    /// Whether the node must not act of its own accord either.
-    pub fn doubts_clock(&self) -> bool {
-        self.inquiry.as_ref().is_some_and(|inquiry| inquiry.needs_answers)
-    }
-
     /// Gives a message back, unless it must wait for an inquiry.
     pub fn defer(&mut self, from: &Sender, message: Message) -> Option<Message> {
         let Some(inquiry) = &mut self.inquiry else { return Some(message) };
@@ -221,13 +196,8 @@ impl Rollback {
     /// Sends the questions that are due. When an inquiry has cleared the node, returns the messages that waited.
     pub fn pursue(&mut self, env: &mut Env) -> Option<Vec<(Sender, Message)>> {
         let mut inquiry = self.inquiry.take_if(|inquiry| inquiry.end_at != Time::NEVER)?;
-        let has_heard_enough = inquiry.has_heard_enough(env, self.fellows.len());
-        if has_heard_enough || env.cx.is_due(inquiry.end_at) {
-            let is_cleared = match inquiry.needs_answers {
-                true => has_heard_enough && inquiry.accusers.is_empty(),
-                false => 2 * inquiry.accusers.len() <= inquiry.answered.len(),
-            };
-            if is_cleared {
+        if inquiry.has_heard_enough(env, self.fellows.len()) || env.cx.is_due(inquiry.end_at) {
+            if 2 * inquiry.accusers.len() <= inquiry.answered.len() {
                 return Some(inquiry.deferred);
             }
             self.end_run(env);
