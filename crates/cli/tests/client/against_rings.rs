@@ -2,6 +2,7 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
+use std::time::Duration;
 
 use crate::ring::{Ring, free_address};
 use crate::shell::{Ran, Shell, records, sorted, wait_until};
@@ -65,7 +66,7 @@ fn an_export_under_churn_restores_to_the_same_bytes() {
     ring.shell.run_with_input("import", input.clone() + &records("gone", 5)).exits(0);
     (0..5).for_each(|number| drop(ring.shell.run(&format!("delete gone{number}")).exits(0)));
 
-    let (exporter, stop) = (Shell::new(ring.members[0].http.clone()), AtomicBool::new(false));
+    let (exporter, stop) = (Shell::new(ring.http(0)), AtomicBool::new(false));
     thread::scope(|scope| {
         let _stop = StopOnDrop(&stop);
         scope.spawn(|| {
@@ -74,13 +75,13 @@ fn an_export_under_churn_restores_to_the_same_bytes() {
                 assert!(sorted(&exporter.read("backup.jsonl")) == sorted(&input), "the export differs");
             }
         });
-        ring.add();
-        let mut leaver = ring.members.remove(1);
-        ring.shell.run(&format!("leave --node {}", leaver.http)).exits(0).says("has left");
-        assert!(leaver.process.0.wait().unwrap().success());
+        ring.add(&[]);
+        ring.shell.run(&format!("leave --node {}", ring.http(1))).exits(0).says("has left");
+        assert!(ring.nodes.wait_exit(1, Duration::from_secs(60)).unwrap().success());
+        ring.nodes.kill(1);
         ring.settle();
-        ring.members.remove(1);
-        ring.add();
+        ring.nodes.kill(2);
+        ring.add(&[]);
         ring.settle();
     });
     drop(ring);
@@ -97,11 +98,11 @@ fn recover_rebuilds_what_check_says_has_no_quorum() {
     let input = records("k", 200);
     ring.shell.run_with_input("import", &input).exits(0);
     ring.settle();
-    ring.shell.run("recover --data n0 --yes").exits(0).says("Nothing was changed");
+    ring.shell.run("recover --data node0 --yes").exits(0).says("Nothing was changed");
 
-    ring.members.truncate(1);
-    ring.add();
-    ring.add();
+    ring.nodes.kill_all(&[1, 2]);
+    ring.add(&[]);
+    ring.add(&[]);
     let shell = &ring.shell;
     wait_until("all three ranges had no quorum", || {
         let check = shell.run("check --json").exits(4).json();
@@ -112,15 +113,18 @@ fn recover_rebuilds_what_check_says_has_no_quorum() {
     shell.run("init --data stranger").exits(0);
     // Each of these waits on the dead nodes, and none changes the ring.
     thread::scope(|scope| {
-        scope
-            .spawn(|| shell.run("check").exits(4).says("has no quorum").says("waits for").says("on host n1"));
+        scope.spawn(|| {
+            shell.run("check").exits(4).says("has no quorum").says("waits for").says("on host host1")
+        });
         scope
             .spawn(|| shell.run("check --quorum-only").exits(4).says("at least 200 records").says("partial"));
         scope.spawn(|| shell.run("export --retry-for 0").exits(2).says("not complete"));
-        scope.spawn(|| shell.run("recover --data n0").exits(2).says("are lost").says("nothing was changed"));
+        scope.spawn(|| {
+            shell.run("recover --data node0").exits(2).says("are lost").says("nothing was changed")
+        });
         scope.spawn(|| shell.run("recover --data stranger --yes").exits(2).says("authority"));
     });
-    shell.run("recover --data n0 --yes").exits(0).says("Recovered");
+    shell.run("recover --data node0 --yes").exits(0).says("Recovered");
     ring.settle();
     assert_eq!(sorted(&shell.run("export").exits(0).text()), sorted(&input));
 }
@@ -149,10 +153,10 @@ fn tls_needs_the_right_certificate_and_skips_the_proxy_on_loopback() {
 #[test]
 fn a_read_only_node_stores_and_serves_but_takes_no_write() {
     let mut ring = Ring::start(3);
-    ring.shell.run("invite --data n0 --out invitation --read-only").exits(0).says("read-only");
-    ring.add();
+    ring.shell.run("invite --data node0 --out invitation --read-only").exits(0).says("read-only");
+    ring.add(&[]);
     ring.settle();
-    let (shell, reader) = (&ring.shell, format!("--node {}", ring.members[3].http));
+    let (shell, reader) = (&ring.shell, format!("--node {}", ring.http(3)));
     shell.run_with_input("import", records("k", 500)).exits(0);
     for write in ["put k1 v", "delete k1", "delete --prefix k --yes"] {
         shell.run(&format!("{write} {reader}")).exits(2).says("read-only invitation");

@@ -51,7 +51,7 @@ fn a_backup_of_one_percent_of_changes_moves_under_five_percent_of_the_bytes() {
         (0..10_000).step_by(step).map(|n| line(&format!("b/{n}"), &format!("{edition}{n:0499}"))).collect()
     };
     shell.run_with_input("import", lines(1, 1)).exits(0);
-    let (node, moved) = meter(ring.members[1].http.clone());
+    let (node, moved) = meter(ring.http(1));
     shell.run(&format!("export --node {node} --out full")).exits(0);
     let whole = moved.swap(0, Relaxed);
 

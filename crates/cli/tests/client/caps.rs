@@ -8,13 +8,13 @@ use crate::ring::Ring;
 use crate::shell::{records, sorted, wait_until};
 
 fn status(ring: &Ring, member: usize) -> Value {
-    ring.shell.run(&format!("status --json --node {}", ring.members[member].http)).exits(0).json()
+    ring.shell.run(&format!("status --json --node {}", ring.http(member))).exits(0).json()
 }
 
 #[test]
 fn an_export_draws_no_more_from_an_owner_than_its_upload_cap() {
     let mut ring = Ring::start(3);
-    ring.add_with(" --max-upload 0.8");
+    ring.add(&["--max-upload", "0.8"]);
     ring.settle();
     let input = records("k", 20_000);
     ring.shell.run_with_input("import", &input).exits(0);
@@ -33,10 +33,10 @@ fn an_export_draws_no_more_from_an_owner_than_its_upload_cap() {
 #[test]
 fn a_node_at_its_traffic_cap_hands_its_ranges_over_and_still_serves() {
     let mut ring = Ring::start(3);
-    ring.add_with(" --max-traffic 4MB");
+    ring.add(&["--max-traffic", "4MB"]);
     ring.settle();
     assert_ne!(status(&ring, 3)["ranges"], serde_json::json!([]));
-    let (input, capped) = (records("k", 20_000), format!("--node {}", ring.members[3].http));
+    let (input, capped) = (records("k", 20_000), format!("--node {}", ring.http(3)));
     ring.shell.run_with_input(&format!("import {capped}"), &input).exits(0);
     wait_until("the node held nothing", || status(&ring, 3)["ranges"] == serde_json::json!([]));
     ring.shell.run(&format!("status {capped}")).exits(0).says("of 4.00 MB allowed").says("--max-traffic");

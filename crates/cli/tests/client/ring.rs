@@ -1,20 +1,15 @@
-//! A ring of real processes with three copies of each record.
+//! A ring of real processes with three copies of each record, and a shell to talk to it.
 
 use std::net::{TcpListener, UdpSocket};
 
-use crate::shell::{Process, Shell};
+use ringkeep_load::RingOptions;
 
-pub struct Member {
-    pub process: Process,
-    pub http: String,
-    peer: String,
-}
+use crate::shell::{Shell, wait_until};
 
 pub struct Ring {
-    pub members: Vec<Member>,
-    /// Talks to the first member, whose folder is `n0`.
+    pub nodes: ringkeep_load::Ring,
+    /// Talks to the founder. Its folder holds `node0` and `invitation`.
     pub shell: Shell,
-    started: usize,
 }
 
 pub fn free_address() -> String {
@@ -28,39 +23,27 @@ pub fn free_address() -> String {
 
 impl Ring {
     pub fn start(size: usize) -> Ring {
-        let http = free_address();
-        let mut ring = Ring { members: Vec::new(), shell: Shell::new(http.clone()), started: 0 };
-        ring.shell.run("init --data n0 --replicas 3").exits(0);
-        ring.shell.run("invite --data n0 --out invitation").exits(0);
-        ring.add_at(http, "");
-        (1..size).for_each(|_| ring.add());
+        let mut shell = Shell::new(String::new());
+        let options = RingOptions::new(env!("CARGO_BIN_EXE_ringkeep"), shell.path(""));
+        let nodes = ringkeep_load::Ring::start(RingOptions { replicas: 3, ..options }, size, size).unwrap();
+        shell.node = nodes.url(0);
+        let ring = Ring { nodes, shell };
         ring.settle();
         ring
     }
 
-    pub fn add(&mut self) {
-        self.add_with("");
+    pub fn http(&self, node: usize) -> String {
+        self.nodes.nodes[node].spec.endpoint.http.to_string()
     }
 
-    /// The flags start with a space.
-    pub fn add_with(&mut self, flags: &str) {
-        self.add_at(free_address(), flags);
-    }
-
-    fn add_at(&mut self, http: String, flags: &str) {
-        let (name, peer) = (format!("n{}", self.started), free_address());
-        self.started += 1;
-        let mut line =
-            format!("node --data {name} --host {name} --listen {peer} --http {http} --resp off{flags}");
-        if let Some(seed) = self.members.first() {
-            line += &format!(" --invite invitation --join {}", seed.peer);
-        }
-        self.members.push(Member { process: self.shell.spawn(&line), http, peer });
+    pub fn add(&mut self, flags: &[&str]) {
+        self.nodes.options.args = flags.iter().map(|flag| flag.to_string()).collect();
+        self.nodes.add(&format!("host{}", self.nodes.nodes.len())).unwrap();
     }
 
     pub fn settle(&self) {
-        crate::shell::wait_until("every node was in the ring", || {
-            self.shell.run("check --wait 60 --json").exits(0).json()["nodes"] == self.members.len()
+        wait_until("every node was in the ring", || {
+            self.shell.run("check --wait 60 --json").exits(0).json()["nodes"] == self.nodes.members().len()
         });
     }
 }

@@ -3,9 +3,10 @@
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::path::PathBuf;
-use std::process::{Child, Command, Output, Stdio};
+use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
+use ringkeep_load::ring::Process;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -49,9 +50,9 @@ impl Shell {
     }
 
     pub fn spawn(&self, line: &str) -> Process {
-        Process(
-            self.command(line.split(' ')).env("RINGKEEP_LOG", "error").stdout(Stdio::null()).spawn().unwrap(),
-        )
+        let mut command = self.command(line.split(' '));
+        command.env("RINGKEEP_LOG", "error").stdout(Stdio::null());
+        Process::spawn(command).unwrap()
     }
 }
 
@@ -89,16 +90,6 @@ impl Ran {
 
     pub fn json(&self) -> Value {
         serde_json::from_slice(&self.0.stdout).unwrap()
-    }
-}
-
-/// Killed when dropped.
-pub struct Process(pub Child);
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
     }
 }
 

@@ -1,11 +1,13 @@
 //! Real `ringkeep` processes in a scratch folder.
+//!
+//! These tests are about how a node is started, so they write its command line out, and use no ring launcher.
 
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::{TcpListener, UdpSocket};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::process::{Child, Command, ExitStatus, Output, Stdio};
+use std::process::{Command, ExitStatus, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use ringkeep_json::Status;
@@ -80,7 +82,9 @@ impl Place {
     /// Its output goes to `NAME.log`.
     pub fn spawn(&self, line: &str, name: &str) -> Process {
         let log = File::create(self.path(&format!("{name}.log"))).unwrap();
-        Process(self.command(line).stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap())
+        let mut command = self.command(line);
+        command.stdout(log.try_clone().unwrap()).stderr(log);
+        Process::spawn(command)
     }
 
     /// The flags for a node on the `slot`th three ports, joining through slot 0.
@@ -192,35 +196,25 @@ impl Drop for Place {
 }
 
 /// Killed with SIGKILL when dropped.
-pub struct Process(pub Child);
+pub struct Process(ringkeep_load::ring::Process);
 
 impl Process {
+    pub fn spawn(command: Command) -> Process {
+        Process(ringkeep_load::ring::Process::spawn(command).unwrap())
+    }
+
     pub fn pid(&self) -> u32 {
-        self.0.id()
+        self.0.pid()
     }
 
     pub fn terminate(&mut self) -> ExitStatus {
-        signal(self.pid(), Signal::TERM);
+        self.0.signal(Signal::TERM);
         self.wait()
     }
 
     #[track_caller]
     pub fn wait(&mut self) -> ExitStatus {
-        let began = Instant::now();
-        loop {
-            if let Some(status) = self.0.try_wait().unwrap() {
-                return status;
-            }
-            assert!(began.elapsed() < PATIENCE, "the process did not exit");
-            std::thread::sleep(Duration::from_millis(20));
-        }
-    }
-}
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
+        self.0.wait(PATIENCE).expect("the process did not exit")
     }
 }
 

@@ -14,7 +14,9 @@ fn a_log_that_nobody_reads_stops_nothing() {
     fcntl_setfl(&log, OFlags::NONBLOCK).unwrap();
     while log.write(b"full").is_ok() {}
     fcntl_setfl(&log, OFlags::empty()).unwrap();
-    let mut node = Process(place.command(&place.node_line(0, 0)).stderr(log).spawn().unwrap());
+    let mut command = place.command(&place.node_line(0, 0));
+    command.stderr(log);
+    let mut node = Process::spawn(command);
     place.settle([0]);
     assert_eq!(place.load(0, 10), place.records(0));
     assert!(node.terminate().success());

@@ -66,7 +66,7 @@ impl NodeSpec {
     }
 }
 
-/// Killed when dropped, and when this program dies in any way.
+/// Killed when dropped. If it began as [`Process::command`], also when this program dies in any way.
 #[derive(Debug)]
 pub struct Process(Child);
 
@@ -84,7 +84,7 @@ static SPAWNER: LazyLock<mpsc::Sender<Order>> = LazyLock::new(|| {
 });
 
 impl Process {
-    /// Append a program and its arguments, and pass it to [`Process::spawn`].
+    /// Runs `setpriv`, from util-linux. Append a program and its arguments, and pass it to [`Process::spawn`].
     pub fn command() -> Command {
         let mut command = Command::new("setpriv");
         command.args(["--pdeathsig", "KILL"]).stdin(Stdio::null());
@@ -93,8 +93,9 @@ impl Process {
 
     pub fn spawn(command: Command) -> Result<Process> {
         let (reply, child) = mpsc::channel();
+        let program = command.get_program().to_owned();
         SPAWNER.send((command, reply))?;
-        Ok(Process(child.recv()?.context("cannot run setpriv, which is part of util-linux")?))
+        Ok(Process(child.recv()?.with_context(|| format!("cannot run {}", program.display()))?))
     }
 
     pub fn pid(&self) -> u32 {
