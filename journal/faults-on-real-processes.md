@@ -128,6 +128,29 @@ get no quorum for. It waits 1 s and two timeouts for late acknowledgements, and 
 a fault is when ranges are copied, and stalls are likeliest. As a check, owners were stopped 12 times for 0.4 to 1.2 s under
 constant writes. At `8c65b4d` one write in 54,454 got 504, after 2.1 s; at `90deafe`, none in 36,804. That matches, and is no proof.
 
+## Faults that the suite had missed
+
+`720acaf` passed all 46 scenarios and lost writes all the same. Each had spoilt one disk at a time, with whole files or a flipped bit, and no process ever
+lost an unsynced byte, since a kill leaves the page cache alone. Each scenario below fails on `720acaf`.
+
+| Scenario | What `720acaf` does | Why no earlier scenario showed it |
+| --- | --- | --- |
+| `disk-many-blank` | 126 keys are not linearizable | One bad disk at a time |
+| `disk-torn-pages` | It calls its store damaged, in 3 runs of 3 | Kills, and no power cuts |
+| `memory-snapshot` | 60 of 60 keys are not linearizable | Every old disk came with a restart |
+| `late-writes` | 24 of 24 abandoned writes are applied | The checker lets a write land until its answer, however late |
+| `hosts-relabelled` | It saves writes on two hosts | Labels never changed |
+| `disk-mounted-late` | It writes into another node's folder | Folders changed only while a node was down |
+| `handoff-joiner-dies` | The range stays down | A handoff met one fault at a time |
+
+**Torn pages know no engine.** The nodes' volume is an image on a second volume, which is frozen. Syncs then hang, the image holds what was synced, and the
+files hold what was written. The disk after the cut is the image plus a random share of the pages that differ. At first `720acaf` passed: it
+discards a log only when a sound page follows a gap in one batch, and intact replicas covered for it. So the scenario now also
+requires that no node calls a torn tail damage.
+
+**A wrong guess.** `handoff-joiner-dies` first killed the newcomer and its successor, and a range stayed down on the mended code too. The newcomer had
+already earned a full seat in a short range, so that was a lost majority. It now kills the one replica that shares no other range with the newcomer.
+
 ## Fuzzing
 
 libFuzzer ran for two minutes on each of six targets, 20 million inputs in all, and made no parser panic. After
