@@ -80,7 +80,7 @@ fn run() -> anyhow::Result<ExitCode> {
         Command::Dev(args) => process::block_on(dev::run(args))?,
         Command::Init(args) => ring::init(&args)?,
         Command::Invite(args) => ring::invite(&args)?,
-        Command::Node(args) => process::block_on(node::run(*args))?,
+        Command::Node(args) => process::block_on_resting(ringkeep_node::rest_ports, node::run(*args))?,
         Command::Host(args) => process::block_on(host::run(*args))?,
         Command::Client(command) => return Ok(ringkeep_client::run(*command)),
         Command::Revoke(command) => process::block_on(revoke::run(command))?,

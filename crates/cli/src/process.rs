@@ -16,8 +16,17 @@ macro_rules! say {
 }
 pub(crate) use say;
 
+/// Polled more often, the sockets of a busy node would never let it run out of tasks.
+const TASKS_A_POLL: u32 = 1024;
+
 pub fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    block_on_resting(|| (), work)
+}
+
+/// Calls `rest` whenever no task is ready.
+pub fn block_on_resting<T>(rest: fn(), work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_all().event_interval(TASKS_A_POLL).on_thread_park(rest).build()?;
     let result = runtime.block_on(work);
     // Not a drop, which would wait for a hung disk or name lookup.
     runtime.shutdown_background();

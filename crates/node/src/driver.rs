@@ -19,6 +19,7 @@ use crate::courier::Courier;
 use crate::folder::{Folder, State};
 use crate::handle::{Command, Inbox, OrderError};
 use crate::report::Topic;
+use crate::rest::Rest;
 use crate::seeds::Finding;
 use crate::storage::{Disk, DiskEvent, Engine, IntakePolicy, Space};
 use crate::trim;
@@ -53,6 +54,9 @@ pub struct Driver<'a> {
     origin: Instant,
     clocks: Clocks,
     alarm: Alarm,
+    rest: Rest,
+    /// The least time from the start of this round to the next.
+    round_time: Duration,
     /// Dropping a reply tells its caller that the outcome is unknown.
     replies: FxHashMap<Ticket, oneshot::Sender<Answer>>,
     intake: Intake,
@@ -73,6 +77,8 @@ impl<'a> Driver<'a> {
             around,
             origin: Instant::now(),
             clocks: Clocks::new(),
+            rest: Rest::default(),
+            round_time: Duration::ZERO,
             alarm: Alarm::new().map_err(|error| StoreError::Failed(error.to_string()))?,
             replies: FxHashMap::default(),
             intake,
@@ -113,7 +119,8 @@ impl<'a> Driver<'a> {
             if let Break(stop) = self.check_clocks(longest_sleep) {
                 return stop;
             }
-            first.into_iter().for_each(|incoming| self.handle_incoming(self.now(), incoming));
+            let began = self.now();
+            first.into_iter().for_each(|incoming| self.handle_incoming(began, incoming));
             let inputs = self.drain_inputs();
             // Whatever is sent after this check answers what came before it, so at worst it is a late packet.
             if let Break(stop) = self.check_clocks(Duration::ZERO) {
@@ -134,6 +141,7 @@ impl<'a> Driver<'a> {
                 self.around.inbox.board.expect_driver(Some((self.origin + (alarm_at - Time(0))).into_std()));
             }
             longest_sleep = alarm_at - now;
+            std::thread::sleep(self.round_time.saturating_sub(now - began));
             if inputs >= BUSY_ROUND {
                 tokio::task::yield_now().await;
             }
@@ -198,6 +206,7 @@ impl<'a> Driver<'a> {
                 Event::Stop(stop) => outcome = Break(stop),
             }
         }
+        self.round_time = self.rest.note_round(now, self.replies.len(), answers.len());
         self.around.courier.send(answers);
         self.around.inbox.set_ready(self.core.is_ready());
         outcome
