@@ -113,7 +113,7 @@ impl<'a> Driver<'a> {
                     return stop;
                 },
                 incoming = self.around.transport.recv() => first = Some(incoming),
-                Some(command) = self.around.inbox.commands.recv() => self.handle_command(self.now(), command),
+                () = self.around.inbox.wait() => {}
                 () = self.alarm.ring() => {}
             }
             if let Break(stop) = self.check_clocks(longest_sleep) {
@@ -172,7 +172,7 @@ impl<'a> Driver<'a> {
         }
         let now = self.now();
         for _ in 0..COMMANDS_A_ROUND {
-            let Ok(command) = self.around.inbox.commands.try_recv() else { break };
+            let Some(command) = self.around.inbox.take() else { break };
             self.handle_command(now, command);
             count += 1;
         }
@@ -209,6 +209,9 @@ impl<'a> Driver<'a> {
         self.round_time = self.rest.note_round(now, self.replies.len(), answers.len());
         self.around.courier.send(answers);
         self.around.inbox.set_ready(self.core.is_ready());
+        if self.core.is_ready() {
+            self.around.inbox.release();
+        }
         outcome
     }
 

@@ -73,9 +73,43 @@ pub struct Handle {
 pub struct Inbox {
     pub commands: mpsc::Receiver<Command>,
     pub(crate) board: Arc<Board>,
+    /// The head of the queue, once it has been waited for.
+    first: Option<Command>,
+    held_until: Option<Instant>,
 }
 
 impl Inbox {
+    /// Leaves commands in the queue, for the next run to serve by their deadlines, until [`Inbox::release`].
+    pub(crate) fn hold(&mut self, at_most: Duration) {
+        self.held_until = Some(Instant::now() + at_most);
+    }
+
+    pub(crate) fn release(&mut self) {
+        self.held_until = None;
+    }
+
+    /// Waits until [`Inbox::take`] has a command.
+    pub(crate) async fn wait(&mut self) {
+        if let Some(until) = self.held_until {
+            sleep_until(until).await;
+            self.release();
+        }
+        if self.first.is_none() {
+            self.first = self.commands.recv().await;
+        }
+        if self.first.is_none() {
+            std::future::pending().await
+        }
+    }
+
+    pub(crate) fn take(&mut self) -> Option<Command> {
+        if self.held_until.is_some() {
+            None
+        } else {
+            self.first.take().or_else(|| self.commands.try_recv().ok())
+        }
+    }
+
     pub fn set_ready(&self, ready: bool) {
         self.board.set_ready(ready);
     }
@@ -118,7 +152,10 @@ impl Handle {
     pub fn new(deadline: Duration) -> (Handle, Inbox) {
         let (sender, commands) = mpsc::channel(QUEUED_MAX);
         let board = Arc::new(Board::new());
-        (Handle { commands: sender, board: Arc::clone(&board), deadline }, Inbox { commands, board })
+        (
+            Handle { commands: sender, board: Arc::clone(&board), deadline },
+            Inbox { commands, board, first: None, held_until: None },
+        )
     }
 
     /// For a request that the node itself has just made up.

@@ -320,7 +320,7 @@ pub async fn while_down<T>(
         tokio::select! {
             done = &mut work => return Some(done),
             _ = stop.wait_for(|stop| *stop) => return None,
-            Some(command) = inbox.commands.recv() => command.refuse(failure),
+            () = inbox.wait() => inbox.take().into_iter().for_each(|command| command.refuse(failure)),
         }
     }
 }

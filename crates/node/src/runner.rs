@@ -20,6 +20,8 @@ use crate::storage::IntakePolicy;
 
 /// After a boot this long, the next fault is a new one.
 const HEALTHY_BOOT: Duration = Duration::from_secs(60);
+/// Requests wait this long for the run that follows lost time, and are then refused.
+const RENEWAL_MAX: Duration = Duration::from_secs(2);
 const FAREWELL: Duration = Duration::from_secs(1);
 
 pub struct Runner {
@@ -74,7 +76,8 @@ impl Runner {
         let ended = self.live(stop).await;
         self.inbox.set_ready(false);
         self.inbox.commands.close();
-        while let Ok(command) = self.inbox.commands.try_recv() {
+        self.inbox.release();
+        while let Some(command) = self.inbox.take() {
             command.refuse(Failure::Stopping);
         }
         ended
@@ -103,6 +106,7 @@ impl Runner {
                 Stop::Duplicate(_) => return Err(Error::Stopped(ended)),
                 Stop::LostTime => {
                     tracing::warn!("{ended}; it starts a new run");
+                    inbox.hold(RENEWAL_MAX);
                     let Some(next) =
                         while_down(inbox, &mut stop, Failure::Unavailable, life.renew(disk)).await
                     else {

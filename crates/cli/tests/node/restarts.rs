@@ -65,6 +65,19 @@ fn a_node_that_has_lost_time_no_longer_makes_a_quorum_with_a_laggard() {
 }
 
 #[test]
+fn requests_that_reach_a_node_as_it_wakes_are_served_by_its_new_run() {
+    let place = Place::founded(3);
+    let ring = place.ring(4);
+    signal(ring[1].pid(), Signal::STOP);
+    std::thread::sleep(std::time::Duration::from_secs(4));
+    signal(ring[1].pid(), Signal::CONT);
+    for _ in 0..20 {
+        assert_eq!(place.http_status(1, "/v1/keys/absent"), 404);
+    }
+    assert!(place.read("node1.log").contains("has lost time"));
+}
+
+#[test]
 fn a_founder_that_lost_its_store_does_not_found_again() {
     let place = Place::founded(1);
     let ring = place.ring(1);
