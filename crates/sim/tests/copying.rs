@@ -1,7 +1,7 @@
 //! How records get to a node that lacks them: from whom, in what order, and how often.
 
 use ringkeep_core::{Counters, Table};
-use ringkeep_sim::{Checked, MS, Ring, SECOND, Settings};
+use ringkeep_sim::{Checked, Cut, MS, Ring, SECOND, Settings};
 
 const NODES: usize = 9;
 const KEYS: usize = 2_700;
@@ -79,4 +79,31 @@ fn a_range_that_has_lost_a_copy_goes_before_a_newcomers_own() -> Checked {
     run_until(&mut ring, |ring| held_of_range(ring, newcomer, 8) == held_of_range(ring, 8, 8))?;
     assert!(held_of_range(&ring, newcomer, 1) < held_of_range(&ring, 1, 1));
     ring.finish()
+}
+
+/// The bytes of records that all machines have been sent since they started.
+fn received(ring: &mut Ring) -> u64 {
+    let statuses = ring.world.machines.iter_mut().filter_map(|machine| machine.status());
+    statuses.map(|status| status.counters.copied_bytes_received).sum()
+}
+
+#[test]
+fn an_outage_is_copied_slowly_and_its_end_costs_next_to_nothing() -> Checked {
+    let settings = Settings { replicas: 7, copy_rate: Some(100), table_capacity: 100, ..Settings::default() };
+    let mut ring = Ring::formed(1, settings, 0..32)?;
+    ring.fill(9_600)?;
+    ring.run_for(60 * SECOND)?;
+    let away: Vec<usize> = (0..32).step_by(4).collect();
+    let ranges = away.iter().flat_map(|&m| ring.world.machines[m].status().unwrap().ranges);
+    let lost: u64 = ranges.map(|range| range.bytes).sum();
+
+    let before = received(&mut ring);
+    ring.world.cuts = vec![Cut::Apart(away)];
+    ring.run_for(60 * SECOND)?;
+    let meanwhile = received(&mut ring) - before;
+    ring.world.cuts.clear();
+    ring.settle()?;
+    let afterwards = received(&mut ring) - before - meanwhile;
+    assert!(meanwhile < lost / 4 && afterwards < lost / 10, "{meanwhile} and {afterwards} of {lost}");
+    Ok(())
 }

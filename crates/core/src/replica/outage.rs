@@ -8,6 +8,7 @@ use crate::types::{Time, Tuning, secs};
 
 /// A loss is taken to be for good after one to two of these.
 const PERIOD: Duration = secs(30 * 60);
+const AFTERMATH: Duration = secs(60);
 const SHARE_MIN: usize = 16;
 
 /// The most nodes that the ring has had in this period and the last.
@@ -16,14 +17,23 @@ pub(crate) struct Outage {
     peak: usize,
     earlier_peak: usize,
     since: Time,
+    over_at: Time,
 }
 
 impl Outage {
-    pub fn note_ring_size(&mut self, nodes: usize, now: Time) {
+    pub fn note_ring_size(&mut self, nodes: usize, now: Time, tuning: &Tuning) {
+        if self.is_under_way(nodes, tuning) {
+            self.over_at = now + AFTERMATH;
+        }
         if now - self.since > PERIOD {
-            *self = Outage { peak: 0, earlier_peak: self.peak, since: now };
+            (self.peak, self.earlier_peak, self.since) = (0, self.peak, now);
         }
         self.peak = self.peak.max(nodes);
+    }
+
+    /// Whether one is under way, or nodes that have just come back may yet take their seats again.
+    pub fn is_recent(&self, now: Time) -> bool {
+        now < self.over_at
     }
 
     pub fn is_under_way(&self, nodes: usize, tuning: &Tuning) -> bool {
@@ -39,10 +49,10 @@ mod tests {
     #[test]
     fn an_outage_is_a_large_share_and_ends_when_it_has_lasted_an_hour() {
         let (mut outage, tuning) = (Outage::default(), Tuning::default());
-        outage.note_ring_size(20_000, Time(0));
+        outage.note_ring_size(20_000, Time(0), &tuning);
         assert!(!outage.is_under_way(19_500, &tuning));
         let is_under_way = |minute: &u64| {
-            outage.note_ring_size(15_000, Time(0) + secs(minute * 60));
+            outage.note_ring_size(15_000, Time(0) + secs(minute * 60), &tuning);
             outage.is_under_way(15_000, &tuning)
         };
         assert!((30..=62).contains(&(0..200).take_while(is_under_way).count()));

@@ -80,7 +80,7 @@ impl Claim {
         };
         let sources: Vec<u8> = (0..).zip(&self.followers).filter(is_source).map(|(seat, _)| seat).collect();
         let (route, may_retire) =
-            (self.route(), self.roster.seat_of(peer.id()).is_none() && self.is_proven(env));
+            (self.route(), self.roster.seat_of(peer.id()).is_none() && self.is_in_step());
         let index = self.fills.0.iter().position(|filling| filling.node == peer.id()).unwrap_or_else(|| {
             let (node, tag) = (peer.id(), env.cx.next_serial());
             self.fills.0.push(Filling { node, tag, sources: Vec::new(), asked_at: now, answer: None });
@@ -94,7 +94,7 @@ impl Claim {
             (filling.sources, filling.asked_at) = (sources.clone(), now);
             env.cx.wake_after(wait);
             if may_retire && filling.answer.is_none() {
-                // It may still hold the span under an earlier roster.
+                // It may still hold the span under an earlier roster. The job keeps its records from being purged.
                 env.cx.send(&peer.contact, ToMember::Retire { span: self.span, roster: self.roster.clone() });
             }
             let summary = env.disk.summary(self.span);

@@ -69,9 +69,11 @@ impl Situation<'_> {
 
     /// Ranges with fewer copies that will stay go first. Among equals, a newcomer's own range does, as writes
     /// to it take a detour until then. In an outage, a range with more copies than a quorum needs can wait.
-    pub fn priority(&self, is_successor: bool, is_in_outage: bool) -> Priority {
+    ///
+    /// The copies that are `ahead` of this one count as made. One finished copy is worth more than three begun.
+    pub fn priority(&self, ahead: usize, is_successor: bool, is_in_outage: bool) -> Priority {
         let staying = self.members.iter().filter(|member| member.is_ready && !member.peer.intake.is_closed());
-        match staying.count() {
+        match staying.count() + ahead {
             copies if is_in_outage && copies > majority(self.replicas.into()) => Priority::GENTLE,
             copies => Priority::new(copies, is_successor),
         }

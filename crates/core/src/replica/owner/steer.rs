@@ -54,9 +54,9 @@ impl Claim {
     }
 
     /// How urgent it is to fill a member that lacks records.
-    pub fn repair_priority(&self, env: &Env) -> Priority {
+    pub fn repair_priority(&self, env: &Env, ahead: usize) -> Priority {
         let members: Vec<Member> = self.followers.iter().map(|follower| follower.assess(env)).collect();
-        self.situation(env, &members).priority(true, env.is_in_outage())
+        self.situation(env, &members).priority(ahead, true, env.outage.is_recent(env.cx.now))
     }
 
     fn situation<'a>(&self, env: &Env, members: &'a [Member]) -> Situation<'a> {
@@ -98,7 +98,7 @@ impl Claim {
         let recruit = |peer: &Peer| {
             let priority = match is_at_leisure {
                 true => Priority::GENTLE,
-                false => situation.priority(*peer == wanted[0], env.is_in_outage()),
+                false => situation.priority(0, *peer == wanted[0], env.is_in_outage()),
             };
             self.recruit(env, candidates, peer, priority, is_at_leisure)
         };

@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::claim::Claim;
+use super::claim::{Claim, Follower};
 use super::fills::pulls;
 use crate::context::links::backoff;
 use crate::replica::env::Env;
@@ -149,7 +149,10 @@ impl Claim {
         if self.followers[index].sweeps.fetching != Fetching::UnderWay {
             return false;
         }
-        let (peer, priority) = (self.followers[index].peer.clone(), self.repair_priority(env));
+        let is_fetching =
+            |other: &&Follower| other.sweeps.fetching == Fetching::UnderWay && !other.is_silent(env);
+        let ahead = self.followers[..index].iter().filter(is_fetching).count();
+        let (peer, priority) = (self.followers[index].peer.clone(), self.repair_priority(env, ahead));
         let is_done = self.fill(env, &peer, priority).is_some_and(|progress| progress.is_done);
         if is_done {
             self.followers[index].sweeps.fetching = Fetching::Over;
