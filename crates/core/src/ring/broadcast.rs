@@ -32,6 +32,9 @@ const BATCH_GAPS: [Duration; 2] = [ms(50), ms(150)];
 const LARGE_RING_BATCH_GAPS: [Duration; 2] = [ms(150), ms(400)];
 /// So that a message fits in one datagram.
 const BATCH_BYTES: usize = 1000;
+/// A head fans so many parts of a batch out itself, and hands each further one to another node of its sixteenth.
+/// The return of a region would otherwise fill its uplink for ten seconds.
+const OWN_PARTS_MAX: usize = 3;
 const BATCHED_MAX: usize = 1 << 14;
 const DELIVERIES_MAX: usize = 1 << 12;
 /// So much news in a tick or two is a storm.
@@ -71,6 +74,12 @@ fn head(view: &View, id: Id, attempt: usize) -> Option<&Peer> {
     let span = prefix_span(id, 1);
     let offset = (span.last.0 - span.first.0) / ATTEMPTS as u128 * attempt as u128;
     view.table.within(Span::new(Id(span.first.0 + offset), span.last)).flatten().next()
+}
+
+fn helper(cx: &mut Context, view: &View, span: Span) -> Option<Contact> {
+    let count: usize = view.table.within(span).map(<[Peer]>::len).sum();
+    let peer = view.table.within(span).flatten().nth(cx.rng.usize(..count.max(1)))?;
+    (!cx.is_me(peer)).then_some(peer.contact)
 }
 
 fn may_gather(cx: &Context, view: &View) -> bool {
@@ -170,7 +179,10 @@ impl Broadcast {
             env.cx.modes.note(Mode::LargeRing);
         }
         let mut batch = std::mem::take(batch).into_iter().peekable();
-        while batch.peek().is_some() {
+        for part in 0.. {
+            if batch.peek().is_none() {
+                break;
+            }
             let mut bytes = 0;
             let mut fits = |news: &News| {
                 let is_first = bytes == 0;
@@ -180,7 +192,11 @@ impl Broadcast {
             let news =
                 codec::Shared::new(std::iter::from_fn(|| batch.next_if(&mut fits)).collect::<Vec<_>>());
             let spread = Spread { salt: xxh3_64(&codec::encode(&news)) as u32, digits, must: false, news };
-            if digits > 0 || (knows(env.view, Span::ALL) && may_gather(env.cx, env.view)) {
+            let own = prefix_span(env.cx.me.id(), 1);
+            let is_surplus = digits == 1 && part >= OWN_PARTS_MAX && env.view.is_ring_large(env.cx);
+            if let Some(helper) = is_surplus.then(|| helper(env.cx, env.view, own)).flatten() {
+                self.send(env, spread, own, helper, 0);
+            } else if digits > 0 || (knows(env.view, Span::ALL) && may_gather(env.cx, env.view)) {
                 self.fan_out(env, &spread);
             } else {
                 self.deliver(env, spread, Span::ALL, 0);
@@ -223,6 +239,10 @@ impl Broadcast {
         if to.key == env.cx.me.contact.key {
             return self.carry_on(env, &spread);
         }
+        self.send(env, spread, span, to, attempt);
+    }
+
+    fn send(&mut self, env: &mut Env, spread: Spread, span: Span, to: Contact, attempt: usize) {
         let number = env.cx.next_serial() as u32;
         env.cx.send(&to, OverlayMessage::Spread(number, spread.clone()));
         if self.deliveries.len() < DELIVERIES_MAX {

@@ -91,9 +91,11 @@ impl Lookups {
     pub fn refresh_fingers(&mut self, env: &mut Env) {
         let powers = env.view.chord.finger_powers();
         for power in env.view.chord.fingers.tick(powers) {
-            if !self.has(Purpose::Finger(power)) {
-                let present = env.view.chord.fingers.get(power).map(|peer| peer.contact);
-                self.start(env, Purpose::Finger(power), finger_target(env.cx.me.id(), power), present);
+            let (target, present) = (finger_target(env.cx.me.id(), power), env.view.chord.fingers.get(power));
+            // The table may be wrong in the same way, so one in four goes to the ring all the same.
+            let is_confirmed = present.is_some() && present == env.view.table.clockwise(target).next();
+            if !self.has(Purpose::Finger(power)) && (!is_confirmed || env.cx.rng.u8(..4) == 0) {
+                self.start(env, Purpose::Finger(power), target, present.map(|peer| peer.contact));
             }
         }
     }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use self::pull::{LANES, Lane, short_hash};
+use super::chord::UNBROKEN;
 use super::env::Env;
 use super::signal::Signal;
 use super::table::Table;
@@ -61,7 +62,8 @@ pub(super) struct Sync {
     breadth: usize,
     /// Until then two tables are being made one, so an entry needs only one partner's word, and none is dropped.
     merging_until: Time,
-    unlisted_ticks: u32,
+    /// The near successors that the table lacks, and for how many ticks it has.
+    unlisted: Vec<(Id, u32)>,
     /// Others' tables are capped, so a shard has to be pulled from a node near it.
     has_met_cap: bool,
     is_storming: bool,
@@ -157,12 +159,12 @@ impl Sync {
         }
     }
 
-    /// The ring is the authority: each node sees to it that its successor is next to it in the table.
+    /// The ring is the authority: each node sees to it that its near successors are in the table. The first alone
+    /// would not do after a cut, as a row from the other side lists each other and misses nobody.
     fn vouch_for_gap(&mut self, env: &mut Env) {
-        let Some(successor) = env.view.chord.successor().filter(|_| env.view.chord.is_member()).cloned()
-        else {
+        if !env.view.chord.is_member() || env.view.chord.successors.is_empty() {
             return;
-        };
+        }
         let is_unlisted = |peer: &&Peer| {
             env.view.table.is_whole(shard_of(peer.id())) && env.view.table.get(peer.id()).is_none()
         };
@@ -170,9 +172,16 @@ impl Sync {
             self.merging_until = env.cx.now + MERGING_TIME;
             self.hasten();
         }
-        self.unlisted_ticks = if is_unlisted(&&successor) { self.unlisted_ticks + 1 } else { 0 };
-        if self.unlisted_ticks >= UNLISTED_TICKS {
-            env.raise(Signal::Announce(News::Alive(successor)));
+        let before = std::mem::take(&mut self.unlisted);
+        for (place, peer) in
+            env.view.chord.near.iter().take(UNBROKEN).enumerate().filter(|(_, peer)| is_unlisted(peer))
+        {
+            let ticks = before.iter().find(|(id, _)| *id == peer.id()).map_or(1, |(_, ticks)| ticks + 1);
+            self.unlisted.push((peer.id(), ticks));
+            // A nearer predecessor goes first.
+            if ticks >= UNLISTED_TICKS + place as u32 {
+                env.view.signals.raise(Signal::Announce(News::Alive(peer.clone())));
+            }
         }
         env.detector.probe_ahead(env.cx, env.view);
     }

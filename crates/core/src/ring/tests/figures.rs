@@ -179,3 +179,33 @@ fn positions_from_nothing() {
         println!();
     }
 }
+
+#[test]
+#[ignore = "a measurement"]
+fn a_region_cut_off_for_half_a_minute() {
+    let (wan, count) = (network(), 2500);
+    let mut net = Net::settled(6, UNCAPPED, count);
+    use_wan(&mut net);
+    net.run(secs(5));
+    let is_out: Vec<bool> = (0..count).map(|process| region_of(&wan, process) == 0).collect();
+    let (whole, sides) = (std::mem::replace(&mut net.paths, Box::new(super::net::flat)), is_out.clone());
+    net.paths = Box::new(move |from, to| whole(from, to).filter(|_| sides[from] == sides[to]));
+    print_upkeep(&mut net, "during the cut", 30, |_, _| {});
+    use_wan(&mut net);
+    for period in 0..10 {
+        let known = |side: bool| {
+            let nodes = net.nodes.iter().zip(&is_out).filter(|(_, is_out)| **is_out == side);
+            let mut lacked: Vec<usize> = nodes.map(|(node, _)| count - node.overlay.table.len()).collect();
+            lacked.sort_unstable();
+            format!("{} or {}", lacked[lacked.len() / 2], lacked[lacked.len() * 99 / 100])
+        };
+        let raised: u64 = net.ring().iter().map(|peer| peer.incarnation - 1).sum();
+        let label = format!(
+            "{} s: tables lack {} inside, {} outside; {raised} new records",
+            3 * period,
+            known(true),
+            known(false)
+        );
+        print_upkeep(&mut net, &label, 3, |_, _| {});
+    }
+}

@@ -106,3 +106,32 @@ fn a_gateway_hears_news_through_its_successor() {
     net.join(Some(0), |_| {});
     net.run_until(ms(1500), |net| net.nodes[gateway].overlay.known_peers() == net.ring());
 }
+
+#[test]
+fn a_row_of_neighbours_that_most_tables_have_dropped_is_soon_listed_again() {
+    let mut net = Net::settled(9, 100_000, 200);
+    net.run(secs(2));
+    let (members, ring) = (net.members(), net.ring());
+    for &index in members.iter().filter(|index| !members[50..53].contains(index)) {
+        net.with(index, |overlay, cx| {
+            ring[51..53].iter().for_each(|peer| overlay.view.table.remove(peer.id(), cx.now))
+        });
+    }
+    net.run_until(secs(6), |net| net.wrong_tables() == 0);
+    assert_eq!(net.ring(), ring);
+}
+
+#[test]
+fn a_flood_of_news_reaches_every_table_and_is_not_sent_by_the_heads_alone() {
+    let mut net = Net::settled(10, 100_000, 1600);
+    net.run(secs(1));
+    net.nodes.iter_mut().for_each(|node| node.bytes_sent = 0);
+    for index in 0..400 {
+        net.with(index, |overlay, cx| overlay.republish(cx, cx.me.contact.addr, cx.me.intake));
+    }
+    net.run(secs(3));
+    let news_len: usize = (0..400).map(|index| crate::types::codec::encoded_len(&net.peer(index))).sum();
+    let busiest = net.nodes.iter().map(|node| node.bytes_sent).max().expect("nodes");
+    assert!(busiest < 14 * news_len, "{busiest} bytes for {news_len} of news");
+    net.run_until(secs(15), |net| net.wrong_tables() == 0);
+}
