@@ -8,6 +8,8 @@ const CREDIT_MAX: Seconds = 0.004;
 const RATE_MIN: f64 = 16_000.0;
 /// The most that trying a higher rate may add to a queue before the news is back.
 const PROBE_DELAY: Seconds = 0.035;
+/// A queue that outlasts so many cuts says nothing of the link.
+const OWN_CUTS_MAX: u32 = 2;
 const DRAIN_MAX: Seconds = 0.5;
 
 #[derive(Clone, Copy)]
@@ -18,14 +20,22 @@ pub struct Pacer {
     pub clear_at: Seconds,
     pub total: f64,
     pub cut_at: Seconds,
-    /// What got through when the last spell of congestion began.
+    /// What got through when the queue was last of this node's own making.
     capacity: f64,
-    is_retreating: bool,
+    /// The cuts since the last calm, and what got through at the first.
+    retreat: Option<(u32, f64)>,
 }
 
 impl Pacer {
     pub fn new(rate: f64) -> Pacer {
-        Pacer { rate, clear_at: 0.0, total: 0.0, cut_at: 0.0, capacity: 0.0, is_retreating: false }
+        Pacer {
+            rate,
+            clear_at: 0.0,
+            total: 0.0,
+            cut_at: 0.0,
+            capacity: if rate.is_finite() { rate } else { 0.0 },
+            retreat: None,
+        }
     }
 
     /// The bytes are spaced as if the rate were at least `rate_min`.
@@ -34,11 +44,24 @@ impl Pacer {
         self.clear_at = self.clear_at.max(now - CREDIT_MAX) + len as f64 / self.rate.max(rate_min);
     }
 
+    fn end_retreat(&mut self) {
+        if let Some((..=OWN_CUTS_MAX, capacity)) = self.retreat.take() {
+            self.capacity = capacity;
+        }
+    }
+
     /// `lag` is how long the effect of a change takes to be known.
     pub fn grow(&mut self, delivered: f64, lag: Seconds) {
+        self.end_retreat();
+        self.capacity = self.capacity.max(delivered);
         let probing = delivered * (1.0 + PROBE_DELAY / lag).min(2.0);
         self.rate = self.rate.max(probing).max((2.0 * delivered).min(0.8 * self.capacity));
-        self.is_retreating = false;
+    }
+
+    /// After a rest, whoever else filled the queue may have finished.
+    pub fn resume(&mut self) {
+        self.end_retreat();
+        self.rate = self.rate.max(0.95 * self.capacity);
     }
 
     /// Slows to below what gets through, and waits for the queue to empty. The piece that met `queue` was sent at
@@ -52,12 +75,9 @@ impl Pacer {
     ) {
         let delivered = delivered.min(self.rate).max(RATE_MIN);
         // A queue that outlasts one cut is someone else's, and they come first.
-        let share = if std::mem::replace(&mut self.is_retreating, true) {
-            0.7
-        } else {
-            self.capacity = delivered;
-            0.95
-        };
+        let (cuts, _) = self.retreat.get_or_insert((0, delivered));
+        *cuts += 1;
+        let share = if *cuts == 1 { 0.95 } else { 0.7 };
         let queue_now = queue + (self.total - total_then) / delivered - (now - sent_at);
         self.clear_at = self.clear_at.max(now + queue_now.min(DRAIN_MAX));
         (self.rate, self.cut_at) = ((share * delivered).max(RATE_MIN), now);

@@ -40,6 +40,7 @@ pub struct Path {
     /// Unanswered ones.
     pub probes: i32,
     round_trip: Option<Seconds>,
+    last_round_trip: Seconds,
     flights: VecDeque<Flight>,
     newest_acked: u32,
     serial: u32,
@@ -67,6 +68,7 @@ impl Path {
             waiting_since: now,
             probes: 0,
             round_trip: None,
+            last_round_trip: 0.0,
             flights: VecDeque::new(),
             newest_acked: 0,
             serial: 0,
@@ -136,7 +138,7 @@ impl Path {
             if flight.serial == ack.newest {
                 let sample = now - flight.sent.at;
                 self.round_trip = Some(self.round_trip.map_or(sample, |mean| (3.0 * mean + sample) / 4.0));
-                newest = Some(flight.sent);
+                (newest, self.last_round_trip) = (Some(flight.sent), sample);
             }
             self.land(at, false);
         }
@@ -158,7 +160,8 @@ impl Path {
     /// When the oldest piece counts as lost, given that a later one has arrived.
     pub fn loss_due(&self) -> Option<Seconds> {
         let oldest = self.flights.front().filter(|oldest| oldest.serial < self.newest_acked)?;
-        Some(oldest.sent.at + self.round_trip() + REORDERING_MIN.max(self.round_trip() / 8.0))
+        let round_trip = self.round_trip().max(self.last_round_trip);
+        Some(oldest.sent.at + round_trip + REORDERING_MIN.max(round_trip / 8.0))
     }
 
     pub fn write_off_losses(&mut self, now: Seconds) {

@@ -29,6 +29,8 @@ const CALM_LIFE: Seconds = 0.3;
 const CALM_RATE_LIFE: Seconds = 3.0;
 const MUCH_MORE: f64 = 1.5;
 const FAR_LAG: Seconds = 0.35;
+const REST: Seconds = 2.0;
+const FINDINGS_LIFE: Seconds = 300.0;
 const SILENCE_MAX: Seconds = 6.0;
 const IDLE_MAX: Seconds = 10.0;
 /// By then the sender has given up, or sent it again.
@@ -97,8 +99,20 @@ impl Sender {
         }
     }
 
+    /// Lets what was learned of the uplink age while it is not in use. Otherwise a rate that was once low could
+    /// stay so, as values that it can't carry in time are refused.
+    pub fn note_rest(&mut self, now: Seconds) {
+        let rest = now - self.last_piece_at;
+        if rest > FINDINGS_LIFE && self.uplink.rate < RATE_GUESS {
+            (self.uplink, self.pieces_acked) = (Pacer::new(RATE_GUESS), 0);
+        } else if rest > REST {
+            self.uplink.resume();
+        }
+    }
+
     /// A message that is already on its way to that peer is not sent twice.
     pub fn enqueue(&mut self, to: Contact, lane: Lane, kind: u8, bytes: Vec<u8>, now: Seconds) {
+        self.note_rest(now);
         let messages = || self.paths.iter().flat_map(|path| path.messages.iter().map(move |it| (path, it)));
         if messages().any(|(path, message)| path.to == to && message.bytes == bytes) {
             return;

@@ -53,6 +53,9 @@ struct Net {
     sender: Sender,
     uplink: Link,
     loss: f64,
+    /// Of a radio hop behind the uplink: how often a second it stalls, and for how long at most.
+    stalls: (f64, Seconds),
+    radio: Link,
     peers: Vec<Peer>,
     packets: BTreeMap<(u64, u64), Packet>,
     serial: u64,
@@ -87,6 +90,8 @@ impl Net {
             sender: Sender::new(None),
             uplink,
             loss,
+            stalls: (0.0, 0.0),
+            radio: Link::new(f64::INFINITY, 1.0),
             peers: round_trips.iter().map(peer).collect(),
             packets: BTreeMap::new(),
             serial: 0,
@@ -116,9 +121,13 @@ impl Net {
                 ((due, _), Packet::Piece(peer, piece)) => self.receive(peer, &piece, f64::from_bits(due)),
             }
         }
+        if self.stalls.0 > 0.0 && self.rng.f64() < self.stalls.0 * STEP {
+            self.radio.free_at = self.radio.free_at.max(self.now + self.stalls.1 * self.rng.f64());
+        }
         let mut piece = Vec::new();
         while let Next::Piece(to) = self.sender.next(self.now, &mut piece) {
-            if let Some(left) = self.uplink.pass(piece.len() + OVERHEAD, self.now) {
+            let len = piece.len() + OVERHEAD;
+            if let Some(left) = self.uplink.pass(len, self.now).and_then(|left| self.radio.pass(len, left)) {
                 self.post(left, to.key.0[0].into(), Packet::Piece(to.key.0[0].into(), piece.clone()));
             }
         }
@@ -194,6 +203,19 @@ fn heavy_random_loss_does_not_throttle_a_copy() {
 }
 
 #[test]
+fn a_radio_that_stalls_is_not_taken_for_a_slow_link() {
+    let got = [(2.0, 0.1), (10.0, 0.05), (30.0, 0.03)].map(|stalls| {
+        [0.05, 0.3].map(|round_trip| {
+            let mut net = Net::new(Link::new(10.0, 0.5), 0.005, &[round_trip]);
+            (net.stalls, net.radio) = (stalls, Link::new(30.0, 1.0));
+            net.copy(40.0, |_| {})[0]
+        })
+    });
+    println!("radio {got:.1?}");
+    assert!(got.as_flattened().iter().all(|got| *got > 6.0), "{got:.1?}");
+}
+
+#[test]
 fn a_buffer_too_short_to_show_a_delay_is_not_flooded() {
     let mut net = Net::new(Link::new(2.0, 0.012), 0.0, &[0.05]);
     let got = net.copy(30.0, |_| {})[0];
@@ -212,16 +234,29 @@ fn a_slow_peer_does_not_slow_the_others() {
     assert!(got[0] > 0.6 && got[1] > 7.5 && worst < 0.1, "{got:?} {worst}");
 }
 
+/// Keeps 200 ms in the buffer, as TCP with a large window does.
+fn upload(net: &mut Net) {
+    while net.uplink.free_at < net.now + 0.2 {
+        net.uplink.pass(1500, net.now);
+    }
+}
+
+#[test]
+fn a_rate_that_yielded_is_not_remembered() {
+    let mut net = Net::new(Link::new(10.0, 1.0), 0.005, &[0.15]);
+    net.copy(5.0, |_| {});
+    net.copy(8.0, upload);
+    assert!(net.sender.rate(Lane::Requests) < 200_000);
+    net.peers[0].is_dead = true;
+    net.run(10.0);
+    net.sender.note_rest(net.now);
+    assert!(net.sender.rate(Lane::Requests) > 1_000_000);
+}
+
 #[test]
 fn a_copy_yields_to_the_household_and_comes_back() {
     let mut net = Net::new(Link::new(10.0, 1.0), 0.005, &[0.15]);
     net.copy(5.0, |_| {});
-    // An upload that keeps 200 ms in the buffer, as TCP with a large window does.
-    let upload = |net: &mut Net| {
-        while net.uplink.free_at < net.now + 0.2 {
-            net.uplink.pass(1500, net.now);
-        }
-    };
     let beside = net.copy(10.0, upload)[0];
     net.copy(5.0, |_| {});
     let after = net.copy(5.0, |_| {})[0];
