@@ -10,7 +10,7 @@ Costs are calculated, for records of 500 bytes of which 1% have changed, as a sh
 | option | cost | verdict |
 | --- | --- | --- |
 | List keys and versions, then get what differs | 13% for the listing. Each get is also answered by several replicas. | Too much. |
-| Compare the replicas' bucket digests | A bucket of 200 records differs 87% of the time. | Saves nothing without a second level. |
+| Compare the replicas' bucket digests | A bucket of 128 records differs 72% of the time. | Saves little without a second level. |
 | Digests of 16 records, then of each in the groups that differ | 1.5% | Two kinds of request and two round trips, for a small gain. |
 | **Send a 3-byte fingerprint of each record; the owner returns what matches none** | 1.8% | Chosen. |
 
@@ -48,7 +48,11 @@ That made a second fault plain. An export in ID order reads one range at a time,
 Sixteen lanes now read far apart into temporary files, and the output stays in order. With 8 nodes at 8 Mbit/s on loopback, 40 MB took
 19.6 s rather than 47.9 (one run each, development build). So small a ring has few owners, and the largest range sets the time.
 
-An import's writes are not held to the cap. An owner can't tell them from a website's.
+A restore has the same fault in reverse: an export read from the top sends every write to one owner. An export is a row of whole
+compressed streams, so its manifest names 31 seams, and `import` reads all the stretches in turn, with no temporary file.
+
+An import's writes are not held to the cap. An owner can't tell them from a website's, and at 8 Mbit/s and seven copies a node would
+take about 330 records a second.
 
 ## A month's traffic
 

@@ -1,5 +1,6 @@
 //! Backups of changes, manifests, and undoing damage.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -172,4 +173,23 @@ fn a_vandal_is_undone_by_prefix_or_only_where_records_are_missing() {
     shell.run("delete --prefix= --yes").exits(2).says("every key");
     assert_eq!(shell.run("delete --prefix b/ --dry-run").exits(0).text().lines().count(), 2);
     assert_eq!(export(&shell).lines().count(), 4);
+}
+
+#[test]
+fn a_restore_spreads_its_writes_over_the_ring_and_still_resumes() {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 20_000)).exits(0);
+    let whole = export(&shell);
+    for name in ["all", "all.gz", "all.zst"] {
+        shell.run(&format!("export --out {name}")).exits(0);
+        node.world().records.clear();
+        node.world().puts = 0;
+        node.world().refuse_put = Some(|nth, _| (nth > 1000).then_some(403));
+        shell.run(&format!("import {name}")).exits(2);
+        let eighths: BTreeSet<u128> = node.world().records.keys().map(|id| id.0 >> 125).collect();
+        assert_eq!(eighths.len(), 8);
+        node.world().refuse_put = None;
+        shell.run(&format!("import {name}")).exits(0).says("Carrying on").says("20,000 records");
+        assert_eq!(export(&shell), whole);
+    }
 }

@@ -27,7 +27,12 @@ pub struct Manifest {
     pub sha256: String,
     /// Set if the file holds only changes.
     pub since: Option<Earlier>,
+    pub seams: Vec<Seam>,
 }
+
+/// A place from which the file can be read, even if it is compressed: the bytes and the lines before it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Seam(pub u64, pub u64);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Earlier {

@@ -9,7 +9,7 @@ use std::fmt;
 use std::str::FromStr;
 
 pub use chain::{Backup, Known};
-pub use manifest::{Earlier, Manifest, Trust};
+pub use manifest::{Earlier, Manifest, Seam, Trust};
 use ringkeep_core::{Id, KEY_LEN_MAX, Span};
 use ringkeep_json::Blob;
 use serde::{Deserialize, Serialize};

@@ -17,7 +17,7 @@ use serde_json::json;
 use sha2::{Digest, Sha256};
 
 use crate::Exit;
-use crate::backup::{Backup, Earlier, Manifest, ScopeOptions, Trust};
+use crate::backup::{Backup, Earlier, Manifest, ScopeOptions, Seam, Trust};
 use crate::checkpoint::folder_of;
 use crate::compression::Packing;
 use crate::http::Client;
@@ -30,6 +30,8 @@ pub use slice::{Form, Source};
 pub use walk::Walk;
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// Seams cut an export into about this many stretches of the ring, which `import` reads at once.
+const STRETCHES: u128 = 32;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -99,14 +101,14 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         return Ok(Exit::Interrupted);
     }
 
-    let Position { records, bytes, counts, .. } = position;
+    let Position { records, bytes, counts, seams, .. } = position;
     let [began, finished] =
         [began, SystemTime::now()].map(|at| humantime::format_rfc3339_seconds(at).to_string());
     let (sha256, since) =
         (format!("{:x}", hash.finalize()), earlier.map(|earlier| Earlier { counts, ..earlier }));
     let (format, keys_only) = (Manifest::FORMAT, args.keys_only);
     let manifest =
-        Manifest { format, ring, scope, keys_only, began, finished, records, bytes, sha256, since };
+        Manifest { format, ring, scope, keys_only, began, finished, records, bytes, sha256, since, seams };
     output.map(|output| output.finish(&manifest)).transpose()?;
     args.manifest.map(|path| manifest.save(&path)).transpose()?;
 
@@ -199,6 +201,11 @@ impl Export {
                 Some(()) = async { interrupts.as_mut()?.next().await; Some(()) } => return Ok(Exit::Interrupted),
             };
             let Some((chunk, ahead)) = chunk else { break };
+            let stretch = first.distance_to(chunk.covered.first) / (first.distance_to(last) / STRETCHES + 1);
+            let Position { seams, bytes, records, .. } = &mut self.position;
+            if stretch > seams.len() as u128 && chunk.lines > 0 && *bytes > 0 {
+                seams.push(Seam(*bytes, *records));
+            }
             self.write(&chunk.bytes)?;
             self.position.through = Some(RingId(chunk.covered.last));
             self.position.records += chunk.lines;

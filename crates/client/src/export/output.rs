@@ -11,7 +11,7 @@ use ringkeep_json::RingId;
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 
-use crate::backup::{Counts, Manifest};
+use crate::backup::{Counts, Manifest, Seam};
 use crate::{checkpoint, words};
 
 /// An export may always have stood still for this long, and a longer one for as long as it has run. Past that,
@@ -39,6 +39,8 @@ pub struct Position {
     pub bytes: u64,
     #[serde(default)]
     pub counts: Counts,
+    #[serde(default)]
+    pub seams: Vec<Seam>,
 }
 
 #[derive(Serialize, Deserialize)]

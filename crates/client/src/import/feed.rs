@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
-use std::io::{self, IsTerminal, Read};
+use std::io::{self, IsTerminal, Read, Seek, SeekFrom};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -16,7 +16,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::audit::Audit;
 use super::ledger::{Entry, Mark, Trouble};
 use super::{Job, Mode};
-use crate::input::{Pair, Parsed, Reader};
+use crate::backup::Seam;
+use crate::input::{Format, InputOptions, Pair, Parsed, Reader};
 use crate::progress::Progress;
 
 /// With the record limit of 1 MiB, this bounds what waits between the two threads.
@@ -41,6 +42,9 @@ pub struct Source {
     /// Unknown for a pipe.
     pub size: Option<u64>,
     pub tally: Arc<Tally>,
+    /// Given for an export, whose keys don't repeat. It is in ID order, so read from the top it would go to one
+    /// owner at a time.
+    pub seams: Vec<Seam>,
 }
 
 impl Source {
@@ -56,7 +60,24 @@ impl Source {
     }
 
     pub fn piped(bytes: impl Read + Send + 'static) -> Source {
-        Source { bytes: Box::new(bytes), size: None, tally: Arc::default() }
+        Source { bytes: Box::new(bytes), size: None, tally: Arc::default(), seams: Vec::new() }
+    }
+
+    fn readers(self, job: &Job) -> anyhow::Result<VecDeque<(u64, Reader)>> {
+        if self.seams.is_empty() {
+            return Ok([(0, Reader::new(self, &job.file, &job.input)?)].into());
+        }
+        let starts = [Seam::default()].into_iter().chain(self.seams.iter().copied());
+        let ends = self.seams.iter().map(|seam| seam.0).chain(self.size);
+        let options = InputOptions { format: Some(Format::Jsonl), ..job.input.clone() };
+        let open = |(Seam(start, lines), end): (Seam, u64)| {
+            let len = end.checked_sub(start).context("its manifest's seams are out of order")?;
+            let mut file = File::open(&job.file)?;
+            file.seek(SeekFrom::Start(start))?;
+            let stretch = Source { tally: Arc::clone(&self.tally), ..Source::piped(file.take(len)) };
+            Ok((lines, Reader::new(stretch, &job.file, &options)?))
+        };
+        starts.zip(ends).map(open).collect()
     }
 }
 
@@ -69,7 +90,8 @@ impl Read for Source {
 }
 
 pub struct Feed {
-    reader: Reader,
+    /// They take turns. Each has the number of lines before its first.
+    readers: VecDeque<(u64, Reader)>,
     tally: Arc<Tally>,
     progress: Progress,
     mode: Mode,
@@ -84,11 +106,10 @@ pub struct Feed {
 impl Feed {
     pub fn new(source: Source, job: &Job, progress: Progress) -> anyhow::Result<Feed> {
         let tally = Arc::clone(&source.tally);
-        let reader = Reader::new(source, &job.file, &job.input)
-            .with_context(|| format!("can't read {}", job.file.display()))?;
+        let readers = source.readers(job).with_context(|| format!("can't read {}", job.file.display()))?;
         let (mode, prefix, audit) = (job.mode, job.prefix.0.clone(), Audit::new(job.mode));
         Ok(Feed {
-            reader,
+            readers,
             tally,
             progress,
             mode,
@@ -103,8 +124,15 @@ impl Feed {
     pub fn next(&mut self) -> anyhow::Result<Option<Entry>> {
         loop {
             let Some((key, value)) = self.writes.pop_front() else {
-                let Some((line, parsed)) = self.reader.next_line()? else { return Ok(None) };
-                self.take_line(line, parsed);
+                let Some((before, reader)) = self.readers.front_mut() else { return Ok(None) };
+                let (before, next) = (*before, reader.next_line()?);
+                match next {
+                    Some((line, parsed)) => {
+                        self.take_line(before + line, parsed);
+                        self.readers.rotate_left(1);
+                    }
+                    None => drop(self.readers.pop_front()),
+                }
                 continue;
             };
             let value = value.filter(|_| self.mode != Mode::Delete);

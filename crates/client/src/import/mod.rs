@@ -85,7 +85,7 @@ pub struct Job {
 
 pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
     let job = Job { mode: if args.if_absent { Mode::IfAbsent } else { Mode::Overwrite }, ..args.job };
-    let source = Source::open(&job.file)?;
+    let mut source = Source::open(&job.file)?;
     if source.size.is_some()
         && let Some(manifest) = Manifest::checked(&job.file, job.trust)?
     {
@@ -95,6 +95,9 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
                 "{name} holds the changes since {}, which goes in first.",
                 earlier.file.display()
             ));
+        }
+        if !(job.dry_run || job.trust.ignore_manifest || job.input.key_field.is_some()) {
+            source.seams = manifest.seams;
         }
         if part != Part::WHOLE {
             words::note(&format!("{name} is part {part}; `ringkeep verify` says whether any is missing."));
