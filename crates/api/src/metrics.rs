@@ -10,6 +10,7 @@ use prometheus::{
 use ringkeep_core::{Answer, Change, Failure, RangePhase, Request, Status, Write};
 use ringkeep_node::Report;
 
+use crate::check::Findings;
 use crate::sequencer::Action;
 
 const WAIT_BUCKETS: [f64; 16] =
@@ -130,12 +131,14 @@ impl Metrics {
         report: &Report,
         problems: usize,
         buffered: usize,
+        findings: Option<&Findings>,
     ) -> String {
         let now = Snapshot(Registry::new());
         now.gauge("problems", "Matters that need a person; /v1/status names them.", problems as f64);
         now.gauge("client_buffer_bytes", "Bytes lent to large requests and replies.", buffered as f64);
         now.describe_process(report);
         status.inspect(|status| now.describe_node(status));
+        findings.inspect(|findings| now.describe_ring(findings));
         let families = [self.registry.gather(), now.0.gather()].concat();
         TextEncoder::new().encode_to_string(&families).expect("gathered families are complete")
     }
@@ -188,6 +191,48 @@ impl Snapshot {
         ] {
             self.counter(name, help, value as f64);
         }
+    }
+
+    fn describe_ring(&self, Findings { began, ring, .. }: &Findings) {
+        let versions = IntGaugeVec::new(opts("ring_versions", "Nodes that run each release."), &["version"]);
+        let zones = IntGaugeVec::new(opts("ring_zones", "Nodes with each zone label."), &["zone"]);
+        for (gauges, counts) in [(add(&self.0, versions), &ring.versions), (add(&self.0, zones), &ring.zones)]
+        {
+            counts.iter().for_each(|(name, nodes)| gauges.with_label_values(&[name]).set(*nodes as i64));
+        }
+        let worst_loss = ring.worst_losses.iter().map(|loss| loss.ranges_without_quorum).max();
+        for (name, help, value) in [
+            ("nodes", "Ring nodes that answered.", ring.nodes),
+            (
+                "unreachable_nodes",
+                "Nodes that others spoke of, and that didn't answer.",
+                ring.unreachable_nodes,
+            ),
+            ("full_nodes", "Nodes that take no more ranges.", ring.full_nodes),
+            ("nodes_needing_attention", "Nodes that report a problem.", ring.nodes_needing_attention),
+            ("keys", "Live records, each counted once.", ring.keys),
+            ("disk_used_bytes", "The size of all data folders.", ring.disk_used_bytes),
+            ("disk_room_bytes", "What all disks and caps leave.", ring.disk_room_bytes),
+            (
+                "ranges_short_of_copies",
+                "Ranges with a member silent or copying.",
+                ring.ranges_short_of_copies,
+            ),
+            ("ranges_at_risk", "Ranges that one more loss would stop.", ring.ranges_at_risk),
+            ("ranges_without_quorum", "Ranges that can't be served.", ring.ranges_without_quorum),
+            ("worst_loss_ranges", "Ranges that one failure domain could stop.", worst_loss.unwrap_or(0)),
+            (
+                "top_deleter_deletes",
+                "Recent deletes by one node.",
+                ring.top_deleters.first().map_or(0, |it| it.deletes),
+            ),
+        ] {
+            self.gauge(&format!("ring_{name}"), help, value as f64);
+        }
+        self.gauge("ring_gets_per_second", "Recent gets through all ring nodes.", ring.gets_per_second);
+        self.gauge("ring_writes_per_second", "Recent writes through all ring nodes.", ring.writes_per_second);
+        self.gauge("ring_failures_per_second", "Those of both that failed.", ring.failures_per_second);
+        self.gauge("ring_age_seconds", "Time since the walk for these began.", began.elapsed().as_secs_f64());
     }
 
     fn describe_node(&self, status: &Status) {

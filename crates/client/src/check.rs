@@ -9,7 +9,7 @@ use crate::http::{Client, HttpError, Request};
 use crate::progress::Progress;
 use crate::words::{self, count, print_json, print_lines};
 
-const WALK_TIME_MAX: Duration = Duration::from_secs(300);
+pub const WALK_TIME_MAX: Duration = Duration::from_secs(300);
 const FINDINGS_SHOWN: usize = 20;
 
 #[derive(Debug, clap::Args)]
@@ -94,7 +94,7 @@ fn describe(check: &Check) -> Vec<String> {
     lines
 }
 
-fn describe_losses(losses: &[Loss]) -> impl Iterator<Item = String> {
+pub fn describe_losses(losses: &[Loss]) -> impl Iterator<Item = String> {
     let kind = |loss: &Loss| match loss.domain {
         Domain::Host => ("host", "host"),
         Domain::Zone => ("zone", "zone"),

@@ -14,6 +14,7 @@ mod progress;
 mod record;
 mod recover;
 mod retry;
+mod ring;
 mod status;
 mod words;
 
@@ -57,6 +58,9 @@ pub enum Command {
   ringkeep check
   ringkeep check --wait 120      # give a ring that is changing two minutes to settle")]
     Check(Call<check::Args>),
+    /// Sum up the whole ring through any node; exits 0 only if every range has a quorum
+    #[command(after_help = "Examples:\n  ringkeep ring\n  ringkeep ring --json | jq .top_deleters")]
+    Ring(Call<ring::Args>),
     /// Hand a node's ranges over, and wait until it has stopped
     #[command(after_help = "Example:\n  ringkeep leave --node http://127.0.0.1:7403")]
     Leave(Call<leave::Args>),
@@ -128,6 +132,7 @@ pub fn run(command: Command) -> ExitCode {
         Command::Locate(call) => call.run(record::locate),
         Command::Status(call) => call.run(status::run),
         Command::Check(call) => call.run(check::run),
+        Command::Ring(call) => call.run(ring::run),
         Command::Leave(call) => call.run(leave::run),
         Command::Recover(call) => call.run(recover::run),
         Command::Import(call) => call.run(import::run),

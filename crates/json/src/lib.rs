@@ -14,6 +14,7 @@
 //! | `GET /v1/peers` | | [`Peers`] |
 //! | `GET /v1/peers/{id}/status` | | [`Status`] of that node |
 //! | `GET /v1/check` | | [`Check`], with 200 whatever it found |
+//! | `GET /v1/ring` | | [`Ring`], likewise |
 //! | `POST /v1/leave` | | 202 with [`Status`], or 409 |
 //! | `POST /v1/recover` | [`Recover`] | 204 |
 //! | `GET /v1/notices` | | an array of the signed orders in force |
@@ -21,6 +22,7 @@
 
 mod check;
 mod records;
+mod ring;
 mod scalars;
 mod status;
 
@@ -32,8 +34,9 @@ pub use records::{
     BATCH_BODY_MAX, BATCH_ITEMS_MAX, BatchDelete, BatchGet, BatchPut, BatchReply, Delete, LIST_LIMIT_MAX,
     LeftOut, ListQuery, ListRequest, Listing, Outcome, Put, Record,
 };
+pub use ring::{Attention, Ring, Writer};
 pub use scalars::{BadId, Blob, RingId};
-pub use status::{Counters, Location, Peer, Peers, Phase, Process, Range, Status};
+pub use status::{Counters, Location, Peer, Peers, Phase, Process, Range, Status, problems};
 
 /// An error, as `application/problem+json` (RFC 9457).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

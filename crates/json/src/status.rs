@@ -210,7 +210,9 @@ impl From<&core::RangeStatus> for Range {
     }
 }
 
-fn problems(status: &core::Status) -> Vec<String> {
+/// What needs a person, as far as the protocol's state shows.
+pub fn problems(status: &core::Status) -> Vec<String> {
+    let newer = status.successors.iter().filter(|peer| peer.release() > status.me.release()).count();
     let in_phase = |phase| status.ranges.iter().any(|range| range.phase == phase);
     let founding = in_phase(RangePhase::Founding);
     let hosts_needed = core::hosts_min(status.replicas);
@@ -232,6 +234,10 @@ fn problems(status: &core::Status) -> Vec<String> {
         (
             status.leaving && !status.ranges.is_empty() && is_stuck,
             "This node can't finish leaving, as too few other hosts take ranges. Add nodes on other hosts.",
+        ),
+        (
+            2 * newer > status.successors.len(),
+            "This node is out of date: most of its neighbours run a later Ringkeep. Upgrade it when you can.",
         ),
         (status.disk_stalled, "The disk has stopped answering. Check it."),
         (status.has_set_aside, "A recovery set some of this node's records aside. Tell the ring's operator."),

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use ringkeep_core::{Boot, Status};
+use ringkeep_core::{Boot, HostCondition, Status};
 
 /// How late the driver may be before it counts as stuck.
 const LATENESS_MAX: Duration = Duration::from_secs(3);
@@ -37,6 +37,14 @@ pub struct Report {
     pub problems: Vec<String>,
     /// The latest status seen, for when `Request::Inspect(None)` fails because the disk has.
     pub last_status: Option<Status>,
+}
+
+impl Report {
+    pub fn host_condition(self) -> HostCondition {
+        let under_cap = self.disk_cap.map_or(u64::MAX, |cap| cap.saturating_sub(self.disk_bytes));
+        let room_bytes = under_cap.min(self.disk_free_bytes);
+        HostCondition { used_bytes: self.disk_bytes, room_bytes, problems: self.problems }
+    }
 }
 
 /// Totals between this node and its peers since the current boot.

@@ -1,20 +1,24 @@
 //! Checks the whole ring: `walk` asks every node for its state, and `judge` says what is wrong with it.
 
 mod judge;
+mod summary;
 mod survival;
 #[cfg(test)]
 mod tests;
 mod walk;
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use arc_swap::ArcSwapOption;
 use ringkeep_core::Failure;
-use ringkeep_json::{Check, FindingKind};
+use ringkeep_json::{Check, FindingKind, Ring};
 use ringkeep_node::Handle;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 use judge::judge;
+use summary::summarize;
 use walk::Walk;
 
 /// Nodes are seen at different moments, so what looks wrong gets a second look. Under live writes,
@@ -24,33 +28,51 @@ const LOOK_PAUSE: Duration = Duration::from_millis(100);
 /// No new look starts after this.
 const LOOKING_TIME: Duration = Duration::from_secs(30);
 const PROBLEMS_MAX: usize = 1000;
+/// A summary for `/metrics` is renewed after this long for each node, so that walks are a small part of the traffic.
+const SUMMARY_LIFE_A_NODE: Duration = Duration::from_millis(10);
+
+/// What one walk found.
+pub(crate) struct Findings {
+    pub began: Instant,
+    pub check: Check,
+    pub ring: Ring,
+}
 
 #[derive(Default)]
 pub(crate) struct Checker {
-    /// The latest result, and when its walk began.
-    latest: Mutex<Option<(Instant, Check)>>,
+    walking: Mutex<()>,
+    latest: ArcSwapOption<Findings>,
 }
 
 impl Checker {
     /// One walk runs at a time. A caller may share one that began after it asked.
-    pub async fn check(&self, node: &Handle) -> Result<Check, Failure> {
+    pub async fn walk(&self, node: &Handle) -> Result<Arc<Findings>, Failure> {
         let asked = Instant::now();
-        let mut latest = self.latest.lock().await;
-        if let Some((began, check)) = &*latest
-            && *began > asked
-        {
-            return Ok(check.clone());
+        let _turn = self.walking.lock().await;
+        if let Some(findings) = self.latest().filter(|findings| findings.began > asked) {
+            return Ok(findings);
         }
         let began = Instant::now();
-        let mut check = walk_and_judge(node, began).await?;
+        let (mut check, walk) = walk_and_judge(node, began).await?;
         check.problems.truncate(PROBLEMS_MAX);
         check.elapsed_ms = began.elapsed().as_millis() as u64;
-        *latest = Some((began, check.clone()));
-        Ok(check)
+        let findings = Arc::new(Findings { began, ring: summarize(&walk, &check), check });
+        self.latest.store(Some(findings.clone()));
+        Ok(findings)
+    }
+
+    pub fn latest(&self) -> Option<Arc<Findings>> {
+        self.latest.load_full()
+    }
+
+    /// Whether the latest findings are old, and no walk is under way.
+    pub fn is_walk_due(&self) -> bool {
+        let is_old = |it: Arc<Findings>| it.began.elapsed() > SUMMARY_LIFE_A_NODE * it.ring.nodes as u32;
+        self.latest().is_none_or(is_old) && self.walking.try_lock().is_ok()
     }
 }
 
-async fn walk_and_judge(node: &Handle, began: Instant) -> Result<Check, Failure> {
+async fn walk_and_judge(node: &Handle, began: Instant) -> Result<(Check, Walk), Failure> {
     let mut walk = Walk::whole_ring(node.clone()).await?;
     let mut looks = 1;
     loop {
@@ -61,7 +83,7 @@ async fn walk_and_judge(node: &Handle, began: Instant) -> Result<Check, Failure>
         let doubts = check.problems.iter().filter(|found| looks == 1 || found.kind == FindingKind::OutOfStep);
         let suspects: Vec<_> = doubts.flat_map(|found| &found.nodes).map(|peer| peer.id.0).collect();
         if suspects.is_empty() || looks == LOOKS_MAX || began.elapsed() > LOOKING_TIME {
-            return Ok(check);
+            return Ok((check, walk));
         }
         sleep(LOOK_PAUSE).await;
         walk.revisit(suspects).await;

@@ -49,6 +49,7 @@ fn settled_ring(nodes: usize, hosts: usize, replicas: u8) -> Ring {
         ranges: Vec::new(),
         leaving: false,
         leave_waits: false,
+        vitals: None,
         disk_stalled: false,
         has_set_aside: false,
         known_peers: 0,
@@ -120,7 +121,7 @@ async fn check_while(ring: Ring, live: fn(&mut Status, Duration)) -> Check {
             }
         }
     });
-    Checker::default().check(&node).await.unwrap()
+    Checker::default().walk(&node).await.unwrap().check.clone()
 }
 
 async fn kinds_after(damage: impl FnOnce(&mut Ring)) -> Vec<FindingKind> {

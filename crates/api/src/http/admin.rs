@@ -1,5 +1,7 @@
 //! Questions about the ring, and the operator's commands.
 
+use std::time::Duration;
+
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, Uri, header};
@@ -7,7 +9,7 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use bytes::Bytes;
 use ringkeep_core::{self as core, Failure, Id, Located, Request, Span};
-use ringkeep_json::{Check, Location, Order, Peer, Peers, Process, Recover, RingId, Status};
+use ringkeep_json::{Check, Location, Order, Peer, Peers, Process, Recover, Ring, RingId, Status};
 use ringkeep_node::{Deadline, Report};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
@@ -18,6 +20,17 @@ use super::refusal::Refusal;
 use super::refusal::parse_json;
 use super::{Due, Shared};
 use crate::service::{Service, expect};
+
+/// Well within Prometheus's default timeout. A longer walk shows in a later scrape.
+const SCRAPE_WALK_WAIT: Duration = Duration::from_secs(5);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct MetricsQuery {
+    /// Adds the whole ring's figures, and walks the ring when they are old.
+    #[serde(default)]
+    ring: bool,
+}
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -157,7 +170,16 @@ pub(super) async fn peer_status(
 #[utoipa::path(get, path = "/v1/check", tag = "ring",
     responses((status = 200, description = "What the walk found, good or bad.", body = Check)))]
 pub(super) async fn check(State(service): Shared) -> Result<Json<Check>, Refusal> {
-    Ok(Json(service.checker.check(&service.node).await?))
+    Ok(Json(service.checker.walk(&service.node).await?.check.clone()))
+}
+
+/// Sum up the whole ring
+///
+/// Walks it as the check does.
+#[utoipa::path(get, path = "/v1/ring", tag = "ring",
+    responses((status = 200, description = "Versions, space, ranges at risk, rates and more.", body = Ring)))]
+pub(super) async fn ring(State(service): Shared) -> Result<Json<Ring>, Refusal> {
+    Ok(Json(service.checker.walk(&service.node).await?.ring.clone()))
 }
 
 /// Leave the ring
@@ -202,13 +224,24 @@ pub(super) async fn notices(State(service): Shared) -> Result<impl IntoResponse,
 }
 
 /// Read the metrics
-#[utoipa::path(get, path = "/metrics", tag = "operations",
+#[utoipa::path(get, path = "/metrics", tag = "operations", params(MetricsQuery),
     responses((status = 200, description = "Prometheus text.", content_type = "text/plain", body = String)))]
-pub(super) async fn metrics(State(service): Shared) -> impl IntoResponse {
+pub(super) async fn metrics(
+    State(service): Shared,
+    query: Result<Query<MetricsQuery>, QueryRejection>,
+) -> Result<impl IntoResponse, Refusal> {
+    let Query(query) = query.map_err(Refusal::bad_request)?;
+    if query.ring && service.checker.is_walk_due() {
+        let service = service.clone();
+        let walk = tokio::spawn(async move { drop(service.checker.walk(&service.node).await) });
+        let _ = tokio::time::timeout(SCRAPE_WALK_WAIT, walk).await;
+    }
+    let findings = service.checker.latest().filter(|_| query.ring);
     let (status, report) = own_status(&service).await;
     let status = status.ok();
     let problems =
         status.as_ref().map_or(report.problems.len(), |status| describe(status, &report).problems.len());
-    let text = service.metrics.render(status.as_ref(), &report, problems, service.pool.lent());
-    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text)
+    let text =
+        service.metrics.render(status.as_ref(), &report, problems, service.pool.lent(), findings.as_deref());
+    Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text))
 }

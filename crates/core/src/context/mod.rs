@@ -1,5 +1,6 @@
 //! What every part of a node shares: the time, randomness, and the way out.
 
+mod activity;
 mod backlog;
 pub(crate) mod config;
 pub(crate) mod links;
@@ -14,6 +15,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use self::activity::Activity;
 use self::backlog::Backlog;
 use self::pace::RealTime;
 use self::parcels::Parcels;
@@ -35,6 +37,7 @@ pub(crate) struct Context {
     pub rng: fastrand::Rng,
     pub links: Links,
     pub counters: Counters,
+    pub activity: Activity,
     pub modes: Modes,
     pub events: VecDeque<Event>,
     /// Messages to this node itself.
@@ -66,6 +69,7 @@ impl Context {
             config,
             modes: Modes::default(),
             counters: Counters::default(),
+            activity: Activity::new(Pace::new(now).real_now()),
             events: VecDeque::new(),
             loopback: VecDeque::new(),
             outbox: FxHashMap::default(),

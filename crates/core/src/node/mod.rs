@@ -14,8 +14,8 @@ use crate::replica::leave::{CannotLeave, Departure};
 use crate::ring::Overlay;
 use crate::serve::Entry;
 use crate::types::{
-    Batch, Contact, Counters, Event, Failure, Intake, Mark, Modes, Notice, Peer, Position, Request, Response,
-    Sender, Status, Stop, Store, StoreError, Ticket, Time, ms, secs,
+    Batch, Contact, Counters, Event, Failure, HostCondition, Intake, Mark, Modes, Notice, Peer, Position,
+    Request, Response, Sender, Status, Stop, Store, StoreError, Ticket, Time, ms, secs,
 };
 use crate::wire::{Message, Packet, Transmit};
 
@@ -126,6 +126,7 @@ impl Node {
         let now = self.set_time(now);
         self.tickets += 1;
         let ticket = Ticket(self.tickets);
+        self.cx.activity.note_request(ticket, &request);
         let answer = match request {
             Request::Inspect(None) => Some(Ok(Response::Status(Box::new(self.status())))),
             _ if self.replica.departure().is_some_and(|departure| departure.refuses_clients(now)) => {
@@ -170,6 +171,7 @@ impl Node {
             self.replica.tidy(&mut self.cx, &mut self.ring);
             self.hints.tidy(now);
             self.cx.parcels.tidy(now);
+            self.cx.activity.tidy(self.cx.pace.real_now());
         }
         if !self.is_disk_stalled && self.syncing_since.is_some_and(|since| now - since > SYNC_TIME_MAX) {
             self.is_disk_stalled = true;
@@ -222,6 +224,9 @@ impl Node {
             Some(fault) => Event::Stop(Stop::Disk(fault.clone())),
             None => self.cx.events.pop_front()?,
         };
+        if let Event::Answer(ticket, answer) = &event {
+            self.cx.activity.note_answer(*ticket, answer);
+        }
         self.has_stopped = matches!(event, Event::Stop(_));
         Some(event)
     }
@@ -265,6 +270,7 @@ impl Node {
             ranges,
             leaving: self.replica.departure().is_some_and(Departure::is_leave),
             leave_waits: matches!(self.replica.departure(), Some(Departure::Leaving { .. })),
+            vitals: Some(self.cx.activity.vitals(self.cx.pace.real_now())),
             disk_stalled: self.is_disk_stalled,
             has_set_aside: self.replica.disk().has_set_aside,
             known_peers: self.ring.known_peer_count() as u32,
@@ -339,6 +345,11 @@ impl Node {
     /// The table of peers as it is now, which is cheap to take.
     pub fn directory(&self) -> crate::Directory {
         self.ring.directory()
+    }
+
+    /// For the node's status, which any peer may ask for.
+    pub fn set_host_condition(&mut self, condition: HostCondition) {
+        self.cx.activity.host = condition;
     }
 
     pub fn set_replicas(&mut self, now: Time, replicas: u8) {

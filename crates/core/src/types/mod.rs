@@ -19,6 +19,7 @@ mod store;
 mod summary;
 mod time;
 mod tuning;
+mod vitals;
 
 pub use self::clause::*;
 pub use self::event::*;
@@ -38,3 +39,4 @@ pub use self::store::*;
 pub use self::summary::*;
 pub use self::time::*;
 pub use self::tuning::*;
+pub use self::vitals::*;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 
 use crate::types::codec::Shared;
-use crate::types::{Features, Id, Position, Profile};
+use crate::types::{Features, Id, Position, Profile, Release};
 
 /// A node's public key, which is also its name.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -181,6 +181,10 @@ impl PeerInfo {
         if let Some(profile) = &mut self.profile {
             profile.position = Some(position);
         }
+    }
+
+    pub fn release(&self) -> Release {
+        self.profile.as_ref().map_or_else(Release::default, |profile| profile.release)
     }
 
     pub fn zone(&self) -> Option<&str> {

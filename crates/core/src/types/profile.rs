@@ -1,5 +1,7 @@
 //! The part of a node's record that the first release doesn't know.
 
+use std::fmt;
+
 use minicbor::{Decode, Encode};
 
 use crate::types::Position;
@@ -42,6 +44,38 @@ impl Features {
     }
 }
 
+/// A version of Ringkeep, with a byte for each of its three numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Release(#[n(0)] pub u32);
+
+impl Release {
+    pub const CURRENT: Release = Release(
+        number(env!("CARGO_PKG_VERSION_MAJOR")) << 16
+            | number(env!("CARGO_PKG_VERSION_MINOR")) << 8
+            | number(env!("CARGO_PKG_VERSION_PATCH")),
+    );
+}
+
+const fn number(digits: &str) -> u32 {
+    let Ok(byte) = u8::from_str_radix(digits, 10) else { panic!("a version's numbers are below 256") };
+    byte as u32
+}
+
+/// That of the nodes which don't say.
+impl Default for Release {
+    fn default() -> Release {
+        Release(1 << 8)
+    }
+}
+
+impl fmt::Display for Release {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [_, major, minor, patch] = self.0.to_be_bytes();
+        write!(f, "{major}.{minor}.{patch}")
+    }
+}
+
 /// Like the rest of a record, it changes only together with the incarnation or the boot.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Profile {
@@ -53,10 +87,12 @@ pub struct Profile {
     /// The label of a failure domain that is wider than a host.
     #[n(2)]
     pub zone: Option<Box<str>>,
+    #[cbor(n(3), default)]
+    pub release: Release,
 }
 
 impl Default for Profile {
     fn default() -> Profile {
-        Profile { features: Features::CURRENT, position: None, zone: None }
+        Profile { features: Features::CURRENT, position: None, zone: None, release: Release::CURRENT }
     }
 }

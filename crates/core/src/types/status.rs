@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 
-use crate::types::{Id, Lineage, Peer};
+use crate::types::{Id, Lineage, Peer, Vitals};
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Status {
@@ -36,6 +36,8 @@ pub struct Status {
     /// Whether a leave has yet to show that no range needs the node. Holding nothing is no proof of that.
     #[cbor(n(12), default)]
     pub leave_waits: bool,
+    #[n(13)]
+    pub vitals: Option<Vitals>,
 }
 
 /// A range that the node holds a copy of: the IDs after `start`, up to and including `end`.

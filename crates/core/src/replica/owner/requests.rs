@@ -173,6 +173,9 @@ impl Requests {
         let Job { client, id, command, postmark, .. } = job;
         postmark.into_iter().for_each(|postmark| env.marks.note_applied(postmark));
         let mark = Some(env.marks.own_mark(env.cx.mark()));
+        if let Command::Write(write) = &command {
+            env.cx.activity.note_write(client.sender.contact, write.change == Change::Delete);
+        }
         // Only a write is proposed at most once, so only its receipts are all for one proposal.
         let is_unique = matches!(command, Command::Write(_));
         let (record, written) = apply(command, client, env.disk.cell(id).record);

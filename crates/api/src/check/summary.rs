@@ -1,0 +1,97 @@
+//! Sums a walk up, for an operator who can reach none of the ring's machines.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use ringkeep_core::{Id, Intake, RangePhase, RangeStatus, Status, majority};
+use ringkeep_json::{self as json, Attention, Check, Ring, RingId, Writer};
+
+use super::walk::Walk;
+
+const LISTED_MAX: usize = 100;
+const WRITERS_LISTED: usize = 10;
+
+pub(super) fn summarize(walk: &Walk, check: &Check) -> Ring {
+    let mut ring = Ring {
+        nodes: check.nodes,
+        hosts: check.hosts,
+        unreachable_nodes: check.unreachable.len() as u64,
+        replicas: check.replicas,
+        worst_losses: check.worst_losses.clone(),
+        keys: check.keys,
+        bytes: check.bytes,
+        no_quorum: check.no_quorum.iter().take(LISTED_MAX).cloned().collect(),
+        elapsed_ms: check.elapsed_ms,
+        ..Ring::default()
+    };
+    walk.seen.values().for_each(|seen| add_node(&mut ring, &seen.status));
+    count_ranges(&mut ring, walk);
+    ring.ranges_without_quorum = ring.ranges_without_quorum.max(check.no_quorum.len() as u64);
+    ring.ok = ring.ranges_without_quorum == 0;
+    let writers = count_writers(walk);
+    let top = |count: fn(&Writer) -> u64| {
+        let mut top: Vec<&Writer> = writers.values().filter(|writer| count(writer) > 0).collect();
+        top.sort_by_key(|writer| Reverse(count(writer)));
+        top.into_iter().take(WRITERS_LISTED).cloned().collect()
+    };
+    Ring { top_writers: top(|it| it.puts + it.deletes), top_deleters: top(|it| it.deletes), ..ring }
+}
+
+fn add_node(ring: &mut Ring, status: &Status) {
+    *ring.versions.entry(status.me.release().to_string()).or_default() += 1;
+    if let Some(zone) = status.me.zone() {
+        *ring.zones.entry(zone.to_owned()).or_default() += 1;
+    }
+    ring.full_nodes += u64::from(status.me.intake != Intake::Open && !status.leaving);
+    let mut problems = Vec::new();
+    if let Some(vitals) = &status.vitals {
+        let rate = |count: u64| count as f64 / f64::from(vitals.seconds.max(1));
+        ring.gets_per_second += rate(vitals.requests.gets);
+        ring.writes_per_second += rate(vitals.requests.writes);
+        ring.failures_per_second += rate(vitals.requests.failures);
+        ring.disk_used_bytes = ring.disk_used_bytes.saturating_add(vitals.host.used_bytes);
+        ring.disk_room_bytes = ring.disk_room_bytes.saturating_add(vitals.host.room_bytes);
+        problems.clone_from(&vitals.host.problems);
+    }
+    problems.extend(json::problems(status));
+    if !problems.is_empty() {
+        ring.nodes_needing_attention += 1;
+        if ring.attention.len() < LISTED_MAX {
+            ring.attention.push(Attention { node: (&status.me).into(), problems });
+        }
+    }
+}
+
+/// Goes by who answered the walk, which shows a lost quorum before the members themselves have given up.
+fn count_ranges(ring: &mut Ring, walk: &Walk) {
+    let mut copies: BTreeMap<(Id, Id), Vec<&RangeStatus>> = BTreeMap::new();
+    let held = walk.seen.values().flat_map(|seen| &seen.status.ranges);
+    for range in held.filter(|range| range.phase != RangePhase::HandingOver) {
+        copies.entry((range.start, range.end)).or_default().push(range);
+    }
+    for copies in copies.values() {
+        let Some(newest) = copies.iter().max_by_key(|copy| copy.epoch) else { continue };
+        let answering = newest.members.iter().filter(|member| walk.seen.contains_key(&member.id())).count();
+        let (size, is_copying) =
+            (newest.members.len(), copies.iter().any(|it| it.phase == RangePhase::Copying));
+        ring.ranges += 1;
+        ring.ranges_short_of_copies += u64::from(answering < size || is_copying);
+        ring.ranges_at_risk += u64::from(answering < size && answering == majority(size));
+        ring.ranges_without_quorum += u64::from(answering < majority(size));
+    }
+}
+
+fn count_writers(walk: &Walk) -> BTreeMap<Id, Writer> {
+    let mut writers = BTreeMap::new();
+    for told in walk.seen.values().flat_map(|seen| &seen.status.vitals).flat_map(|vitals| &vitals.writers) {
+        let id = told.entry.id();
+        let writer = writers.entry(id).or_insert_with(|| {
+            let host = walk.named.get(&id).map_or(String::new(), |peer| peer.host.clone());
+            let node = json::Peer { id: RingId(id), addr: told.entry.addr.to_string(), host };
+            Writer { node, puts: 0, deletes: 0 }
+        });
+        writer.puts = writer.puts.saturating_add(told.puts);
+        writer.deletes = writer.deletes.saturating_add(told.deletes);
+    }
+    writers
+}

@@ -1,0 +1,104 @@
+//! `ring`: the whole ring at a glance.
+
+use std::collections::BTreeMap;
+
+use indicatif::HumanBytes;
+use ringkeep_json::{Ring, Writer};
+
+use crate::Exit;
+use crate::check::{WALK_TIME_MAX, describe_losses, describe_lost};
+use crate::http::{Client, Request};
+use crate::progress::Progress;
+use crate::words::{self, count, print_json, print_lines};
+
+const SHOWN_MAX: usize = 10;
+const WRITERS_SHOWN: usize = 3;
+
+#[derive(Debug, clap::Args)]
+#[group(id = "ring-summary")]
+pub struct Args {}
+
+pub async fn run(client: Client, _: Args, json: bool) -> anyhow::Result<Exit> {
+    let mut progress = Progress::spinner();
+    progress.update(None, "walking the ring".into());
+    let ring: Ring =
+        client.send(&Request { patience: WALK_TIME_MAX, ..Request::get("/v1/ring") }).await?.json()?;
+    progress.finish();
+    if json { print_json(&ring) } else { print_lines(&describe(&ring)) }?;
+    Ok(if ring.ok { Exit::Done } else { Exit::Problems })
+}
+
+fn tally(counts: &BTreeMap<String, u64>) -> String {
+    let mut counts: Vec<_> = counts.iter().collect();
+    counts.sort_by_key(|(_, nodes)| std::cmp::Reverse(**nodes));
+    let shown =
+        counts.iter().take(SHOWN_MAX).map(|(name, nodes)| format!("{name} ({})", count(**nodes, "node")));
+    shown.chain((counts.len() > SHOWN_MAX).then(|| "and more".into())).collect::<Vec<_>>().join(", ")
+}
+
+fn writer(Writer { node, puts, deletes }: &Writer) -> String {
+    let who = match node.host.is_empty() {
+        true => format!("gateway {} at {}", node.id.0, node.addr),
+        false => words::peer(node),
+    };
+    format!("{who}: {}, {}", count(*puts, "put"), count(*deletes, "delete"))
+}
+
+fn describe(ring: &Ring) -> Vec<String> {
+    let mut lines = Vec::new();
+    let mut row =
+        |name: &str, text: String| lines.extend((!text.is_empty()).then(|| format!("{name:<10}{text}")));
+    let (nodes, hosts) = (count(ring.nodes, "node"), count(ring.hosts, "host"));
+    row(
+        "nodes",
+        format!("{nodes} on {hosts}; {} not answering, {} full", ring.unreachable_nodes, ring.full_nodes),
+    );
+    row("versions", tally(&ring.versions));
+    row("zones", tally(&ring.zones));
+    row(
+        "records",
+        format!("{}{}", if ring.ok { "" } else { "at least " }, words::records(ring.keys, ring.bytes)),
+    );
+    row(
+        "space",
+        format!("{} used, {} to spare", HumanBytes(ring.disk_used_bytes), HumanBytes(ring.disk_room_bytes)),
+    );
+    let Ring {
+        ranges,
+        ranges_short_of_copies: short,
+        ranges_at_risk: at_risk,
+        ranges_without_quorum: lost,
+        ..
+    } = ring;
+    row(
+        "ranges",
+        format!("{ranges}; {short} short of copies, {at_risk} one loss from stopping, {lost} with no quorum"),
+    );
+    let Ring { gets_per_second: gets, writes_per_second: writes, failures_per_second: failures, .. } = ring;
+    row(
+        "requests",
+        format!("{gets:.1} gets, {writes:.1} writes and {failures:.2} failures a second, of late"),
+    );
+    for (name, top) in [("writing", &ring.top_writers), ("deleting", &ring.top_deleters)] {
+        for (place, it) in top.iter().take(WRITERS_SHOWN).enumerate() {
+            row(if place == 0 { name } else { "" }, writer(it));
+        }
+    }
+    lines.extend(describe_losses(&ring.worst_losses).filter(|_| ring.ok));
+    lines.extend(ring.no_quorum.iter().take(SHOWN_MAX).flat_map(describe_lost));
+    if !ring.ok {
+        lines.push(
+            "Some keys can't be read or written. `ringkeep check` names every node that is waited for."
+                .into(),
+        );
+    }
+    if ring.nodes_needing_attention > 0 {
+        lines.push(format!(
+            "A person is needed for {}; --json lists up to 100:",
+            count(ring.nodes_needing_attention, "node")
+        ));
+    }
+    let attention = ring.attention.iter().take(SHOWN_MAX);
+    lines.extend(attention.map(|it| format!("- {}: {}", words::peer(&it.node), it.problems.join(" "))));
+    lines
+}

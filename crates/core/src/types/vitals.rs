@@ -1,0 +1,44 @@
+//! What a node tells an operator who can't reach its machine.
+
+use minicbor::{Decode, Encode};
+
+use crate::types::Contact;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Vitals {
+    #[n(0)] pub host: HostCondition,
+    /// The recent time that the figures below cover.
+    #[n(1)] pub seconds: u32,
+    #[n(2)] pub requests: RequestCounts,
+    /// Those whose writes it has ordered most, and likewise their deletes.
+    #[n(3)] pub writers: Vec<Writer>,
+}
+
+/// What only the driver knows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct HostCondition {
+    #[n(0)] pub used_bytes: u64,
+    /// What the disk and its cap leave.
+    #[n(1)] pub room_bytes: u64,
+    #[n(2)] pub problems: Vec<String>,
+}
+
+/// Clients' requests that entered at a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct RequestCounts {
+    #[n(0)] pub gets: u64,
+    #[n(1)] pub writes: u64,
+    #[n(2)] pub failures: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Writer {
+    /// The node or gateway that the writes entered by.
+    #[n(0)] pub entry: Contact,
+    #[n(1)] pub puts: u64,
+    #[n(2)] pub deletes: u64,
+}

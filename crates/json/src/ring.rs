@@ -1,0 +1,70 @@
+//! The whole ring at a glance.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Loss, LostRange, Peer};
+
+/// Space, rates and writers leave out the nodes of release 0.1.0, which don't report them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Ring {
+    /// Whether every range has a quorum.
+    pub ok: bool,
+    /// The ring nodes that answered.
+    pub nodes: u64,
+    pub hosts: u64,
+    /// Nodes that others spoke of, and that didn't answer.
+    pub unreachable_nodes: u64,
+    pub replicas: u8,
+    /// The count of nodes that run each release.
+    pub versions: BTreeMap<String, u64>,
+    /// The count of nodes with each `--zone` label.
+    pub zones: BTreeMap<String, u64>,
+    /// For each kind of failure domain that the ring has, the one whose loss would cost the most.
+    pub worst_losses: Vec<Loss>,
+    /// Live records, each counted once. These fall short if some range has no quorum.
+    pub keys: u64,
+    pub bytes: u64,
+    pub disk_used_bytes: u64,
+    /// What the nodes' disks and caps leave.
+    pub disk_room_bytes: u64,
+    /// Nodes that take no more ranges.
+    pub full_nodes: u64,
+    pub ranges: u64,
+    /// Ranges with a member that doesn't answer, or is still copying.
+    pub ranges_short_of_copies: u64,
+    /// Those of them that the loss of one more member would stop.
+    pub ranges_at_risk: u64,
+    pub ranges_without_quorum: u64,
+    /// The first 100 of those whose members have given up waiting.
+    pub no_quorum: Vec<LostRange>,
+    /// Requests that entered by ring nodes, over the last five to ten minutes.
+    pub gets_per_second: f64,
+    pub writes_per_second: f64,
+    pub failures_per_second: f64,
+    /// The ten nodes or gateways that wrote most in that time, and the ten that deleted most.
+    pub top_writers: Vec<Writer>,
+    pub top_deleters: Vec<Writer>,
+    pub nodes_needing_attention: u64,
+    /// The first 100 of them.
+    pub attention: Vec<Attention>,
+    pub elapsed_ms: u64,
+}
+
+/// As counted by the owners that were written to. The counts may be too low, but not too high.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Writer {
+    /// A gateway's host is not known, and is empty.
+    pub node: Peer,
+    pub puts: u64,
+    pub deletes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Attention {
+    pub node: Peer,
+    /// In that node's own words.
+    pub problems: Vec<String>,
+}
