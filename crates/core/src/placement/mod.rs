@@ -23,7 +23,7 @@ use crate::types::{Features, Peer, Position};
 pub const HOSTS_MAX: usize = 16;
 /// One place farther along the ring costs as much as so many milliseconds of remoteness. With less, a join or a
 /// death would move more ranges, for next to no gain.
-const COST_PER_PLACE: u32 = 3;
+const COST_PER_PLACE: u32 = 4;
 /// So that not even the slowest line outweighs a region.
 const REMOTENESS_MAX: u16 = 600;
 

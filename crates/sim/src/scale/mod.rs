@@ -2,6 +2,8 @@
 
 mod churn;
 mod fleet;
+#[cfg(test)]
+mod floors;
 mod positions;
 mod progress;
 mod report;
