@@ -1,0 +1,81 @@
+# Placing replicas by zones and distances
+
+**Problem.** With one region of `wan.json` cut off, 14% of the others' requests failed, because 8% of ranges had a quorum there. Cold
+gets sat at the floor of ring order, 295 ms at p99. A better placement had to be a function that any node can work out from its own
+table, move at most half as much again as ring order, and load no node three times the mean.
+
+All figures are from models: real positions and the real choice, with no messages. `cities` is a map of measured round trips between
+208 cities. *Copies* is what one join moves, against ring order. *Cluster* is the share of ranges that lose their quorum with the
+worst group of cities within 55 ms of one, up to 35% of the nodes.
+
+## The choice
+
+3,000 nodes, in a throwaway prototype. Gets are p50 / p99 in ms.
+
+| placement | `wan.json` gets | copies | `cities` gets | copies | cluster |
+| --- | --- | --- | --- | --- | --- |
+| Ring order | 130 / 295 | 1.00 | 143 / 321 | 1.00 | 19% |
+| Zones alone, radius 40 | 130 / 245 | 0.99 | 150 / 320 | 1.00 | 2.8% |
+| Zones alone, radii 40 and 80 | 130 / 295 | 1.01 | 156 / 321 | 1.10 | 0.4% |
+| Radius 40, and the best swaps for the 16 candidates as readers | 105 / 225 | 2.91 | 131 / 304 | 3.07 | 12% |
+| The same, for eight far readers in the owner's record, and a cost for each place | 130 / 225 | 1.36 | 139 / 308 | 1.55 | 6.7% |
+| Three radii, swaps for the candidates, a cost for each place (3aa832e) | 130 / 240 | 1.39 | 140 / 313 | 1.43 | 0.8% |
+| The same with true round trips in place of positions | | | 141 / 313 | 1.50 | 0.6% |
+| **Three radii, a published remoteness, a cost for each place** | 130 / 245 | 1.37 | 135 / 310 | 1.45 | 0.7% |
+
+Zones alone move nothing extra, but push the median up, and their p99 on `wan.json` is on a knife edge: 0.9 and 1.0% of gets are over
+260 ms. The free optimum moves three times as much, and it seeks out whatever looks like two regions and is one.
+
+The search over swaps was built and landed first. In the simulator at 20,000 nodes its cold gets were 131 / 246 ms on `wan.json`, but
+143 / 317 on `cities`. The guess was that positions were too rough. True round trips changed nothing: the slowest 1% of readers are in
+cities with under 1% of the nodes each, and 16 candidates seldom include one. A number that each node publishes takes all readers into
+account, doesn't change when a neighbour joins, and needs no search. It replaced the swaps in 96f4c79.
+
+As landed, at 20,000 nodes with chosen IDs (`floors::figures`). The last four maps were not used for tuning, but for a check of the costs:
+
+| map | gets, ring order | gets | writes | copies | worst region or cluster, before and after | most IDs held |
+| --- | --- | --- | --- | --- | --- | --- |
+| `wan.json` | 130 / 295 | 130 / 245 | 180 / 345 | 1.31 | 7.9%, 0.00% | 2.8 |
+| `cities` | 144 / 322 | 137 / 309 | 199 / 418 | 1.46 | 19%, 0.71% | 2.9 |
+| `cities`, skewed shares | 181 / 343 | 155 / 324 | 241 / 460 | 1.42 | 10%, 0.08% | 2.8 |
+| 35% in asia-east | 140 / 295 | 135 / 295 | 212 / 377 | 1.22 | 19%, 0.04% | 2.8 |
+| 35% in us-east | 105 / 245 | 130 / 245 | 177 / 335 | 1.35 | 20%, 0.03% | 2.8 |
+| Equal regions | 170 / 325 | 165 / 295 | 242 / 377 | 1.33 | 6.9%, 0.00% | 2.8 |
+
+**Missed.** The best 6 of 16, chosen with a true map and no bound on copying, give 126 / 288 on `cities`. Europe is nearly half of that
+map, so some ranges have under four candidates outside it, and its largest clusters stay above 0.1%.
+
+**Dropped.** An extra cost for the last four places, to spare central nodes, left the most IDs held at 2.4 to 2.9 and cost 2 ms. Three,
+four and six dimensions fitted about equally well.
+
+**Reads under leases** would cost one trip to the nearest replica, about 35 ms. They were turned down because an answer would then rest
+on clocks: a replica that is paused, or whose clock runs slow, serves a value that a write has replaced. Every write would also wait for
+all lease holders, or for a lease to end, which in a ring that loses 5% of its nodes an hour moves the tail from gets to writes.
+
+## Positions
+
+Vivaldi's nodes follow each other's moving coordinates, so its space drifts and a published position goes stale. Here a node is fitted
+to published positions alone. One node after another, that gives a median error of 3 ms on `wan.json` and 7 on `cities`, and one node
+in twenty ever publishes a second time.
+
+With real messages it first failed. A ring that starts at once fits everyone to one landmark, each in a direction of its own, and no
+single move then gains enough to be published. Median and 90th percentile of the error after two minutes, on `wan.json`:
+
+| | 48 nodes | 300 | 1,000 |
+| --- | --- | --- | --- |
+| All at once, from random starts | 50 / 143 | 40 / 94 | 32 / 94 |
+| Fixed starts, and the first nodes in growing waves | 6 / 31 | 5 / 58 | 4 / 31 |
+| Also the first twelve one at a time, and a refit of the earliest | 3 / 66 | 6 / 23 | 12 / 45 |
+| **Also no node goes before its table is whole** | 4 / 39 | 4 / 16 | 4 / 11 |
+
+The last step mattered because a newcomer with an empty table took itself for the first node, and began a second space.
+
+## What the longer lists cost
+
+Successor lists grew from 9 hosts to 18. A ring of 1,600 on overloaded hosts then no longer recovered from a cut: its slowest host got
+17 pings a second for each node, and never caught up. Keeping the ring's own work to the first 9 hosts, and backing off pings to nodes
+that send without answering, did not cure it. Each of the nodes that missed a slow one had asked up to 12 witnesses of its own. Now all
+ask its next four successors, and six seeds recover in 9 to 15 s, where one never had and the others took 10 to 17.
+
+The longer walk of a leaving node also met an old fault. A founder restored from its first day announces its first roster, and a peer
+could hand that back to it as a seat that nobody would ever take away.
