@@ -6,7 +6,7 @@ use crate::replica::archive::Archive;
 use crate::replica::disk::{Barrier, Disk};
 use crate::replica::marks::Marks;
 use crate::replica::outage::Outage;
-use crate::replica::transfer::Pacer;
+use crate::replica::transfer::pacer::Pacer;
 use crate::ring::Overlay;
 use crate::types::{Contact, Id, Mode, Peer, Span, kept};
 use crate::wire::{Message, Route};

@@ -3,59 +3,15 @@
 use std::time::Duration;
 
 use super::claim::Claim;
+use super::state::beat::Beat;
 use crate::context::links::backoff;
 use crate::replica::env::Env;
-use crate::rules::Votes;
-use crate::types::{Contact, Peer, Sender, Time, Vote, ms, secs};
+use crate::types::{Contact, Peer, Sender, Vote, ms, secs};
 use crate::wire::ToElection;
 
 pub(crate) const BEAT_INTERVAL: Duration = secs(4);
 /// An owner that has had no quorum for this long makes way for one that might.
 const QUORUM_WAIT_MAX: Duration = secs(4);
-const ROUND_GAP_MIN: Duration = ms(50);
-
-/// The latest round of beats.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Beat {
-    tag: u64,
-    votes: Votes,
-    started: Time,
-    tries: u32,
-    resend_at: Time,
-    next_at: Time,
-    /// The tag of the latest round that a quorum answered. No higher ballot had a quorum when it began.
-    pub confirmed: u64,
-    /// What members were last told.
-    settled: bool,
-    /// Whether this round began after a pause of this process, in which it may have been deposed.
-    follows_pause: bool,
-}
-
-impl Beat {
-    /// Starts the next round as soon as this one has its quorum.
-    pub fn hurry(&mut self) {
-        self.next_at = Time::default();
-    }
-
-    /// As [`Beat::hurry`], for a cause that the round itself may bring on again.
-    pub fn hasten(&mut self, env: &mut Env) {
-        self.next_at = self.next_at.min(self.started + ROUND_GAP_MIN);
-        env.cx.is_due(self.next_at);
-    }
-
-    pub fn note_pause(&mut self) {
-        // No round counts until a new one is confirmed.
-        (self.tag, self.follows_pause, self.next_at) = (self.confirmed, true, Time::default());
-    }
-
-    pub fn is_latest(&self, tag: u64) -> bool {
-        tag == self.tag
-    }
-
-    fn is_confirmed(&self) -> bool {
-        self.confirmed == self.tag
-    }
-}
 
 impl Claim {
     /// Sends the beats that are due. False once it is time to give up.

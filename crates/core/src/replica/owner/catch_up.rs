@@ -2,86 +2,24 @@
 //!
 //! Afterwards the copy on its own disk is each key's tip, and no more is read from members.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rangemap::RangeInclusiveSet;
 
 use super::claim::Claim;
-use super::phase::Phase;
+use super::state::catch_up::{Fetch, Survey};
+use super::state::phase::Phase;
 use crate::context::links::{Links, backoff};
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::rules::{Recall, Votes};
-use crate::types::{Id, Record, Span, Stamp, Summary, Time, Vote, kept, ms, secs};
+use crate::rules::Votes;
+use crate::types::{Id, Record, Span, Stamp, Time, Vote, kept, ms, secs};
 use crate::wire::{Content, Contents, Surveyed, Sweep, ToMember};
 
 const STALL_MAX: Duration = secs(10);
 /// By then, two seconds on or more, any witness has announced itself.
 const SOURCELESS_TRIES: u32 = 5;
-
-#[derive(Clone, Debug, Default)]
-pub(super) struct CatchUp {
-    /// The keys whose tips are on this node's disk.
-    known: RangeInclusiveSet<Id>,
-    /// Spans to survey, and whether by listing their keys.
-    unsurveyed: VecDeque<(Span, bool)>,
-    surveys: Vec<Survey>,
-    fetches: BTreeMap<Id, Fetch>,
-    progress_at: Time,
-}
-
-#[derive(Clone, Debug)]
-struct Survey {
-    span: Span,
-    list: bool,
-    tag: u64,
-    /// This node's own when the survey was sent. Writes since then touch known keys only.
-    own: Summary,
-    replies: Vec<Surveyed>,
-    resend_at: Time,
-    tries: u32,
-}
-
-#[derive(Clone, Debug)]
-struct Fetch {
-    tag: u64,
-    recall: Recall<Option<Record>>,
-    resend_at: Time,
-    tries: u32,
-}
-
-impl CatchUp {
-    pub fn of(span: Span, now: Time) -> CatchUp {
-        CatchUp { unsurveyed: [(span, false)].into(), progress_at: now, ..CatchUp::default() }
-    }
-
-    pub fn done(span: Span) -> CatchUp {
-        CatchUp { known: [span.range()].into(), ..CatchUp::default() }
-    }
-
-    pub fn knows(&self, id: Id) -> bool {
-        self.known.contains(&id)
-    }
-
-    pub fn is_done(&self) -> bool {
-        self.unsurveyed.is_empty() && self.surveys.is_empty() && self.fetches.is_empty()
-    }
-
-    pub fn restrict(&mut self, span: Span) {
-        let open =
-            self.surveys.drain(..).map(|survey| (survey.span, survey.list)).chain(self.unsurveyed.drain(..));
-        self.unsurveyed = open.filter_map(|(part, list)| Some((part.overlap(span)?, list))).collect();
-        self.fetches.retain(|id, _| span.contains(*id));
-    }
-
-    /// Has a key fetched, which [`Claim::pursue_catch_up`] sees to.
-    pub fn want(&mut self, env: &mut Env, id: Id) {
-        let new =
-            || Fetch { tag: env.cx.next_serial(), recall: Recall::default(), resend_at: Time(0), tries: 0 };
-        self.fetches.entry(id).or_insert_with(new);
-    }
-}
 
 /// Whether each key of a span is fully held by one of the members or witnesses that replied.
 fn is_covered<'a>(span: Span, replies: impl Iterator<Item = &'a Surveyed>) -> bool {

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use super::bearings::Bearings;
-use super::beat::Beat;
-use super::catch_up::CatchUp;
-use super::fills::Fills;
-use super::phase::Phase;
-use super::seal::Seal;
-use super::sweeps::Sweeps;
+use super::state::bearings::Bearings;
+use super::state::beat::Beat;
+use super::state::catch_up::CatchUp;
+use super::state::fills::Fills;
+use super::state::phase::Phase;
+use super::state::phase::Preparing;
+use super::state::phase::Seal;
+use super::state::sweeps::Sweeps;
 use crate::replica::env::Env;
 use crate::replica::marks::WriterPoll;
 use crate::replica::member;
@@ -40,14 +41,6 @@ pub(super) struct Claim {
     pub bearings: Bearings,
     /// When to sweep the whole span again.
     pub pass_at: Time,
-}
-
-#[derive(Clone, Debug)]
-pub(super) struct Preparing {
-    tag: u64,
-    promises: Promises,
-    resend_at: Time,
-    give_up_at: Time,
 }
 
 #[derive(Clone, Debug)]

@@ -3,69 +3,16 @@
 use std::time::Duration;
 
 use super::claim::{Claim, Follower};
+use super::state::fills::{ANSWER_LIFE, Filling, Progress};
 use crate::replica::env::Env;
-use crate::types::{Boot, Features, Id, Peer, Roster, Sender, Time, ms, secs};
+use crate::types::{Features, Peer, ms, secs};
 use crate::wire::{Fill, Priority, ToMember, ToTransfer};
 
 const REPEAT_INTERVAL: Duration = secs(1);
-/// A node gives a job up when it is no longer repeated, so an older answer says nothing.
-const ANSWER_LIFE: Duration = secs(4);
-
-/// The nodes that a claim has told to fetch its records.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Fills(Vec<Filling>);
-
-#[derive(Clone, Debug)]
-struct Filling {
-    node: Id,
-    tag: u64,
-    sources: Vec<u8>,
-    asked_at: Time,
-    answer: Option<(Progress, Time)>,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Progress {
-    pub boot: Boot,
-    pub is_done: bool,
-    /// The node refuses rosters up to this epoch, somewhere in the span.
-    pub fence: u64,
-}
 
 /// Whether a node fetches records, and serves those who do. The first release only takes and sends sweeps.
 pub(super) fn pulls(env: &Env, peer: &Peer) -> bool {
     peer.supports(Features::PULLS) || env.latest(peer).supports(Features::PULLS)
-}
-
-impl Fills {
-    pub fn handle_progress(&mut self, from: &Sender, tag: u64, is_done: bool, fence: u64, now: Time) {
-        if let Some(filling) = self.0.iter_mut().find(|it| (it.node, it.tag) == (from.id(), tag)) {
-            filling.answer = Some((Progress { boot: from.boot, is_done, fence }, now));
-        }
-    }
-
-    pub fn is_under_way(&self, node: Id) -> bool {
-        self.0.iter().any(|filling| filling.node == node && filling.answer.is_some())
-    }
-
-    /// For the claim under the next roster. A node that has just been seated has missed writes, and starts again.
-    pub fn without_seated(&self, next: &Roster) -> Fills {
-        Fills(self.0.iter().filter(|filling| next.seat_of(filling.node).is_none()).cloned().collect())
-    }
-
-    pub fn forget(&mut self, node: Id) {
-        self.0.retain(|filling| filling.node != node);
-    }
-
-    /// The highest epoch that any of these nodes refuses.
-    pub fn fence_of(&self, nodes: &[Peer]) -> u64 {
-        let named = self.0.iter().filter(|filling| nodes.iter().any(|node| node.id() == filling.node));
-        named.filter_map(|filling| filling.answer).map(|(progress, _)| progress.fence).max().unwrap_or(0)
-    }
-
-    pub fn forget_idle(&mut self, now: Time) {
-        self.0.retain(|filling| now - filling.asked_at < ANSWER_LIFE);
-    }
 }
 
 impl Claim {

@@ -1,8 +1,8 @@
 //! Joining the claims on one node's range, after the node between them has gone.
 
 use super::Owner;
-use super::catch_up::CatchUp;
 use super::claim::Claim;
+use super::state::catch_up::CatchUp;
 use crate::replica::env::Env;
 use crate::types::{Ballot, Id, Roster, RosterInfo, Span, Time};
 

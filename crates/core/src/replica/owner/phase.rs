@@ -14,30 +14,14 @@
 use std::time::Duration;
 
 use super::candidates::Candidates;
-use super::claim::{Claim, Preparing};
+use super::claim::Claim;
 use super::requests::Requests;
-use super::seal::Seal;
+use super::state::phase::{Handover, Phase};
 use crate::replica::env::Env;
-use crate::types::{Contact, Notice, Peer, Time, secs};
+use crate::types::{Notice, Peer, secs};
 use crate::wire::ToElection;
 
 const HANDOVER_TIME_MAX: Duration = secs(3);
-
-#[derive(Clone, Debug)]
-pub(super) enum Phase {
-    Preparing(Preparing),
-    Leading,
-    Recovering,
-    Sealing(Seal),
-    HandingOver(Handover),
-}
-
-#[derive(Clone, Debug)]
-pub(super) struct Handover {
-    heir: Contact,
-    resend_at: Time,
-    give_up_at: Time,
-}
 
 /// What a claim has come to.
 pub(super) enum Fate {
@@ -52,20 +36,6 @@ pub(super) struct Office<'a> {
     pub requests: &'a mut Requests,
     pub candidates: &'a mut Candidates,
     pub is_resigning: bool,
-}
-
-impl Phase {
-    /// Nothing follows a seal: members may have taken it, so it can only be seen through.
-    fn may_become(&self, next: &Phase) -> bool {
-        use Phase::*;
-        matches!(
-            (self, next),
-            (Preparing(_), Leading | Recovering | Sealing(_))
-                | (Leading, Sealing(_) | HandingOver(_))
-                | (Recovering, Sealing(_))
-                | (HandingOver(_), Leading)
-        )
-    }
 }
 
 impl Claim {

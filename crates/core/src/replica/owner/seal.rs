@@ -4,31 +4,17 @@
 //! has it, no owner can write under the old roster again, and what was sealed is the new roster's first state.
 
 use super::claim::{Claim, Follower};
-use super::phase::Phase;
-use super::sweeps::Sweeps;
+use super::state::phase::Phase;
+use super::state::phase::Seal;
+use super::state::sweeps::Sweeps;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::{Electorate, succession};
-use crate::types::{Id, Peer, Roster, RosterInfo, Time, hosts_min, kept, majority};
+use crate::types::{Id, Peer, Roster, RosterInfo, hosts_min, kept, majority};
 use crate::wire::ToMember;
 
 /// Far above any epoch that the missing members can reach by themselves.
 const RECOVERY_LEAP: u64 = 1 << 44;
-
-#[derive(Clone, Debug)]
-pub(super) struct Seal {
-    pub next: Roster,
-    /// Whether this claim drew the roster up, and did not just find it.
-    is_own: bool,
-    chosen_at: Option<Time>,
-}
-
-impl Seal {
-    /// One that an earlier owner began.
-    pub fn found(next: Roster) -> Seal {
-        Seal { next, is_own: false, chosen_at: None }
-    }
-}
 
 impl Claim {
     pub fn sealed_into(&self) -> Option<&Roster> {

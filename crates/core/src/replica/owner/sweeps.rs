@@ -5,20 +5,16 @@
 //!
 //! Nothing here is kept on disk. After an interruption, the parts already sent match by digest.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::claim::{Claim, Follower};
 use super::fills::pulls;
+use super::state::sweeps::{Fetching, Flight, Means, Sweeps};
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::replica::transfer::Lead;
-use crate::types::{Id, Record, Sender, Span, Time, ms, secs};
+use crate::types::{Id, Record, Sender, Time, ms, secs};
 use crate::wire::{Contents, Reply, Sweep, ToMember};
-
-/// A span that differs is compared again in this many parts. Two steps then reach one bucket of a mean range.
-const FAN_OUT: u64 = 32;
 /// How long records may take to arrive, behind others on a slow uplink.
 const RECORDS_TIMEOUT: Duration = secs(5);
 /// How soon a pass follows a write, to remove tombstones and mend what was lost on the way.
@@ -26,114 +22,6 @@ pub(super) const PASS_AFTER_WRITE: Duration = secs(5);
 /// A repair leaves many floors. The next pass makes them one again.
 const PASS_AFTER_REPAIR: Duration = secs(1);
 const PASS_WHEN_IDLE: Duration = secs(300);
-
-/// What one member has yet to acknowledge of the current pass.
-#[derive(Clone, Debug)]
-pub(super) struct Sweeps {
-    owed: VecDeque<(Span, Means)>,
-    in_flight: Vec<Flight>,
-    timeouts: u32,
-    needed_repair: bool,
-    fetching: Fetching,
-}
-
-/// A member fetches records for itself at most once in a pass.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Fetching {
-    NotYet,
-    UnderWay,
-    Over,
-}
-
-#[derive(Clone, Debug, PartialEq)]
-enum Means {
-    Digest,
-    /// The member has most records: name them all, and send those that it has said it lacks.
-    Names(Vec<Id>),
-    /// The member has few records: send them all.
-    Copy,
-}
-
-#[derive(Clone, Debug)]
-struct Flight {
-    span: Span,
-    means: Means,
-    tag: u64,
-    resend_at: Time,
-}
-
-impl Sweeps {
-    pub fn of(span: Span) -> Sweeps {
-        Sweeps {
-            owed: [(span, Means::Digest)].into(),
-            in_flight: Vec::new(),
-            timeouts: 0,
-            needed_repair: false,
-            fetching: Fetching::NotYet,
-        }
-    }
-
-    pub fn is_done(&self) -> bool {
-        self.owed.is_empty() && self.in_flight.is_empty()
-    }
-
-    pub fn is_overdue(&self) -> bool {
-        self.timeouts > 1
-    }
-
-    pub fn restrict(&mut self, span: Span) {
-        if !self.is_done() {
-            *self = Sweeps::of(span);
-        }
-    }
-
-    fn owe_parts(&mut self, span: Span, buckets: u64, means: &Means) {
-        for part in span.divide(buckets.min(FAN_OUT)).into_iter().rev() {
-            self.owed.push_front((part, means.clone()));
-        }
-    }
-
-    fn requeue_overdue(&mut self, env: &mut Env) {
-        let overdue: Vec<_> =
-            self.in_flight.extract_if(.., |flight| env.cx.is_due(flight.resend_at)).collect();
-        if !overdue.is_empty() {
-            self.timeouts += 1;
-            self.needed_repair = true;
-        }
-        overdue.into_iter().for_each(|flight| self.owed.push_front((flight.span, Means::Digest)));
-    }
-
-    /// The next sweep that the window and the pacer allow.
-    fn next(&mut self, env: &mut Env, is_urgent: bool) -> Option<(Span, Means, Contents)> {
-        let window = if self.timeouts > 0 { 1 } else { env.cx.config.tuning.sweeps_in_flight_max };
-        while self.in_flight.len() < window {
-            let (span, means) = self.owed.pop_front_if(|(span, _)| env.disk.is_summary_warm(*span))?;
-            let summary = env.disk.summary(span);
-            let buckets = summary.buckets(env.cx.config.tuning.bucket_records_max);
-            if means == Means::Digest {
-                return Some((span, means, Contents::Digest(summary)));
-            } else if buckets > 1 && span.first < span.last {
-                self.owe_parts(span, buckets, &means);
-            } else if (is_urgent
-                || env.pacer.permits(env.cx, if means == Means::Copy { Lead::Copy } else { Lead::Repair }))
-                && env.disk.are_records_warm(span)
-            {
-                let (mut named, mut full) = (Vec::new(), Vec::new());
-                for (id, _, record) in env.disk.records(span) {
-                    match &means {
-                        Means::Names(lacking) if !lacking.contains(&id) => named.push((id, record.version)),
-                        _ => full.push(record),
-                    }
-                }
-                return Some((span, means, Contents::Records { named, full }));
-            } else {
-                self.owed.push_front((span, means));
-                break;
-            }
-        }
-        None
-    }
-}
 
 impl Claim {
     /// Sweeps the whole span at every member that is not busy with an earlier pass.

@@ -9,14 +9,14 @@
 //! Nothing is kept on disk but the records. After any interruption, the chunks that have arrived match by digest.
 
 mod loose;
-mod pacer;
+pub(super) mod pacer;
 mod packing;
 mod puller;
 mod purge;
 mod source;
 mod window;
 
-pub(crate) use self::pacer::{Lead, Pacer};
+pub(crate) use self::pacer::Lead;
 use self::puller::Puller;
 use self::purge::Purge;
 use self::source::Source;

@@ -5,9 +5,10 @@ use std::time::Duration;
 use rangemap::RangeInclusiveMap;
 use rustc_hash::FxHashMap;
 
+use super::pacer::{Lead, Pacer};
 use super::source::{CHUNK_LEN_MAX, COMPARED_MAX, QUEUE_LIFE, read_chunk};
 use super::window::Window;
-use super::{Lead, Pacer, loose, packing};
+use super::{loose, packing};
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::types::{Contact, Id, Intake, Record, Sender, Span, Time, ms, secs};

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::loose::fingerprint;
-use super::{Lead, packing};
+use super::pacer::Lead;
+use super::packing;
 use crate::replica::env::Env;
 use crate::rules::Slot;
 use crate::types::{BUCKET_LEN_MAX, Contact, Record, Span, Time, ms, secs};

@@ -1,0 +1,61 @@
+//! What a claim knows of its place on the ring.
+
+use std::time::Duration;
+
+use crate::types::{Neighbourhood, Peer, Time, fingerprint, ms, secs};
+
+const STEADY_TIME: Duration = secs(6);
+
+/// What a claim knows of its place on the ring.
+#[derive(Clone, Debug)]
+pub struct Bearings {
+    pub lookup: Option<u64>,
+    pub lookup_at: Time,
+    pub neighbourhood: Option<(Neighbourhood, Time)>,
+    /// Keeps two nodes that disagree about the ring from passing a claim back and forth at full speed.
+    pub handover_at: Time,
+    /// The roster is the one that is due, in step, and this node its rightful owner.
+    pub is_at_rest: bool,
+    /// Keeps two views of the ring from splitting and merging a claim at full speed.
+    pub merge_at: Time,
+    /// Keeps rosters from following one another with no time between.
+    pub steer_at: Time,
+    pub is_ring_short_of_hosts: bool,
+    /// The fingerprint of the best holders, and since when they have been.
+    pub best: (u32, Time),
+}
+
+impl Bearings {
+    pub fn new(now: Time) -> Bearings {
+        Bearings {
+            lookup: None,
+            lookup_at: now,
+            neighbourhood: None,
+            handover_at: now + ms(100),
+            is_at_rest: false,
+            merge_at: now,
+            steer_at: now + ms(5),
+            is_ring_short_of_hosts: false,
+            best: (0, now),
+        }
+    }
+
+    /// For the claim that follows a seal.
+    pub fn inherit(&mut self, old: &Bearings) {
+        (self.neighbourhood, self.is_ring_short_of_hosts, self.best) =
+            (old.neighbourhood.clone(), old.is_ring_short_of_hosts, old.best);
+    }
+
+    /// Whether these have been the best holders for so long that it is not just some node's restart.
+    pub fn is_steady(&mut self, best: &[Peer], now: Time) -> bool {
+        let best = fingerprint(best.iter().map(|peer| peer.id()));
+        if best != self.best.0 {
+            self.best = (best, now);
+        }
+        now - self.best.1 >= STEADY_TIME
+    }
+
+    pub fn forget(&mut self) {
+        (self.lookup, self.lookup_at, self.is_at_rest) = (None, Time(0), false);
+    }
+}

@@ -1,0 +1,72 @@
+//! What a new owner has yet to read from its members.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::replica::env::Env;
+use crate::rules::Recall;
+use crate::types::{Id, Record, Span, Summary, Time};
+use crate::wire::Surveyed;
+use rangemap::RangeInclusiveSet;
+
+#[derive(Clone, Debug, Default)]
+pub struct CatchUp {
+    /// The keys whose tips are on this node's disk.
+    pub known: RangeInclusiveSet<Id>,
+    /// Spans to survey, and whether by listing their keys.
+    pub unsurveyed: VecDeque<(Span, bool)>,
+    pub surveys: Vec<Survey>,
+    pub fetches: BTreeMap<Id, Fetch>,
+    pub progress_at: Time,
+}
+
+#[derive(Clone, Debug)]
+pub struct Survey {
+    pub span: Span,
+    pub list: bool,
+    pub tag: u64,
+    /// This node's own when the survey was sent. Writes since then touch known keys only.
+    pub own: Summary,
+    pub replies: Vec<Surveyed>,
+    pub resend_at: Time,
+    pub tries: u32,
+}
+
+#[derive(Clone, Debug)]
+pub struct Fetch {
+    pub tag: u64,
+    pub recall: Recall<Option<Record>>,
+    pub resend_at: Time,
+    pub tries: u32,
+}
+
+impl CatchUp {
+    pub fn of(span: Span, now: Time) -> CatchUp {
+        CatchUp { unsurveyed: [(span, false)].into(), progress_at: now, ..CatchUp::default() }
+    }
+
+    pub fn done(span: Span) -> CatchUp {
+        CatchUp { known: [span.range()].into(), ..CatchUp::default() }
+    }
+
+    pub fn knows(&self, id: Id) -> bool {
+        self.known.contains(&id)
+    }
+
+    pub fn is_done(&self) -> bool {
+        self.unsurveyed.is_empty() && self.surveys.is_empty() && self.fetches.is_empty()
+    }
+
+    pub fn restrict(&mut self, span: Span) {
+        let open =
+            self.surveys.drain(..).map(|survey| (survey.span, survey.list)).chain(self.unsurveyed.drain(..));
+        self.unsurveyed = open.filter_map(|(part, list)| Some((part.overlap(span)?, list))).collect();
+        self.fetches.retain(|id, _| span.contains(*id));
+    }
+
+    /// Has a key fetched, which [`Claim::pursue_catch_up`] sees to.
+    pub fn want(&mut self, env: &mut Env, id: Id) {
+        let new =
+            || Fetch { tag: env.cx.next_serial(), recall: Recall::default(), resend_at: Time(0), tries: 0 };
+        self.fetches.entry(id).or_insert_with(new);
+    }
+}

@@ -1,0 +1,57 @@
+//! The phases of a claim, and which may follow which.
+
+use crate::rules::Promises;
+use crate::types::{Contact, Roster, Time};
+
+#[derive(Clone, Debug)]
+pub enum Phase {
+    Preparing(Preparing),
+    Leading,
+    Recovering,
+    Sealing(Seal),
+    HandingOver(Handover),
+}
+
+#[derive(Clone, Debug)]
+pub struct Handover {
+    pub heir: Contact,
+    pub resend_at: Time,
+    pub give_up_at: Time,
+}
+
+impl Phase {
+    /// Nothing follows a seal: members may have taken it, so it can only be seen through.
+    pub fn may_become(&self, next: &Phase) -> bool {
+        use Phase::*;
+        matches!(
+            (self, next),
+            (Preparing(_), Leading | Recovering | Sealing(_))
+                | (Leading, Sealing(_) | HandingOver(_))
+                | (Recovering, Sealing(_))
+                | (HandingOver(_), Leading)
+        )
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Seal {
+    pub next: Roster,
+    /// Whether this claim drew the roster up, and did not just find it.
+    pub is_own: bool,
+    pub chosen_at: Option<Time>,
+}
+
+impl Seal {
+    /// One that an earlier owner began.
+    pub fn found(next: Roster) -> Seal {
+        Seal { next, is_own: false, chosen_at: None }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Preparing {
+    pub tag: u64,
+    pub promises: Promises,
+    pub resend_at: Time,
+    pub give_up_at: Time,
+}
