@@ -214,7 +214,13 @@ impl Forward {
         if self.tries == 0 {
             env.cx.send(&owner.contact, submit);
         } else if !is_on_its_way || attempt.heard_at(env) + RELAY_AFTER < env.cx.now {
-            paths::send_by_relay(env, self.search.answered(), &owner.contact, submit.clone());
+            // Waiting to hear who can relay would cost a second timeout, so at first the nearest member is tried.
+            let others =
+                self.search.nodes.iter().filter(|node| ![owner.id(), env.cx.me.id()].contains(&node.id()));
+            let nearest =
+                others.min_by_key(|node| node.path.rank(node.id(), self.id)).map(|node| node.contact);
+            let relays = self.search.answered().filter(|_| self.tries > 1).chain(nearest);
+            paths::send_by_relay(env, relays, &owner.contact, submit.clone());
             env.cx.send(&owner.contact, submit);
         }
         let transfer = match self.parcel.as_ref().filter(|_| Parcel::suits(&owner.peer)) {
