@@ -49,11 +49,16 @@ that nodes write. That gives the true newest roster for deciding whether an oper
 
 ## Asking peers about a leap of the wall clock
 
-To spare a restart when a clock is merely set, a node whose wall clock had leapt asked its peers whether it had lost time. Seeds
-found wrong answers at once. A stricter inquiry, for leaps of 30 s or more only (`8b5d5cd`), still gave two in 3,000 seeds: the node
-went on taking clients' writes under serials that it had used before, and one was cleared although it had been reverted by 19 s.
-A peer that has just heard the reverted node, or has never learned its clock's rate, vouches for it, and a node with no ranges has
-nobody to ask. The inquiry is gone, and any leap ends the run.
+A wall clock that leaps ahead may only have been set, or the machine may have been restored from a snapshot.
+
+| design | result |
+| --- | --- |
+| Ask peers whether they find this node's clock behind | 8 wrong answers in 6,000 seeds. |
+| The same for leaps of 30 s or more, with every answer agreeing (`8b5d5cd`) | 2 in 3,000. The node went on taking writes under serials that it had used. A peer that has just heard it, or has never learned its clock's rate, vouches for it, and a node with no ranges has nobody to ask. |
+| Any leap ends the run (`0677672`) | Safe, but the fault suite's `clocks` failed 7 of 7,147 requests, and wrong clocks must not fail any. |
+| **The node judges its peers' clocks by its own memory** | Chosen. Nothing that it does after the revert can spoil that evidence. Answers repeat a nonce from the wall clock, two must agree, and until then the node is cut off. |
+
+The last is fooled only if two peers' clocks stood still for as long as the node lost.
 
 ## A cure that was worse
 

@@ -8,6 +8,16 @@ use rustix::time::{ClockId, clock_gettime};
 
 /// No snapshot is taken and restored within this.
 const LOSS_MIN: Duration = Duration::from_secs(2);
+/// Peers can't tell whether a shorter leap of the wall clock was lost time, so it is taken for that.
+const DOUBTED_LEAP_MIN: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Jump {
+    /// The process did not run. Nothing tells a pause from a return to an earlier state.
+    Lost,
+    /// The wall clock alone leapt far ahead. It was set, perhaps because the machine had lost time.
+    Wall,
+}
 
 #[derive(Clone, Copy)]
 struct Reading {
@@ -47,8 +57,8 @@ impl Clocks {
         Duration::from_nanos(fields.take(2).flat_map(str::parse::<u64>).sum())
     }
 
-    /// Whether time was lost since the last call, after which the thread meant to sleep for at most `sleep`.
-    pub fn has_lost_time(&mut self, sleep: Duration) -> bool {
+    /// What has happened since the last call, after which the thread meant to sleep for at most `sleep`.
+    pub fn check(&mut self, sleep: Duration) -> Option<Jump> {
         let (now, (busy, read_at)) = (Reading::now(), self.busy);
         let last = std::mem::replace(&mut self.last, now);
         if now.boot.saturating_sub(read_at) > LOSS_MIN {
@@ -60,11 +70,15 @@ impl Clocks {
     }
 }
 
-/// Nothing tells a pause from a return to an earlier state. Nor can peers be relied on to say why the wall clock
-/// was set ahead, as those that have seen this node's future may be out of reach.
-fn judge(last: Reading, now: Reading, explained: Duration) -> bool {
-    let passed = now.boot.checked_sub(last.boot);
-    passed.is_none_or(|passed| passed > explained + LOSS_MIN || now.wall > last.wall + passed + LOSS_MIN)
+fn judge(last: Reading, now: Reading, explained: Duration) -> Option<Jump> {
+    let Some(passed) = now.boot.checked_sub(last.boot).filter(|passed| *passed <= explained + LOSS_MIN)
+    else {
+        return Some(Jump::Lost);
+    };
+    match now.wall.saturating_sub(last.wall + passed) {
+        leap if leap >= DOUBTED_LEAP_MIN => Some(Jump::Wall),
+        leap => (leap > LOSS_MIN).then_some(Jump::Lost),
+    }
 }
 
 #[cfg(test)]
@@ -76,8 +90,8 @@ mod tests {
         let at = |boot, wall| Reading { boot: Duration::from_secs(boot), wall: Duration::from_secs(wall) };
         let after =
             |boot, wall, explained| judge(at(100, 1000), at(boot, wall), Duration::from_secs(explained));
-        assert_eq!([after(101, 1001, 0), after(110, 1010, 9), after(101, 5, 0)], [false; 3]);
-        assert_eq!([after(104, 1004, 1), after(99, 1000, 0), after(101, 1005, 1)], [true; 3]);
-        assert!(after(101, 1060, 1));
+        assert_eq!([after(101, 1001, 0), after(110, 1010, 9), after(101, 5, 0)], [None; 3]);
+        assert_eq!([after(104, 1004, 1), after(99, 1000, 0), after(101, 1005, 1)], [Some(Jump::Lost); 3]);
+        assert_eq!(after(101, 1060, 1), Some(Jump::Wall));
     }
 }

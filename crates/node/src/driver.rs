@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::alarm::Alarm;
 use crate::allowance::{self, Allowance};
-use crate::clocks::Clocks;
+use crate::clocks::{Clocks, Jump};
 use crate::courier::Courier;
 use crate::folder::{Folder, State};
 use crate::handle::{Command, Inbox, OrderError};
@@ -149,7 +149,12 @@ impl<'a> Driver<'a> {
     }
 
     fn check_clocks(&mut self, longest_sleep: Duration) -> ControlFlow<Stop> {
-        if self.clocks.has_lost_time(longest_sleep) { Break(Stop::LostTime) } else { Continue(()) }
+        match self.clocks.check(longest_sleep) {
+            Some(Jump::Lost) => return Break(Stop::LostTime),
+            Some(Jump::Wall) => self.core.doubt_clock(self.now(), UNIX_EPOCH.elapsed().unwrap_or_default()),
+            None => {}
+        }
+        Continue(())
     }
 
     fn read_wall_clock(&mut self) {

@@ -64,6 +64,10 @@ impl Machine {
         self.process.is_some()
     }
 
+    pub fn is_paused(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.paused.is_some())
+    }
+
     pub fn is_ready(&self) -> bool {
         self.process.as_ref().is_some_and(|process| process.node.is_ready())
     }

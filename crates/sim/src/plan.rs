@@ -45,7 +45,7 @@ pub enum FaultKind {
     Move,
     /// A node restarts under another host's label or a new one, or comes to share another's IP address
     Relabel,
-    /// A node's clock runs at a tenth to ten times the true rate
+    /// A node's clock runs at a tenth to ten times the true rate, or its wall clock leaps
     Clock,
     /// A node or a gateway joins
     Join,

@@ -60,3 +60,37 @@ fn a_laggard_whose_clock_has_run_on_gives_away_a_node_whose_clock_has_not() -> C
     let _unavailable = ring.get(1, &key)?;
     finish_with_a_new_run(ring)
 }
+
+#[test]
+fn a_reverted_node_whose_wall_clock_leaps_gives_out_no_version_twice() -> Checked {
+    let (mut ring, key, snapshot) = ring_key_and_snapshot()?;
+    for _ in 0..20 {
+        assert!(ring.put(REVERTED, &key)?.is_ok());
+    }
+    ring.world.crash(REVERTED);
+    ring.run_for(30 * SECOND)?;
+    // Its peers have restarted, and so neither knows anything of its clock.
+    for m in [0, 1] {
+        ring.world.crash(m);
+        ring.world.start(m);
+    }
+    ring.world.revert(snapshot, Clocks::WallLeaps);
+    for _ in 0..5 {
+        let _unknown = ring.put(REVERTED, &key)?;
+    }
+    finish_with_a_new_run(ring)
+}
+
+#[test]
+fn wall_clocks_that_are_only_set_end_no_run_and_fail_no_request() -> Checked {
+    let mut ring = Ring::formed(1, Settings { replicas: 7, ..Settings::default() }, 0..7)?;
+    ring.start_clients(40);
+    ring.forbid_failures(true);
+    ring.run_for(5 * SECOND)?;
+    let boots = |ring: &mut Ring| [0, 1, 2, 3].map(|m| ring.world.machines[m].status().unwrap().me.boot);
+    let before = boots(&mut ring);
+    (0..4).for_each(|m| ring.world.leap_wall_clock(m, 3_600 * SECOND));
+    ring.run_for(5 * SECOND)?;
+    assert_eq!(boots(&mut ring), before);
+    ring.finish()
+}

@@ -13,8 +13,11 @@ use crate::wire::{Message, Packet, Route, ToEntry};
 const COMPLAINT_INTERVAL: Duration = secs(2);
 
 impl Node {
-    pub fn handle_packet(&mut self, now: Time, from: Sender, packet: Packet) {
+    pub fn handle_packet(&mut self, now: Time, from: Sender, mut packet: Packet) {
         self.set_time(now);
+        if self.replica.doubts_clock() {
+            packet.messages.retain(|message| matches!(message, Message::Pulse(_)));
+        }
         if !self.is_of_this_archive(&from, packet.lineage) {
             return;
         }
@@ -52,6 +55,13 @@ impl Node {
         self.set_time(now);
         self.replica.handle_fetched(&mut self.cx, &mut self.ring, fetch);
         self.cx.wake_after(Duration::ZERO);
+    }
+
+    /// The wall clock has leapt ahead, as it does when it is set after a snapshot is restored. The node is cut off
+    /// until its peers' clocks have cleared it, and otherwise ends with [`crate::Stop::LostTime`].
+    pub fn doubt_clock(&mut self, now: Time, since_1970: Duration) {
+        self.set_wall_clock(now, since_1970);
+        self.replica.doubt_clock(&self.cx);
     }
 
     fn is_of_this_archive(&mut self, from: &Sender, theirs: Option<Lineage>) -> bool {

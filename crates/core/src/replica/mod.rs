@@ -29,7 +29,7 @@ use self::rollback::Rollback;
 use self::transfer::Transfer;
 use crate::context::Context;
 use crate::ring::Overlay;
-use crate::types::{Batch, Event, Id, Lineage, Neighbourhood, Notice, RangeStatus, Sender, Span, Time};
+use crate::types::{Batch, Event, Id, Lineage, Neighbourhood, Notice, RangeStatus, Sender, Span, Time, ms};
 use crate::wire::{Message, Report, Route, ToMember, ToOwner};
 
 pub(crate) struct Replica {
@@ -130,6 +130,10 @@ impl Replica {
 
     pub fn handle_timer(&mut self, cx: &mut Context, ring: &mut Overlay, has_clients: bool) {
         let env = &mut self.holdings.env(cx, ring);
+        if self.rollback.doubts_clock() {
+            env.cx.wake_after(ms(20));
+            return;
+        }
         self.rollback.follow_rosters(env);
         self.owner.handle_timer(env);
         self.election.handle_timer(env);
@@ -161,7 +165,9 @@ impl Replica {
             return true;
         }
         let env = &mut self.holdings.env(cx, ring);
-        if self.owner.advance_stirred(env) {
+        if self.rollback.doubts_clock() {
+            return false;
+        } else if self.owner.advance_stirred(env) {
             return true;
         } else if self.election.is_stirred {
             self.election.advance(env, &mut self.owner);

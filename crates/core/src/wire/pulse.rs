@@ -11,6 +11,8 @@ pub struct Pulse {
     #[n(1)] pub yours: Option<Recollection>,
     /// Asks for a pulse in return, at once.
     #[n(2)] pub is_question: bool,
+    /// A question's is repeated in its answer, which shows that the answer is new.
+    #[n(3)] pub nonce: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]

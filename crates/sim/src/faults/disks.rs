@@ -2,8 +2,8 @@
 
 use ringkeep_core::{Contact, Id};
 
-use super::{Faults, Undo};
-use crate::{Clocks, Cut, Fate, FaultKind, MS, Rows, SECOND, log_uniform, pick};
+use super::{Faults, LEAP_DOUBTED_MIN, Undo};
+use crate::{Clocks, Cut, Fate, FaultKind, MS, Micros, Rows, SECOND, log_uniform, pick};
 
 /// Each costs a replay of the run so far, with the reverts in it.
 const REVERTS_MAX: u8 = 2;
@@ -14,6 +14,7 @@ pub(super) struct Backup {
     rows: Rows,
     /// The number of the fault that it was taken just before.
     fault: u64,
+    taken_at: Micros,
     /// Where the node was running, if a snapshot of its memory can be had too.
     place: Option<(Contact, usize)>,
 }
@@ -33,7 +34,7 @@ impl Faults<'_> {
                 machine.is_ready() && machine.process.as_ref().is_some_and(|it| it.reverted.is_none());
             let place = is_plain.then_some((machine.contact, machine.host));
             let fault = world.totals.faults;
-            self.backups.push(Backup { m, rows: machine.disk.copy(), fault, place });
+            self.backups.push(Backup { m, rows: machine.disk.copy(), fault, taken_at: world.now, place });
         }
     }
 
@@ -119,14 +120,23 @@ impl Faults<'_> {
 
     pub(super) fn revert(&mut self) {
         let Some(backup) = self.ring.world.rng.choice(&self.backups) else { return };
-        let Backup { m, fault, place, .. } = *backup;
+        let Backup { m, fault, taken_at, place, .. } = *backup;
         let machine = &self.ring.world.machines[m];
         if self.reverts < REVERTS_MAX
             && place == Some((machine.contact, machine.host))
             && self.admit_old_disk(m)
         {
             self.reverts += 1;
-            self.ring.world.revert((self.replay)(fault).into_snapshot(m), Clocks::GoBackInQuarantine);
+            // Few runs are as long as the least leap that is doubted, so a third of it is put to the test.
+            let is_long = self.ring.world.now - taken_at > LEAP_DOUBTED_MIN / 3
+ // Peers whose clocks all but stood still can't show that time was lost.
+ && !self.has(FaultKind::Clock);
+            let clocks = if is_long && self.rng().u8(..4) > 0 {
+                Clocks::WallLeaps
+            } else {
+                Clocks::GoBackInQuarantine
+            };
+            self.ring.world.revert((self.replay)(fault).into_snapshot(m), clocks);
             self.later(Undo::Quarantine(m));
         }
     }

@@ -18,6 +18,7 @@ use crate::{
 
 /// As in the real driver.
 const LOST_TIME_MIN: Micros = 2 * SECOND;
+const LEAP_DOUBTED_MIN: Micros = 30 * SECOND;
 
 /// Runs the same seed again, and gives its world as it was just before the fault with this number.
 pub(crate) type Replay<'a> = &'a dyn Fn(u64) -> World;
@@ -187,6 +188,9 @@ impl<'a> Faults<'a> {
                     pick(&mut world.rng, &[Intake::Full, Intake::Full, Intake::Closed, Intake::Spent]);
                 world.set_intake(m, intake);
                 self.later(Undo::FullDisk(m));
+            }
+            FaultKind::Clock if world.rng.u8(..4) == 0 && !world.machines[m].is_paused() => {
+                world.leap_wall_clock(m, LEAP_DOUBTED_MIN)
             }
             FaultKind::Clock => {
                 let percent = pick(&mut world.rng, &[10, 50, 90, 110, 200, 1_000]);

@@ -402,6 +402,17 @@ impl World {
         }
     }
 
+    /// Sets it ahead by so much that the real driver asks the node's peers whether it has lost time.
+    pub fn leap_wall_clock(&mut self, m: usize, ahead: Micros) {
+        trace!(self, "{:?} CLOCK leaps", self.machines[m].id());
+        let machine = &mut self.machines[m];
+        if let Some(process) = &mut machine.process {
+            machine.clock.has_been_wrong = true;
+            process.node.doubt_clock(machine.clock.read(self.now), Duration::from_micros(self.now + ahead));
+        }
+        self.flush(m);
+    }
+
     pub fn offer_seed(&mut self, m: usize, seed: usize) {
         self.offer_contact(m, self.machines[seed].contact);
     }

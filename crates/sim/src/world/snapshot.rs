@@ -21,7 +21,9 @@ pub struct Snapshot {
 /// What a reverted node's clocks show. In every other case the real driver ends the run, which leaves an old disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Clocks {
-    /// The time of the snapshot. Only a peer can give the node away.
+    /// The wall clock is set right, which is a long leap. The other has the time of the snapshot.
+    WallLeaps,
+    /// Both have the time of the snapshot. Only a peer can give the node away.
     GoBack,
     /// The same, and the node exchanges nothing but pulses. Whatever it does before one gives it away is outside
     /// the promises.
@@ -50,6 +52,9 @@ impl World {
         machine.clock.has_been_wrong = old.clock.has_been_wrong;
         (machine.disk, machine.process) = (old.disk, Some(process));
         machine.disk_before_quarantine = (clocks == Clocks::GoBackInQuarantine).then(|| machine.disk.copy());
+        if clocks == Clocks::WallLeaps {
+            self.leap_wall_clock(m, 0);
+        }
         self.resume(m);
     }
 

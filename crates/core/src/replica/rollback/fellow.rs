@@ -54,6 +54,17 @@ impl Fellow {
         Some(Recollection { run, least: Reading { progress, seconds: self.clock.map_or(0, reckon) } })
     }
 
+    /// How many seconds further a run's clock has come than this node's own, since this node last noted it.
+    pub fn lead(&self, boot: Boot, reading: Reading, now: RealTime) -> Option<i64> {
+        let clock =
+            self.clock.filter(|_| self.farthest.is_some_and(|farthest| farthest.run == run_of(boot)))?;
+        Some(i64::from(reading.seconds) - i64::from(clock.seconds) - (now - clock.heard_at).as_secs() as i64)
+    }
+
+    pub fn has_clock(&self) -> bool {
+        self.clock.is_some()
+    }
+
     pub fn is_unheard_for(&self, wait: Duration, now: RealTime) -> bool {
         self.clock.is_some_and(|clock| now - clock.heard_at > wait)
     }

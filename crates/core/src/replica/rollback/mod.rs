@@ -12,6 +12,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use self::fellow::{Farthest, Fellow, run_of};
+use crate::context::Context;
 use crate::context::pace::RealTime;
 use crate::replica::disk::{Disk, Meta};
 use crate::replica::env::Env;
@@ -30,6 +31,8 @@ const INQUIRY_TIME_MAX: Duration = secs(1);
 const INQUIRY_RESEND: Duration = ms(250);
 /// With this many answers, one peer whose own clock has jumped is outvoted.
 const ANSWERS_MIN: usize = 3;
+/// It takes this many to vouch for a node whose wall clock has leapt, as one peer's own clock may have stood still.
+const VOUCHERS_MIN: usize = 2;
 const DEFERRED_MAX: usize = 256;
 
 pub(super) struct Rollback {
@@ -47,6 +50,9 @@ struct Inquiry {
     answered: Vec<Id>,
     /// Those that find this node's clock behind.
     accusers: Vec<Id>,
+    /// Set if the node's own wall clock has leapt. Only answers that repeat it count, and they must show that their
+    /// senders' clocks are where this node's memory puts them.
+    leap_nonce: Option<u32>,
     deferred: Vec<(Sender, Message)>,
     ask_at: Time,
     end_at: Time,
@@ -55,16 +61,40 @@ struct Inquiry {
 impl Inquiry {
     fn new(now: Time) -> Inquiry {
         let (answered, accusers, deferred) = Default::default();
-        Inquiry { answered, accusers, deferred, ask_at: now, end_at: now + INQUIRY_TIME_MAX }
+        Inquiry {
+            answered,
+            accusers,
+            leap_nonce: None,
+            deferred,
+            ask_at: now,
+            end_at: now + INQUIRY_TIME_MAX,
+        }
     }
 
     fn has_heard_enough(&self, env: &Env, fellows: usize) -> bool {
+        if self.leap_nonce.is_some() {
+            return self.answered.len() >= VOUCHERS_MIN;
+        }
         let has_majority = env.disk.slots.held(Span::ALL).all(|(_, holding)| {
             let seats = holding.roster.seats.iter();
             let answered = seats.filter(|seat| env.cx.is_me(seat) || self.answered.contains(&seat.id()));
             holding.superseded.is_some() || answered.count() >= majority(holding.roster.seats.len())
         });
         has_majority && (self.accusers.is_empty() || self.answered.len() >= ANSWERS_MIN.min(fellows))
+    }
+}
+
+impl super::Replica {
+    /// The nonce comes from the wall clock, since the node's random numbers went back with its memory.
+    pub fn doubt_clock(&mut self, cx: &Context) {
+        let inquiry = self.rollback.inquiry.get_or_insert_with(|| Inquiry::new(cx.now));
+        inquiry.leap_nonce = Some(cx.mark().0 as u32);
+        inquiry.answered.clear();
+    }
+
+    /// Whether the node may have been put back, and so must exchange nothing but pulses.
+    pub fn doubts_clock(&self) -> bool {
+        self.rollback.doubts_clock()
     }
 }
 
@@ -106,14 +136,20 @@ impl Rollback {
         Reading { progress: env.disk.history.progress(), seconds }
     }
 
-    fn pulse(&self, env: &Env, to: Id, is_question: bool) -> Message {
+    fn pulse(&self, env: &Env, to: Id, is_question: bool, nonce: Option<u32>) -> Message {
         let yours = self.fellows.get(&to).and_then(|fellow| fellow.recollection(env.cx.pace.real_now()));
-        Message::Pulse(Pulse { mine: self.reading(env), yours, is_question })
+        Message::Pulse(Pulse { mine: self.reading(env), yours, is_question, nonce })
     }
 
     /// Puts pulses at the head of packets that are about to leave, so that they are read before any request.
     /// After a long silence every packet has one, as the first may be lost or overtaken.
     pub fn add_pulses(&mut self, env: &mut Env) {
+        if self.doubts_clock() {
+            return env.cx.outbox.retain(|_, messages| {
+                messages.retain(|message| matches!(message, Message::Pulse(_)));
+                !messages.is_empty()
+            });
+        }
         let (now, progress) = (env.cx.pace.real_now(), env.disk.history.progress());
         let is_due = |fellow: &Fellow| {
             fellow.is_unheard_for(PULSE_INTERVAL_IDLE + PULSE_INTERVAL_BUSY, now)
@@ -125,7 +161,9 @@ impl Rollback {
         let packets = env.cx.outbox.keys().filter(|(_, is_bulk)| !is_bulk).map(|(to, _)| *to);
         let due: Vec<Contact> = packets.filter(|to| self.fellows.get(&to.id()).is_some_and(is_due)).collect();
         for to in due {
-            let pulse = self.pulse(env, to.id(), false);
+            // A new fellow's first pulse may have come before the roster did.
+            let is_question = self.fellows.get(&to.id()).is_some_and(|fellow| !fellow.has_clock());
+            let pulse = self.pulse(env, to.id(), is_question, None);
             env.cx.outbox.entry((to, false)).or_default().insert(0, pulse);
             self.fellows.entry(to.id()).or_default().told = Some((now, progress));
         }
@@ -146,9 +184,26 @@ impl Rollback {
             .is_none_or(|(at, _)| now - at >= INQUIRY_RESEND);
         let is_answered = pulse.is_question || seems_put_back && may_answer;
         if is_answered {
-            env.cx.send(&from.contact, self.pulse(env, from.id(), false));
+            env.cx.send(
+                &from.contact,
+                self.pulse(env, from.id(), false, pulse.nonce.filter(|_| pulse.is_question)),
+            );
         }
         let Some(fellow) = self.fellows.get_mut(&from.id()) else { return };
+        if let Some(inquiry) = self.inquiry.as_mut().filter(|inquiry| inquiry.leap_nonce.is_some()) {
+            // What this node remembers is the evidence, so it notes nothing new.
+            let is_answer = !pulse.is_question && pulse.nonce == inquiry.leap_nonce;
+            match fellow.lead(from.boot, pulse.mine, now) {
+                Some(lead) if lead > LAG_MAX_S.into() => return self.end_run(env),
+                Some(lead)
+                    if is_answer && -lead <= LAG_MAX_S.into() && !inquiry.answered.contains(&from.id()) =>
+                {
+                    inquiry.answered.push(from.id())
+                }
+                _ => {}
+            }
+            return pulse.yours.into_iter().for_each(|recollection| self.compare(env, from, recollection));
+        }
         fellow.note(from.boot, pulse.mine, now);
         if is_answered {
             fellow.told = Some((now, env.disk.history.progress()));
@@ -184,6 +239,13 @@ impl Rollback {
         self.fellows.clear();
     }
 
+    /// Whether the node must not act of its own accord either.
+    pub fn doubts_clock(&self) -> bool {
+        self.inquiry
+            .as_ref()
+            .is_some_and(|inquiry| inquiry.leap_nonce.is_some() || inquiry.end_at == Time::NEVER)
+    }
+
     /// Gives a message back, unless it must wait for an inquiry.
     pub fn defer(&mut self, from: &Sender, message: Message) -> Option<Message> {
         let Some(inquiry) = &mut self.inquiry else { return Some(message) };
@@ -196,8 +258,13 @@ impl Rollback {
     /// Sends the questions that are due. When an inquiry has cleared the node, returns the messages that waited.
     pub fn pursue(&mut self, env: &mut Env) -> Option<Vec<(Sender, Message)>> {
         let mut inquiry = self.inquiry.take_if(|inquiry| inquiry.end_at != Time::NEVER)?;
-        if inquiry.has_heard_enough(env, self.fellows.len()) || env.cx.is_due(inquiry.end_at) {
-            if 2 * inquiry.accusers.len() <= inquiry.answered.len() {
+        let has_heard_enough = inquiry.has_heard_enough(env, self.fellows.len());
+        if has_heard_enough || env.cx.is_due(inquiry.end_at) {
+            let is_cleared = match inquiry.leap_nonce.is_some() {
+                true => has_heard_enough && inquiry.accusers.is_empty(),
+                false => 2 * inquiry.accusers.len() <= inquiry.answered.len(),
+            };
+            if is_cleared {
                 return Some(inquiry.deferred);
             }
             self.end_run(env);
@@ -209,7 +276,9 @@ impl Rollback {
             let silent = seats.filter(|seat| !env.cx.is_me(seat) && !inquiry.answered.contains(&seat.id()));
             let silent: FxHashMap<Id, Contact> =
                 silent.map(|seat| (seat.id(), env.latest_contact(seat))).collect();
-            silent.into_iter().for_each(|(id, to)| env.cx.send(&to, self.pulse(env, id, true)));
+            silent
+                .into_iter()
+                .for_each(|(id, to)| env.cx.send(&to, self.pulse(env, id, true, inquiry.leap_nonce)));
         }
         self.inquiry = Some(inquiry);
         None
