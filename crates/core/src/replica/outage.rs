@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::types::{Time, Tuning, secs};
 
 /// A loss is taken to be for good after one to two of these.
-const PERIOD: Duration = secs(30 * 60);
+const PERIOD: Duration = secs(5 * 60);
 const AFTERMATH: Duration = secs(60);
 const SHARE_MIN: usize = 16;
 
@@ -47,7 +47,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_outage_is_a_large_share_and_ends_when_it_has_lasted_an_hour() {
+    fn an_outage_is_a_large_share_and_ends_when_it_has_lasted_ten_minutes() {
         let (mut outage, tuning) = (Outage::default(), Tuning::default());
         outage.note_ring_size(20_000, Time(0), &tuning);
         assert!(!outage.is_under_way(19_500, &tuning));
@@ -55,6 +55,6 @@ mod tests {
             outage.note_ring_size(15_000, Time(0) + secs(minute * 60), &tuning);
             outage.is_under_way(15_000, &tuning)
         };
-        assert!((30..=62).contains(&(0..200).take_while(is_under_way).count()));
+        assert!((5..=12).contains(&(0..200).take_while(is_under_way).count()));
     }
 }

@@ -15,6 +15,7 @@ use crate::replica::env::Env;
 use crate::replica::member;
 use crate::types::{Id, Record, Sender, Time, ms, secs};
 use crate::wire::{Contents, Reply, Sweep, ToMember};
+
 /// How long records may take to arrive, behind others on a slow uplink.
 const RECORDS_TIMEOUT: Duration = secs(5);
 /// How soon a pass follows a write, to remove tombstones and mend what was lost on the way.
