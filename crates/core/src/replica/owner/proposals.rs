@@ -6,7 +6,6 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::claim::Claim;
-use super::requests::{Client, OVERHEAD};
 use crate::context::links::{Links, backoff};
 use crate::context::parcels::Parcel;
 use crate::replica::env::Env;
@@ -14,6 +13,16 @@ use crate::replica::member;
 use crate::rules::Votes;
 use crate::types::{Ballot, Id, Mode, Peer, Record, Roster, Sender, Span, Time, Vote, Written, kept, secs};
 use crate::wire::{Accept, Letter, Outcome, ToMember};
+
+/// What holding a request costs besides its own bytes.
+pub(super) const OVERHEAD: usize = 1024;
+
+/// Whom to answer.
+#[derive(Clone, Copy)]
+pub(super) struct Client {
+    pub sender: Sender,
+    pub serial: u64,
+}
 
 const WRITE_TIME_MAX: Duration = secs(12);
 /// Once a write has its quorum, the other members get this many copies in all. A pass mends the rest.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::claim::Claim;
 use super::expiry::expires_at;
 use super::pages::{self, PAGE_LEN_MAX, PagePacer, Query};
-use super::proposals::{Proposals, Trouble};
+use super::proposals::{Client, OVERHEAD, Proposals, Trouble};
 use super::sessions::{Arrival, Sessions};
 use super::sweeps::PASS_AFTER_WRITE;
 use crate::context::pace::RealTime;
@@ -19,16 +19,8 @@ use crate::wire::{Accept, Command, Expiry, Outcome, ReceiptOrder, Submit, ToEntr
 
 /// A request that has waited this long is refused, while that can still be said.
 const WAIT_MAX: Duration = secs(2);
-pub(super) const OVERHEAD: usize = 1024;
 /// A shorter page comes as soon as word of it would.
 const ANNOUNCED_PAGE_LEN_MIN: usize = 1024;
-
-/// Whom to answer.
-#[derive(Clone, Copy)]
-pub(super) struct Client {
-    sender: Sender,
-    serial: u64,
-}
 
 pub(super) struct Job {
     client: Client,
