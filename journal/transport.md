@@ -65,7 +65,7 @@ names the sender's address, and a source that matches is taken at its word.
 - **Hello goes over TCP.** Its reply carries every notice, and over UDP that would be an amplifier.
 - **Streams use the same sealing, not TLS.** One identity serves both paths, and data leaves a round
   trip sooner.
-- **Copying has its own connection.** Priority within one would still leave a request behind whatever
+- **Over TCP, copying has its own connection.** ([Flows](bulk-transport.md) have since replaced it between upgraded nodes.) Priority within one would still leave a request behind whatever
   the kernel had buffered.
 - **Shutting out is a second notice, not a timer after the first.** A timer could cut off a node that
   was unable to leave, and take a range's quorum with it.
