@@ -47,6 +47,8 @@ pub enum Control {
     PleaseKnock(#[n(0)] SocketAddr, #[n(1)] u64),
     #[n(7)]
     Knocking(#[n(0)] u64),
+    #[n(8)]
+    ShowCredential,
 }
 
 /// The classes of long messages. A request never waits behind a copy.

@@ -94,8 +94,9 @@ impl Sessions {
         now: Tick,
     ) -> Option<Unsealed<'a>> {
         let (subject, ip) = (header.sender, ip_bytes(source.ip()));
-        let may_vouch = !self.membership.demands_credentials();
         let known = self.peers.peek(subject).map(|(peer, _)| peer);
+        let may_vouch =
+            !self.membership.demands_credentials() && known.is_none_or(|peer| !peer.owes_credential);
         known.is_none_or(|peer| !self.membership.is_shut_out(&peer.key, peer.invitation)).then_some(())?;
         let held = known.filter(|peer| peer.inbound != 0);
         let held_session = held.map_or(0, |peer| peer.inbound);

@@ -41,6 +41,8 @@ pub struct Peer {
     pub openings: u8,
     /// It has challenged us, perhaps because its table lacks us.
     pub wants_credential: bool,
+    /// We want to know its invitation, so its place in the table won't do.
+    pub owes_credential: bool,
     pub width: Width,
 
     /// The peer's session to us.
@@ -88,6 +90,7 @@ impl Sessions {
                 opened_at: 0,
                 openings: 0,
                 wants_credential: false,
+                owes_credential: false,
                 width: Width::default(),
                 inbound: 0,
                 window: ReplayWindow::default(),
@@ -134,6 +137,21 @@ impl Sessions {
         // Only the first sight of an invitation is verified, so a later one must not clear this.
         peer.is_read_only |= credential.is_read_only();
         Some(peer)
+    }
+
+    /// Nothing more from that peer is delivered until its credential has been seen. Returns whether it has yet to be.
+    pub fn require_credential(&mut self, key: &NodeKey, now: Tick) -> bool {
+        self.peer(key, now).is_some_and(|peer| {
+            peer.owes_credential = true;
+            peer.invitation.is_none()
+        })
+    }
+
+    /// The next datagram to that peer shows ours.
+    pub fn offer_credential(&mut self, key: &NodeKey, now: Tick) {
+        if let Some(peer) = self.peer(key, now) {
+            (peer.wants_credential, peer.is_acknowledged, peer.openings) = (true, false, 0);
+        }
     }
 
     pub fn is_upgraded(&self, key: &NodeKey) -> bool {

@@ -359,6 +359,21 @@ fn a_credential_is_asked_of_whoever_is_not_listed() {
 }
 
 #[test]
+fn a_listed_member_shows_its_credential_when_that_is_required() {
+    for has_met in [false, true] {
+        let (mut a, mut b) = listed_pair(&Ring::new());
+        if has_met {
+            b.hear(a.me.addr, &a.sealed(b.me, b"x", LATER)[0]);
+            a.hear(b.me.addr, &b.sealed(a.me, b"y", LATER)[0]);
+        }
+        assert!(b.require_credential(&a.me.key, 1));
+        let (source, answer) = (a.me.addr, a.sealed(b.me, b"z", LATER).remove(0));
+        assert_eq!(after_proof(&mut a, source, &mut b, &answer).payloads(), [b"z"]);
+        assert_eq!(b.acquaintances().len(), 2);
+    }
+}
+
+#[test]
 fn a_place_in_the_table_does_not_save_a_node_whose_invitation_is_shut_out() {
     let ring = Ring::new();
     let (mut a, mut b) = listed_pair(&ring);

@@ -244,6 +244,10 @@ impl Shared {
             Control::DialMe(lane) => self.dial_back(state, from.contact, lane),
             Control::PleaseProbe(target, nonce) => self.probe(state, target, nonce),
             Control::PleaseKnock(addr, number) => self.knock(state, from.contact, addr, number),
+            Control::ShowCredential => {
+                state.sessions.offer_credential(&from.contact.key, self.now());
+                self.send_control(state, from.contact, &Control::Ping);
+            }
             Control::Knocking(number) => state.probes.note(number, |it| it.knockers += 1),
         }
     }

@@ -321,7 +321,18 @@ impl Transport {
         self.shared.learn(&mut self.shared.state.lock(), vec![notice])
     }
 
-    /// This node and those that it has met.
+    /// Makes sure that the peer is among the [acquaintances](Transport::acquaintances) once it has been heard.
+    pub fn require_credential(&self, peer: &Contact) {
+        let state = &mut *self.shared.state.lock();
+        // Asking first spares its answer the round trip of a challenge.
+        if peer.key != state.sessions.me.key
+            && state.sessions.require_credential(&peer.key, self.shared.now())
+        {
+            self.shared.send_control(state, *peer, &crate::wire::Control::ShowCredential);
+        }
+    }
+
+    /// This node, and those whose credentials it has seen.
     pub fn acquaintances(&self) -> Vec<Acquaintance> {
         self.shared.state.lock().sessions.acquaintances()
     }
