@@ -268,6 +268,9 @@ impl<'a> Driver<'a> {
         let Some(command) = command.unless_overdue() else { return };
         match command {
             Command::Call(request, deadline, reply) => {
+                if let ringkeep_core::Request::Inspect(Some(peer)) = &request {
+                    self.around.transport.require_credential(peer);
+                }
                 let answer_by = Time(0) + (deadline.answer_by - self.origin);
                 drop(self.replies.insert(self.core.handle_request_by(now, request, answer_by), reply))
             }
