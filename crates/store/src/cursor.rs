@@ -12,7 +12,7 @@ use crate::table::Table;
 use crate::view::Run;
 
 /// Reads start short, since most scans are, and double up to the longest.
-const READ_MIN: usize = 8 << 10;
+const READ_MIN: usize = 4 << 10;
 const READ_MAX: usize = 128 << 10;
 /// How many of a journal's places are copied out under its lock.
 const PLACES_A_TURN: usize = 64;

@@ -15,6 +15,7 @@ use crate::row::Row;
 
 /// A row that is longer has a block to itself.
 pub const BLOCK_LEN: usize = 2560;
+const STRIDE: usize = 16;
 const WRITE_LEN: usize = 256 << 10;
 const INDEX: Key = Key::new(Key::OWN_KIND, 0);
 
@@ -35,6 +36,8 @@ pub struct Table {
     pub file: NamedFile,
     /// The [`Key::prefix`] of each block's first row. Rows of one prefix share a block.
     prefixes: Box<[u64]>,
+    /// Every [`STRIDE`]th of them. These stay in the processor's cache, and spare a search most of its misses.
+    coarse: Box<[u64]>,
     offsets: Box<[u32]>,
     filter: Filter,
 }
@@ -47,7 +50,18 @@ impl Table {
         let (offsets, filter) = rest.split_at(4 * listing.blocks as usize);
         let words = |bytes: &[u8]| bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect();
         let offsets = offsets.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect();
-        Ok(Table { listing, file, prefixes: words(prefixes), offsets, filter: Filter(words(filter)) })
+        Ok(Table::new(listing, file, words(prefixes), offsets, Filter(words(filter))))
+    }
+
+    fn new(
+        listing: Listing,
+        file: NamedFile,
+        prefixes: Box<[u64]>,
+        offsets: Box<[u32]>,
+        filter: Filter,
+    ) -> Table {
+        let coarse = prefixes.iter().copied().step_by(STRIDE).collect();
+        Table { listing, file, prefixes, coarse, offsets, filter }
     }
 
     /// Reads rely on the copy in memory, so they would never notice damage to it.
@@ -62,7 +76,10 @@ impl Table {
 
     /// The first block that may have `key` or a later one.
     pub fn block_from(&self, key: Key) -> Range<u32> {
-        let next = self.prefixes.partition_point(|prefix| *prefix <= key.prefix()).max(1);
+        let is_reached = |prefix: &u64| *prefix <= key.prefix();
+        let start = STRIDE * self.coarse.partition_point(is_reached).saturating_sub(1);
+        let next =
+            (start + self.prefixes[start..].iter().take(STRIDE).filter(|it| is_reached(it)).count()).max(1);
         self.offsets[next - 1]..self.offsets.get(next).copied().unwrap_or(self.listing.rows_len)
     }
 
@@ -138,12 +155,6 @@ impl Builder {
             rows_len,
             len: self.len() as u32,
         };
-        Ok(Table {
-            listing,
-            file: self.file,
-            prefixes: self.prefixes.into(),
-            offsets: self.offsets.into(),
-            filter,
-        })
+        Ok(Table::new(listing, self.file, self.prefixes.into(), self.offsets.into(), filter))
     }
 }

@@ -1,6 +1,6 @@
 //! The digest index: a summary of each short run of records, kept up as they are written.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use super::Stored;
@@ -10,7 +10,8 @@ use crate::types::{BUCKET_LEN_MAX, Fetch, Id, Record, Span, Summary, Table};
 /// Each bucket runs from its ID to the next one's. They cover the ring.
 pub(super) struct Buckets {
     buckets: BTreeMap<Id, Summary>,
-    changed: BTreeSet<Id>,
+    /// What the next batch writes or (`None`) removes.
+    changed: BTreeMap<Id, Option<Summary>>,
     records_max: u64,
 }
 
@@ -22,7 +23,7 @@ fn roundest_between(low: Id, high: Id) -> Id {
 
 impl Buckets {
     pub fn load(rows: &mut Rows, records_max: u64) -> Buckets {
-        let mut index = Buckets { buckets: rows.load(Table::Buckets), changed: BTreeSet::new(), records_max };
+        let mut index = Buckets { buckets: rows.load(Table::Buckets), changed: BTreeMap::new(), records_max };
         if index.buckets.is_empty() {
             index.rebuild(rows);
         }
@@ -50,7 +51,7 @@ impl Buckets {
 
     fn set(&mut self, first: Id, summary: Summary) {
         self.buckets.insert(first, summary);
-        self.changed.insert(first);
+        self.changed.insert(first, Some(summary));
     }
 
     fn holding(&self, id: Id) -> (Id, Summary) {
@@ -64,10 +65,11 @@ impl Buckets {
     pub fn note_write(&mut self, rows: &mut Rows, id: Id, old: Option<&Record>, new: Option<&Record>) {
         let summary_of =
             |record: Option<&Record>| record.map(|record| Summary::of(id, record)).unwrap_or_default();
-        let (first, before) = self.holding(id);
-        let after = before.minus(summary_of(old)).plus(summary_of(new));
-        if after != before {
-            self.set(first, after);
+        let (&first, summary) =
+            self.buckets.range_mut(..=id).next_back().expect("the buckets cover the ring");
+        let after = summary.minus(summary_of(old)).plus(summary_of(new));
+        if after != std::mem::replace(summary, after) {
+            self.changed.insert(first, Some(after));
         }
         if new.is_some() && after.buckets(self.records_max) > 1 {
             self.split(rows, first, after);
@@ -147,7 +149,7 @@ impl Buckets {
         let mut run: Option<(Id, Summary)> = None;
         for (&first, &summary) in &self.buckets {
             run = Some(match run {
-                Some((into, sum)) if !is_bound(first) && self.is_small(sum.plus(summary)) => {
+                Some((into, sum)) if self.is_small(sum.plus(summary)) && !is_bound(first) => {
                     joins.push((first, into, sum.plus(summary)));
                     (into, sum.plus(summary))
                 }
@@ -156,7 +158,7 @@ impl Buckets {
         }
         for (gone, into, sum) in joins {
             self.buckets.remove(&gone);
-            self.changed.insert(gone);
+            self.changed.insert(gone, None);
             self.set(into, sum);
         }
     }
@@ -166,13 +168,13 @@ impl Buckets {
     }
 
     pub fn touch_first(&mut self) {
-        self.changed.insert(Id::MIN);
+        self.changed.insert(Id::MIN, self.buckets.get(&Id::MIN).copied());
     }
 
     pub fn write_changes(&mut self, rows: &mut Rows) {
-        for first in std::mem::take(&mut self.changed) {
-            match self.buckets.get(&first) {
-                Some(summary) => rows.put(Table::Buckets, first, summary),
+        for (first, summary) in std::mem::take(&mut self.changed) {
+            match summary {
+                Some(summary) => rows.put(Table::Buckets, first, &summary),
                 None => rows.remove(Table::Buckets, first),
             }
         }
