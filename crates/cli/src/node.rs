@@ -74,7 +74,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
 
     let (stop, stopped) = watch::channel(false);
-    let ended = async { Ok::<_, std::io::Error>(runner.run(stopped).await.map_err(anyhow::Error::from)) };
+    let (end, ended) = oneshot::channel();
+    let ring = move || end.send(process::block_on(async { Ok(runner.run(stopped).await?) }));
+    std::thread::Builder::new().name("ring".into()).spawn(ring)?;
     let (close_ports, ports_closed) = oneshot::channel::<()>();
     tokio::spawn(reload_on(hang_ups, server.reloader()));
     let serving = tokio::spawn(server.serve(handle, async { drop(ports_closed.await) }));

@@ -141,6 +141,7 @@ impl<'a> Driver<'a> {
                 self.around.inbox.board.expect_driver(Some((self.origin + (alarm_at - Time(0))).into_std()));
             }
             longest_sleep = alarm_at - now;
+            std::thread::sleep(self.round_time.saturating_sub(now - began));
             if inputs >= BUSY_ROUND {
                 tokio::task::yield_now().await;
             }

@@ -55,7 +55,7 @@ impl Rest {
             let is_busy =
                 self.answers >= ANSWERS_MIN && self.waited.as_micros() >= OPEN_MIN * period.as_micros();
             let rest = if is_busy {
-                (self.waited / self.answers / RESTS_A_WAIT / 8).min(REST_MAX)
+                (self.waited / self.answers / RESTS_A_WAIT).min(REST_MAX)
             } else {
                 Duration::ZERO
             };
