@@ -11,6 +11,8 @@ const CALM: Seconds = 0.012;
 const QUEUED: Seconds = 0.022;
 /// A queue must outlast this, and these many samples. What a stalled machine lets go at once does not.
 const QUEUED_FOR: (Seconds, u32) = (0.010, 3);
+const ALLOWANCE_MAX: Seconds = 0.03;
+const SHORT_QUEUE_MEMORY: Seconds = 2.0;
 /// No rate is measured across a longer pause.
 const GAP_MAX: Seconds = 0.25;
 /// The least delay is forgotten after one or two of these, in case the route has changed.
@@ -45,12 +47,22 @@ pub enum Verdict {
     Congested(Delivery, Seconds),
 }
 
-#[derive(Default)]
-pub struct Gauge {
+/// The delay of a path with no queue.
+#[derive(Clone, Copy, Default)]
+struct Base {
     /// The first delay seen, in microseconds. The others are counted from it.
     offset: Option<u32>,
     least: [Seconds; 2],
     epoch_ends: Seconds,
+    /// Jitter that keeps packets in order adds a delay that no slowing removes.
+    allowance: Seconds,
+    /// When a short queue was last met, and the most that got through it since it first came.
+    short_queue: Option<(Seconds, f64)>,
+}
+
+#[derive(Default)]
+pub struct Gauge {
+    base: Base,
     last_sent_at: Seconds,
     calm_since: Option<Sample>,
     rising_since: Option<Sample>,
@@ -77,17 +89,30 @@ impl Sample {
     }
 }
 
-impl Gauge {
+impl Base {
     fn queue(&mut self, sent_at: Seconds, arrived: u32) -> Seconds {
         let raw = arrived.wrapping_sub(micros(sent_at));
         let delay = f64::from(raw.wrapping_sub(*self.offset.get_or_insert(raw)) as i32) / 1e6;
         if sent_at >= self.epoch_ends {
             (self.least, self.epoch_ends) = ([delay, self.least[0]], sent_at + BASE_EPOCH);
+            self.allowance *= 0.75;
         }
         self.least[0] = self.least[0].min(delay);
-        delay - self.least[0].min(self.least[1])
+        (delay - self.least[0].min(self.least[1]) - self.allowance).max(0.0)
     }
 
+    /// A short queue that comes back at a much lower rate is not one.
+    fn note_queue(&mut self, sample: Sample, delivered: f64) {
+        let recent = self.short_queue.filter(|(at, _)| sample.sent.at < at + SHORT_QUEUE_MEMORY);
+        let best = recent.map_or(delivered, |(_, best)| best.max(delivered));
+        self.short_queue = (sample.queue < 2.0 * QUEUED).then_some((sample.sent.at, best));
+        if self.short_queue.is_some() && delivered < 0.6 * best {
+            self.allowance = (self.allowance + CALM).min(ALLOWANCE_MAX);
+        }
+    }
+}
+
+impl Gauge {
     pub fn note_fate(&mut self, is_lost: bool) {
         self.fates = self.fates << 1 | u64::from(is_lost);
         self.since_history += 1;
@@ -95,14 +120,9 @@ impl Gauge {
 
     /// What was sent before `cut_at` has been answered for. A calm spell is judged once it has lasted `spell`.
     pub fn judge(&mut self, sent: Mark, arrived: u32, cut_at: Seconds, spell: Seconds) -> Option<Verdict> {
-        let sample = Sample { sent, queue: self.queue(sent.at, arrived) };
+        let sample = Sample { sent, queue: self.base.queue(sent.at, arrived) };
         if sent.at <= cut_at {
-            *self = Gauge {
-                offset: self.offset,
-                least: self.least,
-                epoch_ends: self.epoch_ends,
-                ..Gauge::default()
-            };
+            *self = Gauge { base: self.base, ..Gauge::default() };
             return None;
         }
         if sent.at > std::mem::replace(&mut self.last_sent_at, sent.at) + GAP_MAX {
@@ -125,7 +145,9 @@ impl Gauge {
         if self.queued_since.is_some()
             && (sample.span_from(first) >= QUEUED_FOR.0 && count + 1 >= QUEUED_FOR.1)
         {
-            return Some(Verdict::Congested(sample.delivery_since(self.rising_since?, 1.0), sample.queue));
+            let delivery = sample.delivery_since(self.rising_since?, 1.0);
+            self.base.note_queue(sample, delivery.on_uplink);
+            return Some(Verdict::Congested(delivery, sample.queue));
         }
         let began =
             self.calm_since.filter(|began| sample.queue < CALM && sent.at >= began.sent.at + spell)?;

@@ -3,6 +3,7 @@
 //! There is no handshake and no slow start. The rate follows queueing delay rather than loss, so a lossy path runs at
 //! full speed and a household's own traffic comes first. Messages may complete out of order, or be given up.
 
+mod findings;
 mod gauge;
 mod layout;
 mod message;

@@ -58,10 +58,14 @@ impl Pacer {
         self.rate = self.rate.max(probing).max((2.0 * delivered).min(0.8 * self.capacity));
     }
 
-    /// After a rest, whoever else filled the queue may have finished.
-    pub fn resume(&mut self) {
+    pub fn is_retreating(&self) -> bool {
+        self.retreat.is_some()
+    }
+
+    /// Starts afresh at a higher rate.
+    pub fn resume(&mut self, rate: f64, now: Seconds) {
         self.end_retreat();
-        self.rate = self.rate.max(0.95 * self.capacity);
+        (self.rate, self.clear_at) = (rate, self.clear_at.min(now));
     }
 
     /// Slows to below what gets through, and waits for the queue to empty. The piece that met `queue` was sent at

@@ -6,6 +6,7 @@
 use ringkeep_core::{Contact, NodeKey};
 
 use super::Seconds;
+use super::findings::Findings;
 use super::gauge::{Delivery, Mark, Verdict};
 use super::layout::{Ack, PIECE_LEN};
 use super::pacer::Pacer;
@@ -30,7 +31,6 @@ const CALM_RATE_LIFE: Seconds = 3.0;
 const MUCH_MORE: f64 = 1.5;
 const FAR_LAG: Seconds = 0.35;
 const REST: Seconds = 2.0;
-const FINDINGS_LIFE: Seconds = 300.0;
 const SILENCE_MAX: Seconds = 6.0;
 const IDLE_MAX: Seconds = 10.0;
 /// By then the sender has given up, or sent it again.
@@ -66,12 +66,12 @@ fn limits(lane: Lane) -> Limits {
 pub struct Sender {
     paths: Vec<Path>,
     uplink: Pacer,
-    /// The uplink's rate as two paths last found it. It takes both to lower it by much.
-    findings: [(Option<NodeKey>, f64); 2],
+    findings: Findings,
     /// `--max-upload`.
     cap: Pacer,
     pieces_acked: usize,
     last_piece_at: Seconds,
+    last_value_at: Seconds,
     /// When a peer last had to be asked what became of its pieces.
     pub probed_at: Seconds,
     /// Messages that were given up.
@@ -90,29 +90,43 @@ impl Sender {
         Sender {
             paths: Vec::new(),
             uplink: Pacer::new(RATE_GUESS),
-            findings: [(None, 0.0); 2],
+            findings: Findings::default(),
             cap: Pacer::new(cap.map_or(f64::INFINITY, |cap| cap.max(1) as f64)),
             pieces_acked: 0,
             last_piece_at: 0.0,
+            last_value_at: Seconds::MIN,
             probed_at: Seconds::MIN,
             dropped: 0,
         }
     }
 
-    /// Lets what was learned of the uplink age while it is not in use. Otherwise a rate that was once low could
-    /// stay so, as values that it can't carry in time are refused.
-    pub fn note_rest(&mut self, now: Seconds) {
-        let rest = now - self.last_piece_at;
-        if rest > FINDINGS_LIFE && self.uplink.rate < RATE_GUESS {
-            (self.uplink, self.pieces_acked) = (Pacer::new(RATE_GUESS), 0);
-        } else if rest > REST {
-            self.uplink.resume();
+    /// The rate at which a value would leave. After a rest, a low one counts only if it has been confirmed: someone
+    /// is waiting, and a value that is refused for the rate can't show it to be wrong.
+    fn value_rate(&self, now: Seconds) -> f64 {
+        let is_rested = now > self.last_value_at + REST;
+        let fresh = is_rested.then(|| self.findings.confirmed(now).map_or(RATE_GUESS, |rate| 0.95 * rate));
+        self.uplink.rate.max(fresh.unwrap_or(0.0))
+    }
+
+    fn wake_for_value(&mut self, to: &Contact, now: Seconds) {
+        let (old, rate) = (self.uplink.rate, self.value_rate(now));
+        if rate > old {
+            let others = self.paths.iter_mut().filter(|path| path.to != *to && !path.messages.is_empty());
+            others.for_each(|path| path.pacer.rate = path.pacer.rate.min(old));
+            self.uplink.resume(rate, now);
         }
+        if rate > MUCH_MORE * old && self.findings.confirmed(now).is_none() {
+            // In case the link is slow after all, only a first flight leaves before there is news.
+            self.pieces_acked = self.paths.iter().map(Path::in_flight).sum();
+        }
+        self.last_value_at = now;
     }
 
     /// A message that is already on its way to that peer is not sent twice.
     pub fn enqueue(&mut self, to: Contact, lane: Lane, kind: u8, bytes: Vec<u8>, now: Seconds) {
-        self.note_rest(now);
+        if lane == Lane::Requests {
+            self.wake_for_value(&to, now);
+        }
         let messages = || self.paths.iter().flat_map(|path| path.messages.iter().map(move |it| (path, it)));
         if messages().any(|(path, message)| path.to == to && message.bytes == bytes) {
             return;
@@ -120,28 +134,19 @@ impl Sender {
         let queued: usize = messages().filter(|(_, it)| it.lane == lane).map(|(_, it)| it.bytes.len()).sum();
         let fits =
             (1..=PACKET_LEN_MAX).contains(&bytes.len()) && queued + bytes.len() <= limits(lane).queued_bytes;
-        match fits.then(|| self.path_to(to, lane, now)).flatten() {
+        match fits.then(|| self.path_to(to, now)).flatten() {
             Some(path) if path.messages.len() < MESSAGES_A_PATH => path.push(lane, kind, bytes, now),
             _ => self.dropped += 1,
         }
     }
 
-    fn path_to(&mut self, to: Contact, lane: Lane, now: Seconds) -> Option<&mut Path> {
+    fn path_to(&mut self, to: Contact, now: Seconds) -> Option<&mut Path> {
         if let Some(at) = self.paths.iter().position(|path| path.to == to && !path.is_worn()) {
             return self.paths.get_mut(at);
         }
         if self.paths.len() == PATHS_MAX {
             let idle = self.paths.iter().position(|path| path.messages.is_empty())?;
             self.paths.remove(idle);
-        }
-        // The only peer so far may have been the slow one itself, and a value can't wait to find out.
-        if lane == Lane::Requests
-            && self.findings[1].0.is_none()
-            && self.findings[0].0 != Some(to.key)
-            && self.uplink.rate < RATE_GUESS
-        {
-            self.paths.iter_mut().for_each(|path| path.pacer.rate = path.pacer.rate.min(self.uplink.rate));
-            self.uplink.rate = RATE_GUESS;
         }
         Some(self.paths.push_mut(Path::new(to, fastrand::u32(..), now)))
     }
@@ -227,6 +232,8 @@ impl Sender {
             let rate_min = limits(message.lane).rate_min;
             if message.lane == Lane::Bulk {
                 self.cap.charge(len - HEADERS_LEN, 0.0, now);
+            } else {
+                self.last_value_at = now;
             }
             self.uplink.charge(len, rate_min, now);
             path.pacer.charge(len, rate_min, now);
@@ -258,29 +265,23 @@ impl Sender {
                 path.pacer.grow(delivery.on_path, lag);
                 // The next message may be for a far peer, whose news will take longer.
                 self.uplink.grow(delivery.on_uplink, lag.max(FAR_LAG));
-                if delivery.on_uplink > self.findings[0].1.max(self.findings[1].1) {
-                    self.note_finding(from, delivery.on_uplink);
-                }
+                self.findings.note_calm(from, delivery.on_uplink);
             }
             Some(Verdict::Congested(delivery, queue)) => {
                 path.calm = None;
-                if self.note_finding(from, delivery.on_uplink) > MUCH_MORE * delivery.on_uplink
+                if self.findings.note_rate(from, delivery.on_uplink) > MUCH_MORE * delivery.on_uplink
                     || self.is_uplink_cleared(delivery, now)
                 {
                     self.paths[place].pacer.cut(delivery.on_path, queue, (sent.at, sent.on_path), now);
                 } else {
+                    if !self.uplink.is_retreating() {
+                        self.findings.note_bottleneck(from, delivery.on_uplink, now);
+                    }
                     self.uplink.cut(delivery.on_uplink, queue, (sent.at, sent.on_uplink), now);
                 }
             }
             None => {}
         }
-    }
-
-    /// Returns the last finding on another path.
-    fn note_finding(&mut self, peer: NodeKey, rate: f64) -> f64 {
-        let other = self.findings[usize::from(self.findings[0].0 == Some(peer))];
-        self.findings = [(Some(peer), rate), other];
-        other.1
     }
 
     /// Whether other paths show that a queue is further on: one was calm at a much higher rate, or is calm beside it.
@@ -292,8 +293,9 @@ impl Sender {
     }
 
     /// Bytes of messages a second.
-    pub fn rate(&self, lane: Lane) -> u64 {
-        let link = self.uplink.rate.max(limits(lane).rate_min) / ON_WIRE_LEN as f64;
+    pub fn rate(&self, lane: Lane, now: Seconds) -> u64 {
+        let link = if lane == Lane::Bulk { self.uplink.rate } else { self.value_rate(now) };
+        let link = link.max(limits(lane).rate_min) / ON_WIRE_LEN as f64;
         let cap = if lane == Lane::Bulk { self.cap.rate / DATAGRAM_LEN_MAX as f64 } else { link };
         (link.min(cap) * PIECE_LEN as f64) as u64
     }

@@ -53,6 +53,8 @@ struct Net {
     sender: Sender,
     uplink: Link,
     loss: f64,
+    /// Of pieces, which stay in order. Under load it acts as more delay.
+    ordered_jitter: Seconds,
     /// Of a radio hop behind the uplink: how often a second it stalls, and for how long at most.
     stalls: (f64, Seconds),
     radio: Link,
@@ -62,6 +64,7 @@ struct Net {
     /// The uplink's wait at every step.
     waits: Vec<Seconds>,
     rng: fastrand::Rng,
+    jitter_rng: fastrand::Rng,
 }
 
 fn contact(peer: usize) -> Contact {
@@ -77,27 +80,28 @@ fn filler(seed: u64, len: usize) -> Vec<u8> {
 
 impl Net {
     fn new(uplink: Link, loss: f64, round_trips: &[Seconds]) -> Net {
-        let downlink = Link::new(1000.0, 1.0);
-        let peer = |&round_trip| Peer {
-            round_trip,
-            downlink,
-            receiver: Receiver::default(),
-            got: Vec::new(),
-            is_dead: false,
-        };
-        Net {
+        let mut net = Net {
             now: 1.0,
             sender: Sender::new(None),
             uplink,
             loss,
+            ordered_jitter: 0.0,
             stalls: (0.0, 0.0),
             radio: Link::new(f64::INFINITY, 1.0),
-            peers: round_trips.iter().map(peer).collect(),
+            peers: Vec::new(),
             packets: BTreeMap::new(),
             serial: 0,
             waits: Vec::new(),
             rng: fastrand::Rng::with_seed(7),
-        }
+            jitter_rng: fastrand::Rng::with_seed(8),
+        };
+        round_trips.iter().for_each(|round_trip| net.add_peer(*round_trip));
+        net
+    }
+
+    fn add_peer(&mut self, round_trip: Seconds) {
+        let (downlink, receiver) = (Link::new(1000.0, 1.0), Receiver::default());
+        self.peers.push(Peer { round_trip, downlink, receiver, got: Vec::new(), is_dead: false });
     }
 
     fn send(&mut self, peer: usize, lane: Lane, len: usize) {
@@ -127,7 +131,10 @@ impl Net {
         let mut piece = Vec::new();
         while let Next::Piece(to) = self.sender.next(self.now, &mut piece) {
             let len = piece.len() + OVERHEAD;
-            if let Some(left) = self.uplink.pass(len, self.now).and_then(|left| self.radio.pass(len, left)) {
+            let jitter = self.ordered_jitter * self.jitter_rng.f64();
+            if let Some(left) =
+                self.uplink.pass(len, self.now).and_then(|left| self.radio.pass(len, left + jitter))
+            {
                 self.post(left, to.key.0[0].into(), Packet::Piece(to.key.0[0].into(), piece.clone()));
             }
         }
@@ -216,11 +223,49 @@ fn a_radio_that_stalls_is_not_taken_for_a_slow_link() {
 }
 
 #[test]
+fn jitter_that_keeps_pieces_in_order_is_not_taken_for_a_queue() {
+    let got = [0.01, 0.02, 0.035].map(|jitter| {
+        [0.05, 0.3].map(|round_trip| {
+            let mut net = Net::new(Link::new(10.0, 0.5), 0.005, &[round_trip]);
+            (net.ordered_jitter, net.stalls, net.radio) = (jitter, (1.0, 0.05), Link::new(100.0, 1.0));
+            net.copy(40.0, |_| {})[0]
+        })
+    });
+    println!("jitter {got:.1?}");
+    assert!(got.as_flattened().iter().all(|got| *got > 7.0), "{got:.1?}");
+}
+
+#[test]
+fn a_value_is_not_slowed_by_what_copies_met_at_crowded_receivers() {
+    let mut net = Net::new(Link::new(10.0, 0.1), 0.005, &[0.05, 0.2]);
+    (net.peers[0].downlink, net.peers[1].downlink) = (Link::new(0.8, 1.0), Link::new(1.3, 1.0));
+    net.copy(15.0, |_| {});
+    net.add_peer(0.2);
+    let began = net.now;
+    net.send(2, Lane::Requests, 64 << 10);
+    net.run(2.0);
+    assert!(net.peers[2].got[0].0 < began + 0.25, "{}", net.peers[2].got[0].0 - began);
+}
+
+#[test]
+fn a_slow_uplink_is_remembered_between_values() {
+    let mut net = Net::new(Link::new(2.0, 2.0), 0.005, &[0.1, 0.2, 0.3]);
+    for round in 0..9 {
+        if round == 4 {
+            net.waits.clear();
+        }
+        net.send(round % 3, Lane::Requests, 1 << 20);
+        net.run(20.0);
+    }
+    assert!(net.wait_at(1.0) < 0.1, "{}", net.wait_at(1.0));
+}
+
+#[test]
 fn a_buffer_too_short_to_show_a_delay_is_not_flooded() {
     let mut net = Net::new(Link::new(2.0, 0.012), 0.0, &[0.05]);
     let got = net.copy(30.0, |_| {})[0];
     assert!(got > 1.4, "{got}");
-    assert!((net.sender.rate(Lane::Bulk) as f64) < 1.5 * net.uplink.rate);
+    assert!((net.sender.rate(Lane::Bulk, net.now) as f64) < 1.5 * net.uplink.rate);
 }
 
 #[test]
@@ -246,11 +291,10 @@ fn a_rate_that_yielded_is_not_remembered() {
     let mut net = Net::new(Link::new(10.0, 1.0), 0.005, &[0.15]);
     net.copy(5.0, |_| {});
     net.copy(8.0, upload);
-    assert!(net.sender.rate(Lane::Requests) < 200_000);
+    assert!(net.sender.rate(Lane::Bulk, net.now) < 200_000);
     net.peers[0].is_dead = true;
     net.run(10.0);
-    net.sender.note_rest(net.now);
-    assert!(net.sender.rate(Lane::Requests) > 1_000_000);
+    assert!(net.sender.rate(Lane::Requests, net.now) > 1_000_000);
 }
 
 #[test]

@@ -174,7 +174,6 @@ impl Shared {
             state.sessions.tidy(now);
             state.meter.tidy(now);
             state.flows.receiver.tidy(self.seconds());
-            state.flows.sender.note_rest(self.seconds());
         }
         Ok(())
     }

@@ -29,8 +29,9 @@ impl Flows {
         Flows { sender: flow::Sender::new(cap), receiver: flow::Receiver::default(), wake_at: None }
     }
 
-    pub fn uplink(&self) -> Uplink {
-        let queue = |lane| Queue { rate: self.sender.rate(lane), unsent_bytes: self.sender.unsent(lane) };
+    pub fn uplink(&self, now: Seconds) -> Uplink {
+        let queue =
+            |lane| Queue { rate: self.sender.rate(lane, now), unsent_bytes: self.sender.unsent(lane) };
         let receivers = self.sender.receivers_of_values().map(Contact::id).collect();
         Uplink { values: queue(Lane::Requests), copies: queue(Lane::Bulk), receivers }
     }
@@ -66,7 +67,7 @@ impl Shared {
         let mut wake_at = Some(now);
         let sender = &state.flows.sender;
         state.run.is_open =
-            sender.rate(Lane::Requests) > RUNS_FROM_RATE && now > sender.probed_at + RUNS_PAUSE;
+            sender.rate(Lane::Requests, now) > RUNS_FROM_RATE && now > sender.probed_at + RUNS_PAUSE;
         for _ in 0..PIECES_A_TURN {
             match state.flows.sender.next(now, &mut piece) {
                 Next::Piece(to) => self.seal(state, to, frame::PIECE, &piece),

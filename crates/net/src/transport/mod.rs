@@ -302,7 +302,7 @@ impl Transport {
     }
 
     pub fn uplink(&self) -> Uplink {
-        self.shared.state.lock().flows.uplink()
+        self.shared.state.lock().flows.uplink(self.shared.seconds())
     }
 
     /// Members that it lists need show no credential. It should be replaced every few seconds.
