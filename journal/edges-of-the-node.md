@@ -17,7 +17,8 @@ overwritten. Every deadline ran from the moment of parsing.
 These were compared by reasoning; only the last was built. A task that waits on its socket knows it to be empty only while the
 thread runs, so a timer beats twice a second, and a late beat marks a pause. At first the pause was held to last for
 one more beat, which refused fresh requests for half a second and failed the fault suite's `owner-paused`. It now ends once the
-runtime has polled every socket. The same date covers a write that sits behind
+runtime has polled every socket, and sooner for a socket whose read has come up short. A fixed 32 turns still failed 4 runs of 15
+on a busy machine; with the turns counted from the sockets, 16 of 16 passed. The same date covers a write that sits behind
 stuck requests in a pipeline, and the driver checks it again after its own queue.
 
 Applied strictly, the rule would fail any pipeline that takes over 3 s to drain, such as `redis-cli --pipe`. So each answer

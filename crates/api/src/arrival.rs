@@ -17,8 +17,8 @@ use tokio::net::TcpStream;
 use tokio::task::coop::has_budget_remaining;
 use tokio::time::{Instant, sleep};
 
-/// A turn of the runtime takes up to 1,024 ready sockets, and runs their tasks.
-const CATCH_UP_TURNS: usize = 32;
+/// Half of the ready sockets that one turn of the runtime takes, and runs the tasks of.
+const SOCKETS_A_TURN: usize = 512;
 
 /// Shows when the ports' thread has not been running.
 #[derive(Clone)]
@@ -39,7 +39,8 @@ impl Pulse {
             sleep(self.interval).await;
             let woke_at = Instant::now();
             if self.caught_up_to() < woke_at {
-                for _ in 0..CATCH_UP_TURNS {
+                // Each socket holds the pulse.
+                for _ in 0..2 + Arc::strong_count(&self.last_beat) / SOCKETS_A_TURN {
                     tokio::task::yield_now().await;
                 }
             }
@@ -135,6 +136,7 @@ impl Dated {
 
 impl AsyncRead for Dated {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buf: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let began = Instant::now();
         let poll = Pin::new(&mut self.stream).poll_read(cx, buf);
         let mut dates = lock(&self.arrival.0);
         if !dates.has_early_bytes {
@@ -142,8 +144,9 @@ impl AsyncRead for Dated {
         }
         if poll.is_ready() {
             (dates.latest_read, dates.has_early_bytes) = (dates.backlog.empty_at, false);
+            // A short read is the kernel's own word that nothing was left, even just after a pause.
             if buf.remaining() > 0 {
-                dates.backlog.note_empty();
+                dates.backlog.empty_at = dates.backlog.empty_at.max(began);
             }
         }
         poll

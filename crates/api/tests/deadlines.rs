@@ -120,3 +120,30 @@ async fn a_slow_upload_is_dated_by_its_last_byte() {
     }
     assert_eq!(first_line(stream).await, "+OK\r\n");
 }
+
+#[tokio::test]
+async fn a_crowd_that_waited_out_a_pause_is_refused_and_served_when_it_asks_again() {
+    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).maximum;
+    let limit = rustix::process::Rlimit { current: files, maximum: files };
+    rustix::process::setrlimit(rustix::process::Resource::Nofile, limit).unwrap();
+    let ports = start(&[]);
+    // More than the runtime takes in two turns, where the machine allows.
+    let mut streams = Vec::new();
+    for _ in 0..files.map_or(3000, |files| (files / 4).min(3000)) {
+        streams.push(BufReader::new(TcpStream::connect(ports.resp).await.unwrap()));
+        tokio::task::yield_now().await;
+    }
+    sleep(Duration::from_millis(100)).await;
+    for stream in &mut streams {
+        stream.get_ref().try_write(b"SET k late\r\n").unwrap();
+    }
+    pause_for(10).await;
+    let mut replies = String::new();
+    streams[0].read_line(&mut replies).await.unwrap();
+    streams[0].write_all(b"SET k fresh\r\n").await.unwrap();
+    for stream in &mut streams {
+        stream.read_line(&mut replies).await.unwrap();
+    }
+    assert_eq!(replies.lines().nth(1), Some("+OK"));
+    assert_eq!(ports.archive.lock().unwrap().calls, 1);
+}
