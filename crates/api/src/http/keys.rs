@@ -11,7 +11,7 @@ use ringkeep_core::{Change, Condition, Record, Request, Version, Written};
 use ringkeep_node::Deadline;
 
 use super::conditions::Preconditions;
-use super::openapi::{ConditionParams, KeyParam};
+use super::openapi::{ConditionParams, KeyParam, ValueBytes};
 use super::refusal::Refusal;
 use crate::service::{Service, check_key, write};
 
@@ -70,6 +70,7 @@ pub(super) fn put_status(written: &Written) -> Result<StatusCode, Refusal> {
     params(KeyParam, ConditionParams),
     responses(
         (status = 200, description = "The value.", content_type = "application/octet-stream",
+            body = inline(ValueBytes),
             headers(("ETag" = String))),
         (status = 304, description = "`If-None-Match` names the record's version.", headers(("ETag" = String))),
         (status = 404, description = "No record has this key."),
@@ -99,7 +100,7 @@ async fn get(service: &Service, head: &Parts, deadline: Deadline) -> Result<Resp
 /// Write a record
 #[utoipa::path(put, path = "/v1/keys/{key}", operation_id = "put", tag = "records",
     params(KeyParam, ConditionParams),
-    request_body(description = "Up to 1 MiB of any bytes.", content(("application/octet-stream"))),
+    request_body(description = "Up to 1 MiB of any bytes.", content((inline(ValueBytes) = "application/octet-stream"))),
     responses(
         (status = 201, description = "Saved, under a new key.", headers(("ETag" = String))),
         (status = 204, description = "Saved.", headers(("ETag" = String))),

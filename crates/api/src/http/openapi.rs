@@ -4,7 +4,7 @@ use ringkeep_json::Problem;
 use utoipa::openapi::path::Operation;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, RefOr, Response};
-use utoipa::{IntoParams, OpenApi};
+use utoipa::{IntoParams, OpenApi, ToSchema};
 
 use super::{admin, batch, keys, listing, refusal, site};
 
@@ -22,6 +22,12 @@ use super::{admin, batch, keys, listing, refusal, site};
     security((), ("token" = [])),
 )]
 struct Description;
+
+/// Generated clients take a body with no schema for no body at all.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary, description = "Any bytes.")]
+#[expect(dead_code, reason = "only described")]
+pub(super) struct ValueBytes(Vec<u8>);
 
 #[derive(IntoParams)]
 #[into_params(parameter_in = Path)]

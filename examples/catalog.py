@@ -1,0 +1,161 @@
+#!/usr/bin/env python3
+"""A small catalog service on Ringkeep, with the standard library alone. docs/website.md explains it.
+
+    examples/catalog.py 8080 http://127.0.0.1:7400 http://127.0.0.1:7403
+
+GET /books/ID and GET /isbn/ISBN give a record. PATCH /books/ID sets the fields of its JSON body.
+"""
+
+import http.client
+import json
+import os
+import random
+import sys
+import time
+import uuid
+from collections.abc import Iterator
+from dataclasses import dataclass
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
+from urllib.parse import quote, unquote, urlsplit
+
+Book = dict[str, Any]
+REPLY_SECONDS = 2
+PATIENCE_SECONDS = 20
+EDITS_KEPT = 100
+
+
+class UnavailableError(Exception):
+    """No node gave an answer in time. An edit may or may not have been made."""
+
+
+@dataclass
+class Reply:
+    status: int
+    etag: str
+    body: bytes
+
+
+def attempts() -> Iterator[None]:
+    give_up = time.monotonic() + PATIENCE_SECONDS
+    while time.monotonic() < give_up:
+        yield
+        time.sleep(random.uniform(0, 0.1))
+    raise UnavailableError
+
+
+class Archive:
+    def __init__(self, nodes: list[str]) -> None:
+        self.nodes = [urlsplit(node) for node in nodes]
+        self.current = 0
+
+    def send(self, method: str, key: str, body: bytes | None = None, **headers: str) -> Reply | None:
+        """One try. `None` means no answer, and the next try goes to the next node."""
+        index = self.current
+        node = self.nodes[index]
+        kind = http.client.HTTPSConnection if node.scheme == "https" else http.client.HTTPConnection
+        connection = kind(node.netloc, timeout=REPLY_SECONDS)
+        if token := os.environ.get("RINGKEEP_TOKEN"):
+            headers["Authorization"] = f"Bearer {token}"
+        try:
+            connection.request(method, "/v1/keys/" + quote(key, safe=""), body, headers)
+            response = connection.getresponse()
+            reply = Reply(response.status, response.headers.get("ETag", ""), response.read())
+            if reply.status in (200, 201, 204, 404, 412):
+                return reply
+            if reply.status < 500:
+                raise ValueError(reply.body.decode())
+        except (OSError, http.client.HTTPException):
+            pass
+        finally:
+            connection.close()
+        self.current = (index + 1) % len(self.nodes)
+        return None
+
+    def get(self, key: str) -> Reply:
+        return next(reply for _ in attempts() if (reply := self.send("GET", key)))
+
+    def replace(self, key: str, old: Reply, value: bytes) -> bool:
+        """Writes only over `old`, so trying again is safe. After False, the write may yet have landed."""
+        condition = {"If-Match": old.etag} if old.status == 200 else {"If-None-Match": "*"}
+        reply = self.send("PUT", key, value, **condition)
+        return reply is not None and reply.status != 412
+
+
+def look_up(archive: Archive, key: str) -> Book | None:
+    reply = archive.get(key)
+    return json.loads(reply.body) if reply.status == 200 else None
+
+
+def look_up_isbn(archive: Archive, isbn: str) -> Book | None:
+    """An entry may be stale, so the record has the last word."""
+    entry = archive.get(f"isbn/{isbn}")
+    book = look_up(archive, entry.body.decode()) if entry.status == 200 else None
+    return book if book and isbn in book.get("isbn_13", []) else None
+
+
+def index(archive: Archive, isbn: str, key: str) -> None:
+    for _ in attempts():
+        entry = archive.get(f"isbn/{isbn}")
+        if entry.body == key.encode() or archive.replace(f"isbn/{isbn}", entry, key.encode()):
+            return
+
+
+def edit(archive: Archive, key: str, fields: Book) -> Book:
+    """Sets the fields once, whatever other editors and the nodes do meanwhile."""
+    # The index goes first: a crash then leaves a spare entry, and never a book that can't be found.
+    for isbn in fields.get("isbn_13", []):
+        index(archive, isbn, key)
+    name = uuid.uuid4().hex
+    for _ in attempts():
+        old = archive.get(key)
+        book: Book = json.loads(old.body) if old.status == 200 else {}
+        # An earlier try may have landed though its answer was lost.
+        if name in book.get("edits", []):
+            break
+        edits = [*book.get("edits", []), name][-EDITS_KEPT:]
+        book = {**book, **fields, "revision": book.get("revision", 0) + 1, "edits": edits}
+        if archive.replace(key, old, json.dumps(book).encode()):
+            break
+    return book
+
+
+class Handler(BaseHTTPRequestHandler):
+    archive: Archive
+
+    def find(self) -> Book | None:
+        path = unquote(self.path)
+        if self.command == "GET" and path.startswith("/isbn/"):
+            return look_up_isbn(self.archive, path.removeprefix("/isbn/"))
+        if not path.startswith("/books/"):
+            return None
+        if self.command == "GET":
+            return look_up(self.archive, path)
+        length = int(self.headers.get("Content-Length", 0))
+        fields = json.loads(self.rfile.read(length)) if 0 < length < 1 << 16 else None
+        if not isinstance(fields, dict) or not isinstance(fields.get("isbn_13", []), list):
+            raise ValueError("send a JSON object of under 64 KiB, with any isbn_13 as a list")
+        return edit(self.archive, path, fields)
+
+    def do_GET(self) -> None:
+        try:
+            book = self.find()
+            status, body = (404, {"error": "no such book"}) if book is None else (200, book)
+        except UnavailableError:
+            status, body = 503, {"error": "the archive did not answer"}
+        except ValueError as error:
+            status, body = 400, {"error": str(error)}
+        self.send_response(status)
+        self.send_header("Content-Type", "application/json")
+        self.end_headers()
+        self.wfile.write(json.dumps(body).encode())
+
+    def do_PATCH(self) -> None:
+        self.do_GET()
+
+
+if __name__ == "__main__":
+    if len(sys.argv) < 3:
+        sys.exit(__doc__)
+    Handler.archive = Archive(sys.argv[2:])
+    ThreadingHTTPServer(("127.0.0.1", int(sys.argv[1])), Handler).serve_forever()

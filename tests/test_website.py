@@ -1,0 +1,68 @@
+"""The example service, and a client generated from the description."""
+
+import importlib
+import io
+import os
+import signal
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+from harness import ROOT, Node, dev_ring, free_ports, run, running, wait_for
+
+
+def test_the_example_makes_each_edit_once_while_its_nodes_freeze_and_die(tmp_path: Path) -> None:
+    site = Node(free_ports(1))
+
+    def is_up() -> bool:
+        with suppress(ConnectionError):
+            return site.http("GET", "/books/1").status == 404
+        return False
+
+    def edit(number: int) -> None:
+        assert site.http("PATCH", "/books/1", {f"note{number}": number}).status == 200
+
+    with dev_ring(tmp_path, nodes=5, replicas=5) as ring:
+        command = [sys.executable, ROOT / "examples/catalog.py", site.http_port, *(n.url for n in ring.nodes)]
+        with running(command, tmp_path / "site.log"), ThreadPoolExecutor(4) as editors:
+            wait_for(is_up, "the example")
+            site.http("PATCH", "/books/1", {"isbn_13": ["1", "2"]})
+            frozen, killed, *_ = ring.pids()
+            try:
+                for number, _ in enumerate(editors.map(edit, range(60))):
+                    if number == 10:
+                        os.kill(frozen, signal.SIGSTOP)
+                    elif number == 35:
+                        os.kill(killed, signal.SIGKILL)
+            finally:
+                os.kill(frozen, signal.SIGCONT)
+            site.http("PATCH", "/books/1", {"isbn_13": ["2"]})
+            book = site.http("GET", "/isbn/2").json
+            assert book["revision"] == 62
+            assert [book[f"note{number}"] for number in range(60)] == list(range(60))
+            assert site.http("GET", "/isbn/1").status == 404
+
+
+def test_a_generated_client_puts_and_gets_any_bytes(
+    node: Node, key: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "api.json").write_bytes(node.http("GET", "/openapi.json").body)
+    (tmp_path / "config.json").write_text('{"post_hooks": []}')
+    flags = [f"--path={tmp_path / 'api.json'}", f"--config={tmp_path / 'config.json'}", "--meta=none"]
+    generator = [sys.executable, "-m", "openapi_python_client", "generate", "--fail-on-warning"]
+    run(*generator, *flags, f"--output-path={tmp_path / 'generated'}")
+    monkeypatch.syspath_prepend(tmp_path)
+    names = ["types", "models", *(f"api.records.{name}" for name in ("get", "put", "delete", "batch_get"))]
+    types, models, get, put, delete, batch_get = (importlib.import_module(f"generated.{n}") for n in names)
+    client = importlib.import_module("generated").Client(node.url, httpx_args={"trust_env": False})
+    key, value = f"{key}/../a?b こ", bytes(range(256))
+
+    created = put.sync_detailed(key, client=client, body=types.File(io.BytesIO(value)), if_none_match="*")
+    assert created.status_code == 201
+    assert get.sync(key, client=client).payload.read() == value
+    assert batch_get.sync(client=client, body=models.BatchGet([key])).results[0].value.base64
+    assert delete.sync(key, client=client, if_match='"old"').code == "condition_failed"
+    assert delete.sync_detailed(key, client=client, if_match=created.headers["etag"]).status_code == 204
+    assert get.sync(key, client=client).code == "no_such_key"
