@@ -19,7 +19,9 @@ moved in all are given too. The machine was shared.
 
 Having the owner tell each member which part to push was not built. Only the receiver sees which sender is slow, and what it already has.
 
-With a 10 Mbit/s downlink the floor is 42 s. It took 51.9 s on a ring at rest, and 73 s on one that was still moving ranges.
+With a 10 Mbit/s downlink the floor is 42 s. It took 51.9 and 73 s here, and 92 s for 57 MB on separate machines. Of the last two, 15 and 25 s
+went on the catch-up after the swap: the slow downlink had shrunk the windows to nothing, so its thousand short requests went one at a time.
+A window now keeps 64 KiB.
 
 **Wrong guess:** that the benchmark measured a copy. With placement by zones, three runs took 13.8, 8.8 and 2.5 s, and the last sent 3.5 MB: the
 ring was still moving, and the newcomer had the records already. The tool now waits for rest, and says if it never came.

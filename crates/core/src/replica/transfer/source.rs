@@ -18,7 +18,7 @@ const READ_AHEAD: usize = 4;
 /// Pulls wait here, where they are in order of priority, and not as chunks in the transport's queue.
 const BACKLOG_MAX: Duration = ms(200);
 /// A chunk this short goes ahead of that queue. The last few records of a copy hold all of it up.
-const SHORT_CHUNK_LEN: usize = 2 << 10;
+const SHORT_CHUNK_LEN: usize = 8 << 10;
 const QUEUE_LEN_MAX: usize = 1024;
 /// The most that a chunk holds, apart from its last record. Pullers aim at two buckets or less.
 pub(super) const CHUNK_BUCKETS_MAX: u64 = 3;

@@ -9,6 +9,8 @@ use std::time::Duration;
 use crate::types::ms;
 
 const FIRST: usize = 512 << 10;
+/// About one chunk, or many of the short answers that end a copy.
+const MIN: usize = 64 << 10;
 const MAX: usize = 4 << 20;
 /// A wait at the source that is shorter than this may mean that it is sometimes idle.
 const QUEUEING_LOW: Duration = ms(450);
@@ -30,14 +32,14 @@ impl Window {
     pub fn note_chunk(&mut self, len: usize, on_order: usize, took: Duration, round_trip: Duration) {
         self.latency = (3 * self.latency + took) / 4;
         if took > round_trip + QUEUEING_HIGH {
-            self.len = self.len.saturating_sub(len / 2);
+            self.len = self.len.saturating_sub(len / 2).max(MIN);
         } else if took < round_trip + QUEUEING_LOW && 2 * on_order >= self.len {
             self.len = (self.len + len).min(MAX);
         }
     }
 
     pub fn note_timeout(&mut self) {
-        self.len /= 2;
+        self.len = (self.len / 2).max(MIN);
     }
 }
 
