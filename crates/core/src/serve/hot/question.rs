@@ -28,6 +28,8 @@ pub(super) struct Question {
     /// The records that came with acknowledgements.
     offered: Vec<Record>,
     tries: u8,
+    /// Whether the hub has acknowledged the latest try.
+    is_taken: bool,
     asked_at: Time,
     /// When the acknowledgement will be late, until it comes.
     hedge_at: Time,
@@ -55,6 +57,7 @@ impl Question {
             cached,
             offered: Vec::new(),
             tries: 0,
+            is_taken: false,
             asked_at: now,
             hedge_at,
             timeout_at: now,
@@ -70,7 +73,7 @@ impl Question {
 
     fn try_again(&mut self, env: &mut Env) {
         self.ask(env, self.hub);
-        (self.tries, self.asked_at) = (self.tries + 1, env.cx.now);
+        (self.tries, self.asked_at, self.is_taken) = (self.tries + 1, env.cx.now, false);
         let timeout = env.cx.links.timeout(self.hub.contact.id()) + env.cx.links.stranger_timeout();
         self.timeout_at = env.cx.now + timeout.min(TIMEOUT_MAX);
     }
@@ -79,6 +82,7 @@ impl Question {
         if self.hedge_at != Time::NEVER && from.contact == self.hub.contact {
             env.cx.note_reply(from, self.asked_at);
         }
+        self.is_taken |= from.contact == self.hub.contact;
         self.hedge_at = Time::NEVER;
         if self.offered.len() < usize::from(TRIES_MAX) {
             self.offered.extend(likely);
@@ -114,7 +118,9 @@ impl Question {
         }
         self.hedge_at = Time::NEVER;
         env.cx.resends.late_requests += u64::from(self.tries == 1);
-        let is_alive = env.cx.links.last_heard(hub.id()).is_some_and(|at| at > self.asked_at);
+        // A hub that has moved is still heard from, but no longer reached.
+        let is_heard = env.cx.links.last_heard(hub.id()).is_some_and(|at| at > self.asked_at);
+        let is_alive = if self.hub.acks { self.is_taken } else { is_heard };
         if self.tries >= 2 && !is_alive {
             env.cx.links.note_unanswered(hub.id(), env.cx.now);
             return Step::Failed;
