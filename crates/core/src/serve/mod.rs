@@ -284,7 +284,7 @@ impl Entry {
                     self.peers += 1;
                     let deadline = env.cx.pace.real_now() + env.cx.config.deadline;
                     let mut asker = Asker { contact: from.contact, tag, have, wants_ack };
-                    asker.acknowledge(env, self.rounds.memory(id));
+                    self.gets.acknowledge(env, &mut asker, self.rounds.memory(id));
                     self.rounds.join(env, id, Reader::Peer(asker), deadline);
                 }
             }

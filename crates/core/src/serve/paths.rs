@@ -73,7 +73,7 @@ impl Fanout {
         let to_quorum = trips[quorum - 1];
         // A reader that is far from all the members has no time for second thoughts.
         if trips[0] > to_quorum / 2 {
-            return Fanout { asked: paths.len(), sources: 2 };
+            return Fanout { asked: paths.len(), sources: 3.min(paths.len()) };
         }
         let rivals = trips.iter().filter(|trip| **trip <= to_quorum + to_quorum / 10).count();
         // One source will do if, when it fails, the next could still beat the farthest member.
@@ -126,7 +126,7 @@ mod tests {
         assert_eq!(fanout([25, 25, 45, 100, 160, 160, 240]), (5, 1));
         assert_eq!(fanout([25, 25, 45, 100, 100, 105, 240]), (6, 1));
         assert_eq!(fanout([40, 125, 125, 125, 180, 180, 180]), (5, 2));
-        assert_eq!(fanout([80; 7]), (7, 2));
+        assert_eq!(fanout([80; 7]), (7, 3));
         assert_eq!(fanout([25, 25, 45, 100, 160, 160, 0]), (7, 7));
     }
 }

@@ -23,7 +23,7 @@ const CHANGING_GAP_MAX: Duration = ms(150);
 /// What one round takes of the time that a key's members have for all hubs together. They then answer 3,000 a
 /// second, which is a third of a home uplink. A changing record is sent anew in each round.
 const READ_COST: Duration = Duration::from_micros(330);
-const READ_COST_PER_BYTE: Duration = Duration::from_nanos(300);
+const READ_COST_PER_BYTE: Duration = Duration::from_nanos(500);
 const UNDER_WAY_USUAL: u32 = 6;
 /// So many rounds may run ahead of a hub's share.
 const BURST: u32 = 8;

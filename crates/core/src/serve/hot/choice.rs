@@ -93,7 +93,7 @@ impl Choice {
     /// A full hub answers no more hails, so the next choice will be another.
     pub fn handle_full(&mut self, env: &mut Env, from: &Contact) {
         if self.hubs.first().is_some_and(|hub| hub.contact == *from) {
-            self.hail_at = env.cx.now + env.cx.jitter(HAIL_INTERVAL);
+            self.hail_at = self.hail_at.min(env.cx.now + env.cx.jitter(SILENCE_MAX));
         }
     }
 }

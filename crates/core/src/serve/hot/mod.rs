@@ -26,6 +26,8 @@ use crate::types::{Id, Neighbourhood, Recent, Record, Sender, Time, secs};
 use crate::wire::{Report, ToEntry};
 
 const HOT_KEYS_MAX: usize = 256;
+/// An overloaded hub sends away one asker in so many questions, so that they don't all swamp the next.
+const ASKS_PER_DISMISSAL: u8 = 16;
 const HOT_LIFE: Duration = secs(900);
 
 /// What a get has come to, by either way.
@@ -112,7 +114,10 @@ impl Gets {
                     self.answered.push_back((tag, Progress::Done { record, is_hot }));
                 }
             }
-            ToEntry::Hail { tag } if self.subscribers.has_room_for(env, &from.contact) => {
+            ToEntry::Hail { tag }
+                if self.subscribers.has_room_for(env, &from.contact)
+                    && !self.answers.is_overloaded(env.cx.now) =>
+            {
                 env.cx.send(&from.contact, ToEntry::Hailed { tag, acks: true })
             }
             ToEntry::Hailed { tag, acks } => {
@@ -126,6 +131,14 @@ impl Gets {
             ToEntry::FoundHot(id) => self.subscribers.note_hot(env, id),
             ToEntry::HotKeys(ids) => ids.into_iter().for_each(|id| self.note_heat(id, true, env.cx.now)),
             _ => {}
+        }
+    }
+
+    /// Takes a question that is put to this node as a hub. It is answered even if the asker is told to move on.
+    pub fn acknowledge(&mut self, env: &mut Env, asker: &mut Asker, memory: Memory) {
+        self.answers.acknowledge(env, asker, memory);
+        if self.answers.is_overloaded(env.cx.now) && env.cx.rng.u8(..ASKS_PER_DISMISSAL) == 0 {
+            env.cx.send(&asker.contact, ToEntry::HubFull);
         }
     }
 

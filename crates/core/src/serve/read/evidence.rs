@@ -113,9 +113,9 @@ impl Evidence {
 
     /// The members whose reports will soon be out of date, and can't be counted with the newest. Those behind
     /// on a write count only once a quorum has reported, as until then a later write may be the one to wait for.
-    pub fn laggards(&self, minds_writes: bool) -> impl Iterator<Item = Contact> {
+    pub fn laggards(&self) -> impl Iterator<Item = Contact> {
         let mut stamps: Vec<Stamp> = Vec::new();
-        if minds_writes && self.is_mixed {
+        if self.is_mixed {
             stamps.extend(self.states.iter().map(|state| state.stamp));
             stamps.sort_unstable();
         }

@@ -164,7 +164,7 @@ impl Get {
             Writes::FrequentInCompany => {
                 // The members take turns, as each new record of such a key is a heavy load.
                 env.cx.rng.shuffle(&mut members[..majority(paths.len())]);
-                Fanout { asked: paths.len(), sources: 1 }
+                Fanout { asked: paths.len(), sources: 2 }
             }
         };
         self.sources = members.iter().take(fanout.sources).map(Candidate::id).collect();
@@ -301,8 +301,7 @@ impl Get {
     /// Acts at once on what reports have shown, where waiting for the timeout would only waste it.
     fn seek_proof(&mut self, env: &mut Env) -> Step {
         if !env.cx.links.is_on_one_network() {
-            let laggards: Vec<Contact> =
-                self.evidence.laggards(self.writes != Writes::FrequentInCompany).collect();
+            let laggards: Vec<Contact> = self.evidence.laggards().collect();
             for laggard in laggards {
                 if !self.prompted.contains(&laggard.id()) {
                     self.prompted.push(laggard.id());

@@ -44,7 +44,7 @@ impl Reads {
         standing: Standing,
         (is_hot, is_changing): (bool, bool),
     ) {
-        let writes = match self.earlier(id, tag).next() {
+        let writes = match self.earlier(id, tag).nth(1) {
             _ if !is_changing => Writes::Rare,
             None => Writes::Frequent,
             Some(_) => Writes::FrequentInCompany,
