@@ -4,6 +4,7 @@ import os
 import random
 import re
 import shutil
+import signal
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -59,6 +60,50 @@ def test_markup_in_a_host_and_a_key_stays_text(page: Page, tmp_path: Path) -> No
         expect(page.locator("#state")).to_have_text("No answer")
 
 
+def test_the_page_says_only_what_is_true_now(page: Page, tmp_path: Path) -> None:
+    with (
+        dev_ring(tmp_path, nodes=3, replicas=7) as ring,
+        ring.joined("web", "--gateway") as (gateway, process),
+    ):
+        page.goto(ring.nodes[0].url)
+        expect(page.locator("#figures")).to_contain_text("Fewest copies of a range3 of 7")
+        page.goto(gateway.url)
+        expect(page.locator("#state")).to_have_text("Ready")
+        assert gateway.redis().set("k", "v")
+        trace(page, "k")
+        expect(page.locator("#traced")).to_contain_text("It has a record.")
+        assert gateway.redis().delete("k")
+        expect(page.locator("#traced")).to_contain_text("It has no record.")
+        expect(page.locator("#traced")).to_contain_text("Settled")
+
+        for pids, state in [([process.pid], "No answer"), (ring.pids(), "Can't reach the ring")]:
+            try:
+                for pid in pids:
+                    os.kill(pid, signal.SIGSTOP)
+                # Sooner than any request gives up.
+                expect(page.locator("#state")).to_have_text(state, timeout=12_000)
+                if state != "No answer":
+                    expect(page.locator("#traced")).not_to_contain_text("Settled")
+            finally:
+                for pid in pids:
+                    os.kill(pid, signal.SIGCONT)
+            expect(page.locator("#state")).to_have_text("Ready")
+
+
+def test_a_phone_shows_every_column_and_the_keyboard_keeps_its_place(page: Page, node: Node) -> None:
+    page.set_viewport_size({"width": 360, "height": 700})
+    page.goto(node.url)
+    trace(page, "any")
+    for name in ("Check every node", "Sum it up"):
+        page.get_by_role("button", name=name).press("Enter")
+        expect(page.get_by_role("button", name=name)).to_have_attribute("aria-disabled", "false")
+        expect(page.get_by_role("button", name=name)).to_be_focused()
+    assert page.locator(".card").evaluate_all("all => all.every(it => it.scrollWidth <= it.clientWidth)")
+    first = page.locator("#close-up code").first.inner_text()
+    page.get_by_role("button", name="On", exact=True).press("Enter")
+    expect(page.locator("#close-up code").first).not_to_have_text(first)
+
+
 def test_a_stored_page_is_downloaded_and_never_run(page: Page, node: Node, key: str) -> None:
     node.http("PUT", f"/v1/keys/{key}.html", MARKUP.encode(), {"Content-Type": "text/html"})
     page.goto(node.url)
@@ -84,7 +129,7 @@ def test_the_page_asks_for_a_token(page: Page, locked: Node) -> None:
 def test_twenty_thousand_peers_make_a_small_drawing(page: Page, node: Node) -> None:
     ids = sorted(f"{random.getrandbits(128):032x}" for _ in range(20_000))
     peers = [{"id": id, "addr": "192.0.2.1:7402", "host": f"home{at % 5000}"} for at, id in enumerate(ids)]
-    page.route("**/v1/peers", lambda route: route.fulfill(json={"peers": peers}))
+    page.route("**/v1/peers", lambda route: route.fulfill(json={"peers": peers, "hosts": 5000}))
     page.goto(node.url)
     expect(page.locator("#ring")).to_contain_text("20,000known nodes on 5,000 hosts")
     assert page.locator("#ring path").count() < 200
@@ -123,7 +168,11 @@ def test_the_page_follows_a_busy_ring(page: Page, tmp_path: Path) -> None:
         trace(page, "books/978-0-14-044913-6")
         expect(page.locator("#traced tr")).to_have_count(5)
         page.get_by_role("button", name="Check every node").click()
-        expect(page.locator("#checked")).to_contain_text("12 of 12 ranges were sound")
+        expect(page.locator("#checked")).to_contain_text(
+            "12 nodes on 12 hosts answered, with 12 sound ranges"
+        )
+        page.get_by_role("button", name="Sum it up").click()
+        expect(page.locator("#summed")).to_contain_text("0 with no quorum")
         expect(page.locator("#waits tr").first).to_contain_text("≤")
         if picture:
             page.screenshot(path=picture, full_page=True)

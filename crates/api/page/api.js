@@ -1,21 +1,23 @@
 // Requests to the node that served the page.
 
 const TOKEN = "ringkeep-token";
+export const WAIT_MS = 15_000;
 
 export class NeedsToken extends Error {}
+export class NotFound extends Error {}
 
 /** @param {string} token */
 export const keepToken = (token) => sessionStorage.setItem(TOKEN, token);
 export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
 
 /** @param {string} path */
-export async function request(path, waitMs = 15_000) {
+export async function request(path, waitMs = WAIT_MS) {
   const response = await fetch(path, {
     headers: hasToken() ? { authorization: `Bearer ${sessionStorage.getItem(TOKEN)}` } : {},
     signal: AbortSignal.timeout(waitMs),
   });
   if (response.status === 401) throw new NeedsToken("a valid token is needed");
-  if (!response.ok) throw new Error((await response.json()).detail);
+  if (!response.ok) throw new (response.status === 404 ? NotFound : Error)((await response.json()).detail);
   return response;
 }
 

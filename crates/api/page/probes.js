@@ -1,28 +1,13 @@
-// What the page asks of the ring only when told to: a key's trace, and the check.
+// What the page asks of the ring only when told to: a key's trace, the check and the summary.
 
-import { getJson } from "./api.js";
-import {
-  cell,
-  count,
-  counted,
-  duration,
-  hostChip,
-  html,
-  numberCell,
-  phaseBadge,
-  shortId,
-  show,
-} from "./dom.js";
+import { getJson, NotFound, reason, request } from "./api.js";
+import { cell, count, counted, hostChip, html, numberCell, phaseBadge, shortId, show, size } from "./dom.js";
+
+/** @typedef {import("./dom.js").Child} Child */
 
 const FINDINGS_SHOWN = 20;
 const CHECK_WAIT_MS = 300_000;
-
-/** @type {(path: string) => Promise<[Located, string]>} */
-async function timedLookup(path) {
-  const began = performance.now();
-  const located = await getJson(path);
-  return [located, `${counted(located.hops, "hop")} (${duration((performance.now() - began) / 1000)})`];
-}
+const REPLICA_WAIT_MS = 2500;
 
 /** @type {(id: string, range: HeldRange) => boolean} */
 const isWithin = (id, { start, end }) => (start < end ? start < id && id <= end : start < id || id <= end);
@@ -30,7 +15,7 @@ const isWithin = (id, { start, end }) => (start < end ? start < id && id <= end 
 /** @type {(peer: Peer, located: Located) => Promise<HTMLElement>} */
 async function replicaRow(peer, { key_id, owner }) {
   /** @type {Status | undefined} */
-  const status = await getJson(`/v1/peers/${peer.id}/status`).catch(() => undefined);
+  const status = await getJson(`/v1/peers/${peer.id}/status`, REPLICA_WAIT_MS).catch(() => undefined);
   const range = status?.ranges.find((held) => isWithin(key_id, held));
   return html(
     "tr",
@@ -43,22 +28,37 @@ async function replicaRow(peer, { key_id, owner }) {
   );
 }
 
-/** @param {string} key */
+/** @param {string} path */
+const presence = (path) =>
+  request(`/v1/keys/${path}`, REPLICA_WAIT_MS).then(
+    (reply) => reply.body?.cancel().then(() => "It has a record."),
+    (error) => (error instanceof NotFound ? "It has no record." : "It can't be read now."),
+  );
+
+/** @type {(key: string) => Promise<{located?: Located, parts: Child[]}>} */
 export async function trace(key) {
-  if (key === "." || key === "..")
-    throw new Error("a browser can't put this key in a path; use `ringkeep locate`");
-  const path = `/v1/locate/${encodeURIComponent(key)}`;
-  const [[located, direct], [, byFingers]] = await Promise.all(
-    [path, `${path}?route=fingers`].map(timedLookup),
-  );
-  const rows = await Promise.all(located.replicas.map((peer) => replicaRow(peer, located)));
-  show(
-    "traced",
-    html("p", "", html("bdi", "mark", key), " has the ID ", html("code", "", located.key_id), "."),
-    html("p", "note", `Its owner was found in ${direct}, and by fingers alone in ${byFingers}.`),
-    html("table", "", html("tbody", "", ...rows)),
-  );
-  return located;
+  const path = encodeURIComponent(key);
+  try {
+    if (key === "." || key === "..")
+      throw new Error("a browser can't put this key in a path; use `ringkeep locate`");
+    /** @type {Located[]} */
+    const [located, byFingers] = await Promise.all(
+      ["", "?route=fingers"].map((query) => getJson(`/v1/locate/${path}${query}`, 2 * REPLICA_WAIT_MS)),
+    );
+    const [held, ...rows] = await Promise.all([
+      presence(path),
+      ...located.replicas.map((peer) => replicaRow(peer, located)),
+    ]);
+    const hops = `${counted(located.hops, "hop")}, and by fingers alone in ${counted(byFingers.hops, "hop")}`;
+    const parts = [
+      html("p", "", html("bdi", "mark", key), " has the ID ", html("code", "", located.key_id), `. ${held}`),
+      html("p", "note", `Its owner was found in ${hops}.`),
+      html("table", "", html("tbody", "", ...rows)),
+    ];
+    return { located, parts };
+  } catch (error) {
+    return { parts: [html("p", "bad", `That failed: ${reason(error)}`)] };
+  }
 }
 
 export async function check() {
@@ -73,10 +73,51 @@ export async function check() {
       `badge ${found.ok ? "good" : "bad"}`,
       found.ok ? "In step" : counted(found.problem_count, "problem"),
     ),
-    ` At ${new Date().toLocaleTimeString()}, ${count(found.healthy_ranges)} of ${counted(found.nodes, "range")} were sound,`,
-    ` with ${counted(found.keys, "record")} on ${counted(found.hosts, "host")}.`,
+    ` At ${new Date().toLocaleTimeString()}, ${counted(found.nodes, "node")} on ${counted(found.hosts, "host")} answered,`,
+    ` with ${counted(found.healthy_ranges, "sound range")} and ${found.totals_are_partial ? "at least " : ""}${counted(found.keys, "record")}.`,
     ...shown.map(({ detail }) => html("p", "", detail)),
     ...(more > 0 ? [html("p", "note", `And ${count(more)} more; run \`ringkeep check\`.`)] : []),
   );
   return found.problems;
+}
+
+/** @param {Record<string, number>} counts */
+const tally = (counts) =>
+  Object.entries(counts)
+    .map(([name, nodes]) => `${name} (${count(nodes)})`)
+    .join(", ");
+
+/** @param {Writer[]} writers */
+const named = (writers) =>
+  writers
+    .slice(0, 3)
+    .map(
+      ({ node, puts, deletes }) =>
+        `${node.host || "gateway"} ${shortId(node.id)}: ${counted(puts, "put")}, ${counted(deletes, "delete")}`,
+    )
+    .join("; ");
+
+export async function sumUp() {
+  /** @type {Ring} */
+  const ring = await getJson("/v1/ring", CHECK_WAIT_MS);
+  const facts = {
+    "As of": new Date().toLocaleTimeString(),
+    Nodes: `${count(ring.nodes)} answered, ${count(ring.unreachable_nodes)} did not, ${count(ring.full_nodes)} full`,
+    Versions: tally(ring.versions),
+    Zones: tally(ring.zones),
+    Space: `${size(ring.disk_used_bytes)} used, ${size(ring.disk_room_bytes)} to spare`,
+    Ranges: `${count(ring.ranges_short_of_copies)} short of copies, ${count(ring.ranges_at_risk)} one loss from stopping, ${count(ring.ranges_without_quorum)} with no quorum`,
+    "A second": `${count(ring.gets_per_second)} gets, ${count(ring.writes_per_second)} writes, ${count(ring.failures_per_second)} failures`,
+    "Writing most": named(ring.top_writers),
+    "Deleting most": named(ring.top_deleters),
+    "Need a person": counted(ring.nodes_needing_attention, "node"),
+  };
+  const known = Object.entries(facts).filter(([, words]) => words);
+  const rows = known.map(([name, words]) => html("tr", "", html("th", "", name), cell(words)));
+  const attention = ring.attention.slice(0, FINDINGS_SHOWN);
+  show(
+    "summed",
+    html("table", "", html("tbody", "", ...rows)),
+    ...attention.map(({ node, problems }) => html("p", "", hostChip(node), problems.join(" "))),
+  );
 }

@@ -105,14 +105,13 @@ function traceMarks({ status, traced }) {
 
 /** @param {Scene} scene */
 export function drawRing(scene) {
-  const { status, peers, findings } = scene;
+  const { status, peers, hosts, findings } = scene;
   const crowded = peers.length > ARCS_MAX;
   const held = status.ranges.map(({ start, end, phase }) => {
     const style = { class: PHASES[phase].tone, "stroke-width": 7 };
     return arc(turnOf(start), shareOf(start, end), RADIUS - 22, style, `Held here: ${PHASES[phase].words}`);
   });
   const faults = findings.map(({ end, nodes, detail }) => dot(end ?? nodes[0].id, RADIUS, "bad", detail));
-  const hosts = new Set(peers.map((peer) => peer.host)).size;
   show(
     "ring",
     ...(crowded ? densityBars(peers) : ownerArcs(peers)),
@@ -133,11 +132,20 @@ export function drawRing(scene) {
 }
 
 /** @param {Scene} scene */
-function drawCloseUp({ status, peers, focus, traced }) {
-  const owner = Math.max(
+const focusedIndex = ({ peers, focus }) =>
+  Math.max(
     peers.findIndex((peer) => peer.id >= focus),
     0,
   );
+
+/** @type {(scene: Scene, step: number) => string} */
+export const idBeside = (scene, step) =>
+  scene.peers.at((focusedIndex(scene) + step) % scene.peers.length)?.id ?? scene.focus;
+
+/** @param {Scene} scene */
+function drawCloseUp(scene) {
+  const { status, peers, traced } = scene;
+  const owner = focusedIndex(scene);
   const cards = Array.from({ length: Math.min(CLOSE_UP_NODES, peers.length) }, (_, step) => {
     const index = (owner + peers.length - 1 + step) % peers.length;
     const peer = peers[index];
@@ -150,7 +158,7 @@ function drawCloseUp({ status, peers, focus, traced }) {
       html("span", "note", `${Number(share)}% of IDs`),
     );
     if (peer.id === status.id) card.append(html("span", "good", "this node"));
-    if (traced?.replicas.some(({ id }) => id === peer.id)) card.append(html("span", "mark", "holds the key"));
+    if (traced?.replicas.some(({ id }) => id === peer.id)) card.append(html("span", "mark", "a replica"));
     return tinted(card, peer);
   });
   show("close-up", ...cards);

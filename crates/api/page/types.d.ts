@@ -21,7 +21,17 @@ type Status = Peer & {
   leaving: boolean;
   problems: string[];
   replicas: number;
-  process: { version: string; uptime_seconds: number; disk_bytes: number; gateway: boolean };
+  process: {
+    version: string;
+    uptime_seconds: number;
+    gateway: boolean;
+    disk_bytes: number;
+    disk_cap_bytes: number | null;
+    sent_bytes_per_second: number;
+    upload_cap_bytes_per_second: number | null;
+    month_sent_bytes: number;
+    traffic_cap_bytes: number | null;
+  };
 };
 
 type Located = { key_id: string; owner: Peer; replicas: Peer[]; hops: number };
@@ -33,9 +43,39 @@ type Check = {
   hosts: number;
   healthy_ranges: number;
   keys: number;
+  totals_are_partial: boolean;
   problem_count: number;
   problems: Finding[];
 };
 
+type Writer = { node: Peer; puts: number; deletes: number };
+
+type Ring = {
+  nodes: number;
+  unreachable_nodes: number;
+  full_nodes: number;
+  versions: Record<string, number>;
+  zones: Record<string, number>;
+  disk_used_bytes: number;
+  disk_room_bytes: number;
+  ranges_short_of_copies: number;
+  ranges_at_risk: number;
+  ranges_without_quorum: number;
+  gets_per_second: number;
+  writes_per_second: number;
+  failures_per_second: number;
+  top_writers: Writer[];
+  top_deleters: Writer[];
+  nodes_needing_attention: number;
+  attention: { node: Peer; problems: string[] }[];
+};
+
 /** All that the ring is drawn from. `focus` is an ID. */
-type Scene = { status: Status; peers: Peer[]; focus: string; traced?: Located; findings: Finding[] };
+type Scene = {
+  status: Status;
+  peers: Peer[];
+  hosts: number;
+  focus: string;
+  traced?: Located;
+  findings: Finding[];
+};

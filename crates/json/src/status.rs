@@ -19,6 +19,9 @@ pub struct Peer {
 pub struct Peers {
     /// The live nodes that this node knows of, in ID order.
     pub peers: Vec<Peer>,
+    /// How many of them can fail apart from one another.
+    #[serde(default)]
+    pub hosts: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -229,7 +232,8 @@ pub fn problems(status: &core::Status) -> Vec<String> {
         ),
         (
             in_phase(RangePhase::NoQuorum),
-            "Some ranges have no quorum. `ringkeep check` names the nodes that they wait for.",
+            "Some ranges have no quorum: too few of their replicas answer, so their keys can't be read or written. \
+             Nothing is lost if those come back. `ringkeep check` names them, and says what to do if they can't.",
         ),
         (
             status.leaving && !status.ranges.is_empty() && is_stuck,

@@ -78,6 +78,16 @@ struct Judge<'a> {
     lost: RangeInclusiveSet<Id>,
 }
 
+/// By the rule of [`ringkeep_core::PeerInfo::shares_host`], without comparing every pair.
+pub(crate) fn count_hosts<'a>(nodes: impl Iterator<Item = &'a Peer>) -> u64 {
+    let (mut labels, mut machines, mut addresses) = (HashSet::new(), HashSet::new(), HashSet::new());
+    let is_new = |node: &&'a Peer| match node.machine {
+        Some(machine) => machines.insert(machine) & addresses.insert(node.contact.addr.ip()),
+        None => labels.insert(&node.host),
+    };
+    nodes.filter(is_new).count() as u64
+}
+
 fn count_invitations(walk: &Walk) -> Vec<InvitationUse> {
     let mut uses: BTreeMap<Option<&String>, u64> = BTreeMap::new();
     let gateway = Some(&walk.own_id).filter(|id| !walk.named.contains_key(id));
@@ -102,7 +112,7 @@ pub(super) fn judge(walk: &Walk) -> Check {
     let rosters: Vec<&[Peer]> = newest.map(|range| &range.members[..]).collect();
     let check = Check {
         nodes: ring.len() as u64,
-        hosts: ring.iter().map(|peer| &peer.host).collect::<HashSet<_>>().len() as u64,
+        hosts: count_hosts(ring.iter().copied()),
         replicas: walk.seen.values().map(|seen| seen.status.replicas).max().unwrap_or(0),
         unreachable: json::Peer::list(silent),
         revoked: json::Peer::list(walk.revoked.iter().filter_map(|id| walk.named.get(id))),

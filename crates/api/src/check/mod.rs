@@ -17,6 +17,7 @@ use ringkeep_node::Handle;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
+pub(crate) use judge::count_hosts;
 use judge::judge;
 use summary::summarize;
 use walk::Walk;

@@ -19,6 +19,7 @@ use super::openapi::KeyParam;
 use super::refusal::Refusal;
 use super::refusal::parse_json;
 use super::{Due, Shared};
+use crate::check::count_hosts;
 use crate::service::{Service, expect};
 
 /// Well within Prometheus's default timeout. A longer walk shows in a later scrape.
@@ -140,7 +141,8 @@ pub(super) async fn status(State(service): Shared) -> Result<Json<Status>, Refus
 #[utoipa::path(get, path = "/v1/peers", tag = "ring",
     responses((status = 200, description = "With a full peer table, the whole ring.", body = Peers)))]
 pub(super) async fn peers(State(service): Shared) -> Json<Peers> {
-    Json(Peers { peers: Peer::list(&service.node.known_peers().await) })
+    let peers = service.node.known_peers().await;
+    Json(Peers { hosts: count_hosts(peers.iter()), peers: Peer::list(&peers) })
 }
 
 /// Describe another node
