@@ -15,13 +15,13 @@ moved in all are given too. The machine was shared.
 | The receiver pulls from all members, each over TCP (`de50983`) | 78 (140) |
 | Over paced datagrams (`552deb6`) | 14.1 (58); 19.3 (155) |
 | The longest of equal copies first, and short chunks ahead of the queue (`d9990f9`) | 16.4 (132); 16.0 (124) |
-| A wider window, and copying before the handover (`447c766`, `c88cbac`, `22a9a9b`) | 11.2 (57); 13.5 (57); 15.5 (156) |
+| A wider window, and copying before the handover (`447c766`, `c88cbac`, `22a9a9b`) | 11.2 (57); 13.5 (57); 15.5 (156); later 12.9 (56) and 13.2 (56) |
 
 Having the owner tell each member which part to push was not built. Only the receiver sees which sender is slow, and what it already has.
 
 With a 10 Mbit/s downlink the floor is 42 s. It took 51.9 and 73 s here, and 92 s for 57 MB on separate machines. Of the last two, 15 and 25 s
 went on the catch-up after the swap: the slow downlink had shrunk the windows to nothing, so its thousand short requests went one at a time.
-A window now keeps 64 KiB.
+A window now keeps 64 KiB (`9f4fe37`), and two runs took 53.5 and 52.5 s, of which the catch-up was under 2.
 
 **Wrong guess:** that the benchmark measured a copy. With placement by zones, three runs took 13.8, 8.8 and 2.5 s, and the last sent 3.5 MB: the
 ring was still moving, and the newcomer had the records already. The tool now waits for rest, and says if it never came.
@@ -65,6 +65,6 @@ For 20,000 nodes at R = 7, 5% of them lost an hour, and independent crashes, by 
 
 | event | time that matters, on real links | ranges a year |
 | --- | --- | --- |
-| Four members die before one replacement votes. | 8.9 s, the slowest seen | 0.0023 |
+| Four members die before one replacement votes. | 8.9 s, the slowest seen on one machine | 0.0023 |
 | Four die during a copy, so that no more can be replaced, and then three more. | 55 s for 344 MB; 300 s taken, for slow downlinks | 0.0001 |
 | All seven full copies die during a copy. | The same | under 0.000001 |
