@@ -59,8 +59,11 @@ These figures are from the model network in `flow/tests.rs`.
 - **Near peers set the pace of probing.** A rate raised by 60% for a near peer was then used for a far one, and waits reached 250 ms. The uplink now always grows as if news took 350 ms.
 - **A stalling radio cut the rate to 4 Mbit/s of 10.** Three filters on the delay changed little, and were dropped. The cause was
   pieces written off as lost after a stall, against the mean round trip. With the latest one it gets 7 to 9.
-- **A rate that had yielded stayed low**, since values were refused on it and nothing else tested it. It now returns after 2 s of rest.
-  This or the last may explain the run of 42 s above; that was not shown.
+- **A rate that had yielded stayed low**, since values were refused on it and nothing else tested it. Crowded receivers left a low rate
+  behind too. On 48 separate machines, puts of 64 KiB took 1.14 s at the median, which is about what the lowest rate gives, and 4 of 39 puts of 1 MiB failed.
+  A link delivers the same rate every time, and crowds don't. So a value now believes a low rate only if three findings, from two peers or more, agree within 15%.
+  In the model, a value after such copies went from 0.72 s to under 0.25. This may also explain the run of 42 s above; that was not shown.
+- **Jitter that keeps packets in order** looks like a queue under load, and 35 ms of it cut the rate to 0.3 Mbit/s. A short queue that returns at a much lower rate is now allowed for, and the rate is about 8.
 - **Segmentation offload everywhere.** A firewall on the same host sees a run as one long packet, and a test's rule against those dropped every value. It is now used only above 4 MB/s, and not after a silence.
 
 ## The emulator

@@ -22,6 +22,9 @@ transport gets a snapshot of it every few seconds, and a listed member opens wit
 A place in the table is weaker than a credential: the thief of a node's key could gossip false members. Dropping credentials for
 good would let that thief outlast being shut out. So they return with the first such notice, at one check for each pair.
 
+`check` learned each node's invitation from the credential that came with its answer. No test ring was old enough to do without credentials, so this broke
+unnoticed: in a ring of 31, a newcomer knew no invitation for 12, and `authority retire` would have refused. A node that is inspected is now asked for its credential first.
+
 The 20,000 peers take about 4.5 MB (calculated). Keeping only two minutes of them would save about 3.5 MB, and cost a key agreement and 24 bytes on most exchanges.
 
 ## The roofline
