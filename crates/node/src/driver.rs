@@ -412,6 +412,7 @@ impl<'a> Driver<'a> {
             report.traffic = traffic.into();
             report.last_status = status.or(report.last_status.take());
         });
+        self.core.set_host_condition(board.report().host_condition());
         self.around.transport.set_directory(self.core.directory());
         if self.is_revoked {
             self.leave_as_revoked();

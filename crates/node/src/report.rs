@@ -40,7 +40,7 @@ pub struct Report {
 }
 
 impl Report {
-    pub fn host_condition(self) -> HostCondition {
+    pub(crate) fn host_condition(self) -> HostCondition {
         let under_cap = self.disk_cap.map_or(u64::MAX, |cap| cap.saturating_sub(self.disk_bytes));
         let room_bytes = under_cap.min(self.disk_free_bytes);
         HostCondition { used_bytes: self.disk_bytes, room_bytes, problems: self.problems }
