@@ -184,3 +184,20 @@ fn one_run_does_not_give_the_promise_and_the_next_the_contents() -> Checked {
     }
     Ok(())
 }
+
+#[test]
+fn a_run_that_its_disk_has_not_recorded_is_not_given_its_seat() -> Checked {
+    let (mut ring, key) = ring_and_key(1, 5, 6)?;
+    ring.world.crash(5);
+    ring.world.machines[5].stalled_until = ring.world.now + 60 * SECOND;
+    ring.world.start(5);
+    let unrecorded = ring.world.machines[5].status().unwrap().me.boot;
+    ring.run_for(2 * SECOND)?;
+    // Another member's restart brings on a new roster.
+    let epoch = ring.range_at(1, &key).unwrap().epoch;
+    ring.world.crash(4);
+    ring.world.start(4);
+    ring.wait(|ring| ring.range_at(1, &key).unwrap().epoch > epoch)?;
+    assert!(ring.range_at(1, &key).unwrap().members.iter().all(|member| member.boot != unrecorded));
+    ring.finish()
+}

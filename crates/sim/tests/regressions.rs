@@ -142,3 +142,19 @@ fn an_owner_that_has_forgotten_old_senders_still_takes_writes_sent_by_its_roster
     assert!(ring.put(3, &key)?.is_ok());
     ring.finish()
 }
+
+#[test]
+fn a_dead_member_is_replaced_though_only_one_survivor_takes_it_for_its_own_host() -> Checked {
+    for seed in 0..4 {
+        let mut ring = Ring::formed(seed, Settings { names_hosts: false, ..Settings::default() }, 0..3)?;
+        ring.world.cuts.push(Cut::Apart(vec![2]));
+        ring.world.share_address(0, 1);
+        ring.run_for(300 * MS)?;
+        ring.world.destroy(0);
+        ring.world.cuts.clear();
+        ring.run_for(SECOND)?;
+        ring.join();
+        ring.settle()?;
+    }
+    Ok(())
+}

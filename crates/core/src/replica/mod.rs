@@ -79,13 +79,7 @@ impl Replica {
             }
             Message::Member(ToMember::Invite) => {
                 self.offers.note_invite(from.id(), env.cx.me.intake, env.cx.now);
-                // A seat for a run that the disk has not recorded would be blank after a power cut.
-                let barrier = if env.disk.history.has_this_run() {
-                    Default::default()
-                } else {
-                    env.disk.full_barrier()
-                };
-                env.send_synced(barrier, &from.contact, ToOwner::Volunteer(env.cx.me.clone()));
+                env.send_synced(env.disk.run_barrier(), &from.contact, ToOwner::Volunteer(env.cx.me.clone()));
             }
             Message::Member(message) => {
                 if let ToMember::Installed { roster, .. } = &message

@@ -260,6 +260,11 @@ impl Disk {
         (holding, barrier)
     }
 
+    /// What must be synced before a reply offers this run for a seat, which a power cut would otherwise leave blank.
+    pub fn run_barrier(&self) -> Barrier {
+        if self.history.has_this_run() { Barrier::default() } else { self.full_barrier() }
+    }
+
     /// What must be synced before a reply shows anything at all.
     pub fn full_barrier(&self) -> Barrier {
         self.rows.latest_barrier().max(self.slots_barrier())

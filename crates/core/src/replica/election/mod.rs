@@ -114,7 +114,7 @@ impl Election {
                 let me = &env.cx.me;
                 let peer = (knows != (me.boot, me.incarnation)).then(|| me.clone());
                 env.send_synced(
-                    env.disk.slots_barrier(),
+                    env.disk.slots_barrier().max(env.disk.run_barrier()),
                     &from.contact,
                     order.answer(Reply::Alive { vote, peer }),
                 );

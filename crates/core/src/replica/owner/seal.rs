@@ -25,7 +25,18 @@ impl Claim {
     }
 
     /// The roster after this one, with other seats. Its epoch is above every fence that they are known to have.
-    pub fn draw_up(&self, env: &mut Env, seats: Vec<Peer>) -> RosterInfo {
+    pub fn draw_up(&self, env: &mut Env, mut seats: Vec<Peer>) -> RosterInfo {
+        // A run that is known only by hearsay may not be on its own disk yet, so its seat stays the last run's.
+        for (follower, old) in self.followers.iter().zip(&self.roster.seats) {
+            let is_unheard = !follower.in_step && follower.unanswered_since.is_some();
+            if is_unheard
+                && follower.peer.boot != old.boot
+                && !env.cx.is_me(old)
+                && kept("a-seat-waits-for-its-run")
+            {
+                seats.iter_mut().filter(|seat| seat.id() == old.id()).for_each(|seat| *seat = old.clone());
+            }
+        }
         let fences = self.followers.iter().filter_map(|follower| follower.fenced);
         RosterInfo {
             epoch: fences

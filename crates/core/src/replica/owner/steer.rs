@@ -106,7 +106,12 @@ impl Claim {
             situation.newcomers(wanted).into_iter().filter_map(recruit).collect();
 
         // Copies outlast a change of owner, so they need not wait for it.
-        let is_wanted = due.iter().any(|peer| env.cx.is_me(peer));
+        // Making way for a member that may be dead would pass the range round too fast for anyone to find it so.
+        let is_absent_rival = |it: &Member| {
+            !it.is_ready && !it.is_lost && !env.cx.is_me(&it.peer) && it.peer.shares_host(&env.cx.me)
+        };
+        let is_wanted = due.iter().any(|peer| env.cx.is_me(peer))
+            || !env.cx.me.intake.is_closed() && members.iter().any(is_absent_rival);
         if self.roster.serving && self.offer_to(env, &due[..if is_wanted { 1 } else { due.len() }]) {
             return;
         }
