@@ -47,6 +47,8 @@ fn a_write_that_was_applied_and_deleted_unheard_is_not_sent_again_whatever_the_c
         assert_ne!(ring.version(1, &key)?, before, "seed {seed}");
         assert!(ring.delete(1, &key)?.is_ok());
         ring.world.destroy(OWNER);
+        // Its last answer may still be with a relay.
+        ring.run_for(100 * MS)?;
         ring.world.cuts.clear();
         assert_eq!(ring.wait_for(&[put])?, [Err(Failure::OutcomeUnknown)], "seed {seed}");
         assert_eq!(ring.version(1, &key)?, None);
