@@ -40,6 +40,7 @@ impl Evidence {
         record.into_iter().for_each(|record| self.add_record(record));
         let differs = |state: KeyState, other: &KeyState| {
             (state.stamp.ballot, state.content) != (other.stamp.ballot, other.content)
+                || state.content == Content::Absent && state.stamp != other.stamp
         };
         self.is_mixed |= state.is_none_or(|state| {
             !state.vote.fresh || self.states.first().is_some_and(|first| differs(state, first))

@@ -334,8 +334,9 @@ impl Get {
     fn fetch(&mut self, env: &mut Env, content: Content) -> Step {
         let fetches = if let State::Fetching { fetches } = self.state { fetches } else { 0 };
         let len = if let Content::Present { len, .. } = content { len } else { 0 };
+        let is_short = len <= env.cx.config.tuning.short_record_max;
         // If one source has left the record out, so will the others but the first.
-        if self.evidence.holders(content).any(|holder| self.sources.contains(&holder.id())) {
+        if fetches == 0 && self.evidence.holders(content).any(|holder| self.sources.contains(&holder.id())) {
             self.sources.truncate(1);
         }
         if !self.awaits_source(env) && fetches < FETCHES_MAX {
@@ -344,9 +345,13 @@ impl Get {
                 return self.suspend();
             }
             let is_holder = |id: &Id| self.evidence.holders(content).any(|holder| holder.id() == *id);
-            let holders = self.search.nodes.iter().map(Candidate::id).filter(is_holder);
-            let sources: Vec<Id> =
-                holders.take(if len > env.cx.config.tuning.short_record_max { 1 } else { 2 }).collect();
+            let (mut sources, others): (Vec<Id>, Vec<Id>) =
+                self.search.nodes.iter().map(Candidate::id).partition(is_holder);
+            // If the holders have moved on, it takes a quorum's reports to prove what they send.
+            match is_short && !self.evidence.is_unanimous() && self.writes != Writes::FrequentInCompany {
+                true => sources.extend(others),
+                false => sources.truncate(if is_short { 2 } else { 1 }),
+            }
             (self.state, self.sources) = (State::Fetching { fetches: fetches + 1 }, sources.clone());
             self.ask(env, |_, member| sources.contains(&member.id()));
         }
