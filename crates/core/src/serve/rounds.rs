@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use super::Env;
 use super::agenda::{Agenda, Timed};
-use super::hot::{Asker, hub_count};
+use super::hot::{Asker, Memory, hub_count};
 use crate::context::pace::RealTime;
 use crate::types::{Id, Recent, Record, Ticket, Time, kept, ms};
 
@@ -75,14 +75,6 @@ impl Cached {
     fn is_changing(&self) -> bool {
         self.changes.count_ones() >= 2
     }
-}
-
-/// What earlier rounds have shown of a key.
-#[derive(Clone, Default)]
-pub(super) struct Memory {
-    /// If the key still has it, nobody need send it.
-    pub record: Option<Record>,
-    pub is_changing: bool,
 }
 
 #[derive(Default)]

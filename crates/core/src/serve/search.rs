@@ -5,11 +5,12 @@ use std::time::Duration;
 use crate::placement;
 use crate::serve::Env;
 use crate::serve::paths::Path;
-use crate::types::{Contact, Id, Neighbourhood, Peer, Sender, Time, fingerprint};
+use crate::types::{Contact, Id, Neighbourhood, Peer, Sender, Time, fingerprint, secs};
 use crate::wire::{Read, Route};
 
 /// More nodes than this are never asked for one key, whatever they say of each other.
 const ASKED_MAX: usize = 48;
+const DIG_FREELY_FOR: Duration = secs(1);
 
 #[derive(Clone, Copy)]
 pub(super) struct Candidate {
@@ -54,6 +55,8 @@ pub(super) struct Search {
     pub assumed: u32,
     /// The tag of the lookup under way.
     pub lookup: Option<u64>,
+    /// When the request first dug, and when it next may.
+    digging: Option<(Time, Time)>,
 }
 
 pub(super) fn likely_members(env: &Env, around: &Neighbourhood) -> Vec<Peer> {
@@ -108,6 +111,17 @@ impl Search {
             return false;
         }
         true
+    }
+
+    /// Whether to try lookups and relays now. They cost the ring far more than a read, and what they haven't
+    /// mended soon is likely a cut, so after a second each try waits as long as all before it.
+    pub fn may_dig(&mut self, now: Time) -> bool {
+        let (began, next_at) = self.digging.get_or_insert((now, now));
+        let is_due = now >= *next_at;
+        if is_due && now - *began > DIG_FREELY_FOR {
+            *next_at = now + (now - *began);
+        }
+        is_due
     }
 
     pub fn look_up(&mut self, env: &mut Env, tag: u64, id: Id) {

@@ -6,9 +6,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::Memory;
 use crate::context::links::Links;
 use crate::serve::Env;
-use crate::serve::rounds::Memory;
 use crate::types::{Contact, Mode, Record, Time, Version, ms};
 use crate::wire::{ToEntry, Told};
 

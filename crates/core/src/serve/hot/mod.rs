@@ -21,7 +21,6 @@ use self::subscribers::Subscribers;
 use super::Env;
 use super::agenda::Agenda;
 use super::read::{self, Reads, Standing};
-use super::rounds::Memory;
 use crate::types::{Id, Neighbourhood, Recent, Record, Sender, Time, secs};
 use crate::wire::{Report, ToEntry};
 
@@ -29,6 +28,14 @@ const HOT_KEYS_MAX: usize = 256;
 /// An overloaded hub sends away one asker in so many questions, so that they don't all swamp the next.
 const ASKS_PER_DISMISSAL: u8 = 16;
 const HOT_LIFE: Duration = secs(900);
+
+/// What earlier gets have shown of a key.
+#[derive(Clone, Default)]
+pub(super) struct Memory {
+    /// If the key still has it, nobody need send it.
+    pub record: Option<Record>,
+    pub is_changing: bool,
+}
 
 /// What a get has come to, by either way.
 pub(super) enum Progress {

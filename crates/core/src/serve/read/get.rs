@@ -399,7 +399,8 @@ impl Get {
         env.cx.counters.slow_gets += u64::from(self.retries == 0);
         (self.state, self.retries) = (State::Retrying, self.retries + 1);
         self.timeout_at = env.cx.now + RETRY_MAX;
-        let may_dig = !self.is_in_crowd() || env.cx.rng.u8(..CROWD_DIGGERS) == 0;
+        let is_due = self.search.may_dig(env.cx.now);
+        let may_dig = is_due && (!self.is_in_crowd() || env.cx.rng.u8(..CROWD_DIGGERS) == 0);
         for silent in self.search.nodes.iter().filter(|member| member.is_awaited) {
             env.cx.links.note_unanswered(silent.id(), env.cx.now);
             if may_dig && self.retries >= 2 {
@@ -415,7 +416,7 @@ impl Get {
         let is_misled = self.search.nodes.iter().all(|member| member.has_answered);
         let is_lost = (!self.search.recall(env, self.id) || is_misled && self.retries >= 2)
             && self.evidence.reporters().is_empty();
-        if is_lost || may_dig && self.retries >= 3 {
+        if is_lost && is_due || may_dig && self.retries >= 3 {
             self.search.look_up(env, self.tag, self.id);
         }
         self.sources = env.cx.rng.choice(self.evidence.reporters()).map(Contact::id).into_iter().collect();

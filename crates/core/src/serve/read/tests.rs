@@ -145,3 +145,16 @@ fn a_get_counts_a_later_gets_reports_and_never_an_earlier_ones() {
         );
     }
 }
+
+#[test]
+fn a_get_without_a_quorum_turns_to_relays_ever_more_seldom() {
+    let (mut bench, mut get) = begin(Some(record(1)), Standing::Plain);
+    hear(&mut bench, &mut get, &[0, 1, 2], 1);
+    let mut relayed_at = Vec::new();
+    while bench.cx.now < Time(0) + ms(10_000) {
+        time_out(&mut bench, &mut get);
+        let has_relayed = bench.sent().iter().any(|(_, message)| matches!(message, Message::Relay { .. }));
+        relayed_at.extend(has_relayed.then_some((bench.cx.now - Time(0)).as_secs()));
+    }
+    assert!((1..=2).contains(&relayed_at.iter().filter(|second| **second >= 3).count()), "{relayed_at:?}");
+}

@@ -155,7 +155,7 @@ impl Forward {
     fn canvass(&mut self, env: &mut Env, tag: u64, owner_silent: bool) {
         let has_hint = self.search.recall(env, self.id);
         self.canvasses += 1;
-        if !has_hint || self.canvasses.is_multiple_of(2) {
+        if (!has_hint || self.canvasses.is_multiple_of(2)) && self.search.may_dig(env.cx.now) {
             self.search.look_up(env, tag, self.id);
         }
         self.search.canvass(env, Read::of_route(tag, self.id, owner_silent), |_| true);
