@@ -49,7 +49,8 @@ Sixteen lanes now read far apart into temporary files, and the output stays in o
 19.6 s rather than 47.9 (one run each, development build). So small a ring has few owners, and the largest range sets the time.
 
 A restore has the same fault in reverse: an export read from the top sends every write to one owner. An export is a row of whole
-compressed streams, so its manifest names 31 seams, and `import` reads all the stretches in turn, with no temporary file.
+compressed streams, so its manifest names 31 seams, and `import` reads all the stretches in turn, with no temporary file. On 12 nodes with
+emulated `wan.json` and R = 7, 40,000 records went in at 536 a second, against 207 from the top (one run each, development build, busy machine).
 
 An import's writes are not held to the cap. An owner can't tell them from a website's, and at 8 Mbit/s and seven copies a node would
 take about 330 records a second.
