@@ -43,7 +43,10 @@ that nodes write. That gives the true newest roster for deciding whether an oper
 | An owner that every member answered never gave up, though most were blank | The range showed no lack of quorum, and could not be recovered | with the next, 18 in 5,000 |
 | A late blank vote from an earlier roster marked a member blank for good | No seal had a quorum once that member restarted | |
 | A run was seated before its disk had recorded it | A plain power cut left the seat blank, and the range stuck | 1 in 8,000 |
+| The same, for a restarted run that its owner knew only by hearsay | The same | 1 in 35,000 |
 | An owner that had forgotten old senders refused the incarnation in its own seat | Writes ended as unknown on a healed ring | 1 in 8,000 |
+| An owner made way for a dead member that had shared its IP address, and the next owner handed the range back | 64 ballots, and the member was never found dead | 1 in 35,000 |
+| A get of a hot key asked the same wrong nodes until its deadline | A failed get on a healed ring | 1 in 6,000 |
 | Peers cleared a reverted node whose wall clock had leapt by 2 to 5 s, or of whose clock they knew nothing | Stale reads and lost writes | 8 in 6,000 |
 | A packet overtook the one with the pulse | A reverted node and a laggard gave a stale answer | a script |
 
@@ -69,6 +72,13 @@ The first cure made a node blank wherever it had written last, once peers found 
 same to them. 7 of 10,000 seeds then needed an operator after losing only a minority, and a blank owner beside one old disk could
 lose writes that were safe before. It was dropped, and the case is a stated limit.
 
+## Where the checks were wrong
+
+- A put was called late although it had been ready to leave when its node was paused. No program can prevent that.
+- A lossy recovery may go back to an attempt that was void, so one value can then show under a second version.
+- Members that have just come to share a host keep their seats until they are replaced, so a majority of seats is briefly on fewer hosts.
+- A node whose clock had run slow ended its run a moment after the ring had been judged healed.
+
 ## Removing clauses
 
 Matching source text took a build for each clause, so CI never ran it. Named switches share one build. Trying 64 seeds and then
@@ -85,3 +95,7 @@ sharing a machine, and 1 GB of 3.3 was the same preloaded rows on seven disks, w
 
 The first model of sessions charged 200 bytes for each address not met in 30 s. The transport now keeps a session for 26 minutes,
 which no run lasts, so the cost of openings is worked out from the rate at which a node meets addresses.
+
+With 200 nodes on `wan.json` for 60 s, real processes sent 17,570 bytes a second at the median and 18,952 on average, and the simulator
+counted 17,455 and 17,408 (`4ef1d2b`, one run each). The real ring was young and still moving ranges. At that size no session is
+opened, so that part of the model is untested. Writes' p99 was 352 ms against 338, and gets' 298 against 229, which is not explained.

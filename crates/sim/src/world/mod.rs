@@ -371,6 +371,10 @@ impl World {
         trace!(self, "{:?} PAUSED", self.machines[m].id());
         if let Some(process) = &mut self.machines[m].process {
             process.paused.get_or_insert_default();
+            if process.flush_due {
+                // What was about to leave has been begun. No node can look at its clock after that.
+                process.put_deadlines.clear();
+            }
         }
     }
 
