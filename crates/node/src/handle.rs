@@ -16,6 +16,9 @@ use crate::report::{Board, Report};
 const QUEUED_MAX: usize = 16_384;
 /// How long a question about this node alone may take. Only a hung disk makes it slow.
 const LOCAL_DEADLINE: Duration = Duration::from_secs(1);
+/// A little less than the command waits.
+const RECOVERY_TIME_MAX: Duration = Duration::from_secs(580);
+const RECOVERY_PAUSE: Duration = Duration::from_millis(200);
 
 /// A request's times, counted from when it reached this machine.
 #[derive(Clone, Copy, Debug)]
@@ -211,8 +214,16 @@ impl Handle {
     pub async fn recover(&self, span: Span, order: Vec<u8>) -> Result<(), OrderError> {
         let checked = self.ask(|reply| Command::CheckRecovery(span, order, reply), LOCAL_DEADLINE);
         checked.await.ok_or(Failure::Unavailable)??;
-        self.call(Request::Recover(span)).await?;
-        Ok(())
+        // Survivors' copies are brought into step first, which can take many deadlines.
+        let give_up_at = Instant::now() + RECOVERY_TIME_MAX;
+        loop {
+            match self.call(Request::Recover(span)).await {
+                Err(Failure::Unavailable) if Instant::now() < give_up_at => {
+                    tokio::time::sleep(RECOVERY_PAUSE).await
+                }
+                ended => return Ok(ended.map(drop)?),
+            }
+        }
     }
 
     /// The authority's notices that have reached this node.

@@ -222,7 +222,11 @@ impl Ring {
                     self.clients.forfeit(span);
                 }
                 let entry = self.random_entry()?;
-                let answer = self.ask(entry, Request::Recover(span))?;
+                let mut answer = self.ask(entry, Request::Recover(span))?;
+                if answer == Err(Failure::Unavailable) {
+                    // As the real node does, since a recovery copies records before it answers.
+                    answer = self.ask(entry, Request::Recover(span))?;
+                }
                 demand!(answer.is_ok(), "a recovery fails", "{span:?}: {answer:?}");
                 recovered = true;
             }
