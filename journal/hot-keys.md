@@ -6,7 +6,7 @@ At Zipf 0.99 the hottest key takes 2,400 gets a second, and at Zipf 1.2 about 11
 servers, with 10 Mbit/s uplinks. Every one of 20,000 nodes asks for it only once in a few seconds, so combining at the
 entry node saves nothing, and those seven meet the whole ring in half a minute. Leases and stale answers are ruled out.
 
-## What was built
+## What was built first
 
 - **Stamps instead of values.** A get names the version that its entry node last saw, and members leave the bytes out.
 - **Hubs.** Members tell readers that a key is hot. Readers then ask a nearby hub, which makes one round of reads for all
@@ -86,8 +86,52 @@ The wrong guess was that reads were the load. A lookup's answer names nine nodes
 4,400 real processes would not stay stuck even with the old code, so the cure was tried at full size. There the last failure came about 20 s after the healing.
 That run had 200 machines where the first had 163, and other IDs, so it supports the cure without proving it.
 
-## What is left
+## Where the 100 ms went
 
-Below their limit of 800 nodes, hubs are chosen by distance and not by load. Before that limit, with 6,000 nodes carrying all 68,000 requests a second, which is over three
-times Tidewell's rate for each node, the most popular of 16 hubs overflowed its own uplink: `flash` p99 was 6.1 s and
-`contended` 1.3 s. Cold keys were untouched (296 ms).
+With [placement by distance](placement.md), cold gets had a p99 of 247 ms and all gets 324. These runs are simulated, one each, of 3 to 5 s, with
+`ringkeep-sim scale --nodes 20000 --records 100000 --churn none`. `d417470` switches the options by environment variables. Other changes
+landed between the runs, so a few ms mean nothing.
+
+| `catalog` | hubs | p99, `wan.json` | `cities.json` | busiest uplink |
+| --- | --- | --- | --- | --- |
+| The first to answer of 16 at random; rounds an eighth of a timeout apart | 64 | 324 ms | | 522 KB/s |
+| The 16 nearest by position; rounds 26 ms apart | 64 | 293 | | 448 |
+| The same | 128, 256 | 296, 296 | | 374, 309 |
+| Always ask two hubs | 64 | 279 | | 706 |
+| Acknowledge, and repeat the answer | 64 | 290 | 390 | 528 |
+| The same, with rounds 51 ms apart | 128 | 293 | 358 | 450 |
+| **The same, with no wait within the hub's share** | 128 | 282 | 349 | 463 |
+| No wait, every member asked, and 30 Mbit/s uplinks | 256 | | 330 | 544 |
+
+- **The choice of a hub, and the wait for its round,** were about 30 ms. Sixteen random hubs miss a region with 4% of the nodes half of the time,
+  and those readers are the tail already. The two were not measured apart.
+- **Losses** were about 10 ms. Two hubs hide them with the least code, but double the members' load. So the hub acknowledges at once, and a
+  late acknowledgement sends the question to a spare. The acknowledgement carries the likely record, which leaves an answer short enough to send twice.
+- **The detour itself** is the last 35 ms: one more pair of home lines.
+
+On measured cities the distance to the nearest hub matters, and 256 would be better. But each hub's share of a flooded key's members would
+halve, and its readers would wait up to 85 ms for a round. Two tiers of hubs would serve both, and were not built.
+
+A hub whose answers take over half of a home uplink answers no hails, and sends away one asker in sixteen. In the run of
+[the crowd that never left](#a-crowd-that-never-left), 724 gets failed without that, and p99 was still 0.9 s after 21 s. With it none
+failed, and p99 was 335 ms from 12 s after the healing. Other changes came in the same commit.
+
+## Keys that are also written
+
+Under `contended` the top key changes about 33 times a second by calculation, so its members seldom agree. A proof then needs the median of all seven reports, or
+later reports from the nearest, and the bytes of that very version.
+
+| for a key that keeps changing | get p99 |
+| --- | --- |
+| `720acaf` | 435 ms |
+| A get lends its reports to earlier ones; 64 hubs, 52 ms apart; one source | 367 |
+| The same with 128 hubs, 102 ms apart | 392, 398 |
+| Every member sends the record in each round | 847, and writes 6,851: the members' uplinks overflowed |
+| Stamps are asked for again in every round, and rounds are 59 ms apart | 685, and writes 4,953, likewise |
+| **A lone get asks all for the record and again for stamps; gets in company take two sources; members cap the bytes** | 370 |
+
+The target of 330 is missed. The top key's members can't send each hub every version, so a hub waits for a version that it caught.
+
+Two wrong guesses. "Changed in the last 2 s" was true of `flash`'s top key half of the time, which gave it this costly treatment and a p99 of 395 ms; two
+changes in eight rounds gives 304. And a fixed share was thought to bound the load, but late reports bring on more reads, so a hub now also slows down when
+its rounds pile up.

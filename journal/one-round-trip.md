@@ -21,7 +21,7 @@ picked by the key's hash and not by distance. A node remembers round trips to 2,
 so sorting by them would seldom have helped; we did not measure that.
 
 On one network the trade reverses: a timeout is 25 ms and the processor is the limit. There a get asks a majority,
-itself first.
+itself first. Positions have since made it possible to [ask fewer](whom-a-get-asks.md).
 
 ## Who acknowledges a write
 

@@ -1,0 +1,77 @@
+# Asking fewer members
+
+## The problem
+
+A get asked all seven members, and all seven sent the value. At Tidewell's load the median node sent 19.4 KB/s and met 1,160
+addresses in 30 s. Reports were half of its bytes: 9.5 KB/s, before headers. [Asking a majority](one-round-trip.md) had been tried
+and was slow, but it picked members blindly. Positions now say which are near.
+
+## The roofline
+
+A datagram has 62 bytes of headers and 10 of lineage. A read is 46 bytes, a report about 75, and a record 530.
+
+| for one request | datagrams | bytes |
+| --- | --- | --- |
+| A get of a bare quorum, with one record | 8 | 1,600 |
+| With a spare, which hides one loss | 10 | 1,850 |
+| All seven, with seven records | 14 | 5,570 |
+| A write, with receipts | 21 | about 6,500 |
+
+Three gets with a spare, 0.4 writes and 1 KB of upkeep come to 9.2 KB/s for the mean node.
+
+## What was built
+
+- A get asks the nearest quorum, one spare, and any member within a tenth of the quorum's round trip.
+- A member that is late, by a seventh of its round trip and 20 ms, is replaced by the next. A near member's loss is thus made
+  good before the far ones have answered.
+- One member sends the record if the second nearest could still beat the farthest after that wait. Otherwise two do.
+- A reader whose nearest member is over half as far as its quorum asks all seven, and three for the record. Such readers are the
+  tail, and have no time for a second try. A flat network falls under this rule too.
+- The first sign of disagreement, or of a restarted member, brings in the rest.
+- If any member's distance is unknown, all are asked for everything, as before.
+
+## Runs
+
+All are simulated, one run each, with `ringkeep-sim scale --nodes 20000 --records 100000 --churn none` for 4 or 5 s, and with
+the old transport's 200-byte introductions. `d417470` switches the options by environment variables.
+
+| | cold gets, `wan.json` | `cities.json` | median bytes a second |
+| --- | --- | --- | --- |
+| All seven (`K_ALL=1`) | 131, 247 ms | 142, 316 | 19,400 |
+| A quorum and a spare | 130, 247 | 143, 324 | 11,600 |
+| The same, but far readers ask all | 130, 247 | 143, 319 | 12,100 |
+
+On measured cities, positions sometimes put a member of the true quorum sixth. That is the 8 ms, and why far readers ask all.
+
+## What it costs
+
+Two silent members among five now cost a second round trip, where seven hid three. With no faults that is under 0.1% of gets.
+Just after an owner's death, one loss is enough. `scale --nodes 1000 --seconds 15 --warm-up 8 --kill 20 --churn none`, seeds 0 to 2,
+gets of quiet keys in the dead owners' ranges:
+
+| | p99 | longest |
+| --- | --- | --- |
+| Asking all, in ring order (`720acaf`) | 317, 314, 318 ms | 475, 529, 542 |
+| At first | 386, 331, 349 | 988, 684, 544 |
+| Now | 326, 298, 316 | 471, 706, 399 |
+
+A log of each slow get showed two faults of ours. A get that had proved a version without its bytes asked two holders, which had
+moved on, and then waited out a timeout for a quorum to prove what they sent; it now asks all. And two absences with different
+stamps passed for agreement, though they prove nothing together.
+
+The target of 400 ms is missed. What remains is a dead member and a loss together, and gets that meet the seal, which takes a
+second round trip. Asking all seven would cure only the first.
+
+## Why not leases
+
+The nearest member is about 35 ms away, and a quorum 130. A member with a lease could answer alone.
+
+- **The answer would rest on clocks.** A lease ends by its holder's clock. Volunteers' machines are suspended and restored from
+  snapshots, and one that wakes believing its lease good serves an overwritten value. The promises hold under wrong clocks.
+- **Writes would pay.** Each would wait for all seven holders instead of four, so the farthest member and every lost packet would
+  set its time. When a holder dies, which happens to a thousand nodes an hour, its ranges take no writes until the lease ends.
+- **The tail gains less than the median.** Placement keeps members away from remote regions, so the slowest readers' nearest
+  member is often 130 ms away or more.
+- **Renewals cost bytes at rest,** for each of a node's seven seats, and the more the shorter the lease.
+
+This was reasoned, and not built.
