@@ -18,6 +18,8 @@ use crate::wire::{Chunk, Fill, Priority, Pull, Reply, ToOwner, ToTransfer};
 const JOB_LIFE: Duration = secs(10);
 /// A node that starts empty is joining for this long, and then until it has no job left.
 const JOINING_TIME: Duration = secs(30);
+/// An owner repeats its order every second.
+const WANTED_GAP_MAX: Duration = secs(3);
 const JOBS_MAX: usize = 256;
 /// From all sources together.
 const ON_ORDER_MAX: usize = 8 << 20;
@@ -33,6 +35,8 @@ const RATE_MIN: u32 = 32 << 10;
 #[derive(Clone, Debug)]
 struct Job {
     span: Span,
+    /// All that was asked for. Another owner's job may since have taken a part of it over.
+    whole: Span,
     owner: Contact,
     /// How the owner names it: the start of its claim, and a tag.
     name: (Id, u64),
@@ -142,6 +146,7 @@ impl Puller {
         let sources = seats.map(contact_of).map(|to| if to.id() == from.id() { from.contact } else { to });
         let job = Job {
             span,
+            whole: span,
             owner: from.contact,
             name: (span.first, tag),
             sources: sources.collect(),
@@ -157,7 +162,14 @@ impl Puller {
         let first_step =
             if buckets > 1 && own.count > summary.count / 8 { Step::Compare } else { Step::Pull };
         let mut begun = rangemap::RangeInclusiveSet::new();
-        begun.extend(self.jobs.iter().filter(|old| old.is_seated == is_seated).map(|old| old.span.range()));
+        // A copy that was done and then not wanted for a while has missed writes, so it is gone over again.
+        let is_stale = |old: &Job| old.is_reported_done && old.expires_at + WANTED_GAP_MAX < job.expires_at;
+        begun.extend(
+            self.jobs
+                .iter()
+                .filter(|old| old.is_seated == is_seated && !is_stale(old))
+                .map(|old| old.span.range()),
+        );
         for new in begun.gaps(&span.range()) {
             self.missing.insert(new, first_step);
         }
@@ -178,7 +190,7 @@ impl Puller {
 
     /// Tells the owner whether a job is done, and returns that.
     fn report(&self, env: &mut Env, job: &Job) -> bool {
-        let ((at, tag), is_done) = (job.name, !self.missing.overlaps(&job.span.range()));
+        let ((at, tag), is_done) = (job.name, !self.missing.overlaps(&job.whole.range()));
         let reply = Reply::Filling { is_done, fence: env.disk.slots.fence_max(job.span) };
         // A living member gives up its seat on this word, so the copy must outlast a power cut.
         let barrier = if is_done { env.disk.full_barrier() } else { Default::default() };
@@ -258,7 +270,9 @@ impl Puller {
                 while self.may_ask(env, &job) && (self.ask_next(env, &job) || self.double_overdue(env, &job))
                 {
                 }
-            } else if !self.jobs[index].is_reported_done {
+            } else if !self.jobs[index].is_reported_done
+                && !self.missing.overlaps(&self.jobs[index].whole.range())
+            {
                 self.jobs[index].is_reported_done = self.report(env, &self.jobs[index]);
             }
         }
