@@ -49,6 +49,7 @@ that nodes write. That gives the true newest roster for deciding whether an oper
 | A get of a hot key asked the same wrong nodes until its deadline | A failed get on a healed ring | 1 in 6,000 |
 | A recovery that had copies to mend outlasted one request's deadline | The command gave up on it | 1 in 10,000 to 25,000 |
 | A newcomer called a copy done when only a part was, or when it had been done long before | A join or a leave lowered the number of copies | 2 in 25,000 |
+| A capped table missed a leave, and vouched for the node | A write ended as unknown with no fault under way | 1 in 5,000 runs of joins and leaves |
 | Peers cleared a reverted node whose wall clock had leapt by 2 to 5 s, or of whose clock they knew nothing | Stale reads and lost writes | 8 in 6,000 |
 | A packet overtook the one with the pulse | A reverted node and a laggard gave a stale answer | a script |
 

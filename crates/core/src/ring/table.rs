@@ -83,6 +83,11 @@ impl Table {
         self.reach += usize::from(self.reach < REACH_ALL && is_filled && expected < self.capacity);
     }
 
+    /// News goes by others' tables, which past the cap may not list this node.
+    pub fn is_capped(&self) -> bool {
+        self.reach < REACH_ALL
+    }
+
     pub fn is_enabled(&self) -> bool {
         self.capacity > 0
     }

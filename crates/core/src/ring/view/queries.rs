@@ -71,6 +71,7 @@ impl View {
     pub fn is_watching(&self, id: Id, now: Time) -> bool {
         let mut neighbours = self.chord.successors.iter().chain(&self.chord.predecessor);
         now >= self.table_is_stale_until
+            && !self.table.is_capped()
             && self.table.clockwise(id).next().is_some_and(|peer| peer.id() == id)
             || neighbours.any(|peer| peer.id() == id)
     }
