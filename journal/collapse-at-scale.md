@@ -49,7 +49,7 @@ Asking the node in dispute is the only first-hand evidence, and costs it one pin
 partners agree on costs it nothing, and a stale minority dies out. Two faults came with that, both found by existing tests:
 
 - Two equal rings that merge have no majority, and tables took over 30 s. A node that sees three unlisted contacts now takes the union for a while.
-- A false death known to a few blocked the majority's entry for the 20 s of its grave. Only those few now ping the node.
+- A false death known to a few blocked the majority's entry for the 20 s that it is held dead. Only those few now ping the node.
 
 It is slower than asking. After a two-minute cut of 500 in 5,000, with infinite processors, all tables are right in 28 s, where it was 18.
 

@@ -8,7 +8,7 @@ window. So it gave 62 s for a copy that took about 400 s between real machines, 
 | option | verdict |
 | --- | --- |
 | Add a congestion window to the emulator | Not built. It would be one more model to trust, and of a transport that was about to be replaced. |
-| `tc netem` between namespaces | Not built. It needs kernel modules that sandboxes lack, and a qdisc for every pair of regions. |
+| `tc netem` between namespaces | Not built. It needs kernel modules that containers often lack, and a qdisc for every pair of regions. |
 | Carry IP packets between namespaces through TUN devices | **Chosen.** The kernel's own TCP and UDP meet the delay, loss and queues, and any build of the program runs unchanged. |
 | One driver for many machines, through a relay to each node's client ports | Built (`5b4fcca`), never used, and removed (`7bff222`). The driver needs a machine that the conditions spare, and the relay got round the node's guard on who may write. A generator on each machine needs neither. |
 

@@ -98,7 +98,7 @@ It covered the changes from `90deafe`, the first release, to `21630c1`, and some
 | attempt | what stops it |
 | --- | --- |
 | The old owner gets a higher ballot without winning one, as the drawer of a roster that it had sealed | A claim that finds a seal publishes no estate. One that finds none voids the seal. |
-| An estate spreads to another span when two claims merge | `Claim::restricted` drops the inquest if the span grows. |
+| A void proof spreads to another span when two claims merge | `Claim::restricted` drops its poll of the last writer if the span grows. |
 | A member forgets the owner's mark, and then takes an old sweep | The mark is kept while that owner is the last writer of anything held. |
 | A source is read before it testifies, or restarts in between | Marks only rise, and testimony is kept by run. |
 

@@ -29,7 +29,7 @@ Only the last was built. The others fell to a counterexample or a cost, on paper
 3. With its promise to a new owner N, a member *testifies* "O wrote here last, and its highest mark was m". It does so only
    if it is fresh, is not O, and has taken a sweep under that last ballot.
 4. If N itself, and every node whose state N read, testified to O, then N takes the highest m. Once a quorum has N's sweep
-   of every key, N shows the *estate* (O, m, N's ballot) to entry nodes that complain of silence.
+   of every key, N shows the *void proof* (O, m, N's ballot) to entry nodes that complain of silence.
 5. An attempt at O is void if its mark is above m, is at most m + 10 s, and it named no ballot as high as N's. The entry node
    treats that as a refusal, and makes a new attempt with a new version.
 6. When a run wins a span that it has owned before, it sets a *bar* 10 s above its own mark. It refuses a write at or below
@@ -37,7 +37,7 @@ Only the last was built. The others fell to a counterexample or a cost, on paper
 
 ## Why it is safe
 
-Let W be void by an estate of ballot b. W names O's run, so only that run can apply it, under a ballot below b or above it.
+Let W be void by a proof of ballot b. W names O's run, so only that run can apply it, under a ballot below b or above it.
 
 **Below b.** Suppose that a state which N read descends from W. Each source's last writer was O, and its states are of three kinds.
 
@@ -56,7 +56,7 @@ testimony only before it sweeps. So O had sent m before it won, and its bar is a
 no ballot above b, so O refuses it, however late a copy comes.
 
 **Other versions.** All the fields are optional. An owner that sends no marks, a member that gives no testimony or a successor that
-shows no estate leaves the write unknown, as before. The bar is kept by O alone, and O has shown that it keeps one by sending marks.
+shows no proof leaves the write unknown, as before. The bar is kept by O alone, and O has shown that it keeps one by sending marks.
 
 ## What stays unknown
 
