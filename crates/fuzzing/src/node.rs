@@ -108,15 +108,7 @@ impl Ring {
     fn new() -> Ring {
         let start = |index: usize| {
             let (Sender { contact, boot, .. }, host) = (sender(index), format!("host{index}"));
-            let me = PeerInfo {
-                contact,
-                boot,
-                incarnation: 0,
-                host,
-                machine: None,
-                intake: Intake::Open,
-                profile: Some(Default::default()),
-            };
+            let me = PeerInfo { incarnation: 0, ..PeerInfo::new(contact, boot, host) };
             let config = Config {
                 tuning: ringkeep_core::Tuning { bucket_records_max: 4, ..Default::default() },
                 copy_rate: None,

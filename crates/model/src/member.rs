@@ -4,7 +4,7 @@ use std::hash::{Hash, Hasher};
 
 use ringkeep_core::rules::{self, Cell, Holding, Slot};
 use ringkeep_core::wire::{Content, KeyState, SealState};
-use ringkeep_core::{Ballot, Boot, Contact, Intake, NodeKey, Peer, PeerInfo, Roster, Stamp, Vote};
+use ringkeep_core::{Ballot, Boot, Contact, NodeKey, Peer, PeerInfo, Roster, Stamp, Vote};
 
 use crate::clients::Value;
 
@@ -47,16 +47,8 @@ impl Member {
     pub fn new(index: u8) -> Member {
         let contact = Contact { key: NodeKey([index; 32]), addr: ([127, 0, 0, 1], index.into()).into() };
         let boot = Boot(100 * u64::from(index + 1));
-        let host = index.to_string();
-        let me = PeerInfo {
-            contact,
-            boot,
-            incarnation: 0,
-            host,
-            machine: None,
-            intake: Intake::Open,
-            profile: None,
-        };
+        let me =
+            PeerInfo { incarnation: 0, profile: None, ..PeerInfo::new(contact, boot, index.to_string()) };
         Member { me: Peer::new(me), disk: Disk { boots: vec![boot], ..Disk::default() } }
     }
 

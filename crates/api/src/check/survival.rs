@@ -71,7 +71,7 @@ fn regions(ring: &[&Peer]) -> Vec<Group> {
 
 #[cfg(test)]
 mod tests {
-    use ringkeep_core::{Boot, Contact, Intake, NodeKey, PeerInfo, Profile};
+    use ringkeep_core::{Boot, Contact, NodeKey, PeerInfo, Profile};
 
     use super::*;
 
@@ -79,18 +79,12 @@ mod tests {
     fn node(number: u8) -> Peer {
         let zone = number / 2;
         let position = Position { point: [200 * i16::from(zone.min(1)), 0, 0, 0], ..Position::default() };
+        let contact = Contact { key: NodeKey([number; 32]), addr: ([203, zone / 2, 0, number], 1).into() };
+        let profile =
+            Profile { position: Some(position), zone: Some(format!("z{zone}").into()), ..Profile::default() };
         Peer::new(PeerInfo {
-            contact: Contact { key: NodeKey([number; 32]), addr: ([203, zone / 2, 0, number], 1).into() },
-            boot: Boot(1),
-            incarnation: 0,
-            host: format!("h{number}"),
-            machine: None,
-            intake: Intake::Open,
-            profile: Some(Profile {
-                position: Some(position),
-                zone: Some(format!("z{zone}").into()),
-                ..Profile::default()
-            }),
+            profile: Some(profile),
+            ..PeerInfo::new(contact, Boot(1), format!("h{number}"))
         })
     }
 

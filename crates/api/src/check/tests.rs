@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ringkeep_core::{
-    Boot, Contact, Counters, Failure, Id, Intake, Located, NodeKey, Peer, PeerInfo, RangePhase, RangeStatus,
-    Request, Response, Status, placement,
+    Boot, Contact, Counters, Failure, Id, Located, NodeKey, Peer, PeerInfo, RangePhase, RangeStatus, Request,
+    Response, Status, placement,
 };
 use ringkeep_json::{Check, FindingKind};
 use ringkeep_node::{Command, Handle};
@@ -25,15 +25,7 @@ fn settled_ring(nodes: usize, hosts: usize, replicas: u8) -> Ring {
         let contact =
             Contact { key: NodeKey([(); 32].map(|()| random.u8(..))), addr: ([192, 0, 2, 1], 1).into() };
         let host = format!("host{}", number % hosts);
-        Peer::new(PeerInfo {
-            contact,
-            boot: Boot(1),
-            incarnation: 0,
-            host,
-            machine: None,
-            intake: Intake::Open,
-            profile: None,
-        })
+        Peer::new(PeerInfo { profile: None, ..PeerInfo::new(contact, Boot(1), host) })
     };
     let mut peers: Vec<Peer> = (0..nodes).map(new_peer).collect();
     peers.sort_by_key(|peer| peer.id());

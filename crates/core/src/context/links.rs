@@ -249,7 +249,6 @@ impl Links {
     }
 
     /// The round trip to another node: as measured, or else as the two positions have it.
-    #[allow(dead_code)]
     pub fn round_trip(&self, peer: &PeerInfo) -> Option<Duration> {
         let measured = self.get(peer.id()).estimate.map(|own| Duration::from_micros(own.mean.into()));
         measured.or_else(|| self.predict(peer))

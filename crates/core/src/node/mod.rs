@@ -8,10 +8,11 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::context::config::Config;
 use crate::context::routes::Routes;
+use crate::context::uplink::Uplink;
 use crate::replica::Replica;
 use crate::replica::disk::{Disk, Meta};
 use crate::replica::leave::{CannotLeave, Departure};
-use crate::ring::Overlay;
+use crate::ring::{Directory, Overlay};
 use crate::serve::Entry;
 use crate::types::{
     Batch, Contact, Counters, Event, Failure, HostCondition, Intake, Mark, Modes, Notice, Peer, Position,
@@ -338,12 +339,12 @@ impl Node {
         }
     }
 
-    pub fn set_uplink(&mut self, uplink: crate::Uplink) {
+    pub fn set_uplink(&mut self, uplink: Uplink) {
         self.cx.uplink = uplink;
     }
 
     /// The table of peers as it is now, which is cheap to take.
-    pub fn directory(&self) -> crate::Directory {
+    pub fn directory(&self) -> Directory {
         self.ring.directory()
     }
 

@@ -1,20 +1,13 @@
 use std::net::SocketAddr;
 
 use super::*;
-use crate::types::{Boot, Contact, Intake, NodeKey, PeerInfo, Profile};
+use crate::types::{Boot, Contact, NodeKey, PeerInfo, Profile};
 
 /// One node for each letter, in ring order. `edit` is given the letter.
 fn ring(letters: &str, edit: impl Fn(u8, &mut PeerInfo)) -> Vec<Peer> {
     let node = |(index, letter): (u8, u8)| {
-        let mut info = PeerInfo {
-            contact: Contact { key: NodeKey([index; 32]), addr: ([10, 0, 0, index], 7402).into() },
-            boot: Boot(1),
-            incarnation: 1,
-            host: index.to_string(),
-            machine: None,
-            intake: Intake::Open,
-            profile: Some(Profile::default()),
-        };
+        let contact = Contact { key: NodeKey([index; 32]), addr: ([10, 0, 0, index], 7402).into() };
+        let mut info = PeerInfo::new(contact, Boot(1), index.to_string());
         edit(letter, &mut info);
         Peer::new(info)
     };

@@ -131,22 +131,13 @@ pub(crate) struct Bench {
 #[cfg(test)]
 impl Bench {
     pub fn contact(key: u8) -> Contact {
-        Contact { key: crate::NodeKey([key; 32]), addr: ([127, 0, 0, 1], key.into()).into() }
+        Contact { key: crate::types::NodeKey([key; 32]), addr: ([127, 0, 0, 1], key.into()).into() }
     }
 
     pub fn new() -> Bench {
-        use crate::{Boot, Config, Intake, PeerInfo, Time};
-        let (boot, host, intake) = (Boot(1), "a".into(), Intake::Open);
-        let me = PeerInfo {
-            contact: Bench::contact(1),
-            boot,
-            incarnation: 1,
-            host,
-            machine: None,
-            intake,
-            profile: Some(Default::default()),
-        };
-        let config = Config::new(me, 3, 0);
+        use crate::context::config::Config;
+        use crate::types::{Boot, PeerInfo, Time};
+        let config = Config::new(PeerInfo::new(Bench::contact(1), Boot(1), "a"), 3, 0);
         let disk = Disk::open(Box::new(crate::replica::founding::EmptyStore), &config);
         let mut cx = Context::new(config, Time(0));
         let ring = Overlay::new(&mut cx, Vec::new(), false);

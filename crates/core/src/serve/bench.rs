@@ -2,11 +2,14 @@
 
 use super::{Env, LocalReplica};
 use crate::context::Context;
+use crate::context::config::Config;
 use crate::context::routes::Routes;
 use crate::ring::Overlay;
-use crate::types::{Ballot, Id, Peer, Record, Roster, RosterInfo, Sender, Span, Stamp, Version, Vote};
+use crate::types::{
+    Ballot, Boot, Contact, Id, NodeKey, Peer, PeerInfo, Record, Roster, RosterInfo, Sender, Span, Stamp,
+    Time, Version, Vote,
+};
 use crate::wire::{Content, KeyState, Message, Report, Route};
-use crate::{Boot, Config, Contact, Intake, NodeKey, PeerInfo, Time};
 
 pub(super) const KEY: &str = "key";
 pub(super) const TAG: u64 = 77;
@@ -32,16 +35,7 @@ impl LocalReplica for NoReplica {
 
 fn peer(number: u8) -> PeerInfo {
     let contact = Contact { key: NodeKey([number; 32]), addr: ([127, 0, 0, 1], number.into()).into() };
-    let (host, intake) = (number.to_string(), Intake::Open);
-    PeerInfo {
-        contact,
-        boot: Boot(100 + u64::from(number)),
-        incarnation: 1,
-        host,
-        machine: None,
-        intake,
-        profile: Some(Default::default()),
-    }
+    PeerInfo::new(contact, Boot(100 + u64::from(number)), number.to_string())
 }
 
 pub(super) fn key() -> Id {

@@ -158,6 +158,12 @@ impl PartialEq for PeerInfo {
 pub type Peer = Shared<PeerInfo>;
 
 impl PeerInfo {
+    /// The first record of an open node of this release, on a named host.
+    pub fn new(contact: Contact, boot: Boot, host: impl Into<String>) -> PeerInfo {
+        let (host, profile) = (host.into(), Some(Profile::default()));
+        PeerInfo { contact, boot, incarnation: 1, host, machine: None, intake: Intake::Open, profile }
+    }
+
     pub fn id(&self) -> Id {
         self.contact.id()
     }
@@ -209,6 +215,5 @@ impl PeerInfo {
 #[cfg(test)]
 pub(crate) fn test_peer(key: u8, host: &str) -> Peer {
     let contact = Contact { key: NodeKey([key; 32]), addr: ([127, 0, 0, 1], key.into()).into() };
-    let (boot, host, intake, profile) = (Boot(1), host.into(), Intake::Open, Some(Profile::default()));
-    Peer::new(PeerInfo { contact, boot, incarnation: 1, host, machine: None, intake, profile })
+    Peer::new(PeerInfo::new(contact, Boot(1), host))
 }

@@ -41,7 +41,7 @@ impl Priority {
     }
 }
 
-/// From an owner: fetch the route's span. It is repeated for as long as the records are wanted there.
+/// From an owner: pull the route's span. It is repeated for as long as the records are wanted there.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
 pub struct Fill {

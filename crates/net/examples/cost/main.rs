@@ -11,7 +11,7 @@ use std::net::IpAddr;
 use std::time::Duration;
 
 use measure::{NODES, PAYLOAD_LEN, Usage, pairs};
-use ringkeep_core::{Directory, Intake, Message, Packet, Peer, PeerInfo, Transmit};
+use ringkeep_core::{Directory, Message, Packet, Peer, PeerInfo, Transmit};
 use ringkeep_net::{Authority, Identity, Incoming, Terms, Transport, TransportConfig};
 
 /// Until then a node shows its credential, since tables may not list it yet.
@@ -32,9 +32,7 @@ async fn exchange(from: &Transport, to: &Transport, count: usize, len: usize) {
 }
 
 fn record(node: &Transport) -> Peer {
-    let (contact, boot, profile) = (node.contact(), node.boot(), Some(Default::default()));
-    let (host, intake) = (String::new(), Intake::Open);
-    Peer::new(PeerInfo { contact, boot, incarnation: 1, host, machine: None, intake, profile })
+    Peer::new(PeerInfo::new(node.contact(), node.boot(), ""))
 }
 
 #[tokio::main(flavor = "current_thread")]

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ringkeep_core::{Boot, Contact, Id, Intake, NodeKey, Peer, PeerInfo, Profile, placement};
+use ringkeep_core::{Boot, Contact, Id, NodeKey, Peer, PeerInfo, placement};
 use ringkeep_wan::Wan;
 
 use super::positions::learn;
@@ -49,14 +49,10 @@ fn choose_key(ids: &mut BTreeSet<Id>, rng: &mut fastrand::Rng) -> NodeKey {
 /// In ring order, and then its start again.
 fn ring(wan: &Arc<Wan>, count: usize, rng: &mut fastrand::Rng) -> Vec<Peer> {
     let mut ids = BTreeSet::new();
-    let node = |serial| PeerInfo {
-        contact: Contact { key: choose_key(&mut ids, rng), addr: address(serial, wan.region(rng.f64())) },
-        boot: Boot(1),
-        incarnation: 0,
-        host: serial.to_string(),
-        machine: None,
-        intake: Intake::Open,
-        profile: Some(Profile::default()),
+    let node = |serial| {
+        let contact =
+            Contact { key: choose_key(&mut ids, rng), addr: address(serial, wan.region(rng.f64())) };
+        PeerInfo::new(contact, Boot(1), serial.to_string())
     };
     let mut nodes: Vec<PeerInfo> = (0..count as u32).map(node).collect();
     let settings = Settings { latency: Latency::Wan, wan: wan.clone(), ..Settings::default() };

@@ -1,9 +1,10 @@
 //! Eight nodes that pass parcels in memory: an entry node, the owner, and six more members.
 
 use super::*;
+use crate::context::config::Config;
+use crate::types::PeerInfo;
 use crate::types::{Ballot, Boot, Record, Span, Version, test_peer};
 use crate::wire::{Accept, Order, ToMember};
-use crate::{Config, PeerInfo};
 
 const LEN: usize = 1 << 20;
 

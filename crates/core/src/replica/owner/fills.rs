@@ -1,4 +1,4 @@
-//! The owner's side of a copy: it says what to fetch and from whom, until the node says that it has.
+//! The owner's side of a copy: it says what to pull and from whom, until the node says that it has.
 
 use std::time::Duration;
 
@@ -10,13 +10,13 @@ use crate::wire::{Fill, Priority, ToMember, ToTransfer};
 
 const REPEAT_INTERVAL: Duration = secs(1);
 
-/// Whether a node fetches records, and serves those who do. The first release only takes and sends sweeps.
+/// Whether a node pulls records, and serves those who do. The first release only takes and sends sweeps.
 pub(super) fn pulls(env: &Env, peer: &Peer) -> bool {
     peer.supports(Features::PULLS) || env.latest(peer).supports(Features::PULLS)
 }
 
 impl Claim {
-    /// Keeps a node fetching the span's records, and returns its latest word. Call it for as long as that is wanted.
+    /// Keeps a node pulling the span's records, and returns its latest word. Call it for as long as that is wanted.
     pub fn fill(&mut self, env: &mut Env, peer: &Peer, priority: Priority) -> Option<Progress> {
         let now = env.cx.now;
         let is_source = |(_, member): &(u8, &Follower)| {

@@ -31,7 +31,7 @@ pub(crate) use self::beat::BEAT_INTERVAL;
 use self::candidates::Candidates;
 use self::checks::Checks;
 use self::claim::Claim;
-use self::phase::{Fate, Office};
+use self::phase::{Common, Fate};
 use self::proposals::Trouble;
 use self::requests::{Job, Requests};
 pub(crate) use self::seal::recovered;
@@ -300,9 +300,9 @@ impl Owner {
         for first in firsts {
             let Some(claim) = self.claims.get_mut(&first) else { continue };
             let (span, is_resigning) = (claim.span, self.is_resigning);
-            let office =
-                Office { requests: &mut self.requests, candidates: &mut self.candidates, is_resigning };
-            match claim.advance(env, office) {
+            let common =
+                Common { requests: &mut self.requests, candidates: &mut self.candidates, is_resigning };
+            match claim.advance(env, common) {
                 Fate::GoesOn => {}
                 Fate::Replaced(successors) => {
                     self.claims.remove(&first);

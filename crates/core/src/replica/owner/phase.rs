@@ -32,7 +32,7 @@ pub(super) enum Fate {
 }
 
 /// What all of a node's claims share.
-pub(super) struct Office<'a> {
+pub(super) struct Common<'a> {
     pub requests: &'a mut Requests,
     pub candidates: &'a mut Candidates,
     pub is_resigning: bool,
@@ -45,7 +45,7 @@ impl Claim {
     }
 
     /// Does all that can be done for a claim now.
-    pub fn advance(&mut self, env: &mut Env, office: Office) -> Fate {
+    pub fn advance(&mut self, env: &mut Env, common: Common) -> Fate {
         if matches!(self.phase, Phase::Preparing(_)) {
             // The survey goes out with the request for promises, and so costs no round trip of its own.
             let goes_on = self.pursue_promises(env) && self.pursue_catch_up(env);
@@ -53,7 +53,7 @@ impl Claim {
         } else if !self.pursue_catch_up(env) {
             return Fate::GivenUp;
         } else if self.catch_up.is_done()
-            && let Some(successors) = self.act(env, office)
+            && let Some(successors) = self.act(env, common)
         {
             return Fate::Replaced(successors);
         }
@@ -61,17 +61,17 @@ impl Claim {
     }
 
     /// For an owner whose copy is the newest. Returns the claims that replace this one, if any do.
-    fn act(&mut self, env: &mut Env, office: Office) -> Option<Vec<Claim>> {
+    fn act(&mut self, env: &mut Env, common: Common) -> Option<Vec<Claim>> {
         env.marks.note_owned(self.span);
         self.publish_void_proof(env);
         match self.phase {
-            Phase::Leading if office.is_resigning => self.resign(env),
+            Phase::Leading if common.is_resigning => self.resign(env),
             Phase::Leading => {
                 if let Some(around) = self.neighbourhood(env) {
                     if let parts @ Some(_) = self.split(env, &around) {
                         return parts;
                     }
-                    self.steer(env, office.candidates, &around, office.requests.sessions.incarnation_due());
+                    self.steer(env, common.candidates, &around, common.requests.sessions.incarnation_due());
                 }
             }
             Phase::Recovering if self.is_in_step() => self.seal_recovery(env),
@@ -79,14 +79,14 @@ impl Claim {
         }
         self.pursue_sweeps(env);
         if self.is_ready_to_install(env) {
-            office.requests.note_sealed(env, self.span, self.ballot);
+            common.requests.note_sealed(env, self.span, self.ballot);
             if self.is_recovery() {
                 env.cx.notify(Notice::Recovered(self.span));
             }
             return Some(self.install(env).into_iter().collect());
         }
-        self.pursue_handover(env, office.requests);
-        office.requests.release_snapshots(env, self);
+        self.pursue_handover(env, common.requests);
+        common.requests.release_snapshots(env, self);
         None
     }
 

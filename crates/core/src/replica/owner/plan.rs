@@ -1,7 +1,7 @@
 //! Chooses the next step from a roster toward the one that the ring calls for. It reads nothing but its arguments.
 //!
 //! A node that has just joined is the likeliest to die, so it takes a working member's seat only once it has
-//! fetched the records. A broken member's seat it takes at once, since any vote is better than none. Either way it
+//! pulled the records. A broken member's seat it takes at once, since any vote is better than none. Either way it
 //! is hollow until swept, so a step keeps a majority that has the records.
 
 use crate::placement;
@@ -22,7 +22,7 @@ pub(super) struct Member {
 /// A node that has just agreed to take a seat.
 pub(super) struct Volunteer {
     pub peer: Peer,
-    /// It has fetched the records, or is of a version that can't until it is seated.
+    /// It has pulled the records, or is of a version that can't until it is seated.
     pub is_filled: bool,
 }
 
@@ -167,7 +167,7 @@ mod tests {
     use crate::types::{Intake, test_peer};
 
     /// A node is its host and its place on the ring, as in `a10`. After a member, `!` is lost and `?` is hollow.
-    /// After another node, `+` has fetched the records. The first member is this node.
+    /// After another node, `+` has pulled the records. The first member is this node.
     fn step(replicas: u8, members: &str, others: &str) -> Option<String> {
         let peer =
             |name: &str| test_peer(name[1..].trim_end_matches(['!', '?', '+']).parse().unwrap(), &name[..1]);

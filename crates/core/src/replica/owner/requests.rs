@@ -1,4 +1,6 @@
 //! Clients' requests at the owner: apply each to its key's tip, send the result, and answer on a quorum.
+//!
+//! A key's *tip* is its state in the owner's own copy, which may not be chosen yet.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,6 +13,7 @@ use super::sessions::{Arrival, Sessions};
 use super::sweeps::PASS_AFTER_WRITE;
 use crate::context::pace::RealTime;
 use crate::replica::env::Env;
+use crate::rules::proof::owners_copy_stands;
 use crate::types::{
     Ballot, Change, Filter, Id, Mode, Page, Postmark, Record, Sender, Span, Time, Version, Vote, Write,
     Written, codec, kept, secs,
@@ -278,12 +281,8 @@ impl Requests {
         let mut index = 0;
         while let Some(snapshot) = self.snapshots.get(index) {
             let is_mine = snapshot.ballot == claim.ballot && claim.span.covers(snapshot.span);
-            let is_confirmed = claim.beat.confirmed > snapshot.seq || !kept("a-page-waits-for-its-ballot");
-            let is_chosen = || {
-                !self.proposals.has_unchosen(snapshot.span, snapshot.seq)
-                    || !kept("a-page-waits-for-its-writes")
-            };
-            if is_mine && is_confirmed && is_chosen() {
+            let saw_unchosen = || self.proposals.has_unchosen(snapshot.span, snapshot.seq);
+            if is_mine && owners_copy_stands(snapshot.seq, claim.beat.confirmed, saw_unchosen) {
                 let Snapshot { client, page, is_announced, .. } = self.snapshots.swap_remove(index);
                 let len = codec::encoded_len(&page);
                 if is_announced && len >= ANNOUNCED_PAGE_LEN_MIN {
@@ -291,7 +290,7 @@ impl Requests {
                 }
                 self.answer(env, client, Outcome::Page(page));
             } else {
-                if is_mine && !is_confirmed {
+                if is_mine && claim.beat.confirmed <= snapshot.seq {
                     claim.beat.hurry();
                 }
                 index += 1;

@@ -163,7 +163,7 @@ impl Claim {
         }
     }
 
-    /// Invites a node and has it fetch the records. It may be seated once the same run has answered both.
+    /// Invites a node and has it pull the records. It may be seated once the same run has answered both.
     fn recruit(
         &mut self,
         env: &mut Env,

@@ -1,7 +1,7 @@
 //! Bringing each member into step: compare digests, narrow down what differs, and send it at a capped rate.
 //!
-//! A member that differs is first told to fetch what it can from all the others, and is swept once it has. So a
-//! sweep carries records only for small repairs, and to members of the first release, which don't fetch.
+//! A member that differs is first told to pull what it can from all the others, and is swept once it has. So a
+//! sweep carries records only for small repairs, and to members of the first release, which don't pull.
 //!
 //! Nothing here is kept on disk. After an interruption, the parts already sent match by digest.
 
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::claim::{Claim, Follower};
 use super::fills::pulls;
-use super::state::sweeps::{Fetching, Flight, Means, Sweeps};
+use super::state::sweeps::{Flight, Means, Pulling, Sweeps};
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::member;
@@ -33,18 +33,18 @@ impl Claim {
         }
     }
 
-    /// Keeps a member fetching, and returns whether its sweeps must wait for that.
-    fn awaits_fetch(&mut self, env: &mut Env, index: usize) -> bool {
-        if self.followers[index].sweeps.fetching != Fetching::UnderWay {
+    /// Keeps a member pulling, and returns whether its sweeps must wait for that.
+    fn awaits_pull(&mut self, env: &mut Env, index: usize) -> bool {
+        if self.followers[index].sweeps.pulling != Pulling::UnderWay {
             return false;
         }
-        let is_fetching =
-            |other: &&Follower| other.sweeps.fetching == Fetching::UnderWay && !other.is_silent(env);
-        let ahead = self.followers[..index].iter().filter(is_fetching).count();
+        let is_pulling =
+            |other: &&Follower| other.sweeps.pulling == Pulling::UnderWay && !other.is_silent(env);
+        let ahead = self.followers[..index].iter().filter(is_pulling).count();
         let (peer, priority) = (self.followers[index].peer.clone(), self.repair_priority(env, ahead));
         let is_done = self.fill(env, &peer, priority).is_some_and(|progress| progress.is_done);
         if is_done {
-            self.followers[index].sweeps.fetching = Fetching::Over;
+            self.followers[index].sweeps.pulling = Pulling::Over;
             self.fills.forget(peer.id());
         }
         !is_done
@@ -60,7 +60,7 @@ impl Claim {
         let seal = self.sealed_into().cloned();
         // Requests wait on a seal, so only it may outrun the cap, and only to members that were in step.
         for index in 0..self.followers.len() {
-            if self.awaits_fetch(env, index) {
+            if self.awaits_pull(env, index) {
                 continue;
             }
             let is_urgent = seal.is_some() && self.followers[index].in_step;
@@ -116,10 +116,10 @@ impl Claim {
             Reply::Differs(theirs) => {
                 let (own, records_max) = (env.disk.summary(span), env.cx.config.tuning.bucket_records_max);
                 let buckets = own.buckets(records_max).max(theirs.buckets(records_max));
-                let may_fetch =
+                let may_pull =
                     !follower.in_step && !env.cx.is_me(&follower.peer) && pulls(env, &follower.peer);
-                if may_fetch && buckets > 1 && sweeps.fetching == Fetching::NotYet {
-                    sweeps.fetching = Fetching::UnderWay;
+                if may_pull && buckets > 1 && sweeps.pulling == Pulling::NotYet {
+                    sweeps.pulling = Pulling::UnderWay;
                     sweeps.owed.push_front((span, Means::Digest));
                 } else if theirs.count <= own.count / 8 && own.count > 0 {
                     sweeps.owed.push_front((span, Means::Copy));

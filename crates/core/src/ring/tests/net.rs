@@ -13,8 +13,7 @@ use crate::ring::selection::Selection;
 use crate::ring::table::Table;
 use crate::ring::{Overlay, OverlayEvent};
 use crate::types::{
-    Boot, Contact, Id, Intake, Neighbourhood, NodeKey, Peer, PeerInfo, Sender, SharedRing, Time, ms,
-    record_hash,
+    Boot, Contact, Id, Neighbourhood, NodeKey, Peer, PeerInfo, Sender, SharedRing, Time, ms, record_hash,
 };
 use crate::wire::Message;
 
@@ -98,15 +97,11 @@ impl Net {
     /// For the process that will have this index, on a host of its own.
     pub fn config(&mut self, index: usize) -> Config {
         let key = NodeKey(std::array::from_fn(|_| self.rng.u8(..)));
-        let me = PeerInfo {
-            contact: Contact { key, addr: address(index) },
-            boot: Boot(self.rng.u64(1..)),
-            incarnation: 1,
-            host: format!("host-{index}"),
-            machine: None,
-            intake: Intake::Open,
-            profile: Some(Default::default()),
-        };
+        let me = PeerInfo::new(
+            Contact { key, addr: address(index) },
+            Boot(self.rng.u64(1..)),
+            format!("host-{index}"),
+        );
         Config {
             table_capacity: self.table_capacity,
             shared_ring: self.shared_ring.clone(),

@@ -7,7 +7,7 @@ use crate::types::{Boot, Id, Peer, Roster, Sender, Time, secs};
 /// A node gives a job up when it is no longer repeated, so an older answer says nothing.
 pub const ANSWER_LIFE: Duration = secs(4);
 
-/// The nodes that a claim has told to fetch its records.
+/// The nodes that a claim has told to pull its records.
 #[derive(Clone, Debug, Default)]
 pub struct Fills(pub Vec<Filling>);
 

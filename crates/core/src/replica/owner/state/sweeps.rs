@@ -17,12 +17,12 @@ pub struct Sweeps {
     pub in_flight: Vec<Flight>,
     pub timeouts: u32,
     pub needed_repair: bool,
-    pub fetching: Fetching,
+    pub pulling: Pulling,
 }
 
-/// A member fetches records for itself at most once in a pass.
+/// A member pulls records for itself at most once in a pass.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Fetching {
+pub enum Pulling {
     NotYet,
     UnderWay,
     Over,
@@ -52,7 +52,7 @@ impl Sweeps {
             in_flight: Vec::new(),
             timeouts: 0,
             needed_repair: false,
-            fetching: Fetching::NotYet,
+            pulling: Pulling::NotYet,
         }
     }
 
