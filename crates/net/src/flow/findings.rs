@@ -6,7 +6,7 @@ use super::Seconds;
 
 const AGREEING: usize = 3;
 /// A link delivers the same rate every time. Crowds and noise don't.
-const SPREAD_MAX: f64 = 1.15;
+pub const SPREAD_MAX: f64 = 1.15;
 const KEPT: usize = 6;
 const LIFE: Seconds = 600.0;
 

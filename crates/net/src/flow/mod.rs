@@ -21,6 +21,9 @@ pub use sender::{Next, Sender};
 /// On a monotonic clock.
 pub type Seconds = f64;
 
+/// Bytes a second, until a queue or a calm spell says otherwise.
+const RATE_GUESS: f64 = 1_250_000.0;
+
 /// It wraps around, which differences survive.
 fn micros(time: Seconds) -> u32 {
     (time * 1e6) as u64 as u32

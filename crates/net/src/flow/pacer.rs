@@ -1,6 +1,8 @@
 //! Spaces bytes out at a rate, and moves that rate towards what a bottleneck delivers.
 
-use super::Seconds;
+use super::findings::SPREAD_MAX;
+use super::{RATE_GUESS, Seconds};
+use crate::wire::Lane;
 
 /// Makes up for a timer that fires late.
 const CREDIT_MAX: Seconds = 0.004;
@@ -22,6 +24,8 @@ pub struct Pacer {
     pub cut_at: Seconds,
     /// What got through when the queue was last of this node's own making.
     capacity: f64,
+    /// The same, but lowered only when two in a row agree. Another sender to the same peer soon finishes.
+    steady_capacity: f64,
     /// The cuts since the last calm, and what got through at the first.
     retreat: Option<(u32, f64)>,
 }
@@ -34,6 +38,7 @@ impl Pacer {
             total: 0.0,
             cut_at: 0.0,
             capacity: if rate.is_finite() { rate } else { 0.0 },
+            steady_capacity: RATE_GUESS,
             retreat: None,
         }
     }
@@ -46,16 +51,21 @@ impl Pacer {
 
     fn end_retreat(&mut self) {
         if let Some((..=OWN_CUTS_MAX, capacity)) = self.retreat.take() {
-            self.capacity = capacity;
+            let before = std::mem::replace(&mut self.capacity, capacity);
+            if capacity.max(before) < SPREAD_MAX * capacity.min(before) {
+                self.steady_capacity = capacity;
+            }
         }
     }
 
     /// `lag` is how long the effect of a change takes to be known.
-    pub fn grow(&mut self, delivered: f64, lag: Seconds) {
+    pub fn grow(&mut self, delivered: f64, lag: Seconds, lane: Lane) {
         self.end_retreat();
         self.capacity = self.capacity.max(delivered);
         let probing = delivered * (1.0 + PROBE_DELAY / lag).min(2.0);
-        self.rate = self.rate.max(probing).max((2.0 * delivered).min(0.8 * self.capacity));
+        self.steady_capacity = self.steady_capacity.max(delivered);
+        let known = if lane == Lane::Bulk { 0.8 * self.capacity } else { 0.95 * self.steady_capacity };
+        self.rate = self.rate.max(probing).max((2.0 * delivered).min(known));
     }
 
     pub fn is_retreating(&self) -> bool {
@@ -75,13 +85,14 @@ impl Pacer {
         delivered: f64,
         queue: Seconds,
         (sent_at, total_then): (Seconds, f64),
+        lane: Lane,
         now: Seconds,
     ) {
         let delivered = delivered.min(self.rate).max(RATE_MIN);
-        // A queue that outlasts one cut is someone else's, and they come first.
+        // A queue that outlasts one cut is someone else's, and they come before a copy.
         let (cuts, _) = self.retreat.get_or_insert((0, delivered));
         *cuts += 1;
-        let share = if *cuts == 1 { 0.95 } else { 0.7 };
+        let share = if *cuts == 1 || lane != Lane::Bulk { 0.95 } else { 0.7 };
         let queue_now = queue + (self.total - total_then) / delivered - (now - sent_at);
         self.clear_at = self.clear_at.max(now + queue_now.min(DRAIN_MAX));
         (self.rate, self.cut_at) = ((share * delivered).max(RATE_MIN), now);

@@ -85,6 +85,15 @@ impl Path {
         self.round_trip.unwrap_or(ROUND_TRIP_GUESS)
     }
 
+    /// That of values, if any is on its way.
+    pub fn first_lane(&self) -> Lane {
+        if self.messages.iter().any(|message| message.lane == Lane::Requests) {
+            Lane::Requests
+        } else {
+            Lane::Bulk
+        }
+    }
+
     pub fn in_flight(&self) -> usize {
         self.flights.len()
     }

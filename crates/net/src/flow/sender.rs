@@ -5,20 +5,18 @@
 
 use ringkeep_core::{Contact, NodeKey};
 
-use super::Seconds;
 use super::findings::Findings;
 use super::gauge::{Delivery, Mark, Verdict};
 use super::layout::{Ack, PIECE_LEN};
 use super::pacer::Pacer;
 use super::path::{Path, Rank};
+use super::{RATE_GUESS, Seconds};
 use crate::session::DATAGRAM_LEN_MAX;
 use crate::wire::{Lane, PACKET_LEN_MAX};
 
 /// Of IP, UDP and Ethernet.
 const HEADERS_LEN: usize = 42;
 const ON_WIRE_LEN: usize = DATAGRAM_LEN_MAX + HEADERS_LEN;
-/// Bytes a second, until a queue or a calm spell says otherwise.
-const RATE_GUESS: f64 = 1_250_000.0;
 /// Someone is waiting for a value, so it yields less than a copy does.
 const VALUE_RATE_MIN: f64 = 64_000.0;
 /// Pieces leave this far ahead of their time, so that one wakeup serves several.
@@ -258,13 +256,13 @@ impl Sender {
         let Some(sent) = newest else { return };
 
         let spell = (path.round_trip() / 2.0).clamp(0.005, 0.05);
-        let lag = path.round_trip() + spell;
+        let (lag, lane) = (path.round_trip() + spell, path.first_lane());
         match path.gauge.judge(sent, ack.arrived, path.pacer.cut_at.max(self.uplink.cut_at), spell) {
             Some(Verdict::Calm(delivery)) => {
                 path.calm = Some((now, delivery.on_uplink));
-                path.pacer.grow(delivery.on_path, lag);
+                path.pacer.grow(delivery.on_path, lag, lane);
                 // The next message may be for a far peer, whose news will take longer.
-                self.uplink.grow(delivery.on_uplink, lag.max(FAR_LAG));
+                self.uplink.grow(delivery.on_uplink, lag.max(FAR_LAG), lane);
                 self.findings.note_calm(from, delivery.on_uplink);
             }
             Some(Verdict::Congested(delivery, queue)) => {
@@ -272,12 +270,12 @@ impl Sender {
                 if self.findings.note_rate(from, delivery.on_uplink) > MUCH_MORE * delivery.on_uplink
                     || self.is_uplink_cleared(delivery, now)
                 {
-                    self.paths[place].pacer.cut(delivery.on_path, queue, (sent.at, sent.on_path), now);
+                    self.paths[place].pacer.cut(delivery.on_path, queue, (sent.at, sent.on_path), lane, now);
                 } else {
                     if !self.uplink.is_retreating() {
                         self.findings.note_bottleneck(from, delivery.on_uplink, now);
                     }
-                    self.uplink.cut(delivery.on_uplink, queue, (sent.at, sent.on_uplink), now);
+                    self.uplink.cut(delivery.on_uplink, queue, (sent.at, sent.on_uplink), lane, now);
                 }
             }
             None => {}
@@ -308,7 +306,6 @@ impl Sender {
 
     /// The peers that have yet to acknowledge a value.
     pub fn receivers_of_values(&self) -> impl Iterator<Item = &Contact> {
-        let has_value = |path: &&Path| path.messages.iter().any(|message| message.lane == Lane::Requests);
-        self.paths.iter().filter(has_value).map(|path| &path.to)
+        self.paths.iter().filter(|path| path.first_lane() == Lane::Requests).map(|path| &path.to)
     }
 }

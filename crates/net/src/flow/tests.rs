@@ -383,3 +383,32 @@ fn rubbish_pieces_hold_bounded_memory() {
     }
     assert!((16 << 20..=32 << 20).contains(&taken));
 }
+
+/// When the last of several values of 1 MiB has reached one receiver, less the time that its downlink needs for them.
+fn time_lost_in_a_crowd(round_trips: &[Seconds], gap: Seconds, buffer: Seconds) -> Seconds {
+    let mut nets: Vec<Net> =
+        round_trips.iter().map(|it| Net::new(Link::new(10.0, 0.1), 0.005, &[*it])).collect();
+    let mut downlink = Link::new(10.0, buffer);
+    for step in 0..15_000 {
+        for (index, net) in nets.iter_mut().enumerate() {
+            if step == (index as f64 * gap / STEP) as usize {
+                (0..64).for_each(|_| net.send(0, Lane::Requests, 16_500));
+            }
+            net.peers[0].downlink = downlink;
+            net.step();
+            downlink = net.peers[0].downlink;
+        }
+    }
+    let end = |net: &Net| net.peers[0].got.get(63).map_or(99.0, |(at, _)| *at);
+    nets.iter().map(end).fold(0.0, f64::max) - 1.0 - 0.96 * nets.len() as f64
+}
+
+#[test]
+fn values_that_meet_at_one_receiver_keep_its_link_busy() {
+    let crowds =
+        [&[0.03, 0.03][..], &[0.03, 0.25], &[0.25, 0.03], &[0.15, 0.25], &[0.3, 0.3], &[0.05, 0.15, 0.25]];
+    let lost = [(0.0, 0.1), (0.5, 0.1), (0.2, 0.02), (0.2, 1.0)]
+        .map(|(gap, buffer)| crowds.map(|crowd| time_lost_in_a_crowd(crowd, gap, buffer)));
+    println!("crowd {lost:.1?}");
+    assert!(lost.as_flattened().iter().all(|lost| *lost < 1.5), "{lost:.1?}");
+}
