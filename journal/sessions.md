@@ -52,5 +52,7 @@ Datagrams of 1,400 bytes vanished on a path of 1,280 with no ICMP, while heartbe
 Datagrams now fit 1,280. For narrower paths, a padded probe to each peer would cost more than the traffic, since most peers are strangers.
 Four spare bits report the longest datagram received instead, for nothing.
 
+Three bad reports alone raised 1,808 false alarms in a ring of 20,000 that was overloaded. The verdict now waits for four long pings, is not given by a node whose own socket is backed up, and is undone by a late report.
+
 At first a node counted only its own findings towards blaming its link. Its peers often found out first and asked for short datagrams, so it
 never had any, and said nothing. A peer's finding now counts too, but not a request from a peer that blames its own link, or the verdict would spread.

@@ -53,6 +53,8 @@ pub struct Sessions {
     pub me: Contact,
     pub first_contacts: u64,
     pub own_link: OwnLink,
+    /// Until then, datagrams have lain long in the socket.
+    pub swamped_until: Tick,
     directory: Directory,
     /// Since when this node has been a member at that address.
     listed: Option<(SocketAddr, Tick)>,
@@ -76,6 +78,7 @@ impl Sessions {
             membership,
             first_contacts: 0,
             own_link: OwnLink::default(),
+            swamped_until: 0,
             directory: Directory::default(),
             listed: None,
             boot,

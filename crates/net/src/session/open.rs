@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use ringkeep_core::{Boot, Contact, Sender, codec};
 
 use super::datagram::{Challenge, Form, Header, SessionId, name_of};
-use super::width::{Finding, kind_in};
+use super::width::{Finding, LAST_TRIES, kind_in};
 use super::{DATAGRAM_LEN_MAX, ReplayWindow, Sessions, Tick, version1};
 use crate::crypto::{MAC_LEN, Mac, Purpose};
 use crate::keys::Credential;
@@ -47,6 +47,7 @@ pub(super) struct Authentic<'a> {
     /// Whether datagrams from its source may be parked, waiting for this one.
     pub ends_doubt: bool,
     pub is_proof: bool,
+    pub is_path_suspect: bool,
     /// The digest of notices, the frame's kind and the payload.
     pub plain: &'a [u8],
 }
@@ -158,15 +159,13 @@ impl Sessions {
         }
         // Only a peer that has heard us sends short datagrams.
         peer.is_acknowledged |= header.form == Form::Short;
-        if let Some(finding) = peer.width.note_received(len, *plain.get(size_of::<u32>())?, now) {
-            if !peer.shares_ip {
-                self.own_link.note(finding, now);
-            }
-            if finding == Finding::Narrow {
-                tracing::warn!(
-                    "the path to {source} drops long datagrams, so this node sends short ones on it"
-                );
-            }
+        let finding =
+            peer.width.note_received(len, *plain.get(size_of::<u32>())?, now < self.swamped_until, now);
+        if let Some(finding) = finding.filter(|it| *it != Finding::Suspect && !peer.shares_ip) {
+            self.own_link.note(finding, now);
+        }
+        if finding == Some(Finding::Narrow) {
+            tracing::warn!("the path to {source} drops long datagrams, so this node sends short ones on it");
         }
         (peer.is_upgraded, peer.heard, peer.heard_from) = (true, now, addr_bytes(source));
         Some(Unsealed::Authentic(Authentic {
@@ -181,6 +180,7 @@ impl Sessions {
             counter: header.counter,
             ends_doubt: !was_proven || header.credential.is_some(),
             is_proof: header.cookie.is_some(),
+            is_path_suspect: finding == Some(Finding::Suspect),
             plain,
         }))
     }
@@ -213,6 +213,13 @@ impl Sessions {
                 let room = self.prepare(&from.contact, DATAGRAM_LEN_MAX, now)?;
                 self.seal(&from.contact, (frame::CONTROL, &seen), room, now, emit);
             }
+        }
+        for _ in (0..LAST_TRIES).filter(|_| authentic.is_path_suspect) {
+            let (mut ping, room) =
+                (codec::encode(&Control::Ping), self.prepare(&from.contact, DATAGRAM_LEN_MAX, now)?);
+            ping.resize(room, 0);
+            let emit = |bytes: &[u8]| out(Output::Datagram { to: source, bytes });
+            self.seal(&from.contact, (frame::CONTROL, &ping), room, now, emit);
         }
         if kind != frame::FRAGMENT {
             out(Output::Frame { from, shared_ip_port, kind, payload: plain, digest });

@@ -409,7 +409,9 @@ fn converse(a: &mut Sessions, b: &mut Sessions, mut passes: impl FnMut(usize) ->
         for len in [20, 1100] {
             let mut is_whole = false;
             for datagram in from.sealed(to.me, &vec![7; len], now).iter().filter(|it| passes(it.len())) {
-                to.open(from.me.addr, datagram, now, &mut |_| is_whole = true);
+                to.open(from.me.addr, datagram, now, &mut |it| {
+                    is_whole |= matches!(it, Output::Frame { .. })
+                });
             }
             last_loss = if is_whole { last_loss } else { now };
         }
@@ -425,7 +427,7 @@ fn converse(a: &mut Sessions, b: &mut Sessions, mut passes: impl FnMut(usize) ->
 fn a_path_that_drops_long_datagrams_gets_short_ones_within_seconds() {
     let ring = Ring::new();
     let (mut a, mut b) = warm_pair(&ring);
-    assert!((1..4 * TICKS_A_SECOND).contains(&converse(&mut a, &mut b, |len| len <= 1000)));
+    assert!((1..5 * TICKS_A_SECOND).contains(&converse(&mut a, &mut b, |len| len <= 1000)));
     assert!(!a.own_link.is_narrow(3000), "one path does not show whose link it is");
 }
 
@@ -445,6 +447,26 @@ fn only_the_node_behind_a_narrow_link_blames_its_own() {
         }
     }
     assert_eq!([narrow, first, second].map(|node| node.own_link.is_narrow(100)), [true, false, false]);
+}
+
+#[test]
+fn three_lost_records_only_earn_a_peer_some_long_pings() {
+    let (mut a, mut b) = warm_pair(&Ring::new());
+    let mut pings = 0;
+    for now in (10..200).step_by(10) {
+        if now < 40 {
+            a.sealed(b.me, &[7; 1100], now);
+        }
+        b.open(a.me.addr, &a.sealed(b.me, b"", now)[0], now, &mut |_| {});
+        a.open(b.me.addr, &b.sealed(a.me, b"", now + 8)[0], now + 8, &mut |output| {
+            if let Output::Datagram { bytes, .. } = output {
+                pings += 1;
+                assert_eq!(bytes.len(), DATAGRAM_LEN_MAX);
+                b.open(([192, 0, 2, 1], 7402).into(), bytes, now + 8, &mut |_| {});
+            }
+        });
+    }
+    assert_eq!((pings, a.prepare(&b.me, DATAGRAM_LEN_MAX, 200)), (width::LAST_TRIES, Some(ROOM_MAX)));
 }
 
 #[test]

@@ -264,6 +264,7 @@ impl Sessions {
             counter: header.counter,
             ends_doubt: !was_proven,
             is_proof: header.cookie.is_some(),
+            is_path_suspect: false,
             plain,
         }))
     }

@@ -11,7 +11,10 @@ pub const NARROW_LEN_MAX: usize = 548;
 const EPOCH: Tick = 3 * TICKS_A_SECOND;
 /// An earlier report may have crossed the datagram.
 const REPORT_DUE: Tick = 7;
+/// After so many, a few datagrams of full length are sent on purpose, and given longer.
 const STRIKES_MAX: u8 = 3;
+const LAST_REPORT_DUE: Tick = 15;
+pub const LAST_TRIES: usize = 4;
 /// Then long datagrams get another try.
 pub const NARROW_FOR: Tick = 600 * TICKS_A_SECOND;
 const ASKED_FOR: Tick = 60 * TICKS_A_SECOND;
@@ -32,6 +35,8 @@ pub fn kind_in(byte: u8) -> u8 {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Finding {
     Wide,
+    /// It is time for the last tries.
+    Suspect,
     Narrow,
 }
 
@@ -73,7 +78,8 @@ impl Width {
         if is_own_link_narrow { ASKS_FOR_SHORT } else { self.received[0].max(self.received[1]) << 4 | asks }
     }
 
-    pub fn note_received(&mut self, len: usize, byte: u8, now: Tick) -> Option<Finding> {
+    /// While this node `is_swamped`, reports are older than they seem.
+    pub fn note_received(&mut self, len: usize, byte: u8, is_swamped: bool, now: Tick) -> Option<Finding> {
         self.turn_epoch(now);
         self.received[0] = self.received[0].max(class_of(len));
         let (reported, was_narrow) = (byte >> 4, self.is_narrow(now));
@@ -83,18 +89,22 @@ impl Width {
         }
         if self.trial != 0 && reported >= self.trial {
             (self.trial, self.tried_at, self.strikes) = (0, 0, 0);
+            // After a verdict, it shows that the peer was only slow.
+            self.narrow_until *= Tick::from(!self.is_own_finding);
             return (reported == CLASS_MAX).then_some(Finding::Wide);
         }
         // A peer that hears nothing at all is cut off, which is another matter.
-        let is_due = self.tried_at != 0 && (REPORT_DUE..=EPOCH).contains(&now.saturating_sub(self.tried_at));
-        if reported == 0 || !is_due || was_narrow {
+        let due = if self.strikes == STRIKES_MAX { LAST_REPORT_DUE } else { REPORT_DUE };
+        let is_due = self.tried_at != 0 && (due..=EPOCH).contains(&now.saturating_sub(self.tried_at));
+        if reported == 0 || !is_due || was_narrow || is_swamped {
             return None;
         }
         (self.tried_at, self.strikes) = (0, self.strikes + 1);
-        (self.strikes == STRIKES_MAX).then(|| {
-            (self.strikes, self.narrow_until, self.is_own_finding) = (0, now + NARROW_FOR, true);
-            Finding::Narrow
-        })
+        if self.strikes <= STRIKES_MAX {
+            return (self.strikes == STRIKES_MAX).then_some(Finding::Suspect);
+        }
+        (self.strikes, self.narrow_until, self.is_own_finding) = (0, now + NARROW_FOR, true);
+        Some(Finding::Narrow)
     }
 }
 

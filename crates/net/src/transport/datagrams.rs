@@ -17,6 +17,7 @@ use crate::wire::{Control, Lane, canonical, frame};
 /// So that a flood of rubbish can't keep the caller from its other work.
 const BATCHES_A_TURN: usize = 8;
 const BULK_PACKET_LEN: usize = 256 << 10;
+const SWAMPED_AGE: std::time::Duration = std::time::Duration::from_millis(200);
 const TIDY_INTERVAL: Tick = 15 * TICKS_A_SECOND;
 
 /// A frame that is dealt with once its datagram has been put down.
@@ -188,6 +189,9 @@ impl Shared {
         let (source, datagram) =
             if self.emulator.is_some() { unlabel(source, bytes) } else { (source, bytes) };
         let local_ip = local_ip.filter(|_| self.sockets.local.ip().is_unspecified());
+        if age > SWAMPED_AGE {
+            sessions.swamped_until = now + 3 * TICKS_A_SECOND;
+        }
         let (me, own_digest) = (sessions.me.addr, sessions.membership.digest());
         meter.counts.datagrams_received += 1;
         meter.counts.bytes_received += datagram.len() as u64;
