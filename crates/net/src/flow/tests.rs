@@ -412,3 +412,27 @@ fn values_that_meet_at_one_receiver_keep_its_link_busy() {
     println!("crowd {lost:.1?}");
     assert!(lost.as_flattened().iter().all(|lost| *lost < 1.5), "{lost:.1?}");
 }
+
+#[test]
+fn a_value_gets_through_beside_four_copies_to_the_same_peer() {
+    let took = [0.03, 0.12, 0.25].map(|round_trip| {
+        let mut nets =
+            [round_trip, 0.04, 0.13, 0.2, 0.24].map(|it| Net::new(Link::new(10.0, 0.1), 0.005, &[it]));
+        let mut downlink = Link::new(10.0, 0.1);
+        for step in 0..70_000 {
+            for (index, net) in nets.iter_mut().enumerate() {
+                if index == 0 && step % 10_000 == 9_999 {
+                    (0..64).for_each(|_| net.send(0, Lane::Requests, 16_500));
+                } else if index > 0 && net.sender.unsent(Lane::Bulk) == 0 {
+                    net.send(0, Lane::Bulk, CHUNK);
+                }
+                net.peers[0].downlink = downlink;
+                net.step();
+                downlink = net.peers[0].downlink;
+            }
+        }
+        let ends = nets[0].peers[0].got.iter().skip(63).step_by(64);
+        ends.zip(1..).map(|((at, _), round)| at - 1.0 - 10.0 * f64::from(round)).collect::<Vec<_>>()
+    });
+    assert!(took.iter().all(|took| took.len() == 6 && took.iter().all(|took| *took < 5.0)), "{took:.1?}");
+}
