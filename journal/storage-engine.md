@@ -1,9 +1,9 @@
 # The storage engine
 
-**Problem.** A node needs an ordered map with atomic, synced batches. It must never return damaged bytes, and a hundred of them must
-share one small machine and one disk.
+**Problem.** A node needs an ordered map with atomic, synced batches. It must never return damaged bytes, unsynced bytes must never cost
+synced ones, and the protocol's thread must never wait for it.
 
-## Why fjall
+## The first choice, and why it went
 
 From an earlier comparison on 500,000 records of 500 bytes, quoted here and not repeated:
 
@@ -15,27 +15,66 @@ From an earlier comparison on 500,000 records of 500 bytes, quoted here and not 
 | Memory after a flat-out load, MiB | 78 to 119 | 9 | 15, and the mapped file | 30 |
 | Cold build, CPU-seconds | 53 | 29 | 19 | 2,350 |
 
-Only fjall and RocksDB check what they read, and RocksDB takes 20 minutes to build on two cores. The lock file has fjall 3.1.13, since
-3.1.14 needs a release of `sfa` that could not be had. Their sources differ in test hooks, in transactions, and in a fix for
-keyspaces that are created or deleted after a reopening. We use one keyspace, made with the store.
+Only fjall and RocksDB check what they read, and RocksDB takes 20 minutes to build on two cores. So disk format 1 was fjall, with a chain of
+batches, a manifest check, a scrub and a write stall of our own around it. Four faults remained that no wrapper could mend.
 
-## Our use, read against fjall's source
-
-| what the source does | what we do |
+| fault | how it got past the checks |
 | --- | --- |
-| `WriteBatch::commit` writes the journal, syncs it under `PersistMode::SyncData`, and only then fills the memtable. A new journal file and its folder are synced. | One batch, one commit. A row that can be read is on the disk. |
-| A failed write poisons the database, and a failed background job does so without saying why. | Drop everything and reopen. Check every table first, in case a compaction met damage. Write the recovered rows to a table, since after a failed sync the journal may be right only in the page cache. |
-| The journal's reader takes most entries that don't parse for a torn tail, and cuts the file there. A batch's sequence number is outside its checksum. | Batches form a chain (`storage/chain.rs`), whose length is also kept in a file beside the journal. A test flips each byte of a journal in turn: the store either refuses to open or has every row. That file is not synced, so damage to the last half minute's batches just after a power cut can pass. That is an old disk, which the protocol survives. |
-| The manifest's checksum is written, and never checked. | Check it before opening. |
-| Reads are answered from the block cache, and filters and indexes stay in memory. | The scrub hashes whole files. The plan was to read every row; a test shows that this misses a flipped byte in a cached block. |
-| Each commit over the memtable's limit queues a request for the worker, and the worker blocks when it sends itself a flush through that same bounded queue. Writers stall in a loop that never checks for poison. | Rotate memtables and wait for room ourselves. The deadlock is from reading alone: 53,000 synced batches in 40 s did not produce it. |
-| Replaced tables are deleted only at a later rotation of the memtable. | Flush after a compaction and after a burst. Without that, removing every row made a 2.2 MB store grow to 2.5 MB. |
+| A torn page in the middle of an unsynced batch fails the whole journal. Seven stores went in one power cut. | The tests killed processes and flipped synced bytes. A kill loses no page, and the simulator's disk takes whole batches. |
+| A corrupt length aborts the process, and an empty table file looks like a passing fault. | Damage was only ever one flipped bit in a small journal or in a value. |
+| A compaction holds a lock across a sync, and readers wait for it. | No test had slow syncs and a compaction at once. |
+| A read can't say that it would block. | Every test's data fitted in the page cache. |
 
-Several of these use calls that fjall hides from its documentation, so an upgrade needs `cargo test -p ringkeep-node`.
+RocksDB would mend the first three, at that build time, and can't tell a read from the page cache from one that waits. It was not built.
+
+## Format 2
+
+`crates/store` is about 1,900 lines, since it has fixed keys that are hashes, one writer, no snapshots and no cache of its own.
+
+- **Batches end at a page's end**, so a synced page is never written again. That costs 4 KiB a sync, which the device wrote anyway.
+- **Each row has its own checksums, seeded by file and offset.** No length is used before it is checked. Salvage needs no manifest or index,
+  and a flipped byte costs one row, where it cost a block or the journal.
+- **Each opening starts a new journal, and commits the last batch again.** After a failed sync that batch may be in the page cache alone.
+- **Runs of like size are merged six at a time**, a table at a step. Importing 10 million records wrote 15.7 GB for a store of 2.8.
+- **The disk is a trait.** Tests stop the engine at each of over 500 calls, and keep, lose, halve or scramble each unsynced page and name.
+
+Those tests passed while one hole was left. A damaged first batch, followed by exactly one synced batch, passed for a torn tail if the witness was
+torn too. A torn batch has only one head, so any later head now shows damage.
+
+The upgrade copies every row beside the old store, and the rename of `state.json` commits it. Converting in place would need no room, but
+would leave no way back from a failure half way. It still reads with fjall, so a format-1 store that makes fjall abort must be emptied by hand.
+
+## A late mount
+
+A node that started before its disk was mounted opened new files by path, and so wrote into the real store later. No test changed what a path
+led to under a running node. All paths now start at `/proc/self/fd/N`. `openat` would do without `/proc`, but the key files and fjall take
+paths, and changing directory would break the relative paths of other flags. The manifest also names its node.
+
+## Lost time
+
+A process that is restored with its memory sees only that its timer is seconds late, just as after `SIGSTOP`. The tests treated every pause as
+harmless, and had no snapshot. So two seconds that the thread spent neither running nor waiting for a CPU end the run. The price is that a
+bare majority with a woken node waits. Requests stay queued for the new run.
+
+**Wrong guess:** that the peers' ordinary inquiry could clear a leap of the wall clock. Seeds found stale reads within minutes, and again after a
+first tightening (a44be43).
+
+## Slow and cold disks
+
+| option | verdict |
+| --- | --- |
+| Make every read in the core asynchronous | Not built. Some twenty handlers would each need a suspended state, and a rule for what may change meanwhile. |
+| Hold the message back while another thread fetches its rows | Kept. To the protocol it is a late packet, so safety needs no new argument. `RWF_NOWAIT` tells what is cold. |
+
+A read that nobody asked about first is still right, and only blocks. Seeds run every other boot with half of its reads cold. With real tables
+dropped from the page cache before a round of gets, of puts, an export and a join, one read in all blocked, during the join.
+
+Gets of unwritten keys waited since each write is followed by a sweep, which raises the floor of every key in the range. A member now reports such
+a key under its last synced floor. With syncs of up to 2 s on a joining node, p99 of gets through it is 171 ms, against 120 on a fast disk.
 
 ## Memory
 
-One node, just after importing 700,000 records flat out and again at rest. One run each, on a busy machine, so times are not comparable.
+Under fjall, one node just after importing 700,000 records flat out and again at rest. One run each, on a busy machine.
 
 | allocator | empty, MiB | loaded | at rest |
 | --- | --- | --- | --- |
@@ -48,9 +87,11 @@ One node, just after importing 700,000 records flat out and again at rest. One r
 About 13 MiB of each is the program's own pages, which a host's nodes share. One arena was smallest, but its threads switched about ten
 times as often and the import took twice as long. The node has since moved to mimalloc, for speed: see [throughput.md](throughput.md).
 
-## Wrong guesses
+Format 2 keeps no rows in memory, only a journal's index. With 700,000 records a node takes 34 MiB, and 53 at the peak of the import.
+
+## Wrong guesses under format 1 that still hold
 
 - Flushing whenever a node fell idle for 2 s looked free. At a write or two a second it would have made tables every few minutes, and
-  rewritten a level each time. Now only the end of a burst flushes.
+  rewritten a level each time. Only the end of a burst flushes.
 - Compacting as soon as a quarter of the rows were removed rewrote the store in the middle of a shed, and took a node with a 256 MiB cap
-  to 415 MiB. Now it waits for the removals to pause, and for room.
+  to 415 MiB. A merge now frees room after each table.
