@@ -15,6 +15,15 @@ pub struct Peer {
     pub host: String,
 }
 
+/// In milliseconds. A round trip is about the distance between two nodes' points, plus both heights.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Position {
+    pub point: Vec<i16>,
+    pub height: u16,
+    /// How far the rest of the ring is.
+    pub remoteness: u16,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Peers {
     /// The live nodes that this node knows of, in ID order.
@@ -39,6 +48,12 @@ pub struct Location {
 pub struct Status {
     pub id: RingId,
     pub addr: String,
+    /// Its `--zone` label.
+    #[serde(default)]
+    pub zone: Option<String>,
+    /// Null until the node has measured it, and in a ring on one network.
+    #[serde(default)]
+    pub position: Option<Position>,
     pub host: String,
     pub predecessor: Option<Peer>,
     pub successors: Vec<Peer>,
@@ -155,6 +170,12 @@ impl From<&core::Status> for Status {
         let Peer { id, addr, host } = Peer::from(&status.me);
         let counters = status.counters;
         Status {
+            zone: status.me.zone().map(Into::into),
+            position: status.me.position().map(|at| Position {
+                point: at.point.into(),
+                height: at.height,
+                remoteness: at.remoteness,
+            }),
             id,
             addr,
             host,

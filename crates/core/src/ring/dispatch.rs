@@ -149,7 +149,7 @@ impl Parts {
         let table = &env.view.table;
         if table.is_enabled() {
             if env.view.chord.successors.iter().skip(1).any(|peer| table.get(peer.id()).is_none()) {
-                self.sync.refill(env);
+                self.sync.refill(env, Vec::new());
             }
             if env.view.chord.is_member() {
                 self.broadcast.announce(env, News::Alive(env.cx.me.clone()));

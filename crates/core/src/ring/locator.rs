@@ -11,7 +11,7 @@ use super::identity::Identity;
 use super::view::View;
 use crate::context::Context;
 use crate::placement::{Sample, better_position, fit_position};
-use crate::types::{Id, Peer, Position, Span, Time, ms, secs};
+use crate::types::{Id, Peer, Position, Span, Time, ms, secs, shard_of};
 
 const LANDMARKS: usize = 32;
 /// Fewer round trips than this fit some other position better by chance, unless they are to half of the ring.
@@ -23,6 +23,8 @@ const ROUNDS: u8 = 3;
 const ROUND_TIME: Duration = ms(700);
 /// Reviews are this far apart for each node of the ring, so that all of it publishes 20 positions a second at most.
 const GAP_PER_NODE: Duration = ms(50);
+/// For first positions, which take 20,000 nodes two minutes.
+const FIRST_GAP_PER_NODE: Duration = ms(6);
 const GAP_MIN: Duration = secs(3);
 /// Gaps double with each survey, up to this or twice the least.
 const GAP_MAX: Duration = secs(300);
@@ -98,19 +100,20 @@ impl Locator {
     }
 
     pub fn tick(&mut self, Env { cx, view, .. }: &mut Env, is_storming: bool) {
-        let is_calm = !cx.pace.is_slowed() && !is_storming && !view.is_cut_off;
+        let is_placed = cx.me.position().is_some();
+        // Until a node has a position its ranges are open to the loss of a region, so it doesn't wait for calm.
+        let must_wait = view.is_cut_off || is_too_busy(cx) || (is_placed && is_storming);
         let has_ring =
             view.chord.successor().is_some() && (view.chord.predecessor.is_some() || view.chord.is_gateway);
-        // One that doesn't know the others yet could take itself for the first.
-        let is_blind =
-            || cx.me.position().is_none() && (0..=u8::MAX).any(|shard| view.table.is_filling(shard));
-        if !has_ring || !is_calm || is_blind() {
+        if !has_ring || must_wait || self.survey.is_some() {
             return;
         }
-        let is_early = || view.table.within(Span::ALL).flatten().take(LANDMARKS).any(|peer| cx.is_me(peer));
-        let is_early = cx.me.position().is_none() && is_early();
+        let is_early =
+            !is_placed && view.table.within(Span::ALL).flatten().take(LANDMARKS).any(|peer| cx.is_me(peer));
+        let gap_per_node = if is_placed { GAP_PER_NODE } else { FIRST_GAP_PER_NODE };
+        let least_gap = GAP_MIN.max(gap_per_node * if is_early { 0 } else { view.table.len() as u32 });
         let awaits_turn = is_early && self.surveys == 0;
-        if !awaits_turn && !self.take_review(cx, if is_early { 0 } else { view.table.len() }) {
+        if !awaits_turn && !self.take_review(cx, least_gap) {
             return;
         }
         let is_in_doubt = is_in_doubt(cx, view);
@@ -135,6 +138,11 @@ impl Locator {
         let mut landmarks =
             cx.rng.choose_multiple(others().filter(|peer| peer.position().is_some()), LANDMARKS);
         if cx.me.position().is_none() && landmarks.len() < LANDMARKS {
+            // One that doesn't know the others yet could take itself for the first.
+            let last_needed = if landmarks.is_empty() { u8::MAX } else { shard_of(cx.me.id()) };
+            if (0..=last_needed).any(|shard| view.table.is_filling(shard)) {
+                return Vec::new();
+            }
             let is_waiting = |peer: &&Peer| peer.profile.is_some() && peer.position().is_none();
             let ahead = others().take_while(|peer| peer.id() < view.me.id()).filter(is_waiting).count();
             // One that can't measure must not hold the rest up for ever.
@@ -152,10 +160,9 @@ impl Locator {
         landmarks.into_iter().cloned().collect()
     }
 
-    fn take_review(&mut self, cx: &mut Context, ring_size: usize) -> bool {
-        let least = GAP_MIN.max(GAP_PER_NODE * ring_size as u32);
+    fn take_review(&mut self, cx: &mut Context, least: Duration) -> bool {
         let gap = (least * (1 << self.surveys.min(8))).min(GAP_MAX.max(2 * least));
-        let is_due = self.survey.is_none() && cx.now - self.reviewed_at >= gap.mul_f32(self.phase);
+        let is_due = cx.now - self.reviewed_at >= gap.mul_f32(self.phase);
         if is_due {
             (self.reviewed_at, self.phase) = (cx.now, 0.5 + cx.rng.f32() / 2.0);
         }
@@ -208,7 +215,7 @@ impl Locator {
         let measured =
             || survey.landmarks.iter().filter_map(|it| Some((&it.peer, it.round_trip_ms(survey.rounds)?)));
         // An overloaded machine measures its own queues, and a node that is cut off sees one side.
-        if cx.pace.is_slowed() || 2 * measured().count() <= survey.landmarks.len() {
+        if is_too_busy(cx) || 2 * measured().count() <= survey.landmarks.len() {
             return None;
         }
         let sample =
@@ -228,6 +235,11 @@ impl Locator {
         };
         Some((position?, samples.len()))
     }
+}
+
+/// A first position that is a little off is better than none.
+fn is_too_busy(cx: &Context) -> bool {
+    if cx.me.position().is_some() { cx.pace.is_slowed() } else { cx.pace.is_swamped() }
 }
 
 /// Whether the round trips that are known anyway call for a survey.

@@ -15,7 +15,7 @@ use super::chord::UNBROKEN;
 use super::env::Env;
 use super::signal::Signal;
 use super::table::Table;
-use crate::types::{Contact, Id, Peer, SHARDS, Sender, Time, secs, shard_of};
+use crate::types::{Contact, Id, Peer, SHARDS, Sender, Time, ms, secs, shard_of};
 use crate::wire::ring::{News, OverlayMessage};
 
 const GROUP_LEN: u8 = 16;
@@ -39,6 +39,15 @@ const MERGING_TIME: Duration = secs(10);
 const UNLISTED_TICKS: u32 = 3;
 /// Rounds between two pulls of stripped records, while those bring no profile: the nodes may have none.
 const RESTORE_REST: u32 = 32;
+/// An announcement costs every node a record. While many tables are behind, as after a cut, repeating it would
+/// only keep them busy. So a node rests this long, for each node of the ring, before it makes another.
+const ANNOUNCING_REST_PER_NODE: Duration = ms(10);
+/// A table that has quickly grown by this part of itself has met nodes that other tables may still lack.
+const SURGE_SHARE: usize = 32;
+/// A smaller table is mended in a round or two.
+const OUTNUMBERED_TABLE_MIN: usize = 256;
+const SURGE_MIN: usize = 32;
+const KEEPING_TIME: Duration = secs(30);
 
 #[derive(Default)]
 pub(super) struct Sync {
@@ -67,6 +76,18 @@ pub(super) struct Sync {
     /// Others' tables are capped, so a shard has to be pulled from a node near it.
     has_met_cap: bool,
     is_storming: bool,
+    /// For how many ticks the table has lacked most of the successors.
+    outnumbered_ticks: u32,
+    /// The nodes to fill the table from, if those that it lists are likely to lack the same.
+    sources: Vec<Contact>,
+    /// The successors that this node has announced for being unlisted, and when it may again.
+    vouched: Vec<(Id, Time)>,
+    /// The same for itself.
+    refute_after: Time,
+    /// The table's least size lately.
+    recent_len: usize,
+    /// Until then an entry needs only one partner's word and none is dropped, but rounds keep their breadth.
+    keeping_until: Time,
     /// The shard whose stripped records this round asks for.
     restoring: Option<u8>,
     /// Rounds until the next one that does.
@@ -81,6 +102,10 @@ fn shard_sums(table: &Table, group: u8) -> impl Iterator<Item = u32> {
 
 fn group_sums(table: &Table) -> impl Iterator<Item = u32> {
     (0..=u8::MAX / GROUP_LEN).map(|group| shard_sums(table, group).fold(0, u32::wrapping_add))
+}
+
+fn rested_at(now: Time, table: &Table) -> Time {
+    now + ANNOUNCING_REST_PER_NODE * table.len() as u32
 }
 
 impl Sync {
@@ -126,6 +151,7 @@ impl Sync {
     pub fn tick(&mut self, env: &mut Env, is_storming: bool) {
         self.is_storming = is_storming;
         self.vouch_for_gap(env);
+        self.note_growth(env);
         self.round_ticks += 1;
         // In a storm, tables differ mostly by news that is on its way.
         let is_hasty = self.hasty_rounds > 0 && !self.is_storming;
@@ -143,6 +169,21 @@ impl Sync {
             }
         }
         self.start_pulls(env);
+    }
+
+    /// The majority still lacks nodes that have just returned, so for a while its word drops nobody.
+    fn note_growth(&mut self, env: &Env) {
+        let len = env.view.table.len();
+        let is_filling = (0..=u8::MAX).any(|shard| env.view.table.is_filling(shard));
+        if !is_filling {
+            self.sources = Vec::new();
+        }
+        if self.recent_len == 0 || is_filling || !env.view.is_ring_large(env.cx) {
+            self.recent_len = len;
+        } else if len >= self.recent_len + SURGE_MIN.max(len / SURGE_SHARE) {
+            (self.recent_len, self.keeping_until) = (len, env.cx.now + KEEPING_TIME);
+        }
+        self.recent_len = len.min(self.recent_len + 1 + len / 4096);
     }
 
     /// Digests don't show that the first release has stripped a record, so some rounds ask for such records anew.
@@ -172,6 +213,21 @@ impl Sync {
             self.merging_until = env.cx.now + MERGING_TIME;
             self.hasten();
         }
+        let successors = &env.view.chord.successors;
+        let strangers: Vec<Contact> =
+            successors.iter().filter(is_unlisted).map(|peer| peer.contact).collect();
+        if env.view.table.len() >= OUTNUMBERED_TABLE_MIN
+            && strangers.len() > UNBROKEN.max(successors.len() / 2)
+        {
+            // This node was on the small side of a cut. The ring knows those nodes, and needs no word of them.
+            self.outnumbered_ticks += 1;
+            if self.outnumbered_ticks > UNLISTED_TICKS {
+                self.refill(env, strangers);
+            }
+            return env.detector.probe_ahead(env.cx, env.view);
+        }
+        self.outnumbered_ticks = 0;
+        self.vouched.retain(|(_, until)| *until > env.cx.now);
         let before = std::mem::take(&mut self.unlisted);
         for (place, peer) in
             env.view.chord.near.iter().take(UNBROKEN).enumerate().filter(|(_, peer)| is_unlisted(peer))
@@ -179,7 +235,8 @@ impl Sync {
             let ticks = before.iter().find(|(id, _)| *id == peer.id()).map_or(1, |(_, ticks)| ticks + 1);
             self.unlisted.push((peer.id(), ticks));
             // A nearer predecessor goes first.
-            if ticks >= UNLISTED_TICKS + place as u32 {
+            if ticks >= UNLISTED_TICKS + place as u32 && self.vouched.iter().all(|(id, _)| *id != peer.id()) {
+                self.vouched.push((peer.id(), rested_at(env.cx.now, &env.view.table)));
                 env.view.signals.raise(Signal::Announce(News::Alive(peer.clone())));
             }
         }
@@ -231,7 +288,7 @@ impl Sync {
             self.disputes.insert(id, (self.round, 0));
         }
         let is_trusted = is_far_behind
-            || env.cx.now < self.merging_until
+            || env.cx.now < self.merging_until.max(self.keeping_until)
             || id == from.id()
             || !env.view.table.is_whole(shard_of(id));
         if is_known || is_trusted || self.dispute(id) >= ROUNDS_TO_ADD {
@@ -245,7 +302,9 @@ impl Sync {
         let before = env.view.table.sum(shard);
         env.view.list(env.cx, peer);
         // Others have had time to hear of this death, so it may be one that never was.
+        // After a cut, every table would ping every node that has returned.
         if env.view.dead_since(peer.id()).is_some_and(|since| env.cx.now - since > QUIET)
+            && env.cx.now >= self.keeping_until
             && env.detector.may_ping(peer.id(), 0, env.cx.now)
         {
             env.view.chord.echoes.ping(env.cx, &peer.contact);
@@ -259,7 +318,8 @@ impl Sync {
         let lacked =
             env.view.table.shard(shard).iter().filter(|peer| unknown.contains(&short_hash(peer, serial)));
         for id in lacked.map(|peer| peer.id()).collect::<Vec<_>>() {
-            if (env.cx.now < self.merging_until && id != env.cx.me.id()) || self.dispute(id) < ROUNDS_TO_DROP
+            if (env.cx.now < self.merging_until.max(self.keeping_until) && id != env.cx.me.id())
+                || self.dispute(id) < ROUNDS_TO_DROP
             {
                 continue;
             }
@@ -267,16 +327,18 @@ impl Sync {
             if id != env.cx.me.id() {
                 env.view.table.remove(id, env.cx.now);
                 self.note_mended();
-            } else if env.view.chord.is_member() {
+            } else if env.view.chord.is_member() && env.cx.now >= self.refute_after {
+                self.refute_after = rested_at(env.cx.now, &env.view.table);
                 env.raise(Signal::CalledDead(env.cx.me.incarnation));
             }
         }
     }
 
     /// The table lacks nodes that this one has just met: it has joined a ring that it didn't know.
-    pub fn refill(&mut self, env: &mut Env) {
+    pub fn refill(&mut self, env: &mut Env, sources: Vec<Contact>) {
         (0..=u8::MAX).for_each(|shard| env.view.table.set_whole(shard, false));
-        *self = Sync::default();
+        let keeping_until = if sources.is_empty() { env.cx.now } else { env.cx.now + KEEPING_TIME };
+        *self = Sync { sources, keeping_until, ..Sync::default() };
         self.start_pulls(env);
     }
 }

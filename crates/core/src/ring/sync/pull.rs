@@ -16,6 +16,7 @@ const PULL_GAP: Duration = ms(60);
 const REFUSAL_PAUSE: Duration = ms(250);
 /// After so many refusals in a row no table is likely to be whole, as when the whole ring has restarted.
 const REFUSALS_MAX: u32 = 10;
+const SOURCE_TIMEOUTS_MAX: u32 = 4;
 const MISSES_MAX: u32 = 40;
 const CAPPED_DRAWS: usize = 8;
 /// A reply goes on to the next shard while it has fewer records than this.
@@ -31,6 +32,8 @@ pub(super) struct Lane {
     refusals: u32,
     /// Sources in a row whose capped tables don't hold the shard.
     misses: u32,
+    /// Pulls in a row that were given up.
+    timeouts: u32,
 }
 
 struct Flight {
@@ -59,6 +62,9 @@ impl Sync {
     }
 
     fn source_of(&self, env: &mut Env, shard: u8) -> Option<Contact> {
+        if !self.sources.is_empty() && self.lanes.iter().all(|lane| lane.timeouts < SOURCE_TIMEOUTS_MAX) {
+            return env.cx.rng.choice(&self.sources).copied();
+        }
         let draws = if self.has_met_cap { CAPPED_DRAWS } else { 1 };
         let gap = |peer: &Contact| (shard_of(peer.id()).wrapping_sub(shard) as i8).unsigned_abs();
         (0..draws).filter_map(|_| Sync::random_peer(env)).min_by_key(gap)
@@ -74,6 +80,7 @@ impl Sync {
             let own = (lane * SHARDS / LANES) as u8..=((lane + 1) * SHARDS / LANES - 1) as u8;
             self.lanes[lane].due = None;
             if self.lanes[lane].flight.take().is_some() {
+                self.lanes[lane].timeouts += 1;
                 // The partner may be dead. The next round finds these again.
                 self.differing.retain(|shard| !own.contains(shard));
             }
@@ -106,7 +113,11 @@ impl Sync {
             env.cx.send(&source, OverlayMessage::Pull(Pull { serial, first, last, is_desperate, hashes }));
             lane.flight =
                 Some(Flight { serial, shards: first..=last, sent: env.cx.now, held, received: 0, end: None });
-            lane.due = Some(env.cx.now + 2 * env.cx.links.timeout(source.id()) + env.detector.lag());
+            lane.due = Some(
+                env.cx.now
+                    + (2 << (lane.timeouts / 2).min(2)) * env.cx.links.timeout(source.id())
+                    + env.detector.lag(),
+            );
         }
         env.view.signals.wake_at(self.next_timer());
     }
@@ -142,9 +153,8 @@ impl Sync {
     pub fn handle_part(&mut self, env: &mut Env, from: &Sender, serial: u32, records: u32, peers: &[Peer]) {
         let flight = self.lane_of(serial).and_then(|lane| self.lanes[lane].flight.as_ref());
         // A table that lacks most of what it asked about has no view worth defending.
-        let Some(is_far_behind) = flight.map(|flight| records > 2 * flight.held + PART_RECORDS as u32) else {
-            return;
-        };
+        let is_far_behind = flight.is_some_and(|flight| records > 2 * flight.held + PART_RECORDS as u32);
+        // A part that comes after its pull was given up counts too, or an overloaded ring would send it for ever.
         peers.iter().for_each(|peer| self.weigh(env, from, peer, is_far_behind));
         self.advance_pull(env, serial, |flight| flight.received += peers.len() as u32);
     }
@@ -161,8 +171,12 @@ impl Sync {
         lane.misses = if end.is_beyond { MISSES_MAX.min(lane.misses + 1) } else { 0 };
         self.has_met_cap |= end.is_beyond;
         let pause = REFUSAL_PAUSE * (1 + lane.misses / 2);
-        let due = if end.last.is_some() { env.cx.now.max(sent + PULL_GAP) } else { env.cx.now + pause };
-        lane.due = Some(due);
+        // While nothing may be dropped, a partner that only lacks records has nothing to teach.
+        let is_futile =
+            end.records == 0 && env.cx.now < self.keeping_until && env.view.table.is_whole(*shards.start());
+        let gap = if is_futile { REFUSAL_PAUSE } else { PULL_GAP };
+        let due = if end.last.is_some() { env.cx.now.max(sent + gap) } else { env.cx.now + pause };
+        (lane.due, lane.timeouts) = (Some(due), 0);
         env.view.signals.wake_at(due);
         let Some(last) = end.last else {
             lane.refusals += u32::from(!end.is_beyond);

@@ -156,12 +156,12 @@ fn a_tenth_cut_off_for_two_minutes() {
 #[ignore = "a measurement"]
 fn positions_from_nothing() {
     let wan = network();
-    for (seed, count, gap) in [(1, 48, 100), (2, 48, 100), (3, 300, 30), (4, 300, 30), (5, 1000, 20)] {
+    for (seed, count, gap) in [(1, 48, 100), (3, 300, 30), (5, 1000, 20), (6, 3000, 7)] {
         let mut net = Net::new(seed, UNCAPPED);
         use_wan(&mut net);
         super::grow(&mut net, count, ms(gap));
         print!("{count} nodes, {gap} ms apart.");
-        for (wait, age) in [(30, 30), (30, 60), (60, 120), (180, 300), (600, 900)] {
+        for (wait, age) in [(0, 0), (15, 15), (15, 30), (30, 60)] {
             net.run(secs(wait));
             let mut errors: Vec<u128> = (0..4000)
                 .filter_map(|_| {

@@ -42,7 +42,7 @@ fn a_new_ring_learns_its_round_trips_and_then_publishes_nothing_under_jitter() {
         net.paths =
             Box::new(move |from, to| Some(ms(TRIPS[from % 3][to % 3] / 2 + draws.borrow_mut().u64(..20))));
         net.run(secs(600));
-        assert_eq!(net.ring().iter().filter(|peer| !before.contains(peer)).count(), 0, "seed {seed}");
+        assert_eq!(net.ring().iter().zip(&before).find(|(now, before)| now != before), None, "seed {seed}");
     }
 }
 
