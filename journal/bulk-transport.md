@@ -64,6 +64,11 @@ These figures are from the model network in `flow/tests.rs`.
   A link delivers the same rate every time, and crowds don't. So a value now believes a low rate only if three findings, from two peers or more, agree within 15%.
   In the model, a value after such copies went from 0.72 s to under 0.25. This may also explain the run of 42 s above; that was not shown.
 - **Jitter that keeps packets in order** looks like a queue under load, and 35 ms of it cut the rate to 0.3 Mbit/s. A short queue that returns at a much lower rate is now allowed for, and the rate is about 8.
+- **Values that met at one receiver** took each other for a household, retreated and crept back, losing up to 5.9 s. Values now share, and lose 1.4 s at worst.
+  On 12 separate machines with 10 Mbit/s each way, puts of 64 KiB then took 0.30 s at the median and 0.44 at worst, and those of 1 MiB 1.5 and 3.1 s. At twice the rate
+  and beside heavy copying they took 0.52 and 2.3 s, and 3.9 and 6.7 s. Letting values bear a longer queue than copies, and a floor under small shares, gained little and were dropped.
+  With a put of 1 MiB a second on 16 such nodes, three times the target's rate, a quarter to a third still fail.
+- **A starved processor** cut the rate to 1.8 Mbit/s, as each late timer forfeited its time. Up to 25 ms of lateness is now made up, which gives 6.1.
 - **Segmentation offload everywhere.** A firewall on the same host sees a run as one long packet, and a test's rule against those dropped every value. It is now used only above 4 MB/s, and not after a silence.
 
 ## The emulator

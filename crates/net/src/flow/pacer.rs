@@ -4,8 +4,9 @@ use super::findings::SPREAD_MAX;
 use super::{RATE_GUESS, Seconds};
 use crate::wire::Lane;
 
-/// Makes up for a timer that fires late.
-const CREDIT_MAX: Seconds = 0.004;
+/// How far behind the rate sending may fall and still catch up: as a rule, and after a timer has fired late.
+const CREDIT: Seconds = 0.004;
+const CREDIT_MAX: Seconds = 0.025;
 /// Bytes a second. A copy creeps on even beside a household's own upload.
 const RATE_MIN: f64 = 16_000.0;
 /// The most that trying a higher rate may add to a queue before the news is back.
@@ -20,6 +21,7 @@ pub struct Pacer {
     pub rate: f64,
     /// When all that was sent would have left at that rate.
     pub clear_at: Seconds,
+    credit: Seconds,
     pub total: f64,
     pub cut_at: Seconds,
     /// What got through when the queue was last of this node's own making.
@@ -35,6 +37,7 @@ impl Pacer {
         Pacer {
             rate,
             clear_at: 0.0,
+            credit: CREDIT,
             total: 0.0,
             cut_at: 0.0,
             capacity: if rate.is_finite() { rate } else { 0.0 },
@@ -46,7 +49,12 @@ impl Pacer {
     /// The bytes are spaced as if the rate were at least `rate_min`.
     pub fn charge(&mut self, len: usize, rate_min: f64, now: Seconds) {
         self.total += len as f64;
-        self.clear_at = self.clear_at.max(now - CREDIT_MAX) + len as f64 / self.rate.max(rate_min);
+        self.clear_at = self.clear_at.max(now - self.credit) + len as f64 / self.rate.max(rate_min);
+    }
+
+    /// Idle time earns no credit, but time spent waiting for a processor does.
+    pub fn note_lateness(&mut self, lateness: Seconds) {
+        self.credit = lateness.clamp(CREDIT, CREDIT_MAX);
     }
 
     fn end_retreat(&mut self) {

@@ -70,6 +70,8 @@ pub struct Sender {
     pieces_acked: usize,
     last_piece_at: Seconds,
     last_value_at: Seconds,
+    /// While the sender waits: when the next piece is due, if ever.
+    due_at: Option<Seconds>,
     /// When a peer last had to be asked what became of its pieces.
     pub probed_at: Seconds,
     /// Messages that were given up.
@@ -92,6 +94,7 @@ impl Sender {
             cap: Pacer::new(cap.map_or(f64::INFINITY, |cap| cap.max(1) as f64)),
             pieces_acked: 0,
             last_piece_at: 0.0,
+            due_at: None,
             last_value_at: Seconds::MIN,
             probed_at: Seconds::MIN,
             dropped: 0,
@@ -166,6 +169,11 @@ impl Sender {
         self.cap.clear_at
     }
 
+    fn note_lateness(&mut self, lateness: Seconds) {
+        let on_paths = self.paths.iter_mut().map(|path| &mut path.pacer);
+        on_paths.chain([&mut self.uplink, &mut self.cap]).for_each(|pacer| pacer.note_lateness(lateness));
+    }
+
     fn give_up(&mut self, now: Seconds) {
         self.paths.retain_mut(|path| {
             path.write_off_losses(now);
@@ -190,8 +198,12 @@ impl Sender {
     pub fn next(&mut self, now: Seconds, out: &mut Vec<u8>) -> Next {
         out.clear();
         self.give_up(now);
+        if let Some(due_at) = self.due_at.take() {
+            self.note_lateness(now - due_at);
+        }
         let in_flight = self.paths.iter().filter(|path| path.probes == 0).map(Path::in_flight).sum();
         let (mut best, mut wake) = (None::<(Rank, _, _, _)>, f64::INFINITY);
+        let mut held = f64::INFINITY;
         for (place, path) in self.paths.iter().enumerate() {
             if path.probe_due().is_some_and(|due| due <= now) {
                 self.probed_at = now;
@@ -205,14 +217,17 @@ impl Sender {
             let due = self.uplink.clear_at.max(path.pacer.clear_at).max(capped);
             match self.room(path, lane, in_flight) {
                 0 => {}
-                _ if due > now + LEAD => wake = wake.min(due),
+                _ if due > now + LEAD => held = held.min(due),
                 room if best.is_none_or(|(other, ..)| rank < other) => best = Some((rank, place, at, room)),
                 _ => {}
             }
         }
         match best {
             Some((_, place, at, room)) => self.write(place, Some(at), room == 1, now, out),
-            None => Next::Wait(wake.is_finite().then_some(wake)),
+            None => {
+                self.due_at = Some(held);
+                Next::Wait(Some(wake.min(held)).filter(|wake| wake.is_finite()))
+            }
         }
     }
 

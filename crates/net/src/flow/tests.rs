@@ -53,6 +53,9 @@ struct Net {
     sender: Sender,
     uplink: Link,
     loss: f64,
+    /// The longest that the sender waits for a processor, and when it next has one.
+    starvation: Seconds,
+    runs_at: Seconds,
     /// Of pieces, which stay in order. Under load it acts as more delay.
     ordered_jitter: Seconds,
     /// Of a radio hop behind the uplink: how often a second it stalls, and for how long at most.
@@ -85,6 +88,8 @@ impl Net {
             sender: Sender::new(None),
             uplink,
             loss,
+            starvation: 0.0,
+            runs_at: 0.0,
             ordered_jitter: 0.0,
             stalls: (0.0, 0.0),
             radio: Link::new(f64::INFINITY, 1.0),
@@ -129,7 +134,11 @@ impl Net {
             self.radio.free_at = self.radio.free_at.max(self.now + self.stalls.1 * self.rng.f64());
         }
         let mut piece = Vec::new();
-        while let Next::Piece(to) = self.sender.next(self.now, &mut piece) {
+        let runs = self.now >= self.runs_at;
+        if runs && self.starvation > 0.0 {
+            self.runs_at = self.now + self.starvation * self.rng.f64();
+        }
+        while runs && let Next::Piece(to) = self.sender.next(self.now, &mut piece) {
             let len = piece.len() + OVERHEAD;
             let jitter = self.ordered_jitter * self.jitter_rng.f64();
             if let Some(left) =
@@ -218,7 +227,6 @@ fn a_radio_that_stalls_is_not_taken_for_a_slow_link() {
             net.copy(40.0, |_| {})[0]
         })
     });
-    println!("radio {got:.1?}");
     assert!(got.as_flattened().iter().all(|got| *got > 6.0), "{got:.1?}");
 }
 
@@ -231,7 +239,6 @@ fn jitter_that_keeps_pieces_in_order_is_not_taken_for_a_queue() {
             net.copy(40.0, |_| {})[0]
         })
     });
-    println!("jitter {got:.1?}");
     assert!(got.as_flattened().iter().all(|got| *got > 7.0), "{got:.1?}");
 }
 
@@ -258,6 +265,16 @@ fn a_slow_uplink_is_remembered_between_values() {
         net.run(20.0);
     }
     assert!(net.wait_at(1.0) < 0.1, "{}", net.wait_at(1.0));
+}
+
+#[test]
+fn a_sender_whose_timer_fires_late_keeps_its_rate() {
+    let got = [0.01, 0.03, 0.06].map(|starvation| {
+        let mut net = Net::new(Link::new(10.0, 0.5), 0.005, &[0.03]);
+        net.starvation = starvation;
+        net.copy(30.0, |_| {})[0]
+    });
+    assert!(got.iter().all(|got| *got > 5.0), "{got:.1?}");
 }
 
 #[test]
@@ -409,7 +426,6 @@ fn values_that_meet_at_one_receiver_keep_its_link_busy() {
         [&[0.03, 0.03][..], &[0.03, 0.25], &[0.25, 0.03], &[0.15, 0.25], &[0.3, 0.3], &[0.05, 0.15, 0.25]];
     let lost = [(0.0, 0.1), (0.5, 0.1), (0.2, 0.02), (0.2, 1.0)]
         .map(|(gap, buffer)| crowds.map(|crowd| time_lost_in_a_crowd(crowd, gap, buffer)));
-    println!("crowd {lost:.1?}");
     assert!(lost.as_flattened().iter().all(|lost| *lost < 1.5), "{lost:.1?}");
 }
 
