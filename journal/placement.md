@@ -79,3 +79,10 @@ ask its next four successors, and six seeds recover in 9 to 15 s, where one neve
 
 The longer walk of a leaving node also met an old fault. A founder restored from its first day announces its first roster, and a peer
 could hand that back to it as a seat that nobody would ever take away.
+
+## What 22,000 real processes showed
+
+The simulator starts large rings with their positions learned, and met the target for a lost region. Real processes served only 93.7%:
+they had no positions ten minutes after the start. The ring had formed at 150 nodes a second, which is a storm of news throughout, and
+first positions waited for calm and then went at 20 a second. They now wait for neither. In the ring's own test network, 3,000 nodes that
+join at 140 a second all have a position 15 s after the last, off by 4 ms at the median and 19 at the 90th percentile.

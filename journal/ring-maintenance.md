@@ -59,6 +59,24 @@ With 26% of 4,000 nodes cut off for 30 s, each side dropped the other whole. Aft
 have a returning predecessor. Now a node vouches for its next eight. At 2,500 nodes the median table lacks 28 of 654 at 6 s, and none at
 15 s. The slowest 1% still lack 22 at 27 s.
 
+Real processes, short of processor time, then stayed at 97% for a minute after a cut. The simulator shows the same:
+
+```sh
+ringkeep-sim scale --nodes 3200 --hosts 32 --cores 2 --records 3200 --rate 100 --churn none --warm-up 1 \
+    --cut-region eu-west --cut-for 25 --seconds 50 --progress
+```
+
+| one run of each | until tables are whole |
+| --- | --- |
+| Before | 69 s |
+| Late records count, announcements rest, and a growing table drops nothing | 61 s |
+| Also no ping of each returned node by every table | 51 s |
+| Also a table that lacks most successors is filled from them | 47 s |
+| Also one that is too small for how close the successors lie (dropped) | 47 s |
+
+The hosts are still over 90% busy for about 35 s. The first 20 s go to broadcasts and their acknowledgements, and tables shrink at first,
+probably by false deaths. A short record for a node that has only come back would be the next thing to try.
+
 ## Splitting the overlay
 
 One object had 143 methods in 14 files, and most called each other: a record could change the successor list, which entered the ring,
