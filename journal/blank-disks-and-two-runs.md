@@ -23,6 +23,11 @@ were damaged, only four are intact, and the range would wait for ever. So there 
 and the blank ones are a minority. Then the intact ones are all there is to ask. That is also why an old disk is not survived in
 that one case, which the promises state.
 
+The independent check built that case with no power cut, on real processes: at R = 3, cut C off, copy B's folder, write, kill A and B, empty A, and
+restore B. All 40 writes were lost; likewise with three emptied and one old of seven. Two emptied and one old of seven rightly refuse. It proposed the third
+kind of quorum only where no intact member is fresh. That was turned down. To the three nodes, its execution is the same as a power cut of A and B that damaged A,
+which has to heal with no operator. And restarting C would have lifted the refusal at the same risk. The limit in docs/promises.md now names the state, not the cause.
+
 A `720acaf` reader doesn't know the flag and would count such a vote. So blank members send no reports and no receipts at all.
 
 A blank member's records are no source either, though they look "at worst old": salvage keeps records without their floors.
