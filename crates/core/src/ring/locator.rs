@@ -28,7 +28,8 @@ const FIRST_GAP_PER_NODE: Duration = ms(6);
 const GAP_MIN: Duration = secs(3);
 /// Gaps double with each survey, up to this or twice the least.
 const GAP_MAX: Duration = secs(300);
-/// If all peers are equally far to within this, the ring is on one network and needs no positions.
+/// If four fifths of the peers are equally far to within this, the ring is on one network and needs no positions.
+/// The rest may only be slow.
 const ONE_NETWORK_MS: f32 = 20.0;
 
 struct Landmark {
@@ -225,7 +226,9 @@ impl Locator {
             Some(present) => better_position(present, &samples),
             None => fit_position(&samples).or_else(|| {
                 let least = measured().map(|(_, round_trip)| round_trip).min_by(f32::total_cmp)?;
-                let is_spread = measured().any(|(_, round_trip)| round_trip > least + ONE_NETWORK_MS);
+                let farther =
+                    measured().filter(|(_, round_trip)| *round_trip > least + ONE_NETWORK_MS).count();
+                let is_spread = 5 * farther > measured().count();
                 is_spread.then(|| Position {
                     height: (least / 2.0) as u16,
                     remoteness: least as u16,

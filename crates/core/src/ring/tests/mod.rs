@@ -8,7 +8,7 @@ mod table;
 use std::time::Duration;
 
 use self::net::{Net, flat};
-use crate::types::{Boot, Event, Intake, Neighbourhood, Peer, PeerInfo, Stop, ms, secs};
+use crate::types::{Boot, Event, Intake, Peer, PeerInfo, Stop, ms, secs};
 
 /// Runs a story on settled rings of `count` nodes. `RING_SEEDS` asks for more seeds.
 fn on_rings(count: usize, story: impl Fn(&mut Net)) {
@@ -229,23 +229,7 @@ fn broken_pairs_and_slow_nodes_are_not_deaths() {
             net.look_up(&ring, true);
         }
         assert_eq!(net.losses(), 0);
-        // The slow nodes give the ring a reason to learn positions, so a new record may be on its way.
-        let ring = net.ring();
-        let runs = |found: Neighbourhood| {
-            (
-                found.predecessor,
-                found.successors.iter().map(|peer| (peer.contact, peer.boot)).collect::<Vec<_>>(),
-            )
-        };
-        for node in &net.nodes {
-            let id = node.cx.me.id();
-            assert_eq!(
-                node.overlay.own_neighbourhood(&node.cx, id).map(runs),
-                Some(runs(net::truth(&ring, id)))
-            );
-            assert!(net.table_capacity == 0 || node.overlay.known_peer_count() == ring.len());
-        }
-        converges(net, secs(60));
+        assert!(net.is_converged());
     });
 }
 

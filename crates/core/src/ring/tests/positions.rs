@@ -65,8 +65,9 @@ fn a_wrong_position_is_put_right() {
 }
 
 #[test]
-fn a_ring_on_one_network_has_no_positions() {
+fn a_ring_on_one_network_has_no_positions_even_with_slow_nodes() {
     let mut net = Net::new(6, 100_000);
+    net.paths = Box::new(|from, _| Some(ms(if from % 10 == 9 { 300 } else { 10 })));
     grow(&mut net, 30, ms(100));
     net.run(secs(300));
     assert!(net.ring().iter().all(|peer| peer.position().is_none()));
