@@ -126,8 +126,10 @@ def main() -> int:
         yield from simulator.failed_scripts(clause, [it for it in simulator.scripts if f"`{it}`" in recorded])
         if not args.record:
             yield from simulator.failed_seeds(clause, 0, few)
-        yield from simulator.best_script(clause)
-        if f'"{clause}"' in modelled:
+        is_modelled = f'"{clause}"' in modelled
+        if args.record or not is_modelled:
+            yield from simulator.best_script(clause)
+        if is_modelled:
             yield Catch.of("the model checker", "a counterexample")
         yield from simulator.failed_seeds(clause, 0 if args.record else few, args.seeds)
 
