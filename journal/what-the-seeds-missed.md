@@ -86,7 +86,7 @@ lose writes that were safe before. It was dropped, and the case is a stated limi
 
 Matching source text took a build for each clause, so CI never ran it. Named switches share one build. Trying 64 seeds and then
 every script still took 11 minutes of processor time, much of it on clauses that nothing caught, so the run now records what caught
-each clause and tries that first.
+each clause and tries that first. All 70 then take 51 s.
 
 The hubs' freshness rule fell to seeds only after 232 to 1,408 of them. Three scripts that held reports back missed it: a hub's own
 reading cools the key, and the askers then went to the members. Sixty puts under reordering, each followed by four gets, catch it.
@@ -94,7 +94,8 @@ reading cools the key, and the askers then went to the members. Sixty puts under
 ## Large rings
 
 A profile of 4,000 nodes is flat: no function of ours has over 4%, and page faults have 10%. Memory is what keeps runs from
-sharing a machine, and 1 GB of 3.3 was the same preloaded rows on seven disks, which now share them.
+sharing a machine, and 1 GB of 3.3 was the same preloaded rows on seven disks, which now share them. A run of 20,000 still takes
+19 GB and 14 minutes of processor time.
 
 The first model of sessions charged 200 bytes for each address not met in 30 s. The transport now keeps a session for 26 minutes,
 which no run lasts, so the cost of openings is worked out from the rate at which a node meets addresses.
