@@ -17,8 +17,8 @@ three claims in docs/architecture.md about who changes what were untrue. Folders
 It holds no protocol state. `replica::Env` adds the disk and can't be named outside `replica`. `serve::Env` adds route hints, and
 sees the replica through a trait of two methods, so a get can be tested with no disk. The ring sees neither.
 
-The move was made in one commit (`46250c5`) that changed no behaviour, before any other work, since every later change would have
-conflicted with it. The state machines came afterwards, each with the change that needed it.
+The move was made in one commit (`46250c5`) that changed no behaviour, before the changes to
+placement, copying and hot keys that build on it. The state machines came afterwards, each with the change that needed it.
 
 ## Build time
 

@@ -12,7 +12,7 @@ window. So it gave 62 s for a copy that took about 400 s between real machines, 
 | Carry IP packets between namespaces through TUN devices | **Chosen.** The kernel's own TCP and UDP meet the delay, loss and queues, and any build of the program runs unchanged. |
 | One driver for many machines, through a relay to each node's client ports | Built (`5b4fcca`), never used, and removed (`7bff222`). The driver needs a machine that the conditions spare, and the relay got round the node's guard on who may write. A generator on each machine needs neither. |
 
-The route selects CUBIC, because this machine's default of BBR hides the slow copies. The preload runs with the delays but without loss or
+The route selects CUBIC, because BBR, the test host's default, hides the slow copies. The preload runs with the delays but without loss or
 caps: with no delays, nodes would learn positions that later turn out false, and move their ranges during the measurement.
 
 ## Does it agree?

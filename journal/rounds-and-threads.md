@@ -5,7 +5,7 @@ reached 168,000. Figures are from `ringkeep-load bench t7` on a 32-CPU virtual m
 
 ## The roofline
 
-Calculated, for 88% gets of 500 bytes at R = 3. The unit costs are estimates for this machine.
+Calculated, for 88% gets of 500 bytes at R = 3. The unit costs are estimates for the test host.
 
 | work a request | µs, one request at a time | µs, in large batches |
 | --- | --- | --- |
