@@ -86,7 +86,9 @@ fn describe(check: &Check) -> Vec<String> {
         lines.push("- and more, which --json lists".into());
     }
     lines.extend(describe_losses(&check.worst_losses).filter(|_| check.no_quorum.is_empty()));
-    lines.push(if check.no_quorum.is_empty() {
+    lines.push(if check.no_quorum.is_empty() && check.replicas >= 3 && check.hosts < 3 {
+        "The ring needs three hosts. Add nodes on other hosts, or bring back those that are down.".into()
+    } else if check.no_quorum.is_empty() {
         "The ring mends what joins, leaves and crashes cause. See whether this lasts: `ringkeep check --wait 120`.".into()
     } else {
         "Bring back the nodes that are waited for. Only if they are gone for good, run `ringkeep recover`.".into()

@@ -77,7 +77,7 @@ fn describe(ring: &Ring) -> Vec<String> {
     let Ring { gets_per_second: gets, writes_per_second: writes, failures_per_second: failures, .. } = ring;
     row(
         "requests",
-        format!("{gets:.1} gets, {writes:.1} writes and {failures:.2} failures a second, of late"),
+        format!("{gets:.1} gets, {writes:.1} writes and {failures:.2} failures a second, in recent minutes"),
     );
     for (name, top) in [("writing", &ring.top_writers), ("deleting", &ring.top_deleters)] {
         for (place, it) in top.iter().take(WRITERS_SHOWN).enumerate() {

@@ -129,7 +129,7 @@ fn refer_to(base: &Backup, later: Option<&Path>) -> anyhow::Result<Earlier> {
         let is_later = |file: &PathBuf| file.canonicalize().ok() == later.canonicalize().ok();
         ensure!(
             !base.files.iter().any(is_later),
-            "the changes are of no use without {}; choose another --out, or pass --reuse for a whole export",
+            "the changes are of no use without {}, which they would replace; choose another --out, or pass --reuse for a whole export",
             later.display()
         );
         if let Some(name) =

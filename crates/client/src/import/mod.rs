@@ -173,7 +173,7 @@ fn verdict(tally: &Tally, records: u64) -> Exit {
     }
     if passed_over > 0 {
         words::note(&format!(
-            "Passed over {}, as --prefix or --if-absent asks.",
+            "Passed over {}: outside --prefix, or deletions under --if-absent.",
             count(passed_over, "record")
         ));
     } else if records == 0 {
@@ -297,7 +297,7 @@ impl Import {
             let remark = match (deletions, kept) {
                 (0, 0) => String::new(),
                 (_, 0) => format!(" That includes {}.", count(deletions, "deletion")),
-                _ => format!(" Of those, {} existed and were left alone.", HumanCount(kept)),
+                _ => format!(" That includes {} that existed, left as found.", count(kept, "key")),
             };
             let rate = self.rate(records);
             let fewer_keys = keys.filter(|&keys| keys < records);

@@ -1,6 +1,6 @@
 //! Sessions joined by hand, so that a test can record, alter, repeat and misdirect datagrams.
 
-use ringkeep_core::{Intake, NodeKey, PeerInfo, Sender};
+use ringkeep_core::{NodeKey, PeerInfo, Sender};
 use tempfile::TempDir;
 
 use super::*;
@@ -303,19 +303,7 @@ fn fragments_fit_the_link_and_join_in_any_order() {
 }
 
 fn list(listed: &[&Sessions]) -> Directory {
-    let record = |node: &&Sessions| {
-        let (host, intake, profile) = (String::new(), Intake::Open, Some(Default::default()));
-        let (contact, boot) = (node.me, node.boot);
-        ringkeep_core::Peer::new(PeerInfo {
-            contact,
-            boot,
-            incarnation: 1,
-            host,
-            machine: None,
-            intake,
-            profile,
-        })
-    };
+    let record = |node: &&Sessions| ringkeep_core::Peer::new(PeerInfo::new(node.me, node.boot, ""));
     Directory::of(listed.iter().map(record).collect())
 }
 

@@ -1,4 +1,4 @@
-//! Ringkeep beside etcd and Valkey in one sitting: the same generator, requests, CPUs and search for each.
+//! Ringkeep beside etcd and Valkey, in turn: the same generator, requests, CPUs and search for each.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
