@@ -56,6 +56,10 @@ A process that is restored with its memory sees only that its timer is seconds l
 harmless, and had no snapshot. So two seconds that the thread spent neither running nor waiting for a CPU end the run. The price is that a
 bare majority with a woken node waits. Requests stay queued for the new run.
 
+Under overload, a ring of 20,000 made 1,219 needless new runs. Its logs don't say which check fired, and four causes were found by reading. The clocks and the
+thread's figures were read one after another, with room for a stall between them. The figures could be 2 s old. They leave out a hypervisor's turns, so a
+wait for a CPU now explains three times its length. And packets were dated from before a stall.
+
 **Wrong guess:** that the peers' ordinary inquiry could clear a leap of the wall clock. Seeds found stale reads within minutes, and again after a
 first tightening (a44be43).
 

@@ -10,6 +10,10 @@ use rustix::time::{ClockId, clock_gettime};
 const LOSS_MIN: Duration = Duration::from_secs(2);
 /// Peers can't tell whether a shorter leap of the wall clock was lost time, so it is taken for that.
 const DOUBTED_LEAP_MIN: Duration = Duration::from_secs(30);
+const BUSY_INTERVAL: Duration = Duration::from_millis(500);
+const READING_MAX: Duration = Duration::from_millis(100);
+/// A machine that is short of CPU also stalls in ways that no figure shows, such as a hypervisor's turns and page faults.
+const WAIT_WEIGHT: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Jump {
@@ -19,54 +23,78 @@ pub enum Jump {
     Wall,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Reading {
     /// Goes on while the machine is suspended.
     boot: Duration,
     wall: Duration,
 }
 
-impl Reading {
-    fn now() -> Reading {
-        let boot = clock_gettime(ClockId::Boottime).try_into().unwrap_or_default();
-        Reading { boot, wall: UNIX_EPOCH.elapsed().unwrap_or_default() }
+/// How long this thread has run, and waited for a CPU. That time is not lost, or overload would restart nodes.
+#[derive(Clone, Copy, Default)]
+struct Busy {
+    ran: Duration,
+    waited: Duration,
+    read_at: Duration,
+}
+
+impl Busy {
+    /// How much of the time from `last` to this reading is explained. The figures may have grown for the whole time
+    /// between the earlier reading and `last`.
+    fn since(self, earlier: Busy, last: Duration) -> Duration {
+        let before = last.saturating_sub(earlier.read_at);
+        let (ran, waited) =
+            (self.ran.saturating_sub(earlier.ran), self.waited.saturating_sub(earlier.waited));
+        ran.saturating_sub(before) + waited.saturating_sub(before) * WAIT_WEIGHT
     }
+}
+
+fn since_boot() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
 }
 
 pub struct Clocks {
     last: Reading,
-    /// How long this thread has run or waited for a CPU. That time is not lost, or overload would restart nodes.
     schedstat: Option<File>,
-    /// That figure, and when it was read.
-    busy: (Duration, Duration),
+    busy: Busy,
 }
 
 impl Clocks {
     /// For the calling thread.
     pub fn new() -> Clocks {
-        let (last, schedstat) = (Reading::now(), File::open("/proc/thread-self/schedstat").ok());
-        let mut clocks = Clocks { last, schedstat, busy: Default::default() };
-        clocks.busy = (clocks.read_busy(), last.boot);
+        let schedstat = File::open("/proc/thread-self/schedstat").ok();
+        let mut clocks = Clocks { last: Reading::default(), schedstat, busy: Busy::default() };
+        clocks.read();
         clocks
     }
 
-    fn read_busy(&self) -> Duration {
+    /// The figures must be of one moment, so they are read again if the thread lost its CPU among them.
+    fn read(&mut self) {
+        let read_at = self.busy.read_at;
+        loop {
+            self.last = Reading { boot: since_boot(), wall: UNIX_EPOCH.elapsed().unwrap_or_default() };
+            if self.last.boot.saturating_sub(read_at) > BUSY_INTERVAL {
+                self.busy = self.read_busy();
+            }
+            if since_boot().saturating_sub(self.last.boot) < READING_MAX {
+                return;
+            }
+        }
+    }
+
+    fn read_busy(&self) -> Busy {
         let mut bytes = [0; 64];
         let len = self.schedstat.as_ref().and_then(|file| file.read_at(&mut bytes, 0).ok()).unwrap_or(0);
-        let fields = str::from_utf8(&bytes[..len]).unwrap_or_default().split(' ');
-        Duration::from_nanos(fields.take(2).flat_map(str::parse::<u64>).sum())
+        let mut fields = str::from_utf8(&bytes[..len]).unwrap_or_default().split(' ').flat_map(str::parse);
+        let mut next = || Duration::from_nanos(fields.next().unwrap_or(0));
+        Busy { ran: next(), waited: next(), read_at: self.last.boot }
     }
 
     /// What has happened since the last call, after which the thread meant to sleep for at most `sleep`.
     pub fn check(&mut self, sleep: Duration) -> Option<Jump> {
-        let (now, (busy, read_at)) = (Reading::now(), self.busy);
-        let last = std::mem::replace(&mut self.last, now);
-        if now.boot.saturating_sub(read_at) > LOSS_MIN {
-            self.busy = (self.read_busy(), now.boot);
-        }
-        // The figure may have grown for the whole time between its reading and the last call.
-        let surely_busy = self.busy.0.saturating_sub(busy + last.boot.saturating_sub(read_at));
-        judge(last, now, sleep + surely_busy)
+        let (last, busy) = (self.last, self.busy);
+        self.read();
+        judge(last, self.last, sleep + self.busy.since(busy, last.boot))
     }
 }
 
@@ -84,6 +112,16 @@ fn judge(last: Reading, now: Reading, explained: Duration) -> Option<Jump> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_long_wait_for_a_cpu_explains_a_stall_but_earlier_work_does_not() {
+        let ms = Duration::from_millis;
+        let since = |ran, waited| {
+            Busy { ran: ms(ran), waited: ms(waited), read_at: ms(8000) }.since(Busy::default(), ms(500))
+        };
+        assert!(since(10, 4000) > ms(7500));
+        assert_eq!(since(400, 100), Duration::ZERO);
+    }
 
     #[test]
     fn only_time_that_nothing_explains_is_lost() {

@@ -167,13 +167,14 @@ impl<'a> Driver<'a> {
 
     /// Peers come first: their packets finish requests, and clients only start more.
     fn drain_inputs(&mut self) -> usize {
-        let (transport, now, mut count) = (self.around.transport, self.now(), 0);
+        let (transport, mut count) = (self.around.transport, 0);
         while count < MESSAGES_A_ROUND
             && let Some(incoming) = transport.try_recv()
         {
             count +=
                 if let Incoming::Packet(_, packet) = &incoming { packet.messages.len().max(1) } else { 1 };
-            self.handle_incoming(now, incoming);
+            // With a time from before a stall, a peer's clock would seem to be ahead of this one.
+            self.handle_incoming(self.now(), incoming);
         }
         let now = self.now();
         for _ in 0..COMMANDS_A_ROUND {
