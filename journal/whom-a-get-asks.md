@@ -75,3 +75,9 @@ The nearest member is about 35 ms away, and a quorum 130. A member with a lease 
 - **Renewals cost bytes at rest,** for each of a node's seven seats, and the more the shorter the lease.
 
 This was reasoned, and not built.
+
+## The worst node's addresses
+
+Over 30 s at 20,000 nodes, the median node now meets 895 addresses, and the worst 3,769, where the target is 3,000. We took the worst for a member whose keys
+are each too cool for hubs. But calling keys hot from 68 reads a second in all gave 3,740, and from 72 in all and 8 of one key 3,721, so the thresholds
+were left. On `cities.json` five nodes were over 3,000, of which one was a hub. The cause was not found.
