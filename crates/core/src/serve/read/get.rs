@@ -163,7 +163,7 @@ impl Get {
             Writes::Frequent => Fanout::all(paths.len()),
             Writes::FrequentInCompany => {
                 // The members take turns, as each new record of such a key is a heavy load.
-                env.cx.rng.shuffle(&mut members[..majority(paths.len())]);
+                env.cx.rng.shuffle(&mut members[..majority(paths.len()).min(paths.len())]);
                 Fanout { asked: paths.len(), sources: 2 }
             }
         };
