@@ -135,3 +135,7 @@ The target of 330 is missed. The top key's members can't send each hub every ver
 Two wrong guesses. "Changed in the last 2 s" was true of `flash`'s top key half of the time, which gave it this costly treatment and a p99 of 395 ms; two
 changes in eight rounds gives 304. And a fixed share was thought to bound the load, but late reports bring on more reads, so a hub now also slows down when
 its rounds pile up.
+
+Those two guards against overload have a price. With them `flash` has a p99 of 365 ms, not 304, which misses its target of 330. Letting ten rounds be under way
+instead of six gave 348, as a far hub has seven with no overload at all. Letting answers take three quarters of an uplink gave 339. Neither was tried under
+overload or with the other, so neither was kept.
