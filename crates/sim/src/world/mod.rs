@@ -273,7 +273,10 @@ impl World {
         let machine = &mut self.machines[m];
         machine.starts += 1;
         machine.boots_on_disk.push(boot);
+        // Its peers may act on what an earlier run's clock showed.
+        let has_been_wrong = machine.clock.has_been_wrong;
         machine.clock = Clock::starting_at(self.now, Time(self.rng.u64(..2) * self.now));
+        machine.clock.has_been_wrong = has_been_wrong;
         machine.disk.set_damaged(false);
         machine.disk.set_cold(self.settings.cold_reads && boot.0.is_multiple_of(2));
         match Node::new(config, machine.disk.store(), machine.clock.read(self.now)) {

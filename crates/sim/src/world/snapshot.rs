@@ -48,8 +48,9 @@ impl World {
         }
         let reading = old.clock.read(taken_at);
         let machine = &mut self.machines[m];
+        let has_been_wrong = machine.clock.has_been_wrong;
         machine.clock = Clock::starting_at(self.now, reading);
-        machine.clock.has_been_wrong = old.clock.has_been_wrong;
+        machine.clock.has_been_wrong = has_been_wrong;
         (machine.disk, machine.process) = (old.disk, Some(process));
         machine.disk_before_quarantine = (clocks == Clocks::GoBackInQuarantine).then(|| machine.disk.copy());
         if clocks == Clocks::WallLeaps {
