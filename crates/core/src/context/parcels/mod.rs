@@ -21,8 +21,9 @@ use super::pace::RealTime;
 use crate::types::{Contact, Features, Id, Mode, NodeKey, Peer, Sender, Time, secs};
 use crate::wire::{Chains, Expiry, Label, Letter, Message, PIECES_MAX, Submit, ToParcels};
 
-/// A shorter value goes down several chains, which are quicker, while its copies take this many pieces in all.
-const PIECES_AT_ONCE: u32 = 8;
+/// A value of up to this many pieces is light. It goes down as many chains as come to that, which is quicker, and
+/// in pieces of half the length, which the transport sends ahead of a heavy value's.
+const LIGHT_PIECES: u32 = 8;
 /// Each piece that was asked for, and proves to be news, earns this many more requests.
 const PULL_GROWTH: usize = 4;
 const LIFE: Duration = secs(12);
@@ -68,9 +69,17 @@ impl Parcel {
     pub fn new(cx: &Context, key: Id, value: &Bytes) -> Option<Parcel> {
         let (len, piece_len) = (value.len() as u32, cx.config.tuning.piece_len);
         (len > piece_len && !cx.links.is_on_one_network()).then(|| {
-            let piece_len = piece_len.max(len.div_ceil(PIECES_MAX));
+            let piece_len = match Parcel::is_light(cx, value.len()) {
+                true => piece_len.div_ceil(2),
+                false => piece_len.max(len.div_ceil(PIECES_MAX)),
+            };
             Parcel { label: Label { key, digest: Id::of_key(value), len, piece_len }, value: value.clone() }
         })
+    }
+
+    /// Whether that many bytes leave without waiting for heavy values.
+    pub fn is_light(cx: &Context, len: usize) -> bool {
+        len <= (LIGHT_PIECES * cx.config.tuning.piece_len) as usize
     }
 
     pub fn len(&self) -> usize {
@@ -94,7 +103,8 @@ impl Parcel {
                 nodes.push(peer.contact);
             }
         }
-        let count = (PIECES_AT_ONCE / label.all_pieces().count_ones()).max(1).min(nodes.len() as u32 - 1);
+        let count =
+            (LIGHT_PIECES * cx.config.tuning.piece_len / label.len).max(1).min(nodes.len() as u32 - 1);
         let chains = Chains { nodes, count: count as u8 };
         for first in &chains.nodes[1..=count as usize] {
             cx.modes.note(Mode::Parcel);

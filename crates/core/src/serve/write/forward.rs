@@ -109,7 +109,7 @@ impl Forward {
     /// A long value that would still be on the uplink at its deadline could only end in doubt.
     fn can_arrive_in_time(&self, env: &Env) -> bool {
         let (len, left) = (self.command.len(), self.deadline - env.cx.pace.real_now());
-        len <= SHORT_LEN_MAX || env.cx.uplink.wait_for(len) < left.mul_f32(UPLINK_SHARE_OF_DEADLINE)
+        Parcel::is_light(env.cx, len) || env.cx.uplink.wait_for(len) < left.mul_f32(UPLINK_SHARE_OF_DEADLINE)
     }
 
     fn is_write(&self) -> bool {

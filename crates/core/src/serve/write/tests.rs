@@ -95,8 +95,9 @@ fn the_same_attempt_goes_again_at_once_and_then_at_each_timeout() {
 fn a_put_that_cannot_leave_in_time_is_refused_at_once_and_never_sent() {
     let mut case = Case::put().0;
     case.bench.cx.uplink.values.rate = 250_000;
-    for is_refused in [false, true] {
-        let change = Change::Put(vec![u8::from(is_refused); 1 << 20].into());
+    // A light value overtakes the heavy ones, so their queue is no reason to refuse it.
+    for (len, is_refused) in [(1 << 20, false), (1 << 20, true), (700_000, false), (100_000, false)] {
+        let change = Change::Put(vec![u8::from(is_refused); len].into());
         let write = Write { key: KEY.into(), change, conditions: Vec::new(), wants_previous: false };
         case.forwards.begin(&mut case.bench.env(), (), Command::Write(write), RealTime::default() + secs(10));
         assert_eq!(case.forwards.poll(), failed(Failure::Overloaded).filter(|_| is_refused));
