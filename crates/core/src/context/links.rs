@@ -74,6 +74,8 @@ pub(crate) fn backoff(timeout: Duration, tries: u32) -> Duration {
 #[derive(Clone, Copy, Default)]
 struct Link {
     estimate: Option<Estimate>,
+    /// When a reply that is later than the timeout may next count as a round trip.
+    may_grow_at: Time,
     least: Option<Least>,
     heard: Option<Time>,
     /// The run that was heard last.
@@ -215,9 +217,19 @@ impl Links {
     }
 
     /// For a request that may have been sent again. The reply is taken for the first copy's, within reason,
-    /// so that timeouts that are too short do grow.
+    /// so that timeouts that are too short do grow. They grow once in each timeout, or the flood of late replies
+    /// that follows a cut would leave every one at its longest.
     pub fn note_reply(&mut self, id: Id, since_first_copy: Duration) {
-        self.note_round_trip(id, since_first_copy.min(2 * self.timeout(id)));
+        let timeout = self.timeout(id);
+        if since_first_copy > timeout {
+            let link = self.touch(id);
+            let now = link.heard.unwrap_or_default();
+            if now < link.may_grow_at {
+                return;
+            }
+            link.may_grow_at = now + timeout;
+        }
+        self.note_round_trip(id, since_first_copy.min(2 * timeout));
     }
 
     /// Whether the node is on this one's own network, as far as can be told.
@@ -304,5 +316,27 @@ impl Links {
 
     pub fn detour(&self, id: Id, now: Time) -> Option<Contact> {
         self.detours.get(&id).filter(|(_, until)| *until > now).map(|(via, _)| *via)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn late_replies_after_a_cut_leave_timeouts_short_but_a_slow_path_lengthens_them() {
+        let peer = crate::types::test_peer(1, "");
+        let (from, mut links) = (
+            Sender { contact: peer.contact, boot: peer.boot, is_read_only: false },
+            Links::new(&Tuning::default()),
+        );
+        let mut reply = |at: Duration, took| {
+            links.note_heard_directly(&from, Time(0) + at);
+            links.note_reply(from.id(), took);
+            links.timeout(from.id()).max(links.stranger_timeout())
+        };
+        reply(ms(0), ms(1));
+        assert!((0..500).all(|_| reply(secs(20), secs(3)) < ms(100)));
+        assert!((0..100).any(|step| reply(secs(30) + step * ms(20), ms(700)) > ms(700)));
     }
 }
