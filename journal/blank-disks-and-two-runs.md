@@ -25,7 +25,9 @@ that one case, which the promises state.
 
 The independent check built that case with no power cut, on real processes: at R = 3, cut C off, copy B's folder, write, kill A and B, empty A, and
 restore B. All 40 writes were lost; likewise with three emptied and one old of seven. Two emptied and one old of seven rightly refuse. It proposed the third
-kind of quorum only where no intact member is fresh. That was turned down. To the three nodes, its execution is the same as a power cut of A and B that damaged A,
+kind of quorum only where no intact member is fresh. That was built (the commit "Try a bare majority only after a power cut of every member"), and the model checker found it safe
+with a blank and an old disk of three. But eight scripted stories then left a range waiting for an operator, six of them from `720acaf`, in which one node is
+emptied while its neighbour restarts. A power cut of a few machines does the same to the ranges at its edge. So it was taken out. To the three nodes, the losing execution is the same as a power cut of A and B that damaged A,
 which has to heal with no operator. And restarting C would have lifted the refusal at the same risk. The limit in docs/promises.md now names the state, not the cause.
 
 A `720acaf` reader doesn't know the flag and would count such a vote. So blank members send no reports and no receipts at all.

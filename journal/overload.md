@@ -25,3 +25,10 @@ With all three, the uplink case sheds load and is healed 0.6 s after the flood e
 
 A request counts against the window for two periods at most. Otherwise one range with no quorum, whose requests each
 wait 10 s, would fill the window and take every other key down.
+
+## Timeouts after a cut
+
+The Redis port's deadline fell from 10 s to 4, and two fault scenarios began to fail: a second cut, about a second after the first had healed, stalled a few
+requests for over 4 s (6 runs of 10). The first guess was the owner's 4 s wait for a quorum. Cutting that to 1.5 s did not cure it, and made owners give up behind
+2 s syncs, so it was dropped. A trace showed timeouts of 2 s on loopback. A reply to a request that was sent again counts from the first copy, up to twice the timeout,
+so that short timeouts can grow. When a cut heals, hundreds of such replies come at once, and each doubled it. Now one counts in each timeout.

@@ -67,7 +67,6 @@ pub const SCENARIOS: &[Scenario] = &[
     quick("rival-owners", Bounds { puts: 2, bids: 1, sweeps: 1, ..ONE_PUT }),
     quick("delete-and-bid", Bounds { deletes: 1, bids: 1, sweeps: 1, ..ONE_PUT }),
     quick("blank-disks", Bounds { puts: 2, bids: 1, wipes: 2, ..ONE_PUT }),
-    quick("blank-and-old-disk", Bounds { old_disks: 1, wipes: 1, ..ONE_PUT }),
     quick("two-moves", Bounds { spares: 1, moves: 2, retirements: 1, ..ONE_PUT }),
     quick("move-and-old-disk", Bounds { moves: 1, bids: 1, old_disks: 1, ..ONE_PUT }),
     quick("move-and-bid", Bounds { spares: 1, moves: 1, bids: 1, ..ONE_PUT }),

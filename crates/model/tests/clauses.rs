@@ -34,7 +34,6 @@ const NEEDED: &[(&str, &[&str])] = &[
         "move-and-old-disk",
         &["one-run-speaks-for-a-seat", "restarted-members-count-for-less", "sealers-are-read-by-run"],
     ),
-    ("blank-and-old-disk", &["a-bare-majority-takes-a-power-cut"]),
     ("own-read", &["a-page-waits-for-its-ballot", "a-page-waits-for-its-writes"]),
     ("changed-labels", &["three-copies-stay-three", "writes-need-three-hosts"]),
     ("two-bids-and-old-disk", &["a-ballot-names-its-boot"]),

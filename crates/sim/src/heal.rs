@@ -251,10 +251,8 @@ impl Ring {
             fresh += usize::from(audit.is_fresh(seat));
         }
         let majority = majority(seats.len());
-        let is_bare_enough = left - intact < majority && (fresh == 0 || fresh == intact);
-        let has_quorum = fresh >= majority
-            || intact > majority
-            || left == seats.len() && (intact == left || is_bare_enough);
+        let has_quorum =
+            fresh >= majority || intact > majority || left == seats.len() && left - intact < majority;
         (!has_quorum).then_some(intact < majority || self.world.has_had_old_disks)
     }
 }

@@ -37,18 +37,12 @@ impl Votes {
     }
 
     /// Rule 1. Two quorums share a member that remembers the first, though any number of disks be blank and one
-    /// be old without anyone knowing.
-    ///
-    /// The one exception is for a power cut that has damaged a minority: every intact member has restarted, and
-    /// they are a bare majority, with none to spare for an old disk. A member that is still fresh shows that there
-    /// was no such cut.
+    /// be old without anyone knowing. Only when every intact member is needed to make a majority is there none
+    /// to spare for an old disk.
     pub fn is_quorum(self, size: u8) -> bool {
         let (size, majority) = (u32::from(size), majority(size.into()) as u32);
         let blank = (self.answered & !self.intact).count_ones();
-        let are_alike =
-            self.fresh == 0 || self.fresh == self.intact || !kept("a-bare-majority-takes-a-power-cut");
-        let is_everyone_intact =
-            self.answered.count_ones() >= size.max(1) && (blank == 0 || blank < majority && are_alike);
+        let is_everyone_intact = self.answered.count_ones() >= size.max(1) && blank < majority;
         let fresh_min = if kept("a-quorum-is-a-majority") { majority } else { (majority - 1).max(1) };
         self.fresh.count_ones() >= fresh_min || self.intact.count_ones() > majority || is_everyone_intact
     }
@@ -81,8 +75,7 @@ mod tests {
             for (blanks, restarted) in (0..size).flat_map(|blanks| [(blanks, 1), (blanks, all)]) {
                 let blank = all & !(all >> blanks);
                 let has_spare = usize::from(size - blanks) > usize::from(size) - majority(size.into()) + 1;
-                let is_power_cut = restarted == all || blanks + 1 == size;
-                let forgetful = blank | u32::from(has_spare || !is_power_cut);
+                let forgetful = blank | u32::from(has_spare);
                 for earlier in (0..=all).filter(|&seats| votes(size, seats, 0, 0).is_quorum(size)) {
                     for later in
                         (0..=all).filter(|&seats| votes(size, seats, restarted, blank).is_quorum(size))
@@ -99,13 +92,6 @@ mod tests {
         assert!(!votes(7, 0b0011111, 0b1111111, 0b0000011).is_quorum(7));
         assert!(!votes(7, 0b0111111, 0b1111111, 0b0000011).is_quorum(7));
         assert!(!votes(7, 0b1111111, 0b1111111, 0b0001111).is_quorum(7));
-    }
-
-    #[test]
-    fn with_no_power_cut_a_bare_majority_with_a_restarted_member_waits() {
-        assert!(!votes(3, 0b111, 0b010, 0b001).is_quorum(3));
-        assert!(!votes(7, 0b1111111, 0b0001000, 0b0000111).is_quorum(7));
-        assert!(votes(2, 0b11, 0, 0b01).is_quorum(2));
     }
 
     #[test]
