@@ -94,7 +94,7 @@ impl Receiver {
         let header = Header::read(&mut piece)?;
         let (name, is_probe) = ((from, header.flow), header.shape.len == 0);
         (is_probe || is_well_formed(header, piece.len())).then_some(())?;
-        (self.flows.len() < FLOWS_MAX || self.flows.contains_key(&name)).then_some(())?;
+        (self.flows.contains_key(&name) || self.make_room()).then_some(())?;
         let flow = self.flows.entry(name).or_default();
         flow.heard_at = arrived;
 
@@ -138,9 +138,43 @@ impl Receiver {
         Some(receipt)
     }
 
+    /// A walk of the ring hears once from every node. So the older half of the flows go if they are between
+    /// messages, which at worst lets one message come twice.
+    fn make_room(&mut self) -> bool {
+        if self.flows.len() >= FLOWS_MAX {
+            let mut times: Vec<Seconds> = self.flows.values().map(|flow| flow.heard_at).collect();
+            let (_, &mut median, _) = times.select_nth_unstable_by(FLOWS_MAX / 2, Seconds::total_cmp);
+            self.flows.retain(|_, flow| flow.heard_at > median || !flow.partials.is_empty());
+        }
+        self.flows.len() < FLOWS_MAX
+    }
+
     pub fn tidy(&mut self, now: Seconds) {
         self.flows.retain(|_, flow| now < flow.heard_at + FLOW_LIFE);
         self.flows.shrink_to_fit();
         self.held_bytes = self.flows.values().flat_map(|flow| &flow.partials).map(|it| it.shape.len).sum();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn piece(flow: u32, len: usize, index: usize) -> Vec<u8> {
+        let (shape, mut bytes) = (Shape { len }, Vec::new());
+        Header { flow, serial: index as u32, message: 0, shape, index, kind: 0, wants_ack: false }
+            .write(&mut bytes);
+        bytes.extend(vec![7; shape.bytes_of(index).len()]);
+        bytes
+    }
+
+    #[test]
+    fn twenty_thousand_senders_in_a_row_are_heard_and_push_out_no_unfinished_message() {
+        let (mut receiver, from) = (Receiver::default(), NodeKey([1; 32]));
+        let mut is_whole = |piece: Vec<u8>, at| receiver.take(from, &piece, at).unwrap().message.is_some();
+        assert!(!is_whole(piece(0, 2 * PIECE_LEN, 0), 0.0));
+        assert!((1..=20_000).all(|flow| is_whole(piece(flow, 100, 0), f64::from(flow) / 2000.0)));
+        assert!(is_whole(piece(0, 2 * PIECE_LEN, 1), 10.0));
+        assert!(receiver.flows.len() <= FLOWS_MAX);
     }
 }
