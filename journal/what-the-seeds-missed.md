@@ -53,6 +53,18 @@ that nodes write. That gives the true newest roster for deciding whether an oper
 | Peers cleared a reverted node whose wall clock had leapt by 2 to 5 s, or of whose clock they knew nothing | Stale reads and lost writes | 8 in 6,000 |
 | A packet overtook the one with the pulse | A reverted node and a laggard gave a stale answer | a script |
 
+## 200,000 new seeds
+
+At `4722845`, 8 of seeds 9,100,000,000 to 9,100,199,999 failed, none with a wrong answer or a lost write.
+
+| seeds | cause | outcome |
+| --- | --- | --- |
+| 4 | The simulator forgot at a restart that a machine's clock had been wrong | Mended |
+| 1 | Two sweeps timed out on a far node that was leaving, so it passed for stalled and lost its seat before the copy | It now takes four |
+| 1 | Half of a roster of four was blank, and the hollow half still made a quorum with it | Fewer than half may now be blank |
+| 1 | The only member of three with the first state was blank, and the former member that had it was wiped too | Open. The range has a quorum and no records, so it stays stuck. |
+| 1 | Two nodes of a ring of three restarted 3 s after it formed, before they had stored the third's address, and it had taken them for departed | Open. Their rosters name it, and could serve as seeds. |
+
 ## Asking peers about a leap of the wall clock
 
 A wall clock that leaps ahead may only have been set, or the machine may have been restored from a snapshot.

@@ -251,8 +251,9 @@ impl Ring {
             fresh += usize::from(audit.is_fresh(seat));
         }
         let majority = majority(seats.len());
-        let has_quorum =
-            fresh >= majority || intact > majority || left == seats.len() && left - intact < majority;
+        let has_quorum = fresh >= majority
+            || intact > majority
+            || left == seats.len() && 2 * (left - intact) < left.max(3);
         (!has_quorum).then_some(intact < majority || self.world.has_had_old_disks)
     }
 }

@@ -42,7 +42,9 @@ impl Votes {
     pub fn is_quorum(self, size: u8) -> bool {
         let (size, majority) = (u32::from(size), majority(size.into()) as u32);
         let blank = (self.answered & !self.intact).count_ones();
-        let is_everyone_intact = self.answered.count_ones() >= size.max(1) && blank < majority;
+        // Half of a roster may be all that had its first state. A roster of two has no other way to heal.
+        let is_few_blank = if size > 2 { 2 * blank < size } else { blank < majority };
+        let is_everyone_intact = self.answered.count_ones() >= size.max(1) && is_few_blank;
         let fresh_min = if kept("a-quorum-is-a-majority") { majority } else { (majority - 1).max(1) };
         self.fresh.count_ones() >= fresh_min || self.intact.count_ones() > majority || is_everyone_intact
     }
@@ -98,5 +100,11 @@ mod tests {
     fn after_a_power_cut_an_intact_majority_is_enough_once_the_rest_say_that_they_are_blank() {
         assert!(votes(7, 0b1111111, 0b1111111, 0b0000111).is_quorum(7));
         assert!(votes(3, 0b111, 0b111, 0b001).is_quorum(3));
+    }
+
+    #[test]
+    fn half_of_a_roster_does_not_carry_the_other_half() {
+        assert!(!votes(4, 0b1111, 0b1111, 0b0011).is_quorum(4));
+        assert!(votes(2, 0b11, 0b11, 0b01).is_quorum(2));
     }
 }

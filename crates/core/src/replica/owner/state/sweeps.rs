@@ -61,7 +61,8 @@ impl Sweeps {
     }
 
     pub fn is_overdue(&self) -> bool {
-        self.timeouts > 1
+        // The first few can be a far member's round trip, before any has been measured.
+        self.timeouts > 3
     }
 
     pub fn restrict(&mut self, span: Span) {
