@@ -63,7 +63,7 @@ At `4722845`, 8 of seeds 9,100,000,000 to 9,100,199,999 failed, none with a wron
 | 1 | Two sweeps timed out on a far node that was leaving, so it passed for stalled and lost its seat before the copy | It now takes four |
 | 1 | Half of a roster of four was blank, and the hollow half still made a quorum with it | Fewer than half may now be blank |
 | 1 | The only member of three with the first state was blank, and the former member that had it was wiped too | Open. The range has a quorum and no records, so it stays stuck. |
-| 1 | Two nodes of a ring of three restarted 3 s after it formed, before they had stored the third's address, and it had taken them for departed | Open. Their rosters name it, and could serve as seeds. |
+| 1 | Two nodes of a ring of three restarted 3 s after it formed, before they had stored the third's address, and it had taken them for departed | A short list of remembered peers is filled from the rosters |
 
 ## Asking peers about a leap of the wall clock
 

@@ -16,7 +16,7 @@ use crate::ring::{Directory, Overlay};
 use crate::serve::Entry;
 use crate::types::{
     Batch, Contact, Counters, Event, Failure, HostCondition, Intake, Mark, Modes, Notice, Peer, Position,
-    Request, Response, Sender, Status, Stop, Store, StoreError, Ticket, Time, ms, secs,
+    Request, Response, Sender, Span, Status, Stop, Store, StoreError, Ticket, Time, ms, secs,
 };
 use crate::wire::{Message, Packet, Transmit};
 
@@ -25,6 +25,7 @@ const TICK_MAX: Duration = ms(500);
 const TICK_MIN: Duration = ms(5);
 /// A timer this late means that the process was not running, for long enough to have been replaced.
 const PAUSE_MIN: Duration = ms(120);
+const REMEMBERED_MIN: usize = 4;
 const TIDY_INTERVAL: Duration = secs(15);
 /// A sync that takes longer than this makes the node give up its ranges.
 const SYNC_TIME_MAX: Duration = secs(8);
@@ -63,7 +64,14 @@ impl Node {
             config.me.set_position(position);
         }
         let mut cx = Context::new(config, now);
-        let remembered = disk.meta(Meta::RememberedPeers).unwrap_or_default();
+        let mut remembered: Vec<Contact> = disk.meta(Meta::RememberedPeers).unwrap_or_default();
+        // In a young ring, rosters may be on the disk before that list is whole.
+        for seat in disk.slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats) {
+            let is_known = cx.is_me(seat) || remembered.iter().any(|known| known.key == seat.contact.key);
+            if !is_known && remembered.len() < REMEMBERED_MIN {
+                remembered.push(seat.contact);
+            }
+        }
         let mut ring = Overlay::new(&mut cx, remembered, disk.slots.holds_any());
         let replica = Replica::new(&mut cx, &mut ring, disk);
         if let Some(fault) = replica.disk().fault() {
