@@ -32,3 +32,8 @@ The Redis port's deadline fell from 10 s to 4, and two fault scenarios began to 
 requests for over 4 s (6 runs of 10). The first guess was the owner's 4 s wait for a quorum. Cutting that to 1.5 s did not cure it, and made owners give up behind
 2 s syncs, so it was dropped. A trace showed timeouts of 2 s on loopback. A reply to a request that was sent again counts from the first copy, up to twice the timeout,
 so that short timeouts can grow. When a cut heals, hundreds of such replies come at once, and each doubled it. Now one counts in each timeout.
+
+`cut-one-way` still failed one run in seven, in its cut of four nodes from four. The owner's wait for a quorum was blamed again, but a trace showed gets that had timed out
+32 times and been sent again once. Half of each node's requests had no quorum within reach, and their resends used up the budget. Any other request then got one resend in
+16 timeouts, which on a busy machine is seconds. The budget was sized for a home uplink, and the 10 s deadline had hidden that. On one network a resend now costs a fiftieth
+as much (`sim/tests/one_way_cuts.rs`). Across the internet the price is unchanged, so there a cut can still delay the resends of requests that have a quorum.

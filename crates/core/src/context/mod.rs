@@ -135,8 +135,9 @@ impl Context {
 
     /// Whether there is room to send something again. If not, `retry_at` is put off.
     pub fn may_resend(&mut self, retry_at: &mut Time, copies: usize, len: usize) -> bool {
+        let is_near = self.links.is_on_one_network();
         // A few go regardless, so that one key's resends can't starve another's until its deadline.
-        let is_permitted = self.resends.permit(self.now, copies, len) || self.rng.u8(..16) == 0;
+        let is_permitted = self.resends.permit(self.now, copies, len, is_near) || self.rng.u8(..16) == 0;
         if !is_permitted {
             let wait = self.jitter(self.links.stranger_timeout());
             *retry_at = self.wake_after(wait);
