@@ -37,3 +37,6 @@ so that short timeouts can grow. When a cut heals, hundreds of such replies come
 32 times and been sent again once. Half of each node's requests had no quorum within reach, and their resends used up the budget. Any other request then got one resend in
 16 timeouts, which on a busy machine is seconds. The budget was sized for a home uplink, and the 10 s deadline had hidden that. On one network a resend now costs a fiftieth
 as much (`sim/tests/one_way_cuts.rs`). Across the internet the price is unchanged, so there a cut can still delay the resends of requests that have a quorum.
+
+After both fixes the full form of `cut-one-way` still failed 2 runs of 26, each with one late get and an owner on the deaf side. Stopping beats to members that have been wholly
+silent for 1.5 s passed 16 of 16, but at a lower load and with no test that showed its need, so it was not kept.

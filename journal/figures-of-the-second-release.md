@@ -1,0 +1,45 @@
+# Where the figures of 0.2.0 come from
+
+The last change to the product is `f28846f`. Measuring and mending went on side by side, so most figures are from a little earlier.
+
+| figures | commit | changed in the product since |
+| --- | --- | --- |
+| Waits and cost at 200 nodes; simulated waits on `wan.json`, `rough` churn and owners' deaths | `07d3a8e` | The limit on long messages' senders; fixes from the first campaign; resends on one network |
+| Real links on one machine, and a quiet node | `c0c63de` | Resends on one network |
+| Throughput and import | `4f76dea` | All of those, and timeouts after a cut |
+| 48 machines | `07d3a8e` | As the first row |
+| 20,000 processes on 400 cores | `4722845` | As the third row |
+| Repair after a crash, and handoffs that compete | `22a9a9b` to `9f4fe37` | Pacing, and the fixes above |
+| The other simulated rows | `96f4c79` to `a9f4423` | Positions' pace, and the fixes above |
+
+One of the three handoffs at `c0c63de` is left out: its ring was not at rest, and the range that it timed had 10,161 keys (10.8 s, with a longest wait of 0.6 s).
+The machine was 90 to 100% busy with other work during the runs at 200 nodes.
+
+## Earlier runs on separate machines
+
+**48 machines at `9bdedce`.** 64 KiB puts took 1.14 s at the median, and 4 of 39 puts of 1 MiB failed. A rate that had once yielded stayed at its floor of 64 KB/s, and the
+tunnels' stalls were taken for loss. A handoff took 92 s, 25 of them because a catch-up's window had shrunk to nothing. A 55 s cut copied 685 MB, as the returning nodes fetched
+everything again. One machine had shown none of this.
+
+**20,000 processes on 400 cores at `21f6e38`.** Gets took 164 / 409 ms, the median node sent 18.8 KB/s, and 93.7% were served in the cut. No node had a position: first positions
+were paced at 20 a second and waited for calm, and the simulator starts with them learned, so it could not show that. Overload also caused 1,219 false restarts for lost time, and
+1,808 false reports of narrow paths. The next run had 332 and 228.
+
+With positions, the waits at 400 cores got *worse* (174 / 604). Placement gives central nodes more ranges, and each machine was one region, so the central regions' machines were at
+86 to 88% while Oceania's were at 54%. In the cut, cold keys failed 0.4% of the time and nearly all the rest was hot keys refused. After the healing, tables first shrank to half
+and took 150 s to be whole. That is not mended.
+
+In both runs `check` took live nodes for dead. A status is now a long message, and the receiver kept 1,024 senders' flows for 30 s each. `f80ce74` mends that.
+
+## What did not move
+
+The CPU of a request at Tidewell's rate is where it was, though the target was half. Bytes halved, but datagrams only fell from about 17 to 16, and each costs about 110 µs of waking up
+with cold caches. A bare quorum with no spare would take 8, at the price of the p99.
+
+HTTP is no faster. Taking single keys past the router cut that thread's own code by a third in a profile, and it didn't show in the rate. With the ports and the protocol on one thread
+(`f59ee42`), p99 at 80,000 a second was 19 to 40 ms against 128 to 240, which is the best lead.
+
+## The last campaign
+
+Seeds 9,200,000,000 to 9,200,199,999 ran at `f28846f`. None gave a wrong answer or lost a write. Three did not heal, and have not been diagnosed: 9200023052 and 9200082623
+(promise 8, each after two recoveries) and 9200097289 (promise 7, a node that is not ready).
