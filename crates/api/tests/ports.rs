@@ -195,19 +195,32 @@ async fn stalled_uploads_lose_their_memory_to_a_client_that_needs_it() {
     assert!(http(&ports, "PUT /v1/keys/k", &value).await.starts_with("HTTP/1.1 201"));
 }
 
+/// The node closes hogs within a second, so a slow machine may miss the peak. It then takes a new crowd.
+async fn fill_memory_with_hogs(ports: &Ports) -> Vec<TcpStream> {
+    for _ in 0..10 {
+        let mut crowd = Vec::new();
+        for _ in 0..200 {
+            let mut hog = TcpStream::connect(ports.http).await.unwrap();
+            hog.write_all("GET /v1/keys/big HTTP/1.1\r\n\r\n".repeat(100).as_bytes()).await.unwrap();
+            crowd.push(hog);
+        }
+        let full = async {
+            while buffered_bytes(ports).await < 86 << 20 {
+                sleep(Duration::from_millis(5)).await;
+            }
+        };
+        if tokio::time::timeout(Duration::from_secs(10), full).await.is_ok() {
+            return crowd;
+        }
+    }
+    panic!("no crowd filled the memory for clients");
+}
+
 #[tokio::test]
 async fn large_requests_wait_their_turn_in_a_crowd_that_never_reads() {
     let (ports, value) = (start(&[]), "x".repeat(1 << 20));
     ports.archive.lock().unwrap().put("big", value.clone());
-    let mut crowd = Vec::new();
-    for _ in 0..200 {
-        let mut hog = TcpStream::connect(ports.http).await.unwrap();
-        hog.write_all("GET /v1/keys/big HTTP/1.1\r\n\r\n".repeat(100).as_bytes()).await.unwrap();
-        crowd.push(hog);
-    }
-    while buffered_bytes(&ports).await < 86 << 20 {
-        sleep(Duration::from_millis(5)).await;
-    }
+    let _crowd = fill_memory_with_hogs(&ports).await;
     let (http_get, http_put, redis_get, redis_set) = tokio::join!(
         http(&ports, "GET /v1/keys/big", ""),
         http(&ports, "PUT /v1/keys/new", &value),
