@@ -18,10 +18,13 @@ async fn http(ports: &Ports, line: &str, body: &str) -> String {
     exchange(ports.http, head + body).await
 }
 
-async fn buffered_bytes(ports: &Ports) -> usize {
+async fn metric(ports: &Ports, prefix: &str) -> usize {
     let metrics = http(ports, "GET /metrics", "").await;
-    let value = metrics.lines().find_map(|line| line.strip_prefix("ringkeep_client_buffer_bytes "));
-    value.unwrap().parse().unwrap()
+    metrics.lines().find_map(|line| line.strip_prefix(prefix)).unwrap().parse().unwrap()
+}
+
+async fn buffered_bytes(ports: &Ports) -> usize {
+    metric(ports, "ringkeep_client_buffer_bytes ").await
 }
 
 #[tokio::test]
@@ -197,21 +200,24 @@ async fn stalled_uploads_lose_their_memory_to_a_client_that_needs_it() {
 
 /// The node closes hogs within a second, so a slow machine may miss the peak. It then takes a new crowd.
 async fn fill_memory_with_hogs(ports: &Ports) -> Vec<TcpStream> {
+    let shed =
+        async |ports| metric(ports, r#"ringkeep_client_connections_shed_total{protocol="http"} "#).await;
     for _ in 0..10 {
-        let mut crowd = Vec::new();
+        let (shed_before, mut crowd) = (shed(ports).await, Vec::new());
         for _ in 0..200 {
             let mut hog = TcpStream::connect(ports.http).await.unwrap();
             hog.write_all("GET /v1/keys/big HTTP/1.1\r\n\r\n".repeat(100).as_bytes()).await.unwrap();
             crowd.push(hog);
         }
-        let full = async {
-            while buffered_bytes(ports).await < 86 << 20 {
-                sleep(Duration::from_millis(5)).await;
+        let give_up_at = tokio::time::Instant::now() + Duration::from_secs(10);
+        while tokio::time::Instant::now() < give_up_at {
+            let scrape = tokio::time::timeout(Duration::from_secs(30), buffered_bytes(ports));
+            if scrape.await.expect("the metrics are served meanwhile") >= 86 << 20 {
+                return crowd;
             }
-        };
-        if tokio::time::timeout(Duration::from_secs(10), full).await.is_ok() {
-            return crowd;
+            sleep(Duration::from_millis(5)).await;
         }
+        assert!(shed(ports).await > shed_before, "the memory neither filled nor was freed");
     }
     panic!("no crowd filled the memory for clients");
 }
