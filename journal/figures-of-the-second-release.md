@@ -8,6 +8,7 @@ The last change to the product is `f28846f`. Measuring and mending went on side 
 | Real links on one machine, and a quiet node | `c0c63de` | Resends on one network |
 | Throughput and import | `4f76dea` | All of those, and timeouts after a cut |
 | 48 machines | `07d3a8e` | As the first row |
+| 20,000 processes on 800 cores | `f28846f` | Nothing |
 | 20,000 processes on 400 cores | `4722845` | As the third row |
 | Repair after a crash, and handoffs that compete | `22a9a9b` to `9f4fe37` | Pacing, and the fixes above |
 | The other simulated rows | `96f4c79` to `a9f4423` | Positions' pace, and the fixes above |
@@ -29,7 +30,10 @@ With positions, the waits at 400 cores got *worse* (174 / 604). Placement gives 
 86 to 88% while Oceania's were at 54%. In the cut, cold keys failed 0.4% of the time and nearly all the rest was hot keys refused. After the healing, tables first shrank to half
 and took 150 s to be whole. That is not mended.
 
-In both runs `check` took live nodes for dead. A status is now a long message, and the receiver kept 1,024 senders' flows for 30 s each. `f80ce74` mends that.
+800 cores did not cure the hot keys: their p99 stayed 130 ms above the cold keys', against 43 in the simulator, and they were most of the 3.5% that failed in the cut. So it is
+not only a want of processors. That run also had 115 false restarts and 1,671 false reports of narrow paths.
+
+In both runs on 400 cores `check` took live nodes for dead. A status is now a long message, and the receiver kept 1,024 senders' flows for 30 s each. `f80ce74` mends that.
 
 ## What did not move
 
