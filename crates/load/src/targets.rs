@@ -133,7 +133,7 @@ impl Targets {
         marked() || (self.reload().is_ok() && marked())
     }
 
-    pub(crate) fn set_ready(&self, endpoint: Endpoint, ready: bool) {
+    pub fn set_ready(&self, endpoint: Endpoint, ready: bool) {
         let (from, to) = if ready { (State::Unready, State::Ready) } else { (State::Ready, State::Unready) };
         if let Some(state) = self.nodes.lock().get_mut(&endpoint).filter(|state| **state == from) {
             *state = to;

@@ -101,6 +101,14 @@ impl Trial {
     /// Call when the last fault has stopped. From the ring's healing on, no request may fail.
     pub fn await_healed(&mut self) -> Result<()> {
         self.await_healed_among(&self.members(), Duration::ZERO)?;
+        // A ring can heal between two of the load's probes, and its requests would then be sent to no node.
+        let targets = self.ring.targets();
+        if targets.live().into_iter().all(|(_, is_ready)| !is_ready) {
+            for node in self.members() {
+                let endpoint = self.ring.nodes[node].spec.endpoint;
+                targets.set_ready(endpoint, http::is_ready(endpoint.http));
+            }
+        }
         self.expect(Service::Flawless);
         Ok(())
     }
