@@ -37,7 +37,7 @@ In both runs on 400 cores `check` took live nodes for dead. A status is now a lo
 
 ## What did not move
 
-The CPU of a request at Tidewell's rate is where it was, though the target was half. Bytes halved, but datagrams only fell from about 17 to 16, and each costs about 110 µs of waking up
+The CPU of a request at Tidewell's rate is where it was, though the target was half. Bytes fell, but datagrams did not (about 18 a request at 200 nodes, before and after), and each costs about 110 µs of waking up
 with cold caches. A bare quorum with no spare would take 8, at the price of the p99.
 
 HTTP is no faster. Taking single keys past the router cut that thread's own code by a third in a profile, and it didn't show in the rate. With the ports and the protocol on one thread

@@ -54,7 +54,7 @@ its own queue. Other keys' requests did not fail (gets' p99 267 ms).
 
 Of a write's hops only the first has no spare: a lost `Accept` or receipt just makes the fifth member count. At 0.5% loss that one hop is half of the
 slowest 1%, and each such write waited for a timeout of about 400 ms. A short write now goes twice, 2 ms apart so that the copies are in two packets.
-It costs about 270 bytes a second for each node. Sending the spare through a relay would also hide a cut path, but takes twice the packets and starts a detour.
+By calculation it costs about 270 bytes a second for each node. Sending the spare through a relay would also hide a cut path, but takes twice the packets and starts a detour.
 
 Under `rough` churn 1% of pairs can't talk. A write's relay used to be chosen among the members that had answered, and none had been asked before the
 first timeout, so the relayed copy went at the second. It now goes at the first, through the nearest member. Simulated, 1,000 nodes, 29,000 writes, one run

@@ -19,3 +19,12 @@ old write never matches.
 On three real nodes over loopback, this passed twice at 360 writes a second and once, after 1.3 s, at
 3,600. One run at 7,200 on an overloaded machine failed, with two ranges unsettled. Comparing digests at an
 agreed write would remove the luck, but needs a change to the protocol.
+
+## The ring's summary
+
+An archive can't scrape its volunteers, so `ringkeep ring` has to get everything through one node. It reuses the walk of `check`, with a few more figures in each status.
+Summing up a tree would spare that node 20,000 addresses, but needs a protocol of its own, and was not built. The walk took 13 s at 20,000 real nodes; the summary itself was not timed there.
+
+- Owners count who writes to them, so a vandal's node has no say. Each keeps 64 counts by Misra and Gries's method, which never overstates.
+- Plain `/metrics` starts no walk. A thousand volunteers who scrape their own nodes would each walk the ring, so it takes `?ring=true`.
+- Wrong guess: that the walk would scale as before. Statuses now travel as flows, and a receiver kept only 1,024, so live nodes seemed dead until `f80ce74`.
