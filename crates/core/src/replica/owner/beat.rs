@@ -99,15 +99,16 @@ impl Claim {
         let (span, is_current) =
             (self.span, tag == self.beat.tag && !(self.beat.follows_pause && self.beat.is_confirmed()));
         let Some(follower) = self.follower_mut(from.id()).filter(|_| is_current) else { return };
-        if follower.is_silent(env) {
+        // It has its own disk back, or was blank only in a part that has been split off. It counts once it is swept.
+        let is_restored = follower.is_blank && !vote.blank || follower.fenced.is_some();
+        if follower.is_silent(env) || is_restored {
             follower.fall_out_of_step(span);
         }
-        follower.unanswered_since = None;
+        (follower.unanswered_since, follower.is_blank, follower.fenced) = (None, vote.blank, None);
         if let Some(peer) = peer.filter(|peer| peer.id() == from.id()) {
             env.ring.learn(env.cx, &peer);
             follower.update(peer, span);
         }
-        follower.is_blank |= vote.blank;
         if !self.beat.votes.has(vote.seat) {
             env.cx.note_reply(from, self.beat.started);
         }

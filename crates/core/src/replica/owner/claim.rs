@@ -51,7 +51,7 @@ pub(super) struct Follower {
     /// Whether this run of it has acknowledged a sweep of every key.
     pub in_step: bool,
     pub sweeps: Sweeps,
-    /// Whether some run of it has voted blank under this ballot.
+    /// Whether it has voted blank, to the latest beat or since.
     pub is_blank: bool,
     /// It refuses rosters up to this epoch, the present one among them.
     pub fenced: Option<u64>,
