@@ -206,7 +206,10 @@ impl Chord {
         // A lone node's empty list would spread backward through the asker's ring.
         let is_placed = self.has_joined && (!self.successors.is_empty() || asked.lonely);
         if !is_placed {
-            self.settled_at = cx.now + SETTLING;
+            // A gateway may know of no ring but this node, and would hold it back for ever.
+            if !asked.guest {
+                self.settled_at = cx.now + SETTLING;
+            }
             signals.raise(Signal::Met(from.contact));
         }
         is_placed

@@ -1,7 +1,7 @@
 //! Two runs of one node, one after the other or side by side, must be told apart.
 
-use ringkeep_core::{Intake, OverlayMessage, Request};
-use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, is};
+use ringkeep_core::{Intake, OverlayMessage, Request, Span};
+use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, Rows, SECOND, Settings, is};
 
 #[test]
 fn a_node_that_restarts_with_a_low_incarnation_outranks_its_old_seats() -> Checked {
@@ -162,4 +162,46 @@ fn a_write_does_not_go_to_an_earlier_run_on_the_word_of_its_late_packet() -> Che
         assert!(ring.put(ENTRY, &key)?.is_ok(), "seed {seed}");
     }
     Ok(())
+}
+
+#[test]
+fn a_member_that_gets_its_own_disk_back_is_no_longer_counted_as_blank() -> Checked {
+    let mut ring = Ring::formed(1, Settings { copy_rate: Some(2_000), ..Settings::default() }, 0..4)?;
+    ring.fill(600)?;
+    ring.clear_away()?;
+    ring.world.crash(2);
+    let own = ring.world.machines[2].disk.copy();
+    ring.world.replace_disk(2, Rows::new());
+    ring.world.start(2);
+    ring.world.offer_seed(2, 0);
+    ring.run_for(2 * SECOND)?;
+    // With machine 3 emptied too, no roster can be sealed unless machine 2 counts again.
+    ring.world.replace_disk(2, own);
+    ring.world.replace_disk(3, Rows::new());
+    for m in [2, 3] {
+        ring.world.start(m);
+        ring.world.offer_seed(m, 0);
+    }
+    ring.finish()
+}
+
+#[test]
+fn a_gateway_does_not_keep_a_lone_member_from_starting_the_ring() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
+    let gateway = ring.world.add(ring.world.machines[0].id().next(), 3);
+    ring.world.machines[gateway].gateway = true;
+    ring.world.start(gateway);
+    ring.world.offer_seed(gateway, 0);
+    ring.fill(30)?;
+    ring.run_for(10 * SECOND)?;
+    (0..3).for_each(|m| ring.world.crash(m));
+    for m in [0, 2] {
+        ring.world.replace_disk(m, ring.world.machines[m].disk.salvage());
+    }
+    ring.run_for(100 * MS)?;
+    (0..3).for_each(|m| ring.world.start(m));
+    ring.run_for(30 * SECOND)?;
+    assert!((0..3).all(|m| ring.world.machines[m].is_ready()));
+    assert!(ring.ask(1, Request::Recover(Span::ALL))?.is_ok());
+    ring.finish()
 }
