@@ -94,3 +94,22 @@ fn wall_clocks_that_are_only_set_end_no_run_and_fail_no_request() -> Checked {
     assert_eq!(boots(&mut ring), before);
     ring.finish()
 }
+
+#[test]
+fn a_run_that_ends_on_waking_leaves_none_of_its_inputs_to_the_next() -> Checked {
+    let (mut ring, key, snapshot) = ring_key_and_snapshot()?;
+    ring.run_for(20 * SECOND)?;
+    assert!(ring.put(0, &key)?.is_ok());
+    ring.run_for(5 * SECOND)?;
+    ring.world.snare([REVERTED], is!(Pulse(_)));
+    ring.world.revert(snapshot, Clocks::GoBack);
+    ring.world.machines[REVERTED].stalled_until = ring.world.now + 20 * SECOND;
+    assert!(ring.put(0, &key)?.is_ok());
+    // The pulse that gives it away waits ahead of the word that its batch is synced.
+    let pulses = ring.await_snared(REVERTED)?;
+    ring.world.pause(REVERTED);
+    ring.world.deliver(pulses);
+    ring.run_for(25 * SECOND)?;
+    ring.world.resume(REVERTED);
+    finish_with_a_new_run(ring)
+}

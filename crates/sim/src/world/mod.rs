@@ -389,7 +389,11 @@ impl World {
         trace!(self, "{:?} RESUMED", machine.id());
         // A woken process may see its timers before its sockets, or after.
         inputs.insert(if self.rng.bool() { 0 } else { inputs.len() }, Input::Timer);
-        inputs.into_iter().for_each(|input| self.give(m, input));
+        let starts = self.machines[m].starts;
+        for input in inputs {
+            // One of them may end the run, and the rest are nothing to the next.
+            if self.machines[m].starts == starts { self.give(m, input) } else { self.discard(input) }
+        }
         self.flush(m);
     }
 
