@@ -339,7 +339,7 @@ fn deliver_a_put_to_an_owner_that_has_been_away(ahead: Micros) -> Checked {
 
 #[test]
 fn an_owner_that_wins_its_range_back_refuses_a_write_that_was_declared_void() -> Checked {
-    deliver_a_put_to_an_owner_that_has_been_away(2 * SECOND)
+    [2, 6].into_iter().try_for_each(|ahead| deliver_a_put_to_an_owner_that_has_been_away(ahead * SECOND))
 }
 
 #[test]
