@@ -1,10 +1,11 @@
 //! What a get has heard from the members, and what follows from it.
 
+use crate::rules::Votes;
 use crate::rules::proof::proven;
 use crate::types::{Ballot, Contact, Record, Stamp, Version, majority};
 use crate::wire::{Content, KeyState};
 
-const REPORTS_MAX: usize = 64;
+const REPORTS_MAX: usize = 32;
 
 /// Every state here was read after the get began, so those of all its tries count together. Each keeps the
 /// vote of the run that reported it: a member that restarts between two reports lends neither to the other.
@@ -13,6 +14,10 @@ pub(super) struct Evidence {
     states: Vec<KeyState>,
     /// Who gave each of the states.
     reporters: Vec<Contact>,
+    /// What the states prove. A proof is costly, so it is tried only when a report is news.
+    proven: Vec<Content>,
+    /// How many states have come, repeats included.
+    heard: usize,
     /// A version names one value for ever, so these may come from anywhere and any time.
     records: Vec<Record>,
     /// The highest ballot that is known to be on its way to the members.
@@ -46,6 +51,10 @@ impl Evidence {
             !state.vote.fresh || self.states.first().is_some_and(|first| differs(state, first))
         });
         let Some(state) = state else { return };
+        self.heard += 1;
+        if self.reports().any(|report| report == (reporter, &state)) {
+            return;
+        }
         if self.states.len() == REPORTS_MAX {
             self.states.remove(0);
             self.reporters.remove(0);
@@ -53,6 +62,10 @@ impl Evidence {
         self.expect(state.stamp.ballot);
         self.states.push(state);
         self.reporters.push(reporter);
+        if self.states.iter().map(|state| state.vote).collect::<Votes>().is_quorum(state.size) {
+            self.proven = proven(&self.states).collect();
+            self.proven.dedup();
+        }
     }
 
     /// Notes that the members will soon have this ballot, or a higher.
@@ -71,7 +84,7 @@ impl Evidence {
 
     pub fn finding(&self) -> Finding {
         let mut finding = Finding::Unproven;
-        for content in proven(&self.states) {
+        for &content in &self.proven {
             let Content::Present { version, .. } = content else { return Finding::Proven(None) };
             match self.record(version) {
                 Some(record) => return Finding::Proven(Some(record.clone())),
@@ -127,6 +140,6 @@ impl Evidence {
 
     /// Whether there are reports enough for a proof, so that only their disagreement stands in its way.
     pub fn is_contested(&self) -> bool {
-        self.states.first().is_some_and(|state| self.states.len() >= majority(state.size.into()))
+        self.states.first().is_some_and(|state| self.heard >= majority(state.size.into()))
     }
 }
