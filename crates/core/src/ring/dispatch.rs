@@ -12,7 +12,7 @@ use super::merge::{Merge, introduce, locate};
 use super::signal::{Signal, TICK};
 use super::sync::Sync;
 use crate::context::Context;
-use crate::types::{Peer, Sender, Time};
+use crate::types::{Id, Peer, Sender, Time};
 use crate::wire::ring::{Echo, News, OverlayMessage, Role, Stabilize, State};
 
 const TICKS_PER_CLEANUP: u32 = 4;
@@ -135,6 +135,8 @@ impl Parts {
                     self.locator.join_at(env, &owner, &found.successors);
                     self.merge.handle_place(env, through, &owner, &found);
                 }
+                Signal::FirstNodesSought => self.lookups.start(env, Purpose::FirstNodes, Id::MIN, None),
+                Signal::FirstNodesFound(peers) => self.locator.handle_first_nodes(env, peers),
                 Signal::OwnRecord(record) => self.identity.see_own_record(env, &record),
                 Signal::CalledDead(incarnation) => self.identity.refute(env, incarnation),
                 Signal::TableInDoubt => self.sync.hasten(),

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::env::Env;
 use super::identity::Identity;
+use super::signal::Signal;
 use super::view::View;
 use crate::context::Context;
 use crate::placement::{Sample, better_position, fit_position};
@@ -118,9 +119,25 @@ impl Locator {
             return;
         }
         let is_in_doubt = is_in_doubt(cx, view);
-        if is_in_doubt || self.provisional.is_some() {
-            let landmarks = self.choose_landmarks(cx, view);
+        if !is_placed && !view.table.is_whole(0) && view.known_peers().iter().any(has_position) {
+            view.signals.raise(Signal::FirstNodesSought);
+        } else if is_in_doubt || self.provisional.is_some() {
+            let landmarks = self.choose_landmarks(cx, view, &view.known_peers());
             if !landmarks.is_empty() && (is_in_doubt || self.is_outgrown(landmarks.len())) {
+                self.begin(cx, landmarks, ROUNDS);
+            }
+        }
+    }
+
+    /// A node whose table lacks the ring's first nodes has looked them up. Its neighbours alone would not do as
+    /// landmarks: each node would rest on the one before it, and the errors would add up.
+    pub fn handle_first_nodes(&mut self, Env { cx, view, .. }: &mut Env, mut peers: Vec<Peer>) {
+        peers.extend(view.known_peers());
+        peers.sort_by_key(|peer| peer.id());
+        peers.dedup_by_key(|peer| peer.id());
+        if cx.me.position().is_none() && self.survey.is_none() {
+            let landmarks = self.choose_landmarks(cx, view, &peers);
+            if !landmarks.is_empty() {
                 self.begin(cx, landmarks, ROUNDS);
             }
         }
@@ -133,11 +150,9 @@ impl Locator {
     /// Random nodes that have a position, or none if it is not this node's turn. Nodes that all fit themselves to
     /// a few landmarks at once end in a tangle that no single move improves. So the first ones go in ID order,
     /// and the very first measures nodes that have no position.
-    fn choose_landmarks(&mut self, cx: &mut Context, view: &View) -> Vec<Peer> {
-        let peers = view.known_peers();
+    fn choose_landmarks(&mut self, cx: &mut Context, view: &View, peers: &[Peer]) -> Vec<Peer> {
         let others = || peers.iter().filter(|peer| peer.id() != view.me.id());
-        let mut landmarks =
-            cx.rng.choose_multiple(others().filter(|peer| peer.position().is_some()), LANDMARKS);
+        let mut landmarks = cx.rng.choose_multiple(others().filter(|peer| has_position(peer)), LANDMARKS);
         if cx.me.position().is_none() && landmarks.len() < LANDMARKS {
             // One that doesn't know the others yet could take itself for the first.
             let last_needed = if landmarks.is_empty() { u8::MAX } else { shard_of(cx.me.id()) };
@@ -238,6 +253,10 @@ impl Locator {
         };
         Some((position?, samples.len()))
     }
+}
+
+fn has_position(peer: &Peer) -> bool {
+    peer.position().is_some()
 }
 
 /// A first position that is a little off is better than none.

@@ -35,6 +35,7 @@ pub(super) enum Purpose {
     Place(Contact),
     /// The record of a dead node, which may be back at another address.
     Record,
+    FirstNodes,
 }
 
 struct Lookup {
@@ -111,7 +112,7 @@ impl Lookups {
         let (purpose, target, attempt) = (lookup.purpose, lookup.target, lookup.attempts);
         let is_retry = attempt > 1;
         let want = match purpose {
-            Purpose::Caller { .. } => Want::Neighbourhood,
+            Purpose::Caller { .. } | Purpose::FirstNodes => Want::Neighbourhood,
             Purpose::Finger(_) | Purpose::Record => Want::Owner,
             Purpose::Place(_) => Want::Place,
         };
@@ -121,7 +122,7 @@ impl Lookups {
                 Purpose::Caller { by_fingers, .. } => !by_fingers,
                 // A node that has a place is checking the ring itself.
                 Purpose::Place(_) => env.view.chord.successors.is_empty(),
-                Purpose::Finger(_) | Purpose::Record => true,
+                Purpose::Finger(_) | Purpose::Record | Purpose::FirstNodes => true,
             };
         let mut query =
             Query { serial, target, want, hops: 0, past: false, asker: None, via: None, attempt, by_table };
@@ -266,6 +267,7 @@ impl Lookups {
                 }
                 env.raise(Signal::PlaceFound { through, owner, found });
             }
+            (Purpose::FirstNodes, _, Some(found)) => env.raise(Signal::FirstNodesFound(found.successors)),
             _ => {}
         }
     }

@@ -39,6 +39,9 @@ pub(super) enum Signal {
         owner: Peer,
         found: Neighbourhood,
     },
+    /// The locator wants the nodes with the lowest IDs.
+    FirstNodesSought,
+    FirstNodesFound(Vec<Peer>),
     /// Some run's record with this node's key.
     OwnRecord(Peer),
     /// Others hold this node dead at that incarnation.

@@ -7,8 +7,8 @@ use crate::types::{Peer, PeerInfo, Position, ms, secs};
 /// Round trips between three regions. A process is in the one of its index, modulo three.
 const TRIPS: [[u64; 3]; 3] = [[20, 100, 240], [100, 30, 180], [240, 180, 40]];
 
-fn three_regions(seed: u64, count: usize) -> Net {
-    let mut net = Net::new(seed, 100_000);
+fn three_regions(seed: u64, table_capacity: usize, count: usize) -> Net {
+    let mut net = Net::new(seed, table_capacity);
     net.paths = Box::new(|from, to| Some(ms(TRIPS[from % 3][to % 3]) / 2));
     grow(&mut net, count, ms(100));
     net.run(secs(120));
@@ -30,10 +30,11 @@ fn errors(net: &Net, processes: impl Iterator<Item = usize>) -> Vec<u64> {
 
 #[test]
 fn a_new_ring_learns_its_round_trips_and_then_publishes_nothing_under_jitter() {
-    for seed in 1..4 {
-        let mut net = three_regions(seed, 90);
+    for (seed, table_capacity) in (1..4).flat_map(|seed| [(seed, 100_000), (seed, 0)]) {
+        let mut net = three_regions(seed, table_capacity, 90);
         let errors = errors(&net, 0..90);
         let (median, high) = (errors[errors.len() / 2], errors[errors.len() * 95 / 100]);
+        println!("seed {seed}, table capacity {table_capacity}");
         assert!(median < 12 && high < 35, "seed {seed}: {median} and {high} ms");
 
         net.run(secs(600));
@@ -48,7 +49,7 @@ fn a_new_ring_learns_its_round_trips_and_then_publishes_nothing_under_jitter() {
 
 #[test]
 fn a_newcomer_has_its_position_before_any_table_lists_it() {
-    let mut net = three_regions(4, 60);
+    let mut net = three_regions(4, 100_000, 60);
     let newcomer = net.join(Some(0), |_| {});
     let id = net.peer(newcomer).id();
     net.run_until(secs(3), |net| net.nodes[..60].iter().any(|node| node.overlay.table.get(id).is_some()));
@@ -57,7 +58,7 @@ fn a_newcomer_has_its_position_before_any_table_lists_it() {
 
 #[test]
 fn a_wrong_position_is_put_right() {
-    let mut net = three_regions(5, 60);
+    let mut net = three_regions(5, 100_000, 60);
     let wrong = Position { point: [300, -300, 200, 0], height: 5, remoteness: 20 };
     let node = net.join(Some(0), |config| config.me.set_position(wrong));
     net.run(secs(300));
