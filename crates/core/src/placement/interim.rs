@@ -3,11 +3,11 @@
 //! A choice by zones and distances changes with much that takes nothing from a range: an upgrade, a new position,
 //! the restart of a node that isn't even a member. Only a missing copy or a wrong owner is worth a copy at full speed.
 
-use super::{HOSTS_MAX, distinct_hosts, may_sit};
+use super::{HOSTS_MAX, distinct_hosts, window};
 use crate::types::Peer;
 
 /// The holders that a range needs now, in ring order: its rightful owner, the members that may stay, and
-/// `rightful` holders for the seats that are left. Plain ring order has no interim, as in the first release.
+/// `rightful` holders for the seats that are left. Plain ring order has no interim.
 pub fn interim<'a>(
     clockwise: impl IntoIterator<Item = &'a Peer>,
     is_eligible: impl Fn(&Peer) -> bool,
@@ -24,7 +24,8 @@ pub fn interim<'a>(
     let mut places: Vec<usize> = (0..hosts.len()).collect();
     places.sort_by_key(|&place| {
         let peer = &hosts[place];
-        let may_stay = is_member(peer) && may_sit(peer, place, rightful.len());
+        // A leaving node looks no farther back for its seats.
+        let may_stay = is_member(peer) && place <= window(rightful.len());
         (place > 0, !may_stay, !rightful.contains(peer))
     });
     places.truncate(rightful.len());
@@ -35,17 +36,11 @@ pub fn interim<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::types::{PeerInfo, test_peer};
+    use crate::types::test_peer;
 
-    /// Nodes are letters, in ring order from `a`. One in upper case is of the first release.
+    /// Nodes are letters, in ring order from `a`.
     fn due(ring: &str, rightful: &str, members: &str) -> String {
-        let peer = |name: char| {
-            let peer = test_peer(name.to_ascii_lowercase() as u8, &name.to_string());
-            Peer::new(PeerInfo {
-                profile: peer.profile.clone().filter(|_| name.is_lowercase()),
-                ..(*peer).clone()
-            })
-        };
+        let peer = |name: char| test_peer(name as u8, &name.to_string());
         let (ring, rightful): (Vec<Peer>, Vec<Peer>) =
             (ring.chars().map(peer).collect(), rightful.chars().map(peer).collect());
         let due = interim(&ring, |_| true, &rightful, |peer| members.contains(&peer.host));
@@ -73,8 +68,8 @@ mod tests {
     }
 
     #[test]
-    fn a_member_of_the_first_release_stays_no_farther_than_it_would_look_on_leaving() {
-        assert_eq!(due("abcDef", "abe", "abD"), "abD");
-        assert_eq!(due("abcdEf", "abd", "abE"), "abd");
+    fn a_member_stays_no_farther_than_it_would_look_on_leaving() {
+        assert_eq!(due("abcdefghij", "abe", "abi"), "abi");
+        assert_eq!(due("abcdefghij", "abd", "abj"), "abd");
     }
 }

@@ -17,7 +17,7 @@ pub use self::interim::interim;
 use self::set::Set;
 use self::zones::Zones;
 pub use self::zones::{REGION_MS, provider_network};
-use crate::types::{Features, Peer, Position};
+use crate::types::{Peer, Position};
 
 /// A range's replicas come from so many hosts at most, clockwise from its end.
 pub const HOSTS_MAX: usize = 16;
@@ -44,12 +44,8 @@ pub fn replicas<'a>(
     is_eligible: impl Fn(&Peer) -> bool,
 ) -> Vec<Peer> {
     let mut candidates = Candidates::new();
-    let mut hosts = window(count);
+    let hosts = window(count);
     for peer in clockwise {
-        // The first release looks for seats in ring order, and passes on too short a list of successors.
-        if !peer.supports(Features::WIDE_PLACEMENT) {
-            hosts = count;
-        }
         if candidates.len() >= hosts {
             break;
         }
@@ -93,17 +89,6 @@ fn positions_if_apart(candidates: &[&Peer]) -> SmallVec<[Position; HOSTS_MAX]> {
     let positions = candidates.iter().map(|peer| peer.position().unwrap_or(first));
     let is_apart = positions.clone().any(|position| position.distance_ms(first) >= zones::ONE_PLACE_MS);
     positions.filter(|_| is_apart).collect()
-}
-
-/// The most open hosts that can come before a seated node, in a range of this owner's or any before it.
-pub fn hosts_before_max(owner: &Peer, replicas: usize) -> usize {
-    if owner.supports(Features::WIDE_PLACEMENT) { window(replicas) } else { replicas }
-}
-
-/// Whether a node that so many open hosts come before may have a seat. A leaving node looks no farther back
-/// for its seats, and one of the first release looks only one host beyond the replica count.
-pub fn may_sit(peer: &Peer, open_hosts_before: usize, replicas: usize) -> bool {
-    open_hosts_before <= hosts_before_max(peer, replicas)
 }
 
 /// The first eligible node of each host, for up to `count` hosts.

@@ -14,10 +14,9 @@ fn ring(letters: &str, edit: impl Fn(u8, &mut PeerInfo)) -> Vec<Peer> {
     (0..).zip(letters.bytes()).map(node).collect()
 }
 
-/// Regions on a line, 100 ms apart. `-` is a node of the first release, and `?` has no position yet.
+/// Regions on a line, 100 ms apart. `?` has no position yet.
 fn by_region(letter: u8, info: &mut PeerInfo) {
     match letter {
-        b'-' => info.profile = None,
         b'?' => {}
         _ => info.set_position(Position {
             point: [100 * i16::from(letter - b'a'), 0, 0, 0],
@@ -98,12 +97,6 @@ fn no_seat_lies_beyond_the_window() {
     assert_eq!(seats(&ring(&("a".repeat(16) + "bbbccc"), by_label), 7), [0, 1, 2, 3, 4, 5, 6]);
     assert_eq!(seats(&ring("aaaaaaaabc", by_label), 3), [0, 1, 2]);
     assert!((1..=15).all(|replicas| window(replicas) < 3 * replicas));
-}
-
-#[test]
-fn seats_end_at_a_node_of_the_first_release_unless_ring_order_needs_them() {
-    assert_eq!(seats(&ring("aaaa-aabbbccc", by_region), 7), [0, 1, 2, 3, 4, 5, 6]);
-    assert_eq!(seats(&ring("aaaaaaabb-bccc", by_region), 7), [0, 1, 2, 3, 4, 7, 8]);
 }
 
 #[test]

@@ -338,8 +338,7 @@ impl Chord {
             std::mem::replace(&mut reached, distance) < distance
         });
         let list = Selection::of(cx.config.replicas, UNBROKEN, one_lap).peers;
-        if list == self.successors && !list.iter().zip(&self.successors).any(|(new, old)| new.completes(old))
-        {
+        if list == self.successors {
             return;
         }
         let is_new_head = list.first().is_none_or(|head| !self.is_successor(head.id()));

@@ -159,7 +159,7 @@ impl Locator {
             if (0..=last_needed).any(|shard| view.table.is_filling(shard)) {
                 return Vec::new();
             }
-            let is_waiting = |peer: &&Peer| peer.profile.is_some() && peer.position().is_none();
+            let is_waiting = |peer: &&Peer| peer.position().is_none();
             let ahead = others().take_while(|peer| peer.id() < view.me.id()).filter(is_waiting).count();
             // One that can't measure must not hold the rest up for ever.
             let (had, reviews) = self.stalled;

@@ -127,12 +127,7 @@ impl Table {
     }
 
     pub fn sum(&self, shard: u8) -> u64 {
-        self.shards[usize::from(shard)].sums.all
-    }
-
-    /// Whether a shard has a record without a profile.
-    pub fn has_stripped(&self, shard: u8) -> bool {
-        self.shards[usize::from(shard)].sums.stripped != 0
+        self.shards[usize::from(shard)].sum
     }
 
     pub fn directory(&self, lists_this_node: bool) -> Directory {
@@ -152,7 +147,7 @@ impl Table {
     }
 
     pub fn insert(&mut self, peer: &Peer, now: Time) {
-        let is_listed = self.get(peer.id()).is_some_and(|listed| listed == peer && !peer.completes(listed));
+        let is_listed = self.get(peer.id()) == Some(peer);
         if self.distance(shard_of(peer.id())) < self.reach && !is_listed {
             self.replace(peer.id(), Some(peer), now);
             self.set_capacity(self.capacity);

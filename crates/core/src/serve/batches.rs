@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use super::Env;
 use super::agenda::{Agenda, Timed};
 use crate::context::pace::RealTime;
-use crate::types::{Contact, Features, Id, Mode, Peer, Span, Ticket, Time, ms};
+use crate::types::{Contact, Id, Mode, Peer, Span, Ticket, Time, ms};
 use crate::wire::ToOwner;
 
 /// As many IDs as fit a datagram.
@@ -79,8 +79,7 @@ impl Batches {
         else {
             return self.returned.push_back(get);
         };
-        let is_fit = owner.supports(Features::SHARED_CHECKS)
-            && self.resting.get(&owner.id()).is_none_or(|until| env.cx.now >= *until)
+        let is_fit = self.resting.get(&owner.id()).is_none_or(|until| env.cx.now >= *until)
             && !env.cx.links.is_unresponsive(owner.id(), env.cx.now);
         self.gathered
             .insert(span.last, Gathered { span, owner: is_fit.then_some(owner.contact), gets: vec![get] });

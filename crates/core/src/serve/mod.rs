@@ -145,7 +145,7 @@ impl Entry {
             }
             Request::Write(write) => return forward(Command::Write(write)),
             Request::Scan { span, limit, keys_only, filter } => {
-                return forward(Command::Scan { span, limit, keys_only, filter: Some(filter) });
+                return forward(Command::Scan { span, limit, keys_only, filter });
             }
             Request::Locate { id, by_fingers } => Inquiry::locate(id, by_fingers),
             Request::Inspect(contact) => Inquiry::inspect(contact.unwrap_or(env.cx.me.contact)),
@@ -279,11 +279,11 @@ impl Entry {
             }
             ToEntry::Declined { batch, index } => self.batches.handle_declined(env, batch, index),
             ToEntry::Inspected { tag, status } => self.inquiries.finish(tag, Ok(Response::Status(status))),
-            ToEntry::Ask { tag, id, have, wants_ack } => {
+            ToEntry::Ask { tag, id, have, .. } => {
                 if self.peers < env.cx.config.tuning.hub_askers_max && env.ring.is_joined() {
                     self.peers += 1;
                     let deadline = env.cx.pace.real_now() + env.cx.config.deadline;
-                    let mut asker = Asker { contact: from.contact, tag, have, wants_ack };
+                    let mut asker = Asker { contact: from.contact, tag, have };
                     self.gets.acknowledge(env, &mut asker, self.rounds.memory(id));
                     self.rounds.join(env, id, Reader::Peer(asker), deadline);
                 }

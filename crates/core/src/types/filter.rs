@@ -105,13 +105,11 @@ impl<'a> Sieve<'a> {
 }
 
 impl Filter {
-    /// Filters a page, unless its owner has. Those of the first release ignore filters.
+    /// Filters a page that has been read whole.
     pub fn apply(&self, mut page: Page) -> Page {
-        if page.left_out.is_none() {
-            let mut sieve = Sieve::new(self);
-            page.records.retain(|record| sieve.passes(Id::of_key(&record.key), record));
-            page.left_out = Some(sieve.finish());
-        }
+        let mut sieve = Sieve::new(self);
+        page.records.retain(|record| sieve.passes(Id::of_key(&record.key), record));
+        page.left_out = Some(sieve.finish());
         page
     }
 }

@@ -139,13 +139,12 @@ pub struct PeerInfo {
     pub machine: Option<u64>,
     #[n(5)]
     pub intake: Intake,
-    /// `None` if the node is of the first release, or if such a node has passed the record on.
+    /// `None` in a roster that release 0.1.0 drew up or passed on.
     #[n(6)]
     pub profile: Option<Profile>,
 }
 
-/// A record is the same with its profile stripped, as the first release strips it. Rosters and successor
-/// lists would otherwise differ by the path that they had taken.
+/// Leaves the profile out, as one disk may hold a roster with profiles and another the same without.
 impl PartialEq for PeerInfo {
     fn eq(&self, other: &PeerInfo) -> bool {
         let PeerInfo { contact, boot, incarnation, host, machine, intake, profile: _ } = self;
@@ -168,14 +167,8 @@ impl PeerInfo {
         self.contact.id()
     }
 
-    /// False also if the record's profile was stripped on its way, so the node may yet have them.
     pub fn supports(&self, features: Features) -> bool {
         self.profile.as_ref().is_some_and(|profile| profile.features.includes(features))
-    }
-
-    /// Whether this is the same record with the profile that the other has lost.
-    pub fn completes(&self, other: &PeerInfo) -> bool {
-        self.profile.is_some() && other.profile.is_none() && self == other
     }
 
     pub fn position(&self) -> Option<Position> {

@@ -1,4 +1,4 @@
-//! The part of a node's record that the first release doesn't know.
+//! What a node's record says of its version and its whereabouts.
 
 use std::fmt;
 
@@ -6,31 +6,17 @@ use minicbor::{Decode, Encode};
 
 use crate::types::Position;
 
-/// What a node's version can do beyond wire version 1, one bit each.
+/// What a node's version can do that others may not, one bit each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
 pub struct Features(#[n(0)] pub u64);
 
 impl Features {
-    /// Its leave looks for seats as far back as any placement reaches.
-    pub const WIDE_PLACEMENT: Features = Features(1 << 0);
-    /// It fetches records for itself, and serves others that do.
-    pub const PULLS: Features = Features(1 << 3);
-    /// As an owner, it answers batches of gets.
-    pub const SHARED_CHECKS: Features = Features(1 << 5);
-    /// Its transport reads wire version 2.
-    pub const WIRE_2: Features = Features(1 << 8);
-    /// It takes long values in pieces, and passes them on.
-    pub const PARCELS: Features = Features(1 << 4);
+    /// Every node that is admitted has these. Release 0.2.0 still looks for them.
+    pub const SINCE_0_2: Features = Features(0b1_0011_1001);
 
     /// All that this version has.
-    pub const CURRENT: Features = Features::all_of(&[
-        Features::PARCELS,
-        Features::WIDE_PLACEMENT,
-        Features::WIRE_2,
-        Features::SHARED_CHECKS,
-        Features::PULLS,
-    ]);
+    pub const CURRENT: Features = Features::all_of(&[Features::SINCE_0_2]);
 
     pub const fn all_of(list: &[Features]) -> Features {
         match list {

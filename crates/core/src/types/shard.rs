@@ -20,38 +20,25 @@ pub(crate) fn record_hash(peer: &Peer) -> u64 {
     xxh3_64_with_seed(&peer.contact.key.0, FxBuildHasher.hash_one((peer.boot, peer.incarnation)))
 }
 
-/// Of records' hashes, by exclusive or.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub(crate) struct Sums {
-    pub all: u64,
-    /// Of those that have no profile. Digests leave this out, as the first release doesn't know it.
-    pub stripped: u64,
-}
-
-impl Sums {
-    fn toggle(self, peer: &Peer) -> Sums {
-        let hash = record_hash(peer);
-        Sums { all: self.all ^ hash, stripped: self.stripped ^ if peer.profile.is_none() { hash } else { 0 } }
-    }
-}
-
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Shard {
     /// In ID order.
     pub peers: Vec<Peer>,
-    pub sums: Sums,
+    /// Of the records' hashes, by exclusive or.
+    pub sum: u64,
 }
 
 impl Shard {
     /// This shard with `new` in place of the records at `old`.
     pub fn splice(&self, old: Range<usize>, new: Option<&Peer>, shared: Option<&SharedRing>) -> Arc<Shard> {
-        let sums = self.peers[old.clone()].iter().chain(new).fold(self.sums, Sums::toggle);
+        let sum =
+            self.peers[old.clone()].iter().chain(new).fold(self.sum, |sum, peer| sum ^ record_hash(peer));
         let make = || {
             let peers = self.peers[..old.start].iter().chain(new).chain(&self.peers[old.end..]);
-            Shard { peers: peers.cloned().collect(), sums }
+            Shard { peers: peers.cloned().collect(), sum }
         };
         match shared {
-            Some(shared) => shared.intern(sums, make),
+            Some(shared) => shared.intern(sum, make),
             None => Arc::new(make()),
         }
     }
@@ -61,7 +48,7 @@ impl Shard {
         let mut shards = vec![Shard::default(); SHARDS];
         for peer in peers {
             let shard = &mut shards[usize::from(shard_of(peer.id()))];
-            shard.sums = shard.sums.toggle(&peer);
+            shard.sum ^= record_hash(&peer);
             shard.peers.push(peer);
         }
         shards.into_iter().map(Arc::new).collect()
@@ -76,30 +63,30 @@ pub struct SharedRing(Arc<SharedShards>);
 #[derive(Debug)]
 struct SharedShards {
     initial: Vec<Arc<Shard>>,
-    by_sums: Mutex<FxHashMap<Sums, Weak<Shard>>>,
+    by_sum: Mutex<FxHashMap<u64, Weak<Shard>>>,
 }
 
 impl SharedRing {
     pub fn new(peers: Vec<Peer>) -> SharedRing {
         let initial = Shard::all_of(peers);
-        let by_sums = initial.iter().map(|shard| (shard.sums, Arc::downgrade(shard))).collect();
-        SharedRing(Arc::new(SharedShards { initial, by_sums: Mutex::new(by_sums) }))
+        let by_sum = initial.iter().map(|shard| (shard.sum, Arc::downgrade(shard))).collect();
+        SharedRing(Arc::new(SharedShards { initial, by_sum: Mutex::new(by_sum) }))
     }
 
     pub(crate) fn initial(&self) -> &[Arc<Shard>] {
         &self.0.initial
     }
 
-    fn intern(&self, sums: Sums, make: impl FnOnce() -> Shard) -> Arc<Shard> {
-        let mut by_sums = self.0.by_sums.lock().expect("nothing panics under this lock");
-        by_sums.get(&sums).and_then(Weak::upgrade).unwrap_or_else(|| {
-            if by_sums.len() == by_sums.capacity() {
-                by_sums.retain(|_, shard| shard.strong_count() > 0);
-                let len = by_sums.len();
-                by_sums.reserve(len);
+    fn intern(&self, sum: u64, make: impl FnOnce() -> Shard) -> Arc<Shard> {
+        let mut by_sum = self.0.by_sum.lock().expect("nothing panics under this lock");
+        by_sum.get(&sum).and_then(Weak::upgrade).unwrap_or_else(|| {
+            if by_sum.len() == by_sum.capacity() {
+                by_sum.retain(|_, shard| shard.strong_count() > 0);
+                let len = by_sum.len();
+                by_sum.reserve(len);
             }
             let shard = Arc::new(make());
-            by_sums.insert(sums, Arc::downgrade(&shard));
+            by_sum.insert(sum, Arc::downgrade(&shard));
             shard
         })
     }

@@ -63,10 +63,11 @@ pub enum ToEntry {
     #[n(2)] Outcome { #[n(0)] serial: u64, #[n(1)] outcome: Outcome },
     #[n(3)] Inspect { #[n(0)] tag: u64 },
     #[n(4)] Inspected { #[n(0)] tag: u64, #[n(1)] status: Box<Status> },
-    /// Asks a hub to get a key. `have` spares the bytes of a record that the asker holds.
+    /// Asks a hub to get a key. `have` spares the bytes of a record that the asker holds. Release 0.2.0 needs `wants_ack` set.
     #[n(5)] Ask { #[n(0)] tag: u64, #[n(1)] id: Id, #[n(2)] have: Option<Version>, #[n(3)] #[cbor(default)] wants_ack: bool },
     #[n(6)] Told { #[n(0)] tag: u64, #[n(1)] told: Told, #[n(2)] is_hot: bool },
     #[n(7)] Hail { #[n(0)] tag: u64 },
+    /// Release 0.2.0 needs `acks` set.
     #[n(8)] Hailed { #[n(0)] tag: u64, #[n(1)] #[cbor(default)] acks: bool },
     /// The sender has chosen this hub, and wants to hear of hot keys.
     #[n(9)] Enlist,
@@ -86,7 +87,6 @@ pub enum ToEntry {
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
 pub enum Told {
-    #[n(0)] Unchanged,
     #[n(1)] Value(#[n(0)] Option<Record>),
     /// The asker holds that version, or was sent it in [`ToEntry::Taken`].
     #[n(2)] Version(#[n(0)] Version),
@@ -209,8 +209,7 @@ pub enum Command {
     #[n(0)] Write(#[n(0)] Write),
     /// A get that the members' reports could not settle.
     #[n(1)] Get(#[n(0)] Id),
-    /// The first release sends no `filter`, and ignores one.
-    #[n(2)] Scan { #[n(0)] span: Span, #[n(1)] limit: u32, #[n(2)] keys_only: bool, #[n(3)] filter: Option<Filter> },
+    #[n(2)] Scan { #[n(0)] span: Span, #[n(1)] limit: u32, #[n(2)] keys_only: bool, #[n(3)] filter: Filter },
 }
 
 impl Command {
@@ -242,7 +241,7 @@ pub enum Outcome {
     #[n(8)] Expired { #[n(0)] clock: u64 },
     /// Refused, because the members are on fewer than three hosts.
     #[n(5)] TooFewHosts,
-    /// Refused for the owner's upload cap. Only for a scan with a filter, as is the next.
+    /// Refused for the owner's upload cap. Only for a scan, as is the next.
     #[n(16)] Later { #[n(0)] wait_ms: u32 },
     /// A long page is on its way, so asking again would only double it.
     #[n(17)] PageComing { #[n(0)] len: u32 },

@@ -118,7 +118,7 @@ impl Sessions {
         if let Some(record) = self.directory.find(name_of(key)).filter(|record| record.contact.key == *key) {
             let is_same_run = record.boot == peer.boot;
             peer.is_acknowledged &= is_same_run;
-            peer.is_upgraded = record.supports(Features::WIRE_2) || peer.is_upgraded && is_same_run;
+            peer.is_upgraded = record.supports(Features::SINCE_0_2) || peer.is_upgraded && is_same_run;
         }
         Some(peer)
     }

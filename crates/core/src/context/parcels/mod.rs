@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 use super::Context;
 use super::links::{Links, backoff};
 use super::pace::RealTime;
-use crate::types::{Contact, Features, Id, Mode, NodeKey, Peer, Sender, Time, secs};
+use crate::types::{Contact, Id, Mode, NodeKey, Peer, Sender, Time, secs};
 use crate::wire::{Chains, Expiry, Label, Letter, Message, PIECES_MAX, Submit, ToParcels};
 
 /// A value of up to this many pieces is light. It goes down as many chains as come to that, which is quicker, and
@@ -86,10 +86,6 @@ impl Parcel {
         self.value.len()
     }
 
-    pub fn suits(peer: &Peer) -> bool {
-        peer.supports(Features::PARCELS)
-    }
-
     /// Sends it to those of the recipients that it hasn't reached, the first of them first, and returns how long
     /// that should take.
     pub fn spread(&self, cx: &mut Context, recipients: &[Peer]) -> Duration {
@@ -98,7 +94,7 @@ impl Parcel {
             cx.parcels.0.entry(label).or_insert_with(|| Held::new(Contents::Whole(self.value.clone())));
         (held.contents, held.used_at) = (Contents::Whole(self.value.clone()), cx.now);
         let mut nodes = vec![me];
-        for peer in recipients.iter().filter(|peer| Parcel::suits(peer)) {
+        for peer in recipients {
             if peer.contact.key != me.key && held.reach(peer.contact.key) {
                 nodes.push(peer.contact);
             }
@@ -113,9 +109,9 @@ impl Parcel {
         Links::transfer_time(self.value.len()) * count
     }
 
-    /// The letter as it should travel to that node, which [`Parcel::spread`] has been given.
-    pub fn wrap(parcel: Option<&Parcel>, to: &Peer, mut letter: Letter) -> Message {
-        match parcel.filter(|_| Parcel::suits(to)) {
+    /// The letter as it should travel to a node that [`Parcel::spread`] has been given.
+    pub fn wrap(parcel: Option<&Parcel>, mut letter: Letter) -> Message {
+        match parcel {
             Some(parcel) => {
                 letter.set_value(Bytes::new());
                 ToParcels::Cover { label: parcel.label, letter: letter.into() }.into()

@@ -44,7 +44,7 @@ impl Net {
         let peers: Vec<Peer> = self.nodes.iter().map(|node| node.me.clone()).collect();
         let cx = &mut self.nodes[from];
         let parcel = Parcel::new(cx, Id(1), &value()).unwrap();
-        peers[covered].iter().for_each(|to| cx.send(&to.contact, Parcel::wrap(Some(&parcel), to, letter())));
+        peers[covered].iter().for_each(|to| cx.send(&to.contact, Parcel::wrap(Some(&parcel), letter())));
         parcel.spread(cx, &peers[from + 1..]);
     }
 

@@ -130,7 +130,7 @@ impl Clearance {
     fn is_too_far(&self, env: &Env, around: &Neighbourhood) -> bool {
         let (replicas, reach) = (env.cx.config.replicas.into(), self.at.distance_to(env.cx.me.id()));
         let comes_first = |peer: &Peer| peer.intake == Intake::Open && self.at.distance_to(peer.id()) < reach;
-        let hosts_max = placement::hosts_before_max(&around.successors[0], replicas);
+        let hosts_max = placement::window(replicas);
         placement::distinct_hosts(&around.successors, hosts_max + 1, comes_first).len() > hosts_max
     }
 

@@ -5,25 +5,17 @@ use std::time::Duration;
 use super::claim::{Claim, Follower};
 use super::state::fills::{ANSWER_LIFE, Filling, Progress};
 use crate::replica::env::Env;
-use crate::types::{Features, Peer, ms, secs};
+use crate::types::{Peer, ms, secs};
 use crate::wire::{Fill, Priority, ToMember, ToTransfer};
 
 const REPEAT_INTERVAL: Duration = secs(1);
-
-/// Whether a node pulls records, and serves those who do. The first release only takes and sends sweeps.
-pub(super) fn pulls(env: &Env, peer: &Peer) -> bool {
-    peer.supports(Features::PULLS) || env.latest(peer).supports(Features::PULLS)
-}
 
 impl Claim {
     /// Keeps a node pulling the span's records, and returns its latest word. Call it for as long as that is wanted.
     pub fn fill(&mut self, env: &mut Env, peer: &Peer, priority: Priority) -> Option<Progress> {
         let now = env.cx.now;
         let is_source = |(_, member): &(u8, &Follower)| {
-            member.in_step
-                && !member.is_silent(env)
-                && pulls(env, &member.peer)
-                && member.peer.id() != peer.id()
+            member.in_step && !member.is_silent(env) && member.peer.id() != peer.id()
         };
         let sources: Vec<u8> = (0..).zip(&self.followers).filter(is_source).map(|(seat, _)| seat).collect();
         let (route, may_retire) =

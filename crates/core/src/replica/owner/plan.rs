@@ -22,7 +22,7 @@ pub(super) struct Member {
 /// A node that has just agreed to take a seat.
 pub(super) struct Volunteer {
     pub peer: Peer,
-    /// It has pulled the records, or is of a version that can't until it is seated.
+    /// It has pulled the records.
     pub is_filled: bool,
 }
 

@@ -79,8 +79,8 @@ impl Proposal {
             }
             timeout = timeout.max(env.cx.links.timeout(seat.id()));
             let (member, accept) = (env.latest(seat), Letter::Accept(self.accept.clone().into()));
-            env.cx.send(&env.latest_contact(seat), Parcel::wrap(self.parcel.as_ref(), &member, accept));
-            match self.parcel.is_some() && Parcel::suits(&member) {
+            env.cx.send(&env.latest_contact(seat), Parcel::wrap(self.parcel.as_ref(), accept));
+            match self.parcel.is_some() {
                 true => covered.push(member),
                 false => whole_copies += 1,
             }

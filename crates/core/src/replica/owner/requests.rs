@@ -127,10 +127,7 @@ impl Requests {
                 return true;
             }
             Command::Write(_) if is_open && claim.lacks_hosts(env) => {
-                // The first release doesn't know this outcome, and goes by the refusal.
-                let (serial, outcome) = (job.client.serial, Outcome::TooFewHosts);
-                env.cx.send(&job.client.sender.contact, ToEntry::Outcome { serial, outcome });
-                self.refuse(env, job.client, job.id);
+                self.answer(env, job.client, Outcome::TooFewHosts);
                 return true;
             }
             Command::Write(Write { change: Change::Put(_), .. }) if is_open && claim.lacks_room(env) => {
@@ -237,7 +234,7 @@ impl Requests {
         client: Client,
         span: Span,
         (limit, keys_only): (u32, bool),
-        filter: Option<Filter>,
+        filter: Filter,
     ) {
         let is_repeat =
             |other: &Snapshot| (other.client.sender, other.client.serial) == (client.sender, client.serial);
@@ -249,17 +246,15 @@ impl Requests {
         let is_local = client.sender.contact.key == env.cx.me.contact.key;
         let len_max = match if is_local { Ok(PAGE_LEN_MAX) } else { self.page_pacer.admit(env) } {
             Ok(len_max) => len_max,
-            // The first release asks again by itself.
-            Err(_) if filter.is_none() => return,
             Err(wait) => {
                 return self.answer(env, client, Outcome::Later { wait_ms: wait.as_millis() as u32 + 1 });
             }
         };
-        let is_announced = !is_local && filter.is_some();
+        let is_announced = !is_local;
         let owned = Span::new(span.first, span.last.min(claim.span.last));
         let limit = limit.clamp(1, env.cx.config.tuning.page_records_max) as usize;
-        let filter = &filter.unwrap_or_default();
-        let (covered, mut page) = pages::read(env, Query { span: owned, limit, keys_only, filter, len_max });
+        let (covered, mut page) =
+            pages::read(env, Query { span: owned, limit, keys_only, filter: &filter, len_max });
         page.next = (covered.last < span.last).then(|| covered.last.next());
         if !is_local {
             self.page_pacer.charge(env, &page);

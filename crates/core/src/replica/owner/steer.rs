@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use super::candidates::Candidates;
 use super::claim::{Claim, Follower};
-use super::fills::pulls;
 use super::plan::{Goals, Member, Situation, Volunteer};
 use crate::replica::env::Env;
 use crate::rules::succession::{self, count_hosts};
@@ -153,9 +152,7 @@ impl Claim {
     fn follow_news(&mut self, around: &Neighbourhood) {
         for news in &around.successors {
             let is_older = |known: &&mut Follower| {
-                // The first release strips the profile from a record that it passes on.
-                let rank = |peer: &Peer| (peer.incarnation, peer.profile.is_some());
-                known.peer.boot == news.boot && rank(&known.peer) < rank(news)
+                known.peer.boot == news.boot && known.peer.incarnation < news.incarnation
             };
             if let Some(follower) = self.follower_mut(news.id()).filter(is_older) {
                 follower.peer = news.clone();
@@ -177,9 +174,6 @@ impl Claim {
             return None;
         }
         let peer = candidates.volunteer(env, peer)?;
-        if !pulls(env, &peer) {
-            return (peer.intake == Intake::Open).then_some(Volunteer { peer, is_filled: true });
-        }
         let progress = progress.filter(|progress| progress.boot == peer.boot && !peer.intake.is_closed())?;
         Some(Volunteer { peer, is_filled: progress.is_done })
     }

@@ -1,14 +1,13 @@
 //! Bringing each member into step: compare digests, narrow down what differs, and send it at a capped rate.
 //!
 //! A member that differs is first told to pull what it can from all the others, and is swept once it has. So a
-//! sweep carries records only for small repairs, and to members of the first release, which don't pull.
+//! sweep carries records only for small repairs.
 //!
 //! Nothing here is kept on disk. After an interruption, the parts already sent match by digest.
 
 use std::time::Duration;
 
 use super::claim::{Claim, Follower};
-use super::fills::pulls;
 use super::state::sweeps::{Flight, Means, Pulling, Sweeps};
 use crate::context::links::backoff;
 use crate::replica::env::Env;
@@ -116,8 +115,7 @@ impl Claim {
             Reply::Differs(theirs) => {
                 let (own, records_max) = (env.disk.summary(span), env.cx.config.tuning.bucket_records_max);
                 let buckets = own.buckets(records_max).max(theirs.buckets(records_max));
-                let may_pull =
-                    !follower.in_step && !env.cx.is_me(&follower.peer) && pulls(env, &follower.peer);
+                let may_pull = !follower.in_step && !env.cx.is_me(&follower.peer);
                 if may_pull && buckets > 1 && sweeps.pulling == Pulling::NotYet {
                     sweeps.pulling = Pulling::UnderWay;
                     sweeps.owed.push_front((span, Means::Digest));

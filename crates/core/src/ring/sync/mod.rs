@@ -37,8 +37,6 @@ const UNLISTED_MIN: usize = 3;
 const MERGING_TIME: Duration = secs(10);
 /// Ticks that a successor may be missing from the table before this node announces it.
 const UNLISTED_TICKS: u32 = 3;
-/// Rounds between two pulls of stripped records, while those bring no profile: the nodes may have none.
-const RESTORE_REST: u32 = 32;
 /// An announcement costs every node a record. While many tables are behind, as after a cut, repeating it would
 /// only keep them busy. So a node rests this long, for each node of the ring, before it makes another.
 const ANNOUNCING_REST_PER_NODE: Duration = ms(10);
@@ -88,10 +86,6 @@ pub(super) struct Sync {
     recent_len: usize,
     /// Until then an entry needs only one partner's word and none is dropped, but rounds keep their breadth.
     keeping_until: Time,
-    /// The shard whose stripped records this round asks for.
-    restoring: Option<u8>,
-    /// Rounds until the next one that does.
-    restore_rest: u32,
 }
 
 /// Zero for a shard that isn't whole.
@@ -165,7 +159,6 @@ impl Sync {
             self.partner = Sync::random_peer(env);
             if let Some(partner) = self.partner {
                 env.cx.send(&partner, OverlayMessage::Compare(group_sums(&env.view.table).collect()));
-                self.plan_restoring(env, partner);
             }
         }
         self.start_pulls(env);
@@ -184,20 +177,6 @@ impl Sync {
             (self.recent_len, self.keeping_until) = (len, env.cx.now + KEEPING_TIME);
         }
         self.recent_len = len.min(self.recent_len + 1 + len / 4096);
-    }
-
-    /// Digests don't show that the first release has stripped a record, so some rounds ask for such records anew.
-    fn plan_restoring(&mut self, env: &mut Env, partner: Contact) {
-        let last = self.restoring.take().unwrap_or_else(|| env.cx.rng.u8(..));
-        self.restore_rest = self.restore_rest.saturating_sub(1);
-        let is_upgraded = env.view.record(partner.id()).is_some_and(|peer| peer.profile.is_some());
-        if self.restore_rest == 0 && is_upgraded {
-            let mut shards = (1..=u8::MAX).chain([0]).map(|step| last.wrapping_add(step));
-            self.restoring =
-                shards.find(|shard| env.view.table.has_stripped(*shard) && env.view.table.is_whole(*shard));
-            self.differing.extend(self.restoring);
-            self.restore_rest = RESTORE_REST;
-        }
     }
 
     /// The ring is the authority: each node sees to it that its near successors are in the table. The first alone
@@ -276,11 +255,7 @@ impl Sync {
     fn weigh(&mut self, env: &mut Env, from: &Sender, peer: &Peer, is_far_behind: bool) {
         let id = peer.id();
         let is_known = env.view.table.get(id).is_some() || id == env.cx.me.id();
-        if let Some(listed) = env.view.table.get(id).filter(|listed| *listed == peer) {
-            if peer.completes(listed) {
-                self.restore_rest = 0;
-                env.view.list(env.cx, peer);
-            }
+        if env.view.table.get(id) == Some(peer) {
             return;
         }
         if is_known {

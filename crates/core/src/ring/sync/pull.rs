@@ -101,8 +101,7 @@ impl Sync {
                 if shard > first && (!is_wanted || held + peers.len() > PULL_HASHES_MAX) {
                     break;
                 }
-                let is_named = |peer: &&Peer| peer.profile.is_some() || self.restoring != Some(shard);
-                hashes.extend(peers.iter().filter(is_named).map(|peer| short_hash(peer, serial)));
+                hashes.extend(peers.iter().map(|peer| short_hash(peer, serial)));
                 (held, last) = (held + peers.len(), shard);
             }
             let lane = &mut self.lanes[lane];

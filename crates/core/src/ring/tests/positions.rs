@@ -2,7 +2,7 @@
 
 use super::grow;
 use super::net::Net;
-use crate::types::{Peer, PeerInfo, Position, ms, secs};
+use crate::types::{Position, ms, secs};
 
 /// Round trips between three regions. A process is in the one of its index, modulo three.
 const TRIPS: [[u64; 3]; 3] = [[20, 100, 240], [100, 30, 180], [240, 180, 40]];
@@ -72,22 +72,4 @@ fn a_ring_on_one_network_has_no_positions_even_with_slow_nodes() {
     grow(&mut net, 30, ms(100));
     net.run(secs(300));
     assert!(net.ring().iter().all(|peer| peer.position().is_none()));
-}
-
-#[test]
-fn a_table_gets_back_the_profiles_that_the_first_release_stripped() {
-    let mut net = Net::new(7, 100_000);
-    grow(&mut net, 40, ms(100));
-    net.run_until(secs(30), Net::is_converged);
-    let ring = net.ring();
-    net.with(0, |overlay, cx| {
-        for peer in ring.iter().filter(|peer| !cx.is_me(peer)) {
-            overlay.view.table.remove(peer.id(), cx.now);
-            overlay.view.table.insert(&Peer::new(PeerInfo { profile: None, ..(**peer).clone() }), cx.now);
-        }
-    });
-    let is_restored =
-        |net: &Net| net.nodes[0].overlay.known_peers().iter().all(|peer| peer.profile.is_some());
-    assert!(!is_restored(&net));
-    net.run_until(secs(400), is_restored);
 }

@@ -96,7 +96,7 @@ impl View {
             return None;
         }
         let known = self.record(id).cloned();
-        let is_better = |known: &&Peer| known.incarnation < peer.incarnation || peer.completes(known);
+        let is_better = |known: &&Peer| known.incarnation < peer.incarnation;
         let newest = known.as_ref().filter(|known| !is_better(known)).unwrap_or(peer);
         if (newest.boot, newest.incarnation) == (peer.boot, peer.incarnation) && newest != peer {
             // One of the two is false. Only a new incarnation displaces it from wherever it has spread.

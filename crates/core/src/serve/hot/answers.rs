@@ -25,8 +25,6 @@ pub(in crate::serve) struct Asker {
     pub tag: u64,
     /// A version whose bytes it holds, or has been sent.
     pub have: Option<Version>,
-    /// False for a node of the first release, which knows only a single answer.
-    pub wants_ack: bool,
 }
 
 #[derive(Default)]
@@ -50,26 +48,21 @@ impl Answers {
     }
 
     pub fn acknowledge(&mut self, env: &mut Env, asker: &mut Asker, memory: Memory) {
-        if asker.wants_ack {
-            let is_short = |record: &Record| record.len() <= env.cx.config.tuning.short_record_max as usize;
-            let is_news = |record: &Record| Some(record.version) != asker.have && !memory.is_changing;
-            let likely = memory.record.clone().filter(is_short).filter(is_news);
-            asker.have = likely.as_ref().map(|record| record.version).or(asker.have);
-            self.send(
-                env,
-                &asker.contact,
-                ToEntry::Taken { tag: asker.tag, likely: likely.clone() },
-                likely.as_ref(),
-            );
-        }
+        let is_short = |record: &Record| record.len() <= env.cx.config.tuning.short_record_max as usize;
+        let is_news = |record: &Record| Some(record.version) != asker.have && !memory.is_changing;
+        let likely = memory.record.clone().filter(is_short).filter(is_news);
+        asker.have = likely.as_ref().map(|record| record.version).or(asker.have);
+        self.send(
+            env,
+            &asker.contact,
+            ToEntry::Taken { tag: asker.tag, likely: likely.clone() },
+            likely.as_ref(),
+        );
     }
 
     pub fn tell(&mut self, env: &mut Env, asker: Asker, record: Option<&Record>, is_hot: bool) {
         let told = match record {
-            Some(record) if Some(record.version) == asker.have && asker.wants_ack => {
-                Told::Version(record.version)
-            }
-            Some(record) if Some(record.version) == asker.have => Told::Unchanged,
+            Some(record) if Some(record.version) == asker.have => Told::Version(record.version),
             record => Told::Value(record.cloned()),
         };
         let is_short = !matches!(told, Told::Value(Some(_)));
@@ -103,7 +96,7 @@ mod tests {
         let mut answer_each = |micros: u64, from: u64| {
             for time in (from..from + 1_000_000).step_by(micros as usize) {
                 bench.go_to(Time(time));
-                let asker = Asker { contact: node(1).contact, tag: TAG, have: None, wants_ack: true };
+                let asker = Asker { contact: node(1).contact, tag: TAG, have: None };
                 answers.tell(&mut bench.env(), asker, None, true);
             }
             answers.is_overloaded(bench.cx.now)

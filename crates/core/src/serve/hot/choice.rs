@@ -20,17 +20,10 @@ pub(in crate::serve) fn hub_count(env: &Env) -> usize {
     (env.ring.known_peer_count() / NODES_PER_HUB).max(env.cx.config.tuning.hubs_min).next_power_of_two()
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) struct Hub {
-    pub contact: Contact,
-    /// Whether it acknowledges a question. The first release doesn't.
-    pub acks: bool,
-}
-
 #[derive(Default)]
 pub(super) struct Choice {
     /// The first two to answer the last hail. This node has enlisted with the first, and the other is a spare.
-    hubs: Vec<Hub>,
+    hubs: Vec<Contact>,
     /// How many hubs there were to choose from.
     count: usize,
     /// The last hail's tag, and how many have answered it.
@@ -41,19 +34,19 @@ pub(super) struct Choice {
 
 impl Choice {
     /// None if this node is its own nearest hub.
-    pub fn hub(&self, env: &Env) -> Option<Hub> {
-        let hub = self.hubs.iter().find(|hub| !env.cx.links.is_unresponsive(hub.contact.id(), env.cx.now));
-        hub.copied().filter(|hub| hub.contact.key != env.cx.me.contact.key)
+    pub fn hub(&self, env: &Env) -> Option<Contact> {
+        let hub = self.hubs.iter().find(|hub| !env.cx.links.is_unresponsive(hub.id(), env.cx.now));
+        hub.copied().filter(|hub| hub.key != env.cx.me.contact.key)
     }
 
-    pub fn spare_for(&self, asked: Hub) -> Option<Hub> {
+    pub fn spare_for(&self, asked: Contact) -> Option<Contact> {
         self.hubs.iter().copied().find(|hub| *hub != asked)
     }
 
     /// Chooses a hub now and then, before it is needed: a flash crowd leaves no time.
     pub fn handle_tick(&mut self, env: &mut Env) {
         let is_silent =
-            self.hubs.first().is_some_and(|hub| env.cx.links.is_unresponsive(hub.contact.id(), env.cx.now));
+            self.hubs.first().is_some_and(|hub| env.cx.links.is_unresponsive(hub.id(), env.cx.now));
         // One lost packet makes a hub look silent for a round trip.
         self.silent_since = is_silent.then(|| self.silent_since.unwrap_or(env.cx.now));
         if self.silent_since.take_if(|since| env.cx.now - *since >= SILENCE_MAX).is_some() {
@@ -78,10 +71,10 @@ impl Choice {
         hubs.iter().take(HAILS).for_each(|hub| env.cx.send(&hub.contact, ToEntry::Hail { tag }));
     }
 
-    pub fn handle_hailed(&mut self, env: &mut Env, hub: Hub, tag: u64) {
+    pub fn handle_hailed(&mut self, env: &mut Env, hub: Contact, tag: u64) {
         if self.hail == (tag, 0) {
             (self.hubs, self.hail_at) = (vec![hub], env.cx.now + env.cx.jitter(CHOICE_LIFE));
-            self.hub(env).iter().for_each(|hub| env.cx.send(&hub.contact, ToEntry::Enlist));
+            self.hub(env).iter().for_each(|hub| env.cx.send(hub, ToEntry::Enlist));
         } else if self.hail == (tag, 1) && !self.hubs.contains(&hub) {
             self.hubs.push(hub);
         } else {
@@ -92,7 +85,7 @@ impl Choice {
 
     /// A full hub answers no more hails, so the next choice will be another.
     pub fn handle_full(&mut self, env: &mut Env, from: &Contact) {
-        if self.hubs.first().is_some_and(|hub| hub.contact == *from) {
+        if self.hubs.first().is_some_and(|hub| hub == from) {
             self.hail_at = self.hail_at.min(env.cx.now + env.cx.jitter(SILENCE_MAX));
         }
     }

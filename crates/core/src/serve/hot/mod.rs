@@ -14,8 +14,8 @@ use std::time::Duration;
 
 use self::answers::Answers;
 pub(super) use self::answers::Asker;
+use self::choice::Choice;
 pub(super) use self::choice::hub_count;
-use self::choice::{Choice, Hub};
 use self::question::{Question, Step};
 use self::subscribers::Subscribers;
 use super::Env;
@@ -102,7 +102,7 @@ impl Gets {
             // If it is news here, it may be to the hub too.
             if !self.is_hot(id, env.cx.now) {
                 self.note_heat(id, true, env.cx.now);
-                self.choice.hub(env).iter().for_each(|hub| env.cx.send(&hub.contact, ToEntry::FoundHot(id)));
+                self.choice.hub(env).iter().for_each(|hub| env.cx.send(hub, ToEntry::FoundHot(id)));
             }
             self.subscribers.note_hot(env, id);
         }
@@ -127,9 +127,7 @@ impl Gets {
             {
                 env.cx.send(&from.contact, ToEntry::Hailed { tag, acks: true })
             }
-            ToEntry::Hailed { tag, acks } => {
-                self.choice.handle_hailed(env, Hub { contact: from.contact, acks }, tag)
-            }
+            ToEntry::Hailed { tag, .. } => self.choice.handle_hailed(env, from.contact, tag),
             ToEntry::Taken { tag, likely } => {
                 _ = self.questions.update(tag, |question| question.handle_taken(env, from, likely))
             }

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use super::choice::{Choice, Hub};
+use super::choice::Choice;
 use crate::serve::Env;
 use crate::serve::agenda::Timed;
-use crate::types::{Id, Record, Sender, Time, secs};
+use crate::types::{Contact, Id, Record, Sender, Time, secs};
 use crate::wire::{ToEntry, Told};
 
 const TRIES_MAX: u8 = 8;
@@ -22,8 +22,8 @@ pub(super) enum Step {
 pub(super) struct Question {
     tag: u64,
     pub id: Id,
-    hub: Hub,
-    /// What "unchanged" would refer to.
+    hub: Contact,
+    /// The record whose bytes the hub need not send.
     pub cached: Option<Record>,
     /// The records that came with acknowledgements.
     offered: Vec<Record>,
@@ -43,13 +43,9 @@ impl Timed for Question {
 }
 
 impl Question {
-    pub fn begin(env: &mut Env, (tag, id): (u64, Id), hub: Hub, cached: Option<Record>) -> Question {
+    pub fn begin(env: &mut Env, (tag, id): (u64, Id), hub: Contact, cached: Option<Record>) -> Question {
         let now = env.cx.now;
-        let hedge_at = if hub.acks {
-            now + env.cx.links.timeout(hub.contact.id()).min(TIMEOUT_MAX * 3 / 4)
-        } else {
-            Time::NEVER
-        };
+        let hedge_at = now + env.cx.links.timeout(hub.id()).min(TIMEOUT_MAX * 3 / 4);
         let mut question = Question {
             tag,
             id,
@@ -66,23 +62,23 @@ impl Question {
         question
     }
 
-    fn ask(&self, env: &mut Env, hub: Hub) {
+    fn ask(&self, env: &mut Env, hub: Contact) {
         let have = self.cached.as_ref().map(|record| record.version);
-        env.cx.send(&hub.contact, ToEntry::Ask { tag: self.tag, id: self.id, have, wants_ack: true });
+        env.cx.send(&hub, ToEntry::Ask { tag: self.tag, id: self.id, have, wants_ack: true });
     }
 
     fn try_again(&mut self, env: &mut Env) {
         self.ask(env, self.hub);
         (self.tries, self.asked_at, self.is_taken) = (self.tries + 1, env.cx.now, false);
-        let timeout = env.cx.links.timeout(self.hub.contact.id()) + env.cx.links.stranger_timeout();
+        let timeout = env.cx.links.timeout(self.hub.id()) + env.cx.links.stranger_timeout();
         self.timeout_at = env.cx.now + timeout.min(TIMEOUT_MAX);
     }
 
     pub fn handle_taken(&mut self, env: &mut Env, from: &Sender, likely: Option<Record>) {
-        if self.hedge_at != Time::NEVER && from.contact == self.hub.contact {
+        if self.hedge_at != Time::NEVER && from.contact == self.hub {
             env.cx.note_reply(from, self.asked_at);
         }
-        self.is_taken |= from.contact == self.hub.contact;
+        self.is_taken |= from.contact == self.hub;
         self.hedge_at = Time::NEVER;
         if self.offered.len() < usize::from(TRIES_MAX) {
             self.offered.extend(likely);
@@ -92,7 +88,6 @@ impl Question {
     /// The record that a hub's answer stands for, or `None` if this node lacks its bytes.
     pub fn record_of(&self, told: Told) -> Option<Option<Record>> {
         match told {
-            Told::Unchanged => self.cached.clone().map(Some),
             Told::Version(version) => self
                 .cached
                 .iter()
@@ -107,7 +102,7 @@ impl Question {
     /// Asks again, unless the hub has twice been silent. One that is alive but slow is waiting for swamped
     /// members, and going round it would keep them so.
     pub fn handle_timer(&mut self, env: &mut Env, choice: &Choice) -> Step {
-        let hub = self.hub.contact;
+        let hub = self.hub;
         if self.hedge_at < self.timeout_at {
             self.hedge_at = Time::NEVER;
             self.ask(env, choice.spare_for(self.hub).unwrap_or(self.hub));
@@ -118,10 +113,7 @@ impl Question {
         }
         self.hedge_at = Time::NEVER;
         env.cx.resends.late_requests += u64::from(self.tries == 1);
-        // A hub that has moved is still heard from, but no longer reached.
-        let is_heard = env.cx.links.last_heard(hub.id()).is_some_and(|at| at > self.asked_at);
-        let is_alive = if self.hub.acks { self.is_taken } else { is_heard };
-        if self.tries >= 2 && !is_alive {
+        if self.tries >= 2 && !self.is_taken {
             env.cx.links.note_unanswered(hub.id(), env.cx.now);
             return Step::Failed;
         } else if self.tries >= TRIES_MAX {

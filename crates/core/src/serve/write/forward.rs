@@ -186,9 +186,7 @@ impl Forward {
     /// What each copy of the request weighs.
     fn submit_len(&self) -> usize {
         match (&self.state, &self.parcel) {
-            (State::Sent(attempt), Some(parcel)) if Parcel::suits(&attempt.owner.peer) => {
-                self.command.len() - parcel.len()
-            }
+            (State::Sent(_), Some(parcel)) => self.command.len() - parcel.len(),
             _ => self.command.len(),
         }
     }
@@ -202,7 +200,7 @@ impl Forward {
             postmark: Some(attempt.postmark),
             expiry: self.is_write().then(|| attempt.expiry(env, self.deadline)),
         };
-        Parcel::wrap(self.parcel.as_ref(), &attempt.owner.peer, Letter::Submit(submit))
+        Parcel::wrap(self.parcel.as_ref(), Letter::Submit(submit))
     }
 
     fn submit(&mut self, env: &mut Env, serials: Serials) {
@@ -223,7 +221,7 @@ impl Forward {
             paths::send_by_relay(env, relays, &owner.contact, submit.clone());
             env.cx.send(&owner.contact, submit);
         }
-        let transfer = match self.parcel.as_ref().filter(|_| Parcel::suits(&owner.peer)) {
+        let transfer = match &self.parcel {
             Some(parcel) => parcel.spread(env.cx, &owner.with_fellows(env, self.id)),
             None => Links::transfer_time(self.command.len()) * u32::from(env.cx.config.replicas),
         };
@@ -253,12 +251,10 @@ impl Forward {
             _ if attempt.owner.id() != from.id() => Step::Waiting,
             _ if is_from_another_run && is_write => self.abandon(env, tag),
             Outcome::Written(written) => Step::Done(Ok(Response::Written(written))),
-            Outcome::Page(page) => match &self.command {
-                Command::Scan { filter: Some(filter), .. } => {
-                    Step::Done(Ok(Response::Page(filter.apply(page))))
-                }
-                _ => Step::Waiting,
-            },
+            Outcome::Page(page) if matches!(self.command, Command::Scan { .. }) => {
+                Step::Done(Ok(Response::Page(page)))
+            }
+            Outcome::Page(_) => Step::Waiting,
             Outcome::Later { .. } | Outcome::PageComing { .. } if is_write => Step::Waiting,
             Outcome::Later { wait_ms } => {
                 (self.state, self.tries) = (State::Seeking { refuser: None, vouched: Some(*from) }, 0);
