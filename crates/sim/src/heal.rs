@@ -252,8 +252,8 @@ impl Ring {
         }
         let majority = majority(seats.len());
         let has_quorum = fresh >= majority
-            || intact > majority
-            || left == seats.len() && 2 * (left - intact) < left.max(3);
+            || intact > seats.len().div_ceil(2)
+            || seats.len() <= 2 && left == seats.len() && intact > 0;
         (!has_quorum).then_some(intact < majority || self.world.has_had_old_disks)
     }
 }

@@ -29,7 +29,7 @@ pub struct Machine {
     pub sync_extra: Micros,
     pub(crate) uplink: Option<Uplink>,
     pub(crate) starts: u64,
-    /// The runs since its disk was last replaced.
+    /// The runs since its disk was last replaced, or found to be old.
     pub(crate) boots_on_disk: Vec<Boot>,
     /// What a run in quarantine does to its own disk is undone too.
     pub(crate) disk_before_quarantine: Option<Rows>,

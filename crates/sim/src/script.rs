@@ -1,6 +1,8 @@
 //! The words that a scripted scenario is told in.
 
-use ringkeep_core::{Id, RangeStatus, Response, Version};
+use std::collections::BTreeSet;
+
+use ringkeep_core::{Failure, Id, RangePhase, RangeStatus, Request, Response, Span, Version};
 
 use crate::audit::{Audit, covers};
 use crate::violation::demand;
@@ -94,9 +96,31 @@ impl Ring {
         Ok(())
     }
 
+    /// Stops faults, and demands that some ranges then refuse gets and puts until an operator recovers them.
+    /// The recovery may lose nothing.
+    pub fn refuse_until_recovered(&mut self) -> Checked {
+        self.stop_faults();
+        self.run_for(30 * SECOND)?;
+        let audit = Audit::take(&mut self.world);
+        let stuck: Vec<&RangeStatus> = audit.ranges().filter(|it| it.phase == RangePhase::NoQuorum).collect();
+        demand!(!stuck.is_empty(), "promise 5: a bare majority serves", "no range waits for an operator");
+        let is_stuck = |key: &String| stuck.iter().any(|range| covers(range, Id::of_key(key.as_bytes())));
+        let key = (0..).map(|n| format!("stuck{n}")).find(is_stuck).expect("the series is endless");
+        let entry = self.random_entry()?;
+        let (get, put) = (self.get(entry, &key)?, self.put(entry, &key)?);
+        let is_refused = get == Err(Failure::Unavailable) && put.is_err();
+        demand!(is_refused, "promise 5: a bare majority serves", "{key}: {get:?}, {put:?}");
+        let arcs: BTreeSet<(Id, Id)> = stuck.iter().map(|range| (range.start, range.end)).collect();
+        let spans = arcs.into_iter().flat_map(|(start, end)| Span::of_arc(start, end));
+        let tags: Vec<u64> = spans.map(|span| self.begin(entry, Request::Recover(span))).collect();
+        let answers = self.wait_for(&tags)?;
+        demand!(answers.iter().all(Result::is_ok), "a recovery fails", "{answers:?}");
+        Ok(())
+    }
+
     /// Tells the checks that a recovery may lose any write.
     pub fn allow_loss(&mut self) {
-        self.clients.forfeit(ringkeep_core::Span::ALL);
+        self.clients.forfeit(Span::ALL);
     }
 
     pub fn running(&self) -> Vec<usize> {

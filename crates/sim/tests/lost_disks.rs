@@ -1,6 +1,6 @@
 //! Members that come back with an empty, a damaged or an old disk.
 
-use ringkeep_core::{Failure, RangePhase, Request, Span};
+use ringkeep_core::{Failure, Id, RangePhase, Request, Span};
 use ringkeep_sim::{Checked, Cut, MS, Plight, Ring, Rows, SECOND, Settings, is};
 
 /// A ring, and a key that is on machines 1 to `replicas`, written once.
@@ -49,22 +49,98 @@ fn blank_disks_do_not_complete_a_quorum_of_laggards() -> Checked {
         start(&mut ring, (1..=blanks).chain(5..=7));
         ring.run_for(10 * SECOND)?;
         let answer = ring.get(0, &key)?;
+        if blanks == 3 {
+            ring.refuse_until_recovered()?;
+        }
         ring.finish()?;
         assert_eq!(answer, Err(Failure::Unavailable));
     }
     Ok(())
 }
 
+/// A power cut of a busy ring, which costs the first members of one range their disks.
+fn black_out(replicas: u8, blanks: u8, loss: Loss) -> Checked<Ring> {
+    let (mut ring, _) = ring_and_key(1, replicas, 10)?;
+    ring.start_clients(40);
+    ring.run_for(3 * SECOND)?;
+    (0..10).for_each(|m| ring.world.crash(m));
+    (1..=usize::from(blanks)).for_each(|m| lose_disk(&mut ring, m, loss));
+    start(&mut ring, 0..10);
+    Ok(ring)
+}
+
+const BLACKOUTS: [(u8, Loss); 4] =
+    [(3, Loss::Damaged), (5, Loss::Emptied), (7, Loss::Damaged), (7, Loss::Emptied)];
+
 #[test]
-fn a_power_cut_that_damages_a_minority_needs_no_operator() -> Checked {
-    for (replicas, loss) in [(3, Loss::Damaged), (5, Loss::Emptied), (7, Loss::Damaged), (7, Loss::Emptied)] {
-        let (mut ring, _) = ring_and_key(1, replicas, 10)?;
-        ring.start_clients(40);
-        ring.run_for(3 * SECOND)?;
-        (0..10).for_each(|m| ring.world.crash(m));
-        (1..=usize::from(replicas / 2)).for_each(|m| lose_disk(&mut ring, m, loss));
-        start(&mut ring, 0..10);
+fn a_power_cut_that_leaves_an_intact_disk_to_spare_needs_no_operator() -> Checked {
+    BLACKOUTS
+        .into_iter()
+        .try_for_each(|(replicas, loss)| black_out(replicas, replicas / 2 - 1, loss)?.finish())
+}
+
+#[test]
+fn a_power_cut_that_leaves_a_bare_majority_intact_is_refused_and_then_recovered_whole() -> Checked {
+    for (replicas, loss) in BLACKOUTS {
+        let mut ring = black_out(replicas, replicas / 2, loss)?;
+        ring.refuse_until_recovered()?;
         ring.finish()?;
+    }
+    Ok(())
+}
+
+/// Of those that acknowledged a write, one comes back on an older disk and the rest empty.
+#[test]
+fn an_old_disk_beside_blank_ones_undoes_no_write() -> Checked {
+    for (replicas, puts) in [(3, true), (3, false), (5, true), (7, false)] {
+        let (mut ring, key) = ring_and_key(1, replicas, 10)?;
+        let (last, half) = (usize::from(replicas), usize::from(replicas / 2));
+        ring.world.cuts = vec![Cut::Apart((half + 1..last).collect())];
+        let backup = ring.world.machines[last].disk.copy();
+        assert!(if puts { ring.put(1, &key)? } else { ring.delete(1, &key)? }.is_ok());
+        (1..=half).for_each(|m| lose_disk(&mut ring, m, Loss::Emptied));
+        ring.world.replace_disk(last, backup);
+        ring.world.cuts.clear();
+        start(&mut ring, (1..=half).chain([last]));
+        ring.run_for(30 * SECOND)?;
+        let answer = ring.get(0, &key)?;
+        assert_eq!(answer, Err(Failure::Unavailable));
+        ring.allow_loss();
+        ring.refuse_until_recovered()?;
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+/// A minority of a roster is switched off, and one more member is backed up. The range moves on, and the others
+/// lose their fences with their disks, one at a time. Long after, the backup and the minority return together.
+#[test]
+fn a_roster_that_has_ended_stays_ended_when_wipes_have_erased_its_fences() -> Checked {
+    for (replicas, puts) in [(3, false), (3, true), (7, false), (7, true)] {
+        let (last, old) = (usize::from(replicas), usize::from(replicas / 2 + 1));
+        let (mut ring, key) = ring_and_key(1, replicas, last + 3)?;
+        (old + 1..=last).for_each(|m| ring.world.crash(m));
+        let backup = ring.world.machines[old].disk.copy();
+        ring.run_for(40 * SECOND)?;
+        for n in 1..=last {
+            ring.join_at(Id(ring.world.machines[1].id().0 - n as u128), 20 + n);
+            ring.run_for(20 * SECOND)?;
+        }
+        assert!(ring.delete(0, &key)?.is_ok());
+        for m in 1..old {
+            lose_disk(&mut ring, m, Loss::Emptied);
+            start(&mut ring, [m]);
+            ring.run_for(120 * SECOND)?;
+        }
+        ring.world.crash(old);
+        ring.run_for(60 * SECOND)?;
+        ring.world.replace_disk(old, backup);
+        (old..=last).for_each(|m| ring.world.start(m));
+        ring.world.cuts = vec![Cut::Apart((1..=last).collect())];
+        ring.run_for(2500 * MS)?;
+        let answer = if puts { ring.put(last, &key)? } else { ring.get(last, &key)? };
+        ring.finish()?;
+        assert_eq!(answer, Err(Failure::Unavailable));
     }
     Ok(())
 }
@@ -100,16 +176,16 @@ fn a_range_with_most_of_its_disks_blank_says_so_and_can_be_recovered() -> Checke
 
 #[test]
 fn a_late_blank_vote_is_not_held_against_a_member_that_has_been_seated_again() -> Checked {
-    let (mut ring, _) = ring_and_key(1, 3, 4)?;
+    let (mut ring, _) = ring_and_key(1, 5, 6)?;
     lose_disk(&mut ring, 2, Loss::Emptied);
     ring.world.snare([1], is!(Owner(Reply { reply: Alive { vote, .. }, .. }) if vote.blank));
     start(&mut ring, [2]);
     let late = ring.await_snared(1)?;
     ring.settle()?;
     ring.world.deliver(late);
-    ring.world.crash(2);
+    [2, 4].into_iter().for_each(|m| ring.world.crash(m));
     lose_disk(&mut ring, 3, Loss::Emptied);
-    start(&mut ring, [2, 3]);
+    start(&mut ring, [2, 3, 4]);
     ring.finish()
 }
 

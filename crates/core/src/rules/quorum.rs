@@ -37,16 +37,17 @@ impl Votes {
     }
 
     /// Rule 1. Two quorums share a member that remembers the first, though any number of disks be blank and one
-    /// be old without anyone knowing. Only when every intact member is needed to make a majority is there none
-    /// to spare for an old disk.
+    /// be old without anyone knowing: they share a fresh member, or two intact ones.
     pub fn is_quorum(self, size: u8) -> bool {
         let (size, majority) = (u32::from(size), majority(size.into()) as u32);
-        let blank = (self.answered & !self.intact).count_ones();
-        // Half of a roster may be all that had its first state. A roster of two has no other way to heal.
-        let is_few_blank = if size > 2 { 2 * blank < size } else { blank < majority };
-        let is_everyone_intact = self.answered.count_ones() >= size.max(1) && is_few_blank;
         let fresh_min = if kept("a-quorum-is-a-majority") { majority } else { (majority - 1).max(1) };
-        self.fresh.count_ones() >= fresh_min || self.intact.count_ones() > majority || is_everyone_intact
+        let intact = self.intact.count_ones();
+        let shares_two = intact + majority >= size + 2;
+        // One or two members have none to spare for an old disk, and would never get over a restart or a wipe.
+        let is_all_there_is = self.answered.count_ones() >= size
+            && 2 * intact >= size.max(1)
+            && (size <= 2 || !kept("a-bare-majority-must-be-fresh"));
+        self.fresh.count_ones() >= fresh_min || shares_two || is_all_there_is
     }
 }
 
@@ -72,17 +73,15 @@ mod tests {
     #[test]
     fn any_two_quorums_share_a_member_that_remembers() {
         // Between the two, seat 0 gets an old disk, the last seats blank ones, and perhaps all restart.
-        for size in 2..=8u8 {
+        for size in 3..=8u8 {
             let all = (1 << size) - 1;
             for (blanks, restarted) in (0..size).flat_map(|blanks| [(blanks, 1), (blanks, all)]) {
                 let blank = all & !(all >> blanks);
-                let has_spare = usize::from(size - blanks) > usize::from(size) - majority(size.into()) + 1;
-                let forgetful = blank | u32::from(has_spare);
                 for earlier in (0..=all).filter(|&seats| votes(size, seats, 0, 0).is_quorum(size)) {
                     for later in
                         (0..=all).filter(|&seats| votes(size, seats, restarted, blank).is_quorum(size))
                     {
-                        assert_ne!(earlier & later & !forgetful, 0, "size {size}: {earlier:b} and {later:b}");
+                        assert_ne!(earlier & later & !(blank | 1), 0, "size {size}: {earlier:b}, {later:b}");
                     }
                 }
             }
@@ -97,9 +96,17 @@ mod tests {
     }
 
     #[test]
-    fn after_a_power_cut_an_intact_majority_is_enough_once_the_rest_say_that_they_are_blank() {
-        assert!(votes(7, 0b1111111, 0b1111111, 0b0000111).is_quorum(7));
-        assert!(votes(3, 0b111, 0b111, 0b001).is_quorum(3));
+    fn a_bare_majority_must_be_fresh_though_the_rest_say_that_they_are_blank() {
+        for (size, all, blank) in [(3, 0b111, 0b001), (5, 0b11111, 0b00011), (7, 0b1111111, 0b0000111)] {
+            let quorum_with = |restarted| votes(size, all, restarted, blank).is_quorum(size);
+            assert_eq!([0, 1 << (size - 1), all].map(quorum_with), [true, false, false]);
+        }
+    }
+
+    #[test]
+    fn a_majority_of_an_even_roster_has_a_member_to_spare() {
+        assert!(votes(4, 0b0111, 0b1111, 0).is_quorum(4));
+        assert!(!votes(4, 0b0111, 0b1111, 0b0001).is_quorum(4));
     }
 
     #[test]

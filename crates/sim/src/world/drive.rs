@@ -282,7 +282,11 @@ impl World {
         let id = self.machines[m].id();
         trace!(self, "{id:?} NOTICE {notice}");
         match notice {
-            Notice::OldDisk(_) => self.totals.plights.note(Plight::OldDiskFoundOut),
+            Notice::OldDisk(_) => {
+                self.totals.plights.note(Plight::OldDiskFoundOut);
+                let boots = &mut self.machines[m].boots_on_disk;
+                boots.drain(..boots.len().saturating_sub(1));
+            }
             Notice::LineageKnown(lineage) if *self.lineage.get_or_insert(lineage) == lineage => {}
             Notice::LineageKnown(_) | Notice::OtherArchive { .. } => {
                 self.fail("promise 10: a second archive began", format!("{id:?}: {notice}"));

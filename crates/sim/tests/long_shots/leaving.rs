@@ -3,7 +3,7 @@
 use ringkeep_core::{Intake, Request, Span};
 use ringkeep_sim::{Checked, Cut, Fate, Latency, MS, Ring, Rows, SECOND, Settings, is};
 
-/// Machine 1 comes back empty at a new address. Machine 2 has restarted, so their rosters need machine 1.
+/// Machine 1 comes back empty at a new address. Machine 2 has restarted, so their rosters need an operator.
 fn wipe_and_move_beside_a_restart(ring: &mut Ring) {
     (1..3).for_each(|m| ring.world.crash(m));
     ring.world.start(2);
@@ -20,6 +20,17 @@ fn leave_at_the_first_chance(ring: &mut Ring, m: usize) -> Checked {
         ring.run_for(MS)?;
         ring.world.leave(m);
     }
+    Ok(())
+}
+
+/// A wiped leaver stays while the rosters that name it wait for an operator, and goes once they are recovered.
+fn stay_until_recovered(ring: &mut Ring, leaver: usize) -> Checked {
+    ring.stop_faults();
+    ring.run_for(30 * SECOND)?;
+    assert_eq!(ring.world.machines[leaver].fate, Fate::Present);
+    ring.refuse_until_recovered()?;
+    ring.finish()?;
+    assert_eq!(ring.world.machines[leaver].fate, Fate::Left);
     Ok(())
 }
 
@@ -41,7 +52,7 @@ fn a_node_that_moves_loses_its_disk_and_leaves_at_once_is_first_found_by_its_ros
     wipe_and_move_beside_a_restart(&mut ring);
     ring.world.offer_seed(1, 0);
     leave_at_the_first_chance(&mut ring, 1)?;
-    ring.finish()
+    stay_until_recovered(&mut ring, 1)
 }
 
 #[test]
@@ -54,9 +65,7 @@ fn a_wiped_node_that_hears_of_its_seats_while_leaving_stays_until_they_are_hande
     ring.world.offer_seed(1, 0);
     leave_at_the_first_chance(&mut ring, 1)?;
     ring.run_for(25 * SECOND)?;
-    ring.finish()?;
-    assert_eq!(ring.world.machines[1].fate, Fate::Left);
-    Ok(())
+    stay_until_recovered(&mut ring, 1)
 }
 
 #[test]
@@ -129,7 +138,7 @@ fn a_wiped_node_that_has_met_some_of_its_rosters_waits_for_those_behind_a_cut() 
     ring.run_for(15 * SECOND)?;
     ring.world.leave(3);
     ring.run_for(10 * SECOND)?;
-    ring.finish()
+    stay_until_recovered(&mut ring, 3)
 }
 
 #[test]
@@ -162,7 +171,7 @@ fn a_founder_restored_from_its_first_day_waits_for_its_rosters_before_it_leaves(
     ring.run_for(SECOND)?;
     ring.world.leave(0);
     ring.run_for(10 * SECOND)?;
-    ring.finish()
+    stay_until_recovered(&mut ring, 0)
 }
 
 #[test]
@@ -183,7 +192,7 @@ fn time_alone_does_not_count_toward_a_forgetful_nodes_leave() -> Checked {
 fn a_wiped_node_outwaits_a_long_cut_that_hides_one_of_its_rosters() -> Checked {
     let mut ring = Ring::formed(1, Settings::default(), 0..8)?;
     ring.fill(40)?;
-    // With machine 2 restarted, the range of machine 1 has no quorum without machine 3.
+    // With machine 2 restarted, the range of machine 1 has no quorum, and goes on naming machine 3.
     ring.world.cuts.push(Cut::Apart(vec![1, 2, 4, 5]));
     ring.world.replace_disk(3, Rows::new());
     ring.world.crash(2);
@@ -192,9 +201,7 @@ fn a_wiped_node_outwaits_a_long_cut_that_hides_one_of_its_rosters() -> Checked {
     ring.run_for(15 * SECOND)?;
     ring.world.leave(3);
     ring.run_for(120 * SECOND)?;
-    ring.finish()?;
-    assert_eq!(ring.world.machines[3].fate, Fate::Left);
-    Ok(())
+    stay_until_recovered(&mut ring, 3)
 }
 
 #[test]
@@ -248,6 +255,7 @@ fn a_wiped_node_that_has_moved_and_reaches_nobody_refuses_to_leave() -> Checked 
     ring.world.leave(1);
     ring.run_for(30 * SECOND)?;
     assert!(ring.world.machines[1].is_staying());
+    ring.refuse_until_recovered()?;
     ring.finish()
 }
 

@@ -166,7 +166,8 @@ fn a_write_does_not_go_to_an_earlier_run_on_the_word_of_its_late_packet() -> Che
 
 #[test]
 fn a_member_that_gets_its_own_disk_back_is_no_longer_counted_as_blank() -> Checked {
-    let mut ring = Ring::formed(1, Settings { copy_rate: Some(2_000), ..Settings::default() }, 0..4)?;
+    let mut ring =
+        Ring::formed(1, Settings { replicas: 5, copy_rate: Some(2_000), ..Settings::default() }, 0..6)?;
     ring.fill(600)?;
     ring.clear_away()?;
     ring.world.crash(2);
@@ -174,11 +175,15 @@ fn a_member_that_gets_its_own_disk_back_is_no_longer_counted_as_blank() -> Check
     ring.world.replace_disk(2, Rows::new());
     ring.world.start(2);
     ring.world.offer_seed(2, 0);
+    // Unswept, its blank run is given no seat.
+    ring.world.screen([2], is!(Member(Sweep(_))));
     ring.run_for(2 * SECOND)?;
-    // With machine 3 emptied too, no roster can be sealed unless machine 2 counts again.
+    ring.world.lift_snares();
+    // With machine 3 emptied and machine 4 restarted, no roster can be sealed unless machine 2 counts again.
     ring.world.replace_disk(2, own);
     ring.world.replace_disk(3, Rows::new());
-    for m in [2, 3] {
+    ring.world.crash(4);
+    for m in [2, 3, 4] {
         ring.world.start(m);
         ring.world.offer_seed(m, 0);
     }
