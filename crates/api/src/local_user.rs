@@ -10,6 +10,7 @@ use netlink_packet_sock_diag::{AF_INET, AF_INET6, IPPROTO_TCP, SockDiagMessage};
 use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink};
 
 const ROOT: u32 = 0;
+const NOBODY: u32 = 65534;
 const TABLES: [&str; 2] = ["/proc/net/tcp", "/proc/net/tcp6"];
 const ANY_COOKIE: [u8; 8] = [0xff; 8];
 
@@ -18,6 +19,8 @@ pub(crate) struct LocalUsers {
     /// `None` where it doesn't work, as under emulators and in some sandboxes. `/proc` then lists the table, slowly.
     kernel: Option<OwnedFd>,
     own: u32,
+    /// The ID that the kernel shows for every account outside the node's user namespace, if there are any.
+    stranger: Option<u32>,
 }
 
 impl LocalUsers {
@@ -25,7 +28,9 @@ impl LocalUsers {
         let flags = SocketFlags::CLOEXEC | SocketFlags::NONBLOCK;
         let kernel =
             net::socket_with(AddressFamily::NETLINK, SocketType::DGRAM, flags, Some(netlink::SOCK_DIAG));
-        let users = LocalUsers { kernel: kernel.ok(), own: rustix::process::geteuid().as_raw() };
+        let read = |path| std::fs::read_to_string(path).unwrap_or_default();
+        let stranger = stranger(&read("/proc/self/uid_map"), &read("/proc/sys/kernel/overflowuid"));
+        let users = LocalUsers { kernel: kernel.ok(), own: rustix::process::geteuid().as_raw(), stranger };
         if users.knows_itself().unwrap_or(false) {
             return Ok(users);
         }
@@ -41,7 +46,8 @@ impl LocalUsers {
 
     /// Whether the client is known to be root or the node's own user.
     pub fn is_owner(&self, client: SocketAddr, port: SocketAddr) -> bool {
-        self.user_of(client, port).is_some_and(|user| user == ROOT || user == self.own)
+        let known = self.user_of(client, port).filter(|&user| Some(user) != self.stranger);
+        known.is_some_and(|user| user == ROOT || user == self.own)
     }
 
     fn user_of(&self, client: SocketAddr, port: SocketAddr) -> Option<u32> {
@@ -80,6 +86,13 @@ impl LocalUsers {
     }
 }
 
+/// Each line of the map ends in the number of IDs that it covers. See user_namespaces(7).
+fn stranger(uid_map: &str, overflow_uid: &str) -> Option<u32> {
+    let mapped: u64 =
+        uid_map.lines().filter_map(|line| line.split_whitespace().last()?.parse::<u64>().ok()).sum();
+    (mapped < u64::from(u32::MAX)).then(|| overflow_uid.trim().parse().unwrap_or(NOBODY))
+}
+
 fn listed_user_of(client: SocketAddr, port: SocketAddr) -> Option<u32> {
     let ends = [client, port].map(|end| Some(SocketAddr::new(end.ip().to_canonical(), end.port())));
     let user_in = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
@@ -111,9 +124,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_id_that_stands_for_many_accounts_is_nobodys_own() {
+        assert_eq!(stranger("         0          0 4294967295\n", "65534\n"), None);
+        assert_eq!(stranger("0 1000 1\n1 100000 65536\n", "1234\n"), Some(1234));
+        assert_eq!(stranger("", ""), Some(NOBODY));
+
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let port = listener.local_addr().unwrap();
+        let client = TcpStream::connect(port).unwrap();
+        let mut users = LocalUsers { stranger: None, ..LocalUsers::open().unwrap() };
+        assert!(users.is_owner(client.local_addr().unwrap(), port));
+        users.stranger = Some(users.own);
+        assert!(!users.is_owner(client.local_addr().unwrap(), port));
+    }
+
+    #[test]
     fn a_client_has_a_user_only_while_it_keeps_its_socket() {
         let asking = LocalUsers::open().unwrap();
-        for users in [LocalUsers { kernel: None, own: asking.own }, asking] {
+        for users in [LocalUsers { kernel: None, ..asking }, asking] {
             for listener in ["127.0.0.1:0", "[::1]:0"].into_iter().flat_map(TcpListener::bind) {
                 let port = listener.local_addr().unwrap();
                 let client = TcpStream::connect(port).unwrap();

@@ -133,7 +133,10 @@ async fn scan_lists_each_key_once_whatever_the_count() {
         let (mut cursor, mut listed) = ("0".to_owned(), Vec::new());
         while listed.is_empty() || cursor != "0" {
             let reply = exchange(ports.resp, format!("SCAN {cursor} COUNT {count}\r\n")).await;
-            cursor = reply.lines().nth(2).unwrap().to_owned();
+            // As a client does that keeps it in a double, and prints 14 digits.
+            let kept: f64 = reply.lines().nth(2).unwrap().parse().unwrap();
+            cursor = format!("{kept:.13e}").parse::<f64>().unwrap().to_string();
+            assert_eq!(Some(&*cursor), reply.lines().nth(2));
             listed.extend(reply.lines().filter(|line| line.starts_with("key")).map(str::to_owned));
         }
         listed.sort();

@@ -1,4 +1,4 @@
-//! `SCAN`. Its cursor is the top 64 bits of the next ID to list.
+//! `SCAN`. Its cursor is the top bits of the next ID to list.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,8 +18,11 @@ const COUNT_MAX: usize = 1000;
 /// How long one call goes on through empty ranges in search of its count.
 const EFFORT: Duration = Duration::from_millis(500);
 
+/// Clients keep cursors in doubles, which Lua and PHP print with 14 digits.
+const CURSOR_BITS: u32 = 46;
+
 pub(super) struct Scan {
-    cursor: u64,
+    from: Id,
     count: usize,
     pattern: Option<Bytes>,
     /// False if `TYPE` names something that no key here is.
@@ -27,13 +30,19 @@ pub(super) struct Scan {
 }
 
 fn cursor_of(id: Id) -> u64 {
-    (id.0 >> 64) as u64
+    (id.0 >> (u128::BITS - CURSOR_BITS)) as u64
+}
+
+/// A longer cursor is from a node of release 0.2.0, which gives 64 bits.
+fn start_of(cursor: u64) -> Id {
+    let bits = if cursor >> CURSOR_BITS == 0 { CURSOR_BITS } else { u64::BITS };
+    Id(u128::from(cursor) << (u128::BITS - bits))
 }
 
 impl Scan {
     pub fn parse(cursor: &[u8], options: &[Bytes]) -> Result<Scan, Reply> {
-        let cursor = parse_number(cursor).ok_or(Reply::error("ERR invalid cursor"))?;
-        let mut scan = Scan { cursor, count: COUNT_DEFAULT, pattern: None, wants_strings: true };
+        let from = parse_number(cursor).map(start_of).ok_or(Reply::error("ERR invalid cursor"))?;
+        let mut scan = Scan { from, count: COUNT_DEFAULT, pattern: None, wants_strings: true };
         for option in options.chunks(2) {
             let [name, value] = option else { return Err(SYNTAX_ERROR) };
             match &name.to_ascii_lowercase()[..] {
@@ -59,7 +68,7 @@ impl Scan {
 
     async fn page(&self, service: &Service, deadline: Deadline) -> Result<Reply, Failure> {
         let (started, mut keys) = (Instant::now(), Vec::new());
-        let mut from = Id(u128::from(self.cursor) << 64);
+        let mut from = self.from;
         let pattern = self.pattern.clone().unwrap_or_default();
         let plain_len = pattern.iter().take_while(|byte| !br"*?[\".contains(byte)).count();
         let filter = Filter { prefix: pattern.slice(..plain_len), ..Filter::default() };
@@ -75,7 +84,9 @@ impl Scan {
             keys.extend(page.records.into_iter().map(|record| record.key));
             let Some(next) = page.next else { break 0 };
             // A page may end among the IDs that the old cursor stands for, and the cursor must move.
-            if cursor_of(next) > self.cursor && (keys.len() > self.count || started.elapsed() > EFFORT) {
+            if cursor_of(next) > cursor_of(self.from)
+                && (keys.len() > self.count || started.elapsed() > EFFORT)
+            {
                 // The next call lists these.
                 while keys.pop_if(|key| cursor_of(Id::of_key(key)) == cursor_of(next)).is_some() {}
                 break cursor_of(next);
