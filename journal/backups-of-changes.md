@@ -72,3 +72,29 @@ can't pass on. The mark is therefore the top byte of the signed expiry. The cost
 The kernel accepts connections for a stopped process, so the client waited out its 30 s, and a write then had an unknown outcome.
 Sending the write to two nodes would apply it twice. The client now races probes, and sends only to a node that has just answered.
 The first version hung: after a 503 from the live node it waited the full timeout for the frozen one. A second choice now has a short limit.
+
+## Restoring rightly, or refusing
+
+Release 0.2.0 checked each file against its manifest, and nothing against the ring. Running the guide's first backup command again
+replaced the base of a chain, and the orphaned changes then restored a state that had never existed, with exit 0.
+
+| option for the check at `import` | verdict |
+| --- | --- |
+| A checksum of the old value on each line of changes | Works through a pipe. But it sees only the keys that changed, it fails half way through, and old files have none. |
+| One digest of the whole base in the manifest | Needs no earlier file. But one unrelated key in the ring spoils it, and computing it costs a whole export. |
+| Remember on this machine what was last imported | Wrong as soon as anybody else writes, or a second machine takes part. |
+| Import the whole chain when the base is missing | Overwrites records that the user did not ask to touch. |
+| **`diff` the ring against the base, before storing anything** | Chosen. It moves 2% of an export's bytes, and works on every file that 0.2.0 wrote. It needs the earlier files at hand. |
+
+The first rule drafted compared the ring with the state *after* the changes, and excused every key that they touch. That lets Monday's
+file go onto Tuesday's ring whenever both days touched the same keys. So a touched key must have its old value or its new one.
+
+For a base that is about to be replaced, renaming it aside would keep a nightly job running. But the guide's `catalog*` would then restore
+both, and nothing could safely delete the old one. `export` refuses instead.
+
+`verify` only hashed. It called whole an export of keys alone, a night with a missing part beside an older night that had it, a chain
+whose middle manifest was lost, and a manifest with a wrong seam. It now reads the chain with the code that `diff` uses, and counts.
+An export that resumed hashed its partial file afresh, and so vouched for any damage to it. The saved progress now has the hash.
+
+An undo line carries the version that `diff` saw, not a checksum: the owner can test a version atomically, with no read before it.
+A failed condition may mean that the line's own first try landed, so only then does `import` read the record.

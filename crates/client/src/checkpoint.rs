@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{ErrorKind, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -35,15 +36,18 @@ pub fn load<T: DeserializeOwned>(path: &Path) -> anyhow::Result<Option<T>> {
     }
 }
 
-/// Replaces the file whole, so that a crash leaves the old state or the new.
 pub fn save(path: &Path, state: &impl Serialize) -> anyhow::Result<()> {
-    let write = || {
-        let mut file = tempfile::NamedTempFile::new_in(folder_of(path))?;
-        file.write_all(&serde_json::to_vec(&Versioned { version: FORMAT_VERSION, state })?)?;
-        file.as_file().sync_data()?;
-        anyhow::Ok(file.persist(path).map(drop)?)
-    };
-    write().with_context(|| format!("can't save progress to {}", path.display()))
+    replace(path, &serde_json::to_vec(&Versioned { version: FORMAT_VERSION, state })?)
+        .with_context(|| format!("can't save progress to {}", path.display()))
+}
+
+/// Replaces the file whole, so that a crash leaves the old contents or the new.
+pub fn replace(path: &Path, contents: &[u8]) -> anyhow::Result<()> {
+    let usual = fs::Permissions::from_mode(0o644);
+    let mut file = tempfile::Builder::new().permissions(usual).tempfile_in(folder_of(path))?;
+    file.write_all(contents)?;
+    file.as_file().sync_data()?;
+    Ok(file.persist(path).map(drop)?)
 }
 
 pub fn remove(path: &Path) -> anyhow::Result<()> {

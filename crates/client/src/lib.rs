@@ -21,6 +21,7 @@ mod words;
 use std::io;
 use std::process::ExitCode;
 
+pub use backup::Seen;
 pub use check::walk;
 pub use http::{Client, ConnectOptions, HttpError, Reply, Request};
 pub use input::{Format, InputOptions, Pair, Parsed, Reader};
@@ -118,7 +119,7 @@ enum Exit {
     MissingKey = 1,
     Failed = 2,
     OutcomeUnknown = 3,
-    /// `check` or `verify` found a problem, `diff` a difference, `import` met bad lines, or `recover` left a range lost.
+    /// `check` or `verify` found a problem, `diff` a difference, `import` left lines out, or `recover` left a range lost.
     Problems = 4,
     ConditionFailed = 5,
     Interrupted = 130,

@@ -64,7 +64,7 @@ fn a_backup_of_one_percent_of_changes_moves_under_five_percent_of_the_bytes() {
     assert!(moved.load(Relaxed) < whole / 20, "{moved:?} of {whole}");
 
     let now = export(shell);
-    shell.run("diff full --undo").exits(0).says(r#"{"key":"new","change":"deleted"}"#);
+    shell.run("diff full --undo").exits(0).says(r#"{"key":"new","change":"deleted","if_version":"#);
     shell.run("delete --prefix b/ --yes").exits(0).says("9,999 keys");
     assert_eq!(export(shell), line("new", "1"));
     shell.run("import full").exits(0);
@@ -95,10 +95,126 @@ fn a_chain_of_changes_leads_to_the_ring_whatever_changed() {
     assert_eq!(export(&shell), now);
 
     shell.run("export --out 2.zst --since 5.zst").exits(2).says("of no use without");
-    shell.run("export --out 2.zst").exits(0);
+    shell.run("export --out 2.zst").exits(2).says("3.zst can't be restored without it");
+    shell.run("verify 5.zst").exits(0);
+    shell.run("export --out 2.zst --allow-orphans").exits(0);
     shell.run("verify 5.zst").exits(4).says("has been replaced");
+    shell.run("import 5.zst").exits(2).says("has been replaced");
     fs::remove_file(shell.path("5.zst.manifest")).unwrap();
     shell.run("export --since 5.zst").exits(2).says("manifest is missing");
+}
+
+#[test]
+fn an_export_is_kept_while_changes_in_any_folder_build_on_it() {
+    let (_node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 10)).exits(0);
+    shell.run("export --out full").exits(0);
+    fs::create_dir(shell.path("nightly")).unwrap();
+    shell.run("export --out nightly/monday --since full").exits(0);
+    for way in ["", " --reuse full", " --reuse nightly/monday", " --allow-shrink --restart"] {
+        shell.run(&format!("export --out full{way}")).exits(2).says("nightly/monday");
+    }
+    fs::remove_file(shell.path("nightly/monday")).unwrap();
+    shell.run("export --out full --keys-only").exits(2).says("only keys");
+    shell.run("export --out full --reuse full").exits(0);
+}
+
+#[test]
+fn changes_go_only_onto_their_base() {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", ["a", "b", "c"].map(|key| line(key, "1")).concat()).exits(0);
+    shell.run("export --out full").exits(0);
+    shell.run("delete --prefix c --yes").exits(0);
+    shell.run("export --out monday --since full").exits(0);
+    shell.run_with_input("import", line("a", "2") + &line("d", "2")).exits(0);
+    shell.run("export --out tuesday --since monday").exits(0);
+    std::os::unix::fs::symlink("tuesday", shell.path("latest")).unwrap();
+    let now = export(&shell);
+
+    node.world().records.clear();
+    shell.run("import latest").exits(2).says("is missing. First import");
+    assert!(node.world().records.is_empty());
+    shell.run("import full").exits(0);
+    shell.run("import tuesday").exits(2).says(r#""c" should have been deleted"#);
+    shell.run("import monday").exits(0);
+    (0..2).for_each(|_| drop(shell.run("import tuesday").exits(0)));
+    assert_eq!(export(&shell), now);
+    shell.run("import monday").exits(2).says(r#""a" has another value"#);
+
+    shell.run_with_input("import", line("unrelated", "3")).exits(0);
+    shell.run("import tuesday").exits(0);
+    shell.run_with_input("import", line("b", "3")).exits(0);
+    shell.run("import tuesday").exits(2).says("--ignore-base");
+    shell.run("import tuesday --prefix a").exits(0);
+    shell.run("import tuesday --ignore-base").exits(0);
+}
+
+#[test]
+fn verify_passes_only_what_can_be_restored() {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 2000)).exits(0);
+    shell.run("export --out keys --keys-only").exits(0);
+    shell.run("verify keys").exits(4).says("only keys");
+
+    for part in 1..=2 {
+        shell.run(&format!("export --out full{part} --part {part}/2")).exits(0);
+    }
+    shell.run("export --out quiet1.gz --since full1").exits(0);
+    shell.run("verify full1 full2 quiet1.gz").exits(4).says("1 of 2 parts missing: 2");
+
+    // With no manifest, a day with no changes looks like the export of an empty ring.
+    shell.run("export --out later1.gz --since quiet1.gz").exits(0);
+    shell.run("verify later1.gz full2").exits(0);
+    fs::remove_file(shell.path("quiet1.gz.manifest")).unwrap();
+    shell.run("verify later1.gz full2").exits(4).says("would restore 0");
+    shell.run("diff later1.gz --undo").exits(2).says("would restore 0");
+
+    shell.run("export --out all.csv --prefix k19").exits(0);
+    shell.run("verify all.csv").exits(0).says("only of the keys under");
+    node.world().records.clear();
+    shell.run("import all.csv").exits(0).says("111 records");
+
+    let mut manifest: serde_json::Value = serde_json::from_str(&shell.read("full2.manifest")).unwrap();
+    manifest["seams"] = serde_json::json!([[7, 1]]);
+    shell.write("full2.manifest", manifest.to_string());
+    shell.run("verify full1 full2").exits(4).says("full2, line 1");
+}
+
+#[test]
+fn an_export_does_not_carry_on_from_damaged_bytes() {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 2000)).exits(0);
+    node.world().lost_from = Some(Id(u128::MAX / 2));
+    shell.run("export --out full --retry-for 1").exits(2);
+    node.world().lost_from = None;
+    shell.write("full.partial", shell.read("full.partial").replacen("00", "01", 1));
+    shell.run("export --out full").exits(2).says("damaged; pass --restart");
+}
+
+#[test]
+fn an_undo_spares_what_was_written_after_the_diff() {
+    let ring = Ring::start(3);
+    let shell = &ring.shell;
+    let write = |keys: &[&str], value| {
+        shell.run_with_input("import", keys.iter().map(|key| line(key, value)).collect::<String>()).exits(0);
+    };
+    write(&["spoilt", "spoilt-mended", "spoilt-dropped", "gone", "gone-mended"], "good");
+    shell.run("export --out full").exits(0);
+    write(&["spoilt", "spoilt-mended", "spoilt-dropped", "spam", "spam-mended"], "bad");
+    shell.run("delete --prefix gone --yes").exits(0);
+    shell.write("undo", shell.run("diff full --undo").exits(0).text());
+    write(&["spoilt-mended", "gone-mended", "spam-mended"], "honest");
+    shell.run("delete spoilt-dropped").exits(0);
+
+    for _ in 0..2 {
+        let ran = shell.run("import undo --json").exits(4).says(r#""spam-mended" has changed since"#);
+        assert_eq!(ran.json()["outdated"], 4);
+        let mended = ["gone-mended", "spam-mended", "spoilt-mended"].map(|key| line(key, "honest")).concat();
+        assert_eq!(
+            sorted(&export(shell)),
+            sorted(&(mended + &line("gone", "good") + &line("spoilt", "good")))
+        );
+    }
 }
 
 #[test]

@@ -1,19 +1,18 @@
 //! What the ring held when an export was made: that file, merged with those that it builds on.
 
-use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
-use std::iter::Peekable;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use ringkeep_core::{Checksum, Id, Span};
 use tokio::sync::mpsc;
 
-use super::manifest::sha256;
+use super::manifest::{sha256, stretches};
 use super::{Change, Line, Manifest, Scope, Trust};
 use crate::compression::unpacked;
 use crate::input::LINE_LEN_MAX;
+use crate::words::count;
 
 const BATCH_BYTES_MAX: usize = 256 << 10;
 const BATCHES_AHEAD: usize = 8;
@@ -32,57 +31,141 @@ impl Known {
     }
 }
 
-pub struct Backup {
-    /// The newest first. All but the last hold changes.
-    pub files: Vec<PathBuf>,
-    /// The newest file's.
+/// One file of a backup.
+pub struct Link {
+    pub path: PathBuf,
     pub manifest: Option<Manifest>,
     pub sha256: String,
+    /// Whether the manifest has been seen to describe this very file.
+    is_checked: bool,
 }
 
-type Lines = Box<dyn Iterator<Item = anyhow::Result<(Id, Line)>> + Send>;
+pub struct Backup {
+    /// The newest first. All but the last hold changes.
+    pub files: Vec<Link>,
+}
+
+pub type Lines = Box<dyn Iterator<Item = anyhow::Result<(Id, Line)>> + Send>;
+
+impl Link {
+    fn open(path: &Path, trust: Trust) -> anyhow::Result<Link> {
+        let name = path.display();
+        let metadata = std::fs::metadata(path).with_context(|| format!("can't open {name}"))?;
+        ensure!(metadata.is_file(), "{name} is not a regular file");
+        let manifest = Manifest::checked(path, trust)?;
+        ensure!(manifest.is_some() || metadata.len() > 0, "{name} is empty, and has no manifest");
+        let checked = manifest.as_ref().filter(|_| !trust.ignore_manifest);
+        let sha256 = checked.map_or_else(|| sha256(path), |it| Ok(it.sha256.clone()))?;
+        Ok(Link { path: path.into(), is_checked: checked.is_some(), manifest, sha256 })
+    }
+
+    fn checked_manifest(&self) -> Option<&Manifest> {
+        self.manifest.as_ref().filter(|_| self.is_checked)
+    }
+
+    /// Reads from seam to seam, as `import` does, so that a misplaced seam is noticed.
+    pub fn lines(&self, holds_changes: bool) -> anyhow::Result<Lines> {
+        let (path, name) = (self.path.clone(), self.path.display().to_string());
+        let seams = self.checked_manifest().map_or(&[][..], |it| &it.seams);
+        let stretches = stretches(&path, seams).with_context(|| format!("can't read {name}"))?;
+        let mut stretches = stretches.into_iter().map(|(_, stretch)| unpacked(stretch));
+        let mut reader: BufReader<Box<dyn Read + Send>> = BufReader::new(Box::new(std::io::empty()));
+        let (mut text, mut previous) = (Vec::new(), None);
+        let mut next = move || {
+            text.clear();
+            while reader.by_ref().take(LINE_LEN_MAX as u64).read_until(b'\n', &mut text)? == 0 {
+                let Some(stretch) = stretches.next() else { return Ok(None) };
+                reader = BufReader::with_capacity(1 << 16, stretch?);
+            }
+            let line: Line =
+                serde_json::from_slice(&text).context("this is not a line that `export` wrote")?;
+            let id = Id::of_key(&line.key.0);
+            ensure!(
+                previous.replace(id) < Some(id),
+                "it is out of order, so `export` did not write this file"
+            );
+            ensure!(
+                holds_changes || line.change.is_none(),
+                "this file holds only changes, and its manifest is missing"
+            );
+            ensure!(
+                line.value.is_some() != (line.change == Some(Change::Deleted)),
+                "it has no value to compare with"
+            );
+            Ok(Some((id, line)))
+        };
+        let numbered = (1_u64..)
+            .map_while(move |line| next().with_context(|| format!("{name}, line {line}")).transpose());
+        Ok(Box::new(numbered))
+    }
+}
 
 impl Backup {
     /// Checks every file against its manifest, and against what the next one says of it.
     pub fn open(newest: &Path, trust: Trust) -> anyhow::Result<Backup> {
-        let check = |file: &Path| {
-            let metadata =
-                std::fs::metadata(file).with_context(|| format!("can't open {}", file.display()))?;
-            ensure!(metadata.is_file(), "{} is not a regular file", file.display());
-            let manifest = Manifest::checked(file, trust)?;
-            ensure!(
-                manifest.is_some() || metadata.len() > 0,
-                "{} is empty, and has no manifest",
-                file.display()
-            );
-            let checked = manifest.as_ref().filter(|_| !trust.ignore_manifest);
-            Ok((checked.map_or_else(|| sha256(file), |it| Ok(it.sha256.clone()))?, manifest))
-        };
-        let (sha256, manifest) = check(newest)?;
-        let (mut files, mut since) =
-            (vec![newest.to_owned()], manifest.as_ref().and_then(|it| it.since.clone()));
-        while let Some(earlier) = since {
-            let later = &files[files.len() - 1];
-            let file = earlier.find(later);
-            let needs = || format!("{} holds only changes, and needs {}", later.display(), file.display());
-            let (sha256, manifest) = check(&file).with_context(needs)?;
-            let is_same = !files.contains(&file) && (sha256 == earlier.sha256 || trust.ignore_manifest);
+        let mut files = vec![Link::open(newest, trust)?];
+        while let [.., Link { path: later, manifest: Some(Manifest { since: Some(earlier), .. }), .. }] =
+            &files[..]
+        {
+            let path = earlier.find(later);
+            let needs = || format!("{} holds only changes, and needs {}", later.display(), path.display());
+            let link = Link::open(&path, trust).with_context(needs)?;
+            let is_new = files.iter().all(|file| file.path != path);
+            let is_same = is_new && (link.sha256 == earlier.sha256 || trust.ignore_manifest);
             ensure!(is_same, "{} as it was then; it has been replaced", needs());
-            since = manifest.and_then(|it| it.since);
-            files.push(file);
+            files.push(link);
         }
-        Ok(Backup { files, manifest, sha256 })
+        Ok(Backup { files })
+    }
+
+    pub fn newest(&self) -> &Link {
+        &self.files[0]
+    }
+
+    /// A file of changes, and the backup that it builds on.
+    pub fn split_newest(mut self) -> (Link, Backup) {
+        (self.files.remove(0), self)
     }
 
     pub fn scope(&self) -> Option<&Scope> {
-        self.manifest.as_ref().map(|manifest| &manifest.scope)
+        self.newest().manifest.as_ref().map(|manifest| &manifest.scope)
+    }
+
+    /// The last line for each key in the files of changes.
+    pub fn changes(&self) -> anyhow::Result<Lines> {
+        let of_changes = &self.files[..self.files.len() - 1];
+        let none: Lines = Box::new(std::iter::empty());
+        of_changes.iter().try_fold(none, |newer, file| Ok(overlay(newer, file.lines(true)?)))
+    }
+
+    /// The last line for each key. It ends in an error unless the records are as many as the ring had.
+    pub fn lines(&self) -> anyhow::Result<Lines> {
+        // The long file is merged last, so that its records pass through one comparison.
+        let mut merged = overlay(self.changes()?, self.files[self.files.len() - 1].lines(false)?);
+        let Some(manifest) = self.newest().checked_manifest() else { return Ok(merged) };
+        let (name, Scope { part, prefix }) =
+            (self.newest().path.display().to_string(), manifest.scope.clone());
+        let (span, mut expected, mut found) = (part.span(), Some(manifest.records_in_ring()), 0);
+        Ok(Box::new(std::iter::from_fn(move || {
+            let next = merged.next();
+            if let Some(Ok((id, Line { key, value: Some(_), .. }))) = &next {
+                found += u64::from(span.contains(*id) && key.0.starts_with(&prefix.0));
+            }
+            next.or_else(|| {
+                let expected = expected.take().filter(|&expected| expected != found)?;
+                Some(Err(anyhow!(
+                    "{name} should restore {}, and would restore {found}; is a manifest missing or edited?",
+                    count(expected, "record")
+                )))
+            })
+        })))
     }
 
     /// Refuses a comparison that would take the records which the backup never had for new ones.
     pub fn check_fit(&self, scope: &Scope) -> anyhow::Result<()> {
-        let name = self.files[0].display();
+        let name = self.newest().path.display();
         ensure!(
-            self.manifest.as_ref().is_none_or(|it| !it.keys_only),
+            self.newest().manifest.as_ref().is_none_or(|it| !it.keys_only),
             "{name} holds no values to compare with"
         );
         match self.scope().filter(|own| !own.covers(scope)) {
@@ -97,11 +180,7 @@ impl Backup {
         span: Span,
         prefix: Bytes,
     ) -> anyhow::Result<mpsc::Receiver<anyhow::Result<Vec<Known>>>> {
-        // The long file is merged last, so that its records pass through one comparison.
-        let mut merged: Lines = Box::new(std::iter::empty());
-        for (depth, file) in self.files.iter().enumerate() {
-            merged = overlay(merged.peekable(), lines(file, depth + 1 < self.files.len())?.peekable());
-        }
+        let merged = self.lines()?;
         let (sender, receiver) = mpsc::channel(BATCHES_AHEAD);
         std::thread::spawn(move || {
             let (mut batch, mut len) = (Vec::new(), 0);
@@ -130,39 +209,12 @@ impl Backup {
     }
 }
 
-fn overlay(mut newer: Peekable<Lines>, mut older: Peekable<Lines>) -> Lines {
+fn overlay(newer: Lines, older: Lines) -> Lines {
+    let (mut newer, mut older) = (newer.peekable(), older.peekable());
     Box::new(std::iter::from_fn(move || match (newer.peek(), older.peek()) {
         (None, _) | (_, Some(Err(_))) => older.next(),
         (Some(Ok((new, _))), Some(Ok((old, _)))) if old < new => older.next(),
         (Some(Ok((new, _))), Some(Ok((old, _)))) if old == new => older.next().and(newer.next()),
         _ => newer.next(),
     }))
-}
-
-fn lines(file: &Path, holds_changes: bool) -> anyhow::Result<Lines> {
-    let name = file.display().to_string();
-    let source = File::open(file).and_then(unpacked).with_context(|| format!("can't read {name}"))?;
-    let mut reader = BufReader::with_capacity(1 << 16, source);
-    let (mut text, mut previous) = (Vec::new(), None);
-    let mut next = move || {
-        text.clear();
-        if reader.by_ref().take(LINE_LEN_MAX as u64).read_until(b'\n', &mut text)? == 0 {
-            return Ok(None);
-        }
-        let line: Line = serde_json::from_slice(&text).context("this is not a line that `export` wrote")?;
-        let id = Id::of_key(&line.key.0);
-        ensure!(previous.replace(id) < Some(id), "it is out of order, so `export` did not write this file");
-        ensure!(
-            holds_changes || line.change.is_none(),
-            "this file holds only changes, and its manifest is missing"
-        );
-        ensure!(
-            line.value.is_some() != (line.change == Some(Change::Deleted)),
-            "it has no value to compare with"
-        );
-        Ok(Some((id, line)))
-    };
-    let numbered =
-        (1_u64..).map_while(move |line| next().with_context(|| format!("{name}, line {line}")).transpose());
-    Ok(Box::new(numbered))
 }

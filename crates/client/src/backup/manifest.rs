@@ -2,7 +2,9 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
@@ -53,12 +55,18 @@ pub struct Trust {
 impl Manifest {
     pub const FORMAT: u32 = 1;
 
+    /// How many records of its scope the ring had.
+    pub fn records_in_ring(&self) -> u64 {
+        let after = |Earlier { counts, .. }: &Earlier| counts.added + counts.changed + counts.unchanged;
+        self.since.as_ref().map_or(self.records, after)
+    }
+
     pub fn path(export: &Path) -> PathBuf {
         export.with_added_extension("manifest")
     }
 
     pub fn load(export: &Path) -> anyhow::Result<Option<Manifest>> {
-        let path = Manifest::path(export);
+        let path = Manifest::path(&followed(export));
         let parse = |text: String| {
             let json: serde_json::Value = serde_json::from_str(text.trim_start_matches('\u{feff}'))?;
             ensure!(json["format"] == Manifest::FORMAT, "it is not of format {}", Manifest::FORMAT);
@@ -113,6 +121,34 @@ impl Manifest {
     }
 }
 
+/// The file from each seam to the next, with the number of lines before each stretch.
+pub fn stretches(export: &Path, seams: &[Seam]) -> anyhow::Result<Vec<(u64, Stretch)>> {
+    let file = Arc::new(File::open(export)?);
+    let starts = [Seam::default()].into_iter().chain(seams.iter().copied());
+    let ends = seams.iter().map(|seam| seam.0).chain([file.metadata()?.len()]);
+    let stretch = |(Seam(start, lines), end): (Seam, u64)| {
+        ensure!(start <= end, "its manifest's seams are out of order");
+        Ok((lines, Stretch { file: Arc::clone(&file), start, end }))
+    };
+    starts.zip(ends).map(stretch).collect()
+}
+
+/// Stretches share one descriptor, since a long chain has thousands.
+pub struct Stretch {
+    file: Arc<File>,
+    start: u64,
+    end: u64,
+}
+
+impl io::Read for Stretch {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let wanted = (self.end - self.start).min(buffer.len() as u64) as usize;
+        let len = self.file.read_at(&mut buffer[..wanted], self.start)?;
+        self.start += len as u64;
+        Ok(len)
+    }
+}
+
 pub fn sha256(path: &Path) -> anyhow::Result<String> {
     let mut hash = Sha256::new();
     File::open(path)
@@ -121,10 +157,16 @@ pub fn sha256(path: &Path) -> anyhow::Result<String> {
     Ok(format!("{:x}", hash.finalize()))
 }
 
+/// A link with no manifest of its own, such as `latest`, stands for the file that it leads to.
+fn followed(export: &Path) -> PathBuf {
+    let is_bare_link = export.is_symlink() && !Manifest::path(export).exists();
+    is_bare_link.then(|| export.canonicalize().ok()).flatten().unwrap_or_else(|| export.into())
+}
+
 impl Earlier {
     /// Where it is now. Backups get moved together, so the later file's own folder comes first.
     pub fn find(&self, later: &Path) -> PathBuf {
-        let beside = folder_of(later).join(self.file.file_name().unwrap_or_default());
+        let beside = folder_of(&followed(later)).join(self.file.file_name().unwrap_or_default());
         let is_namesake =
             || Manifest::load(&beside).is_ok_and(|it| it.is_some_and(|it| it.sha256 != self.sha256));
         let is_elsewhere = self.file.is_absolute() && (!beside.exists() || is_namesake());

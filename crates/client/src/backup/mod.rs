@@ -1,6 +1,7 @@
 //! Exports at rest: their lines, their manifests, and reading them back in ID order.
 
 mod chain;
+pub mod dependents;
 mod manifest;
 pub mod verify;
 
@@ -8,8 +9,8 @@ use std::ffi::OsString;
 use std::fmt;
 use std::str::FromStr;
 
-pub use chain::{Backup, Known};
-pub use manifest::{Earlier, Manifest, Seam, Trust};
+pub use chain::{Backup, Known, Lines};
+pub use manifest::{Earlier, Manifest, Seam, Trust, stretches};
 use ringkeep_core::{Id, KEY_LEN_MAX, Span};
 use ringkeep_json::Blob;
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,22 @@ pub struct Line {
     /// Only in a file of changes, which can thus never pass for a whole export.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub change: Option<Change>,
+    /// Only in an undo file.
+    #[serde(flatten, skip_deserializing)]
+    pub seen: Option<Seen>,
+}
+
+/// How `diff` found a record. The line that undoes it applies only while it is still so.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub enum Seen {
+    #[serde(rename = "if_version")]
+    Version(String),
+    #[serde(rename = "if_absent", serialize_with = "serialize_true")]
+    Absent,
+}
+
+fn serialize_true<S: serde::Serializer>(serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bool(true)
 }
 
 impl Line {

@@ -1,9 +1,9 @@
 //! `verify`: whether some exports make a whole backup.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde_json::json;
 
 use super::{Backup, Manifest, Trust};
@@ -44,7 +44,11 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
         print_json(&json!({ "ok": problems.is_empty(), "problems": problems, "manifests": manifests }))?;
     } else {
         lines.extend(problems.iter().map(|problem| format!("PROBLEM: {problem}")));
-        lines.extend(problems.is_empty().then(|| "The backup is whole.".into()));
+        let verdict = match manifests.iter().any(|it| it.scope.prefix.0.is_empty()) {
+            true => "The backup is whole.",
+            false => "The backup is whole, but only of the keys under the prefixes above.",
+        };
+        lines.extend(problems.is_empty().then(|| verdict.into()));
         print_lines(&lines)?;
     }
     Ok(if problems.is_empty() { Exit::Done } else { Exit::Problems })
@@ -52,29 +56,36 @@ pub fn run(args: Args) -> anyhow::Result<Exit> {
 
 fn check(file: &Path) -> anyhow::Result<Manifest> {
     let backup = Backup::open(file, Trust { ignore_manifest: false })?;
-    backup.manifest.with_context(|| format!("{} is missing", Manifest::path(file).display()))
+    let missing = || format!("{} is missing", Manifest::path(file).display());
+    let manifest = backup.newest().manifest.clone().with_context(missing)?;
+    ensure!(!manifest.keys_only, "{} holds only keys, so it restores nothing", file.display());
+    // A file may match its manifest and still be unreadable, or lack a file that it builds on.
+    backup.lines()?.try_for_each(|line| line.map(drop))?;
+    Ok(manifest)
 }
 
 fn describe(file: &Path, manifest: &Manifest) -> String {
     let contents = match &manifest.since {
         Some(earlier) => format!("{} since {}", count(manifest.records, "change"), earlier.file.display()),
-        None if manifest.keys_only => format!("{} with no values", count(manifest.records, "key")),
         None => words::records(manifest.records, manifest.bytes),
     };
     format!("{}: {contents}, {}, begun at {}", file.display(), manifest.scope, manifest.began)
 }
 
+/// Every part must have as many files as any other, or one night's gap would hide behind another night's part.
 fn gaps(manifests: &[Manifest]) -> Vec<String> {
-    let series = |it: &Manifest| (it.ring.clone(), it.scope.prefix.0.clone(), it.keys_only, it.scope.part.of);
-    let all: BTreeSet<_> = manifests.iter().map(series).collect();
-    let gap = |one: (_, _, _, u32)| {
-        let members = manifests.iter().filter(|it| series(it) == one);
-        let present: BTreeSet<u32> = members.map(|it| it.scope.part.number).collect();
-        let missing = (1..=one.3).filter(|number| !present.contains(number));
+    let mut series = BTreeMap::<_, BTreeMap<u32, usize>>::new();
+    for Manifest { ring, scope, .. } in manifests {
+        let files_of_parts = series.entry((ring, &scope.prefix.0, scope.part.of)).or_default();
+        *files_of_parts.entry(scope.part.number).or_default() += 1;
+    }
+    let gap = |((_, _, of), files_of_parts): ((_, _, u32), BTreeMap<u32, usize>)| {
+        let most = files_of_parts.values().max();
+        let missing = (1..=of).filter(|number| files_of_parts.get(number) < most);
         let named: Vec<String> = missing.take(NAMED_MAX).map(|number| number.to_string()).collect();
-        let lacking = one.3 as usize - present.len();
+        let lacking = of as usize - files_of_parts.values().filter(|&files| Some(files) == most).count();
         let more = if lacking > NAMED_MAX { ", ..." } else { "" };
-        (lacking > 0).then(|| format!("{lacking} of {} parts missing: {}{more}", one.3, named.join(", ")))
+        (lacking > 0).then(|| format!("{lacking} of {of} parts missing: {}{more}", named.join(", ")))
     };
-    all.into_iter().filter_map(gap).collect()
+    series.into_iter().filter_map(gap).collect()
 }

@@ -13,7 +13,8 @@ use crate::{Exit, words};
 pub struct Args {
     /// An export. One of changes stands for the state that it leads to
     backup: PathBuf,
-    /// Print the lines that `import` needs to make the ring as the backup has it, deletions included
+    /// Print the lines that `import` needs to make the ring as the backup has it, deletions included. Each applies
+    /// only while its record is as it is now
     #[arg(long)]
     undo: bool,
     #[command(flatten)]
@@ -29,7 +30,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     let backup = Backup::open(&args.backup, args.trust)?;
     // Were it a part, or cut short, undoing would delete every record that it lacks.
     anyhow::ensure!(
-        !args.undo || backup.manifest.is_some() || args.trust.ignore_manifest,
+        !args.undo || backup.newest().manifest.is_some() || args.trust.ignore_manifest,
         "{} has no manifest to show that it is whole; if it is, pass --ignore-manifest",
         args.backup.display()
     );

@@ -17,7 +17,7 @@ use serde_json::json;
 use sha2::{Digest, Sha256};
 
 use crate::Exit;
-use crate::backup::{Backup, Earlier, Manifest, ScopeOptions, Seam, Trust};
+use crate::backup::{Backup, Earlier, Manifest, ScopeOptions, Seam, Trust, dependents};
 use crate::checkpoint::folder_of;
 use crate::compression::Packing;
 use crate::http::Client;
@@ -72,8 +72,11 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     backup.iter().try_for_each(|backup| backup.check_fit(&scope))?;
     let base = backup.as_ref().filter(|_| args.since.is_some());
     let earlier = base.map(|base| refer_to(base, name.as_deref())).transpose()?;
+    if let Some(base) = base {
+        protect(base, name.as_deref().or(args.manifest.as_deref()));
+    }
     let (form, contents) = match base {
-        Some(base) => (Form::Changes, format!("changes since {}", base.sha256)),
+        Some(base) => (Form::Changes, format!("changes since {}", base.newest().sha256)),
         None if args.keys_only => (Form::Keys, "keys".into()),
         None => (Form::Records, "records".into()),
     };
@@ -92,7 +95,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     let result = export.copy(source, backup.as_ref()).await;
     let Export { output, position, hash, began, .. } = export;
     if let Some(output) = output.as_ref().filter(|_| !matches!(result, Ok(Exit::Done))) {
-        match output.save(&position) {
+        match output.save(&position, &hash) {
             Ok(()) => words::note("The export is not complete. The same command carries on from here."),
             Err(error) => words::note(&format!("The export is not complete: {error:#}")),
         }
@@ -124,11 +127,11 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
 
 /// How the manifest of `later` names the export that it builds on.
 fn refer_to(base: &Backup, later: Option<&Path>) -> anyhow::Result<Earlier> {
-    let mut file = base.files[0].canonicalize()?;
+    let mut file = base.newest().path.canonicalize()?;
     if let Some(later) = later {
         let is_later = |file: &PathBuf| file.canonicalize().ok() == later.canonicalize().ok();
         ensure!(
-            !base.files.iter().any(is_later),
+            !base.files.iter().any(|file| is_later(&file.path)),
             "the changes are of no use without {}, which they would replace; choose another --out, or pass --reuse for a whole export",
             later.display()
         );
@@ -138,7 +141,20 @@ fn refer_to(base: &Backup, later: Option<&Path>) -> anyhow::Result<Earlier> {
             file = name.into();
         }
     }
-    Ok(Earlier { file, sha256: base.sha256.clone(), counts: Default::default() })
+    Ok(Earlier { file, sha256: base.newest().sha256.clone(), counts: Default::default() })
+}
+
+/// Lets a later export see what would be lost if it replaced one of the files of `base`.
+fn protect(base: &Backup, later: Option<&Path>) {
+    let chain: Vec<&Path> = later.into_iter().chain(base.files.iter().map(|file| &*file.path)).collect();
+    for pair in chain.windows(2) {
+        if let Err(error) = dependents::register(pair[0], pair[1]) {
+            words::note(&format!(
+                "Take care not to replace {}, which can't be marked: {error:#}",
+                pair[1].display()
+            ));
+        }
+    }
 }
 
 enum Chunks {
@@ -211,7 +227,7 @@ impl Export {
             self.position.records += chunk.lines;
             self.position.counts.add(chunk.counts);
             if let Some(output) = self.output.as_ref().filter(|_| saved.elapsed() >= SAVE_INTERVAL) {
-                output.save(&self.position)?;
+                output.save(&self.position, &self.hash)?;
                 saved = Instant::now();
             }
             if let Some(progress) = &mut progress {

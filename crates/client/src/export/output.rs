@@ -9,9 +9,9 @@ use anyhow::{Context, bail, ensure};
 use indicatif::{HumanBytes, HumanDuration};
 use ringkeep_json::RingId;
 use serde::{Deserialize, Serialize};
-use sha2::Sha256;
+use sha2::{Digest, Sha256};
 
-use crate::backup::{Counts, Manifest, Seam};
+use crate::backup::{Counts, Manifest, Seam, dependents};
 use crate::{checkpoint, words};
 
 /// An export may always have stood still for this long, and a longer one for as long as it has run. Past that,
@@ -29,6 +29,27 @@ pub struct Safeguards {
     /// Replace FILE even with an export that is empty, or under half its size
     #[arg(long, requires = "out")]
     allow_shrink: bool,
+    /// Replace FILE even if files of changes build on it, which can then never be restored
+    #[arg(long, requires = "out")]
+    allow_orphans: bool,
+}
+
+impl Safeguards {
+    fn check_dependents(self, name: &Path) -> anyhow::Result<()> {
+        if self.allow_orphans {
+            return Ok(());
+        }
+        let dependents: Vec<_> =
+            dependents::of(name)?.iter().map(|file| file.display().to_string()).collect();
+        ensure!(
+            dependents.is_empty(),
+            "{} was kept: the changes in {} can't be restored without it. Choose another --out, or if they are \
+             no longer wanted, delete them or pass --allow-orphans",
+            name.display(),
+            dependents.join(" and ")
+        );
+        Ok(())
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -52,6 +73,8 @@ struct Saved {
     began: Option<SystemTime>,
     #[serde(default)]
     worked: Duration,
+    /// Of the bytes before `position`. Missing in the files of release 0.2.0.
+    sha256: Option<String>,
 }
 
 impl Saved {
@@ -65,7 +88,7 @@ pub struct Output {
     file: File,
     name: PathBuf,
     job: String,
-    allows_shrink: bool,
+    safeguards: Safeguards,
     pub began: SystemTime,
     /// By earlier runs.
     worked: Duration,
@@ -78,6 +101,10 @@ fn partial(name: &Path) -> PathBuf {
 
 fn progress(name: &Path) -> PathBuf {
     name.with_added_extension("progress")
+}
+
+fn hex(hash: &Sha256) -> String {
+    format!("{:x}", hash.clone().finalize())
 }
 
 impl Output {
@@ -93,6 +120,7 @@ impl Output {
             "--out {} is not a regular file; leave --out off to write to standard output",
             name.display()
         );
+        safeguards.check_dependents(name)?;
         let path = partial(name);
         let file = File::options()
             .create(true)
@@ -117,6 +145,7 @@ impl Output {
         let (began, worked) = saved.as_ref().map_or((SystemTime::now(), Duration::ZERO), |saved| {
             (saved.began.unwrap_or(last_written), saved.worked)
         });
+        let expected = saved.as_ref().and_then(|saved| saved.sha256.clone());
         let position = match saved {
             None => {
                 checkpoint::remove(&progress(name))?;
@@ -135,8 +164,10 @@ impl Output {
         };
         file.set_len(position.bytes)?;
         io::copy(&mut BufReader::with_capacity(1 << 20, &file), hash)?;
-        let (allows_shrink, opened) = (safeguards.allow_shrink, Instant::now());
-        Ok((Output { file, name: name.into(), job, allows_shrink, began, worked, opened }, position))
+        let is_intact = expected.is_none_or(|expected| expected == hex(hash));
+        ensure!(is_intact, "{} is damaged; pass --restart", path.display());
+        let opened = Instant::now();
+        Ok((Output { file, name: name.into(), job, safeguards, began, worked, opened }, position))
     }
 
     pub fn folder(&self) -> PathBuf {
@@ -147,24 +178,35 @@ impl Output {
         self.file.write_all(bytes).with_context(|| format!("can't write {}", partial(&self.name).display()))
     }
 
-    pub fn save(&self, position: &Position) -> anyhow::Result<()> {
+    pub fn save(&self, position: &Position, hash: &Sha256) -> anyhow::Result<()> {
         self.file.sync_data()?;
         let (began, worked) = (Some(self.began), self.worked + self.opened.elapsed());
         checkpoint::save(
             &progress(&self.name),
-            &Saved { job: self.job.clone(), position: position.clone(), began, worked },
+            &Saved {
+                job: self.job.clone(),
+                position: position.clone(),
+                began,
+                worked,
+                sha256: Some(hex(hash)),
+            },
         )
     }
 
     pub fn finish(self, manifest: &Manifest) -> anyhow::Result<()> {
-        if !self.allows_shrink && self.would_shrink(manifest) {
+        // Changes may have been exported while this ran.
+        self.safeguards.check_dependents(&self.name)?;
+        if !self.safeguards.allow_shrink && self.would_shrink(manifest) {
             checkpoint::remove(&progress(&self.name))?;
             bail!(
                 "{} was kept: it has {}, and this export only {}, left in {}. Is --node in the right ring? \
                  To replace the file all the same, pass --allow-shrink",
                 self.name.display(),
                 HumanBytes(fs::metadata(&self.name)?.len()),
-                words::records(manifest.records, manifest.bytes),
+                match manifest.keys_only {
+                    true => "keys".into(),
+                    false => words::records(manifest.records, manifest.bytes),
+                },
                 partial(&self.name).display()
             );
         }
@@ -184,6 +226,7 @@ impl Output {
         match Manifest::load(&self.name).ok().flatten().filter(|old| old.bytes == old_len) {
             // Some days see few changes.
             Some(old) if old.since.is_some() => false,
+            Some(old) if new.keys_only && !old.keys_only => old.records > 0,
             Some(old) if new.since.is_some() || new.records < old.records.div_ceil(2) => old.records > 0,
             _ => new.bytes < old_len / 2 || new.records == 0 && new.bytes < old_len,
         }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use ringkeep_core::{Checksum, Id, LeftOut, Span};
 use ringkeep_json::{Blob, ListRequest, Listing, Record, RingId};
 
-use crate::backup::{Change, Counts, Known, Line};
+use crate::backup::{Change, Counts, Known, Line, Seen};
 use crate::compression::Packing;
 use crate::http::{Client, HttpError, Request};
 use crate::retry::backoff;
@@ -102,9 +102,16 @@ impl Source {
         let write_unlisted = |chunk: &mut Chunk, (place, old): (usize, Known)| {
             let is_kept = left_out.as_ref().is_some_and(|left_out| left_out.includes(place));
             let new = is_kept.then(|| old.value.clone());
-            self.write(chunk, (!is_kept).then_some(Change::Deleted), old.key, Some(old.value), new);
+            self.write(
+                chunk,
+                (!is_kept).then_some(Change::Deleted),
+                old.key,
+                Some(old.value),
+                new,
+                Seen::Absent,
+            );
         };
-        for Record { key: Blob(key), value, .. } in records {
+        for Record { key: Blob(key), value, version } in records {
             ensure!(self.form == Form::Keys || value.is_some(), "the node listed a record without its value");
             let (new, mut old) = (value.map(|Blob(value)| value), None);
             if known.peek().is_some() {
@@ -116,7 +123,7 @@ impl Source {
             }
             let change =
                 if old.is_none() { Some(Change::Added) } else { (old != new).then_some(Change::Changed) };
-            self.write(chunk, change, key, old, new);
+            self.write(chunk, change, key, old, new, Seen::Version(version));
         }
         known.for_each(|later| write_unlisted(chunk, later));
         Ok(())
@@ -129,6 +136,7 @@ impl Source {
         key: Bytes,
         old: Option<Bytes>,
         new: Option<Bytes>,
+        seen: Seen,
     ) {
         chunk.counts.note(change);
         let (value, change) = match (self.form, change) {
@@ -147,7 +155,10 @@ impl Source {
                 let (change, key) = (format!("{change:?}").to_lowercase(), String::from_utf8_lossy(&key));
                 chunk.bytes.extend(format!("{change:8}{}\n", words::inert(&key)).bytes());
             }
-            None => Line { key: Blob(key), value: value.map(Blob), change }.write(&mut chunk.bytes),
+            None => {
+                let seen = (self.form == Form::Undoing).then_some(seen);
+                Line { key: Blob(key), value: value.map(Blob), change, seen }.write(&mut chunk.bytes);
+            }
         }
     }
 

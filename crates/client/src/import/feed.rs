@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
-use std::io::{self, IsTerminal, Read, Seek, SeekFrom};
+use std::io::{self, IsTerminal, Read};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -16,8 +16,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::audit::Audit;
 use super::ledger::{Entry, Mark, Trouble};
 use super::{Job, Mode};
-use crate::backup::Seam;
-use crate::input::{Format, InputOptions, Pair, Parsed, Reader};
+use crate::backup::{Seam, Seen, stretches};
+use crate::input::{Pair, Parsed, Reader};
 use crate::progress::Progress;
 
 /// With the record limit of 1 MiB, this bounds what waits between the two threads.
@@ -35,6 +35,8 @@ pub struct Tally {
     /// Records that are not under `--prefix`.
     pub passed_over: AtomicU64,
     pub deletions: AtomicU64,
+    /// Lines of changes that don't say what they replace.
+    pub bare_changes: AtomicU64,
 }
 
 pub struct Source {
@@ -67,17 +69,11 @@ impl Source {
         if self.seams.is_empty() {
             return Ok([(0, Reader::new(self, &job.file, &job.input)?)].into());
         }
-        let starts = [Seam::default()].into_iter().chain(self.seams.iter().copied());
-        let ends = self.seams.iter().map(|seam| seam.0).chain(self.size);
-        let options = InputOptions { format: Some(Format::Jsonl), ..job.input.clone() };
-        let open = |(Seam(start, lines), end): (Seam, u64)| {
-            let len = end.checked_sub(start).context("its manifest's seams are out of order")?;
-            let mut file = File::open(&job.file)?;
-            file.seek(SeekFrom::Start(start))?;
-            let stretch = Source { tally: Arc::clone(&self.tally), ..Source::piped(file.take(len)) };
-            Ok((lines, Reader::new(stretch, &job.file, &options)?))
+        let open = |(lines, stretch)| {
+            let stretch = Source { tally: Arc::clone(&self.tally), ..Source::piped(stretch) };
+            Ok((lines, Reader::new(stretch, &job.file, &job.input)?))
         };
-        starts.zip(ends).map(open).collect()
+        stretches(&job.file, &self.seams)?.into_iter().map(open).collect()
     }
 }
 
@@ -99,6 +95,8 @@ pub struct Feed {
     /// The latest line's number, and those of its writes that have yet to be passed on.
     line: u64,
     writes: VecDeque<(Vec<u8>, Option<Vec<u8>>)>,
+    /// The latest line's condition.
+    seen: Option<Seen>,
     mark: Mark,
     pub audit: Audit,
 }
@@ -116,6 +114,7 @@ impl Feed {
             prefix,
             line: 0,
             writes: VecDeque::new(),
+            seen: None,
             mark: Mark::default(),
             audit,
         })
@@ -146,17 +145,29 @@ impl Feed {
             let hash = xxh3_64_with_seed(bytes, xxh3_64_with_seed(&key, mark.hash));
             self.mark = Mark { records: mark.records + 1, hash };
             let (key, value) = (key.into(), value.map(Bytes::from));
-            return Ok(Some(Entry { key, value, line, mark, trouble: Trouble::default() }));
+            return Ok(Some(Entry {
+                key,
+                value,
+                seen: self.seen.take(),
+                line,
+                mark,
+                trouble: Trouble::default(),
+            }));
         }
     }
 
     fn take_line(&mut self, line: u64, parsed: Parsed) {
-        self.line = line;
+        (self.line, self.seen) = (line, None);
         let (counter, named_max, verdict, why) = match parsed {
             Parsed::Records(pairs) => {
                 return self.writes.extend(pairs.into_iter().map(|Pair { key, value }| (key, Some(value))));
             }
             Parsed::Deletion(key) => return self.writes.push_back((key, None)),
+            Parsed::Change { key, value, seen } => {
+                self.tally.bare_changes.fetch_add(seen.is_none().into(), Ordering::Relaxed);
+                self.seen = seen;
+                return self.writes.push_back((key, value));
+            }
             Parsed::Nothing => return,
             Parsed::Bad(why) => (&self.tally.bad_lines, u64::MAX, "is bad", why),
             Parsed::Skipped(why) => (&self.tally.skipped_lines, u64::MAX, "is skipped", why),

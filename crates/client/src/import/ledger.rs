@@ -10,6 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::backup::Seen;
 use crate::retry::backoff;
 
 const HELD_BYTES_MAX: usize = 32 << 20;
@@ -21,7 +22,7 @@ const LEAD_MAX: u64 = 100_000;
 pub const DOUBT_TIME: Duration = Duration::from_secs(15);
 
 /// A place in the input: how many records come before it, and a hash of them all.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Mark {
     pub records: u64,
     pub hash: u64,
@@ -32,6 +33,7 @@ pub struct Entry {
     pub key: Bytes,
     /// `None` deletes the key.
     pub value: Option<Bytes>,
+    pub seen: Option<Seen>,
     pub line: u64,
     /// The place just before this record.
     pub mark: Mark,
@@ -132,8 +134,8 @@ impl Ledger {
         self.ready.drain(..count).collect()
     }
 
-    pub fn handle_stored(&mut self, entry: Entry, now: Instant) {
-        self.forget(&entry);
+    pub fn handle_stored(&mut self, entry: &Entry, now: Instant) {
+        self.forget(entry);
         let is_earlier = |&record: &u64| record < entry.mark.records;
         if self.unanswered.get(&xxh3_64(&entry.key)).is_some_and(is_earlier)
             || self.unanswered.len() == UNANSWERED_MAX
@@ -141,8 +143,10 @@ impl Ledger {
             self.line_at_risk.get_or_insert(entry.line);
         }
         match entry.trouble.doubt.filter(|&until| now < until) {
-            Some(until) => drop(self.timers.insert((until, entry.mark.records), Timer::Release(entry.key))),
-            None => self.release(entry.key),
+            Some(until) => {
+                drop(self.timers.insert((until, entry.mark.records), Timer::Release(entry.key.clone())))
+            }
+            None => self.release(entry.key.clone()),
         }
     }
 
@@ -190,7 +194,14 @@ mod tests {
 
     fn admit(ledger: &mut Ledger, number: u64, key: &'static str) {
         let mark = Mark { records: number, hash: 0 };
-        ledger.admit(Entry { key: key.into(), value: None, line: number, mark, trouble: Trouble::default() });
+        ledger.admit(Entry {
+            key: key.into(),
+            value: None,
+            seen: None,
+            line: number,
+            mark,
+            trouble: Trouble::default(),
+        });
     }
 
     fn lines(batch: &[Entry]) -> Vec<u64> {
@@ -203,7 +214,7 @@ mod tests {
         (0..).zip(["a", "a", "b", "a"]).for_each(|(number, key)| admit(&mut ledger, number, key));
         let batch = ledger.take(10, 100);
         assert_eq!(lines(&batch), [0, 2]);
-        batch.into_iter().for_each(|entry| ledger.handle_stored(entry, Instant::now()));
+        batch.into_iter().for_each(|entry| ledger.handle_stored(&entry, Instant::now()));
         assert_eq!(ledger.oldest().map(|mark| mark.records), Some(3));
         assert_eq!(lines(&ledger.take(10, 100)), [3]);
     }
@@ -216,7 +227,7 @@ mod tests {
         ledger.handle_failed(first, true, start);
         ledger.handle_time(start + backoff(0));
         let retried = ledger.take(10, 100).remove(0);
-        ledger.handle_stored(retried, start + backoff(0));
+        ledger.handle_stored(&retried, start + backoff(0));
 
         admit(&mut ledger, 1, "a");
         ledger.handle_time(start + DOUBT_TIME / 2);
@@ -224,7 +235,7 @@ mod tests {
         ledger.handle_time(start + DOUBT_TIME);
         assert_eq!(ledger.line_at_risk, None);
         let later = ledger.take(10, 100).remove(0);
-        ledger.handle_stored(later, start + DOUBT_TIME);
+        ledger.handle_stored(&later, start + DOUBT_TIME);
         assert_eq!(ledger.line_at_risk, Some(1));
     }
 
@@ -235,7 +246,7 @@ mod tests {
         assert!(ledger.has_room());
         admit(&mut ledger, 7 + LEAD_MAX, "later");
         let later = ledger.take(10, 100).remove(1);
-        ledger.handle_stored(later, Instant::now());
+        ledger.handle_stored(&later, Instant::now());
         assert_eq!(ledger.oldest().map(|mark| mark.records), Some(7));
         assert!(!ledger.has_room());
     }

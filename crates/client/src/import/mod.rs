@@ -1,6 +1,7 @@
 //! `import`: a [`feed`] reads records, a [`ledger`] orders them, and a [`pump`] stores them.
 
 mod audit;
+mod base;
 mod feed;
 mod ledger;
 mod pump;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use anyhow::anyhow;
 use indicatif::HumanCount;
 use ringkeep_json::Blob;
 use serde_json::json;
@@ -21,16 +23,16 @@ use tokio::sync::mpsc::Receiver;
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::Exit;
-use crate::backup::{Change, Line, Manifest, Part, Trust, prefix_parser};
+use crate::backup::{Change, Line, Manifest, Part, Seen, Trust, prefix_parser};
 use crate::http::Client;
-use crate::input::InputOptions;
+use crate::input::{Format, InputOptions};
 use crate::progress::Progress;
 use crate::retry::{Interrupts, Patience};
 use crate::words::{self, count, print_json, print_lines};
 use audit::Findings;
 pub use feed::Source;
 use feed::{Fed, Feed, Tally};
-use ledger::{Ledger, Mark};
+use ledger::{Entry, Ledger, Mark};
 use pump::Pump;
 use resume::Resume;
 
@@ -45,6 +47,9 @@ pub struct Args {
     /// Store only the records whose keys are missing, and overwrite or delete nothing
     #[arg(long)]
     if_absent: bool,
+    /// Apply a file of changes without checking that the ring holds what it builds on
+    #[arg(long)]
+    ignore_base: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -84,26 +89,42 @@ pub struct Job {
 }
 
 pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
-    let job = Job { mode: if args.if_absent { Mode::IfAbsent } else { Mode::Overwrite }, ..args.job };
+    let mut job = Job { mode: if args.if_absent { Mode::IfAbsent } else { Mode::Overwrite }, ..args.job };
     let mut source = Source::open(&job.file)?;
-    if source.size.is_some()
-        && let Some(manifest) = Manifest::checked(&job.file, job.trust)?
-    {
-        let (name, part) = (job.file.display(), manifest.scope.part);
-        if let Some(earlier) = manifest.since {
-            words::note(&format!(
-                "{name} holds the changes since {}, which goes in first.",
-                earlier.file.display()
-            ));
-        }
+    let manifest =
+        source.size.and_then(|_| Manifest::checked(&job.file, job.trust).transpose()).transpose()?;
+    let (name, tally) = (job.file.display().to_string(), Arc::clone(&source.tally));
+    let is_restore = !(job.dry_run || args.if_absent || job.input.key_field.is_some());
+    let wants_base = is_restore && !args.ignore_base;
+    if let Some(manifest) = &manifest {
+        // Whatever its name says.
+        job.input.format.get_or_insert(Format::Jsonl);
         if !(job.dry_run || job.trust.ignore_manifest || job.input.key_field.is_some()) {
-            source.seams = manifest.seams;
+            source.seams.clone_from(&manifest.seams);
         }
-        if part != Part::WHOLE {
+        if manifest.scope.part != Part::WHOLE {
+            let part = manifest.scope.part;
             words::note(&format!("{name} is part {part}; `ringkeep verify` says whether any is missing."));
         }
+        if wants_base && manifest.since.is_some() {
+            client.ring().await?;
+            base::check(&client, &job, manifest.scope.clone()).await.map_err(|error| {
+                anyhow!(
+                    "{error:#}. Nothing was stored. To apply the changes all the same, pass --ignore-base"
+                )
+            })?;
+        }
     }
-    apply(client, source, job, json).await
+    let exit = apply(client, source, job, json).await?;
+    if let (None, bare @ 1..) = (manifest, tally.bare_changes.load(Relaxed))
+        && wants_base
+    {
+        words::note(&format!(
+            "{} had neither a manifest nor a condition, and applied whatever the ring held.",
+            count(bare, "change")
+        ));
+    }
+    Ok(exit)
 }
 
 pub async fn apply(client: Client, source: Source, args: Job, json: bool) -> anyhow::Result<Exit> {
@@ -129,6 +150,8 @@ pub async fn apply(client: Client, source: Source, args: Job, json: bool) -> any
         start,
         read: start,
         began: Instant::now(),
+        outdated: 0,
+        first_outdated: None,
     };
     let (fed, reading) = feed.spawn(start);
     let result = import.drive(fed).await;
@@ -144,7 +167,17 @@ pub async fn apply(client: Client, source: Source, args: Job, json: bool) -> any
     let line_at_risk = import.pump.ledger.line_at_risk.filter(|_| may_repeat);
     import.report(json, &findings, line_at_risk)?;
     let exit = verdict(&import.tally, import.read.records);
-    Ok(if line_at_risk.is_some() { Exit::OutcomeUnknown } else { exit })
+    if import.outdated > 0 {
+        let lines = count(import.outdated, "line");
+        words::note(&format!(
+            "Left out {lines}, named above. Another `diff` shows what those records hold now."
+        ));
+    }
+    Ok(match (line_at_risk, import.outdated) {
+        (Some(_), _) => Exit::OutcomeUnknown,
+        (None, 1..) => Exit::Problems,
+        (None, 0) => exit,
+    })
 }
 
 fn dry_run(source: Source, args: &Job) -> anyhow::Result<Exit> {
@@ -157,8 +190,14 @@ fn dry_run(source: Source, args: &Job) -> anyhow::Result<Exit> {
     while let Some(entry) = feed.next()? {
         records += 1;
         line.clear();
-        let change = entry.value.is_none().then_some(Change::Deleted);
-        Line { key: Blob(entry.key), value: entry.value.map(Blob), change }.write(&mut line);
+        let change = match (&entry.value, &entry.seen) {
+            (None, _) => Some(Change::Deleted),
+            (_, Some(Seen::Absent)) => Some(Change::Added),
+            (_, Some(Seen::Version(_))) => Some(Change::Changed),
+            (_, None) => None,
+        };
+        Line { key: Blob(entry.key), value: entry.value.map(Blob), change, seen: entry.seen }
+            .write(&mut line);
         stdout.write_all(&line)?;
     }
     stdout.flush()?;
@@ -200,6 +239,9 @@ struct Import {
     start: Mark,
     read: Mark,
     began: Instant,
+    /// Lines whose conditions failed. A later run resumes before the first, so that it reports them too.
+    outdated: u64,
+    first_outdated: Option<Mark>,
 }
 
 impl Import {
@@ -230,7 +272,11 @@ impl Import {
                         }
                     }
                 }
-                Some(flight) = self.pump.flights.join_next() => self.pump.handle_landed(flight?)?,
+                Some(flight) = self.pump.flights.join_next() => {
+                    let landed = self.pump.handle_landed(flight?);
+                    self.report_outdated();
+                    landed?;
+                }
                 () = interrupts.next() => return Ok(Exit::Interrupted),
                 _ = ticks.tick() => {
                     self.pump.ledger.handle_time(Instant::now());
@@ -251,8 +297,17 @@ impl Import {
         }
     }
 
+    fn report_outdated(&mut self) {
+        for Entry { key, line, mark, .. } in self.pump.outdated.drain(..) {
+            let key = words::quoted(&key);
+            self.progress.note(&format!("line {line} is left out: {key} has changed since the diff"));
+            self.outdated += 1;
+            self.first_outdated = self.first_outdated.into_iter().chain([mark]).min();
+        }
+    }
+
     fn stored(&self) -> Mark {
-        self.pump.ledger.oldest().unwrap_or(self.read)
+        self.first_outdated.into_iter().chain(self.pump.ledger.oldest()).min().unwrap_or(self.read)
     }
 
     fn rate(&self, records: u64) -> HumanCount {
@@ -295,6 +350,9 @@ impl Import {
         }
         if !json {
             let remark = match (deletions, kept) {
+                _ if self.outdated > 0 => {
+                    format!(" That includes {} left out.", count(self.outdated, "line"))
+                }
                 (0, 0) => String::new(),
                 (_, 0) => format!(" That includes {}.", count(deletions, "deletion")),
                 _ => format!(" That includes {} that existed, left as found.", count(kept, "key")),
@@ -312,6 +370,7 @@ impl Import {
             "keys": keys,
             "deletions": deletions,
             "existing": kept,
+            "outdated": self.outdated,
             "passed_over": self.tally.passed_over.load(Relaxed),
             "collisions": findings.repeats.as_ref().map(|found| found.lost),
             "odd_keys": findings.odd_keys,

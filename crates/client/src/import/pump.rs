@@ -3,11 +3,12 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
-use ringkeep_json::{BatchDelete, BatchPut, BatchReply, Blob, Delete, Put};
+use ringkeep_json::{BatchDelete, BatchGet, BatchPut, BatchReply, Blob, Delete, Outcome, Put};
 use tokio::task::JoinSet;
 
 use super::ledger::{Entry, Ledger};
 use super::window::Window;
+use crate::backup::Seen;
 use crate::http::{Client, HttpError, Request};
 
 const BATCH_RECORDS_MAX: usize = 500;
@@ -17,6 +18,8 @@ const BATCHES_A_WINDOW: usize = 8;
 const BATCHES_IN_FLIGHT_MAX: usize = 64;
 /// In a slow link's queue, a batch must still arrive within the request's timeout.
 const BYTES_A_WINDOW_RECORD: usize = 2048;
+
+const CONDITION_FAILED: u16 = 412;
 
 pub struct Flight {
     entries: Vec<Entry>,
@@ -31,6 +34,8 @@ pub struct Pump {
     pub trouble: Option<String>,
     /// Records that were not stored because their keys exist.
     pub kept: u64,
+    /// Lines of an undo file whose records have changed since, until the caller takes them.
+    pub outdated: Vec<Entry>,
     if_absent: bool,
     client: Client,
     window: Window,
@@ -53,6 +58,7 @@ impl Pump {
             flights,
             trouble: None,
             kept: 0,
+            outdated: Vec::new(),
             if_absent,
             client,
             window,
@@ -103,16 +109,20 @@ impl Pump {
         let mut is_overloaded = false;
         for (entry, outcome) in entries.into_iter().zip(results) {
             match outcome.problem {
-                Some(_) if self.if_absent && outcome.status == 412 => {
+                Some(_) if self.if_absent && outcome.status == CONDITION_FAILED => {
                     self.kept += 1;
-                    self.ledger.handle_stored(entry, now);
+                    self.ledger.handle_stored(&entry, now);
+                }
+                Some(_) if outcome.status == CONDITION_FAILED => {
+                    self.ledger.handle_stored(&entry, now);
+                    self.outdated.push(entry);
                 }
                 Some(problem) => {
                     let error = HttpError::Refused { problem, is_write: true };
                     is_overloaded |= error.has_code("overloaded");
                     self.retry(entry, &error, now)?;
                 }
-                None if (200..300).contains(&outcome.status) => self.ledger.handle_stored(entry, now),
+                None if (200..300).contains(&outcome.status) => self.ledger.handle_stored(&entry, now),
                 None => bail!("line {}: the node answered {}", entry.line, outcome.status),
             }
         }
@@ -146,15 +156,19 @@ impl Pump {
 
 /// The entries are all puts, or all deletions.
 async fn fly(client: Client, turn: usize, entries: Vec<Entry>, if_absent: bool) -> Flight {
+    let if_version = |entry: &Entry| match &entry.seen {
+        Some(Seen::Version(version)) => Some(version.clone()),
+        _ => None,
+    };
     let put = |entry: &Entry| {
         Some(Put {
             key: Blob(entry.key.clone()),
             value: Blob(entry.value.clone()?),
-            if_version: None,
-            if_absent,
+            if_version: if_version(entry),
+            if_absent: if_absent || entry.seen == Some(Seen::Absent),
         })
     };
-    let delete = |entry: &Entry| Delete { key: Blob(entry.key.clone()), if_version: None };
+    let delete = |entry: &Entry| Delete { key: Blob(entry.key.clone()), if_version: if_version(entry) };
     let request = match entries.iter().map(put).collect() {
         Some(records) => Request::post("/v1/batch/put", &BatchPut { records }),
         None => {
@@ -162,6 +176,38 @@ async fn fly(client: Client, turn: usize, entries: Vec<Entry>, if_absent: bool) 
         }
     };
     let sent = Instant::now();
-    let reply = client.send_from(turn, &request).await.and_then(|reply| reply.json());
+    let exchange = async {
+        let mut reply: BatchReply = client.send_from(turn, &request).await?.json()?;
+        if !if_absent {
+            excuse_those_done(&client, turn, &entries, &mut reply.results).await?;
+        }
+        Ok(reply)
+    };
+    let reply = exchange.await;
     Flight { entries, sent, reply }
+}
+
+/// A condition also fails where an earlier try or run has applied the line. The record then shows it.
+async fn excuse_those_done(
+    client: &Client,
+    turn: usize,
+    entries: &[Entry],
+    outcomes: &mut [Outcome],
+) -> Result<(), HttpError> {
+    let refused: Vec<_> =
+        entries.iter().zip(outcomes).filter(|(_, it)| it.status == CONDITION_FAILED).collect();
+    if refused.is_empty() {
+        return Ok(());
+    }
+    let keys = refused.iter().map(|(entry, _)| Blob(entry.key.clone())).collect();
+    let request = Request { is_write: false, ..Request::post("/v1/batch/get", &BatchGet { keys }) };
+    let found: BatchReply = client.send_from(turn, &request).await?.json()?;
+    for ((entry, outcome), found) in refused.into_iter().zip(found.results) {
+        if !matches!(found.status, 200 | 404) {
+            *outcome = found;
+        } else if found.value.map(|Blob(value)| value) == entry.value {
+            *outcome = Outcome { status: 204, ..Outcome::default() };
+        }
+    }
+    Ok(())
 }

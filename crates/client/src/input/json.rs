@@ -8,7 +8,7 @@ use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 use super::{Pair, Parsed};
-use crate::backup::Change;
+use crate::backup::{Change, Seen};
 
 /// The most that one line may turn into, since each of its keys gets a copy of the value.
 const COPIES_LEN_MAX: usize = 32 << 20;
@@ -24,11 +24,23 @@ pub fn key_and_value(text: &str, wants_keys: bool) -> Result<Parsed, String> {
     let key = binary(key)?.map_or_else(|| key_text(key, "key"), Ok)?;
     let change = fields.get("change")?.map(|change| serde_json::from_str::<Change>(change.get())).transpose();
     let change = change.map_err(|_| would_be_lost("change"))?;
-    let is_deletion = change == Some(Change::Deleted) && fields.get("value")?.is_none();
-    if wants_keys || is_deletion && fields.0.len() == 2 {
+    if wants_keys {
         return Ok(Parsed::Deletion(key));
-    } else if change == Some(Change::Deleted) {
-        return Err("it is a deletion with other fields; pass --key-field key to store whole lines".into());
+    }
+    let seen = match (fields.get("if_version")?, fields.get("if_absent")?.map(RawValue::get)) {
+        _ if change.is_none() => None,
+        (None, None) => None,
+        (None, Some("true")) if change != Some(Change::Deleted) => Some(Seen::Absent),
+        (Some(version), None) if let Some(version) = string(version)? => Some(Seen::Version(version)),
+        _ => return Err("its condition is not one that `diff --undo` writes".into()),
+    };
+    if change == Some(Change::Deleted) {
+        return match fields.0.len() == 2 + usize::from(seen.is_some()) {
+            true => Ok(Parsed::Change { key, value: None, seen }),
+            false => {
+                Err("it is a deletion with other fields; pass --key-field key to store whole lines".into())
+            }
+        };
     }
     let value = field("value")?;
     let value = match binary(value)? {
@@ -36,10 +48,15 @@ pub fn key_and_value(text: &str, wants_keys: bool) -> Result<Parsed, String> {
         None if value.get() == "null" => return Err("its value is null".into()),
         None => text_or_json(value)?,
     };
-    // Listings carry each record's version, which the ring assigns afresh.
-    const KNOWN: [&str; 4] = ["key", "value", "version", "change"];
-    match fields.0.iter().find(|(name, _)| !KNOWN.contains(&&*name.0)) {
+    let is_known = |name: &str| match name {
+        // Listings carry each record's version, which the ring assigns afresh.
+        "key" | "value" | "version" | "change" => true,
+        "if_version" | "if_absent" => seen.is_some(),
+        _ => false,
+    };
+    match fields.0.iter().find(|(name, _)| !is_known(&name.0)) {
         Some((name, _)) => Err(would_be_lost(&name.0)),
+        None if change.is_some() => Ok(Parsed::Change { key, value: Some(value), seen }),
         None => Ok(Parsed::Records(vec![Pair { key, value }])),
     }
 }

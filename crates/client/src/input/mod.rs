@@ -16,6 +16,7 @@ use encoding_rs::Encoding;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use ringkeep_core::{KEY_LEN_MAX, VALUE_LEN_MAX};
 
+use crate::backup::Seen;
 use crate::compression::{EXTENSIONS, unpacked};
 pub use lines::LINE_LEN_MAX;
 use lines::{Line, Lines};
@@ -76,6 +77,12 @@ pub enum Parsed {
     /// One for each of the line's keys.
     Records(Vec<Pair>),
     Deletion(Vec<u8>),
+    /// A line of a file of changes, or of an undo file. With no value, it deletes.
+    Change {
+        key: Vec<u8>,
+        value: Option<Vec<u8>>,
+        seen: Option<Seen>,
+    },
     /// A sound record with no key, such as an edition with no ISBN.
     Keyless(String),
     /// A line that should have been a record, and why it is not.
@@ -158,7 +165,11 @@ impl Reader {
             Parsed::Keyless(why) if !may_skip => {
                 return Err(format!("{why}; --skip-keyless passes over such lines"));
             }
-            Parsed::Deletion(key) if key.is_empty() => return Err(empty()),
+            Parsed::Deletion(key) | Parsed::Change { key, .. } if key.is_empty() => return Err(empty()),
+            Parsed::Change { key, value, .. } => {
+                finish_key(key)?;
+                value.as_deref().map_or(Ok(()), check_value)?;
+            }
             Parsed::Deletion(key) => finish_key(key)?,
             Parsed::Records(pairs) => {
                 pairs.retain(|pair| !pair.key.is_empty());
@@ -167,17 +178,19 @@ impl Reader {
                 }
                 for Pair { key, value } in pairs {
                     finish_key(key)?;
-                    if value.len() > VALUE_LEN_MAX {
-                        return Err(format!(
-                            "its value has {} bytes, and the limit is {VALUE_LEN_MAX}",
-                            value.len()
-                        ));
-                    }
+                    check_value(value)?;
                 }
             }
             _ => {}
         }
         Ok(parsed)
+    }
+}
+
+fn check_value(value: &[u8]) -> Result<(), String> {
+    match value.len() {
+        ..=VALUE_LEN_MAX => Ok(()),
+        len => Err(format!("its value has {len} bytes, and the limit is {VALUE_LEN_MAX}")),
     }
 }
 

@@ -15,7 +15,12 @@ fn try_read(name: &str, bytes: impl Into<Vec<u8>>, options: &InputOptions) -> an
             Parsed::Records(pairs) => seen.extend(pairs.iter().map(|Pair { key, value }| {
                 format!("{}={}", String::from_utf8_lossy(key), String::from_utf8_lossy(value))
             })),
-            Parsed::Deletion(key) => seen.push(format!("-{}", String::from_utf8_lossy(&key))),
+            Parsed::Change { key, value: Some(value), .. } => {
+                seen.push(format!("{}={}", String::from_utf8_lossy(&key), String::from_utf8_lossy(&value)));
+            }
+            Parsed::Deletion(key) | Parsed::Change { key, .. } => {
+                seen.push(format!("-{}", String::from_utf8_lossy(&key)))
+            }
             Parsed::Keyless(_) => seen.push(format!("{line} keyless")),
             Parsed::Bad(_) => seen.push(format!("{line} bad")),
             Parsed::Skipped(_) => seen.push(format!("{line} skipped")),
