@@ -25,6 +25,18 @@ third. A clock that is ahead thus costs one round trip. `crates/sim/tests/deadli
 One case is left: a write that is held up in the network itself, to an owner whose wall clock is behind by as much. An owner
 of `720acaf` ignores the deadline.
 
+## A suspend
+
+The ports and the driver read `CLOCK_MONOTONIC`, which stands still while a machine is suspended. Writes that reached a laptop as it went to sleep
+were begun 30 s later as if they were new, and 8 of 8 undid newer ones. A test with `SIGSTOP` could not show it, as that clock goes on then.
+
+Everything that decides whether a request is in time now reads `CLOCK_BOOTTIME`, through one type, and so do the driver's alarm and the
+core's clock. An owner that wakes thus sees a pause, and dates what waits in its sockets from the start of it. Adding the time asleep to
+the runtime's clock would have kept the old type, at two readings for one and with nothing to stop a plain `Instant` from being compared.
+
+The commands keep the old clock. Their times are all waits that must be long enough, such as the 15 s that `import` gives an unanswered write
+to land, or limits on their own patience. A clock that stands still only lengthens those.
+
 ## Trusting the table
 
 Seed 179918032958791 of `720acaf` failed a write with no fault under way. The entry node took its table's word that the owner's run was

@@ -1,6 +1,6 @@
 //! Dates what a client sends by when it reached this machine, which may be long before the node reads it.
 //!
-//! Bytes wait in the kernel while the process is paused, and while their connection is busy with earlier
+//! Bytes wait in the kernel while the process is paused or suspended, and while their connection is busy with earlier
 //! requests. Either way they came after their socket was last known to be empty, so that is their date.
 //! It errs on the early side, where the cost is a refusal and not a write that its client has given up on.
 
@@ -11,11 +11,12 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use ringkeep_node::Moment;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::task::coop::has_budget_remaining;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 /// Half of the ready sockets that one turn of the runtime takes, and runs the tasks of.
 const SOCKETS_A_TURN: usize = 512;
@@ -24,20 +25,20 @@ const SOCKETS_A_TURN: usize = 512;
 #[derive(Clone)]
 pub(crate) struct Pulse {
     interval: Duration,
-    last_beat: Arc<Mutex<Instant>>,
+    last_beat: Arc<Mutex<Moment>>,
 }
 
 impl Pulse {
     /// A pause shorter than `tolerance` may go unnoticed.
     pub fn new(tolerance: Duration) -> Pulse {
-        Pulse { interval: tolerance / 2, last_beat: Arc::new(Mutex::new(Instant::now())) }
+        Pulse { interval: tolerance / 2, last_beat: Arc::new(Mutex::new(Moment::now())) }
     }
 
     /// Runs on the thread that serves the ports. After a pause, the beat waits until what piled up has been read.
     pub async fn beat(&self) {
         loop {
             sleep(self.interval).await;
-            let woke_at = Instant::now();
+            let woke_at = Moment::now();
             if self.caught_up_to() < woke_at {
                 // Each socket holds the pulse.
                 for _ in 0..2 + Arc::strong_count(&self.last_beat) / SOCKETS_A_TURN {
@@ -49,8 +50,8 @@ impl Pulse {
     }
 
     /// The time up to which the thread has kept up with its sockets: now, unless a beat is overdue.
-    fn caught_up_to(&self) -> Instant {
-        let (last, now) = (*lock(&self.last_beat), Instant::now());
+    fn caught_up_to(&self) -> Moment {
+        let (last, now) = (*lock(&self.last_beat), Moment::now());
         if now - last > self.interval * 3 / 2 { last } else { now }
     }
 }
@@ -58,7 +59,7 @@ impl Pulse {
 /// What is known of one of the kernel's queues: a connection's bytes, or a port's new connections.
 pub(crate) struct Backlog {
     pulse: Pulse,
-    empty_at: Instant,
+    empty_at: Moment,
     /// Whether a task waits on the queue, and so takes what comes as soon as the thread runs.
     is_watched: bool,
 }
@@ -93,7 +94,7 @@ impl Backlog {
 }
 
 struct Dates {
-    latest_read: Instant,
+    latest_read: Moment,
     backlog: Backlog,
     /// Whether bytes that came before the connection was accepted have yet to be read.
     has_early_bytes: bool,
@@ -104,14 +105,14 @@ struct Dates {
 pub(crate) struct Arrival(Arc<Mutex<Dates>>);
 
 impl Arrival {
-    pub fn of_latest_read(&self) -> Instant {
+    pub fn of_latest_read(&self) -> Moment {
         lock(&self.0).latest_read
     }
 
     /// A client that is getting answers to the start of a long pipeline has not given up on the rest, so the
     /// rest is dated from now. What has waited for `wait_max` with no answer stays overdue.
     pub fn note_answer(&self, wait_max: Duration) {
-        let (dates, now) = (&mut *lock(&self.0), Instant::now());
+        let (dates, now) = (&mut *lock(&self.0), Moment::now());
         for date in [&mut dates.latest_read, &mut dates.backlog.empty_at] {
             if now - *date < wait_max {
                 *date = now;
@@ -136,7 +137,7 @@ impl Dated {
 
 impl AsyncRead for Dated {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buf: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let began = Instant::now();
+        let began = Moment::now();
         let poll = Pin::new(&mut self.stream).poll_read(cx, buf);
         let mut dates = lock(&self.arrival.0);
         if !dates.has_early_bytes {

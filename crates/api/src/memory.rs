@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use ringkeep_node::Moment;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -103,7 +104,7 @@ impl Lease {
 
     /// Waits in line for `bytes` in all. Ask for all that the request will need: if those who have had their turn
     /// could wait again, they might hold the whole pool and wait for each other.
-    pub async fn resize_in_turn(&mut self, bytes: usize, give_up_at: Instant) -> bool {
+    pub async fn resize_in_turn(&mut self, bytes: usize, give_up_at: Moment) -> bool {
         // Closing hoarders frees no more than this.
         if bytes > LINE_BYTES - STRAINED_BYTES {
             return self.resize_if_next(bytes);
@@ -116,7 +117,7 @@ impl Lease {
                 pool.total.freed.notified().await;
             }
         };
-        tokio::time::timeout_at(give_up_at, granted).await.is_ok()
+        tokio::time::timeout(give_up_at.left(), granted).await.is_ok()
     }
 
     fn resize_within(&mut self, bytes: usize, lent_max: usize) -> bool {
@@ -189,7 +190,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn freed_memory_goes_to_the_head_of_the_line_and_not_to_whoever_asks_next() {
-        let (pool, give_up_at) = (Pool::default(), Instant::now() + Duration::from_secs(1));
+        let (pool, give_up_at) = (Pool::default(), Moment::now() + Duration::from_secs(1));
         let [mut hog, mut first, mut second] = [(); 3].map(|()| pool.for_new_borrower().lease());
         assert!(hog.take_over(LINE_BYTES));
         let mut first = pin!(first.resize_in_turn(MIB, give_up_at));

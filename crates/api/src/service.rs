@@ -8,9 +8,8 @@ use ringkeep_core::{
     Answer, Change, Condition, Failure, KEY_LEN_MAX, Located, Page, Record, Request, Response, Status, Write,
     Written,
 };
-use ringkeep_node::{Deadline, Handle};
+use ringkeep_node::{Deadline, Handle, Moment};
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
 
 use crate::check::Checker;
 use crate::credentials::Current;
@@ -38,7 +37,7 @@ impl TimeLimit {
         self.whole - self.margin
     }
 
-    pub fn counted_from(self, arrived: Instant) -> Deadline {
+    pub fn counted_from(self, arrived: Moment) -> Deadline {
         Deadline { arrived, begin_by: arrived + self.wait_max(), answer_by: arrived + self.whole }
     }
 }
@@ -75,7 +74,7 @@ impl Service {
 
     /// Makes a request for a client, and counts it.
     pub async fn call<T: Expected>(&self, request: Request, deadline: Deadline) -> Result<T, Failure> {
-        let (operation, started) = (Operation::of(&request), Instant::now());
+        let (operation, started) = (Operation::of(&request), Moment::now());
         let answer = self.node.call_by(request, deadline).await;
         self.metrics.record(operation, &answer, started.elapsed());
         expect(answer)

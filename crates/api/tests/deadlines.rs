@@ -60,6 +60,20 @@ async fn what_arrived_during_a_pause_is_refused_on_old_connections_and_new() {
 }
 
 #[tokio::test]
+async fn what_arrived_during_a_suspend_is_refused() {
+    let ports = start(&["--resp-deadline", "1s"]);
+    let mut stream = std::net::TcpStream::connect(ports.resp).unwrap();
+    sleep(Duration::from_millis(100)).await;
+    // The runtime's clock stands still, as it does in a suspend, and the machine's goes on.
+    tokio::time::pause();
+    stream.write_all(b"SET k late\r\n").unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    tokio::time::resume();
+    assert!(first_line(stream).await.starts_with("-TRYAGAIN"));
+    assert_eq!(ports.archive.lock().unwrap().calls, 0);
+}
+
+#[tokio::test]
 async fn a_write_whose_start_waited_out_a_pause_is_refused() {
     let ports = start(&[]);
     let mut streams = [ports.http, ports.resp].map(|addr| std::net::TcpStream::connect(addr).unwrap());

@@ -1,5 +1,5 @@
 //! The driver's timer. The runtime's own wakes its thread at each level of its wheel, and again for a time that was put
-//! off. On a quiet node that would be a third of all wakeups.
+//! off. On a quiet node that would be a third of all wakeups. It also stands still while the machine is suspended.
 
 use std::io;
 use std::os::fd::OwnedFd;
@@ -15,8 +15,7 @@ pub struct Alarm(AsyncFd<OwnedFd>);
 
 impl Alarm {
     pub fn new() -> io::Result<Alarm> {
-        let timer =
-            timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
+        let timer = timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
         #[allow(deprecated, reason = "its successor is unsafe, and an owned descriptor is sound here")]
         AsyncFd::with_interest(timer, Interest::READABLE).map(Alarm)
     }

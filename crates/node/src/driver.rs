@@ -10,7 +10,6 @@ use ringkeep_net::{Incoming, Transport};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
-use tokio::time::Instant;
 
 use crate::alarm::Alarm;
 use crate::allowance::{self, Allowance};
@@ -18,6 +17,7 @@ use crate::clocks::{Clocks, Jump};
 use crate::courier::Courier;
 use crate::folder::{Folder, State};
 use crate::handle::{Command, Inbox, OrderError};
+use crate::moment::Moment;
 use crate::report::Topic;
 use crate::rest::Rest;
 use crate::seeds::Finding;
@@ -51,7 +51,7 @@ pub struct Surroundings<'a> {
 pub struct Driver<'a> {
     core: Node,
     around: Surroundings<'a>,
-    origin: Instant,
+    origin: Moment,
     clocks: Clocks,
     alarm: Alarm,
     rest: Rest,
@@ -75,7 +75,7 @@ impl<'a> Driver<'a> {
         Ok(Driver {
             core: Node::new(config, Box::new(engine), Time(0))?,
             around,
-            origin: Instant::now(),
+            origin: Moment::now(),
             clocks: Clocks::new(),
             rest: Rest::default(),
             round_time: Duration::ZERO,
@@ -138,7 +138,7 @@ impl<'a> Driver<'a> {
             if wake < alarm_at || alarm_at <= now || wake > alarm_at + EARLY_MAX {
                 alarm_at = wake.max(now);
                 self.alarm.set(alarm_at - now);
-                self.around.inbox.board.expect_driver(Some((self.origin + (alarm_at - Time(0))).into_std()));
+                self.around.inbox.board.expect_driver(Some(alarm_at - now));
             }
             longest_sleep = alarm_at - now;
             std::thread::sleep(self.round_time.saturating_sub(now - began));

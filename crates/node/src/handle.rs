@@ -9,8 +9,9 @@ use ringkeep_core::{Answer, CannotLeave, Failure, Peer, Request, Span};
 use ringkeep_net::{Acquaintance, Notice};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, Sleep, sleep_until, timeout};
+use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
+use crate::moment::Moment;
 use crate::report::{Board, Report};
 
 const QUEUED_MAX: usize = 16_384;
@@ -23,14 +24,14 @@ const RECOVERY_PAUSE: Duration = Duration::from_millis(200);
 /// A request's times, counted from when it reached this machine.
 #[derive(Clone, Copy, Debug)]
 pub struct Deadline {
-    pub arrived: Instant,
-    pub begin_by: Instant,
-    pub answer_by: Instant,
+    pub arrived: Moment,
+    pub begin_by: Moment,
+    pub answer_by: Moment,
 }
 
 impl Deadline {
     pub fn is_too_late(&self) -> bool {
-        Instant::now() > self.begin_by
+        Moment::now() > self.begin_by
     }
 }
 
@@ -164,7 +165,7 @@ impl Handle {
     /// For a request that the node itself has just made up.
     pub fn call(&self, request: Request) -> Call {
         let wait = if request == Request::Inspect(None) { LOCAL_DEADLINE } else { self.deadline };
-        let arrived = Instant::now();
+        let arrived = Moment::now();
         self.call_by(request, Deadline { arrived, begin_by: arrived + wait, answer_by: arrived + wait })
     }
 
@@ -218,9 +219,7 @@ impl Handle {
         let give_up_at = Instant::now() + RECOVERY_TIME_MAX;
         loop {
             match self.call(Request::Recover(span)).await {
-                Err(Failure::Unavailable) if Instant::now() < give_up_at => {
-                    tokio::time::sleep(RECOVERY_PAUSE).await
-                }
+                Err(Failure::Unavailable) if Instant::now() < give_up_at => sleep(RECOVERY_PAUSE).await,
                 ended => return Ok(ended.map(drop)?),
             }
         }
@@ -259,7 +258,7 @@ pub struct Call {
     answer: oneshot::Receiver<Answer>,
     /// What to say if the node never does.
     unanswered: Failure,
-    expiry: Instant,
+    expiry: Moment,
     /// Set only once someone has to wait, which most calls in a pipeline never do.
     timer: Option<Pin<Box<Sleep>>>,
 }
@@ -272,7 +271,7 @@ impl Future for Call {
             return Poll::Ready(answer.unwrap_or(Err(self.unanswered)));
         }
         let expiry = self.expiry;
-        ready!(self.timer.get_or_insert_with(|| Box::pin(sleep_until(expiry))).as_mut().poll(cx));
+        ready!(self.timer.get_or_insert_with(|| Box::pin(sleep(expiry.left()))).as_mut().poll(cx));
         Poll::Ready(Err(self.unanswered))
     }
 }
@@ -299,7 +298,8 @@ mod tests {
         let ((handle, _inbox), began) = (Handle::new(DEADLINE), Instant::now());
         let (write, get) = (handle.call(delete()), handle.call(Request::Get { key: "k".into() }));
         assert_eq!((write.await, get.await), (Err(Failure::OutcomeUnknown), Err(Failure::Unavailable)));
-        assert_eq!(began.elapsed(), DEADLINE);
+        // A `Moment` also counts the little time that really passes.
+        assert!(began.elapsed().abs_diff(DEADLINE) < DEADLINE / 100);
     }
 
     #[tokio::test(start_paused = true)]
@@ -328,7 +328,7 @@ mod tests {
         let (handle, inbox) = Handle::new(DEADLINE);
         inbox.set_ready(true);
         assert!(handle.is_ready());
-        inbox.board.expect_driver(Some(std::time::Instant::now()));
+        inbox.board.expect_driver(Some(Duration::ZERO));
         std::thread::sleep(Duration::from_millis(3100));
         assert!(!handle.is_ready() && handle.report().problems[0].contains("stuck"));
     }

@@ -119,8 +119,8 @@ impl Board {
     }
 
     /// `None` while no driver runs.
-    pub fn expect_driver(&self, at: Option<Instant>) {
-        let due = at.map_or(u64::MAX, |at| (at - self.started).as_millis() as u64);
+    pub fn expect_driver(&self, within: Option<Duration>) {
+        let due = within.map_or(u64::MAX, |wait| (self.started.elapsed() + wait).as_millis() as u64);
         self.due.store(due, Ordering::Relaxed);
     }
 

@@ -14,8 +14,8 @@ use hyper::body::Incoming;
 use hyper::service::Service as _;
 use ringkeep_core::{Failure, VALUE_LEN_MAX};
 use ringkeep_json::BATCH_BODY_MAX;
-use ringkeep_node::Deadline;
-use tokio::time::{Instant, timeout, timeout_at};
+use ringkeep_node::{Deadline, Moment};
+use tokio::time::timeout;
 
 use super::refusal::Refusal;
 use super::{Port, keys, site};
@@ -156,8 +156,9 @@ async fn lease_reply(
         if !lease.resize_in_turn(wanted, deadline.begin_by).await {
             return Err(Failure::Overloaded.into());
         }
-        response =
-            timeout_at(expiry, route(port, head, body, deadline)).await.map_err(|_| Failure::Overloaded)?;
+        response = timeout(expiry.left(), route(port, head, body, deadline))
+            .await
+            .map_err(|_| Failure::Overloaded)?;
     }
     let (head, body) = response.into_parts();
     let bytes = body.collect().await.map_err(|_| Failure::Unavailable)?.to_bytes();
@@ -234,7 +235,7 @@ async fn read_body(
     lease: &mut Lease,
     arrival: &Arrival,
     wait_max: Duration,
-) -> Result<(Bytes, Instant), Refusal> {
+) -> Result<(Bytes, Moment), Refusal> {
     let too_large = || {
         Refusal::new(
             StatusCode::PAYLOAD_TOO_LARGE,
@@ -266,7 +267,7 @@ async fn read_body(
             waited = waited.max(arrived.elapsed());
             bytes.extend_from_slice(data);
         }
-        Ok((bytes.into_boxed_slice().into(), (Instant::now() - waited).min(arrival.of_latest_read())))
+        Ok((bytes.into_boxed_slice().into(), (Moment::now() - waited).min(arrival.of_latest_read())))
     };
     timeout(PATIENCE, read).await.unwrap_or_else(|_| {
         let detail = format!("the body took over {} s to arrive; send less at a time", PATIENCE.as_secs());

@@ -11,8 +11,9 @@ use bytes::{Buf, BufMut, BytesMut};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use ringkeep_core::{Failure, VALUE_LEN_MAX};
+use ringkeep_node::Moment;
 use tokio::io::{AsyncReadExt, AsyncWrite};
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::time::{Sleep, sleep};
 
 use super::commands::Plan;
 use super::output::Output;
@@ -137,7 +138,7 @@ impl Connection {
         if !has_memory {
             if self.parser.abandon() {
                 self.needs_input = false;
-                self.push(Plan::Reply(Failure::Overloaded.into()), Instant::now());
+                self.push(Plan::Reply(Failure::Overloaded.into()), Moment::now());
             } else {
                 self.quit(format!("TRYAGAIN {}", Failure::Overloaded));
             }
@@ -182,7 +183,7 @@ impl Connection {
         }
         let mut lease = std::mem::replace(&mut self.input_lease, self.client.pool.lease());
         let (bytes, since, wait_max) =
-            (held + VALUE_LEN_MAX + READ_MAX, Instant::now(), self.service.resp_limit.wait_max());
+            (held + VALUE_LEN_MAX + READ_MAX, Moment::now(), self.service.resp_limit.wait_max());
         self.turn = Turn::Awaited(Box::pin(async move {
             let is_granted = lease.resize_in_turn(bytes, since + wait_max).await;
             (lease, Turn::Taken { bytes: if is_granted { bytes } else { 0 }, waited: since.elapsed() })
@@ -199,7 +200,7 @@ impl Connection {
             self.waited = self.waited.max(waited);
         }
         let (now, read_arrived, mut parsed_any) =
-            (Instant::now(), self.client.arrival.of_latest_read(), false);
+            (Moment::now(), self.client.arrival.of_latest_read(), false);
         while *commands_left > 0 && !self.closing && self.pipeline.has_room() {
             match self.parser.parse(&mut self.input) {
                 Ok(Some(parsed)) => {
@@ -225,7 +226,7 @@ impl Connection {
         self.session.right > Right::None && self.service.pool.is_roomy()
     }
 
-    fn push(&mut self, plan: Plan, arrived: Instant) {
+    fn push(&mut self, plan: Plan, arrived: Moment) {
         self.closing |= matches!(plan, Plan::Quit(_));
         (self.turn, self.waited) = (Turn::Unused, Duration::ZERO);
         if self.session.right > Right::None {
@@ -235,7 +236,7 @@ impl Connection {
     }
 
     fn quit(&mut self, error: String) {
-        self.push(Plan::Quit(Reply::error(error)), Instant::now());
+        self.push(Plan::Quit(Reply::error(error)), Moment::now());
     }
 
     /// Returns whether any bytes went out, and whether all have.

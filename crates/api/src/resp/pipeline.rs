@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use ringkeep_core::{Change, Condition, Failure, Request, VALUE_LEN_MAX};
-use tokio::time::Instant;
+use ringkeep_node::Moment;
 
 use super::commands::Plan;
 use super::output::Output;
@@ -45,7 +45,7 @@ pub(super) struct Pipeline {
     pool: Pool,
     lease: Lease,
     /// The key and arrival of a `GET` that has the pipeline to itself, and so may be read again.
-    lone_get: Option<(Bytes, Instant)>,
+    lone_get: Option<(Bytes, Moment)>,
 }
 
 impl Pipeline {
@@ -75,7 +75,7 @@ impl Pipeline {
             && self.lease.resize(self.held_bytes + 4 * BOOKKEEPING_BYTES)
     }
 
-    pub fn push(&mut self, plan: Plan, dialect: Dialect, arrived: Instant) {
+    pub fn push(&mut self, plan: Plan, dialect: Dialect, arrived: Moment) {
         let deadline = self.service.resp_limit.counted_from(arrived);
         self.lone_get = match &plan {
             Plan::Keys(Shape::Value, actions) if self.is_empty() => Some((actions[0].key().clone(), arrived)),
@@ -157,7 +157,7 @@ impl Pipeline {
     }
 }
 
-async fn get_in_turn(service: Arc<Service>, mut lease: Lease, key: Bytes, arrived: Instant) -> Reply {
+async fn get_in_turn(service: Arc<Service>, mut lease: Lease, key: Bytes, arrived: Moment) -> Reply {
     let deadline = service.resp_limit.counted_from(arrived);
     if lease.resize_in_turn(VALUE_LEN_MAX, deadline.begin_by).await {
         let answer = service.node.call_by(Request::Get { key }, deadline).await;

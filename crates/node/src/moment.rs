@@ -1,0 +1,54 @@
+//! The one clock that deadlines and the protocol go by.
+
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
+
+/// Like an `Instant`, but it goes on while the machine is suspended, as the clocks of clients and peers do.
+///
+/// The runtime's timers stand still then, so they may end a wait, but never decide that something is in time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Moment(Duration);
+
+impl Moment {
+    pub fn now() -> Moment {
+        let since_boot = Moment(clock_gettime(ClockId::Boottime).try_into().unwrap_or_default());
+        #[cfg(any(test, feature = "test-util"))]
+        let since_boot = since_boot + (tokio::time::Instant::now().into_std() - std::time::Instant::now());
+        since_boot
+    }
+
+    pub fn elapsed(self) -> Duration {
+        Moment::now() - self
+    }
+
+    /// How long it is until then.
+    pub fn left(self) -> Duration {
+        self - Moment::now()
+    }
+}
+
+impl Add<Duration> for Moment {
+    type Output = Moment;
+
+    fn add(self, wait: Duration) -> Moment {
+        Moment(self.0 + wait)
+    }
+}
+
+impl Sub<Duration> for Moment {
+    type Output = Moment;
+
+    fn sub(self, wait: Duration) -> Moment {
+        Moment(self.0.saturating_sub(wait))
+    }
+}
+
+impl Sub for Moment {
+    type Output = Duration;
+
+    fn sub(self, earlier: Moment) -> Duration {
+        self.0.saturating_sub(earlier.0)
+    }
+}
