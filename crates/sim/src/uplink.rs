@@ -9,7 +9,7 @@ use ringkeep_core::{Contact, Id};
 use rustc_hash::FxHashSet;
 
 use crate::network::serial_of;
-use crate::{MS, Micros, SECOND};
+use crate::{Micros, SECOND};
 
 /// The most that the transport puts in one datagram.
 pub(crate) const PAYLOAD_MAX: usize = 1_198;
@@ -27,8 +27,7 @@ const ACK_LEN: usize = DATAGRAM_OVERHEAD + 20;
 const OPENING: f64 = 24.0;
 /// A session is opened again after this much silence.
 const SESSION_LIFE_S: f64 = 1_575.0;
-/// A home router drops what it can't send within this.
-const BUFFER: Micros = 250 * MS;
+const BUFFER: Micros = ringkeep_wan::Queue::BUFFER.as_micros() as Micros;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Lane {
@@ -43,7 +42,7 @@ pub(crate) enum Lane {
 pub(crate) struct Shape {
     pub lane: Lane,
     pub datagrams: usize,
-    bytes: usize,
+    pub bytes: usize,
 }
 
 impl Shape {
@@ -71,6 +70,8 @@ pub(crate) struct Uplink {
     /// The part of those that copied ranges.
     pub bulk_bytes: u64,
     pub datagrams: u64,
+    /// Ever, with their share of headers.
+    pub news_bytes: u64,
     /// The addresses sent to or heard from since this was last cleared.
     pub met: FxHashSet<u32>,
     /// By lane, when all that it holds will have left.
@@ -152,6 +153,7 @@ mod tests {
     use ringkeep_core::NodeKey;
 
     use super::*;
+    use crate::MS;
 
     #[test]
     fn datagrams_pass_values_which_pass_copies_and_overflow_is_dropped() {
@@ -162,7 +164,7 @@ mod tests {
         assert!(send(1_000_000, true) > Some(1_000 * MS));
         assert!((100 * MS..120 * MS).contains(&send(100_000, false).unwrap()));
         assert_eq!(send(938, false), Some(2_000));
-        assert_eq!((0..1_000).filter_map(|_| send(938, false)).count(), 249);
+        assert_eq!((0..1_000).filter_map(|_| send(938, false)).count(), 499);
         let reading = uplink.reading(0, None);
         assert!(reading.is_sending_to(to.id()) && reading.copy_backlog().as_secs() == 1);
     }

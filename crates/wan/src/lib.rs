@@ -32,6 +32,29 @@ pub struct Wan {
     pub loss_percent: f64,
     /// For each node. Zero means no cap.
     pub uplink_mbit_s: f64,
+    /// If there are any, each node draws its uplink from these instead.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub uplinks: Vec<UplinkShare>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UplinkShare {
+    pub mbit_s: f64,
+    pub share: f64,
+}
+
+fn are_shares(mut shares: impl Iterator<Item = f64> + Clone) -> bool {
+    shares.clone().sum::<f64>().is_normal() && shares.all(|share| share >= 0.0)
+}
+
+/// Even draws fall on each index as often as its share says.
+fn index_by_share(mut shares: impl Iterator<Item = f64> + Clone, draw: f64) -> usize {
+    let mut left = draw * shares.clone().sum::<f64>();
+    let found = shares.position(|share| {
+        left -= share;
+        left < 0.0
+    });
+    found.unwrap_or(0)
 }
 
 impl Wan {
@@ -62,25 +85,28 @@ impl Wan {
     /// The other methods may panic on a network that fails this.
     pub fn check(&self) -> Result<(), &'static str> {
         let (count, rows) = (self.share.len(), &self.round_trip_ms);
+        let is_rate = |mbit_s: f64| mbit_s == 0.0 || mbit_s >= RATE_MBIT_S_MIN;
         let rules = [
             (
                 count > 0 && rows.len() == count && rows.iter().all(|row| row.len() == count),
                 "round_trip_ms needs a row and a column for each share",
             ),
             (self.regions.is_empty() || self.regions.len() == count, "regions needs a name for each share"),
+            (are_shares(self.share.iter().copied()), "shares must be 0 or more, and not all 0"),
             (
-                self.share.iter().all(|share| *share >= 0.0) && self.total_share().is_normal(),
-                "shares must be 0 or more, and not all 0",
+                self.uplinks.is_empty() || are_shares(self.uplinks.iter().map(|uplink| uplink.share)),
+                "the shares of uplinks must be 0 or more, and not all 0",
+            ),
+            (
+                self.uplinks.iter().all(|uplink| is_rate(uplink.mbit_s)),
+                "each mbit_s of uplinks must be 0, or 0.001 or more",
             ),
             (
                 rows.iter().flatten().chain([&self.jitter_ms]).all(|ms| (0.0..=DELAY_MS_MAX).contains(ms)),
                 "delays must be 0 to 600,000 ms",
             ),
             ((0.0..=100.0).contains(&self.loss_percent), "loss_percent must be 0 to 100"),
-            (
-                self.uplink_mbit_s == 0.0 || self.uplink_mbit_s >= RATE_MBIT_S_MIN,
-                "uplink_mbit_s must be 0, or 0.001 or more",
-            ),
+            (is_rate(self.uplink_mbit_s), "uplink_mbit_s must be 0, or 0.001 or more"),
         ];
         rules.into_iter().try_for_each(|(holds, why)| holds.then_some(()).ok_or(why))
     }
@@ -89,14 +115,19 @@ impl Wan {
         self.regions.iter().position(|region| region == name)
     }
 
-    /// Even draws fall in each region as often as its share says.
     pub fn region(&self, draw: f64) -> usize {
-        let mut left = draw * self.total_share();
-        let found = self.share.iter().position(|share| {
-            left -= share;
-            left < 0.0
-        });
-        found.unwrap_or(0)
+        index_by_share(self.share.iter().copied(), draw)
+    }
+
+    /// One node's, in Mbit/s. Zero means no cap.
+    pub fn uplink(&self, draw: f64) -> f64 {
+        let index = index_by_share(self.uplinks.iter().map(|uplink| uplink.share), draw);
+        self.uplinks.get(index).map_or(self.uplink_mbit_s, |uplink| uplink.mbit_s)
+    }
+
+    /// Gives every node the same.
+    pub fn set_uplink(&mut self, mbit_s: f64) {
+        (self.uplink_mbit_s, self.uplinks) = (mbit_s, Vec::new());
     }
 
     pub fn one_way(&self, from: usize, to: usize, draw: f64) -> Duration {
@@ -105,10 +136,6 @@ impl Wan {
 
     pub fn loses(&self, draw: f64) -> bool {
         draw * 100.0 < self.loss_percent
-    }
-
-    fn total_share(&self) -> f64 {
-        self.share.iter().sum()
     }
 }
 
@@ -121,6 +148,16 @@ mod tests {
         let wan = Wan::assumed();
         let count = |region| (0..100).filter(|&nth| wan.region((nth as f64 + 0.5) / 100.0) == region).count();
         assert_eq!((0..8).map(count).collect::<Vec<_>>(), [26, 14, 22, 13, 10, 6, 5, 4]);
+    }
+
+    #[test]
+    fn uplinks_are_drawn_by_their_shares_or_else_are_all_alike() {
+        let text = r#"{"share": [1], "round_trip_ms": [[80]], "uplink_mbit_s": 10,
+            "uplinks": [{"mbit_s": 1, "share": 1}, {"mbit_s": 50, "share": 3}]}"#;
+        let mut wan = Wan::parse(text).unwrap();
+        assert_eq!([0.0, 0.24, 0.26, 0.99].map(|draw| wan.uplink(draw)), [1.0, 1.0, 50.0, 50.0]);
+        wan.set_uplink(3.0);
+        assert_eq!([0.0, 0.99].map(|draw| wan.uplink(draw)), [3.0; 2]);
     }
 
     #[test]
@@ -139,6 +176,14 @@ mod tests {
             (r#"{"share": [1], "round_trip_ms": [[-1]]}"#, "delays"),
             (r#"{"share": [1], "round_trip_ms": [[1]], "loss_percent": 101}"#, "loss_percent"),
             (r#"{"share": [1], "round_trip_ms": [[1]], "uplink_mbit_s": -1}"#, "uplink_mbit_s"),
+            (
+                r#"{"share": [1], "round_trip_ms": [[1]], "uplinks": [{"mbit_s": -1, "share": 1}]}"#,
+                "mbit_s of",
+            ),
+            (
+                r#"{"share": [1], "round_trip_ms": [[1]], "uplinks": [{"mbit_s": 1, "share": 0}]}"#,
+                "shares of",
+            ),
         ] {
             let error = Wan::parse(text).unwrap_err().to_string();
             assert!(error.contains(cause), "{text}: {error}");

@@ -9,6 +9,9 @@ pub struct Queue {
 }
 
 impl Queue {
+    /// A home router drops a packet that would wait longer.
+    pub const BUFFER: Duration = Duration::from_millis(500);
+
     /// How long a packet would wait for its turn. A router drops it if that is more than its buffer holds.
     pub fn wait(&self, now: Duration) -> Duration {
         self.empty_at.saturating_sub(now)

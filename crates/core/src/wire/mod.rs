@@ -1,5 +1,6 @@
 //! What travels between nodes.
 
+mod kind;
 mod parcel;
 mod pulse;
 mod replica;
@@ -10,6 +11,7 @@ mod transfer;
 
 use minicbor::{Decode, Decoder, Encode};
 
+pub use self::kind::*;
 pub use self::parcel::*;
 pub use self::pulse::*;
 pub use self::replica::*;

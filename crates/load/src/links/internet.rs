@@ -1,6 +1,7 @@
 //! Carries a packet through its sender's uplink, across the world, and through its receiver's downlink.
 
 use std::collections::BTreeMap;
+use std::f64::consts::SQRT_2;
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -28,7 +29,7 @@ pub struct Conditions {
 impl Conditions {
     /// The delays stay, so that nodes never learn distances which later turn out false.
     pub fn lifted(&self) -> Conditions {
-        let wan = Wan { loss_percent: 0.0, uplink_mbit_s: 0.0, ..self.wan.clone() };
+        let wan = Wan { loss_percent: 0.0, uplink_mbit_s: 0.0, uplinks: Vec::new(), ..self.wan.clone() };
         Conditions { wan, downlink_mbit_s: 0.0, ..*self }
     }
 }
@@ -182,7 +183,7 @@ impl State {
         if line.uplink.wait(now) > *buffer {
             return None;
         }
-        let left = line.uplink.push(now, len, wan.uplink_mbit_s);
+        let left = line.uplink.push(now, len, wan.uplink(((from + 1) as f64 * SQRT_2).fract()));
         let arrival = line.arrivals.entry(to).or_default();
         *arrival = (*arrival).max(left + wan.one_way(line.region, region, rand::random()));
         (!wan.loses(rand::random())).then_some(*arrival)

@@ -20,8 +20,6 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
-/// A router's buffer: a datagram that would wait longer for the uplink is dropped.
-const UPLINK_QUEUE: Duration = Duration::from_millis(500);
 const DELAYED_MAX: usize = 65_536;
 const SEGMENT_LEN: usize = 1400;
 /// Of IPv4 and UDP.
@@ -75,8 +73,8 @@ impl State {
     }
 
     /// When the last of these bytes has left the node.
-    fn occupy_uplink(&mut self, len: usize, now: Instant) -> Instant {
-        let mbit_s = self.plan.wan.as_ref().map_or(0.0, |wan| wan.uplink_mbit_s);
+    fn occupy_uplink(&mut self, from: SocketAddr, len: usize, now: Instant) -> Instant {
+        let mbit_s = self.plan.uplink_of(from);
         self.origin
             + self.uplink.push(now - self.origin, len + HEADERS_LEN * len.div_ceil(SEGMENT_LEN), mbit_s)
     }
@@ -120,10 +118,10 @@ impl Emulator {
     /// Drops or keeps a datagram. Returns true if it should be sent at once instead.
     pub fn passes(&self, from: SocketAddr, to: SocketAddr, datagram: &[u8]) -> bool {
         let (mut state, now) = (self.current(), Instant::now());
-        if state.plan.is_blocked(from, to) || state.uplink.wait(now - state.origin) > UPLINK_QUEUE {
+        if state.plan.is_blocked(from, to) || state.uplink.wait(now - state.origin) > Queue::BUFFER {
             return false;
         }
-        let due = state.occupy_uplink(datagram.len(), now) + state.one_way(from, to);
+        let due = state.occupy_uplink(from, datagram.len(), now) + state.one_way(from, to);
         if state.is_lost() || state.delayed.len() >= DELAYED_MAX {
             return false;
         }
@@ -165,7 +163,7 @@ impl Emulator {
     /// When a slice of a stream has left, and when it arrives. A lost segment costs a round trip.
     pub fn schedule(&self, from: SocketAddr, to: SocketAddr, len: usize) -> (Instant, Instant) {
         let mut state = self.current();
-        let left = state.occupy_uplink(len, Instant::now());
+        let left = state.occupy_uplink(from, len, Instant::now());
         let trips = if (0..len.div_ceil(SEGMENT_LEN)).any(|_| state.is_lost()) { 3 } else { 1 };
         (left, left + state.one_way(from, to) * trips)
     }

@@ -92,6 +92,11 @@ impl Emulation {
         self.machines.get(&addr.ip()).copied().unwrap_or_else(drawn)
     }
 
+    /// In Mbit/s. Zero means no cap.
+    pub fn uplink_of(&self, addr: SocketAddr) -> f64 {
+        self.wan.as_ref().map_or(0.0, |wan| wan.uplink(draw(3, &[addr])))
+    }
+
     pub fn is_slow(&self, addr: SocketAddr) -> bool {
         draw(1, &[addr]) * 100.0 < self.slow_percent
     }

@@ -6,7 +6,8 @@ use serde::Serialize;
 
 use super::fleet::{Fleet, Place};
 use super::shard::{PROBE, poisson_gap};
-use super::{Churn, Options};
+use super::{Churn, Options, Strike};
+use crate::audit::covers;
 use crate::queue::Queue;
 use crate::{Checked, MS, Micros, SECOND};
 
@@ -23,6 +24,7 @@ enum Turn {
     Nudge(Place),
     Kill(u32),
     Probe,
+    Strike(Strike, usize),
     /// Sets how many hosts are cut off, and which regions.
     Cut(u32, Vec<usize>),
 }
@@ -49,6 +51,7 @@ pub(super) struct Churner {
     young: Vec<Place>,
     pub counts: Counts,
     pub kill: Option<Kill>,
+    pub news_bytes_before_healing: u64,
 }
 
 impl Churner {
@@ -67,6 +70,9 @@ impl Churner {
         if options.kill > 0 {
             turns.push(measured_from + length / 3, Turn::Kill(options.kill));
         }
+        if let Some(strike) = options.hottest {
+            turns.push(measured_from, Turn::Strike(strike, options.hottest_members.into()));
+        }
         if options.cut > 0 || !cut_regions.is_empty() {
             turns.push(measured_from, Turn::Cut(options.cut, cut_regions));
             if let Some(length) = options.cut_length() {
@@ -84,6 +90,7 @@ impl Churner {
             young: Vec::new(),
             counts: Counts::default(),
             kill: None,
+            news_bytes_before_healing: 0,
         }
     }
 
@@ -108,11 +115,10 @@ impl Churner {
                 self.start(fleet, place);
             }
             Turn::Join(seed) => {
-                let place = fleet.add();
-                self.counts.joined += 1;
-                self.start(fleet, place);
-                fleet.world(place).offer_contact(place.machine, seed);
+                let id = Id(fleet.rng.u128(..));
+                self.join(fleet, id, seed);
             }
+            Turn::Strike(strike, count) => self.strike(fleet, strike, count),
             Turn::Nudge(place) if fleet.machine(place).is_running() && !fleet.machine(place).is_ready() => {
                 let seed = random_contact(fleet);
                 fleet.world(place).offer_contact(place.machine, seed);
@@ -121,7 +127,37 @@ impl Churner {
             Turn::Nudge(_) => {}
             Turn::Kill(count) => self.kill(fleet, count),
             Turn::Probe => self.probe(fleet),
-            Turn::Cut(hosts, regions) => fleet.set_cut(hosts, &regions),
+            Turn::Cut(hosts, regions) => {
+                self.news_bytes_before_healing = fleet.news_bytes();
+                fleet.set_cut(hosts, &regions);
+            }
+        }
+    }
+
+    fn join(&mut self, fleet: &mut Fleet, id: Id, seed: Contact) {
+        let place = fleet.add(id);
+        self.counts.joined += 1;
+        self.start(fleet, place);
+        fleet.world(place).offer_contact(place.machine, seed);
+    }
+
+    fn strike(&mut self, fleet: &mut Fleet, strike: Strike, count: usize) {
+        let (audit, hottest) = (fleet.audit(), Id::of_key(fleet.dataset.name(0).as_bytes()));
+        let range = audit.ranges().find(|range| range.owning && covers(range, hottest));
+        let mut members: Vec<Id> = range.iter().flat_map(|it| &it.members).map(|peer| peer.id()).collect();
+        members.sort_by_key(|id| id.0.wrapping_sub(hottest.0));
+        for (nth, id) in (1..).zip(members).take(count) {
+            let Some(&place) = fleet.places.iter().find(|place| fleet.machine(**place).id() == id) else {
+                continue;
+            };
+            match strike {
+                Strike::Die => fleet.world(place).destroy(place.machine),
+                Strike::Leave => fleet.world(place).leave(place.machine),
+                Strike::Displaced => {
+                    let seed = random_contact(fleet);
+                    self.join(fleet, Id(hottest.0.wrapping_add(nth << 80)), seed);
+                }
+            }
         }
     }
 

@@ -22,8 +22,7 @@ const SHARDS_MAX: u32 = 96;
 /// With less delay than this, shards would spend their time waiting for each other.
 const STRIDE_MIN: Micros = 5 * MS;
 const REQUESTS_PER_NODE_S: f64 = 3.4;
-/// Skew is drawn as if every range were this full, since with fewer keys the hottest would be hotter.
-const RANKS_PER_NODE: u64 = 100_000;
+const KEYS_PER_NODE: u64 = 250;
 const RECORDS_PER_NODE: u32 = 50;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,7 +56,7 @@ impl Fleet {
             latency: options.flat.map_or(Latency::Wan, Latency::Flat),
             wan: wan.clone(),
             sync: 2 * MS,
-            uplink_mbit_s: Some(options.uplink.map_or(wan.uplink_mbit_s, |rate| rate as f64)),
+            uplink_mbit_s: Some(wan.uplink_mbit_s),
             ..Settings::default()
         };
         let stride = settings.one_way_min();
@@ -101,15 +100,14 @@ impl Fleet {
     }
 
     /// Adds a machine, and doesn't start it.
-    pub fn add(&mut self) -> Place {
+    pub fn add(&mut self, id: Id) -> Place {
         let shard = self.places.len() % self.shards.len();
         let world = &mut self.shards[shard].world;
         let host = if self.shares_hosts { shard } else { self.places.len() };
-        let machine = world.add(Id(self.rng.u128(..)), host);
-        if let Some(uplink) = &mut world.machines[machine].uplink
-            && self.rng.f32() < self.slow_share
-        {
-            uplink.delay = 500 * MS;
+        let machine = world.add(id, host);
+        if let Some(uplink) = &mut world.machines[machine].uplink {
+            uplink.mbit_s = world.settings.wan.uplink(self.rng.f64());
+            uplink.delay = if self.rng.f32() < self.slow_share { 500 * MS } else { 0 };
         }
         self.places.push(Place { shard, machine });
         Place { shard, machine }
@@ -123,6 +121,12 @@ impl Fleet {
                 return place;
             }
         }
+    }
+
+    /// What all nodes have ever sent about who is on the ring.
+    pub fn news_bytes(&self) -> u64 {
+        let machines = self.shards.iter().flat_map(|shard| &shard.world.machines);
+        machines.filter_map(|machine| machine.uplink.as_ref()).map(|uplink| uplink.news_bytes).sum()
     }
 
     pub fn set_cut(&mut self, hosts: u32, regions: &[usize]) {
@@ -140,10 +144,10 @@ impl Fleet {
             Mix::Flash => Some(Workload::flash()),
         };
         let rate = options.rate.map_or(REQUESTS_PER_NODE_S * f64::from(options.nodes), f64::from);
-        let ranks = RANKS_PER_NODE * u64::from(options.nodes);
+        let keys = options.keys.unwrap_or(KEYS_PER_NODE * u64::from(options.nodes));
         let rate = share * rate / self.shards.len() as f64;
         for shard in &mut self.shards {
-            let generator = |workload| Generator::new(workload, ranks, self.rng.u64(..));
+            let generator = |workload| Generator::new(workload, keys, self.rng.u64(..));
             shard.set_load(workload.clone().map(generator).map(|generator| (generator, rate)));
         }
     }

@@ -22,7 +22,7 @@ use self::churn::Churner;
 use self::fleet::Fleet;
 pub use self::report::Report;
 use self::report::{Hops, Recovery, Window};
-use crate::network::{REGIONS_MAX, WAN};
+use crate::network::REGIONS_MAX;
 use crate::violation::demand;
 use crate::{Checked, MS, Micros, SECOND, Violation, seconds};
 
@@ -52,6 +52,9 @@ pub struct Options {
     /// Requests a second, in all [default: 3.4 for each node]
     #[arg(long)]
     pub rate: Option<u32>,
+    /// Spread popularity over this many keys, as the load tool does [default: 250 for each node]
+    #[arg(long, value_parser = value_parser!(u64).range(1..=1 << 40))]
+    pub keys: Option<u64>,
     /// Records at the start [default: 50 for each node]
     #[arg(long, value_parser = value_parser!(u32).range(2..))]
     pub records: Option<u32>,
@@ -74,6 +77,12 @@ pub struct Options {
     /// Kill this many nodes at once, a third of the way through, and probe their ranges
     #[arg(long, default_value_t = 0)]
     pub kill: u32,
+    /// What befalls the hottest key's members as the measured time begins
+    #[arg(long, value_enum, conflicts_with_all = ["cut", "cut_region"])]
+    pub hottest: Option<Strike>,
+    /// How many of them, from its owner on
+    #[arg(long, requires = "hottest", default_value_t = 1, value_parser = value_parser!(u8).range(1..=7))]
+    pub hottest_members: u8,
     /// Join this many nodes through one seed, spread over the measured time
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=1_000_000))]
     pub storm: u32,
@@ -112,9 +121,9 @@ impl Options {
     }
 
     fn read_network(&self) -> Checked<Arc<Wan>> {
-        let Some(path) = &self.network else { return Ok(WAN.clone()) };
-        let wan =
-            Wan::read(path).map_err(|error| Violation::new("--network is unusable", error.to_string()))?;
+        let wan = self.network.as_ref().map_or_else(|| Ok(Wan::assumed()), Wan::read);
+        let mut wan = wan.map_err(|error| Violation::new("--network is unusable", error.to_string()))?;
+        self.uplink.into_iter().for_each(|mbit_s| wan.set_uplink(mbit_s as f64));
         demand!(wan.share.len() <= REGIONS_MAX, "--network is unusable", "it has over {REGIONS_MAX} regions");
         Ok(Arc::new(wan))
     }
@@ -155,6 +164,15 @@ pub enum Churn {
     Rough,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Strike {
+    Die,
+    Leave,
+    /// New nodes join just after the key
+    Displaced,
+}
+
 /// The result depends on the options alone, and not on the number of threads.
 pub fn measure(options: &Options) -> Checked<Report> {
     demand!(options.kill < options.nodes / 2, "--kill is too large", "it must be under half of --nodes");
@@ -182,6 +200,7 @@ pub fn measure(options: &Options) -> Checked<Report> {
         windows.push(window.close(&mut fleet));
     }
     let roster_changes = fleet.totals().roster_changes - before.roster_changes;
+    let news_bytes = fleet.news_bytes() - churner.news_bytes_before_healing;
     fleet.set_load(options, 0.0);
     if !options.cut_region.is_empty() {
         fleet.drain()?;
@@ -190,7 +209,7 @@ pub fn measure(options: &Options) -> Checked<Report> {
     let recovery = mend(&mut fleet)?;
     let hops = count_hops(&mut fleet)?;
     let history = fleet.finish()?;
-    let mut report = Report::new(options, &history, began, &windows, churner.kill.as_ref());
+    let mut report = Report::new(options, &history, began, &windows, churner.kill.as_ref(), news_bytes);
     report.conclude(&history, roster_changes, churner.counts, recovery, hops);
     Ok(report)
 }

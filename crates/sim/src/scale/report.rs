@@ -1,5 +1,6 @@
 //! The figures of a large run.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use ringkeep_history::{History, Record};
@@ -16,6 +17,8 @@ const HOT_KEYS: u64 = 1_000;
 const TIMELINE_ROWS_MAX: u64 = 30;
 /// How long a ring has to get over a cut.
 const CUT_GRACE: Micros = 10 * SECOND;
+/// And over its end.
+const HEALING: Micros = 45 * SECOND;
 
 #[derive(Default, Serialize)]
 pub struct Report {
@@ -25,7 +28,11 @@ pub struct Report {
     pub writes: Waits,
     pub failed_or_over_1_s_percent: f64,
     /// Of the requests that entered outside a cut, from 10 s into it until a deadline before it heals.
+    /// A blow to the hottest key counts as a cut.
     pub served_percent: Option<f64>,
+    /// The gets among those.
+    pub gets_during_cut: Option<Waits>,
+    pub after_cut: Option<AfterCut>,
     /// Requests whose entry node was killed. They are in no other figure.
     pub entry_killed: usize,
     pub after_kill: Option<AfterKill>,
@@ -82,6 +89,16 @@ pub struct Recovery {
 }
 
 #[derive(Serialize)]
+pub struct AfterCut {
+    /// Of all requests in the 45 s after the healing.
+    pub failed_or_over_1_s_percent: f64,
+    /// The same for the rest of the run.
+    pub later_percent: f64,
+    /// The mean that a node sent about membership, from the healing on.
+    pub news_bytes: u64,
+}
+
+#[derive(Serialize)]
 pub struct AfterKill {
     pub gets_before: Waits,
     pub writes_before: Waits,
@@ -118,6 +135,10 @@ impl Waits {
         let failed = waits.iter().filter(|wait| wait.is_infinite()).count();
         let over_1_s = waits.iter().filter(|&&wait| wait > 1_000.0).count() - failed;
         Waits { count: waits.len(), failed, over_1_s, ms: Spread::of(waits.into_iter()) }
+    }
+
+    fn failed_or_over_1_s_percent(&self) -> f64 {
+        100.0 * (self.failed + self.over_1_s) as f64 / self.count.max(1) as f64
     }
 }
 
@@ -163,6 +184,7 @@ impl Report {
         began: Micros,
         windows: &[Window],
         kill: Option<&Kill>,
+        news_bytes: u64,
     ) -> Report {
         let measured =
             history.records.iter().filter(|record| record.sent >= began && record.generator != CUT_OFF);
@@ -175,8 +197,19 @@ impl Report {
         let deadline = Settings::default().deadline.as_micros() as Micros;
         let cut = began + CUT_GRACE
             ..options.cut_length().map_or(Micros::MAX, |length| (began + length).saturating_sub(deadline));
-        let is_cut = options.cut > 0 || !options.cut_region.is_empty();
+        let is_cut = options.cut > 0 || !options.cut_region.is_empty() || options.hottest.is_some();
         let during_cut = Waits::of(&load, |record| is_cut && cut.contains(&record.sent));
+        let after_cut = |length: Micros| {
+            let (healed, later) = (began + length, began + length + HEALING);
+            let percent = |time: Range<Micros>| {
+                Waits::of(&load, |record| time.contains(&record.sent)).failed_or_over_1_s_percent()
+            };
+            AfterCut {
+                failed_or_over_1_s_percent: percent(healed..later),
+                later_percent: percent(later..Micros::MAX),
+                news_bytes: news_bytes / u64::from(options.nodes),
+            }
+        };
         let per_node =
             |figure: usize| Spread::of(windows.iter().flat_map(|w| &w.nodes).map(|node| node[figure]));
         let step = options.seconds.div_ceil(TIMELINE_ROWS_MAX);
@@ -192,9 +225,11 @@ impl Report {
             gets: Waits::of(&gets, |_| true),
             cold_gets: Waits::of(&gets, |record| record.key >= HOT_KEYS),
             writes: Waits::of(&writes, |_| true),
-            failed_or_over_1_s_percent: 100.0 * (all.failed + all.over_1_s) as f64 / all.count.max(1) as f64,
+            failed_or_over_1_s_percent: all.failed_or_over_1_s_percent(),
             served_percent: (during_cut.count > 0)
                 .then(|| 100.0 * (during_cut.count - during_cut.failed) as f64 / during_cut.count as f64),
+            gets_during_cut: is_cut.then(|| Waits::of(&gets, |get| cut.contains(&get.sent))),
+            after_cut: options.cut_length().filter(|_| is_cut).map(after_cut),
             entry_killed: killed.len(),
             after_kill: kill.map(|kill| AfterKill::new(kill, &gets, &writes, &probes)),
             bytes_sent_per_s: per_node(0),

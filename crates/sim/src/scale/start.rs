@@ -22,7 +22,8 @@ pub(super) fn converged(options: &Options, wan: &Arc<Wan>) -> Fleet {
     let mut fleet = Fleet::new(options, wan);
     let mut configs: Vec<Vec<Config>> = vec![Vec::new(); fleet.shards.len()];
     for _ in 0..options.nodes {
-        let place = fleet.add();
+        let id = Id(fleet.rng.u128(..));
+        let place = fleet.add(id);
         fleet.world(place).lineage = Some(LINEAGE);
         configs[place.shard].push(fleet.world(place).config(place.machine));
     }

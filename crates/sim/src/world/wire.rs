@@ -1,5 +1,6 @@
 //! A packet's way from one node to another.
 
+use ringkeep_core::wire::Kind;
 use ringkeep_core::{Contact, Lineage, Message, Packet, Sender, Transmit, codec};
 
 use super::drive::Happening;
@@ -59,8 +60,10 @@ impl World {
             return self.send_metered(second, bulk);
         }
         let (shape, uplink) = (Shape::of(len, bulk), self.machines[flight.source].uplink.as_mut());
-        let Some(left) = uplink.and_then(|it| it.send(self.now, &flight.to, shape, self.settings.copy_rate))
-        else {
+        let Some(uplink) = uplink else { return };
+        let news = flight.packet.messages.iter().filter(|message| message.kind() == Kind::News);
+        uplink.news_bytes += (news.map(codec::encoded_len).sum::<usize>() * shape.bytes / len) as u64;
+        let Some(left) = uplink.send(self.now, &flight.to, shape, self.settings.copy_rate) else {
             return self.trace_flight(&flight, "OVERFLOW ");
         };
         flight.sent = left;

@@ -99,7 +99,7 @@ impl Links {
 
     fn conditions(&self) -> Result<Conditions> {
         let mut wan = self.network.wan();
-        wan.uplink_mbit_s = self.uplink.unwrap_or(wan.uplink_mbit_s);
+        self.uplink.into_iter().for_each(|mbit_s| wan.set_uplink(mbit_s));
         wan.loss_percent = self.loss.unwrap_or(wan.loss_percent);
         wan.check().map_err(anyhow::Error::msg)?;
         let downlink_mbit_s = self.downlink.unwrap_or(5.0 * wan.uplink_mbit_s);

@@ -1,0 +1,97 @@
+//! What a message is for, which decides its place in the queue for the uplink.
+
+use crate::wire::ring::OverlayMessage as Overlay;
+use crate::wire::{Message, Report, ToEntry, ToMember, ToOwner, ToTransfer};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Heartbeats and probes.
+    Heartbeat,
+    /// Ballots, seals, sweeps and the votes for them.
+    Ballot,
+    /// A write that an owner has begun, and the word of its end.
+    Write,
+    Request,
+    Reply,
+    /// Lookups, and replies that tell a route.
+    Route,
+    Relay,
+    /// Who is on the ring.
+    News,
+    Copy,
+}
+
+/// The most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    /// What ends trouble.
+    Vital,
+    /// Work that has begun, and would end in doubt.
+    Write,
+    Request,
+    Background,
+}
+
+impl Class {
+    pub const ALL: [Class; 4] = [Class::Vital, Class::Write, Class::Request, Class::Background];
+}
+
+impl Kind {
+    /// With their names in metrics.
+    pub const ALL: [(Kind, &str); 9] = [
+        (Kind::Heartbeat, "heartbeat"),
+        (Kind::Ballot, "ballot"),
+        (Kind::Write, "write"),
+        (Kind::Request, "request"),
+        (Kind::Reply, "reply"),
+        (Kind::Route, "route"),
+        (Kind::Relay, "relay"),
+        (Kind::News, "news"),
+        (Kind::Copy, "copy"),
+    ];
+
+    pub fn class(self) -> Class {
+        match self {
+            Kind::Heartbeat | Kind::Ballot => Class::Vital,
+            Kind::Write => Class::Write,
+            Kind::Request | Kind::Reply => Class::Request,
+            Kind::Route | Kind::Relay | Kind::News | Kind::Copy => Class::Background,
+        }
+    }
+}
+
+impl Message {
+    pub fn kind(&self) -> Kind {
+        match self {
+            Message::Pulse(_) | Message::DirectPathWorks => Kind::Heartbeat,
+            Message::Overlay(
+                Overlay::Ping(..)
+                | Overlay::Pong(..)
+                | Overlay::Stabilize(_)
+                | Overlay::Steady(..)
+                | Overlay::State(_)
+                | Overlay::Check(..)
+                | Overlay::Report(..)
+                | Overlay::Correct { .. }
+                | Overlay::Twin(_),
+            ) => Kind::Heartbeat,
+            Message::Overlay(Overlay::Lookup(..) | Overlay::Taken(..) | Overlay::Found { .. })
+            | Message::Entry(ToEntry::Report(Report { route: Some(_), .. })) => Kind::Route,
+            Message::Overlay(_) => Kind::News,
+            Message::Relay { .. } | Message::Relayed { .. } => Kind::Relay,
+            Message::Member(ToMember::Accept(_))
+            | Message::Owner(ToOwner::Accepted { .. })
+            | Message::Entry(ToEntry::Outcome { .. } | ToEntry::Receipt { .. })
+            | Message::Parcel(_) => Kind::Write,
+            Message::Member(ToMember::Read(_))
+            | Message::Owner(ToOwner::Submit(_) | ToOwner::GetMany { .. })
+            | Message::Entry(ToEntry::Ask { .. }) => Kind::Request,
+            Message::Entry(_) => Kind::Reply,
+            Message::Transfer(ToTransfer::Fill(_))
+            | Message::Member(_)
+            | Message::Owner(_)
+            | Message::Election(_) => Kind::Ballot,
+            Message::Transfer(_) => Kind::Copy,
+        }
+    }
+}
