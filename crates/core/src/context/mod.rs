@@ -2,6 +2,7 @@
 
 mod activity;
 mod backlog;
+pub(crate) mod budget;
 pub(crate) mod config;
 pub(crate) mod links;
 pub(crate) mod pace;
@@ -17,6 +18,7 @@ use rustc_hash::FxHashMap;
 
 use self::activity::Activity;
 use self::backlog::Backlog;
+use self::budget::Budget;
 use self::pace::RealTime;
 use self::parcels::Parcels;
 use self::resends::Resends;
@@ -25,6 +27,9 @@ use crate::context::links::Links;
 use crate::context::pace::Pace;
 use crate::types::{Contact, Counters, Event, Id, Mark, Modes, Notice, Peer, Sender, Time, codec};
 use crate::wire::Message;
+
+/// Messages by destination, and whether they are bulk.
+pub(crate) type Outbox = FxHashMap<(Contact, bool), Vec<Message>>;
 
 pub(crate) struct Context {
     /// By the protocol's own clock.
@@ -42,8 +47,8 @@ pub(crate) struct Context {
     pub events: VecDeque<Event>,
     /// Messages to this node itself.
     pub loopback: VecDeque<Message>,
-    /// Messages by destination, and whether they are bulk.
-    pub outbox: FxHashMap<(Contact, bool), Vec<Message>>,
+    pub outbox: Outbox,
+    pub budget: Budget,
     pub parcels: Parcels,
     pub resends: Resends,
     pub uplink: uplink::Uplink,
@@ -73,6 +78,7 @@ impl Context {
             events: VecDeque::new(),
             loopback: VecDeque::new(),
             outbox: FxHashMap::default(),
+            budget: Budget::default(),
             parcels: Parcels::default(),
             resends: Resends::default(),
             uplink: uplink::Uplink::default(),

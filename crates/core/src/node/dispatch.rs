@@ -8,6 +8,7 @@ use crate::replica::Replica;
 use crate::ring::OverlayEvent;
 use crate::serve::{Entry, Env, LocalReplica};
 use crate::types::{Fetch, Id, Lineage, Notice, Sender, Time, secs};
+use crate::wire::ring::OverlayMessage;
 use crate::wire::{Message, Packet, Route, ToEntry};
 
 const COMPLAINT_INTERVAL: Duration = secs(2);
@@ -89,6 +90,8 @@ impl Node {
 
     pub(super) fn handle_message(&mut self, from: &Sender, message: Message) {
         match message {
+            Message::Overlay(OverlayMessage::Pong(echo, ..))
+                if self.cx.budget.handle_pong(from.id(), echo.0) => {}
             Message::Overlay(message) => self.ring.handle_message(&mut self.cx, from, message),
             Message::Member(_)
             | Message::Election(_)

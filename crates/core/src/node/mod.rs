@@ -1,6 +1,7 @@
 //! One node's protocol state, and the calls that drive it.
 
 mod dispatch;
+mod sending;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -8,7 +9,6 @@ use std::time::Duration;
 use crate::context::Context;
 use crate::context::config::Config;
 use crate::context::routes::Routes;
-use crate::context::uplink::Uplink;
 use crate::replica::Replica;
 use crate::replica::disk::{Disk, Meta};
 use crate::replica::leave::{CannotLeave, Departure};
@@ -18,7 +18,6 @@ use crate::types::{
     Batch, Contact, Counters, Event, Failure, HostCondition, Intake, Mark, Modes, Notice, Peer, Position,
     Request, Response, Sender, Span, Status, Stop, Store, StoreError, Ticket, Time, ms, secs,
 };
-use crate::wire::{Message, Packet, Transmit};
 
 /// The roles look over their work this often, and sooner when one of them has set the alarm.
 const TICK_MAX: Duration = ms(500);
@@ -46,6 +45,8 @@ pub struct Node {
     is_disk_stalled: bool,
     has_stopped: bool,
     tickets: u64,
+    /// How many the budget has sent.
+    pings: u32,
     ticked_at: Time,
     tidy_at: Time,
     complain_at: Time,
@@ -89,6 +90,7 @@ impl Node {
             is_disk_stalled: false,
             has_stopped: false,
             tickets: 0,
+            pings: 0,
             ticked_at: now,
             tidy_at: now + TIDY_INTERVAL,
             complain_at: now,
@@ -103,7 +105,9 @@ impl Node {
         if now > self.cx.now.max(self.next_tick()) + PAUSE_MIN {
             self.cx.backlog.note_pause(awake_at, self.cx.pace.real_now());
             self.replica.note_pause();
+            self.cx.budget.note_pause();
         }
+        self.cx.budget.set_time(Time(self.cx.pace.real_now().as_micros()));
         self.cx.now = now;
         if has_pace_changed {
             // The alarms for clients' deadlines were set by the old pace.
@@ -213,18 +217,6 @@ impl Node {
         self.cx.pace.sleep_until(timer);
     }
 
-    pub fn poll_transmits(&mut self) -> Vec<Transmit> {
-        if let Some(Departure::Lingering { stop: Stop::Left, .. }) = self.replica.departure() {
-            // Whoever hears from this node would otherwise trust it with a write just after it has stopped.
-            let farewell = Message::Overlay(self.ring.farewell());
-            self.cx.outbox.values_mut().for_each(|messages| messages.push(farewell.clone()));
-        }
-        // After a failed read, whatever was prepared may rest on a row that only seemed missing.
-        let (lineage, is_sound) = (self.replica.shown_lineage(), self.replica.disk().fault().is_none());
-        let transmit = |((to, bulk), messages)| Transmit { to, bulk, packet: Packet { lineage, messages } };
-        self.cx.outbox.drain().filter(|_| is_sound).map(transmit).collect()
-    }
-
     pub fn poll_event(&mut self) -> Option<Event> {
         if self.has_stopped {
             return None;
@@ -254,7 +246,7 @@ impl Node {
     }
 
     pub fn next_timer(&self) -> Time {
-        self.cx.pace.wake_for(self.next_paced_timer())
+        self.cx.pace.wake_for(self.next_paced_timer()).min(self.cx.budget.next_timer())
     }
 
     /// The modes that this run has been in.
@@ -345,10 +337,6 @@ impl Node {
         if addr != self.cx.me.contact.addr {
             self.ring.republish(&mut self.cx, addr, intake);
         }
-    }
-
-    pub fn set_uplink(&mut self, uplink: Uplink) {
-        self.cx.uplink = uplink;
     }
 
     /// The table of peers as it is now, which is cheap to take.

@@ -1,0 +1,212 @@
+//! Learns how fast the uplink is, from the queue that sending builds in it.
+//!
+//! Now and then a ping goes to a neighbour, behind all else that was sent. What its round trip has over the usual is the
+//! time that it queued, so two pings show how many bytes left between them, and in what time.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::types::{Id, Time, ms, secs};
+
+/// Bytes a second. Nothing is known of the line yet, so this lies between the slowest and the fastest.
+pub(super) const RATE_FIRST: f64 = 500_000.0;
+/// A node that sends less than this is not what fills a line.
+const RATE_MIN: f64 = 32_000.0;
+/// The rate grows to this many times what has got through.
+const HEADROOM: f64 = 3.0;
+/// In this much time at full use, the rate grows to twice the limit that was found, and ever faster after that.
+const REGROWTH: f64 = 3.0;
+const LIMIT_LIFE: Duration = secs(60);
+const QUEUE_MAX: Duration = ms(50);
+/// Of pings. It is the only sign of a line that drops what it can't carry, and keeps no queue.
+const LOSS_MAX: f64 = 0.15;
+const PING_GAP: Duration = ms(25);
+const BYTES_PER_PING: u64 = 16_000;
+/// While messages wait, pings take this part of the rate at most.
+const PING_SHARE: f64 = 0.02;
+const PING_LEN: f64 = 75.0;
+/// With so many unanswered in a row, the line may be dropping them all.
+const SILENT_PINGS: usize = 32;
+const PINGS_MAX: usize = 128;
+/// Within less, jitter would spoil a rate, and pings may pass each other.
+const SPAN_MIN: Duration = ms(100);
+const BASE_PERIOD: Duration = secs(5);
+/// One neighbour's own queue must not pass for this node's.
+pub(crate) const NEIGHBOURS: usize = 3;
+
+#[derive(Clone, Copy)]
+struct Ping {
+    to: Id,
+    echo: u32,
+    sent_at: Time,
+    /// All that had been sent by then.
+    total: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Sample {
+    ping: Ping,
+    queue: Duration,
+}
+
+/// The shortest round trip to a neighbour, in this period and the last.
+struct Base {
+    to: Id,
+    least: [Duration; 2],
+    since: Time,
+}
+
+/// What got through when the line was last full.
+struct Limit {
+    rate: f64,
+    found_at: Time,
+    /// How many times running.
+    cuts: i32,
+    /// Seconds of calm since, weighted by how much of the rate was used.
+    calm: f64,
+}
+
+pub(super) struct Gauge {
+    /// Bytes a second.
+    pub rate: f64,
+    pub total: u64,
+    limit: Option<Limit>,
+    pings: VecDeque<Ping>,
+    last_ping: (Time, u64),
+    unanswered: usize,
+    bases: Vec<Base>,
+    latest: Option<Sample>,
+    span_start: Option<Sample>,
+    loss: f64,
+}
+
+impl Default for Gauge {
+    fn default() -> Gauge {
+        let (total, limit, pings, last_ping, unanswered, bases, latest, span_start, loss) =
+            Default::default();
+        Gauge {
+            rate: RATE_FIRST,
+            total,
+            limit,
+            pings,
+            last_ping,
+            unanswered,
+            bases,
+            latest,
+            span_start,
+            loss,
+        }
+    }
+}
+
+impl Gauge {
+    pub fn wants_ping(&self, now: Time, is_full: bool) -> bool {
+        let (at, total) = self.last_ping;
+        let bytes = if is_full { (PING_LEN / PING_SHARE) as u64 } else { BYTES_PER_PING };
+        now - at >= PING_GAP && self.total - total >= bytes
+    }
+
+    pub fn note_ping(&mut self, now: Time, to: Id, echo: u32) {
+        if self.pings.len() == PINGS_MAX {
+            self.pings.pop_front();
+        }
+        self.pings.push_back(Ping { to, echo, sent_at: now, total: self.total });
+        self.last_ping = (now, self.total);
+        self.unanswered += 1;
+        if self.unanswered >= SILENT_PINGS
+            && let Some(first) = self.pings.iter().rev().nth(SILENT_PINGS - 1).filter(|it| it.sent_at < now)
+        {
+            self.unanswered = 0;
+            let sent = (self.total - first.total) as f64 / (now - first.sent_at).as_secs_f64();
+            if sent > RATE_MIN {
+                self.cut(now, sent, 0.0);
+            }
+        }
+    }
+
+    /// The answers that are due would measure a pause of this node.
+    pub fn forget_samples(&mut self) {
+        (self.latest, self.span_start) = (None, None);
+        self.pings.iter_mut().for_each(|ping| ping.sent_at = Time::NEVER);
+    }
+
+    /// Whether the ping was the gauge's own.
+    pub fn handle_pong(&mut self, now: Time, from: Id, echo: u32) -> bool {
+        let at = self.pings.iter().position(|ping| (ping.to, ping.echo) == (from, echo));
+        let Some(ping) = at.and_then(|at| self.pings.remove(at)) else { return false };
+        if ping.sent_at == Time::NEVER {
+            return true;
+        }
+        let open = self.pings.len();
+        self.unanswered = 0;
+        // A neighbour that is dead or cut off answers no later ping, and so counts for nothing.
+        self.pings.retain(|earlier| earlier.to != from || earlier.sent_at + SPAN_MIN > ping.sent_at);
+        (self.pings.len()..open).for_each(|_| self.loss += (1.0 - self.loss) / 16.0);
+        self.loss -= self.loss / 16.0;
+        let took = now - ping.sent_at;
+        let queue = took - self.base(now, from, took);
+        self.judge(now, Sample { ping, queue });
+        true
+    }
+
+    fn base(&mut self, now: Time, to: Id, took: Duration) -> Duration {
+        let known = self.bases.iter().position(|base| base.to == to).map(|at| self.bases.remove(at));
+        let mut base = known.unwrap_or(Base { to, least: [took; 2], since: now });
+        if now - base.since > BASE_PERIOD {
+            (base.least, base.since) = ([took, base.least[0]], now);
+        }
+        base.least[0] = base.least[0].min(took);
+        let least = base.least[0].min(base.least[1]);
+        self.bases.truncate(2 * NEIGHBOURS);
+        self.bases.insert(0, base);
+        least
+    }
+
+    fn judge(&mut self, now: Time, sample: Sample) {
+        let Sample { ping, queue } = sample;
+        if self.limit.take_if(|limit| now - limit.found_at > LIMIT_LIFE).is_some() {
+            self.rate = self.rate.max(RATE_FIRST);
+        }
+        if self.limit.as_ref().is_some_and(|limit| ping.sent_at < limit.found_at) {
+            return;
+        }
+        let shared_queue = self.latest.replace(sample).map_or(Duration::ZERO, |last| last.queue.min(queue));
+        let start = *self.span_start.get_or_insert(sample);
+        let span = (ping.sent_at + queue) - (start.ping.sent_at + start.queue);
+        if span < SPAN_MIN || ping.sent_at <= start.ping.sent_at {
+            return;
+        }
+        self.span_start = Some(sample);
+        let bytes = (ping.total - start.ping.total) as f64;
+        let delivered = bytes / span.as_secs_f64();
+        let sent = bytes / (ping.sent_at - start.ping.sent_at).as_secs_f64();
+        let is_draining = delivered > 1.1 * sent;
+        if shared_queue <= QUEUE_MAX && self.loss <= LOSS_MAX {
+            self.grow(delivered, span);
+        } else if sent > RATE_MIN && (!is_draining || self.limit.is_none()) {
+            let sent_since =
+                (self.total - ping.total) as f64 / delivered - (now - ping.sent_at).as_secs_f64();
+            self.cut(now, delivered, shared_queue.as_secs_f64() + sent_since.max(0.0));
+        }
+    }
+
+    fn grow(&mut self, delivered: f64, span: Duration) {
+        let mut ceiling = HEADROOM * delivered;
+        if let Some(limit) = &mut self.limit {
+            limit.calm += span.as_secs_f64() * (delivered / self.rate).min(1.0).powi(2);
+            limit.cuts = 0;
+            ceiling = ceiling.min(0.9 * limit.rate * (limit.calm / REGROWTH).powi(2).exp2());
+        }
+        self.rate = self.rate.max(ceiling);
+    }
+
+    /// Leaves room for the queue, of so many seconds, to drain in about one. A line whose queue is full drops bytes that
+    /// seem to have got through, so each further cut is deeper.
+    fn cut(&mut self, now: Time, delivered: f64, queue: f64) {
+        let cuts = self.limit.as_ref().map_or(0, |limit| limit.cuts) + 1;
+        let rate = (delivered * (1.0 - self.loss)).min(self.rate);
+        self.rate = (rate * (1.0 - queue).min(0.9f64.powi(cuts)).max(0.5)).max(RATE_MIN);
+        self.limit = Some(Limit { rate, found_at: now, cuts, calm: 0.0 });
+        (self.latest, self.span_start, self.loss) = (None, None, 0.0);
+    }
+}

@@ -1,0 +1,219 @@
+//! One budget for all that a node sends: what the uplink can't take yet waits here, in order of urgency.
+//!
+//! In the modem's queue, the seal that would end a flood is dropped with the flood.
+
+mod gauge;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use self::gauge::Gauge;
+pub(crate) use self::gauge::NEIGHBOURS;
+use super::Outbox;
+use crate::types::{Contact, Id, Time, codec, ms};
+use crate::wire::{Class, Kind, Message, ToOwner};
+
+/// What a datagram has besides its messages.
+const HEADERS_LEN: usize = 70;
+/// A longer message is paced by the transport, behind all datagrams, as copies are.
+const DATAGRAMS_LEN_MAX: usize = 3_500;
+/// What may go at once after a rest: this much time's worth, and a few writes on any line.
+const BURST: Duration = ms(20);
+const BURST_LEN_MIN: f64 = 16_000.0;
+const WAKE_GAP: Duration = ms(2);
+/// By class. Its sender will have sent an older message again.
+const WAIT_MAX: [Duration; 4] = [ms(1000), ms(1000), ms(300), ms(500)];
+/// What a byte of each class weighs when they compete. Vital ones never yield, and no other class starves.
+const WEIGHTS: [u64; 4] = [0, 1, 4, 16];
+
+/// Bytes, by [`Kind`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Spending {
+    pub sent: [u64; Kind::ALL.len()],
+    pub shed: [u64; Kind::ALL.len()],
+    /// Bytes a second.
+    pub rate: u64,
+}
+
+struct Waiting {
+    to: Contact,
+    message: Message,
+    len: usize,
+    since: Time,
+}
+
+#[derive(Default)]
+struct Queue {
+    messages: VecDeque<Waiting>,
+    len: usize,
+    /// The weight of what it has sent since all the queues were last empty.
+    served: u64,
+}
+
+impl Queue {
+    fn pop(&mut self) -> Option<Waiting> {
+        self.messages.pop_front().inspect(|first| self.len -= first.len)
+    }
+}
+
+/// Times are the driver's, since the line does not slow with the protocol's clock.
+#[derive(Default)]
+pub(crate) struct Budget {
+    gauge: Gauge,
+    queues: [Queue; 4],
+    /// The weight served by the class that sent last.
+    served: u64,
+    /// The bytes that the line has yet to carry, if it is as fast as it seems.
+    backlog: f64,
+    now: Time,
+    /// The bytes of long messages that the transport still holds.
+    unsent_len: u64,
+    spending: Spending,
+}
+
+impl Budget {
+    /// The bytes a second that this node may send. It grows while it is used, until the line's limit is met.
+    pub fn rate(&self) -> u64 {
+        self.gauge.rate as u64
+    }
+
+    /// How long a message of that class would wait here now.
+    #[cfg_attr(not(test), allow(dead_code))]
+    pub fn wait(&self, class: Class) -> Duration {
+        let ahead: usize = self.queues[..=class as usize].iter().map(|queue| queue.len).sum();
+        self.time_for(self.overdraft(class) + ahead as f64)
+    }
+
+    fn time_for(&self, len: f64) -> Duration {
+        Duration::from_secs_f64(len.max(0.0) / self.gauge.rate)
+    }
+
+    fn overdraft(&self, class: Class) -> f64 {
+        let burst = (self.gauge.rate * BURST.as_secs_f64()).max(BURST_LEN_MIN);
+        self.backlog - if class == Class::Vital { 2.0 * burst } else { burst }
+    }
+
+    fn is_holding(&self) -> bool {
+        self.queues.iter().any(|queue| queue.len > 0)
+    }
+
+    pub fn spending(&self) -> Spending {
+        Spending { rate: self.rate(), ..self.spending }
+    }
+
+    pub fn next_timer(&self) -> Time {
+        let first = Class::ALL.into_iter().find(|class| self.queues[*class as usize].len > 0);
+        first.map_or(Time::NEVER, |class| self.now + self.time_for(self.overdraft(class)).max(WAKE_GAP))
+    }
+
+    pub fn set_time(&mut self, now: Time) {
+        let elapsed = now - std::mem::replace(&mut self.now, now);
+        self.backlog = (self.backlog - self.gauge.rate * elapsed.as_secs_f64()).max(0.0);
+    }
+
+    pub fn note_pause(&mut self) {
+        self.gauge.forget_samples();
+    }
+
+    /// Long messages fill the line too, as they leave.
+    pub fn note_unsent(&mut self, len: u64) {
+        self.gauge.total += std::mem::replace(&mut self.unsent_len, len).saturating_sub(len);
+    }
+
+    pub fn wants_ping(&self) -> bool {
+        self.gauge.wants_ping(self.now, self.is_holding())
+    }
+
+    pub fn note_ping(&mut self, to: Id, echo: u32) {
+        self.gauge.note_ping(self.now, to, echo);
+    }
+
+    /// Whether the ping was the budget's own.
+    pub fn handle_pong(&mut self, from: Id, echo: u32) -> bool {
+        self.gauge.handle_pong(self.now, from, echo)
+    }
+
+    /// Leaves in the outbox what may go now. Messages that cross no uplink are only counted.
+    pub fn spend(&mut self, outbox: &mut Outbox, crosses_uplink: bool) {
+        outbox.retain(|&(to, is_bulk), messages| {
+            let (was_empty, mut headers_len) = (messages.is_empty(), HEADERS_LEN);
+            messages.retain_mut(|message| {
+                let len = codec::encoded_len(message) + std::mem::take(&mut headers_len);
+                let has_passed = self.pass(message, len, is_bulk, crosses_uplink);
+                if !has_passed {
+                    self.hold(to, std::mem::replace(message, Message::DirectPathWorks), len);
+                }
+                has_passed
+            });
+            was_empty || !messages.is_empty()
+        });
+        if self.is_holding() {
+            self.release(outbox);
+        }
+    }
+
+    /// Counts a message as sent, unless it must wait.
+    fn pass(&mut self, message: &Message, len: usize, is_bulk: bool, crosses_uplink: bool) -> bool {
+        let kind = if is_bulk && message.kind() != Kind::News { Kind::Copy } else { message.kind() };
+        if crosses_uplink && (is_bulk || len > DATAGRAMS_LEN_MAX) {
+            self.unsent_len += len as u64;
+        } else if crosses_uplink {
+            // It says how much time is left, so its entry node holds it back instead.
+            let is_dated = matches!(message, Message::Owner(ToOwner::Submit(_)));
+            if !is_dated && (self.is_holding() || self.overdraft(kind.class()) > 0.0) {
+                return false;
+            }
+            self.charge(len);
+        }
+        self.spending.sent[kind as usize] += len as u64;
+        true
+    }
+
+    fn charge(&mut self, len: usize) {
+        self.backlog += len as f64;
+        self.gauge.total += len as u64;
+    }
+
+    fn hold(&mut self, to: Contact, message: Message, len: usize) {
+        let queue = &mut self.queues[message.kind().class() as usize];
+        (queue.len, queue.served) = (queue.len + len, queue.served.max(self.served));
+        queue.messages.push_back(Waiting { to, message, len, since: self.now });
+    }
+
+    fn release(&mut self, outbox: &mut Outbox) {
+        self.shed(|age, _, wait_max| age > wait_max);
+        while let Some(class) = self.next_class()
+            && let Some(Waiting { to, message, len, .. }) = self.queues[class as usize].pop()
+        {
+            let queue = &mut self.queues[class as usize];
+            if class != Class::Vital {
+                self.served = queue.served;
+            }
+            queue.served += WEIGHTS[class as usize] * len as u64;
+            self.charge(len);
+            self.spending.sent[message.kind() as usize] += len as u64;
+            outbox.entry((to, false)).or_default().push(message);
+        }
+        // The oldest go, so that what does get through a flood is fresh.
+        self.shed(|_, time_to_send, wait_max| time_to_send > wait_max);
+    }
+
+    fn next_class(&self) -> Option<Class> {
+        let waiting = Class::ALL.into_iter().filter(|class| self.queues[*class as usize].len > 0);
+        let turn = |class: &Class| (*class != Class::Vital, self.queues[*class as usize].served);
+        waiting.min_by_key(turn).filter(|class| self.overdraft(*class) <= 0.0)
+    }
+
+    fn shed(&mut self, is_hopeless: impl Fn(Duration, Duration, Duration) -> bool) {
+        for (class, wait_max) in WAIT_MAX.into_iter().enumerate() {
+            while let Some(first) = self.queues[class].messages.front()
+                && is_hopeless(self.now - first.since, self.time_for(self.queues[class].len as f64), wait_max)
+            {
+                self.spending.shed[first.message.kind() as usize] += first.len as u64;
+                self.queues[class].pop();
+            }
+        }
+    }
+}

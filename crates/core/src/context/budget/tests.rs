@@ -1,0 +1,150 @@
+//! A budget on a modelled line, whose rate it is not told.
+
+use std::collections::BTreeMap;
+
+use super::*;
+use crate::types::{secs, test_peer};
+use crate::wire::{Read, ToMember};
+
+struct Line {
+    budget: Budget,
+    now: Time,
+    /// Bytes a second.
+    rate: f64,
+    buffer: Duration,
+    free_at: Time,
+    pongs: BTreeMap<Time, (Id, u32)>,
+    rng: fastrand::Rng,
+}
+
+/// What became of a stretch of load.
+#[derive(Debug, Default)]
+struct Tally {
+    /// Of the line's rate.
+    used: f64,
+    longest_queue: Duration,
+    vital_lost: usize,
+}
+
+impl Line {
+    fn new(mbit_s: f64, buffer: Duration) -> Line {
+        let (budget, now, free_at, pongs) = Default::default();
+        Line {
+            budget,
+            now,
+            rate: mbit_s * 125_000.0,
+            buffer,
+            free_at,
+            pongs,
+            rng: fastrand::Rng::with_seed(1),
+        }
+    }
+
+    /// When the bytes have left, unless the modem drops them.
+    fn carry(&mut self, len: usize) -> Option<Time> {
+        if self.free_at - self.now > self.buffer {
+            return None;
+        }
+        self.free_at = self.free_at.max(self.now) + Duration::from_secs_f64(len as f64 / self.rate);
+        Some(self.free_at)
+    }
+
+    /// Offers so many bytes of relays a second, and a vital message every 100 ms.
+    fn offer(&mut self, rate: f64, time: Duration) -> Tally {
+        let (mut tally, until, mut owed) = (Tally::default(), self.now + time, 0.0);
+        while self.now < until {
+            self.now = self.now + ms(1);
+            self.budget.set_time(self.now);
+            while let Some(pong) = self.pongs.first_entry().filter(|pong| *pong.key() <= self.now) {
+                let (from, echo) = pong.remove();
+                assert!(self.budget.handle_pong(from, echo));
+            }
+            let (mut messages, to) = (Vec::new(), test_peer(1, "").contact);
+            owed += rate / 1000.0;
+            while owed > 0.0 {
+                messages.push(Message::Relay { to, message: vec![0; 900] });
+                owed -= 1000.0;
+            }
+            if self.now.0.is_multiple_of(100_000) {
+                messages.push(ToMember::Invite.into());
+                tally.vital_lost += 1;
+            }
+            let mut outbox = Outbox::from_iter([((to, false), messages)]);
+            self.budget.spend(&mut outbox, true);
+            for message in outbox.into_values().flatten() {
+                let len = codec::encoded_len(&message) + HEADERS_LEN;
+                if self.carry(len).is_some() {
+                    tally.used += len as f64 / self.rate / time.as_secs_f64();
+                    tally.vital_lost =
+                        tally.vital_lost.saturating_sub((message.kind() == Kind::Ballot).into());
+                }
+            }
+            if self.budget.wants_ping() {
+                let (nth, echo) = (self.rng.u8(1..=3), self.rng.u32(..));
+                self.budget.note_ping(Id(nth.into()), echo);
+                let back = ms(40 * u64::from(nth)) + Duration::from_micros(self.rng.u64(..10_000));
+                let left = self.carry(75);
+                self.pongs.extend(left.map(|left| (left + back, (Id(nth.into()), echo))));
+            }
+            tally.longest_queue = tally.longest_queue.max(self.free_at - self.now);
+        }
+        tally
+    }
+}
+
+#[test]
+fn a_flood_fills_any_line_and_keeps_its_queue_short() {
+    for mbit_s in [0.5, 1.0, 3.0, 10.0, 50.0] {
+        for buffer in [ms(500), secs(2)] {
+            let mut line = Line::new(mbit_s, buffer);
+            line.offer(10_000.0, secs(10));
+            line.offer(10.0 * line.rate, secs(5));
+            let tally = line.offer(10.0 * line.rate, secs(20));
+            assert!(tally.used > 0.8 && tally.longest_queue < ms(250), "{mbit_s}, {buffer:?}: {tally:?}");
+            assert_eq!(tally.vital_lost, 0, "{mbit_s}, {buffer:?}");
+        }
+    }
+}
+
+#[test]
+fn a_line_that_only_drops_is_found_by_its_losses() {
+    let mut line = Line::new(1.0, ms(10));
+    line.offer(20.0 * line.rate, secs(10));
+    let tally = line.offer(20.0 * line.rate, secs(30));
+    assert!(tally.used > 0.5 && tally.vital_lost < 60, "{tally:?}");
+}
+
+#[test]
+fn a_line_that_recovers_is_used_again() {
+    let mut line = Line::new(1.0, ms(500));
+    line.offer(2e6, secs(20));
+    line.rate *= 10.0;
+    line.offer(2e6, secs(8));
+    assert!(line.offer(2e6, secs(5)).used > 0.8);
+}
+
+#[test]
+fn the_queue_of_a_household_does_not_lower_the_rate_of_a_quiet_node() {
+    let mut line = Line::new(10.0, secs(2));
+    line.offer(15_000.0, secs(10));
+    for _ in 0..10 {
+        line.free_at = line.now + ms(1500);
+        line.offer(15_000.0, secs(1));
+    }
+    assert_eq!(line.budget.rate(), gauge::RATE_FIRST as u64);
+}
+
+#[test]
+fn requests_pass_a_flood_of_relays_which_is_shed_but_not_starved() {
+    let (mut budget, to) = (Budget::default(), test_peer(1, "").contact);
+    for step in 0..1000 {
+        let relays = vec![Message::Relay { to, message: vec![0; 900] }; 5];
+        let reads = vec![Read::of_route(step, Id(1), false).into(); 5];
+        budget.set_time(Time(0) + ms(step));
+        budget.spend(&mut Outbox::from_iter([((to, false), [relays, reads].concat())]), true);
+    }
+    let Spending { sent, shed, .. } = budget.spending();
+    assert_eq!(shed[Kind::Request as usize], 0);
+    assert!(sent[Kind::Relay as usize] > 100_000 && shed[Kind::Relay as usize] > 4_000_000);
+    assert!(budget.wait(Class::Request) < ms(20) && budget.wait(Class::Background) > ms(400));
+}

@@ -1,0 +1,48 @@
+//! The way out of a node: through its budget, to the driver.
+
+use super::Node;
+use crate::context::budget::{NEIGHBOURS, Spending};
+use crate::context::uplink::Uplink;
+use crate::replica::leave::Departure;
+use crate::types::{Contact, Stop};
+use crate::wire::ring::{Echo, OverlayMessage};
+use crate::wire::{Message, Packet, Transmit};
+
+impl Node {
+    pub fn set_uplink(&mut self, uplink: Uplink) {
+        self.cx.budget.note_unsent(uplink.values.unsent_bytes + uplink.copies.unsent_bytes);
+        self.cx.uplink = uplink;
+    }
+
+    pub fn spending(&self) -> Spending {
+        self.cx.budget.spending()
+    }
+
+    pub fn poll_transmits(&mut self) -> Vec<Transmit> {
+        let crosses_uplink = !self.cx.links.is_on_one_network();
+        self.cx.budget.spend(&mut self.cx.outbox, crosses_uplink);
+        let ping = if crosses_uplink && self.cx.budget.wants_ping() { self.ping() } else { None };
+        if let Some(Departure::Lingering { stop: Stop::Left, .. }) = self.replica.departure() {
+            // Whoever hears from this node would otherwise trust it with a write just after it has stopped.
+            let farewell = Message::Overlay(self.ring.farewell());
+            self.cx.outbox.values_mut().for_each(|messages| messages.push(farewell.clone()));
+        }
+        // After a failed read, whatever was prepared may rest on a row that only seemed missing.
+        let (lineage, is_sound) = (self.replica.shown_lineage(), self.replica.disk().fault().is_none());
+        let transmit = |((to, bulk), messages)| Transmit { to, bulk, packet: Packet { lineage, messages } };
+        let ping = ping.map(|(to, ping)| ((to, false), vec![ping]));
+        self.cx.outbox.drain().chain(ping).filter(|_| is_sound).map(transmit).collect()
+    }
+
+    /// The nearest neighbours take turns, as they bring the news of a queue soonest.
+    fn ping(&mut self) -> Option<(Contact, Message)> {
+        let (mut neighbours, links) = (self.ring.successors(), &self.cx.links);
+        neighbours.retain(|peer| !self.cx.is_me(peer) && !links.is_unresponsive(peer.id(), self.cx.now));
+        neighbours.sort_by_cached_key(|peer| links.timeout_for(peer));
+        self.pings = self.pings.wrapping_add(1);
+        let to = neighbours.get(self.pings as usize % neighbours.len().clamp(1, NEIGHBOURS))?.contact;
+        let echo = self.cx.rng.u32(..);
+        self.cx.budget.note_ping(to.id(), echo);
+        Some((to, OverlayMessage::Ping(Echo(echo)).into()))
+    }
+}
