@@ -38,6 +38,7 @@ pub(crate) const NEIGHBOURS: usize = 3;
 struct Ping {
     to: Id,
     echo: u32,
+    /// [`Time::NEVER`] once its answer would tell nothing.
     sent_at: Time,
     /// All that had been sent by then.
     total: u64,
@@ -137,11 +138,12 @@ impl Gauge {
         if ping.sent_at == Time::NEVER {
             return true;
         }
-        let open = self.pings.len();
         self.unanswered = 0;
         // A neighbour that is dead or cut off answers no later ping, and so counts for nothing.
-        self.pings.retain(|earlier| earlier.to != from || earlier.sent_at + SPAN_MIN > ping.sent_at);
-        (self.pings.len()..open).for_each(|_| self.loss += (1.0 - self.loss) / 16.0);
+        for lost in self.pings.iter_mut().filter(|it| it.to == from && it.sent_at + SPAN_MIN < ping.sent_at) {
+            lost.sent_at = Time::NEVER;
+            self.loss += (1.0 - self.loss) / 16.0;
+        }
         self.loss -= self.loss / 16.0;
         let took = now - ping.sent_at;
         let queue = took - self.base(now, from, took);
