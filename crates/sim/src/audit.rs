@@ -5,6 +5,8 @@ use ringkeep_core::{Id, Peer, RangePhase, RangeStatus, Status, Table, placement}
 use crate::violation::demand;
 use crate::{Checked, Fate, Violation, World};
 
+type Bounds = (Id, Id);
+
 /// Every running node's status at one instant.
 pub(crate) struct Audit {
     /// The nodes with a place on the ring, in ID order, and their machines.
@@ -86,43 +88,55 @@ impl Audit {
         Ok(())
     }
 
-    /// A node's range and its best holders.
-    fn best(&self, place: usize) -> ((Id, Id), Vec<Peer>) {
-        let bounds = (self.nth(place + self.nodes.len() - 1).me.id(), self.nth(place).me.id());
-        (bounds, placement::replicas(self.clockwise(place), self.replicas, |_| true))
-    }
-
     fn clockwise(&self, first: usize) -> impl Iterator<Item = &Peer> {
         (first..first + self.nodes.len()).map(|place| &self.nth(place).me)
     }
 
-    /// Who should hold a node's range now. It may be in pieces for as long as one awaits a better place.
-    fn due_pieces(&self, place: usize) -> Vec<((Id, Id), Vec<Id>)> {
-        let ((start, end), best) = self.best(place);
-        let due = |range: &RangeStatus| {
-            let is_member = |peer: &Peer| range.members.iter().any(|member| member.id() == peer.id());
-            (
-                (range.start, range.end),
-                ids(&placement::interim(self.clockwise(place), |_| true, &best, is_member)),
-            )
-        };
-        let owned = self.nth(place).ranges.iter().filter(|range| range.end.is_within(start, end));
-        let mut pieces: Vec<_> = owned.map(due).collect();
-        pieces.sort_by_key(|((start_of_piece, _), _)| start.distance_to(*start_of_piece));
-        let reach = pieces.iter().try_fold(start, |at, ((start, end), _)| (at == *start).then_some(*end));
-        let awaits_better = pieces.iter().any(|(_, holders)| *holders != ids(&best));
-        if reach == Some(end) && awaits_better { pieces } else { vec![((start, end), ids(&best))] }
+    fn bounds(&self, place: usize) -> Bounds {
+        (self.nth(place + self.nodes.len() - 1).me.id(), self.nth(place).me.id())
     }
 
-    /// Promise 8.
+    /// Promise 8 in its own words, which leave open which of the next hosts have a range.
+    pub fn check_replicas(&self) -> Checked {
+        self.check_holders(|first| {
+            let ((start, end), owner) = (self.bounds(first), self.nth(first));
+            let near = placement::distinct_hosts(self.clockwise(first), 3 * self.replicas, |_| true);
+            let mut pieces: Vec<_> = owner.ranges.iter().filter(|it| it.end.is_within(start, end)).collect();
+            pieces.sort_by_key(|piece| start.distance_to(piece.start));
+            let reach = pieces.iter().try_fold(start, |at, piece| (at == piece.start).then_some(piece.end));
+            demand!(
+                !pieces.is_empty() && reach == Some(end),
+                "promise 8: a range is not on its owner",
+                "{start:?}..{end:?}"
+            );
+            for piece in &pieces {
+                let (members, near) = (ids(&piece.members), ids(&near));
+                demand!(
+                    members.len() == near.len().min(self.replicas)
+                        && members.iter().all(|id| near.contains(id)),
+                    "promise 8: a range is not on the next hosts",
+                    "{start:?}..{end:?} is on {members:?}, and the next hosts have {near:?}"
+                );
+            }
+            Ok(pieces.iter().map(|piece| ((piece.start, piece.end), ids(&piece.members))).collect())
+        })
+    }
+
+    /// The same, with each range in one piece and on the best of those hosts.
     pub fn check_placement(&self) -> Checked {
+        let best = |first| ids(&placement::replicas(self.clockwise(first), self.replicas, |_| true));
+        self.check_holders(|first| Ok(vec![(self.bounds(first), best(first))]))
+    }
+
+    /// `pieces_of` says who must hold each piece of a node's range.
+    fn check_holders(&self, pieces_of: impl Fn(usize) -> Checked<Vec<(Bounds, Vec<Id>)>>) -> Checked {
         let count = self.nodes.len();
         let mut copies = vec![0; count];
         if let Some((_, status)) = self.nodes.iter().find(|(_, status)| status.leaving) {
             return Err(Violation::new("promise 8: a leave never ends", format!("{:?}", status.me.id())));
         }
         for first in 0..count {
-            for (bounds, holders) in self.due_pieces(first) {
+            for (bounds, holders) in pieces_of(first)? {
                 let mut held = Vec::with_capacity(holders.len());
                 for &id in &holders {
                     let place = self.place_of(id);
@@ -181,17 +195,6 @@ impl Audit {
 
     /// What a ring that has been idle for a while must have cleared away.
     pub fn check_disks(&self, world: &World) -> Checked {
-        let gone = world.select(|machine| machine.fate != Fate::Present).len();
-        for place in (0..self.nodes.len()).filter(|_| gone < world.settings.tuning.outage_nodes_min) {
-            let (bounds, best) = self.best(place);
-            let is_best = self.due_pieces(place) == [(bounds, ids(&best))];
-            demand!(
-                is_best,
-                "a range never reaches its best place",
-                "{bounds:?} belongs on {:?}",
-                ids(&best)
-            );
-        }
         for (m, status) in self.nodes.iter().filter(|(m, _)| world.machines[*m].fate == Fate::Present) {
             let (disk, id) = (&world.machines[*m].disk, status.me.id());
             let is_held = |row: &Id| status.ranges.iter().any(|range| covers(range, *row));

@@ -52,7 +52,31 @@ impl Ring {
         let began = self.world.now;
         self.insist(began + HEAL, Ring::check_routing)?;
         let deadline = began + HEAL + self.copying_time();
-        self.insist(deadline, |ring| Ok(Audit::take(&mut ring.world).check_placement()))
+        self.insist(deadline, |ring| Ok(ring.audit().check_replicas()))?;
+        self.insist_on_best_places(deadline)
+    }
+
+    /// A node that publishes a position changes which places are best, as a join does, and the time begins anew.
+    fn insist_on_best_places(&mut self, deadline: Micros) -> Checked {
+        loop {
+            let verdict = self.audit().check_placement();
+            let due =
+                (self.repositioned_at + HEAL + self.copying_time()).clamp(deadline, deadline + CLEAR_AWAY);
+            if verdict.is_ok() || self.world.now >= due {
+                return verdict;
+            }
+            self.run_until(due.min(self.world.now + LOOK_EVERY))?;
+        }
+    }
+
+    fn audit(&mut self) -> Audit {
+        let audit = Audit::take(&mut self.world);
+        for (m, status) in &audit.nodes {
+            if self.positions.insert(*m, status.me.position()).flatten() != status.me.position() {
+                self.repositioned_at = self.world.now;
+            }
+        }
+        audit
     }
 
     /// As [`Ring::settle`], with an operator who does only what the promises' limits leave to one.
@@ -64,7 +88,7 @@ impl Ring {
             began = self.world.now;
         }
         self.insist(began + HEAL, Ring::check_routing)?;
-        let placed = |ring: &mut Ring| Ok(Audit::take(&mut ring.world).check_placement());
+        let placed = |ring: &mut Ring| Ok(ring.audit().check_replicas());
         // Slow survivors may install a roster that has no quorum only after the first look.
         for look in [began + PATIENCE, began + 2 * PATIENCE] {
             if self.wait_until(look, placed)?.is_err() && self.recover_lost_ranges()? {
@@ -80,7 +104,7 @@ impl Ring {
             self.insist(deadline, Ring::check_routing)?;
             self.insist(deadline, placed)?;
         }
-        Ok(())
+        self.insist_on_best_places(deadline)
     }
 
     /// The seed has no twin, since one of a pair is about to stop.
@@ -131,20 +155,11 @@ impl Ring {
 
     /// Leaves the ring idle until tombstones, moved records and split pieces are gone.
     pub fn clear_away(&mut self) -> Checked {
-        let is_clear = |ring: &mut Ring| {
+        self.insist(self.world.now + CLEAR_AWAY, |ring| {
             ring.run_for(4 * SECOND)?;
             let audit = Audit::take(&mut ring.world);
             Ok(audit.check_placement().and_then(|()| audit.check_disks(&ring.world)))
-        };
-        let positions = |ring: &mut Ring| {
-            Audit::take(&mut ring.world).nodes.iter().map(|(_, it)| it.me.position()).collect::<Vec<_>>()
-        };
-        let before = positions(self);
-        match self.wait_until(self.world.now + CLEAR_AWAY, is_clear)? {
-            // A node that corrects its position moves ranges, which leaves more to clear away.
-            Err(_) if positions(self) != before => self.insist(self.world.now + CLEAR_AWAY, is_clear),
-            verdict => verdict,
-        }
+        })
     }
 
     /// The outer error ends the run at once. The inner is what was still wrong at the deadline.
@@ -173,7 +188,7 @@ impl Ring {
     }
 
     fn check_routing(&mut self) -> Checked<Checked> {
-        let audit = Audit::take(&mut self.world);
+        let audit = self.audit();
         if let Err(violation) = audit.check_ring() {
             return Ok(Err(violation));
         }

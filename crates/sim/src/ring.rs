@@ -1,6 +1,6 @@
 //! A world with clients in it. Scripts and random runs both drive this, and every answer is checked.
 
-use ringkeep_core::{Answer, Config, Id, Request};
+use ringkeep_core::{Answer, Config, Id, Position, Request};
 use rustc_hash::FxHashMap;
 
 use crate::clients::{Clients, Workload};
@@ -18,6 +18,9 @@ pub struct Ring {
     /// The disk that machine 0 was founded with.
     first_day: Rows,
     pub(crate) hosts: usize,
+    /// Each machine's position at the latest audit, and when one was last found to have changed.
+    pub(crate) positions: FxHashMap<usize, Option<Position>>,
+    pub(crate) repositioned_at: Micros,
     awaited: FxHashMap<u64, Option<Answer>>,
     next_burst: Micros,
     ticks: u64,
@@ -32,6 +35,8 @@ impl Ring {
             clients: Clients::default(),
             first_day: Rows::new(),
             hosts: 0,
+            positions: FxHashMap::default(),
+            repositioned_at: 0,
             awaited: FxHashMap::default(),
             next_burst: 0,
             ticks: 0,

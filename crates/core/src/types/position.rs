@@ -7,7 +7,7 @@ use minicbor::{Decode, Encode};
 pub const DIMENSIONS: usize = 4;
 
 /// A point in a space whose distances are round trips, and a height above it, as in Vivaldi. In milliseconds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Position {
     #[n(0)]
     pub point: [i16; DIMENSIONS],

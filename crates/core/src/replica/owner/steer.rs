@@ -91,8 +91,8 @@ impl Claim {
         self.bearings.is_at_rest = false;
 
         let is_placed = situation.is_seated_as(&due);
-        let is_steady = self.bearings.is_steady(&best, env.cx.now);
-        let is_at_leisure = is_placed && is_steady && best != due && !env.is_in_outage();
+        let is_steady = self.bearings.is_steady(&best, &around.successors, env.cx.now);
+        let is_at_leisure = is_placed && is_steady && best != due;
         let wanted = if is_at_leisure { &best } else { &due };
         let recruit = |peer: &Peer| {
             let priority = match is_at_leisure {

@@ -1,8 +1,11 @@
 //! What a claim knows of its place on the ring.
 
+use std::hash::BuildHasher;
 use std::time::Duration;
 
-use crate::types::{Neighbourhood, Peer, Time, fingerprint, ms, secs};
+use rustc_hash::FxBuildHasher;
+
+use crate::types::{Id, Neighbourhood, Peer, Position, Time, ms, secs};
 
 const STEADY_TIME: Duration = secs(6);
 
@@ -21,8 +24,8 @@ pub struct Bearings {
     /// Keeps rosters from following one another with no time between.
     pub steer_at: Time,
     pub is_ring_short_of_hosts: bool,
-    /// The fingerprint of the best holders, and since when they have been.
-    pub best: (u32, Time),
+    /// A hash of the best holders and of what makes them so, and since when it has stood.
+    pub best: (u64, Time),
 }
 
 impl Bearings {
@@ -46,9 +49,12 @@ impl Bearings {
             (old.neighbourhood.clone(), old.is_ring_short_of_hosts, old.best);
     }
 
-    /// Whether these have been the best holders for so long that it is not just some node's restart.
-    pub fn is_steady(&mut self, best: &[Peer], now: Time) -> bool {
-        let best = fingerprint(best.iter().map(|peer| peer.id()));
+    /// Whether these have been the best holders for so long that it is not just some node's restart, nor one step
+    /// of many while the candidates learn their positions.
+    pub fn is_steady(&mut self, best: &[Peer], candidates: &[Peer], now: Time) -> bool {
+        let best: Vec<Id> = best.iter().map(|peer| peer.id()).collect();
+        let positions: Vec<Position> = candidates.iter().filter_map(|peer| peer.position()).collect();
+        let best = FxBuildHasher.hash_one((best, positions));
         if best != self.best.0 {
             self.best = (best, now);
         }
