@@ -3,10 +3,17 @@
 use std::io::{self, Cursor, Read, Write};
 use std::path::Path;
 
+use liblzma::stream::{CONCATENATED, Stream};
+
 pub const EXTENSIONS: [&str; 4] = [".gz", ".zst", ".xz", ".bz2"];
 
+/// What a file may make its decoder hold: enough for `xz -9`, `zstd --ultra -22` and plain `zstd --long`.
+pub const WINDOW_MAX: u64 = 128 << 20;
+/// An xz decoder's tables count against its limit too.
+const XZ_TABLES_LEN: u64 = 1 << 20;
+
 /// Streams that were joined with `cat` read as one.
-pub fn unpacked(mut source: impl Read + Send + 'static) -> io::Result<Box<dyn Read + Send>> {
+pub fn unpacked(mut source: impl Read + Send + 'static, window_max: u64) -> io::Result<Box<dyn Read + Send>> {
     let mut head = Vec::new();
     source.by_ref().take(6).read_to_end(&mut head)?;
     let whole = Cursor::new(head.clone()).chain(source);
@@ -14,9 +21,14 @@ pub fn unpacked(mut source: impl Read + Send + 'static) -> io::Result<Box<dyn Re
         [0x1f, 0x8b, ..] => Box::new(flate2::read::MultiGzDecoder::new(whole)),
         // The second is a skippable frame, with which `pzstd` begins.
         [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
-            Box::new(zstd::Decoder::new(whole)?)
+            let mut decoder = zstd::Decoder::new(whole)?;
+            decoder.window_log_max(window_max.ilog2())?;
+            Box::new(Bounded { decoder, cure: "zstd -dc --long=31" })
         }
-        [0xfd, b'7', b'z', b'X', b'Z', 0] => Box::new(liblzma::read::XzDecoder::new_multi_decoder(whole)),
+        [0xfd, b'7', b'z', b'X', b'Z', 0] => {
+            let stream = Stream::new_stream_decoder(window_max + XZ_TABLES_LEN, CONCATENATED)?;
+            Box::new(Bounded { decoder: liblzma::read::XzDecoder::new_stream(whole, stream), cure: "xz -dc" })
+        }
         [b'B', b'Z', b'h', b'1'..=b'9', 0x31, 0x41] | [b'B', b'Z', b'h', b'1'..=b'9', 0x17, 0x72] => {
             Box::new(bzip2::read::MultiBzDecoder::new(whole))
         }
@@ -27,6 +39,26 @@ pub fn unpacked(mut source: impl Read + Send + 'static) -> io::Result<Box<dyn Re
         }
         _ => Box::new(whole),
     })
+}
+
+/// Says what to do about a stream that asks for too long a window.
+struct Bounded<R> {
+    decoder: R,
+    cure: &'static str,
+}
+
+impl<R: Read> Read for Bounded<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        // zstd gives its errors only as text.
+        self.decoder.read(buffer).map_err(|error| match error.to_string().contains("memory") {
+            true => io::Error::other(format!(
+                "it was compressed with a window that needs too much memory ({error}); \
+                 unpack it with `{} FILE`, into a pipe or a file",
+                self.cure
+            )),
+            false => error,
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]

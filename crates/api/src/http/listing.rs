@@ -66,8 +66,7 @@ async fn page(service: &Service, request: ListRequest, deadline: Deadline) -> Re
         let rule = format!("`known` is at most {FINGERPRINTS_MAX} fingerprints of {FINGERPRINT_LEN} bytes");
         return Err(Refusal::bad_request(rule));
     }
-    // An owner of the first release leaves the comparing to this node, which then needs the values.
-    let keys_only = !values && known.is_empty();
+    let keys_only = !values;
     let scan =
         Request::Scan { span: Span::new(first, last), limit, keys_only, filter: Filter { prefix, known } };
     let page: Page = service.call(scan, deadline).await?;

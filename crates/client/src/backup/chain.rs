@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 
 use super::manifest::{sha256, stretches};
 use super::{Change, Line, Manifest, Scope, Trust};
-use crate::compression::unpacked;
+use crate::compression::{WINDOW_MAX, unpacked};
 use crate::input::LINE_LEN_MAX;
 use crate::words::count;
 
@@ -68,7 +68,7 @@ impl Link {
         let (path, name) = (self.path.clone(), self.path.display().to_string());
         let seams = self.checked_manifest().map_or(&[][..], |it| &it.seams);
         let stretches = stretches(&path, seams).with_context(|| format!("can't read {name}"))?;
-        let mut stretches = stretches.into_iter().map(|(_, stretch)| unpacked(stretch));
+        let mut stretches = stretches.into_iter().map(|(_, stretch)| unpacked(stretch, WINDOW_MAX));
         let mut reader: BufReader<Box<dyn Read + Send>> = BufReader::new(Box::new(std::io::empty()));
         let (mut text, mut previous) = (Vec::new(), None);
         let mut next = move || {

@@ -13,6 +13,9 @@ use sha2::{Digest, Sha256};
 use super::{Counts, Scope};
 use crate::checkpoint::folder_of;
 
+/// Seams cut an export into about this many stretches of the ring, which `import` reads at once.
+pub const STRETCHES_MAX: usize = 32;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Manifest {
     pub format: u32,
@@ -123,6 +126,7 @@ impl Manifest {
 
 /// The file from each seam to the next, with the number of lines before each stretch.
 pub fn stretches(export: &Path, seams: &[Seam]) -> anyhow::Result<Vec<(u64, Stretch)>> {
+    ensure!(seams.len() < STRETCHES_MAX, "its manifest has too many seams");
     let file = Arc::new(File::open(export)?);
     let starts = [Seam::default()].into_iter().chain(seams.iter().copied());
     let ends = seams.iter().map(|seam| seam.0).chain([file.metadata()?.len()]);

@@ -10,7 +10,7 @@ use std::fmt;
 use std::str::FromStr;
 
 pub use chain::{Backup, Known, Lines};
-pub use manifest::{Earlier, Manifest, Seam, Trust, stretches};
+pub use manifest::{Earlier, Manifest, STRETCHES_MAX, Seam, Trust, stretches};
 use ringkeep_core::{Id, KEY_LEN_MAX, Span};
 use ringkeep_json::Blob;
 use serde::{Deserialize, Serialize};

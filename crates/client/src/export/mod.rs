@@ -17,7 +17,7 @@ use serde_json::json;
 use sha2::{Digest, Sha256};
 
 use crate::Exit;
-use crate::backup::{Backup, Earlier, Manifest, ScopeOptions, Seam, Trust, dependents};
+use crate::backup::{Backup, Earlier, Manifest, STRETCHES_MAX, ScopeOptions, Seam, Trust, dependents};
 use crate::checkpoint::folder_of;
 use crate::compression::Packing;
 use crate::http::Client;
@@ -30,8 +30,6 @@ pub use slice::{Form, Source};
 pub use walk::Walk;
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
-/// Seams cut an export into about this many stretches of the ring, which `import` reads at once.
-const STRETCHES: u128 = 32;
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -217,7 +215,8 @@ impl Export {
                 Some(()) = async { interrupts.as_mut()?.next().await; Some(()) } => return Ok(Exit::Interrupted),
             };
             let Some((chunk, ahead)) = chunk else { break };
-            let stretch = first.distance_to(chunk.covered.first) / (first.distance_to(last) / STRETCHES + 1);
+            let stretch = first.distance_to(chunk.covered.first)
+                / (first.distance_to(last) / STRETCHES_MAX as u128 + 1);
             let Position { seams, bytes, records, .. } = &mut self.position;
             if stretch > seams.len() as u128 && chunk.lines > 0 && *bytes > 0 {
                 seams.push(Seam(*bytes, *records));

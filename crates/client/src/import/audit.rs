@@ -2,8 +2,8 @@
 
 use std::io;
 
-use super::Mode;
 use super::repeats::{Example, Found, Repeats};
+use super::{Job, Mode};
 use crate::progress::Progress;
 use crate::words::{self, count};
 
@@ -12,6 +12,8 @@ const NAMED_MAX: u64 = 10;
 
 pub struct Audit {
     mode: Mode,
+    /// Of `--key-prefix`, which is no part of what the file holds.
+    prefix_len: usize,
     /// An error here must not stop the import.
     repeats: io::Result<Repeats>,
     odd_keys: u64,
@@ -24,19 +26,24 @@ pub struct Findings {
 }
 
 impl Audit {
-    pub fn new(mode: Mode) -> Audit {
-        Audit { mode, repeats: Ok(Repeats::new()), odd_keys: 0 }
+    pub fn new(job: &Job) -> Audit {
+        let prefix_len = job.input.key_prefix.as_ref().map_or(0, String::len);
+        Audit { mode: job.mode, prefix_len, repeats: Ok(Repeats::new()), odd_keys: 0 }
     }
 
     pub fn add(&mut self, line: u64, key: &[u8], value_hash: u64, progress: &Progress) {
         if let Ok(Err(error)) = self.repeats.as_mut().map(|repeats| repeats.add(line, key, value_hash)) {
             self.repeats = Err(error);
         }
-        if let Some(oddity) = oddity(key) {
-            self.odd_keys += 1;
-            if self.odd_keys <= NAMED_MAX {
-                progress.note(&format!("line {line}: the key {} {oddity}", words::quoted(key)));
-            }
+        if let Some(oddity) = oddity(&key[self.prefix_len..]) {
+            self.note_oddity(line, key, oddity, progress);
+        }
+    }
+
+    pub fn note_oddity(&mut self, line: u64, key: &[u8], oddity: &str, progress: &Progress) {
+        self.odd_keys += 1;
+        if self.odd_keys <= NAMED_MAX {
+            progress.note(&format!("line {line}: the key {} {oddity}", words::quoted(key)));
         }
     }
 
@@ -71,16 +78,57 @@ impl Audit {
 fn oddity(key: &[u8]) -> Option<&'static str> {
     let text = str::from_utf8(key).ok()?;
     let is_unseen = |c: char| c.is_whitespace() || matches!(c, '\u{200b}'..='\u{200f}' | '\u{feff}');
-    let is_rounded = |(digits, exponent): (&str, &str)| {
-        digits.replace(',', ".").parse::<f64>().is_ok() && exponent.parse::<u8>().is_ok()
-    };
     if text.ends_with(is_unseen) {
         Some("ends in a space or an invisible character, which is part of the key")
     } else if text.starts_with(is_unseen) {
         Some("starts with a space or an invisible character, which is part of the key")
-    } else if text.split_once("E+").is_some_and(is_rounded) {
+    } else if is_rounded(text) {
         Some("looks like a number that a spreadsheet rounded; save that column as text")
     } else {
         None
+    }
+}
+
+/// Whether this is what becomes of a long identifier that was taken for a floating-point number.
+fn is_rounded(text: &str) -> bool {
+    let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
+    let text = text.strip_prefix('-').unwrap_or(text);
+    if !text.starts_with(|c: char| c.is_ascii_digit()) {
+        return false;
+    }
+    if let Some((mantissa, exponent)) = text.split_once(['e', 'E']) {
+        // With neither a point nor a sign it is more likely hexadecimal.
+        let (whole, fraction) = mantissa.split_once(['.', ',']).unzip();
+        let unsigned = exponent.strip_prefix(['+', '-']);
+        return [whole.unwrap_or(mantissa), fraction.unwrap_or("0"), unsigned.unwrap_or(exponent)]
+            .into_iter()
+            .all(is_digits)
+            && (fraction.is_some() || unsigned.is_some_and(|digits| digits.len() <= 3));
+    }
+    let without_zero_fraction = [".0", ".00", ",0", ",00"].iter().find_map(|zeros| text.strip_suffix(zeros));
+    if without_zero_fraction.is_some_and(|whole| whole.len() >= 8 && is_digits(whole)) {
+        return true;
+    }
+    // A spreadsheet shows six digits of a number that has twelve or more. Saved again, it has zeros for the rest.
+    let is_separator = |c| matches!(c, ',' | '.' | ' ' | '\'' | '\u{a0}' | '\u{202f}');
+    let digits = text.strip_suffix('0').map(|_| text.replace(is_separator, "")).unwrap_or_default();
+    digits.len() >= 12
+        && is_digits(&digits)
+        && !digits.starts_with('0')
+        && digits.trim_end_matches('0').len() <= 6
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rounded_number_is_known_in_any_spelling() {
+        let rounded = "9.78014E+12 9.78043902348e+12 9,78E+12 9.78E12 9.78e+012 1e+05 -1.5E-07 9780439023481.0 \
+                       9780140000000 9,780,140,000,000";
+        rounded.split(' ').for_each(|key| assert!(is_rounded(key), "{key}"));
+        let sound =
+            "9780141439549 12e45678 1e5 e+12 1.0 2.10.0 000000000000 1000000 1.5ex 1234e-5678 10.1000/1e+3";
+        sound.split(' ').for_each(|key| assert!(!is_rounded(key), "{key}"));
     }
 }

@@ -16,7 +16,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::audit::Audit;
 use super::ledger::{Entry, Mark, Trouble};
 use super::{Job, Mode};
-use crate::backup::{Seam, Seen, stretches};
+use crate::backup::{STRETCHES_MAX, Seam, Seen, stretches};
+use crate::compression::{WINDOW_MAX, unpacked};
 use crate::input::{Pair, Parsed, Reader};
 use crate::progress::Progress;
 
@@ -71,7 +72,8 @@ impl Source {
         }
         let open = |(lines, stretch)| {
             let stretch = Source { tally: Arc::clone(&self.tally), ..Source::piped(stretch) };
-            Ok((lines, Reader::new(stretch, &job.file, &job.input)?))
+            let text = unpacked(stretch, WINDOW_MAX / STRETCHES_MAX as u64)?;
+            Ok((lines, Reader::of_unpacked(text, &job.file, &job.input)?))
         };
         stretches(&job.file, &self.seams)?.into_iter().map(open).collect()
     }
@@ -105,7 +107,7 @@ impl Feed {
     pub fn new(source: Source, job: &Job, progress: Progress) -> anyhow::Result<Feed> {
         let tally = Arc::clone(&source.tally);
         let readers = source.readers(job).with_context(|| format!("can't read {}", job.file.display()))?;
-        let (mode, prefix, audit) = (job.mode, job.prefix.0.clone(), Audit::new(job.mode));
+        let (mode, prefix, audit) = (job.mode, job.prefix.0.clone(), Audit::new(job));
         Ok(Feed {
             readers,
             tally,
@@ -161,6 +163,15 @@ impl Feed {
         let (counter, named_max, verdict, why) = match parsed {
             Parsed::Records(pairs) => {
                 return self.writes.extend(pairs.into_iter().map(|Pair { key, value }| (key, Some(value))));
+            }
+            Parsed::Totals(Pair { key, value }) => {
+                self.audit.note_oddity(
+                    line,
+                    &key,
+                    "is in a row that looks like totals; if so, delete it",
+                    &self.progress,
+                );
+                return self.writes.push_back((key, Some(value)));
             }
             Parsed::Deletion(key) => return self.writes.push_back((key, None)),
             Parsed::Change { key, value, seen } => {

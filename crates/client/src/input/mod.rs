@@ -17,7 +17,7 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 use ringkeep_core::{KEY_LEN_MAX, VALUE_LEN_MAX};
 
 use crate::backup::Seen;
-use crate::compression::{EXTENSIONS, unpacked};
+use crate::compression::{EXTENSIONS, WINDOW_MAX, unpacked};
 pub use lines::LINE_LEN_MAX;
 use lines::{Line, Lines};
 use table::Table;
@@ -76,6 +76,8 @@ pub struct Pair {
 pub enum Parsed {
     /// One for each of the line's keys.
     Records(Vec<Pair>),
+    /// A row that reads as the sum of others. It may be a record all the same.
+    Totals(Pair),
     Deletion(Vec<u8>),
     /// A line of a file of changes, or of an undo file. With no value, it deletes.
     Change {
@@ -118,11 +120,19 @@ impl Reader {
         name: &Path,
         options: &InputOptions,
     ) -> anyhow::Result<Reader> {
+        Reader::of_unpacked(unpacked(source, WINDOW_MAX)?, name, options)
+    }
+
+    pub(crate) fn of_unpacked(
+        source: Box<dyn Read + Send>,
+        name: &Path,
+        options: &InputOptions,
+    ) -> anyhow::Result<Reader> {
         let text = DecodeReaderBytesBuilder::new()
             .encoding(options.encoding.filter(|&encoding| encoding != encoding_rs::UTF_8))
             .utf8_passthru(true)
             .strip_bom(true)
-            .build(unpacked(source)?);
+            .build(source);
         let mut lines = Lines::new(BufReader::with_capacity(1 << 16, text));
         let layout = layout(&mut lines, options.format.or_else(|| format_of(name)), options)?;
         Ok(Reader { lines, layout, options: options.clone() })
@@ -171,6 +181,10 @@ impl Reader {
                 value.as_deref().map_or(Ok(()), check_value)?;
             }
             Parsed::Deletion(key) => finish_key(key)?,
+            Parsed::Totals(pair) if pair.key.is_empty() => {
+                return Ok(Parsed::Skipped("it looks like a row of totals, and has no key".into()));
+            }
+            Parsed::Totals(Pair { key, value }) => finish_key(key).and(check_value(value))?,
             Parsed::Records(pairs) => {
                 pairs.retain(|pair| !pair.key.is_empty());
                 if pairs.is_empty() {

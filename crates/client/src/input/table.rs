@@ -126,6 +126,7 @@ impl Table {
                 Parsed::Nothing
             }
             Ok(cells) if self.is_header(&cells) => Parsed::Skipped("it repeats the header".into()),
+            Ok(cells) if is_totals(&cells) => self.record(cells).map_or_else(Parsed::Bad, Parsed::Totals),
             Ok(cells) => self.record(cells).into(),
         })
     }
@@ -193,6 +194,31 @@ fn header_names(cells: &[String]) -> Vec<String> {
 fn column(names: &[String], wanted: &str) -> Option<usize> {
     let position = |fold: fn(&str) -> String| names.iter().position(|name| fold(name) == fold(wanted));
     position(str::to_owned).or_else(|| position(str::to_lowercase))
+}
+
+/// A label such as `Grand Total`, and otherwise only figures and gaps.
+fn is_totals(cells: &[String]) -> bool {
+    const LABELS: [&str; 14] = [
+        "total",
+        "totals",
+        "subtotal",
+        "sum",
+        "totale",
+        "totaal",
+        "totalt",
+        "summe",
+        "summa",
+        "gesamt",
+        "ergebnis",
+        "gesamtergebnis",
+        "итого",
+        "合計",
+    ];
+    let mut worded = cells.iter().filter(|cell| cell.contains(char::is_alphabetic));
+    let (Some(label), None) = (worded.next(), worded.next()) else { return false };
+    let label = label.to_lowercase();
+    let words: Vec<_> = label.trim_end_matches([':', ' ']).split_whitespace().collect();
+    cells.len() > 1 && words.len() <= 2 && words.iter().any(|word| LABELS.contains(word))
 }
 
 fn is_blank(cell: &str) -> bool {

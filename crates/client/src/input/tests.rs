@@ -21,6 +21,7 @@ fn try_read(name: &str, bytes: impl Into<Vec<u8>>, options: &InputOptions) -> an
             Parsed::Deletion(key) | Parsed::Change { key, .. } => {
                 seen.push(format!("-{}", String::from_utf8_lossy(&key)))
             }
+            Parsed::Totals(_) => seen.push(format!("{line} totals")),
             Parsed::Keyless(_) => seen.push(format!("{line} keyless")),
             Parsed::Bad(_) => seen.push(format!("{line} bad")),
             Parsed::Skipped(_) => seen.push(format!("{line} skipped")),
@@ -204,6 +205,40 @@ fn every_compression_is_read_through_its_seams_and_a_cut_is_an_error() {
         file.truncate(file.len() - 3);
         assert!(try_read(&name, file, &InputOptions::default()).is_err(), "{kind}");
     }
+}
+
+#[test]
+fn a_long_window_is_read_or_refused_with_its_cure() {
+    let text = "key,value\na,1\n";
+    let zstd = |window_log| {
+        let mut encoder = zstd::Encoder::new(Vec::new(), 1).unwrap();
+        encoder.window_log(window_log).unwrap();
+        encoder.write_all(text.as_bytes()).unwrap();
+        encoder.finish().unwrap()
+    };
+    // The block's header follows the stream's. It gives the dictionary's size in one byte, and ends in a CRC.
+    let xz = |window_log: u8| {
+        let (mut file, mut crc) = (liblzma::encode_all(text.as_bytes(), 0).unwrap(), flate2::Crc::new());
+        file[16] = 2 * (window_log - 12);
+        crc.update(&file[12..20]);
+        file[20..24].copy_from_slice(&crc.sum().to_le_bytes());
+        file
+    };
+    for (usual, long, cure) in [(zstd(27), zstd(28), "zstd -dc --long=31"), (xz(27), xz(31), "xz -dc")] {
+        assert_eq!(read("a.csv", usual.clone()), ["a=1"]);
+        for file in [long.clone(), [usual, long].concat()] {
+            let refusal = format!("{:#}", try_read("a.csv", file, &InputOptions::default()).unwrap_err());
+            assert!(refusal.contains(cure), "{refusal}");
+        }
+    }
+}
+
+#[test]
+fn a_row_of_totals_is_told_from_a_record() {
+    let table = "title,id,pages\nTotal Recall,1,Dick\nTotal,2,a novel\nGrand Total:,3,\"1,200\"\nSumme,,12\n";
+    let seen = try_read("a.csv", table, &keyed("id")).unwrap();
+    assert!(seen[0].starts_with("1={") && seen[1].starts_with("2={"), "{seen:?}");
+    assert_eq!(seen[2..], ["4 totals", "5 skipped"]);
 }
 
 fn index(key_field: &str, value_field: &str) -> InputOptions {
