@@ -45,6 +45,8 @@ fn settled_ring(nodes: usize, hosts: usize, replicas: u8) -> Ring {
         disk_stalled: false,
         has_set_aside: false,
         known_peers: 0,
+        lost: Vec::new(),
+        lost_count: 0,
         counters: Counters::default(),
     };
     let mut ring: Ring = (0..nodes).map(|at| (peers[at].id(), status(at))).collect();

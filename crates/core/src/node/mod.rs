@@ -261,6 +261,7 @@ impl Node {
 
     pub fn status(&mut self) -> Status {
         let ranges = self.replica.ranges(&mut self.cx, &mut self.ring);
+        let (lost, lost_count) = self.ring.lost(self.cx.now);
         Status {
             me: self.cx.me.clone(),
             lineage: self.replica.lineage(),
@@ -274,6 +275,8 @@ impl Node {
             vitals: Some(self.cx.activity.vitals(self.cx.pace.real_now())),
             disk_stalled: self.is_disk_stalled,
             has_set_aside: self.replica.disk().has_set_aside,
+            lost,
+            lost_count,
             known_peers: self.ring.known_peer_count() as u32,
             counters: Counters { slowed_ms: self.cx.pace.lost().as_millis() as u64, ..self.cx.counters },
         }

@@ -11,6 +11,7 @@
 //! | `merge`, `locator` | Joining and merging rings; this node's position |
 //! | `dispatch` | Gives each message, timer and signal to its part |
 
+mod absent;
 mod broadcast;
 mod chord;
 mod detector;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::absent::Absent;
 use super::selection::Selection;
 use crate::types::{Id, Neighbourhood, Peer, SHARDS, Shard, SharedRing, Span, Time, shard_of};
 
@@ -41,6 +42,7 @@ pub(super) struct Table {
     /// Shards are held if they are fewer than this many from home.
     reach: usize,
     shared: Option<SharedRing>,
+    pub absent: Absent,
 }
 
 impl Table {
@@ -54,6 +56,7 @@ impl Table {
             home: shard_of(me),
             reach: if capacity == 0 { 0 } else { REACH_ALL },
             shared,
+            absent: Absent::new(),
         }
     }
 
@@ -150,13 +153,17 @@ impl Table {
         let is_listed = self.get(peer.id()) == Some(peer);
         if self.distance(shard_of(peer.id())) < self.reach && !is_listed {
             self.replace(peer.id(), Some(peer), now);
+            self.absent.remove(peer.id());
             self.set_capacity(self.capacity);
         }
     }
 
     pub fn remove(&mut self, id: Id, now: Time) {
-        if self.get(id).is_some() {
+        if let Some(peer) = self.get(id).cloned() {
             self.replace(id, None, now);
+            if self.absent.len() < self.capacity {
+                self.absent.add(peer, now);
+            }
         }
     }
 

@@ -38,6 +38,22 @@ pub struct Status {
     pub leave_waits: bool,
     #[n(13)]
     pub vitals: Option<Vitals>,
+    /// The latest of the nodes that went in the last hour and are not back, and how many there are in all.
+    #[cbor(n(16), default)]
+    pub lost: Vec<Lost>,
+    #[cbor(n(17), default)]
+    pub lost_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct Lost {
+    #[n(0)]
+    pub peer: Peer,
+    #[n(1)]
+    pub seconds_ago: u32,
+    /// Whether it said that it was going.
+    #[n(2)]
+    pub has_shut_down: bool,
 }
 
 /// A range that the node holds a copy of: the IDs after `start`, up to and including `end`.

@@ -151,6 +151,9 @@ impl View {
             self.signals.raise(Signal::Settled(id));
             cx.links.clear_detour(id);
             self.table.remove(id, cx.now);
+            if evidence == Evidence::Departed {
+                self.table.absent.note_departure(id);
+            }
             self.chord.drop_neighbour(cx, &mut self.signals, id, evidence == Evidence::Departed);
         }
     }

@@ -2,8 +2,12 @@
 
 use super::View;
 use crate::context::Context;
+use crate::ring::members::Evidence;
 use crate::ring::table::Directory;
-use crate::types::{Contact, Id, Neighbourhood, Peer, Span, Time};
+use crate::types::{Contact, Id, Intake, Lost, Neighbourhood, Peer, Span, Time};
+
+/// So that a status stays short.
+const LOST_SHOWN: usize = 32;
 
 /// A run may start below an earlier one's incarnation. The one that was heard last is the one that is there.
 fn is_of_a_past_run(cx: &Context, known: &Peer, seat: &Peer) -> bool {
@@ -80,6 +84,31 @@ impl View {
     /// (or of this one, if there is no other to ask), or on its own word.
     pub fn dead_since(&self, id: Id) -> Option<Time> {
         self.members.deaths.get(&id).map(|death| death.since)
+    }
+
+    /// Since when a node has been off the ring on its own word. One whose word was missed looks as if it had crashed.
+    pub fn shut_down_since(&self, id: Id) -> Option<Time> {
+        match self.members.deaths.get(&id).filter(|death| death.evidence == Evidence::Departed) {
+            Some(death) => Some(death.since),
+            None => {
+                self.table.absent.get(id).filter(|absence| absence.has_departed).map(|absence| absence.since)
+            }
+        }
+    }
+
+    /// The latest nodes that have gone and are not back, and how many there are. Those that left for good aren't lost.
+    pub fn lost(&self, now: Time) -> (Vec<Lost>, u32) {
+        let absent = self.table.absent.within(Span::ALL);
+        let mut lost: Vec<_> =
+            absent.filter(|it| !(it.has_departed && it.peer.intake == Intake::Closed)).collect();
+        let count = lost.len() as u32;
+        lost.sort_by_key(|absence| now - absence.since);
+        let shown = lost.into_iter().take(LOST_SHOWN).map(|absence| Lost {
+            peer: absence.peer.clone(),
+            seconds_ago: (now - absence.since).as_secs() as u32,
+            has_shut_down: self.shut_down_since(absence.peer.id()).is_some(),
+        });
+        (shown.collect(), count)
     }
 
     /// The live nodes known here that the table lacks.
