@@ -52,7 +52,13 @@ Datagrams of 1,400 bytes vanished on a path of 1,280 with no ICMP, while heartbe
 Datagrams now fit 1,280. For narrower paths, a padded probe to each peer would cost more than the traffic, since most peers are strangers.
 Four spare bits report the longest datagram received instead, for nothing.
 
-Three bad reports alone raised 1,808 false alarms in a ring of 20,000 that was overloaded. The verdict now waits for four long pings, is not given by a node whose own socket is backed up, and is undone by a late report.
+Three bad reports alone raised 1,808 false alarms in a ring of 20,000 that was overloaded. Waiting 1.5 s for four long pings, and giving no verdict
+while the node's own socket was backed up, still left 6,342 in a later run, and blamed the MTU for a modem's queue of 2 s. Both were tests of time, and a
+queue beats any of those. A full queue that counts bytes also drops long datagrams first, so it really does look narrow.
+
+The proof now uses order alone. Long probes go between pairs of short ones that weigh as much, as probes of a flow, whose acknowledgement lists
+exactly which arrived; 0.2.0 answers them too. "Every short one and no long one" has a chance of p^6 (1 - p)^14 under random loss, at most 5 in a million. A queue
+with room for each pair had room for the long one. Sending short datagrams needs no proof, as it costs a few percent, so that begins after the three reports, a second sooner than before.
 
 At first a node counted only its own findings towards blaming its link. Its peers often found out first and asked for short datagrams, so it
 never had any, and said nothing. A peer's finding now counts too, but not a request from a peer that blames its own link, or the verdict would spread.

@@ -156,10 +156,6 @@ impl Cipher {
         Cipher(aead::LessSafeKey::new(aead::UnboundKey::new(algorithm, &key.0).expect("a 32-byte key")))
     }
 
-    pub fn survives_repeated_nonces(&self) -> bool {
-        self.0.algorithm() == &aead::AES_256_GCM_SIV
-    }
-
     /// Encrypts what follows the header, and appends a tag that covers both.
     pub fn seal(&self, nonce: Nonce, bytes: &mut Vec<u8>, header_len: usize) {
         let (header, body) = bytes.split_at_mut(header_len);

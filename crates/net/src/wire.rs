@@ -24,7 +24,7 @@ pub mod frame {
     pub const ACK: u8 = 4;
 }
 
-/// What transports say to each other.
+/// What transports say to each other. Release 0.2.0 may also send number 3, which needs no answer.
 #[derive(Debug, Encode, Decode)]
 pub enum Control {
     /// Opens a path through the sender's NAT.
@@ -35,9 +35,6 @@ pub enum Control {
     /// The receiver's datagrams arrive from this address.
     #[n(2)]
     Seen(#[n(0)] IpAddr),
-    /// The sender has something for a stream, and can't connect.
-    #[n(3)]
-    DialMe(#[n(0)] Lane),
     #[n(4)]
     PleaseProbe(#[n(0)] Contact, #[n(1)] u64),
     #[n(5)]
@@ -63,12 +60,12 @@ pub enum Lane {
     Probe,
 }
 
-/// The last six bytes of a salt, which a node of version 1 draws at random and never reads.
+/// The last six bytes of a salt, which release 0.1.0 draws at random.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum SaltMark {
-    /// The sender reads version 2.
+    /// The sender reads version 2, and does not know that the receiver does.
     Upgraded,
-    /// So does the receiver, and this stream is sealed with AES-GCM-SIV.
+    /// The stream is sealed with AES-GCM-SIV.
     Siv,
 }
 

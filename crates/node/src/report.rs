@@ -90,6 +90,7 @@ pub(crate) enum Topic {
     Reachability,
     Width,
     Seeds,
+    Outdated,
     OtherArchive,
 }
 

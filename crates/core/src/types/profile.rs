@@ -13,7 +13,7 @@ pub struct Features(#[n(0)] pub u64);
 
 impl Features {
     /// Every node that is admitted has these. Release 0.2.0 still looks for them.
-    pub const SINCE_0_2: Features = Features(0b1_0011_1001);
+    const SINCE_0_2: Features = Features(0b1_0011_1001);
 
     /// All that this version has.
     pub const CURRENT: Features = Features::all_of(&[Features::SINCE_0_2]);

@@ -21,7 +21,6 @@ use tokio::time::{Instant, sleep_until};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 const DELAYED_MAX: usize = 65_536;
-const SEGMENT_LEN: usize = 1400;
 /// Of IPv4 and UDP.
 const HEADERS_LEN: usize = 28;
 
@@ -75,8 +74,7 @@ impl State {
     /// When the last of these bytes has left the node.
     fn occupy_uplink(&mut self, from: SocketAddr, len: usize, now: Instant) -> Instant {
         let mbit_s = self.plan.uplink_of(from);
-        self.origin
-            + self.uplink.push(now - self.origin, len + HEADERS_LEN * len.div_ceil(SEGMENT_LEN), mbit_s)
+        self.origin + self.uplink.push(now - self.origin, len + HEADERS_LEN, mbit_s)
     }
 }
 
@@ -158,13 +156,5 @@ impl Emulator {
         let state = self.current();
         let is_blocked = state.plan.is_blocked(from, to) || state.plan.is_blocked(to, from);
         (!is_blocked).then(|| state.one_way(from, to) + state.one_way(to, from))
-    }
-
-    /// When a slice of a stream has left, and when it arrives. A lost segment costs a round trip.
-    pub fn schedule(&self, from: SocketAddr, to: SocketAddr, len: usize) -> (Instant, Instant) {
-        let mut state = self.current();
-        let left = state.occupy_uplink(from, len, Instant::now());
-        let trips = if (0..len.div_ceil(SEGMENT_LEN)).any(|_| state.is_lost()) { 3 } else { 1 };
-        (left, left + state.one_way(from, to) * trips)
     }
 }

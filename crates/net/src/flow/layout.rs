@@ -80,6 +80,11 @@ impl Header {
     }
 }
 
+/// Any padding may follow.
+pub fn write_probe(flow: u32, serial: u32, wants_ack: bool, out: &mut Vec<u8>) {
+    Header { flow, serial, wants_ack, ..Header::default() }.write(out);
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Ack {
     pub flow: u32,

@@ -14,7 +14,7 @@ mod sender;
 #[cfg(test)]
 mod tests;
 
-pub use layout::Ack;
+pub use layout::{Ack, write_probe};
 pub use receiver::Receiver;
 pub use sender::{Next, Sender};
 

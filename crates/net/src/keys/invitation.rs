@@ -12,8 +12,7 @@ use crate::wire::take;
 
 const KIND: &str = "invitation";
 const NEVER: u64 = u64::MAX;
-/// The top byte of a read-only grant's expiry, which the authority's signature covers. The first release admits
-/// such a node, and takes its invitation never to expire.
+/// The top byte of a read-only grant's expiry, which the authority's signature covers.
 const READ_ONLY: u64 = 0x80 << 56;
 const SECONDS: u64 = u64::MAX >> 8;
 

@@ -43,6 +43,12 @@ pub enum Refusal {
         #[n(1)]
         theirs: u8,
     },
+    /// The caller's own finding. No seed sends it.
+    #[n(6)]
+    #[error(
+        "the seed runs release 0.1.0, which this node does not work with; upgrade the ring to 0.2.0 first"
+    )]
+    Outdated,
 }
 
 /// A node whose credential has been seen.

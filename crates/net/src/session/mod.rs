@@ -13,6 +13,7 @@ mod open;
 mod peers;
 mod recent;
 mod replay;
+mod sounding;
 mod stream_keys;
 #[cfg(test)]
 mod tests;
@@ -29,6 +30,7 @@ use peers::{PEER_LIFE, PEERS_MAX, Peer};
 pub use recent::{Recent, TICKS_A_SECOND, Tick};
 use replay::ReplayWindow;
 use ringkeep_core::{Boot, Contact, Directory};
+use sounding::Soundings;
 pub use stream_keys::PREFACE_LEN;
 use width::{NARROW_LEN_MAX, OwnLink};
 
@@ -53,8 +55,9 @@ pub struct Sessions {
     pub me: Contact,
     pub first_contacts: u64,
     pub own_link: OwnLink,
-    /// Until then, datagrams have lain long in the socket.
-    pub swamped_until: Tick,
+    /// The last node of release 0.1.0 that called, and when.
+    pub outdated: Option<(SocketAddr, Tick)>,
+    soundings: Soundings,
     directory: Directory,
     /// Since when this node has been a member at that address.
     listed: Option<(SocketAddr, Tick)>,
@@ -64,7 +67,7 @@ pub struct Sessions {
     /// Peers' sessions that later ones have replaced. A recording of one must not bring it back.
     retired: Recent<()>,
     ciphers: Ciphers,
-    version1: version1::Tables,
+    version1: Recent<version1::Inbound>,
     parked: Parked,
     fragments: Fragments,
     scratch: Vec<u8>,
@@ -78,7 +81,8 @@ impl Sessions {
             membership,
             first_contacts: 0,
             own_link: OwnLink::default(),
-            swamped_until: 0,
+            outdated: None,
+            soundings: Soundings::default(),
             directory: Directory::default(),
             listed: None,
             boot,
@@ -86,7 +90,7 @@ impl Sessions {
             peers: Recent::new(PEERS_MAX),
             retired: Recent::new(RETIRED_MAX),
             ciphers: Ciphers::new(),
-            version1: version1::Tables::new(),
+            version1: Recent::new(version1::SESSIONS_MAX),
             parked: Parked::default(),
             fragments: Fragments::default(),
             scratch: Vec::new(),
@@ -130,19 +134,14 @@ impl Sessions {
         // Another run of the peer may be listening there.
         let has_moved = std::mem::replace(&mut peer.sent_to, addr_bytes(to.addr)) != peer.sent_to;
         peer.is_acknowledged &= !has_moved;
-        if !peer.is_upgraded {
-            return Some(len_max - self.version1.prepare(name_of(&to.key), has_moved, now));
-        }
         let peer = self.known(&to.key)?;
         let is_narrow = peer.width.is_narrow(now) || self.own_link.is_narrow(now);
         Some(if is_narrow { NARROW_LEN_MAX } else { len_max } - self.form(peer, now).overhead())
     }
 
     /// Whether a payload is short enough to be sealed as it is.
-    pub fn fits(&self, to: &Contact, len: usize, room: usize) -> bool {
-        len <= room
-            || len <= FRAGMENTS_MAX * (room.min(ROOM_MAX) - FRAGMENT_HEADER_LEN)
-                && (len <= FRAGMENTED_LEN_MAX || !self.is_upgraded(&to.key))
+    pub fn fits(len: usize, room: usize) -> bool {
+        len <= room || len <= FRAGMENTED_LEN_MAX.min(FRAGMENTS_MAX * (room - FRAGMENT_HEADER_LEN))
     }
 
     /// Emits one datagram, or a few fragments. The payload must [fit](Sessions::fits) the room that the peer has
@@ -175,11 +174,7 @@ impl Sessions {
         body: &[u8],
         now: Tick,
     ) -> Option<&[u8]> {
-        let form = match self.known(&to.key)? {
-            peer if !peer.is_upgraded => return self.seal_version1(&to.key, cookie, head, body, now),
-            _ if cookie.is_some() => Form::Proof,
-            peer => self.form(peer, now),
-        };
+        let form = if cookie.is_some() { Form::Proof } else { self.form(self.known(&to.key)?, now) };
         let peer = self.peers.touch(name_of(&to.key), now)?;
         let (session, counter) = (peer.session, peer.counter);
         peer.counter += 1;
@@ -211,12 +206,12 @@ impl Sessions {
     /// Forgets what has long been unused.
     pub fn tidy(&mut self, now: Tick) {
         self.peers.keep_since(now.saturating_sub(PEER_LIFE));
-        self.version1.tidy(now);
+        self.version1.keep_since(now.saturating_sub(version1::SESSION_LIFE));
     }
 
     /// Has every peer show its credential again.
     pub fn forget_all(&mut self) {
         self.peers.clear();
-        self.version1 = version1::Tables::new();
+        self.version1.clear();
     }
 }

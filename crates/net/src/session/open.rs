@@ -8,7 +8,8 @@ use std::net::SocketAddr;
 use ringkeep_core::{Boot, Contact, Sender, codec};
 
 use super::datagram::{Challenge, Form, Header, SessionId, name_of};
-use super::width::{Finding, LAST_TRIES, kind_in};
+use super::peers::Peer;
+use super::width::kind_in;
 use super::{DATAGRAM_LEN_MAX, ReplayWindow, Sessions, Tick, version1};
 use crate::crypto::{MAC_LEN, Mac, Purpose};
 use crate::keys::Credential;
@@ -47,7 +48,6 @@ pub(super) struct Authentic<'a> {
     /// Whether datagrams from its source may be parked, waiting for this one.
     pub ends_doubt: bool,
     pub is_proof: bool,
-    pub is_path_suspect: bool,
     /// The digest of notices, the frame's kind and the payload.
     pub plain: &'a [u8],
 }
@@ -102,6 +102,10 @@ impl Sessions {
         let held = known.filter(|peer| peer.inbound != 0);
         let held_session = held.map_or(0, |peer| peer.inbound);
         let session = header.opening.as_ref().map_or(held_session, |opening| opening.session);
+        let is_replay = |peer: &Peer| session == peer.inbound && !peer.window.is_fresh(header.counter);
+        if header.opening.is_some() && held.is_some_and(is_replay) {
+            return None;
+        }
         let was_proven = held.is_some_and(|peer| session == peer.inbound && peer.heard_from[..16] == ip);
         // The cookie covers the session that it replaces, so a recorded proof is soon worthless.
         let bound = [&subject.to_be_bytes()[..], &held_session.to_be_bytes(), &ip];
@@ -159,15 +163,9 @@ impl Sessions {
         }
         // Only a peer that has heard us sends short datagrams.
         peer.is_acknowledged |= header.form == Form::Short;
-        let finding =
-            peer.width.note_received(len, *plain.get(size_of::<u32>())?, now < self.swamped_until, now);
-        if let Some(finding) = finding.filter(|it| *it != Finding::Suspect && !peer.shares_ip) {
-            self.own_link.note(finding, now);
-        }
-        if finding == Some(Finding::Narrow) {
-            tracing::warn!("the path to {source} drops long datagrams, so this node sends short ones on it");
-        }
-        (peer.is_upgraded, peer.heard, peer.heard_from) = (true, now, addr_bytes(source));
+        let finding = peer.width.note_received(len, *plain.get(size_of::<u32>())?, now);
+        finding.into_iter().for_each(|finding| self.own_link.note(finding, source, peer.shares_ip, now));
+        (peer.heard, peer.heard_from) = (now, addr_bytes(source));
         Some(Unsealed::Authentic(Authentic {
             from: Sender {
                 contact: Contact { key, addr: source },
@@ -180,7 +178,6 @@ impl Sessions {
             counter: header.counter,
             ends_doubt: !was_proven || header.credential.is_some(),
             is_proof: header.cookie.is_some(),
-            is_path_suspect: finding == Some(Finding::Suspect),
             plain,
         }))
     }
@@ -214,13 +211,10 @@ impl Sessions {
                 self.seal(&from.contact, (frame::CONTROL, &seen), room, now, emit);
             }
         }
-        for _ in (0..LAST_TRIES).filter(|_| authentic.is_path_suspect) {
-            let (mut ping, room) =
-                (codec::encode(&Control::Ping), self.prepare(&from.contact, DATAGRAM_LEN_MAX, now)?);
-            ping.resize(room, 0);
-            let emit = |bytes: &[u8]| out(Output::Datagram { to: source, bytes });
-            self.seal(&from.contact, (frame::CONTROL, &ping), room, now, emit);
+        if kind == frame::ACK {
+            self.hear_sounding(&from.contact, plain, now);
         }
+        self.sound_if_suspect(&from.contact, now, out);
         if kind != frame::FRAGMENT {
             out(Output::Frame { from, shared_ip_port, kind, payload: plain, digest });
         } else if let Some((kind, whole)) =
@@ -241,21 +235,16 @@ impl Sessions {
     ) -> Option<()> {
         let (covered, mac) = bytes.split_at(Challenge::LEN);
         self.membership.ring_mac()?.matches(Purpose::Challenge, &[covered], mac).then_some(())?;
-        let is_version1 = self.version1.doubt(challenge.from, challenge.subject, now);
+        (challenge.subject == name_of(&self.me.key)).then_some(())?;
         let peer = self.peers.touch(challenge.from, now)?;
-        (is_version1 || peer.is_upgraded && challenge.subject == name_of(&self.me.key)).then_some(())?;
-        peer.is_acknowledged &= is_version1;
+        peer.is_acknowledged = false;
         peer.wants_credential = true;
         if std::mem::replace(&mut peer.proved, now) != now {
             let to = Contact { key: peer.key, addr: addr_from(peer.sent_to) };
             let (cookie, ping) = (Some(challenge.cookie), codec::encode(&Control::Ping));
             self.prepare(&to, DATAGRAM_LEN_MAX, now)?;
-            let bytes = if is_version1 {
-                self.seal_version1(&to.key, cookie, &[frame::CONTROL], &ping, now)
-            } else {
-                self.seal_one(&to, cookie, &[frame::CONTROL], &ping, now)
-            };
-            out(Output::Datagram { to: to.addr, bytes: bytes? });
+            let bytes = self.seal_one(&to, cookie, &[frame::CONTROL], &ping, now)?;
+            out(Output::Datagram { to: to.addr, bytes });
         }
         Some(())
     }

@@ -3,7 +3,7 @@
 
 use std::net::SocketAddr;
 
-use ringkeep_core::{Boot, Contact, Features, NodeKey};
+use ringkeep_core::{Boot, Contact, NodeKey};
 
 use super::datagram::{SessionId, name_of};
 use super::width::Width;
@@ -26,8 +26,6 @@ pub struct Peer {
     /// Set once the peer's credential has been checked.
     pub invitation: Option<InvitationId>,
     pub is_read_only: bool,
-    /// Whether it reads wire version 2.
-    pub is_upgraded: bool,
 
     /// Our session to the peer.
     pub session: SessionId,
@@ -81,7 +79,6 @@ impl Sessions {
                 secret: self.membership.pair_secret(key)?,
                 invitation: None,
                 is_read_only: false,
-                is_upgraded: false,
                 session: 0,
                 counter: 0,
                 is_acknowledged: false,
@@ -116,9 +113,7 @@ impl Sessions {
         let peer = self.peers.touch(name_of(key), now)?;
         peer.is_acknowledged &= now < peer.heard + PEER_LIFE - PEER_LIFE / 8;
         if let Some(record) = self.directory.find(name_of(key)).filter(|record| record.contact.key == *key) {
-            let is_same_run = record.boot == peer.boot;
-            peer.is_acknowledged &= is_same_run;
-            peer.is_upgraded = record.supports(Features::SINCE_0_2) || peer.is_upgraded && is_same_run;
+            peer.is_acknowledged &= record.boot == peer.boot;
         }
         Some(peer)
     }
@@ -152,10 +147,6 @@ impl Sessions {
         if let Some(peer) = self.peer(key, now) {
             (peer.wants_credential, peer.is_acknowledged, peer.openings) = (true, false, 0);
         }
-    }
-
-    pub fn is_upgraded(&self, key: &NodeKey) -> bool {
-        self.known(key).is_some_and(|peer| peer.is_upgraded)
     }
 
     /// Where a peer's datagrams came from just now, which behind a NAT is not its own port.

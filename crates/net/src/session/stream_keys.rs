@@ -3,7 +3,7 @@
 use ringkeep_core::NodeKey;
 
 use super::{Sessions, Tick};
-use crate::crypto::{Cipher, MAC_LEN, Purpose, Secret};
+use crate::crypto::{Cipher, MAC_LEN, Purpose, Secret, random};
 use crate::wire::{Introduction, Salt, SaltMark};
 
 pub const PREFACE_LEN: usize = Introduction::LEN + MAC_LEN;
@@ -16,8 +16,7 @@ fn cipher(secret: &Secret, from: &NodeKey, to: &NodeKey, salt: &Salt) -> Cipher 
 impl Sessions {
     /// The preface and key for our direction of a stream.
     pub fn begin_stream(&mut self, to: &NodeKey, now: Tick) -> Option<(Vec<u8>, Cipher)> {
-        let mark = if self.is_upgraded(to) { SaltMark::Siv } else { SaltMark::Upgraded };
-        let (salt, me, credential) = (self.version1.draw_salt(mark), self.me, self.membership.credential());
+        let (salt, me, credential) = (SaltMark::Siv.put_on(random()), self.me, self.membership.credential());
         let cipher = cipher(&self.peer(to, now)?.secret, &me.key, to, &salt);
         let mut preface = Vec::new();
         Introduction { salt, credential, boot: self.boot, addr: me.addr }.write(&mut preface);
@@ -34,6 +33,7 @@ impl Sessions {
         let ((covered, mac), me) = (preface.split_at(Introduction::LEN), self.me.key);
         self.membership.ring_mac()?.matches(Purpose::Stream, &[&me.0, covered], mac).then_some(())?;
         let introduction = Introduction::read(&mut &*covered).filter(|it| it.credential.node() != me)?;
+        self.refuse_if_outdated(&introduction, now)?;
         let peer = self.admit(&introduction.credential, now)?;
         Some((introduction, cipher(&peer.secret, &peer.key, &me, &introduction.salt)))
     }

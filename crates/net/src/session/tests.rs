@@ -1,9 +1,12 @@
 //! Sessions joined by hand, so that a test can record, alter, repeat and misdirect datagrams.
 
+use std::collections::VecDeque;
+
 use ringkeep_core::{NodeKey, PeerInfo, Sender};
 use tempfile::TempDir;
 
 use super::*;
+use crate::flow;
 use crate::keys::{Authority, Decree, Identity, Subject, Terms};
 
 type Datagram = (SocketAddr, Vec<u8>);
@@ -49,7 +52,7 @@ impl Sessions {
         let mut datagrams = Vec::new();
         let emit = |datagram: &[u8]| datagrams.push(datagram.to_vec());
         let room = self.prepare(&to, DATAGRAM_LEN_MAX, now).unwrap();
-        assert!(self.fits(&to, payload.len(), room));
+        assert!(Sessions::fits(payload.len(), room));
         self.seal(&to, (frame::PACKET, payload), room, now, emit).unwrap();
         datagrams
     }
@@ -106,27 +109,6 @@ fn introductions_stop_once_acknowledged_until_the_peer_may_have_forgotten() {
     assert_eq!(a.one(b.me, b"").len(), 34);
     assert_eq!(a.sealed(b.me, b"", PEER_LIFE / 2)[0].len(), 34);
     assert_eq!(a.sealed(b.me, b"", PEER_LIFE)[0].len(), 276);
-}
-
-/// Has two nodes take each other for ones of version 1, at every turn.
-fn as_version_1(a: &mut Sessions, b: &mut Sessions, payload: &[u8]) -> Vec<u8> {
-    a.peer(&b.me.key, 1).unwrap().is_upgraded = false;
-    let datagram = a.one(b.me, payload);
-    assert_eq!(b.hear(a.me.addr, &datagram).payloads(), [payload]);
-    datagram
-}
-
-#[test]
-fn a_session_of_version_1_warms_up_and_takes_a_new_key_after_a_lapse() {
-    let ring = Ring::new();
-    let (mut a, mut b) = (ring.start(1), ring.start(2));
-    let first = as_version_1(&mut a, &mut b, b"");
-    assert_eq!([first.len(), as_version_1(&mut b, &mut a, b"").len()], [284, 284]);
-    assert_eq!(as_version_1(&mut a, &mut b, b"").len(), 42);
-    assert_eq!(a.sealed(b.me, b"", 2 + version1::WARM_FOR)[0].len(), 284);
-    a.drop_version1_keys(7);
-    let renewed = as_version_1(&mut a, &mut b, b"");
-    assert!(renewed.len() == 284 && renewed[1..5] == [0; 4] && renewed[5..13] != first[5..13]);
 }
 
 fn xor(left: &[u8], right: &[u8]) -> Vec<u8> {
@@ -187,7 +169,8 @@ fn the_payload_is_hidden_and_no_byte_can_be_changed() {
 fn reordered_datagrams_arrive_once_each() {
     let ring = Ring::new();
     let (mut a, mut b) = (ring.start(1), ring.start(2));
-    let datagrams: Vec<Vec<u8>> = (0..100).map(|number| a.one(b.me, &[number])).collect();
+    let datagrams: Vec<Vec<u8>> =
+        (0..100).map(|number| a.sealed(b.me, &[number], 1 + Tick::from(number)).remove(0)).collect();
     for (number, datagram) in datagrams.iter().enumerate().rev() {
         assert_eq!(b.hear(a.me.addr, datagram).payloads(), [[number as u8]]);
         assert!(b.hear(a.me.addr, datagram).is_ignored());
@@ -261,13 +244,11 @@ fn a_recording_of_a_twin_is_not_taken_for_a_live_one() {
 }
 
 #[test]
-fn restarts_forgetting_and_lapses_each_bring_a_new_key() {
+fn restarts_and_forgetting_each_bring_a_new_key() {
     let ring = Ring::new();
     let (mut a, mut b) = (ring.start(1), ring.start(2));
     let mut datagrams = vec![a.one(b.me, &[0; 32]), ring.start(1).one(b.me, &[0; 32])];
     a.forget_all();
-    datagrams.push(a.one(b.me, &[0; 32]));
-    a.drop_version1_keys(0);
     datagrams.push(a.one(b.me, &[0; 32]));
     let mut keystreams = std::collections::BTreeSet::new();
     for datagram in &datagrams {
@@ -291,7 +272,7 @@ fn neither_the_ring_secret_nor_an_invitation_is_enough_alone() {
 fn fragments_fit_the_link_and_join_in_any_order() {
     let (mut a, mut b) = warm_pair(&Ring::new());
     let payload: Vec<u8> = (0..FRAGMENTED_LEN_MAX).map(|at| at as u8).collect();
-    for now in [1, 2 + version1::WARM_FOR] {
+    for now in [1, PEER_LIFE] {
         let mut datagrams = [a.sealed(b.me, &payload, now), a.sealed(b.me, &payload[1..], now)].concat();
         assert!(datagrams.iter().all(|datagram| datagram.len() <= DATAGRAM_LEN_MAX));
         fastrand::shuffle(&mut datagrams);
@@ -415,46 +396,83 @@ fn converse(a: &mut Sessions, b: &mut Sessions, mut passes: impl FnMut(usize) ->
 fn a_path_that_drops_long_datagrams_gets_short_ones_within_seconds() {
     let ring = Ring::new();
     let (mut a, mut b) = warm_pair(&ring);
-    assert!((1..5 * TICKS_A_SECOND).contains(&converse(&mut a, &mut b, |len| len <= 1000)));
+    assert!((1..4 * TICKS_A_SECOND).contains(&converse(&mut a, &mut b, |len| len <= 1000)));
     assert!(!a.own_link.is_narrow(3000), "one path does not show whose link it is");
+}
+
+/// Delivers datagrams, and all that they give rise to, as transports would. `passes` is given the receiver and a length.
+fn exchange(
+    nodes: &mut [(Sessions, flow::Receiver)],
+    sent: impl IntoIterator<Item = (usize, usize, Vec<u8>)>,
+    now: Tick,
+    mut passes: impl FnMut(usize, usize) -> bool,
+) {
+    let mut queue: VecDeque<_> = sent.into_iter().collect();
+    while let Some((from, to, datagram)) = queue.pop_front() {
+        let (sender, (node, flows), mut ack) = (nodes[from].0.me, &mut nodes[to], None);
+        if passes(to, datagram.len()) {
+            node.open(sender.addr, &datagram, now, &mut |output| match output {
+                Output::Datagram { bytes, .. } => queue.push_back((to, from, bytes.to_vec())),
+                Output::Frame { kind: frame::PIECE, payload, .. } => {
+                    ack = flows.take(sender.key, payload, 0.0).unwrap().ack
+                }
+                Output::Frame { .. } => {}
+            });
+        }
+        if let Some(ack) = ack {
+            let emit = |bytes: &[u8]| queue.push_back((to, from, bytes.to_vec()));
+            node.seal(&sender, (frame::ACK, &ack.to_bytes()), ROOM_MAX, now, emit);
+        }
+    }
+}
+
+/// Two nodes keep sending a third heartbeats and records, and it answers. Returns whether each ever blamed its own link.
+fn blames(ticks: Tick, mut passes: impl FnMut(usize, usize, Tick) -> bool) -> [bool; 3] {
+    let (ring, mut blames) = (Ring::new(), [false; 3]);
+    let mut nodes = [1, 2, 3].map(|number| (ring.start(number), flow::Receiver::default()));
+    for now in 1..ticks {
+        for (from, to, len) in [1, 2].into_iter().flat_map(|it| [(it, 0, 20), (it, 0, 1100), (0, it, 0)]) {
+            let contact = nodes[to].0.me;
+            let sent = nodes[from].0.sealed(contact, &vec![7; len], now).into_iter().map(|it| (from, to, it));
+            exchange(&mut nodes, sent, now, |to, len| passes(to, len, now));
+        }
+        (0..3).for_each(|at| blames[at] |= nodes[at].0.own_link.is_narrow(now));
+    }
+    blames
 }
 
 #[test]
 fn only_the_node_behind_a_narrow_link_blames_its_own() {
-    let ring = Ring::new();
-    let [mut narrow, mut first, mut second] = [1, 2, 3].map(|number| ring.start(number));
-    for now in 1..100 {
-        for other in [&mut first, &mut second] {
-            for len in [20, 1100] {
-                let passes = |datagram: &&Vec<u8>| datagram.len() <= 1000;
-                for datagram in other.sealed(narrow.me, &vec![7; len], now).iter().filter(passes) {
-                    narrow.open(other.me.addr, datagram, now, &mut |_| {});
-                }
-                other.open(narrow.me.addr, &narrow.sealed(other.me, b"", now)[0], now, &mut |_| {});
-            }
-        }
-    }
-    assert_eq!([narrow, first, second].map(|node| node.own_link.is_narrow(100)), [true, false, false]);
+    assert_eq!(blames(100, |to, len, _| to != 0 || len <= 1000), [true, false, false]);
 }
 
 #[test]
-fn three_lost_records_only_earn_a_peer_some_long_pings() {
-    let (mut a, mut b) = warm_pair(&Ring::new());
-    let mut pings = 0;
-    for now in (10..200).step_by(10) {
-        if now < 40 {
-            a.sealed(b.me, &[7; 1100], now);
+fn a_full_queue_that_favours_short_datagrams_raises_no_alarm() {
+    let (mut room, mut last) = (0, 0);
+    let blames = blames(3000, |to, len, now| {
+        if std::mem::replace(&mut last, now) != now {
+            room = if now % 50 == 0 { 5000 } else { 700 };
         }
-        b.open(a.me.addr, &a.sealed(b.me, b"", now)[0], now, &mut |_| {});
-        a.open(b.me.addr, &b.sealed(a.me, b"", now + 8)[0], now + 8, &mut |output| {
-            if let Output::Datagram { bytes, .. } = output {
-                pings += 1;
-                assert_eq!(bytes.len(), DATAGRAM_LEN_MAX);
-                b.open(([192, 0, 2, 1], 7402).into(), bytes, now + 8, &mut |_| {});
-            }
-        });
+        to != 0 || usize::checked_sub(room, len).inspect(|left| room = *left).is_some()
+    });
+    assert_eq!(blames, [false; 3]);
+}
+
+#[test]
+fn a_long_queue_raises_no_alarm_and_the_path_is_found_wide() {
+    let (a, b) = warm_pair(&Ring::new());
+    let mut nodes = [a, b].map(|node| (node, flow::Receiver::default()));
+    let (contacts, mut modem) = ([nodes[0].0.me, nodes[1].0.me], VecDeque::new());
+    for now in 2..3000 {
+        // Records are rare enough for each to have been forgotten by the time that the next arrives.
+        let len = if now % 70 == 0 { 1100 } else { 20 };
+        modem.extend(nodes[0].0.sealed(contacts[1], &vec![7; len], now).into_iter().map(|it| (now + 25, it)));
+        let mut due = vec![(1, 0, nodes[1].0.sealed(contacts[0], b"", now).remove(0))];
+        due.extend(std::iter::from_fn(|| modem.pop_front_if(|it| it.0 <= now)).map(|(_, it)| (0, 1, it)));
+        exchange(&mut nodes, due, now, |_, _| true);
+        assert!(!nodes[1].0.known(&contacts[0].key).unwrap().width.is_narrow(now), "it asked for short ones");
     }
-    assert_eq!((pings, a.prepare(&b.me, DATAGRAM_LEN_MAX, 200)), (width::LAST_TRIES, Some(ROOM_MAX)));
+    assert_eq!(nodes[0].0.prepare(&contacts[1], DATAGRAM_LEN_MAX, 3000), Some(ROOM_MAX));
 }
 
 #[test]
@@ -476,14 +494,28 @@ fn a_full_table_holds_six_megabytes() {
     assert!(PEERS_MAX * (size_of::<Peer>() + size_of::<(u64, Tick)>()) < 6_300_000);
 }
 
-/// Pins the layout and the key derivation. The key in the fixture was made for this test alone.
-#[test]
-fn a_first_datagram_of_wire_version_1_still_opens() {
-    let fixtures = std::path::Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures"));
+/// A recorded first datagram, as heard by the node that it was for. The keys in the fixtures were made for these tests alone.
+fn recorded_from(release: &str) -> (Sessions, Outcome) {
+    let fixtures = std::path::Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures")).join(release);
     let identity = Identity::load(&fixtures.join("test-only-node.key")).unwrap();
     let mut receiver = Sessions::new(Membership::new(identity), Boot(1), ELSEWHERE);
     let datagram = std::fs::read_to_string(fixtures.join("first-datagram.hex")).unwrap();
     let heard = receiver.hear(([192, 0, 2, 1], 7402).into(), &hex::decode(datagram.trim()).unwrap());
+    (receiver, heard)
+}
+
+/// Pins the layout and the key derivation.
+#[test]
+fn a_first_datagram_of_release_0_2_0_opens_and_is_answered_in_version_2() {
+    let (mut receiver, heard) = recorded_from("0.2.0");
     assert_eq!(heard.payloads(), [b"frozen"]);
     assert_eq!(heard.packets[0].0.boot, Boot(5));
+    assert_eq!(receiver.one(heard.packets[0].0.contact, b"")[0], Form::Introduced as u8);
+}
+
+#[test]
+fn a_node_of_release_0_1_0_is_refused_and_named() {
+    let (receiver, heard) = recorded_from("0.1.0");
+    assert!(heard.is_ignored());
+    assert_eq!(receiver.outdated, Some((([192, 0, 2, 1], 7402).into(), 1)));
 }

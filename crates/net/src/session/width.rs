@@ -1,7 +1,10 @@
 //! Notices a path that passes short datagrams and drops long ones, at no cost in bytes.
 //!
 //! Every datagram tells in its spare bits how long the longest was that its sender has lately received. A peer
-//! that keeps reporting less than it was sent gets short ones from then on.
+//! that keeps reporting less than it was sent gets short ones from then on. A queue or a flood can have the
+//! same effect, so nobody is told until a [sounding](super::sounding) has proved it.
+
+use std::net::SocketAddr;
 
 use super::{DATAGRAM_LEN_MAX, TICKS_A_SECOND, Tick};
 
@@ -11,10 +14,7 @@ pub const NARROW_LEN_MAX: usize = 548;
 const EPOCH: Tick = 3 * TICKS_A_SECOND;
 /// An earlier report may have crossed the datagram.
 const REPORT_DUE: Tick = 7;
-/// After so many, a few datagrams of full length are sent on purpose, and given longer.
 const STRIKES_MAX: u8 = 3;
-const LAST_REPORT_DUE: Tick = 15;
-pub const LAST_TRIES: usize = 4;
 /// Then long datagrams get another try.
 pub const NARROW_FOR: Tick = 600 * TICKS_A_SECOND;
 const ASKED_FOR: Tick = 60 * TICKS_A_SECOND;
@@ -35,9 +35,16 @@ pub fn kind_in(byte: u8) -> u8 {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Finding {
     Wide,
-    /// It is time for the last tries.
-    Suspect,
     Narrow,
+}
+
+/// Why a peer gets short datagrams.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Reason {
+    #[default]
+    Asked,
+    Suspected,
+    Proved,
 }
 
 #[derive(Default)]
@@ -50,12 +57,24 @@ pub struct Width {
     tried_at: Tick,
     strikes: u8,
     narrow_until: Tick,
-    is_own_finding: bool,
+    reason: Reason,
 }
 
 impl Width {
     pub fn is_narrow(&self, now: Tick) -> bool {
         now < self.narrow_until
+    }
+
+    pub fn is_suspect(&self, now: Tick) -> bool {
+        self.is_narrow(now) && self.reason == Reason::Suspected
+    }
+
+    pub fn note_sounded(&mut self, finding: Finding, now: Tick) {
+        match finding {
+            Finding::Narrow => (self.narrow_until, self.reason) = (now + NARROW_FOR, Reason::Proved),
+            Finding::Wide if self.reason != Reason::Asked => self.narrow_until = 0,
+            Finding::Wide => {}
+        }
     }
 
     fn turn_epoch(&mut self, now: Tick) {
@@ -73,38 +92,35 @@ impl Width {
             (self.trial, self.tried_at) = (class_of(len), now);
         }
         self.turn_epoch(now);
-        let asks = if self.is_own_finding && self.is_narrow(now) { ASKS_FOR_SHORT } else { 0 };
+        let asks = if self.reason == Reason::Proved && self.is_narrow(now) { ASKS_FOR_SHORT } else { 0 };
         // With no report, the request says that the fault is here.
         if is_own_link_narrow { ASKS_FOR_SHORT } else { self.received[0].max(self.received[1]) << 4 | asks }
     }
 
-    /// While this node `is_swamped`, reports are older than they seem.
-    pub fn note_received(&mut self, len: usize, byte: u8, is_swamped: bool, now: Tick) -> Option<Finding> {
+    pub fn note_received(&mut self, len: usize, byte: u8, now: Tick) -> Option<Finding> {
         self.turn_epoch(now);
         self.received[0] = self.received[0].max(class_of(len));
         let (reported, was_narrow) = (byte >> 4, self.is_narrow(now));
-        if byte & ASKS_FOR_SHORT != 0 && !(self.is_own_finding && was_narrow) {
-            (self.narrow_until, self.is_own_finding) = (now + ASKED_FOR, false);
-            return (reported != 0 && !was_narrow).then_some(Finding::Narrow);
+        if byte & ASKS_FOR_SHORT != 0 && !(self.reason == Reason::Proved && was_narrow) {
+            let is_news = !was_narrow || self.reason == Reason::Suspected;
+            (self.narrow_until, self.reason) = (now + ASKED_FOR, Reason::Asked);
+            return (reported != 0 && is_news).then_some(Finding::Narrow);
         }
         if self.trial != 0 && reported >= self.trial {
             (self.trial, self.tried_at, self.strikes) = (0, 0, 0);
-            // After a verdict, it shows that the peer was only slow.
-            self.narrow_until *= Tick::from(!self.is_own_finding);
+            self.note_sounded(Finding::Wide, now);
             return (reported == CLASS_MAX).then_some(Finding::Wide);
         }
         // A peer that hears nothing at all is cut off, which is another matter.
-        let due = if self.strikes == STRIKES_MAX { LAST_REPORT_DUE } else { REPORT_DUE };
-        let is_due = self.tried_at != 0 && (due..=EPOCH).contains(&now.saturating_sub(self.tried_at));
-        if reported == 0 || !is_due || was_narrow || is_swamped {
+        let is_due = self.tried_at != 0 && (REPORT_DUE..=EPOCH).contains(&now.saturating_sub(self.tried_at));
+        if reported == 0 || !is_due || was_narrow {
             return None;
         }
         (self.tried_at, self.strikes) = (0, self.strikes + 1);
-        if self.strikes <= STRIKES_MAX {
-            return (self.strikes == STRIKES_MAX).then_some(Finding::Suspect);
+        if self.strikes == STRIKES_MAX {
+            (self.strikes, self.narrow_until, self.reason) = (0, now + NARROW_FOR, Reason::Suspected);
         }
-        (self.strikes, self.narrow_until, self.is_own_finding) = (0, now + NARROW_FOR, true);
-        Some(Finding::Narrow)
+        None
     }
 }
 
@@ -121,7 +137,14 @@ impl OwnLink {
         now < self.narrow_until
     }
 
-    pub fn note(&mut self, finding: Finding, now: Tick) {
+    /// The path to a peer that `shares_ip` does not cross the link.
+    pub fn note(&mut self, finding: Finding, peer: SocketAddr, shares_ip: bool, now: Tick) {
+        if finding == Finding::Narrow {
+            tracing::warn!("the path to {peer} drops long datagrams, so this node sends short ones on it");
+        }
+        if shares_ip {
+            return;
+        }
         let earlier = std::mem::replace(&mut self.found_at, (finding == Finding::Narrow).then_some(now));
         if finding == Finding::Narrow && earlier.is_some_and(|at| now < at + ASKED_FOR) {
             self.narrow_until = now + NARROW_FOR;

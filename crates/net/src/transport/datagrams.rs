@@ -11,13 +11,12 @@ use super::traffic::Meter;
 use super::udp::{Received, Route, Run};
 use super::{Incoming, Shared, State, knock};
 use crate::emulation::unlabel;
-use crate::session::{DATAGRAM_LEN_MAX, Output, TICKS_A_SECOND, Tick};
+use crate::session::{DATAGRAM_LEN_MAX, Output, Sessions, TICKS_A_SECOND, Tick};
 use crate::wire::{Control, Lane, canonical, frame};
 
 /// So that a flood of rubbish can't keep the caller from its other work.
 const BATCHES_A_TURN: usize = 8;
 const BULK_PACKET_LEN: usize = 256 << 10;
-const SWAMPED_AGE: std::time::Duration = std::time::Duration::from_millis(200);
 const TIDY_INTERVAL: Tick = 15 * TICKS_A_SECOND;
 
 /// A frame that is dealt with once its datagram has been put down.
@@ -46,7 +45,7 @@ impl Shared {
 
     pub fn send_frame(self: &Arc<Self>, state: &mut State, to: Contact, kind: u8, payload: Vec<u8>) {
         let Some((via, room)) = self.prepare(state, to) else { return };
-        if state.sessions.fits(&to, payload.len(), room) {
+        if Sessions::fits(payload.len(), room) {
             state.flows.sender.note_datagram(payload.len(), self.seconds());
             self.seal_prepared(state, via, room, kind, &payload);
         } else {
@@ -60,7 +59,6 @@ impl Shared {
         let len_max = if is_local { self.sockets.loopback_datagram_len_max } else { DATAGRAM_LEN_MAX };
         let now = self.now();
         let to = state.housemates.inside(state.sessions.me.addr, state.around_stale_flows(to, now), now);
-        state.count_lapses();
         let room = state.sessions.prepare(&to, len_max, now);
         state.meter.counts.dropped += u64::from(room.is_none());
         Some((to, room?))
@@ -149,7 +147,6 @@ impl Shared {
 
     pub fn read_batch(self: &Arc<Self>, state: &mut State) -> io::Result<()> {
         self.sockets.udp.read(&mut state.batch)?;
-        state.count_lapses();
         let (mut batch, now, mut has_acks) = (std::mem::take(&mut state.batch), self.now(), false);
         for received in batch.datagrams() {
             for deferred in self.open(state, received, now) {
@@ -189,9 +186,6 @@ impl Shared {
         let (source, datagram) =
             if self.emulator.is_some() { unlabel(source, bytes) } else { (source, bytes) };
         let local_ip = local_ip.filter(|_| self.sockets.local.ip().is_unspecified());
-        if age > SWAMPED_AGE {
-            sessions.swamped_until = now + 3 * TICKS_A_SECOND;
-        }
         let (me, own_digest) = (sessions.me.addr, sessions.membership.digest());
         meter.counts.datagrams_received += 1;
         meter.counts.bytes_received += datagram.len() as u64;
@@ -244,7 +238,6 @@ impl Shared {
             // A peer may still hold notices that a retirement has dropped here.
             Control::Notices(notices) => self.learn(state, notices).unwrap_or_default(),
             Control::Seen(ip) => self.note_seen(state, from.contact.key, ip),
-            Control::DialMe(lane) => self.dial_back(state, from.contact, lane),
             Control::PleaseProbe(target, nonce) => self.probe(state, target, nonce),
             Control::PleaseKnock(addr, number) => self.knock(state, from.contact, addr, number),
             Control::ShowCredential => {

@@ -46,14 +46,25 @@ impl Shared {
         self.started + Duration::from_secs_f64(time.max(0.0))
     }
 
-    /// A message goes by TCP if its peer can't read flows, or is on this machine, where there is no link to share.
+    /// A message goes by TCP if its peer is on this machine, where there is no link to share.
     pub fn send_long(self: &Arc<Self>, state: &mut State, to: Contact, lane: Lane, kind: u8, bytes: Vec<u8>) {
-        if state.sessions.is_upgraded(&to.key) && !self.is_on_this_machine(to.addr) {
-            state.flows.sender.enqueue(to, lane, kind, bytes, self.seconds());
-            self.send_pieces(state);
-        } else {
+        if self.is_on_this_machine(to.addr) {
             self.enqueue(state, to, lane, kind, bytes);
+        } else {
+            self.send_in_pieces(state, to, lane, kind, bytes);
         }
+    }
+
+    pub fn send_in_pieces(
+        self: &Arc<Self>,
+        state: &mut State,
+        to: Contact,
+        lane: Lane,
+        kind: u8,
+        bytes: Vec<u8>,
+    ) {
+        state.flows.sender.enqueue(to, lane, kind, bytes, self.seconds());
+        self.send_pieces(state);
     }
 
     pub fn take_ack(&self, state: &mut State, from: NodeKey, ack: &[u8]) {

@@ -76,10 +76,6 @@ impl FrameCipher {
         self.counter >= 1 << 22 || self.sealed_bytes >= 1 << 36
     }
 
-    pub fn survives_repeated_nonces(&self) -> bool {
-        self.cipher.survives_repeated_nonces()
-    }
-
     pub fn seal(&mut self, kind: u8, payload: &[u8]) -> Vec<u8> {
         let len = 1 + payload.len() + TAG_LEN;
         let mut frame = Vec::with_capacity(4 + len);

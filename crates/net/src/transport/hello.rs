@@ -100,6 +100,7 @@ struct Welcome {
     seen: IpAddr,
     #[n(2)]
     notices: Vec<Notice>,
+    /// Only release 0.1.0 gives none.
     #[n(3)]
     directions: Option<Directions>,
 }
@@ -141,8 +142,7 @@ impl Shared {
         seed: SocketAddr,
         needs_witness: bool,
     ) -> Result<Greeting, HelloError> {
-        let (mut greeting, directions) = self.hello(seed, None).await?;
-        let Some(Directions { announced, outsiders }) = directions else { return Ok(greeting) };
+        let (mut greeting, Directions { announced, outsiders }) = self.hello(seed, None).await?;
         if is_other_family(greeting.contact.addr, announced) && self.state.lock().votes.is_open {
             return Ok(self.hello(announced, None).await?.0);
         }
@@ -172,7 +172,7 @@ impl Shared {
         self: &Arc<Self>,
         seed: SocketAddr,
         probe: Option<ProbeRequest>,
-    ) -> Result<(Greeting, Option<Directions>), HelloError> {
+    ) -> Result<(Greeting, Directions), HelloError> {
         let seed = canonical(seed);
         if !self.sockets.speaks(seed.ip()) {
             return Err(HelloError::OtherFamily(seed));
@@ -195,14 +195,12 @@ impl Shared {
                 let plain = cipher.and_then(|cipher| cipher.open((0, 0), &request.hello, &mut sealed));
                 let mut welcome: Welcome =
                     decode(plain.ok_or_else(|| invalid("the reply is not authentic"))?)?;
-                let (seen, directions) = (welcome.seen, welcome.directions.take());
+                let (seen, directions) = (welcome.seen, welcome.directions.take().ok_or(Refusal::Outdated)?);
                 self.take_welcome(state, &credential, welcome)?;
-                match directions.as_ref().map(|it| it.announced).filter(|it| is_other_family(seed, *it)) {
-                    Some(ring) if !self.sockets.speaks(ring.ip()) => {
-                        return Err(HelloError::OtherFamily(ring));
-                    }
-                    Some(_) => {}
-                    None => self.note_seen(state, key, seen),
+                if !is_other_family(seed, directions.announced) {
+                    self.note_seen(state, key, seen);
+                } else if !self.sockets.speaks(directions.announced.ip()) {
+                    return Err(HelloError::OtherFamily(directions.announced));
                 }
                 let contact = Contact { key, addr: seed };
                 state.housemates.note_greeted(contact, self.now());

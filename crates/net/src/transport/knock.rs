@@ -36,7 +36,7 @@ impl Shared {
             let (mut peers, own_ip) = (state.sessions.live_peers(self.now()), state.sessions.me.addr.ip());
             let is_outside =
                 |peer: &Contact| peer.addr.ip() != own_ip && state.is_as_far_as_any(peer.addr.ip());
-            peers.retain(|peer| state.sessions.is_upgraded(&peer.key) && is_outside(peer));
+            peers.retain(is_outside);
             (peers, state.probes.begin())
         };
         let needed = WITNESSES.min(peers.len());

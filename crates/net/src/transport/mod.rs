@@ -11,7 +11,6 @@ mod hello;
 mod housemates;
 mod inbox;
 mod knock;
-mod lapses;
 mod links;
 mod notices;
 mod reach;
@@ -31,7 +30,6 @@ use address::{AddressVotes, scope};
 use flows::Flows;
 pub use hello::{Greeting, HelloError};
 use inbox::Inbox;
-use lapses::Lapses;
 use links::Links;
 use parking_lot::Mutex;
 pub use reach::Reachability;
@@ -48,6 +46,8 @@ use crate::crypto::random;
 use crate::emulation::{DELAY_LINE_ENV, EMULATE_ENV, Emulator};
 use crate::keys::{Acquaintance, Identity, Membership, Notice, Unauthorized};
 use crate::session::{Recent, Sessions, TICKS_A_SECOND, Tick};
+
+const OUTDATED_SHOWN_FOR: Tick = 300 * TICKS_A_SECOND;
 
 pub struct TransportConfig {
     pub identity: Identity,
@@ -121,7 +121,6 @@ struct Shared {
 struct State {
     sessions: Sessions,
     inbox: Inbox,
-    lapses: Lapses,
     flows: Flows,
     links: Links,
     meter: Meter,
@@ -183,7 +182,6 @@ impl Transport {
         let state = State {
             sessions: Sessions::new(Membership::new(config.identity), config.boot, addr),
             inbox,
-            lapses: Lapses::new(),
             flows: Flows::new(config.bulk_rate),
             links: Links::default(),
             meter: Meter::new(),
@@ -299,6 +297,12 @@ impl Transport {
             is_link_narrow: sessions.own_link.is_narrow(now),
             ..counts
         }
+    }
+
+    /// A node of release 0.1.0 that has lately been refused.
+    pub fn outdated_caller(&self) -> Option<SocketAddr> {
+        let (addr, at) = self.shared.state.lock().sessions.outdated?;
+        (self.shared.now() < at + OUTDATED_SHOWN_FOR).then_some(addr)
     }
 
     pub fn uplink(&self) -> Uplink {

@@ -1,4 +1,4 @@
-//! Accepts connections, and reads the streams of both the accepted and the dialled.
+//! Accepts connections, and reads their streams.
 
 use std::collections::VecDeque;
 use std::io;
@@ -8,18 +8,16 @@ use std::time::Duration;
 
 use ringkeep_core::{Contact, Sender};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, oneshot, watch};
-use tokio::time::{Instant, sleep};
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::sleep;
 
 use super::datagrams::Frame;
 use super::framing::{self, FrameCipher, OPENING_TIMEOUT, SEALED_LEN_MAX, invalid, read_frame, within};
-use super::links::Outlet;
 use super::{Incoming, Shared, sockets};
 use crate::crypto::prefix;
 use crate::session::PREFACE_LEN;
-use crate::wire::{Control, Introduction, Lane, WIRE_VERSION, canonical};
+use crate::wire::{Control, Introduction, WIRE_VERSION, canonical};
 
 /// How many streams are remembered, to refuse a replay of one.
 pub const REMEMBERED_MAX: usize = 14_000;
@@ -30,13 +28,9 @@ const OPENING_LEN_MAX: usize = 256;
 /// The longest that a frame may take to arrive, on the slowest uplink worth serving.
 const FRAME_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// When a connection last carried a frame, either way. The reader holds the sender, so the writer
-/// also learns here that the peer has closed.
-pub type Activity = watch::Sender<Instant>;
-
-/// The reading half of a stream whose sender has proved who it is.
+/// A stream whose sender has proved who it is.
 struct Inlet {
-    half: OwnedReadHalf,
+    stream: TcpStream,
     cipher: FrameCipher,
     peer: Introduction,
     ip: IpAddr,
@@ -89,19 +83,12 @@ impl Shared {
             opened = within(OPENING_TIMEOUT, self.greet(stream, ip)) => opened?,
             _ = evicted => None,
         };
-        let Some((inlet, lane, half)) = opened else { return Ok(()) };
-        let activity = Activity::new(Instant::now());
-        let outlet = Outlet { half, is_dialled: false, activity: activity.subscribe() };
-        self.offer(self.sender_of(&inlet).contact, lane, outlet);
-        self.read_stream(inlet, activity).await
+        let Some(inlet) = opened else { return Ok(()) };
+        self.read_stream(inlet).await
     }
 
     /// `None` if the connection was for a hello or a knock.
-    async fn greet(
-        self: &Arc<Self>,
-        mut stream: TcpStream,
-        ip: IpAddr,
-    ) -> io::Result<Option<(Inlet, Lane, OwnedWriteHalf)>> {
+    async fn greet(self: &Arc<Self>, mut stream: TcpStream, ip: IpAddr) -> io::Result<Option<Inlet>> {
         sockets::tune(&stream)?;
         match framing::read_banner(&mut stream).await? {
             (WIRE_VERSION, framing::HELLO) => self.answer_hello(stream, ip).await.map(|()| None),
@@ -110,11 +97,7 @@ impl Shared {
                 self.state.lock().probes.note(number, |it| it.reached.tcp = true);
                 Ok(None)
             }
-            (WIRE_VERSION, framing::STREAM) => {
-                let (half, write_half) = stream.into_split();
-                let (inlet, lane) = self.open_inlet(half, ip).await?;
-                Ok(Some((inlet, lane, write_half)))
-            }
+            (WIRE_VERSION, framing::STREAM) => self.open_inlet(stream, ip).await.map(Some),
             _ => {
                 stream.write_all(&framing::banner(framing::HELLO)).await?;
                 stream.shutdown().await?;
@@ -125,40 +108,23 @@ impl Shared {
         }
     }
 
-    /// Reads what comes back on a connection that this node dialled.
-    pub async fn read_dialled(self: Arc<Self>, half: OwnedReadHalf, ip: IpAddr, activity: Activity) {
-        let read = async {
-            // The peer says nothing until it has something to send, so this lasts as long as our writer.
-            let orphaned = async {
-                activity.closed().await;
-                sleep(OPENING_TIMEOUT).await;
-            };
-            let (inlet, _) = tokio::select! {
-                opened = self.open_inlet(half, ip) => opened?,
-                () = orphaned => return Ok(()),
-            };
-            self.read_stream(inlet, activity).await
-        };
-        self.note_end(read.await);
-    }
-
-    async fn open_inlet(&self, mut half: OwnedReadHalf, ip: IpAddr) -> io::Result<(Inlet, Lane)> {
+    async fn open_inlet(&self, mut stream: TcpStream, ip: IpAddr) -> io::Result<Inlet> {
         let mut preface = [0; PREFACE_LEN];
-        half.read_exact(&mut preface).await?;
-        let mut opening = read_frame(&mut half, OPENING_LEN_MAX).await?;
+        stream.read_exact(&mut preface).await?;
+        let mut opening = read_frame(&mut stream, OPENING_LEN_MAX).await?;
         let (state, now) = (&mut *self.state.lock(), self.now());
         state.meter.counts.bytes_received += (PREFACE_LEN + 4 + opening.len()) as u64;
         let accepted = state.sessions.accept_stream(&preface, now);
         let (peer, cipher) =
             accepted.ok_or_else(|| invalid("the stream is not from a member to this node"))?;
         let mut cipher = FrameCipher::new(cipher);
-        let lane = minicbor::decode(cipher.open(&mut opening)?.1).map_err(|_| invalid("an unknown lane"))?;
+        cipher.open(&mut opening)?;
         let name = u64::from_ne_bytes(prefix(&peer.salt));
         if state.streams_seen.peek(name).is_some() {
             return Err(invalid("the stream is a replay"));
         }
         state.streams_seen.insert(name, (), now);
-        Ok((Inlet { half, cipher, peer, ip }, lane))
+        Ok(Inlet { stream, cipher, peer, ip })
     }
 
     /// TCP has proved the IP address. The port is the one that the peer's datagrams come from.
@@ -174,13 +140,12 @@ impl Shared {
         }
     }
 
-    async fn read_stream(self: &Arc<Self>, mut inlet: Inlet, activity: Activity) -> io::Result<()> {
+    async fn read_stream(self: &Arc<Self>, mut inlet: Inlet) -> io::Result<()> {
         let room = self.state.lock().inbox.room.clone();
         let (credential, mut verified_under) = (inlet.peer.credential, None);
         loop {
-            let mut sealed = within(FRAME_TIMEOUT, read_frame(&mut inlet.half, SEALED_LEN_MAX)).await?;
+            let mut sealed = within(FRAME_TIMEOUT, read_frame(&mut inlet.stream, SEALED_LEN_MAX)).await?;
             let len = sealed.len();
-            activity.send_replace(Instant::now());
             let (kind, payload) = inlet.cipher.open(&mut sealed)?;
             let held = room.clone().acquire_many_owned(len as u32).await.ok();
             let (from, state) = (self.sender_of(&inlet), &mut *self.state.lock());

@@ -104,7 +104,10 @@ async fn a_gateway_gets_large_packets_without_taking_connections() {
     assert_eq!(from.contact.addr, mapped);
     let large = packet(1 << 20);
     ring.founder.tell(from.contact, &large);
-    assert!(gateway.next_packet().await.1 == large);
+    tokio::select! {
+        (_, arrived) = gateway.next_packet() => assert!(arrived == large),
+        () = ring.founder.idle() => unreachable!(),
+    }
     gateway.tell(Contact { addr: inner, ..ring.founder.contact() }, &large);
     assert_eq!(ring.founder.next_packet().await.0, from);
 }

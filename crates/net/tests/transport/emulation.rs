@@ -21,20 +21,20 @@ async fn emulated_pair(emulation: &Emulation) -> (Ring, Node, tempfile::TempDir)
 }
 
 #[tokio::test]
-async fn datagrams_fragments_and_streams_are_delayed_and_capped() {
+async fn datagrams_fragments_and_flows_are_delayed_and_capped() {
     let (ring, node, _folder) =
         emulated_pair(&Emulation { wan: flat(100.0, 8.0), ..Emulation::default() }).await;
-    // Half a round trip, and a microsecond a byte. A new stream adds a round trip.
-    for (len, least_ms, datagrams) in [(10, 50, 1), (5000, 55, 6), (300_000, 450, 1)] {
+    // Half a round trip, and a microsecond a byte.
+    for (len, least_ms, datagrams) in [(10, 50, 1..2), (3000, 53, 4..5), (300_000, 350, 255..300)] {
         let (start, before) = (Instant::now(), node.traffic().datagrams_sent);
         node.deliver(&ring.founder, &packet(len)).await;
         assert!(start.elapsed() >= Duration::from_millis(least_ms), "{len} bytes took {:?}", start.elapsed());
-        assert_eq!(node.traffic().datagrams_sent - before, datagrams);
+        assert!(datagrams.contains(&(node.traffic().datagrams_sent - before)), "{:?}", node.traffic());
     }
 }
 
 #[tokio::test]
-async fn upgraded_peers_need_no_tcp_and_lose_nothing_on_a_lossy_network() {
+async fn peers_need_no_tcp_and_lose_nothing_on_a_lossy_network() {
     let (ring, node, folder) =
         emulated_pair(&Emulation { wan: flat(10.0, 0.0), watch: true, ..Emulation::default() }).await;
     node.deliver(&ring.founder, &packet(10)).await;

@@ -43,7 +43,7 @@ async fn outsiders_are_refused_by_name_and_are_not_heard() {
 
     foreign.founder.tell(ring.founder.contact(), &packet(10));
     foreign.founder.tell(ring.founder.contact(), &packet(100_000));
-    let got = run_until(&[&ring.founder], || ring.founder.traffic().rejected >= 3).await;
+    let got = run_until(&[&ring.founder], || ring.founder.traffic().rejected >= 2).await;
     assert_eq!(got, [[]]);
 }
 
