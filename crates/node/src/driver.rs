@@ -13,10 +13,10 @@ use tokio::task::spawn_blocking;
 
 use crate::alarm::Alarm;
 use crate::allowance::{self, Allowance};
-use crate::clocks::{Clocks, Jump};
 use crate::courier::Courier;
 use crate::folder::{Folder, State};
 use crate::handle::{Command, Inbox, OrderError};
+use crate::lost_time::{Detector, Loss};
 use crate::moment::Moment;
 use crate::report::Topic;
 use crate::rest::Rest;
@@ -52,7 +52,7 @@ pub struct Driver<'a> {
     core: Node,
     around: Surroundings<'a>,
     origin: Moment,
-    clocks: Clocks,
+    lost_time: Detector,
     alarm: Alarm,
     rest: Rest,
     /// The least time from the start of this round to the next.
@@ -72,14 +72,15 @@ pub struct Driver<'a> {
 impl<'a> Driver<'a> {
     pub fn new(config: Config, engine: Engine, around: Surroundings<'a>) -> Result<Driver<'a>, StoreError> {
         let intake = config.me.intake;
+        let failed = |error: std::io::Error| StoreError::Failed(error.to_string());
         Ok(Driver {
             core: Node::new(config, Box::new(engine), Time(0))?,
             around,
             origin: Moment::now(),
-            clocks: Clocks::new(),
+            lost_time: Detector::new().map_err(failed)?,
             rest: Rest::default(),
             round_time: Duration::ZERO,
-            alarm: Alarm::new().map_err(|error| StoreError::Failed(error.to_string()))?,
+            alarm: Alarm::new().map_err(failed)?,
             replies: FxHashMap::default(),
             intake,
             counted_bytes: 0,
@@ -102,7 +103,6 @@ impl<'a> Driver<'a> {
         self.alarm.set(Duration::ZERO);
         let mut alarm_at = Time(0);
         let mut stopped = pin!(stop.wait_for(|stop| *stop));
-        let mut longest_sleep = Duration::ZERO;
         loop {
             let mut first = None;
             tokio::select! {
@@ -116,14 +116,14 @@ impl<'a> Driver<'a> {
                 () = self.around.inbox.wait() => {}
                 () = self.alarm.ring() => {}
             }
-            if let Break(stop) = self.check_clocks(longest_sleep) {
+            if let Break(stop) = self.check_for_lost_time() {
                 return stop;
             }
             let began = self.now();
             first.into_iter().for_each(|incoming| self.handle_incoming(began, incoming));
             let inputs = self.drain_inputs();
             // Whatever is sent after this check answers what came before it, so at worst it is a late packet.
-            if let Break(stop) = self.check_clocks(Duration::ZERO) {
+            if let Break(stop) = self.check_for_lost_time() {
                 return stop;
             }
             if let Break(stop) = self.flush() {
@@ -140,7 +140,6 @@ impl<'a> Driver<'a> {
                 self.alarm.set(alarm_at - now);
                 self.around.inbox.board.expect_driver(Some(alarm_at - now));
             }
-            longest_sleep = alarm_at - now;
             std::thread::sleep(self.round_time.saturating_sub(now - began));
             if inputs >= BUSY_ROUND {
                 tokio::task::yield_now().await;
@@ -148,10 +147,12 @@ impl<'a> Driver<'a> {
         }
     }
 
-    fn check_clocks(&mut self, longest_sleep: Duration) -> ControlFlow<Stop> {
-        match self.clocks.check(longest_sleep) {
-            Some(Jump::Lost) => return Break(Stop::LostTime),
-            Some(Jump::Wall) => self.core.doubt_clock(self.now(), UNIX_EPOCH.elapsed().unwrap_or_default()),
+    fn check_for_lost_time(&mut self) -> ControlFlow<Stop> {
+        match self.lost_time.check() {
+            Some(Loss::Found) => return Break(Stop::LostTime),
+            Some(Loss::Suspected) => {
+                self.core.doubt_clock(self.now(), UNIX_EPOCH.elapsed().unwrap_or_default())
+            }
             None => {}
         }
         Continue(())

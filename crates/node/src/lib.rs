@@ -7,7 +7,6 @@
 mod alarm;
 mod allowance;
 mod args;
-mod clocks;
 mod courier;
 mod driver;
 mod error;
@@ -15,6 +14,7 @@ mod folder;
 mod handle;
 mod join;
 mod life;
+mod lost_time;
 mod machine;
 mod moment;
 mod pinned;

@@ -3,7 +3,7 @@
 //! These tests are about how a node is started, so they write its command line out, and use no ring launcher.
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{Seek, Write};
 use std::net::{TcpListener, UdpSocket};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -11,7 +11,7 @@ use std::process::{Command, ExitStatus, Output, Stdio};
 use std::time::{Duration, Instant};
 
 use ringkeep_json::Status;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, Signal, kill_process, pidfd_getfd, pidfd_open};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 /// Below the ports that the kernel hands out by itself.
@@ -169,11 +169,15 @@ impl Place {
         self.until("the store is set aside", || self.path(&format!("node{index}/store.damaged")).exists());
     }
 
-    /// Stops a node for as long as a snapshot might take, and waits until its log shows a new run.
+    /// Leaves the kernel's tally of a node ahead of its memory, as a restore does, and waits for the new run.
     pub fn lose_time(&self, node: &Process, name: &str) {
-        signal(node.pid(), Signal::STOP);
-        std::thread::sleep(Duration::from_secs(5));
-        signal(node.pid(), Signal::CONT);
+        let files = fs::read_dir(format!("/proc/{}/fd", node.pid())).unwrap().flatten();
+        let mut tallies = files
+            .filter(|file| fs::read_link(file.path()).is_ok_and(|to| to.to_string_lossy().contains("tally")));
+        let number = tallies.next().unwrap().file_name().to_string_lossy().parse().unwrap();
+        let process = pidfd_open(Pid::from_raw(node.pid() as i32).unwrap(), PidfdFlags::empty()).unwrap();
+        let tally = pidfd_getfd(process, number, PidfdGetfdFlags::empty()).unwrap();
+        File::from(tally).seek_relative(1000).unwrap();
         self.until("it starts a new run", || self.read(&format!("{name}.log")).contains("has lost time"));
     }
 

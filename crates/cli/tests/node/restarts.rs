@@ -45,7 +45,6 @@ fn the_scrub_finds_a_flipped_byte_and_the_founder_repairs_itself() {
     assert_eq!(place.records(0), records);
 }
 
-/// To its own clocks, a node that is restored with its memory looks just like one that was paused.
 #[test]
 fn a_node_that_has_lost_time_no_longer_makes_a_quorum_with_a_laggard() {
     let place = Place::founded(3);
@@ -65,16 +64,26 @@ fn a_node_that_has_lost_time_no_longer_makes_a_quorum_with_a_laggard() {
 }
 
 #[test]
-fn requests_that_reach_a_node_as_it_wakes_are_served_by_its_new_run() {
+fn requests_that_reach_a_node_that_has_lost_time_are_served_by_its_new_run() {
     let place = Place::founded(3);
     let ring = place.ring(4);
-    signal(ring[1].pid(), Signal::STOP);
-    std::thread::sleep(std::time::Duration::from_secs(4));
-    signal(ring[1].pid(), Signal::CONT);
+    place.lose_time(&ring[1], "node1");
     for _ in 0..20 {
         assert_eq!(place.http_status(1, "/v1/keys/absent"), 404);
     }
-    assert!(place.read("node1.log").contains("has lost time"));
+}
+
+#[test]
+fn a_bare_majority_serves_on_after_a_pause() {
+    let place = Place::founded(3);
+    let mut ring = place.ring(3);
+    drop(ring.pop());
+    place.until("two serve", || place.run(&format!("put key kept {}", place.at(0))).status.success());
+    signal(ring[1].pid(), Signal::STOP);
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    signal(ring[1].pid(), Signal::CONT);
+    assert_eq!(place.http_status(1, "/v1/keys/key"), 200);
+    assert!(!place.read("node1.log").contains("has lost time"));
 }
 
 #[test]
@@ -117,7 +126,6 @@ fn a_node_that_reaches_no_quorum_is_not_ready() {
     ring[1..].iter().for_each(|node| signal(node.pid(), Signal::STOP));
     place.until("it is not ready", || place.http_status(0, "/readyz") == 503);
     assert_eq!(place.http_status(0, "/readyz?local=true"), 200);
-    // Each comes back as a new run, and a bare majority with one of those waits for one more replica.
-    ring[1..].iter().for_each(|node| signal(node.pid(), Signal::CONT));
+    signal(ring[1].pid(), Signal::CONT);
     place.until("it is ready", || place.http_status(0, "/readyz") == 200);
 }

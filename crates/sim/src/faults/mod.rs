@@ -17,7 +17,6 @@ use crate::{
 };
 
 /// As in the real driver.
-const LOST_TIME_MIN: Micros = 2 * SECOND;
 const LEAP_DOUBTED_MIN: Micros = 30 * SECOND;
 
 /// Runs the same seed again, and gives its world as it was just before the fault with this number.
@@ -28,7 +27,7 @@ enum Undo {
     Snares,
     Snared(Vec<Snared>),
     /// With when it began.
-    Pause(usize, Micros),
+    Pause(usize),
     /// A starved machine gets its turn, and waits again unless that time has passed.
     Starve(usize, Micros),
     Stop(usize),
@@ -120,12 +119,7 @@ impl<'a> Faults<'a> {
                 self.later(Undo::Snared(messages));
             }
             Undo::Snared(messages) => world.deliver(messages),
-            // The real driver can't tell a long pause from a snapshot, unless it was a wait for a processor.
-            Undo::Pause(m, since) if world.now - since > LOST_TIME_MIN && world.rng.u8(..3) > 0 => {
-                world.crash(m);
-                world.start(m);
-            }
-            Undo::Pause(m, _) => world.resume(m),
+            Undo::Pause(m) => world.resume(m),
             Undo::Starve(m, end) => {
                 world.resume(m);
                 self.starve(m, end);
@@ -163,7 +157,7 @@ impl<'a> Faults<'a> {
             FaultKind::Snare => self.snare(m),
             FaultKind::Pause => {
                 world.pause(m);
-                self.later(Undo::Pause(m, self.ring.world.now));
+                self.later(Undo::Pause(m));
             }
             FaultKind::Starve => {
                 let end = self.draw_end();
