@@ -103,6 +103,11 @@ impl Volume {
         run("fsfreeze", &[&"--unfreeze", &self.root])
     }
 
+    /// Leaves about this much free, without writing the rest.
+    pub fn shrink_to(&self, bytes: u64) -> Result<()> {
+        run("fallocate", &[&"--length", &(Self::BYTES - bytes).to_string(), &self.root.join("filler")])
+    }
+
     /// Takes every free block.
     pub fn fill(&self) -> Result<()> {
         let mut ballast = File::options().create(true).append(true).open(self.root.join("ballast"))?;

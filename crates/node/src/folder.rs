@@ -139,6 +139,9 @@ impl Folder {
             return Ok(None);
         }
         if self.is_outdated() {
+            if let Some(lack) = storage::UpgradeRoom::default().lack(&self.path).map_err(to_core)? {
+                return Err(StoreError::Failed(lack));
+            }
             storage::prepare_upgrade(&self.path).map_err(to_core)?;
             self.finish_upgrade()?;
         }
@@ -186,10 +189,12 @@ impl Folder {
                 return Ok(());
             }
             *saved = change;
-            let mut draft = File::create(path.join(STATE_DRAFT))?;
-            draft.write_all(&serde_json::to_vec_pretty(&state)?)?;
-            draft.sync_all()?;
-            fs::rename(path.join(STATE_DRAFT), path.join(STATE_FILE))?;
+            storage::reserve_in(&path).spend(0, || {
+                let mut draft = File::create(path.join(STATE_DRAFT))?;
+                draft.write_all(&serde_json::to_vec_pretty(&state)?)?;
+                draft.sync_all()?;
+                fs::rename(path.join(STATE_DRAFT), path.join(STATE_FILE))
+            })?;
             path.folder.sync_all()
         }
     }

@@ -30,6 +30,7 @@ const UPLOAD_DEFAULT: u64 = 1_000_000;
 pub const DEADLINE_MARGIN: Duration = Duration::from_millis(100);
 /// Leaves room for the raises that the core makes during a boot.
 const INCARNATIONS_A_BOOT: u64 = 1 << 10;
+const ROOM_REVIEW: Duration = Duration::from_secs(5);
 const DAMAGE_REVIEW: Duration = Duration::from_secs(60);
 
 /// A transport, which is good for one boot.
@@ -197,6 +198,17 @@ impl Life {
     }
 
     async fn upgrade_store(&mut self) -> Result<(), StoreError> {
+        let mut room = storage::UpgradeRoom::default();
+        loop {
+            let data = self.folder.path.clone();
+            let (lack, known) =
+                spawn_blocking(move || (room.lack(&data), room)).await.expect("measuring panicked");
+            let Some(lack) = lack.map_err(to_core)? else { break };
+            self.board
+                .raise(Topic::Disk, format!("{lack}; the upgrade goes on by itself once there is room"));
+            room = known;
+            sleep(ROOM_REVIEW).await;
+        }
         tracing::info!("copying the store to the present disk format");
         let data = self.folder.path.clone();
         let copying = spawn_blocking(move || storage::prepare_upgrade(&data));
@@ -276,6 +288,13 @@ impl Life {
     async fn relink(&self, backoff: &mut Backoff) -> Link {
         loop {
             backoff.wait().await;
+            let data = self.folder.path.clone();
+            if spawn_blocking(move || data.is_displaced()).await.expect("looking at the folder panicked") {
+                let cure =
+                    "as when its disk was unplugged; restart the node once the disk is mounted there again";
+                let path = self.args.data.display();
+                self.board.raise(Topic::Folder, format!("{path} is no longer this node's folder, {cure}"));
+            }
             match self.link().await {
                 Ok(link) => return link,
                 Err(error) => self.board.raise(Topic::Disk, format!("cannot start again yet: {error}")),

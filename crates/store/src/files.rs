@@ -2,16 +2,17 @@
 
 use std::fmt;
 use std::fs;
-use std::io::{self, ErrorKind, IoSliceMut, Write};
+use std::io::{self, ErrorKind, IoSliceMut};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use rustix::fs::{AtFlags, Dir, Mode, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result};
+use crate::{Error, Reserve, Result};
 
 const DESCRIPTOR_POLL: Duration = Duration::from_millis(20);
 
@@ -30,6 +31,8 @@ pub trait File: Send + Sync {
     /// Writes after what was last appended.
     fn append(&self, bytes: &[u8]) -> io::Result<()>;
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Gives back blocks that the file system has set aside past the end, as XFS does while a file grows.
+    fn trim(&self) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
 }
 
@@ -45,7 +48,7 @@ pub trait Folder: Send {
 }
 
 /// A real folder, locked and held open, so that nothing mounted or moved onto its path can take its place.
-pub struct DiskFolder(fs::File);
+pub struct DiskFolder(fs::File, Reserve);
 
 impl DiskFolder {
     /// Waits until the folder's last user has let go of it.
@@ -53,13 +56,18 @@ impl DiskFolder {
         let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
         let folder = fs::File::from(with_descriptor(|| rustix::fs::open(path, flags, Mode::empty()))?);
         folder.lock()?;
-        Ok(DiskFolder(folder))
+        Ok(DiskFolder(folder, Reserve::default()))
+    }
+
+    pub fn drawing_on(self, reserve: Reserve) -> DiskFolder {
+        DiskFolder(self.0, reserve)
     }
 
     fn open_with(&self, name: &str, flags: OFlags) -> io::Result<Box<dyn File>> {
         let flags = flags | OFlags::RDWR | OFlags::CLOEXEC;
-        let file = with_descriptor(|| rustix::fs::openat(&self.0, name, flags, Mode::from(0o666)))?;
-        Ok(Box::new(fs::File::from(file)))
+        let open = || with_descriptor(|| rustix::fs::openat(&self.0, name, flags, Mode::from(0o666)));
+        let file = self.1.spend(0, open)?.into();
+        Ok(Box::new(DiskFile { file, appended: AtomicU64::new(0), reserve: self.1.clone() }))
     }
 }
 
@@ -81,7 +89,7 @@ impl Folder for DiskFolder {
 
     fn free_bytes(&self) -> io::Result<u64> {
         let disk = rustix::fs::fstatvfs(&self.0)?;
-        Ok(disk.f_bavail * disk.f_frsize)
+        Ok(disk.f_bavail * disk.f_frsize + self.1.held())
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
@@ -93,7 +101,7 @@ impl Folder for DiskFolder {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        Ok(rustix::fs::renameat(&self.0, from, &self.0, to)?)
+        self.1.spend(0, || Ok(rustix::fs::renameat(&self.0, from, &self.0, to)?))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
@@ -105,33 +113,48 @@ impl Folder for DiskFolder {
     }
 }
 
-impl File for fs::File {
+struct DiskFile {
+    file: fs::File,
+    appended: AtomicU64,
+    reserve: Reserve,
+}
+
+impl File for DiskFile {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn read(&self, offset: u64, into: &mut [u8], patience: Patience) -> io::Result<()> {
         if patience == Patience::None {
-            match rustix::io::preadv2(self, &mut [IoSliceMut::new(into)], offset, ReadWriteFlags::NOWAIT) {
+            match rustix::io::preadv2(
+                &self.file,
+                &mut [IoSliceMut::new(into)],
+                offset,
+                ReadWriteFlags::NOWAIT,
+            ) {
                 Ok(count) if count == into.len() => return Ok(()),
                 // This file system can't tell. Among the usual ones that is tmpfs, which never waits.
                 Err(Errno::OPNOTSUPP | Errno::NOSYS) => {}
                 _ => return Err(ErrorKind::WouldBlock.into()),
             }
         }
-        self.read_exact_at(into, offset)
+        self.file.read_exact_at(into, offset)
     }
 
     fn append(&self, bytes: &[u8]) -> io::Result<()> {
-        (&*self).write_all(bytes)
+        self.write(self.appended.fetch_add(bytes.len() as u64, Ordering::Relaxed), bytes)
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        self.reserve.spend(bytes.len(), || self.file.write_all_at(bytes, offset))
+    }
+
+    fn trim(&self) -> io::Result<()> {
+        self.reserve.spend(0, || self.file.set_len(self.size()?))
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        self.file.sync_data()
     }
 }
 

@@ -28,6 +28,8 @@ pub struct Place {
 pub struct Index {
     pub places: BTreeMap<Key, Place>,
     filter: Filter,
+    /// The length of the rows in `places`.
+    pub rows_len: u64,
     /// The end of the last batch in the index, and that batch's number.
     pub len: u64,
     pub last_batch: u64,
@@ -90,7 +92,7 @@ impl Journal {
     /// The journal, with nothing in its index yet.
     pub fn new(file: NamedFile, rows_max: usize) -> Journal {
         let filter = Filter::for_keys(rows_max / 2);
-        let index = Index { places: BTreeMap::new(), filter, len: PAGE as u64, last_batch: 0 };
+        let index = Index { places: BTreeMap::new(), filter, rows_len: 0, len: PAGE as u64, last_batch: 0 };
         Journal { file, index: RwLock::new(index) }
     }
 
@@ -100,7 +102,8 @@ impl Journal {
             let mut index = self.index.write();
             for &(key, place) in turn {
                 index.filter.insert(Probe::of(key));
-                index.places.insert(key, place);
+                index.rows_len += u64::from(place.len);
+                index.rows_len -= index.places.insert(key, place).map_or(0, |old| old.len.into());
             }
         }
         let mut index = self.index.write();

@@ -127,7 +127,9 @@ impl Keeper {
     fn choose_merge(&self, view: &View, is_quiet: bool) -> Option<Range<usize>> {
         let (limits, lens) = (self.reader.limits, view.runs.iter().map(Run::bytes).collect::<Vec<_>>());
         let first_free = self.merges.last().map_or(0, |merge| merge.inputs.end + 1);
-        if first_free == 0 && limits.is_wasteful(self.facts.garbage, lens.iter().sum(), is_quiet) {
+        if first_free == 0
+            && limits.is_wasteful(self.facts.garbage, lens.iter().sum(), is_quiet, self.reader.is_cramped())
+        {
             return Some(0..lens.len());
         }
         limits.alike(&lens[first_free..]).map(|runs| first_free + runs.start..first_free + runs.end)

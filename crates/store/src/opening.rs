@@ -2,8 +2,10 @@
 //!
 //! Only the very last batch can have been unsynced in a power cut. So bytes that don't parse are a torn tail if no
 //! later batch follows them, here or in the next journal, and the witness knows of none. Anything else is damage.
+//! A sector that was torn may also fail to read, until it is written again. The same rule holds for it.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
@@ -20,7 +22,7 @@ use crate::writer::{Tail, Writer};
 use crate::{Error, Result};
 
 /// With less than this, the store would fail again at once.
-const FREE_BYTES_MIN: u64 = 4 << 20;
+const FREE_BYTES_MIN: u64 = 1 << 20;
 
 pub struct Store {
     pub reader: Reader,
@@ -36,6 +38,21 @@ pub fn create(folder: &dyn Folder) -> Result<()> {
 
 /// Nothing is written before the store is known to be whole, and to be `owner`'s or nobody's. It is `owner`'s after.
 pub fn open(folder: Box<dyn Folder>, owner: Option<String>, limits: Limits) -> Result<Store> {
+    open_with(folder, owner, limits, false)
+}
+
+/// As [`open`], but a page that can't be read counts as torn wherever a wrong one would. This is for when reads
+/// have failed for a while, since a passing fault could hide a batch that the witness had not got yet.
+pub fn open_past_torn_pages(folder: Box<dyn Folder>, owner: Option<String>, limits: Limits) -> Result<Store> {
+    open_with(folder, owner, limits, true)
+}
+
+fn open_with(
+    folder: Box<dyn Folder>,
+    owner: Option<String>,
+    limits: Limits,
+    is_final: bool,
+) -> Result<Store> {
     let Manifest { mut facts, runs, journals } = Manifest::read(&*folder)?;
     if let Some(other) = facts.owner.as_ref().filter(|_| facts.owner != owner) {
         return Err(Error::Failed(format!(
@@ -48,20 +65,28 @@ pub fn open(folder: Box<dyn Folder>, owner: Option<String>, limits: Limits) -> R
         let tables = listings.into_iter().map(|listing| Table::open(&*folder, listing).map(Arc::new));
         view.runs.push(Run { floor, tables: tables.collect::<Result<_>>()? });
     }
-    let mut replay = Replay { last_batch: facts.flushed, held_back: None };
+    let mut replay =
+        Replay { last_batch: facts.flushed, held_back: None, is_final, unreadable_tails: Vec::new() };
     for &name in &journals {
         view.journals.push(Arc::new(Journal::new(NamedFile::open(&*folder, name)?, limits.journal_rows)));
         replay.read(&view.journals[view.journals.len() - 1])?;
     }
     let witness = Witness::open(&*folder)?;
-    let (last_batch, last_synced) = (replay.last_batch, witness.last_synced()?);
-    if last_batch < last_synced {
+    let (last_batch, witnessed) = (replay.last_batch, unless_torn(witness.last_synced(), is_final)?);
+    if let Some(last_synced) = witnessed.filter(|last_synced| last_batch < *last_synced) {
         return Err(Error::Damaged(format!("the journal ends at batch {last_batch} of {last_synced}")));
     }
 
     remove_unlisted(&*folder, &view)?;
     if folder.free_bytes()? < FREE_BYTES_MIN {
         return Err(Error::Failed("it is full".into()));
+    }
+
+    let witness = if witnessed.is_some() { witness } else { Witness::create(&*folder)? };
+    // That mends the sector, and a batch that was given up can't come back with a luckier read.
+    for (journal, pages) in replay.unreadable_tails {
+        pages.step_by(PAGE).try_for_each(|page| journal.file.file.write(page, &[0; PAGE]))?;
+        journal.file.file.sync()?;
     }
 
     // Each opening starts a journal, since whole rows of a torn batch could otherwise join a later one.
@@ -75,7 +100,7 @@ pub fn open(folder: Box<dyn Folder>, owner: Option<String>, limits: Limits) -> R
     Manifest::write(&*folder, &facts, &view)?;
     witness.note(last_batch)?;
 
-    let reader = Reader { view: Arc::new(RwLock::new(Arc::new(view))), limits };
+    let reader = Reader { view: Arc::new(RwLock::new(Arc::new(view))), limits, is_cramped: Arc::default() };
     let tail = Arc::new(Mutex::new(tail));
     Ok(Store {
         writer: Writer { tail: Arc::clone(&tail), witness, buffer: Batch::default() },
@@ -96,13 +121,26 @@ struct Replay {
     /// The last batch may be in the page cache alone, and after a failed sync no later one would write it. So it is
     /// committed again, under its own number, as the first of the new journal.
     held_back: Option<(Arc<Journal>, Batch)>,
+    is_final: bool,
+    unreadable_tails: Vec<(Arc<Journal>, Range<u64>)>,
+}
+
+fn unless_torn<T>(read: Result<T>, is_final: bool) -> Result<Option<T>> {
+    match read {
+        Err(Error::Unreadable(_)) if is_final => Ok(None),
+        read => read.map(Some),
+    }
 }
 
 impl Replay {
     fn read(&mut self, journal: &Arc<Journal>) -> Result<()> {
         let (file, size) = (&journal.file, journal.file.size()?);
         let mut offset = journal.batch_at(0, size)?.ok_or_else(|| file.damaged(0))?.end();
-        while let Some(batch) = journal.batch_at(offset, size)? {
+        let (is_final, mut is_unreadable) = (self.is_final, false);
+        loop {
+            let read = unless_torn(journal.batch_at(offset, size), is_final)?;
+            is_unreadable |= read.is_none();
+            let Some(batch) = read.flatten() else { break };
             let is_repeat = batch.number == self.last_batch;
             if !is_repeat && batch.number != self.last_batch + 1 {
                 return Err(Error::Damaged(format!("the batches before {}'s are missing", file.name)));
@@ -115,13 +153,13 @@ impl Replay {
             }
         }
         for page in (offset..size).step_by(PAGE) {
-            if journal
-                .head_at(page, size)?
-                .is_some_and(|(number, _)| page > offset || number > self.last_batch + 1)
-            {
+            let head = unless_torn(journal.head_at(page, size), is_final)?;
+            is_unreadable |= head.is_none();
+            if head.flatten().is_some_and(|(number, _)| page > offset || number > self.last_batch + 1) {
                 return Err(file.damaged(offset));
             }
         }
+        self.unreadable_tails.extend(is_unreadable.then(|| (Arc::clone(journal), offset..size)));
         Ok(())
     }
 }

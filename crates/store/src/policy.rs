@@ -12,6 +12,9 @@ const SHORT_RUNS_A_TABLE: u64 = 8;
 /// Tables grow with the store, so that it keeps about this many files open.
 const TABLES_MAX: u64 = 64;
 const TABLE_LEN_MAX: u64 = 1 << 30;
+const CRAMPED_JOURNALS_A_JOURNAL: u64 = 32;
+/// A cramped store is merged once this share of it is garbage.
+pub const CRAMPED_GARBAGE_SHARE: u64 = 64;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -34,9 +37,15 @@ impl Limits {
         (store_len / TABLES_MAX).clamp(self.table_len_min, TABLE_LEN_MAX)
     }
 
+    pub(crate) fn journal_len(&self, is_cramped: bool) -> u64 {
+        self.journal_len / if is_cramped { CRAMPED_JOURNALS_A_JOURNAL } else { 1 }
+    }
+
     /// Whether to merge all runs. A busy store would soon have as much garbage again, so it lets more gather.
-    pub(crate) fn is_wasteful(&self, garbage: u64, store_len: u64, is_quiet: bool) -> bool {
-        if is_quiet {
+    pub(crate) fn is_wasteful(&self, garbage: u64, store_len: u64, is_quiet: bool, is_cramped: bool) -> bool {
+        if is_cramped {
+            garbage > (store_len / CRAMPED_GARBAGE_SHARE).max(self.table_len_min / 256)
+        } else if is_quiet {
             garbage > (store_len / 4).max(self.table_len_min / 256)
         } else {
             garbage > (store_len * 2 / 5).max(2 * self.table_len_min)

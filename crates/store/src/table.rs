@@ -146,6 +146,7 @@ impl Builder {
         let rows_len = self.len() as u32;
         Row::new(INDEX, Some(&index)).encode(&mut self.unwritten, self.file.name.salt, self.written);
         self.file.file.append(&self.unwritten)?;
+        self.file.file.trim()?;
         self.file.file.sync()?;
         let listing = Listing {
             name: self.file.name,

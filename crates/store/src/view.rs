@@ -2,6 +2,7 @@
 
 use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::RwLock;
 
@@ -62,10 +63,12 @@ impl View {
 }
 
 /// What the store takes on the disk.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Usage {
     pub table_bytes: u64,
     pub journal_bytes: u64,
+    /// What flushing the journals would write.
+    pub flush_bytes: u64,
     /// The most that a merge writes before it frees as much.
     pub merge_bytes: u64,
     pub runs: usize,
@@ -79,11 +82,21 @@ pub struct Usage {
 pub struct Reader {
     pub(crate) view: Arc<RwLock<Arc<View>>>,
     pub(crate) limits: Limits,
+    pub(crate) is_cramped: Arc<AtomicBool>,
 }
 
 impl Reader {
     pub(crate) fn view(&self) -> Arc<View> {
         Arc::clone(&self.view.read())
+    }
+
+    /// A store that is short of room keeps short journals and little garbage, at the cost of more rewriting.
+    pub fn set_cramped(&self, is_cramped: bool) {
+        self.is_cramped.store(is_cramped, Ordering::Relaxed);
+    }
+
+    pub(crate) fn is_cramped(&self) -> bool {
+        self.is_cramped.load(Ordering::Relaxed)
     }
 
     /// Gives the row's value to `take`, if there is one.
@@ -134,6 +147,7 @@ impl Reader {
         Usage {
             table_bytes,
             journal_bytes: view.journals.iter().map(|journal| journal.index.read().len).sum(),
+            flush_bytes: view.journals.iter().map(|journal| journal.index.read().rows_len).sum(),
             merge_bytes: (held + self.limits.table_len(table_bytes)).min(table_bytes),
             runs: view.runs.len(),
             journal_fill: self.journal_fill(),
@@ -144,7 +158,7 @@ impl Reader {
     pub fn journal_fill(&self) -> u64 {
         let view = self.view();
         let index = view.newest_journal().index.read();
-        (100 * index.len / self.limits.journal_len)
+        (100 * index.len / self.limits.journal_len(self.is_cramped()))
             .max((100 * index.places.len() / self.limits.journal_rows) as u64)
     }
 }

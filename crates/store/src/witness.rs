@@ -7,14 +7,18 @@ use crate::Result;
 use crate::files::{File, Folder, Patience, reading};
 
 pub const NAME: &str = "witness";
+const DRAFT: &str = "witness.new";
 
 pub struct Witness(Box<dyn File>);
 
 impl Witness {
-    pub fn create(folder: &dyn Folder) -> Result<()> {
-        let witness = Witness(folder.create(NAME)?);
+    /// Replaces any other, since a page that can't be read can't be written in part.
+    pub fn create(folder: &dyn Folder) -> Result<Witness> {
+        let witness = Witness(folder.create(DRAFT)?);
         witness.note(0)?;
-        Ok(witness.0.sync()?)
+        witness.0.sync()?;
+        folder.rename(DRAFT, NAME)?;
+        Ok(witness)
     }
 
     pub fn open(folder: &dyn Folder) -> Result<Witness> {

@@ -12,6 +12,7 @@ mod power;
 mod recovery;
 #[cfg(target_arch = "x86_64")]
 mod reverted;
+mod room;
 mod time;
 mod upgrade;
 
@@ -91,6 +92,8 @@ pub const ALL: &[Scenario] = &[
     full("disk-flip-log", 3, disks::flip_in_log, "a byte in the middle of the log is flipped").short(),
     full("disk-scrub", 3, disks::scrub, "a record that nobody reads rots under a running node"),
     full("disk-full", 3, disks::full, "a disk fills, and is freed").short().needs(Need::Volume),
+    full("disks-filled-by-puts", 3, room::filled_by_puts, "every disk is smaller than --max-disk, and fills").short().needs(Need::Volume),
+    full("disks-filled-by-others", 3, room::filled_by_others, "other programs keep every disk full, through a restart").short().needs(Need::Volume),
     full("disk-hung", 3, disks::hung, "a disk stops answering, and resumes").short().needs(Need::Volume),
     full("folder-copied", 3, identity::folder_copied, "two copies of a node run on opposite sides of a cut").short(),
     full("hosts-relabelled", 3, identity::relabelled, "three hosts come to share one label").short(),

@@ -17,6 +17,7 @@ const FILLER: u8 = 0xfe;
 const LINK: u8 = 0xff;
 /// The first jump over an unreadable stretch of IDs. Each further failure doubles it.
 const JUMP_MIN: u128 = 1 << 104;
+const ROW_OVERHEAD: u64 = 32;
 
 pub fn is_at(store: &Path) -> bool {
     store.join("keyspaces").exists()
@@ -33,6 +34,12 @@ impl OldStore {
         let builder = Database::builder(path).cache_size(1 << 20).worker_threads(1);
         let db = builder.max_cached_files(Some(64)).open().map_err(classify)?;
         Ok(OldStore { rows: db.keyspace("rows", KeyspaceCreateOptions::default).map_err(classify)?, _db: db })
+    }
+
+    /// About what the rows will take in the present format.
+    pub fn rows_len(path: &Path) -> Result<u64> {
+        let old = OldStore::open(path)?;
+        old.rows.iter().map(|row| Ok(ROW_OVERHEAD + u64::from(row.size().map_err(classify)?))).sum()
     }
 
     /// Copies every row, or fails.

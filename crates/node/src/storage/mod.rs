@@ -3,6 +3,7 @@
 mod engine;
 mod filling;
 mod format1;
+mod meter;
 mod opening;
 mod space;
 #[cfg(test)]
@@ -10,7 +11,7 @@ mod tests;
 mod upkeep;
 
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc as std_mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -20,8 +21,11 @@ use ringkeep_store::{Patience, Reader, Store, Writer};
 use tokio::sync::mpsc;
 
 pub use engine::{Engine, commit, to_core};
-pub use opening::{DAMAGED, damaged_path, exists, open, prepare_upgrade, remove_if_present, set_aside};
-use space::Meter;
+use meter::Meter;
+pub use meter::reserve_in;
+pub use opening::{
+    DAMAGED, UpgradeRoom, damaged_path, exists, open, prepare_upgrade, remove_if_present, set_aside,
+};
 pub use space::{DISK_CAP_MIN, IntakePolicy, Space};
 use upkeep::{Gauges, Upkeep};
 
@@ -58,10 +62,10 @@ impl Disk {
         let (report, events) = mpsc::channel(4);
         let (batches, queued) = std_mpsc::sync_channel(1);
         let (nudge, nudges) = std_mpsc::sync_channel(1);
-        let gauges = Arc::new(Gauges { written: AtomicU64::new(0), record_bytes: AtomicU64::new(0) });
-        let upkeep = Upkeep::new(keeper, reader.clone(), data.clone(), Arc::clone(&gauges));
+        let gauges = Arc::<Gauges>::default();
+        let meter = Arc::new(Meter::new(reader.clone(), data, cap));
+        let upkeep = Upkeep::new(keeper, reader.clone(), Arc::clone(&meter), Arc::clone(&gauges));
         let engine = Engine(reader.clone());
-        let meter = Meter::new(reader.clone(), data, cap);
         let syncer =
             Syncer { writer, reader, meter, gauges: Arc::clone(&gauges), nudge, report: report.clone() };
         let upkeep_report = report.clone();
@@ -104,7 +108,7 @@ impl Disk {
 struct Syncer {
     writer: Writer,
     reader: Reader,
-    meter: Meter,
+    meter: Arc<Meter>,
     gauges: Arc<Gauges>,
     /// Wakes the upkeep, which ends when this is dropped.
     nudge: std_mpsc::SyncSender<()>,
@@ -113,8 +117,9 @@ struct Syncer {
 
 impl Syncer {
     fn run(mut self, batches: std_mpsc::Receiver<Batch>) {
+        let mut unmeasured = 0;
         for batch in batches {
-            let started = Instant::now();
+            let (started, held) = (Instant::now(), self.meter.held());
             while self.reader.journal_fill() >= JOURNAL_FILL_MAX && !self.report.is_closed() {
                 let _ = self.nudge.try_send(());
                 thread::sleep(ROOM_POLL);
@@ -124,13 +129,19 @@ impl Syncer {
                 return;
             }
             let _ = self.report.blocking_send(DiskEvent::Synced(started.elapsed()));
-            if self.reader.journal_fill() >= 100 {
-                let _ = self.nudge.try_send(());
-            }
             let len = batch.values().flatten().map(|value| value.len() as u64).sum();
             self.gauges.written.fetch_add(len, Ordering::Relaxed);
-            if let Some(space) = self.meter.note(len) {
+            let burst = self.gauges.burst.fetch_add(len, Ordering::Relaxed) + len;
+            unmeasured += len;
+            // The upkeep reports a disk that can't be measured.
+            if (unmeasured >= self.meter.interval() || self.meter.held() < held)
+                && let Ok(space) = self.meter.measure(burst)
+            {
+                unmeasured = 0;
                 let _ = self.report.blocking_send(DiskEvent::Measured(space));
+            }
+            if self.reader.journal_fill() >= 100 {
+                let _ = self.nudge.try_send(());
             }
             trim::now_and_then();
         }

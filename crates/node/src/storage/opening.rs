@@ -7,12 +7,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use ringkeep_core::{Id, Table};
 use ringkeep_store::{DiskFolder, Error, Limits, Scrub, Store};
 
 use super::Result;
 use super::filling::Filling;
 use super::format1::{self, OldStore};
+use super::meter::reserve_in;
+use super::space::{Space, blocks_used};
 
 const STORE: &str = "store";
 /// Where the last damaged store waits until the node has caught up again.
@@ -25,6 +28,9 @@ const SALVAGED: [u8; 3] = [Table::Meta as u8, Table::Records as u8, Table::SetAs
 /// A read that still fails after these waits is damage.
 const REREAD_WAITS: [Duration; 3] =
     [Duration::from_millis(100), Duration::from_millis(500), Duration::from_secs(2)];
+
+/// A new store's journal, the tables that it becomes, and a merge.
+const WORKSPACE_MAX: u64 = 96 << 20;
 
 /// A boot that is stopped leaves its opening running, and the next must not make the same store beside it.
 static TURN: Mutex<()> = Mutex::new(());
@@ -47,13 +53,47 @@ pub fn open(data: &Path, owner: Option<Id>, is_after_fault: bool) -> Result<Stor
     if !path.is_dir() {
         return Err(Error::Damaged(format!("{STORE} is not a folder")));
     }
-    rereading(|| {
+    rereading(|is_last_try| {
         let owner = owner.map(|id| id.to_string());
-        let store = ringkeep_store::open(Box::new(DiskFolder::lock(&path)?), owner, Limits::default())?;
+        let open = if is_last_try { ringkeep_store::open_past_torn_pages } else { ringkeep_store::open };
+        let store =
+            open(Box::new(DiskFolder::lock(&path)?.drawing_on(reserve_in(data))), owner, Limits::default())?;
         if is_after_fault {
             Scrub::default().step(&store.keeper, u64::MAX)?;
         }
         Ok(store)
+    })
+}
+
+/// Tells whether a store of format 1 has room to be copied. It reads the store once, however often it is asked.
+#[derive(Clone, Copy, Default)]
+pub struct UpgradeRoom {
+    rows_len: Option<u64>,
+}
+
+impl UpgradeRoom {
+    /// What is lacking, in words.
+    pub fn lack(&mut self, data: &Path) -> Result<Option<String>> {
+        let (_turn, store) = (TURN.lock(), data.join(STORE));
+        [DRAFT, UPGRADED].iter().try_for_each(|leftover| remove_if_present(&data.join(leftover)))?;
+        let (disk, files_len) = (Space::of_disk(data)?, blocks_used(&store));
+        // Opening it may flush its journals. A store that can't be read is for the copy to deal with.
+        if self.rows_len.is_none() && disk.free > files_len.min(WORKSPACE_MAX) + disk.margin() {
+            self.rows_len = OldStore::rows_len(&store).ok().or(Some(0));
+        }
+        Ok(lack_of_room(
+            disk,
+            self.rows_len.unwrap_or(files_len),
+            "convert its store to the present disk format",
+        ))
+    }
+}
+
+fn lack_of_room(disk: Space, rows_len: u64, purpose: &str) -> Option<String> {
+    let need = rows_len + rows_len / 8 + rows_len.min(WORKSPACE_MAX) + disk.margin();
+    let [need_text, free] = [need, disk.free].map(|bytes| ByteSize(bytes).display().si());
+    (rows_len > 0 && disk.free < need).then(|| {
+        format!("this node needs {need_text} of free disk space for a while, to {purpose}, and has {free}")
     })
 }
 
@@ -64,7 +104,7 @@ pub fn prepare_upgrade(data: &Path) -> Result<Option<Error>> {
     if !data.join(STORE).try_exists()? {
         return Ok(None);
     }
-    match rereading(|| fill(data, UPGRADED, |new| OldStore::copy(&data.join(STORE), new))) {
+    match rereading(|_| fill(data, UPGRADED, |new| OldStore::copy(&data.join(STORE), new))) {
         Err(damage @ Error::Damaged(_)) => set_aside(data).map(|()| Some(damage)),
         copied => copied.map(|()| None),
     }
@@ -88,6 +128,11 @@ pub fn set_aside(data: &Path) -> Result<()> {
 
 fn create(data: &Path) -> Result<()> {
     let damaged = damaged_path(data);
+    [data.join(DRAFT), reserve_in(data).0].iter().try_for_each(|unneeded| remove_if_present(unneeded))?;
+    let purpose = "rescue the records of its damaged store";
+    if let Some(lack) = lack_of_room(Space::of_disk(data)?, blocks_used(&damaged), purpose) {
+        return Err(Error::Failed(lack));
+    }
     fill(data, STORE, |new| {
         if format1::is_at(&damaged) {
             OldStore::salvage(&damaged, &SALVAGED, new)
@@ -110,10 +155,10 @@ fn fill(data: &Path, name: &str, copy: impl FnOnce(&mut Filling) -> Result<()>) 
     Ok(rename(data, DRAFT, name)?)
 }
 
-fn rereading<T>(attempt: impl Fn() -> Result<T>) -> Result<T> {
+fn rereading<T>(attempt: impl Fn(bool) -> Result<T>) -> Result<T> {
     let mut waits = REREAD_WAITS.into_iter();
     loop {
-        match (attempt(), waits.next()) {
+        match (attempt(waits.len() == 0), waits.next()) {
             (Err(Error::Unreadable(_)), Some(wait)) => std::thread::sleep(wait),
             (Err(Error::Unreadable(what)), None) => return Err(Error::Damaged(what)),
             (outcome, _) => return outcome,

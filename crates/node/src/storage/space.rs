@@ -8,18 +8,11 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use ringkeep_core::Intake;
-use ringkeep_store::{Reader, Usage};
-
-use crate::pinned::Pinned;
 
 /// Journals, and the room to flush them, can take half of this.
 pub const DISK_CAP_MIN: u64 = 256 << 20;
-/// The most that is left free for other programs and for compaction. A small disk keeps a twentieth.
-const RESERVE_MAX: u64 = 512 << 20;
-/// For writes that were taken before the node closed.
-const IN_FLIGHT_BYTES: u64 = 16 << 20;
-/// The folder is measured whenever this share of the cap has been written, so speed can't carry it past.
-const MEASUREMENTS_A_CAP: u64 = 256;
+/// The most that is always left free for other programs. A small disk keeps a fortieth.
+const MARGIN_MAX: u64 = 256 << 20;
 const HOLD_MIN: Duration = Duration::from_secs(10);
 const HOLD_MAX: Duration = Duration::from_secs(24 * 3600);
 
@@ -29,6 +22,8 @@ pub struct Space {
     pub used: u64,
     /// What it may grow by with no further write, since a compaction frees old tables only after writing new ones.
     pub reserved: u64,
+    /// The part of that which the reserve's file holds already, and so is in `used` too.
+    pub held: u64,
     pub free: u64,
     pub total: u64,
     /// The data folder is no longer at its path.
@@ -36,50 +31,45 @@ pub struct Space {
 }
 
 impl Space {
-    pub fn measure(data: &Pinned, store: Usage) -> io::Result<Space> {
-        let disk = rustix::fs::fstatvfs(&*data.folder)?;
+    /// With only `free` and `total`.
+    pub fn of_disk(folder: &Path) -> io::Result<Space> {
+        let disk = rustix::fs::statvfs(folder)?;
         Ok(Space {
-            used: blocks_used(data).max(store.table_bytes + store.journal_bytes),
-            // What is in the journal, or on its way there, will be written again as tables.
-            reserved: 2 * IN_FLIGHT_BYTES + store.journal_bytes + store.merge_bytes,
             free: disk.f_bavail * disk.f_frsize,
             total: disk.f_blocks * disk.f_frsize,
-            is_displaced: data.is_displaced(),
+            ..Space::default()
         })
     }
-}
 
-/// Measures by bytes written. The upkeep measures by time.
-pub(super) struct Meter {
-    reader: Reader,
-    data: Pinned,
-    interval: u64,
-    written: u64,
-}
-
-impl Meter {
-    pub fn new(reader: Reader, data: Pinned, cap: u64) -> Meter {
-        Meter { reader, data, interval: cap / MEASUREMENTS_A_CAP, written: 0 }
+    pub fn margin(self) -> u64 {
+        (self.total / 40).min(MARGIN_MAX)
     }
 
-    pub fn note(&mut self, written: u64) -> Option<Space> {
-        self.written += written;
-        if self.written < self.interval {
-            return None;
-        }
-        self.written = 0;
-        // The upkeep reports a disk that can't be measured.
-        Space::measure(&self.data, self.reader.usage()).ok()
+    fn is_past_share(self, cap: u64, percent: u64) -> bool {
+        self.used - self.held + self.reserved > cap / 100 * percent
+    }
+
+    fn has_fewer_margins(self, margins: u64) -> bool {
+        self.free < self.reserved.saturating_sub(self.held) + self.margin() * margins
+    }
+
+    /// Whether a node that refuses puts would go on doing so.
+    pub fn is_cramped(self, cap: u64) -> bool {
+        self.is_past_share(cap, 90) || self.has_fewer_margins(2)
     }
 }
 
-/// Files that vanish meanwhile count for nothing.
-fn blocks_used(folder: &Path) -> u64 {
+/// Files that vanish meanwhile count for nothing. Nor do blocks past a file's end, which XFS lends to a growing
+/// file and takes back when room is short.
+pub fn blocks_used(folder: &Path) -> u64 {
     let entries = fs::read_dir(folder).into_iter().flatten().flatten();
     entries
         .filter_map(|entry| {
-            let metadata = entry.metadata().ok()?;
-            Some(if metadata.is_dir() { blocks_used(&entry.path()) } else { metadata.blocks() * 512 })
+            let file = entry.metadata().ok()?;
+            Some(match file.is_dir() {
+                true => blocks_used(&entry.path()),
+                false => (file.blocks() * 512).min(file.len().next_multiple_of(file.blksize().max(1))),
+            })
         })
         .sum()
 }
@@ -101,18 +91,16 @@ impl IntakePolicy {
     }
 
     pub fn decide(&mut self, now: Instant, space: Space) -> Intake {
-        let reserve = (space.total / 20).min(RESERVE_MAX);
-        let is_past = |percent: u64, reserves: u64| {
-            space.used + space.reserved > self.cap / 100 * percent || space.free < reserve * reserves
-        };
+        let is_past =
+            |percent, margins| space.is_past_share(self.cap, percent) || space.has_fewer_margins(margins);
         let is_held = self.closed_until.is_some_and(|until| now < until);
         let intake = match self.intake {
-            _ if is_past(95, 0) => Intake::Spent,
-            Intake::Spent if is_past(90, 0) => Intake::Spent,
-            _ if is_past(90, 1) => Intake::Closed,
-            Intake::Closed | Intake::Spent if is_held || is_past(70, 2) => Intake::Closed,
-            _ if is_past(70, 2) => Intake::Full,
-            Intake::Full if is_past(60, 3) => Intake::Full,
+            _ if is_past(95, 1) => Intake::Spent,
+            Intake::Spent if space.is_cramped(self.cap) => Intake::Spent,
+            _ if space.is_cramped(self.cap) => Intake::Closed,
+            Intake::Closed | Intake::Spent if is_held || is_past(70, 4) => Intake::Closed,
+            _ if is_past(70, 4) => Intake::Full,
+            Intake::Full if is_past(60, 6) => Intake::Full,
             _ => Intake::Open,
         };
         if intake.is_closed() && !self.intake.is_closed() {
@@ -120,7 +108,7 @@ impl IntakePolicy {
             self.hold = if is_relapse { (self.hold * 4).min(HOLD_MAX) } else { HOLD_MIN };
         }
         // The hold runs from when there is room again, since making room can take longer than the hold.
-        if intake.is_closed() && is_past(70, 2) {
+        if intake.is_closed() && is_past(70, 4) {
             self.closed_until = Some(now + self.hold);
         }
         self.intake = intake;
@@ -132,10 +120,10 @@ impl IntakePolicy {
             Intake::Open => return None,
             Intake::Full => "takes no new ranges",
             Intake::Closed => "is handing its ranges to others",
-            Intake::Spent => "refuses puts to the ranges that no other node has room for",
+            Intake::Spent => "is full, and refuses puts to the ranges that no other node has room for",
         };
-        let [used, reserved, cap, free] =
-            [space.used, space.reserved, self.cap, space.free].map(|bytes| ByteSize(bytes).display().si());
+        let [used, reserved, cap, free] = [space.used - space.held, space.reserved, self.cap, space.free]
+            .map(|bytes| ByteSize(bytes).display().si());
         Some(format!(
             "disk space is low ({used} used and {reserved} kept for compaction, of the {cap} allowed; {free} free), \
              so this node {effect}; free some space or raise --max-disk"
@@ -174,9 +162,14 @@ mod tests {
     }
 
     #[test]
-    fn a_filling_disk_closes_the_node_whatever_its_cap() {
-        let space = Space { free: 100 << 20, ..using(1) };
-        assert_eq!(IntakePolicy::new(GB).decide(Instant::now(), space), Intake::Closed);
+    fn a_filling_disk_closes_the_node_and_then_refuses_puts_whatever_its_cap() {
+        let decide = |free: u64, held: u64| {
+            let space = Space { free: free << 20, reserved: 100 << 20, held: held << 20, ..using(20) };
+            IntakePolicy::new(GB).decide(Instant::now(), space)
+        };
+        let decisions =
+            [decide(1100, 100), decide(600, 100), decide(300, 100), decide(300, 0), decide(100, 100)];
+        assert_eq!(decisions, [Intake::Open, Intake::Full, Intake::Closed, Intake::Spent, Intake::Spent]);
     }
 
     #[test]

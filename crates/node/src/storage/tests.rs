@@ -105,16 +105,18 @@ fn removed_rows_stop_taking_space() {
     let Store { reader, mut writer, mut keeper } = open(folder.path(), None, false).unwrap();
     commit(&mut writer, &records).unwrap();
     keeper.flush().unwrap();
-    let gauges = Arc::new(Gauges { written: AtomicU64::new(0), record_bytes: AtomicU64::new(2_000_000) });
-    let mut upkeep = Upkeep::new(keeper, reader, Pinned::open(folder.path()).unwrap(), Arc::clone(&gauges));
-    let before = upkeep.review().unwrap().used;
+    let gauges = Arc::new(Gauges { record_bytes: 2_000_000.into(), ..Gauges::default() });
+    let meter = Meter::new(reader.clone(), Pinned::open(folder.path()).unwrap(), DISK_CAP_MIN);
+    let mut upkeep = Upkeep::new(keeper, reader, meter.into(), Arc::clone(&gauges));
+    let taken = |space: Space| space.used - space.held;
+    let before = taken(upkeep.review().unwrap());
     commit(&mut writer, records.keys().map(|row| (row, &None))).unwrap();
     gauges.record_bytes.store(0, Ordering::Relaxed);
     for _ in 0..2 {
         upkeep.review().unwrap();
         while upkeep.work().unwrap() {}
     }
-    let after = upkeep.review().unwrap().used;
+    let after = taken(upkeep.review().unwrap());
     assert!(after < before / 10, "{after} of {before} bytes remain");
 }
 

@@ -5,15 +5,17 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use ringkeep_store::{Keeper, Reader, Scrub};
+use ringkeep_store::{Keeper, Reader, Scrub, Usage};
 use tokio::sync::mpsc;
 
+use super::meter::Meter;
 use super::space::Space;
 use super::{DiskEvent, Result, to_core};
-use crate::pinned::Pinned;
 use crate::trim;
 
 const INTERVAL: Duration = Duration::from_secs(2);
+/// A folder that nothing was written to is walked this often, for files that others have added or removed.
+const IDLE_WALK_INTERVAL: Duration = Duration::from_secs(30);
 const SCRUB_BYTES_A_STEP: u64 = 4 << 20;
 /// After a pass the scrub rests long enough to average this many bytes a second: a gigabyte in three hours.
 const SCRUB_RATE: u64 = 100_000;
@@ -25,7 +27,10 @@ const BUSY_BYTES: u64 = 16 << 10;
 const BURST_BYTES: u64 = 64 << 10;
 
 /// What other threads tell the upkeep.
+#[derive(Default)]
 pub struct Gauges {
+    /// The bytes of the values that were written since the store was last quiet.
+    pub burst: AtomicU64,
     /// The bytes of the values that were written since the upkeep last looked.
     pub written: AtomicU64,
     /// What the records take now.
@@ -35,7 +40,11 @@ pub struct Gauges {
 pub struct Upkeep {
     keeper: Keeper,
     reader: Reader,
-    data: Pinned,
+    meter: Arc<Meter>,
+    space: Space,
+    /// The store as it was at the last walk of the folder.
+    walked: Usage,
+    walk_at: Instant,
     gauges: Arc<Gauges>,
     record_bytes: u64,
     burst_bytes: u64,
@@ -45,12 +54,15 @@ pub struct Upkeep {
 }
 
 impl Upkeep {
-    pub fn new(keeper: Keeper, reader: Reader, data: Pinned, gauges: Arc<Gauges>) -> Upkeep {
+    pub fn new(keeper: Keeper, reader: Reader, meter: Arc<Meter>, gauges: Arc<Gauges>) -> Upkeep {
         let (scrub, scrub_at) = (Scrub::default(), Instant::now());
         Upkeep {
             keeper,
             reader,
-            data,
+            meter,
+            space: Space::default(),
+            walked: Usage::default(),
+            walk_at: Instant::now(),
             gauges,
             record_bytes: 0,
             burst_bytes: 0,
@@ -85,20 +97,39 @@ impl Upkeep {
 
     /// Takes one step of flushing or merging, if any is due.
     pub fn work(&mut self) -> Result<bool> {
-        Ok(self.keeper.flush_if_due()? || self.keeper.merge_if_due(self.is_quiet)?)
+        let has_worked = self.keeper.flush_if_due()? || self.keeper.merge_if_due(self.is_quiet)?;
+        if has_worked {
+            // At once, so that the reserve gets the room that the step has freed before another program does.
+            self.measure()?;
+        }
+        Ok(has_worked)
+    }
+
+    fn measure(&mut self) -> Result<()> {
+        self.space = self.meter.measure(self.gauges.burst.load(Ordering::Relaxed))?;
+        Ok(())
     }
 
     pub fn review(&mut self) -> Result<Space> {
-        self.keeper.check_files_exist()?;
         self.keeper.close_retired();
         self.follow_bursts()?;
+        let usage = self.reader.usage();
+        if usage != self.walked
+            || Instant::now() >= self.walk_at
+            || self.meter.has_changed_since(self.space)?
+        {
+            self.keeper.check_files_exist()?;
+            self.measure()?;
+            self.walked = usage;
+            self.walk_at = Instant::now() + IDLE_WALK_INTERVAL;
+        }
         if Instant::now() >= self.scrub_at && self.scrub.step(&self.keeper, SCRUB_BYTES_A_STEP)? {
             let rest = Duration::from_secs(self.reader.usage().table_bytes / SCRUB_RATE);
             (self.scrub, self.scrub_at) =
                 (Scrub::default(), Instant::now() + rest.clamp(SCRUB_REST_MIN, SCRUB_REST_MAX));
         }
         trim::now_and_then();
-        Ok(Space::measure(&self.data, self.reader.usage())?)
+        Ok(self.space)
     }
 
     fn follow_bursts(&mut self) -> Result<()> {
@@ -109,7 +140,10 @@ impl Upkeep {
         self.is_quiet = change <= BUSY_BYTES;
         if !self.is_quiet {
             self.burst_bytes += change;
-        } else if std::mem::take(&mut self.burst_bytes) > BURST_BYTES {
+            return Ok(());
+        }
+        self.gauges.burst.store(0, Ordering::Relaxed);
+        if std::mem::take(&mut self.burst_bytes) > BURST_BYTES {
             self.keeper.flush()?;
             trim::now();
         }

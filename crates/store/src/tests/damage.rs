@@ -67,7 +67,7 @@ fn a_file_that_is_missing_empty_cut_zeroed_or_unreadable_is_noticed() {
             let disk = disk.after_kill();
             harm(&disk, &name);
             // A power cut may leave the witness so, and the first page of a table may be void.
-            let is_harmless = (name == "witness" && nth == 3) || (name.ends_with(".table") && nth == 4);
+            let is_harmless = (name == "witness" && nth >= 3) || (name.ends_with(".table") && nth == 4);
             assert!(is_noticed(&disk, &rows) || is_harmless, "harm {nth} to {name}");
         }
     }
@@ -91,6 +91,25 @@ fn a_journal_that_has_lost_its_tail_or_its_middle_is_refused() {
     disk.state().file(&newest).cached[PAGE + 40] ^= 1;
     disk.state().file(&older).cached.truncate(2 * PAGE);
     assert!(matches!(reopen(&disk), Err(Error::Damaged(_))));
+}
+
+#[test]
+fn an_unreadable_page_is_damage_in_a_synced_batch_and_a_torn_write_after_the_last() {
+    let (disk, rows) = used_disk();
+    let newest = disk.list().unwrap().into_iter().rfind(|name| name.ends_with(".jnl")).unwrap();
+    let pages = disk.state().file(&newest).cached.iter().rposition(|byte| *byte != 0).unwrap() / PAGE + 1;
+    let hastily = |disk: &Disk| open(Box::new(disk.clone()), None, SMALL).err();
+    for page in 0..pages + 3 {
+        let disk = disk.after_kill();
+        disk.state().file(&newest).unreadable_page = Some(page);
+        assert!(matches!(hastily(&disk), Some(Error::Unreadable(_))), "page {page}");
+        if page < pages {
+            assert!(matches!(reopen(&disk), Err(Error::Damaged(_) | Error::Unreadable(_))), "page {page}");
+        } else {
+            assert!(scan(&reopen(&disk).unwrap().reader, ALL).unwrap() == rows, "page {page}");
+            assert_eq!(hastily(&disk), None, "page {page} was not mended");
+        }
+    }
 }
 
 fn salvaged(disk: &Disk) -> Rows {

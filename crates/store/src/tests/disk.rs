@@ -80,7 +80,8 @@ impl Disk {
         Disk(Arc::new(Mutex::new(State { calls: 0, fail_from: None, ..self.state().clone() })))
     }
 
-    /// Each unsynced name is kept or lost. Each unsynced page is kept, lost, half written or filled with noise.
+    /// Each unsynced name is kept or lost. Each unsynced page is kept, lost, half written or filled with noise,
+    /// and one in each file may be unreadable.
     pub fn after_power_cut(&self, random: &mut Rng) -> Disk {
         let (old, mut new) = (self.state(), State::default());
         let luck = [0.0, 0.5, 0.9, 1.0][random.usize(..4)];
@@ -90,7 +91,7 @@ impl Disk {
             .filter(|_| random.bool())
             .for_each(|renaming| apply(&mut names, renaming.clone()));
         for (name, inode) in names {
-            let Inode { cached, stored, dirty, .. } = &old.inodes[inode];
+            let Inode { cached, stored, dirty, unreadable_page, .. } = &old.inodes[inode];
             let mut bytes = stored.clone();
             let is_grown = random.f64() < luck;
             bytes.resize(if is_grown { cached.len() } else { random.usize(stored.len()..=cached.len()) }, 0);
@@ -105,7 +106,14 @@ impl Disk {
                 }
             }
             new.names.insert(name, new.inodes.len());
-            new.inodes.push(Inode { cached: bytes.clone(), stored: bytes, ..Inode::default() });
+            let unreadable_page =
+                unreadable_page.or(random.choice(dirty).copied().filter(|_| random.u8(..4) == 0));
+            new.inodes.push(Inode {
+                cached: bytes.clone(),
+                stored: bytes,
+                unreadable_page,
+                ..Inode::default()
+            });
         }
         new.stored_names = new.names.clone();
         Disk(Arc::new(Mutex::new(new)))
@@ -182,9 +190,21 @@ impl File for Open {
 
     fn write(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let (inode, start) = (&mut self.0.change()?.inodes[self.1], offset as usize);
+        match inode.unreadable_page.map(|page| page * PAGE) {
+            Some(bad) if start <= bad && bad + PAGE <= start + bytes.len() => inode.unreadable_page = None,
+            // The rest of the page would have to be read first.
+            Some(bad) if start < bad + PAGE && bad < start + bytes.len() => {
+                return Err(rustix::io::Errno::IO.into());
+            }
+            _ => {}
+        }
         inode.cached.resize(inode.cached.len().max(start + bytes.len()), 0);
         inode.cached[start..][..bytes.len()].copy_from_slice(bytes);
         inode.dirty.extend(start / PAGE..(start + bytes.len()).div_ceil(PAGE));
+        Ok(())
+    }
+
+    fn trim(&self) -> io::Result<()> {
         Ok(())
     }
 

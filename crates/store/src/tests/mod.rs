@@ -50,7 +50,7 @@ fn new_disk() -> Disk {
 }
 
 fn reopen(disk: &Disk) -> Result<Store> {
-    open(Box::new(disk.clone()), None, SMALL)
+    open_past_torn_pages(Box::new(disk.clone()), None, SMALL)
 }
 
 fn commit(store: &mut Store, changes: &Changes) -> Result<()> {

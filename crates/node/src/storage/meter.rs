@@ -1,0 +1,79 @@
+//! Measures the data folder, and keeps its reserve as large as the store needs to go on without puts.
+
+use std::io;
+use std::path::Path;
+use std::sync::{Mutex, PoisonError};
+
+use ringkeep_store::{CRAMPED_GARBAGE_SHARE, Reader, Reserve, is_full};
+
+use super::space::{Space, blocks_used};
+use crate::pinned::Pinned;
+
+/// For writes that were taken before the node closed. They are written twice, to a journal and to tables.
+const IN_FLIGHT_BYTES: u64 = 16 << 20;
+/// Enough for a cramped store's journals. The reserve changes by multiples of it.
+const RESERVE_MIN: u64 = 4 << 20;
+/// The folder is measured whenever this share of the cap has been written, so speed can't carry it past.
+const MEASUREMENTS_A_CAP: u64 = 256;
+
+pub fn reserve_in(data: &Path) -> Reserve {
+    Reserve(data.join("reserve"))
+}
+
+pub struct Meter {
+    reader: Reader,
+    data: Pinned,
+    reserve: Reserve,
+    cap: u64,
+    /// What the reserve has held and still needs. It may take that back even from a disk that is nearly full.
+    owned: Mutex<u64>,
+}
+
+impl Meter {
+    pub fn new(reader: Reader, data: Pinned, cap: u64) -> Meter {
+        let reserve = reserve_in(&data);
+        Meter { reader, owned: Mutex::new(reserve.held()), data, reserve, cap }
+    }
+
+    /// How much may be written between two measurements.
+    pub fn interval(&self) -> u64 {
+        (self.cap / MEASUREMENTS_A_CAP).min(IN_FLIGHT_BYTES / 4)
+    }
+
+    pub fn held(&self) -> u64 {
+        self.reserve.held()
+    }
+
+    /// Whether the disk has filled or emptied, or the folder has moved, so that `space` is worth taking again.
+    pub fn has_changed_since(&self, space: Space) -> io::Result<bool> {
+        let now = Space::of_disk(&self.data)?;
+        Ok(now.free.abs_diff(space.free) > now.margin() / 16
+            || self.data.is_displaced() != space.is_displaced)
+    }
+
+    /// `burst` is what has been written since the store was last quiet.
+    pub fn measure(&self, burst: u64) -> io::Result<Space> {
+        let mut owned = self.owned.lock().unwrap_or_else(PoisonError::into_inner);
+        let (store, disk, held) = (self.reader.usage(), Space::of_disk(&self.data)?, self.held());
+        let used = blocks_used(&self.data).saturating_sub(held).max(store.table_bytes + store.journal_bytes);
+        // Deletes add rows until a merge is due.
+        let upkeep = store.merge_bytes + store.table_bytes / CRAMPED_GARBAGE_SHARE;
+        let reserved = 2 * IN_FLIGHT_BYTES + store.journal_bytes + upkeep;
+
+        let need = RESERVE_MIN + 2 * burst.min(IN_FLIGHT_BYTES) + store.flush_bytes + upkeep;
+        let under_cap = self.cap.saturating_sub(used + reserved);
+        let wanted = (need.min(under_cap) / RESERVE_MIN).max(1) * RESERVE_MIN;
+        let room = held + disk.free;
+        let target = wanted.min(room.saturating_sub(disk.margin() / 2).max(room.min(*owned)));
+        // A file system that can't hold room goes without. One that refuses is full, as under a quota.
+        let is_refused = target != held && self.reserve.hold(target).is_err_and(|error| is_full(&error));
+        let held = self.held();
+        *owned = wanted.min(held.max(*owned));
+
+        let free = if is_refused { 0 } else { room.saturating_sub(held) };
+        let space =
+            Space { used: used + held, reserved, held, free, is_displaced: self.data.is_displaced(), ..disk };
+        self.reader.set_cramped(space.is_cramped(self.cap));
+        Ok(space)
+    }
+}
