@@ -1,6 +1,7 @@
 #!/bin/sh
 # Builds dist/ringkeep_VERSION_ARCH.deb and prints its path. Needs cargo and dpkg-dev.
 # With an argument, it packages that binary rather than building one. build.sh makes the static ones for releases.
+# DEB_MAINTAINER is your name and address, as "Name <address>".
 set -eu
 umask 022
 root=$(realpath "$(dirname "$0")/..")
@@ -25,9 +26,14 @@ trap 'rm -rf "$work"' EXIT
 stage=$work/debian/ringkeep
 install -D --strip --strip-program="$strip" "$binary" "$stage/usr/bin/ringkeep"
 install -D -m 644 -t "$stage/lib/systemd/system" "$root/packaging/ringkeep.service"
-install -D -m 644 -t "$stage/etc/ringkeep" "$root/packaging/node.toml"
+install -d "$stage/etc/ringkeep"
+install -D -m 644 -t "$stage/usr/share/ringkeep" "$root/packaging/node.toml"
 install -D -m 644 -t "$stage/usr/share/doc/ringkeep" "$root"/docs/*.md
-install -m 644 "$root/LICENSE" "$stage/usr/share/doc/ringkeep/copyright"
+maintainer=${DEB_MAINTAINER:-The Ringkeep project <ringkeep@example.org>}
+"$root/packaging/deb-notes.sh" "$stage/usr/share/doc/ringkeep" "$version" "$maintainer"
+gzip -9n <"$root/CHANGELOG.md" >"$stage/usr/share/doc/ringkeep/CHANGELOG.md.gz"
+install -d "$stage/usr/share/man/man1"
+gzip -9n <"$root/packaging/ringkeep.1" >"$stage/usr/share/man/man1/ringkeep.1.gz"
 for completion in bash:bash-completion/completions/ringkeep zsh:zsh/vendor-completions/_ringkeep \
     fish:fish/vendor_completions.d/ringkeep.fish; do
     "$emulator" "$binary" completions "${completion%:*}" >"$work/completion"
@@ -35,19 +41,21 @@ for completion in bash:bash-completion/completions/ringkeep zsh:zsh/vendor-compl
 done
 
 install -D -t "$stage/DEBIAN" "$root"/packaging/debian/*
-echo /etc/ringkeep/node.toml >"$stage/DEBIAN/conffiles"
 touch "$work/debian/control"
 libraries=
 if readelf --dynamic "$binary" | grep -q NEEDED; then
     libraries="$(cd "$work" && dpkg-shlibdeps -O debian/ringkeep/usr/bin/ringkeep), "
+else
+    install -D -m 644 "$root/packaging/lintian-overrides" "$stage/usr/share/lintian/overrides/ringkeep"
 fi
+(cd "$stage" && find lib usr -type f -exec md5sum {} + >DEBIAN/md5sums)
 cat >"$stage/DEBIAN/control" <<CONTROL
 Package: ringkeep
 Version: $version
 Architecture: $architecture
-Maintainer: ${DEB_MAINTAINER:-The Ringkeep project}
+Maintainer: $maintainer
 Installed-Size: $(du -sk "$stage" | cut -f 1)
-Depends: ${libraries#shlibs:Depends=}init-system-helpers, passwd
+Depends: ${libraries#shlibs:Depends=}passwd
 Section: database
 Priority: optional
 Description: self-organizing, linearizable key-value store on a Chord ring

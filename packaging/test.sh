@@ -1,6 +1,6 @@
 #!/bin/sh
 # Unpacks a Debian package (by default, a fresh one) and runs a ring from it, outside the checkout.
-# A package for another architecture runs under qemu-user-static. PORT is the first of nine free ports.
+# A package for another architecture runs under qemu-user-static. PORT is the first of nine free ports. Needs lintian.
 set -eu
 package=$(realpath "${1:-$("$(dirname "$0")/build-deb.sh")}")
 port=${PORT:-17400}
@@ -38,5 +38,8 @@ ringkeep export --node "127.0.0.1:$((port + 6))" --out backup.zst
 ringkeep import --dry-run backup.zst | sort | cmp - records
 
 # The shipped configuration parses, and says what it lacks.
-ringkeep node --config root/etc/ringkeep/node.toml --data empty 2>&1 | grep -q -- '--join ADDR'
+ringkeep node --config root/usr/share/ringkeep/node.toml --data empty 2>&1 | grep -q -- '--join ADDR'
+# No file of the package is one that an upgrade could ask about.
+[ -z "$(dpkg-deb --ctrl-tarfile "$package" | tar --list | grep conffiles)$(find root/etc -type f)" ]
+lintian --fail-on error,warning "$package"
 echo "$package works"
