@@ -29,6 +29,9 @@ full disk would fill it; but it may take back what it once held.
 A reserve of 4 MiB is a thousand single deletes, at a page each. So a store that is short of room flushes at 1 MiB, and merges at a 64th of garbage where it
 would wait for a quarter. That rewrites up to 64 bytes for each byte freed, and only while the node is closed for lack of room.
 
+A node whose disk fills at once goes from open to spent, and its owners refused a put in the moment before they had unseated it: 1 of 72,471 requests in
+`disk-full`. A put now waits, unless the ring has too few other hosts.
+
 ## Counting on XFS
 
 XFS lends blocks past the end of a growing file until it is closed, and tables stay open. A finished table is now truncated to its own length, which returns

@@ -185,3 +185,17 @@ fn a_member_at_its_disk_cap_stops_only_puts_and_only_until_a_host_is_added() -> 
     ring.fill(20)?;
     ring.finish()
 }
+
+#[test]
+fn a_disk_that_fills_at_once_fails_no_put_while_another_host_has_room() -> Checked {
+    for spent in 0..5 {
+        let mut ring = Ring::formed(1, settings(3), 0..5)?;
+        ring.fill(20)?;
+        ring.world.set_intake(spent, Intake::Spent);
+        for key in 0..200 {
+            assert!(ring.put(key % 5, &format!("k{}", key % 20))?.is_ok(), "put {key}, with {spent} spent");
+        }
+        ring.finish()?;
+    }
+    Ok(())
+}

@@ -116,6 +116,9 @@ impl Requests {
             return true;
         };
         let is_open = claim.takes_requests() && !claim.is_out_of_touch(env);
+        // A spent member soon loses its seat if the ring can spare it, so until then a put only waits.
+        let lacks_room = matches!(job.command, Command::Write(Write { change: Change::Put(_), .. }))
+            && claim.lacks_room(env);
         match job.command {
             Command::Scan { span, limit, keys_only, filter } if is_open && claim.is_in_step() => {
                 self.snapshot(env, claim, job.client, span, (limit, keys_only), filter);
@@ -130,12 +133,14 @@ impl Requests {
                 self.answer(env, job.client, Outcome::TooFewHosts);
                 return true;
             }
-            Command::Write(Write { change: Change::Put(_), .. }) if is_open && claim.lacks_room(env) => {
+            Command::Write(_) if is_open && lacks_room && claim.bearings.is_ring_short_of_hosts => {
                 self.answer(env, job.client, Outcome::NoRoom);
                 return true;
             }
             Command::Write(_) | Command::Get(_)
-                if is_open && (claim.catch_up.knows(job.id) || !kept("fetch-before-the-first-write")) =>
+                if is_open
+                    && !lacks_room
+                    && (claim.catch_up.knows(job.id) || !kept("fetch-before-the-first-write")) =>
             {
                 self.propose(env, claim, job);
                 return true;
