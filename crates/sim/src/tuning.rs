@@ -22,8 +22,7 @@ pub(crate) fn draw(rng: &mut fastrand::Rng, is_strict: bool, has_whole_table: bo
     }
     if rng.bool() {
         tuning.hub_ring_min = pick(rng, &[1, 4]);
-        tuning.hubs_min = pick(rng, &[2, 2, 4, 16]);
-        tuning.hub_listeners_max = pick(rng, &[1, 2, 800]);
+        tuning.hubs_per_key = pick(rng, &[1, 2, 4, 32]);
         tuning.crowded_ring_min = 1;
         tuning.crowd_reads = pick(rng, &[0, 4]);
         tuning.hot_key_reads = pick(rng, &[0, 1, 3]);
@@ -47,7 +46,7 @@ pub(crate) fn draw(rng: &mut fastrand::Rng, is_strict: bool, has_whole_table: bo
             (tuning.admission_window, tuning.entry_held_len_max) = (2, 100_000);
         }
         tuning.hub_askers_max = pick(rng, &[1, 4096]);
-        tuning.flood_reads = pick(rng, &[2, 5, 800]);
+        tuning.hot_share_parts = pick(rng, &[500, 2_000, 2]);
         tuning.session_generation_len = pick(rng, &[1, 3]);
         tuning.disk_backlog_max = pick(rng, &[300, 2_000, 32 << 20]);
         tuning.withheld_max = pick(rng, &[8, 1 << 15]);

@@ -368,7 +368,7 @@ fn a_late_chunk_of_a_copy_does_not_undo_a_write() -> Checked {
 fn a_hub_does_not_answer_from_a_read_that_began_before_the_question() -> Checked {
     let tuning = Tuning {
         hub_ring_min: 1,
-        hubs_min: 2,
+        hubs_per_key: 2,
         crowded_ring_min: 1,
         crowd_reads: 0,
         hot_key_reads: 0,

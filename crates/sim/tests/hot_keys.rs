@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use ringkeep_core::{Message, Version};
+use ringkeep_core::{Message, Tuning, Version};
 use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings, is};
 
 #[test]
@@ -18,20 +18,20 @@ fn a_node_that_has_never_read_a_hot_key_goes_through_its_hub_from_the_first() ->
     Ok(())
 }
 
-/// A ring in which `k0` is hot, a node that is no hub, and the key's version.
+/// A ring in which `k0` is hot, the one node that has not read it, and the key's version.
 fn ring_with_a_hot_key() -> Checked<(Ring, usize, Option<Version>)> {
-    let settings = Settings { table_capacity: 1_000, latency: Latency::Flat(80 * MS), ..Settings::default() };
-    let mut ring = Ring::formed(1, settings, 0..70)?;
+    let tuning = Tuning { crowded_ring_min: 1, ..Tuning::default() };
+    let settings =
+        Settings { tuning, table_capacity: 1_000, latency: Latency::Flat(80 * MS), ..Settings::default() };
+    let mut ring = Ring::formed(1, settings, 0..71)?;
     ring.fill(1)?;
     let written = ring.version(0, "k0")?;
     for entry in (0..70).cycle().take(2_000) {
         ring.begin_get(entry, "k0");
         ring.run_for(MS / 2)?;
     }
-    // Just after another node, so that it is no hub itself.
-    let newcomer = ring.join_at(ring.world.machines[5].id().next(), 70);
-    ring.run_for(10 * SECOND)?;
-    Ok((ring, newcomer, written))
+    ring.run_for(2 * SECOND)?;
+    Ok((ring, 70, written))
 }
 
 /// Gets the hot key while the first message that passes a test is lost, and returns how long that took.

@@ -128,8 +128,8 @@ impl Node {
     }
 
     pub(super) fn serve<T>(&mut self, step: impl FnOnce(&mut Entry, &mut Env) -> T) -> T {
-        let Node { cx, ring, hints, replica, entry, .. } = self;
-        step(entry, &mut Env { cx, ring, hints, replica })
+        let Node { cx, ring, hints, grants, replica, entry, .. } = self;
+        step(entry, &mut Env { cx, ring, hints, grants, replica })
     }
 }
 

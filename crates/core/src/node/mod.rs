@@ -13,7 +13,7 @@ use crate::replica::Replica;
 use crate::replica::disk::{Disk, Meta};
 use crate::replica::leave::{CannotLeave, Departure};
 use crate::ring::{Directory, Overlay};
-use crate::serve::Entry;
+use crate::serve::{Entry, Grants};
 use crate::types::{
     Batch, Contact, Counters, Event, Failure, HostCondition, Intake, Mark, Modes, Notice, Peer, Position,
     Request, Response, Sender, Span, Status, Stop, Store, StoreError, Ticket, Time, ms, secs,
@@ -38,6 +38,7 @@ pub struct Node {
     replica: Replica,
     entry: Entry,
     hints: Routes,
+    grants: Grants,
     /// What the driver has asked for. Leaving, or a stalled disk, overrides it.
     intake: Intake,
     saved_position: Option<Position>,
@@ -84,6 +85,7 @@ impl Node {
             replica,
             entry: Entry::default(),
             hints: Routes::default(),
+            grants: Grants::default(),
             intake,
             saved_position,
             syncing_since: None,

@@ -1,6 +1,6 @@
 //! One entry node and a range of seven imagined members, for the tests of a single state machine.
 
-use super::{Env, LocalReplica};
+use super::{Env, Grants, LocalReplica};
 use crate::context::Context;
 use crate::context::config::Config;
 use crate::context::routes::Routes;
@@ -19,6 +19,7 @@ pub(super) struct Bench {
     pub cx: Context,
     ring: Overlay,
     hints: Routes,
+    grants: Grants,
 }
 
 struct NoReplica;
@@ -64,17 +65,23 @@ pub(super) fn report(seat: u8, seq: u64) -> Report {
     let content = Content::Present { version: record(seq).version, len: 4 };
     let (vote, stamp) = (Vote { seat, fresh: true, blank: false }, Stamp { ballot: Ballot::first(1), seq });
     let state = Some(KeyState { size: SEATS, vote, stamp, content });
-    Report { tag: TAG, state, record: None, route: None, is_hot: false, void_proof: None, is_blank: false }
+    Report { state, ..Report::empty(TAG, None) }
 }
 
 impl Bench {
     pub fn new() -> Bench {
         let mut cx = Context::new(Config::new(peer(99), SEATS, 0), Time(0));
-        Bench { ring: Overlay::new(&mut cx, Vec::new(), false), cx, hints: Routes::default() }
+        Bench {
+            ring: Overlay::new(&mut cx, Vec::new(), false),
+            cx,
+            hints: Routes::default(),
+            grants: Grants::default(),
+        }
     }
 
     pub fn env(&mut self) -> Env<'_> {
-        Env { cx: &mut self.cx, ring: &mut self.ring, hints: &mut self.hints, replica: &NoReplica }
+        let Bench { cx, ring, hints, grants } = self;
+        Env { cx, ring, hints, grants, replica: &NoReplica }
     }
 
     pub fn go_to(&mut self, time: Time) {

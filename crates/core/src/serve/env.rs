@@ -1,5 +1,6 @@
 //! All that serving a request may touch. It has no way to the disk: it asks its own node by message, as any other.
 
+use super::Grants;
 use crate::context::Context;
 use crate::context::routes::Routes;
 use crate::ring::Overlay;
@@ -19,6 +20,7 @@ pub(crate) struct Env<'a> {
     pub ring: &'a mut Overlay,
     /// The routes that replies have mentioned.
     pub hints: &'a mut Routes,
+    pub grants: &'a mut Grants,
     pub replica: &'a dyn LocalReplica,
 }
 

@@ -12,6 +12,7 @@ mod batches;
 #[cfg(test)]
 mod bench;
 mod env;
+mod grants;
 mod hot;
 mod paths;
 mod read;
@@ -25,6 +26,7 @@ use self::admin::{Inquiries, Inquiry};
 use self::admission::{Admission, Decision, Queued};
 use self::batches::{Batches, Wanted};
 pub(crate) use self::env::{Env, LocalReplica};
+pub(crate) use self::grants::Grants;
 use self::hot::{Asker, Gets};
 use self::rounds::{Reader, Rounds};
 use self::write::Forwards;
@@ -164,8 +166,8 @@ impl Entry {
 
     fn begin_rounds(&mut self, env: &mut Env) -> bool {
         let mut has_begun = false;
-        while let Some((tag, round, cached)) = self.rounds.begin_next(env.cx.now) {
-            self.gets.begin(env, (tag, round.id), cached, round.serves_peers());
+        while let Some((tag, round, cached)) = self.rounds.begin_next(env) {
+            self.gets.begin(env, (tag, round.id), cached.record, round.peers());
             has_begun = true;
         }
         has_begun
@@ -174,7 +176,7 @@ impl Entry {
     fn follow_progress(&mut self, env: &mut Env) -> bool {
         let mut has_followed = false;
         loop {
-            if let Some((tag, progress)) = self.gets.poll(env) {
+            if let Some((tag, progress)) = self.gets.poll() {
                 self.follow_get(env, tag, progress);
             } else if let Some(progress) = self.forwards.poll() {
                 self.follow_forward(env, progress);
@@ -187,10 +189,10 @@ impl Entry {
         }
     }
 
-    fn follow_get(&mut self, env: &mut Env, tag: u64, progress: hot::Progress) {
+    fn follow_get(&mut self, env: &mut Env, tag: u64, progress: read::Progress) {
         let Some(round) = self.rounds.get(tag) else { return };
         match progress {
-            hot::Progress::NeedsOwner => {
+            read::Progress::NeedsOwner => {
                 self.forwards.begin(
                     env,
                     Forwarder::Round(tag),
@@ -198,10 +200,7 @@ impl Entry {
                     round.last_deadline(),
                 );
             }
-            hot::Progress::Done { record, is_hot } => {
-                self.gets.note_heat(round.id, is_hot, env.cx.now);
-                self.finish_round(env, tag, record, is_hot);
-            }
+            read::Progress::Done(record) => self.finish_round(env, tag, record),
         }
     }
 
@@ -212,19 +211,18 @@ impl Entry {
             }
             write::Progress::Done(Forwarder::Client(ticket), answer) => self.answer(env, ticket, answer),
             write::Progress::Done(Forwarder::Round(tag), Ok(Response::Written(written))) => {
-                self.finish_round(env, tag, written.previous, false);
+                self.finish_round(env, tag, written.previous);
             }
             write::Progress::Done(Forwarder::Round(_), _) => {}
         }
     }
 
-    fn finish_round(&mut self, env: &mut Env, tag: u64, record: Option<Record>, is_hot: bool) {
-        self.gets.cancel(tag);
-        let Some(round) = self.rounds.finish(env, tag, record.as_ref()) else { return };
-        // A key with many readers here is hot, though sharing hides that from its members.
-        let is_hot = is_hot || round.readers.len() > 2;
-        for (reader, _) in round.readers {
-            self.answer_reader(env, reader, round.id, Ok(record.as_ref()), is_hot);
+    fn finish_round(&mut self, env: &mut Env, tag: u64, record: Option<Record>) {
+        for (tag, round) in self.rounds.finish(env, tag, record.as_ref()) {
+            self.gets.finish(tag, round.id, env.cx.now);
+            for (reader, _) in round.readers {
+                self.answer_reader(env, reader, round.id, Ok(record.as_ref()));
+            }
         }
     }
 
@@ -234,7 +232,6 @@ impl Entry {
         reader: Reader,
         id: Id,
         found: Result<Option<&Record>, Failure>,
-        is_hot: bool,
     ) {
         match reader {
             Reader::Client { ticket, key, is_counted } => {
@@ -244,7 +241,7 @@ impl Entry {
             Reader::Peer(asker) => {
                 self.peers -= 1;
                 if let Ok(record) = found {
-                    self.gets.tell(env, asker, (id, record), is_hot);
+                    self.gets.tell(env, asker, id, record);
                 }
             }
             Reader::ReadBack(serial) => self.forwards.handle_read_back(env, serial, found.ok().flatten()),
@@ -280,11 +277,11 @@ impl Entry {
             ToEntry::Declined { batch, index } => self.batches.handle_declined(env, batch, index),
             ToEntry::Inspected { tag, status } => self.inquiries.finish(tag, Ok(Response::Status(status))),
             ToEntry::Ask { tag, id, have, .. } => {
-                if self.peers < env.cx.config.tuning.hub_askers_max && env.ring.is_joined() {
+                let mut asker = Asker { contact: from.contact, tag, have };
+                let has_room = self.peers < env.cx.config.tuning.hub_askers_max && env.ring.is_joined();
+                if self.gets.take(env, &mut asker, self.rounds.memory(id, env.cx.now), has_room) {
                     self.peers += 1;
                     let deadline = env.cx.pace.real_now() + env.cx.config.deadline;
-                    let mut asker = Asker { contact: from.contact, tag, have };
-                    self.gets.acknowledge(env, &mut asker, self.rounds.memory(id));
                     self.rounds.join(env, id, Reader::Peer(asker), deadline);
                 }
             }
@@ -336,7 +333,6 @@ impl Entry {
 
     /// Answers whatever has reached its deadline. The node's alarm is set for the next.
     pub fn handle_tick(&mut self, env: &mut Env) {
-        self.gets.handle_tick(env);
         for ticket in self.admission.expire(env) {
             self.deliver(env, ticket, Err(Failure::Overloaded));
         }
@@ -347,7 +343,7 @@ impl Entry {
                 self.gets.cancel(tag);
             }
             let failure = env.why_unavailable(id);
-            self.answer_reader(env, reader, id, Err(failure), false);
+            self.answer_reader(env, reader, id, Err(failure));
         }
         self.forwards.expire(env, |forwarder| match forwarder {
             Forwarder::Client(_) => true,

@@ -8,26 +8,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::Env;
 use super::agenda::{Agenda, Timed};
-use super::hot::{Asker, Memory, hub_count};
+use super::hot::{Asker, Memory};
 use crate::context::pace::RealTime;
-use crate::types::{Id, Recent, Record, Ticket, Time, kept, ms};
+use crate::types::{Id, Recent, Record, Ticket, Time, kept, secs};
 
-/// However many clients ask for one key, its members get about this many reads from this node in one timeout.
-const ROUNDS_PER_TIMEOUT: u32 = 8;
-/// A key that keeps changing gets one round in this time for each of its bytes, within a limit.
-const CHANGING_GAP_PER_BYTE: Duration = Duration::from_micros(200);
-const CHANGING_GAP_MAX: Duration = ms(150);
-/// What one round takes of the time that a key's members have for all hubs together. They then answer 3,000 a
-/// second, which is a third of a home uplink. A changing record is sent anew in each round.
-const READ_COST: Duration = Duration::from_micros(330);
-const READ_COST_PER_BYTE: Duration = Duration::from_nanos(500);
-const UNDER_WAY_USUAL: u32 = 6;
-/// So many rounds may run ahead of a hub's share.
-const BURST: u32 = 8;
-const PACED_KEYS_MAX: usize = 256;
+/// However many readers a key has here, it gets about this many rounds in one timeout.
+const ROUNDS_PER_TIMEOUT: u32 = 16;
+const GAP_MAX: Duration = secs(1);
+/// A record that has stood for so long will likely be found again.
+const STEADY_AFTER: Duration = secs(1);
 const CACHE_ENTRY_COST: usize = 150;
 
 /// Who waits for a key's record.
@@ -49,8 +42,9 @@ pub(super) struct Round {
 }
 
 impl Round {
-    pub fn serves_peers(&self) -> bool {
-        self.readers.iter().any(|(reader, _)| matches!(reader, Reader::Peer { .. }))
+    /// How many of its readers are other nodes.
+    pub fn peers(&self) -> usize {
+        self.readers.iter().filter(|(reader, _)| matches!(reader, Reader::Peer { .. })).count()
     }
 
     pub fn last_deadline(&self) -> RealTime {
@@ -66,26 +60,17 @@ impl Timed for Round {
 
 struct Cached {
     record: Record,
-    /// A bit for each of the last rounds, set if it found the record changed.
-    changes: u8,
-}
-
-impl Cached {
-    /// Whether the next round will likely find yet another record, and the members at odds.
-    fn is_changing(&self) -> bool {
-        self.changes.count_ones() >= 2
-    }
+    /// When the record was first found.
+    since: Time,
 }
 
 #[derive(Default)]
 pub(super) struct Rounds {
     rounds: Agenda<Round>,
-    /// Each key's last round, begun or not, and how many rounds the key has.
-    latest: FxHashMap<Id, (u64, u32)>,
+    /// Each key's rounds, oldest first. Only the last may not have begun.
+    of_key: FxHashMap<Id, SmallVec<[u64; 2]>>,
     /// Records read lately. They spare bytes, never a round.
     cache: Recent<Id, Cached>,
-    /// When the rounds that this node has made of a key as a hub will have been paid for.
-    paid_at: Recent<Id, Time>,
 }
 
 impl Rounds {
@@ -95,85 +80,85 @@ impl Rounds {
 
     /// Whether a get of a key would share rounds that are paced already, and so cost the ring nothing.
     pub fn is_pacing(&self, env: &Env, key: &[u8]) -> bool {
-        !env.cx.links.is_on_one_network() && self.latest.contains_key(&Id::of_key(key))
+        !env.cx.links.is_on_one_network() && self.of_key.contains_key(&Id::of_key(key))
+    }
+
+    fn last(&self, id: Id) -> Option<(u64, &Round)> {
+        let tag = *self.of_key.get(&id)?.last()?;
+        Some((tag, self.rounds.get(tag)?))
     }
 
     pub fn join(&mut self, env: &mut Env, id: Id, reader: Reader, deadline: RealTime) {
-        let latest = self.latest.get(&id).and_then(|(tag, _)| Some((*tag, self.rounds.get(*tag)?)));
         let may_be_stale = !kept("a-hub-reads-after-the-question") && matches!(reader, Reader::Peer { .. });
-        let begin_at = match latest {
-            Some((tag, round)) if !round.has_begun || may_be_stale => {
-                self.rounds.update(tag, |round| round.readers.push((reader, deadline)));
-                return;
-            }
-            _ if env.cx.links.is_on_one_network() => env.cx.now,
-            _ if matches!(reader, Reader::Peer(_)) => {
-                let under_way = self.latest.get(&id).map_or(0, |(_, count)| *count);
-                self.next_turn(env, id, under_way)
-            }
-            Some((_, round)) => round.begin_at + self.gap(env, id),
-            None => env.cx.now,
-        };
-        let tag = env.cx.next_serial();
-        let (latest, count) = self.latest.entry(id).or_default();
-        (*latest, *count) = (tag, *count + 1);
+        if let Some((tag, _)) = self.last(id).filter(|(_, round)| !round.has_begun || may_be_stale) {
+            self.rounds.update(tag, |round| round.readers.push((reader, deadline)));
+            return;
+        }
+        let (tag, begin_at) = (env.cx.next_serial(), self.next_turn(env, id));
+        self.of_key.entry(id).or_default().push(tag);
         self.rounds.insert(tag, Round { id, readers: vec![(reader, deadline)], begin_at, has_begun: false });
     }
 
-    fn changing_len(&self, id: Id) -> u32 {
-        self.cache.peek(&id).filter(|cached| cached.is_changing()).map_or(0, |it| it.record.len() as u32)
-    }
-
-    fn gap(&self, env: &Env, id: Id) -> Duration {
-        let for_bytes = (CHANGING_GAP_PER_BYTE * self.changing_len(id)).min(CHANGING_GAP_MAX);
-        for_bytes.max(env.cx.links.stranger_timeout() / ROUNDS_PER_TIMEOUT)
-    }
-
-    /// A hub's round begins at once, until the hub has used up its share of what the key's members can answer.
-    /// Rounds that pile up show that they can answer less.
-    fn next_turn(&mut self, env: &Env, id: Id, under_way: u32) -> Time {
-        let on_uplinks = READ_COST + READ_COST_PER_BYTE * self.changing_len(id);
-        let share = (on_uplinks * hub_count(env) as u32).min(CHANGING_GAP_MAX);
-        let excess = share * under_way.saturating_sub(UNDER_WAY_USUAL).min(BURST);
-        let paid_at = self.paid_at.touch(id, PACED_KEYS_MAX, Time::default, |_| 1);
-        let wait = (*paid_at - env.cx.now).saturating_sub(share * BURST);
-        *paid_at = env.cx.now.max(*paid_at) + share + excess;
-        env.cx.now + wait
+    /// When a key's next round may begin. The longer the oldest has been overdue, the fewer follow it.
+    fn next_turn(&self, env: &Env, id: Id) -> Time {
+        if env.cx.links.is_on_one_network() {
+            return env.cx.now;
+        }
+        let granted = env.grants.next_round(id, env.cx.config.replicas).max(env.cx.now);
+        let rounds = self.of_key.get(&id).into_iter().flatten().filter_map(|tag| self.rounds.get(*tag));
+        let mut begun = rounds.filter(|round| round.has_begun).map(|round| round.begin_at);
+        let Some(oldest) = begun.next() else { return granted };
+        let timeout = env.cx.links.stranger_timeout();
+        let overdue = (env.cx.now - oldest).saturating_sub(timeout);
+        granted.max(
+            begun.next_back().unwrap_or(oldest) + (overdue / 2).clamp(timeout / ROUNDS_PER_TIMEOUT, GAP_MAX),
+        )
     }
 
     /// Closes a round whose time has come to new readers. The caller must now get its key.
-    pub fn begin_next(&mut self, now: Time) -> Option<(u64, &Round, Memory)> {
-        let tag = self.rounds.first_due(now)?;
+    pub fn begin_next(&mut self, env: &mut Env) -> Option<(u64, &Round, Memory)> {
+        let tag = self.rounds.first_due(env.cx.now)?;
         self.rounds.update(tag, |round| round.has_begun = true);
         let round = self.rounds.get(tag)?;
-        Some((tag, round, self.memory(round.id)))
+        env.grants.note_round(round.id, env.cx.now);
+        Some((tag, round, self.memory(round.id, env.cx.now)))
     }
 
-    pub fn memory(&self, id: Id) -> Memory {
+    pub fn memory(&self, id: Id, now: Time) -> Memory {
         let cached = self.cache.peek(&id);
-        let is_changing = cached.is_some_and(|cached| cached.is_changing());
-        Memory { record: cached.map(|cached| cached.record.clone()), is_changing }
+        let is_steady = cached.is_some_and(|cached| now - cached.since >= STEADY_AFTER);
+        Memory { record: cached.map(|cached| cached.record.clone()), is_steady }
     }
 
-    pub fn finish(&mut self, env: &Env, tag: u64, record: Option<&Record>) -> Option<Round> {
-        let round = self.remove(tag)?;
-        let budget = env.cx.config.tuning.entry_cache_budget;
-        if let Some(record) = record.filter(|record| record.len() < budget / 8)
+    /// Ends a round and the earlier ones of its key, whose readers also came before it began.
+    pub fn finish(&mut self, env: &Env, tag: u64, record: Option<&Record>) -> SmallVec<[(u64, Round); 1]> {
+        let Some(&Round { id, .. }) = self.rounds.get(tag) else { return SmallVec::new() };
+        let tags: SmallVec<[u64; 2]> = self.of_key[&id].iter().copied().take_while(|it| *it <= tag).collect();
+        let finished: SmallVec<[(u64, Round); 1]> =
+            tags.into_iter().filter_map(|tag| Some((tag, self.remove(tag)?))).collect();
+        if let Some((waiting, _)) = self.last(id).filter(|(_, round)| !round.has_begun) {
+            let turn = self.next_turn(env, id);
+            self.rounds.update(waiting, |round| round.begin_at = round.begin_at.min(turn));
+        }
+        let (budget, now) = (env.cx.config.tuning.entry_cache_budget, env.cx.now);
+        let is_hub = finished.iter().any(|(_, round)| round.peers() > 0);
+        if let Some(record) = record.filter(|record| is_hub || record.len() < budget / 8)
             && !env.cx.links.is_on_one_network()
         {
-            let new = || Cached { record: record.clone(), changes: 0 };
-            let cached = self.cache.touch(round.id, budget, new, |it| it.record.len() + CACHE_ENTRY_COST);
-            cached.changes = cached.changes << 1 | u8::from(cached.record.version != record.version);
-            cached.record = record.clone();
+            let new = || Cached { record: record.clone(), since: now };
+            let cached = self.cache.touch(id, budget, new, |it| it.record.len() + CACHE_ENTRY_COST);
+            if cached.record.version != record.version {
+                *cached = new();
+            }
         }
-        Some(round)
+        finished
     }
 
     fn remove(&mut self, tag: u64) -> Option<Round> {
         let round = self.rounds.remove(tag)?;
-        if let Entry::Occupied(mut key) = self.latest.entry(round.id) {
-            key.get_mut().1 -= 1;
-            if key.get().1 == 0 {
+        if let Entry::Occupied(mut key) = self.of_key.entry(round.id) {
+            key.get_mut().retain(|other| *other != tag);
+            if key.get().is_empty() {
                 key.remove();
             }
         }

@@ -14,9 +14,11 @@ pub struct Features(#[n(0)] pub u64);
 impl Features {
     /// Every node that is admitted has these. Release 0.2.0 still looks for them.
     const SINCE_0_2: Features = Features(0b1_0011_1001);
+    /// It passes on word that a key is hot.
+    pub const HOT_WORD: Features = Features(1 << 13);
 
     /// All that this version has.
-    pub const CURRENT: Features = Features::all_of(&[Features::SINCE_0_2]);
+    pub const CURRENT: Features = Features::all_of(&[Features::SINCE_0_2, Features::HOT_WORD]);
 
     pub const fn all_of(list: &[Features]) -> Features {
         match list {

@@ -15,9 +15,8 @@ pub struct Tuning {
 
     /// In a smaller ring there are no hubs, as each node's own combining is enough.
     pub hub_ring_min: usize,
-    pub hubs_min: usize,
-    /// Twice what a hub has on average, at most.
-    pub hub_listeners_max: usize,
+    /// How many hubs a hot key has, while none of them is busy.
+    pub hubs_per_key: usize,
     /// The most gets that a hub has in hand for other nodes.
     pub hub_askers_max: usize,
     /// Reads in a second, of all keys, that would have a member meet 2,700 strangers in half a minute. With its
@@ -27,8 +26,8 @@ pub struct Tuning {
     pub crowded_ring_min: usize,
     /// In a crowd, the keys with more reads in a second than this are hot.
     pub hot_key_reads: u16,
-    /// Reads of one key in a second whose replies would take a tenth of a home uplink.
-    pub flood_reads: u16,
+    /// Hot keys may take one part in so many of the uplink of a member, or of a hub.
+    pub hot_share_parts: u32,
     /// Far members all send a record up to this long, so that the nearest quorum is always enough.
     pub short_record_max: u32,
     /// On one network, so many gets of one range that come together go to its owner as a batch.
@@ -78,13 +77,12 @@ impl Default for Tuning {
             large_ring_min: 1500,
 
             hub_ring_min: 64,
-            hubs_min: 16,
-            hub_listeners_max: 400,
+            hubs_per_key: 32,
             hub_askers_max: 4096,
             crowd_reads: 90,
             crowded_ring_min: 4000,
             hot_key_reads: 20,
-            flood_reads: 800,
+            hot_share_parts: 2,
             short_record_max: 1100,
             batch_gets_min: 2,
             entry_cache_budget: 256 << 10,

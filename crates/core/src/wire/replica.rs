@@ -7,6 +7,9 @@ use crate::types::{
     Status, Summary, Version, VoidProof, Vote, Write, Written,
 };
 
+/// About what a message with no record or route in it takes of a line, headers included.
+pub(crate) const SHORT_MESSAGE_LEN: usize = 125;
+
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
 pub enum ToMember {
@@ -65,17 +68,16 @@ pub enum ToEntry {
     #[n(4)] Inspected { #[n(0)] tag: u64, #[n(1)] status: Box<Status> },
     /// Asks a hub to get a key. `have` spares the bytes of a record that the asker holds. Release 0.2.0 needs `wants_ack` set.
     #[n(5)] Ask { #[n(0)] tag: u64, #[n(1)] id: Id, #[n(2)] have: Option<Version>, #[n(3)] #[cbor(default)] wants_ack: bool },
-    #[n(6)] Told { #[n(0)] tag: u64, #[n(1)] told: Told, #[n(2)] is_hot: bool },
+    /// `direct` is as in the members' [`Grant`].
+    #[n(6)] Told { #[n(0)] tag: u64, #[n(1)] told: Told, #[n(2)] is_hot: bool, #[n(3)] direct: Option<u8> },
+    /// How a node of 0.2.0 looks for a hub. It also sends kinds 9, 11 and 12, which are skipped.
     #[n(7)] Hail { #[n(0)] tag: u64 },
     /// Release 0.2.0 needs `acks` set.
-    #[n(8)] Hailed { #[n(0)] tag: u64, #[n(1)] #[cbor(default)] acks: bool },
-    /// The sender has chosen this hub, and wants to hear of hot keys.
-    #[n(9)] Enlist,
-    #[n(10)] HubFull,
-    /// Tells a hub that a key's members call it hot.
-    #[n(11)] FoundHot(#[n(0)] Id),
-    /// From a hub to those that have enlisted.
-    #[n(12)] HotKeys(#[n(0)] Vec<Id>),
+    #[n(8)] Hailed { #[n(0)] tag: u64, #[n(1)] acks: bool },
+    /// The hub has not taken the question, and wants no more for a while. 0.2.0 names none, and answers anyway.
+    #[n(10)] HubFull { #[n(0)] tag: Option<u64> },
+    /// Word that a key is hot, for the receiver to pass on to the other nodes in the span.
+    #[n(32)] Hot { #[n(0)] id: Id, #[n(1)] direct: u8, #[n(2)] span: Span },
     /// The answer to one get of a [`ToOwner::GetMany`].
     #[n(24)] Got { #[n(0)] batch: u64, #[n(1)] index: u8, #[n(2)] record: Option<Record> },
     /// That get, or with no index the whole batch, must be read from the members.
@@ -134,14 +136,16 @@ pub struct Read {
     #[n(4)] pub owner_silent: bool,
     /// A version whose bytes the asker holds.
     #[n(5)] pub have: Option<Version>,
-    /// The asker has another way to the answer, so a flooded member may leave the record out, or not reply.
+    /// The asker has another way to the answer, so a flooded member may refuse it, or not reply.
     #[n(6)] #[cbor(default)] pub may_be_shed: bool,
+    /// How many gets share this read, if the asker is one of a few that read the key and keeps to its [`Grant`].
+    #[n(7)] pub readers: Option<u16>,
 }
 
 impl Read {
     /// Assuming nothing makes every member send its route.
     pub(crate) fn of_route(tag: u64, id: Id, owner_silent: bool) -> Read {
-        Read { tag, id, assumed: 0, len_max: 0, owner_silent, have: None, may_be_shed: false }
+        Read { tag, id, assumed: 0, len_max: 0, owner_silent, have: None, may_be_shed: false, readers: None }
     }
 }
 
@@ -159,6 +163,28 @@ pub struct Report {
     #[n(5)] pub void_proof: Option<VoidProof>,
     /// Why a member has reported no state, for an asker that counts who is left.
     #[cbor(n(6), default, skip_if = "crate::types::codec::is_false")] pub is_blank: bool,
+    /// It comes with `is_hot`, but not from 0.2.0.
+    #[n(7)] pub grant: Option<Grant>,
+    /// The member has no state because this epoch is sealed. It reports again, unasked, once that has ended.
+    #[n(8)] pub sealed: Option<u64>,
+}
+
+impl Report {
+    /// One with nothing in it, which is how a busy member refuses.
+    pub(crate) fn empty(tag: u64, grant: Option<Grant>) -> Report {
+        let (state, record, route, void_proof, is_blank, sealed) = Default::default();
+        Report { tag, state, record, route, is_hot: grant.is_some(), void_proof, is_blank, grant, sealed }
+    }
+}
+
+/// How much a member can take of a hot key's reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Grant {
+    /// The time between two reads by one node.
+    #[n(0)] pub gap_ms: u16,
+    /// How many of each 255 gets in the ring may come to it without a hub.
+    #[n(1)] pub direct: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]

@@ -41,6 +41,7 @@ fn a_get() {
         owner_silent: true,
         have: Some(VERSION),
         may_be_shed: false,
+        readers: None,
     };
     let content = Content::Present { version: VERSION, len: 5 };
     let state = Some(KeyState { size: 7, vote: VOTE, stamp: order().stamp(), content });
@@ -50,6 +51,8 @@ fn a_get() {
         record: Some(record()),
         route: None,
         is_hot: false,
+        grant: None,
+        sealed: None,
         void_proof: None,
         is_blank: false,
     };

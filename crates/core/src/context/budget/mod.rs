@@ -80,7 +80,6 @@ impl Budget {
     }
 
     /// How long a message of that class would wait here now.
-    #[cfg_attr(not(test), allow(dead_code))]
     pub fn wait(&self, class: Class) -> Duration {
         let ahead: usize = self.queues[..=class as usize].iter().map(|queue| queue.len).sum();
         self.time_for(self.overdraft(class) + ahead as f64)

@@ -1,93 +1,163 @@
-//! Which keys this member is asked for so often that their readers should combine.
+//! Which keys this member is asked for too often, and what it grants their readers.
+//!
+//! Hot keys share a part of the uplink. Within a key's share, readers that keep to grants come first.
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::types::{Id, Time, Tuning, secs};
+use crate::context::Context;
+use crate::types::{Id, Time, ms, secs};
+use crate::wire::{Class, Grant, Read, SHORT_MESSAGE_LEN};
 
-const PERIOD: Duration = secs(1);
-/// A quarter of a home uplink.
-const SENT_LEN_PER_MS: usize = 300;
+/// Rates are means over about this long.
+const MEMORY: Duration = secs(3);
 const KEYS_MAX: usize = 1024;
+/// How far a key may run ahead of its share before each further step of shedding.
+const DEBT_STEP: Duration = ms(200);
+/// Until replies queue for so long, readers that have no other way are answered beyond the share.
+const QUEUE_MAX: Duration = ms(20);
+/// A get must have time for a few tries.
+const GAP_MAX_MS: u16 = 400;
+/// A key with fewer reads in a second is not hot, however long its record.
+const READS_MIN: f32 = 3.0;
 
-#[derive(Default)]
-pub(crate) struct Heat {
-    counts: FxHashMap<Id, u16>,
-    /// The bytes of hot keys' records that have been sent in this period.
-    sent_len: usize,
-    /// The last period's counts, of the keys that may be hot.
-    earlier: FxHashMap<Id, u16>,
-    total: u16,
-    earlier_total: u16,
-    period_ends: Time,
+/// How much of something there is in a second.
+#[derive(Clone, Copy, Default)]
+struct Rate {
+    per_second: f32,
+    at: Time,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Level {
-    Calm,
-    /// Readers should go through hubs.
-    Hot,
-    /// Until they do, replies must be short, or none would get through to say so.
-    Flooded,
-    /// Even short replies have taken half of the uplink in this period. The rest is for hubs.
-    Spent,
+impl Rate {
+    fn add(&mut self, now: Time, amount: usize) -> f32 {
+        let kept = MEMORY.div_duration_f32(MEMORY + (now - self.at));
+        (self.per_second, self.at) = (self.per_second * kept + amount as f32 / MEMORY.as_secs_f32(), now);
+        self.per_second
+    }
+}
+
+#[derive(Default)]
+struct Key {
+    is_hot: bool,
+    /// Gets in the whole ring, however few reads they have come to.
+    gets: Rate,
+    /// Of the readers that keep to grants: their reads, the bytes sent to them, and who they are.
+    paced_reads: Rate,
+    paced_len: Rate,
+    paced: FxHashSet<Id>,
+    paced_earlier: usize,
+    /// Bytes sent to anyone.
+    len: Rate,
+    record_len: usize,
+    /// When the key's share will have carried all of its replies so far.
+    paid_at: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Treatment {
+    Answer,
+    Refuse,
+    /// Even refusals would fill the line.
+    Ignore,
+}
+
+#[derive(Default)]
+pub(super) struct Heat {
+    keys: FxHashMap<Id, Key>,
+    /// Reads that may each come from another address.
+    strangers: Rate,
+    hot_keys: usize,
+    hot_len: Rate,
+    tidy_at: Time,
 }
 
 impl Heat {
-    /// Whether hot keys' records have taken less than their share of this period so far.
-    pub fn has_room(&self, now: Time) -> bool {
-        let passed = PERIOD.saturating_sub(self.period_ends - now) + PERIOD / 10;
-        self.sent_len < SENT_LEN_PER_MS * passed.as_millis() as usize
+    /// Counts a read. A grant comes with the answer if its key is hot.
+    pub fn admit(
+        &mut self,
+        cx: &Context,
+        from: Id,
+        read: &Read,
+        ring_size: usize,
+    ) -> (Treatment, Option<Grant>) {
+        let (now, tuning) = (cx.now, &cx.config.tuning);
+        self.tidy(now);
+        let share = self.share(cx, read.id);
+        let is_crowded = self.strangers.add(now, read.readers.is_none().into()) > tuning.crowd_reads.into();
+        let key = self.keys.entry(read.id).or_default();
+        let gets = key.gets.add(now, read.readers.unwrap_or(1).into());
+        if read.readers.is_some() && key.is_hot {
+            key.paced.insert(from);
+        }
+        let debt = (key.paid_at - now).div_duration_f32(DEBT_STEP);
+        // Each reader has the record from a few members, and only its stamp from the others.
+        let direct_len = gets * (SHORT_MESSAGE_LEN + key.record_len / 2) as f32;
+        let has_crowd =
+            |gets: f32| gets > tuning.hot_key_reads.into() && ring_size >= tuning.crowded_ring_min;
+        let was_hot = key.is_hot;
+        key.is_hot = debt > 1.0 && gets > READS_MIN
+            || is_crowded && has_crowd(gets)
+            || was_hot && (2.0 * direct_len > share || has_crowd(2.0 * gets));
+        self.hot_keys = (self.hot_keys + usize::from(key.is_hot)).saturating_sub(was_hot.into());
+        if !key.is_hot {
+            return (Treatment::Answer, None);
+        }
+        let treatment = match (debt as u32, read.may_be_shed) {
+            (0, _) | (1..=2, false) => Treatment::Answer,
+            (_, false) if cx.budget.wait(Class::Request) < QUEUE_MAX => Treatment::Answer,
+            (1, true) => Treatment::Refuse,
+            _ => Treatment::Ignore,
+        };
+        (treatment, Some(key.grant(share, direct_len)))
     }
 
-    pub fn note_sent(&mut self, len: usize) {
-        self.sent_len += len;
+    /// Bytes a second: what other hot keys leave, and at least an equal part.
+    fn share(&self, cx: &Context, id: Id) -> f32 {
+        let all = cx.budget.rate() as f32 / cx.config.tuning.hot_share_parts as f32;
+        let own = self.keys.get(&id).filter(|key| key.is_hot).map_or(0.0, |key| key.len.per_second);
+        let others = if self.hot_keys == 0 { 0.0 } else { (self.hot_len.per_second - own).max(0.0) };
+        (all - others).max(all / self.hot_keys.max(1) as f32)
     }
 
-    pub fn note_read(&mut self, tuning: &Tuning, id: Id, now: Time, ring_size: usize) -> Level {
-        if now >= self.period_ends {
-            (self.period_ends, self.sent_len) = (now + PERIOD, 0);
-            self.earlier = self.counts.drain().filter(|(_, count)| *count > tuning.hot_key_reads).collect();
-            self.earlier_total = std::mem::take(&mut self.total);
+    /// Charges a reply of `len` bytes to its key, whose record is `record_len` long if that is known.
+    pub fn charge(&mut self, cx: &Context, read: &Read, len: usize, record_len: Option<usize>) {
+        let (now, share) = (cx.now, self.share(cx, read.id));
+        let Some(key) = self.keys.get_mut(&read.id) else { return };
+        // A long record goes behind all short messages, so it takes little from other keys.
+        let len = len.min(cx.config.tuning.piece_len as usize);
+        let cost = Duration::from_secs_f32(len as f32 / share.max(1.0));
+        key.paid_at = (key.paid_at.max(now) + cost).min(now + 4 * DEBT_STEP);
+        key.record_len = record_len.unwrap_or(key.record_len);
+        key.len.add(now, len);
+        key.paced_reads.add(now, read.readers.is_some().into());
+        key.paced_len.add(now, if read.readers.is_some() { len } else { 0 });
+        self.hot_len.add(now, if key.is_hot { len } else { 0 });
+    }
+
+    fn tidy(&mut self, now: Time) {
+        if self.keys.len() >= KEYS_MAX {
+            self.keys.retain(|_, key| key.gets.per_second > READS_MIN && now - key.gets.at < MEMORY);
         }
-        if self.counts.len() >= KEYS_MAX {
-            self.counts.retain(|_, count| *count > tuning.hot_key_reads / 2);
-        }
-        self.total = self.total.saturating_add(1);
-        let is_crowded =
-            self.total.max(self.earlier_total) > tuning.crowd_reads && ring_size >= tuning.crowded_ring_min;
-        let count = self.counts.entry(id).or_default();
-        *count = count.saturating_add(1);
-        if *count > 2 * tuning.flood_reads {
-            return Level::Spent;
-        }
-        match self.earlier.get(&id).map_or(*count, |earlier| *earlier.max(count)) {
-            count if count > tuning.flood_reads => Level::Flooded,
-            count if count > tuning.hot_key_reads && is_crowded => Level::Hot,
-            _ => Level::Calm,
+        if now >= self.tidy_at {
+            self.tidy_at = now + MEMORY / 3;
+            self.keys.retain(|_, key| now - key.gets.at < MEMORY);
+            self.keys.values_mut().for_each(|key| key.paced_earlier = std::mem::take(&mut key.paced).len());
+            self.hot_keys = self.keys.values().filter(|key| key.is_hot).count();
         }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The level of a key after that many reads of it in one period, and of other keys.
-    fn level(reads: u16, other_reads: u128, ring_size: usize) -> Level {
-        let (mut heat, tuning) = (Heat::default(), Tuning::default());
-        (1..=other_reads).for_each(|other| _ = heat.note_read(&tuning, Id(other), Time(0), ring_size));
-        (0..reads).map(|_| heat.note_read(&tuning, Id(0), Time(0), ring_size)).last().unwrap()
-    }
-
-    #[test]
-    fn a_busy_member_of_a_large_ring_calls_lesser_keys_hot() {
-        assert!(level(50, 20, 20_000) == Level::Calm);
-        assert!(level(50, 50, 20_000) == Level::Hot);
-        assert!(level(5, 200, 20_000) == Level::Calm);
-        assert!(level(500, 50, 1_000) == Level::Calm);
-        assert!(level(900, 0, 1_000) == Level::Flooded);
-        assert!(level(1_700, 0, 1_000) == Level::Spent);
+impl Key {
+    /// Direct readers may have half of the share, and those that keep to grants split the rest. Neither figure
+    /// follows from how well the last grant was used, so they can't swing.
+    fn grant(&self, share: f32, direct_len: f32) -> Grant {
+        let for_paced = (share - (self.len.per_second - self.paced_len.per_second)).max(share / 2.0);
+        let reply_len = self.paced_len.per_second / self.paced_reads.per_second.max(f32::MIN_POSITIVE);
+        let readers = self.paced.len().max(self.paced_earlier) as f32;
+        Grant {
+            gap_ms: GAP_MAX_MS.min((1000.0 * readers * reply_len / for_paced) as u16),
+            direct: (f32::from(u8::MAX) * share / 2.0 / direct_len) as u8,
+        }
     }
 }

@@ -3,12 +3,12 @@
 mod heat;
 mod rereads;
 
-use self::heat::{Heat, Level};
+use self::heat::{Heat, Treatment};
 use self::rereads::Rereads;
 use crate::replica::env::Env;
 use crate::replica::member::record_unless_had;
-use crate::types::{Contact, Mode, fingerprint};
-use crate::wire::{Read, Report, ToEntry};
+use crate::types::{Contact, Mode, codec, fingerprint};
+use crate::wire::{Content, Grant, Read, Report, Route, SHORT_MESSAGE_LEN, ToEntry};
 
 #[derive(Default)]
 pub(super) struct Reads {
@@ -25,69 +25,60 @@ impl Reads {
     }
 
     pub fn read(&mut self, env: &mut Env, from: &Contact, read: Read) {
-        let heat = match env.cx.links.is_on_one_network() {
-            true => Level::Calm,
-            false => {
-                self.heat.note_read(&env.cx.config.tuning, read.id, env.cx.now, env.ring.known_peer_count())
-            }
-        };
-        match heat {
-            Level::Calm => {}
-            Level::Hot => env.cx.modes.note(Mode::HotKey),
-            Level::Flooded => env.cx.modes.note(Mode::FloodedKey),
-            Level::Spent => env.cx.modes.note(Mode::SpentKey),
-        }
-        if heat == Level::Spent && read.may_be_shed {
+        if env.cx.links.is_on_one_network() {
+            answer(env, from, read, None);
             return;
         }
-        let is_hot = heat >= Level::Hot;
-        if !is_hot && !env.cx.links.is_on_one_network() {
-            self.rereads.note(&env.disk.slots, from, read, env.cx.now);
-        }
-        let is_sparing =
-            heat == Level::Flooded && read.may_be_shed || is_hot && !self.heat.has_room(env.cx.now);
-        // Each reader asks one member for the record whatever its length, and that is enough.
-        let len_max = if is_sparing && read.len_max < u32::MAX { 0 } else { read.len_max as usize };
-        let void_proof = read.owner_silent.then(|| env.marks.latest(read.id)).flatten();
-        let (holding, barrier) = env.disk.holding_to_report(read.id);
-        let holding = holding.cloned();
-        let is_blank = holding.as_ref().is_some_and(|holding| holding.blank);
-        let mut report =
-            Report { tag: read.tag, state: None, record: None, route: None, is_hot, void_proof, is_blank };
-        let mut is_assumed_right = false;
-        if let Some(holding) = holding
-            && let Some((state, cell)) = holding.report(&env.cx.me, || env.disk.cell(read.id))
-        {
-            is_assumed_right = read.assumed == fingerprint(holding.roster.seats.iter().map(|seat| seat.id()));
-            report.state = Some(state);
-            report.record =
-                record_unless_had(cell, state.content, read.have).filter(|record| record.len() <= len_max);
-        }
-        if is_hot {
-            self.heat.note_sent(report.record.as_ref().map_or(0, |record| record.len()));
-        }
-        if !is_assumed_right {
-            report.route = env.known_route(read.id);
-        }
-        env.send_synced(barrier, from, ToEntry::Report(report));
+        let (treatment, grant) = self.heat.admit(env.cx, from.id(), &read, env.ring.listed_peer_count());
+        let (len, record_len) = match treatment {
+            Treatment::Answer => {
+                self.rereads.note(&env.disk.slots, from, read, env.cx.now);
+                answer(env, from, read, grant)
+            }
+            Treatment::Refuse => {
+                env.cx.modes.note(Mode::FloodedKey);
+                env.cx.send(from, ToEntry::Report(Report::empty(read.tag, grant)));
+                (0, None)
+            }
+            Treatment::Ignore => return env.cx.modes.note(Mode::SpentKey),
+        };
+        self.heat.charge(env.cx, &read, SHORT_MESSAGE_LEN + len, record_len);
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::replica::env::Bench;
-    use crate::types::Id;
-
-    #[test]
-    fn a_swamped_member_ignores_the_crowd_and_answers_hubs() {
-        let (mut bench, mut reads) = (Bench::new(), Reads::default());
-        let mut is_answered = |may_be_shed| {
-            let read = Read { may_be_shed, ..Read::of_route(1, Id(7), false) };
-            reads.read(&mut bench.env(), &Bench::contact(2), read);
-            bench.cx.outbox.drain().count() > 0
-        };
-        assert_eq!((0..5_000).filter(|_| is_answered(true)).count(), 1_600);
-        assert!(is_answered(false));
+/// Returns the bytes that the report has beyond a short message, and the length of the key's record.
+fn answer(env: &mut Env, to: &Contact, read: Read, grant: Option<Grant>) -> (usize, Option<usize>) {
+    grant.iter().for_each(|_| env.cx.modes.note(Mode::HotKey));
+    let mut report = Report::empty(read.tag, grant);
+    report.void_proof = read.owner_silent.then(|| env.marks.latest(read.id)).flatten();
+    let (holding, barrier) = env.disk.holding_to_report(read.id);
+    let mut is_assumed_right = false;
+    if let Some(holding) = holding.cloned() {
+        report.is_blank = holding.blank;
+        if let Some((state, cell)) = holding.report(&env.cx.me, || env.disk.cell(read.id)) {
+            is_assumed_right = read.assumed == fingerprint(holding.roster.seats.iter().map(|seat| seat.id()));
+            report.state = Some(state);
+            report.record = record_unless_had(cell, state.content, read.have)
+                .filter(|record| record.len() <= read.len_max as usize);
+        } else if holding.seal_state.seal.is_some() && holding.superseded.is_none() {
+            report.sealed = Some(holding.roster.epoch);
+        }
     }
+    // A route is five reports long. Of the members that have a state, only those that were asked for bytes send it.
+    let wants_route = read.assumed == 0 || report.state.is_none() || read.len_max > 0;
+    if wants_route && !is_assumed_right {
+        let is_news = |route: &Route| {
+            read.assumed != fingerprint(route.roster.seats.iter().map(|seat| seat.id()))
+                || !route.roster.serving
+        };
+        report.route = env.known_route(read.id).filter(is_news);
+    }
+    let len = report.record.as_ref().map_or(0, |record| record.len())
+        + report.route.as_ref().map_or(0, codec::encoded_len);
+    let record_len = report.state.map(|state| match state.content {
+        Content::Present { len, .. } => len as usize,
+        Content::Absent | Content::Unknown => 0,
+    });
+    env.send_synced(barrier, to, ToEntry::Report(report));
+    (len, record_len)
 }

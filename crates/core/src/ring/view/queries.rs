@@ -46,6 +46,20 @@ impl View {
         peers
     }
 
+    /// The table's peers from an ID on, as far as it is whole.
+    pub fn clockwise(&self, from: Id) -> impl Iterator<Item = &Peer> {
+        self.table.clockwise(from)
+    }
+
+    pub fn listed_within(&self, span: Span) -> impl Iterator<Item = &Peer> {
+        self.table.within(span).flatten()
+    }
+
+    /// The table's peers. Cheap.
+    pub fn listed_peer_count(&self) -> usize {
+        self.table.len()
+    }
+
     pub fn known_peer_count(&self) -> usize {
         self.table.len() + self.unlisted_peers().len()
     }

@@ -1,92 +1,82 @@
-//! Choosing a hub.
+//! Choosing the way to a hot key: by which hub, or past them all.
 //!
-//! A hub is any node that succeeds one of a few evenly spaced IDs, so all agree on them without a word.
+//! A key's hubs succeed a few IDs that follow from the key, so nodes agree on them without a word. One that is
+//! busy or silent gives way to the next node on the ring, so a key has as many as its readers need.
 
 use std::time::Duration;
 
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
 use crate::serve::Env;
-use crate::serve::paths::Path;
-use crate::types::{Contact, Id, Peer, Time, secs};
-use crate::wire::ToEntry;
+use crate::serve::search::likely_members;
+use crate::types::{Id, Peer, Recent, Time, majority, ms, secs};
 
-const NODES_PER_HUB: usize = 200;
-/// So many of the hubs that seem nearest are hailed. A full one doesn't answer, and the first that does is taken.
-const HAILS: usize = 16;
-const SILENCE_MAX: Duration = secs(1);
-const HAIL_INTERVAL: Duration = secs(5);
-pub(super) const CHOICE_LIFE: Duration = secs(600);
-
-pub(in crate::serve) fn hub_count(env: &Env) -> usize {
-    (env.ring.known_peer_count() / NODES_PER_HUB).max(env.cx.config.tuning.hubs_min).next_power_of_two()
-}
+/// Readers spread over the hubs that are within so many milliseconds of their nearest.
+const SPREAD_MS: u64 = 16;
+const BUSY_LIFE: Duration = secs(60);
+const BUSY_MAX: usize = 128;
+/// How many nodes after each ID may stand in for its hub.
+const STAND_INS_MAX: usize = 16;
+/// The part of a ring that is so remote that a detour would put its gets among the slowest.
+const FAR_SHARE: f32 = 0.1;
 
 #[derive(Default)]
 pub(super) struct Choice {
-    /// The first two to answer the last hail. This node has enlisted with the first, and the other is a spare.
-    hubs: Vec<Contact>,
-    /// How many hubs there were to choose from.
-    count: usize,
-    /// The last hail's tag, and how many have answered it.
-    hail: (u64, usize),
-    hail_at: Time,
-    silent_since: Option<Time>,
+    /// When hubs have turned this node away.
+    busy: Recent<Id, Time>,
+}
+
+fn hash(id: Id, seed: u64) -> u128 {
+    xxh3_128_with_seed(&id.0.to_le_bytes(), seed)
+}
+
+pub(super) fn has_hubs(env: &Env, key: Id) -> bool {
+    !env.cx.links.is_on_one_network()
+        && env.ring.clockwise(key).next().is_some()
+        && env.ring.listed_peer_count() >= env.cx.config.tuning.hub_ring_min
 }
 
 impl Choice {
-    /// None if this node is its own nearest hub.
-    pub fn hub(&self, env: &Env) -> Option<Contact> {
-        let hub = self.hubs.iter().find(|hub| !env.cx.links.is_unresponsive(hub.id(), env.cx.now));
-        hub.copied().filter(|hub| hub.key != env.cx.me.contact.key)
+    pub fn note_busy(&mut self, hub: Id, now: Time) {
+        *self.busy.touch(hub, BUSY_MAX, Time::default, |_| 1) = now;
     }
 
-    pub fn spare_for(&self, asked: Contact) -> Option<Contact> {
-        self.hubs.iter().copied().find(|hub| *hub != asked)
+    /// The key's hubs but for this node and those `tried`.
+    pub fn hubs<'a>(&self, env: &'a Env, key: Id, tried: &[Id]) -> Vec<&'a Peer> {
+        let is_fit = |hub: &&Peer| {
+            !env.cx.is_me(hub)
+                && !tried.contains(&hub.id())
+                && !env.cx.links.is_unresponsive(hub.id(), env.cx.now)
+                && self.busy.peek(&hub.id()).is_none_or(|at| env.cx.now - *at >= BUSY_LIFE)
+        };
+        let count = env.cx.config.tuning.hubs_per_key.min(env.ring.listed_peer_count().div_ceil(4));
+        let hub = |index| env.ring.clockwise(Id(hash(key, index))).take(STAND_INS_MAX).find(is_fit);
+        (0..count as u64).filter_map(hub).collect()
     }
+}
 
-    /// Chooses a hub now and then, before it is needed: a flash crowd leaves no time.
-    pub fn handle_tick(&mut self, env: &mut Env) {
-        let is_silent =
-            self.hubs.first().is_some_and(|hub| env.cx.links.is_unresponsive(hub.id(), env.cx.now));
-        // One lost packet makes a hub look silent for a round trip.
-        self.silent_since = is_silent.then(|| self.silent_since.unwrap_or(env.cx.now));
-        if self.silent_since.take_if(|since| env.cx.now - *since >= SILENCE_MAX).is_some() {
-            self.hubs.remove(0);
-            self.hail_at = env.cx.now;
-        }
-        let count = hub_count(env);
-        let is_due = env.cx.now >= self.hail_at || count > self.count;
-        if !is_due
-            || env.ring.known_peer_count() < env.cx.config.tuning.hub_ring_min
-            || env.cx.links.is_on_one_network()
-        {
-            return;
-        }
-        let tag = env.cx.next_serial();
-        (self.hail, self.hail_at, self.count) = ((tag, 0), env.cx.now + HAIL_INTERVAL, count);
-        let hub_at = |index| env.ring.guess(env.cx, Id(index << (u128::BITS - count.ilog2())));
-        let mut hubs: Vec<Peer> =
-            (0..count as u128).filter_map(hub_at).map(|around| around.successors[0].clone()).collect();
-        env.cx.rng.shuffle(&mut hubs);
-        hubs.sort_by_cached_key(|hub| Path::to(env, hub).round_trip.unwrap_or(Duration::MAX));
-        hubs.iter().take(HAILS).for_each(|hub| env.cx.send(&hub.contact, ToEntry::Hail { tag }));
-    }
+/// A node keeps to the same one, so that each hub meets only a part of the ring.
+pub(super) fn nearest<'a>(env: &Env, hubs: &[&'a Peer]) -> Option<&'a Peer> {
+    let spread = |hub: &Peer| ms(hash(hub.id(), env.cx.me.id().0 as u64) as u64 % SPREAD_MS);
+    // By positions first. A measured round trip has the hub's queue in it, and only one hub has been measured.
+    let trip = |hub: &Peer| env.cx.me.round_trip_to(hub).unwrap_or_else(|| env.cx.links.stranger_timeout());
+    hubs.iter().copied().min_by_key(|hub| trip(hub) + spread(hub))
+}
 
-    pub fn handle_hailed(&mut self, env: &mut Env, hub: Contact, tag: u64) {
-        if self.hail == (tag, 0) {
-            (self.hubs, self.hail_at) = (vec![hub], env.cx.now + env.cx.jitter(CHOICE_LIFE));
-            self.hub(env).iter().for_each(|hub| env.cx.send(hub, ToEntry::Enlist));
-        } else if self.hail == (tag, 1) && !self.hubs.contains(&hub) {
-            self.hubs.push(hub);
-        } else {
-            return;
-        }
-        self.hail.1 += 1;
-    }
-
-    /// A full hub answers no more hails, so the next choice will be another.
-    pub fn handle_full(&mut self, env: &mut Env, from: &Contact) {
-        if self.hubs.first().is_some_and(|hub| hub == from) {
-            self.hail_at = self.hail_at.min(env.cx.now + env.cx.jitter(SILENCE_MAX));
-        }
-    }
+/// Whether this node is among the remotest of a key's readers, for whom its members have room. They can take
+/// `direct` of each 255 gets, and their routers half of a crowded ring. The hubs serve as a sample of the readers.
+pub(super) fn is_far(env: &Env, key: Id, hubs: &[&Peer], direct: u8) -> bool {
+    let Some(members) = env.ring.guess(env.cx, key).map(|it| likely_members(env, &it)) else { return false };
+    let to_quorum = |reader: &Peer| {
+        let mut trips: Vec<Duration> = members.iter().filter_map(|it| reader.round_trip_to(it)).collect();
+        trips.sort_unstable();
+        trips.get(majority(members.len()) - 1).copied()
+    };
+    let Some(own) = to_quorum(&env.cx.me) else { return false };
+    let farther = hubs.iter().filter(|hub| to_quorum(hub) >= Some(own)).count();
+    let between = hash(key, env.cx.me.id().0 as u64) as u8;
+    let rank = (farther as f32 + f32::from(between) / 255.0) / (hubs.len() + 1) as f32;
+    let for_routers =
+        env.cx.config.tuning.crowded_ring_min as f32 / 2.0 / env.ring.listed_peer_count() as f32;
+    rank < FAR_SHARE.min(f32::from(direct) / 255.0).min(for_routers)
 }

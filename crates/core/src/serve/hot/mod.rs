@@ -1,13 +1,13 @@
 //! Gets of keys that have more readers than their members could answer, as a layer above plain reads.
 //!
-//! Such a get goes to a nearby *hub*, which reads the key once for all the questions that have reached it.
-//! It answers only from reads that began after the question came, so its answers are as fresh as any.
-//! Every other get passes straight through to [`Reads`].
+//! Such a get goes to the nearest of its key's *hubs*, which reads the key once for all the questions that have
+//! reached it, as often as the members grant. It answers only from reads that began after the question came, so its
+//! answers are as fresh as any. Every other get passes straight through to [`Reads`].
 
 mod answers;
 mod choice;
 mod question;
-mod subscribers;
+mod word;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,32 +15,32 @@ use std::time::Duration;
 use self::answers::Answers;
 pub(super) use self::answers::Asker;
 use self::choice::Choice;
-pub(super) use self::choice::hub_count;
 use self::question::{Question, Step};
-use self::subscribers::Subscribers;
 use super::Env;
 use super::agenda::Agenda;
-use super::read::{self, Reads, Standing};
-use crate::types::{Id, Neighbourhood, Recent, Record, Sender, Time, secs};
-use crate::wire::{Report, ToEntry};
+use super::read::{Progress, Reads};
+use crate::types::{Id, Mode, Neighbourhood, Recent, Record, Sender, Time, secs};
+use crate::wire::{Read, Report, ToEntry};
 
-const HOT_KEYS_MAX: usize = 256;
-/// An overloaded hub sends away one asker in so many questions, so that they don't all swamp the next.
-const ASKS_PER_DISMISSAL: u8 = 16;
-const HOT_LIFE: Duration = secs(900);
+const HOT_KEYS_MAX: usize = 512;
+/// A get that ends when nobody has called its key hot for so long shows that it has cooled.
+const HEAT_LIFE: Duration = secs(10);
+/// Of each 255 gets, for members that grant nothing because they are of 0.2.0.
+const DIRECT_UNSAID: u8 = 8;
 
 /// What earlier gets have shown of a key.
-#[derive(Clone, Default)]
 pub(super) struct Memory {
     /// If the key still has it, nobody need send it.
     pub record: Option<Record>,
-    pub is_changing: bool,
+    /// Whether it likely does.
+    pub is_steady: bool,
 }
 
-/// What a get has come to, by either way.
-pub(super) enum Progress {
-    NeedsOwner,
-    Done { record: Option<Record>, is_hot: bool },
+#[derive(Clone, Copy, Default)]
+struct Heat {
+    said_at: Time,
+    /// As in the members' [`crate::wire::Grant`].
+    direct: u8,
 }
 
 #[derive(Default)]
@@ -48,44 +48,36 @@ pub(super) struct Gets {
     reads: Reads,
     questions: Agenda<Question>,
     answered: VecDeque<(u64, Progress)>,
-    /// When each key was last said to be hot.
-    hot: Recent<Id, Time>,
+    hot: Recent<Id, Heat>,
     choice: Choice,
-    subscribers: Subscribers,
     answers: Answers,
 }
 
+/// A read for which a hub could stand in.
+fn sheddable(tag: u64, id: Id) -> Read {
+    Read { may_be_shed: true, ..Read::of_route(tag, id, false) }
+}
+
+/// A read by one of the few nodes that the key's members share themselves among.
+fn paced(tag: u64, id: Id, readers: usize) -> Read {
+    Read { readers: Some(readers.clamp(1, u16::MAX.into()) as u16), ..Read::of_route(tag, id, false) }
+}
+
 impl Gets {
-    fn is_hot(&self, id: Id, now: Time) -> bool {
-        self.hot.peek(&id).is_some_and(|at| now - *at < HOT_LIFE)
-    }
-
-    pub fn note_heat(&mut self, id: Id, is_hot: bool, now: Time) {
-        if is_hot {
-            *self.hot.touch(id, HOT_KEYS_MAX, Time::default, |_| 1) = now;
-        } else {
-            self.hot.remove(&id, |_| 1);
+    /// A get for `peers` goes to the members whatever the heat, or hubs could wait for each other.
+    pub fn begin(&mut self, env: &mut Env, (tag, id): (u64, Id), cached: Option<Record>, peers: usize) {
+        if peers > 0 || !choice::has_hubs(env, id) {
+            return self.reads.begin(env, paced(tag, id, peers), cached);
         }
-    }
-
-    /// A get that `serves_peers` goes to the members whatever the heat, or hubs could wait for each other.
-    pub fn begin(&mut self, env: &mut Env, (tag, id): (u64, Id), memory: Memory, serves_peers: bool) {
-        let is_hot = self.is_hot(id, env.cx.now);
-        let standing = match self.choice.hub(env) {
-            _ if serves_peers => Standing::Privileged,
-            Some(hub) if is_hot => {
-                return self.questions.insert(tag, Question::begin(env, (tag, id), hub, memory.record));
-            }
-            Some(_) => Standing::Replaceable,
-            None => Standing::Plain,
-        };
-        self.reads.begin(
-            env,
-            (tag, id),
-            memory.record,
-            standing,
-            (is_hot && !serves_peers, memory.is_changing),
-        );
+        let Some(heat) = self.hot.peek(&id) else { return self.reads.begin(env, sheddable(tag, id), cached) };
+        let question = Question::new(tag, id, cached.clone());
+        if choice::is_far(env, id, &self.choice.hubs(env, id, &[]), heat.direct) {
+            self.reads.begin(env, sheddable(tag, id), cached);
+            self.questions.insert(tag, question.after_members(env));
+        } else {
+            self.questions.insert(tag, question);
+            self.wake(env, tag);
+        }
     }
 
     pub fn cancel(&mut self, tag: u64) {
@@ -93,20 +85,42 @@ impl Gets {
         self.questions.remove(tag);
     }
 
+    /// Ends a get that has an answer.
+    pub fn finish(&mut self, tag: u64, id: Id, now: Time) {
+        self.cancel(tag);
+        if self.hot.peek(&id).is_some_and(|heat| now - heat.said_at >= HEAT_LIFE) {
+            self.hot.remove(&id, |_| 1);
+        }
+    }
+
+    /// Returns whether it is news. The gets that went to the members for want of it then get a hub to turn to.
+    fn note_hot(&mut self, env: &mut Env, id: Id, direct: u8) -> bool {
+        let is_news = self.hot.peek(&id).is_none();
+        *self.hot.touch(id, HOT_KEYS_MAX, Heat::default, |_| 1) = Heat { said_at: env.cx.now, direct };
+        if is_news {
+            for Read { tag, .. } in self.reads.of_key(id).filter(|read| read.may_be_shed) {
+                self.questions.insert(tag, Question::new(tag, id, None).after_members(env));
+            }
+        }
+        is_news
+    }
+
     pub fn awaits_reports(&self, tag: u64) -> bool {
-        self.reads.key_of(tag).is_some()
+        self.reads.get(tag).is_some()
     }
 
     pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: Report) {
-        if let Some(id) = self.reads.key_of(report.tag).filter(|_| report.is_hot) {
-            // If it is news here, it may be to the hub too.
-            if !self.is_hot(id, env.cx.now) {
-                self.note_heat(id, true, env.cx.now);
-                self.choice.hub(env).iter().for_each(|hub| env.cx.send(hub, ToEntry::FoundHot(id)));
-            }
-            self.subscribers.note_hot(env, id);
-        }
+        let hot = self.reads.get(report.tag).filter(|_| report.is_hot);
+        let is_refusal = report.state.is_none();
         self.reads.handle_report(env, from, report);
+        let Some(Read { tag, id, may_be_shed, .. }) = hot else { return };
+        let direct = env.grants.direct(id, env.cx.config.replicas).unwrap_or(DIRECT_UNSAID);
+        if self.note_hot(env, id, direct) && may_be_shed {
+            word::maybe_start(env, id, direct);
+        }
+        if is_refusal {
+            self.questions.update(tag, |question| question.hasten(env.cx.now));
+        }
     }
 
     pub fn handle_found(&mut self, env: &mut Env, tag: u64, found: &Option<Neighbourhood>) {
@@ -116,80 +130,78 @@ impl Gets {
     /// The messages between hubs and their readers, but for the questions themselves.
     pub fn handle(&mut self, env: &mut Env, from: &Sender, message: ToEntry) {
         match message {
-            ToEntry::Told { tag, told, is_hot } => {
-                if let Some(record) = self.questions.get(tag).and_then(|question| question.record_of(told)) {
-                    self.answered.push_back((tag, Progress::Done { record, is_hot }));
+            ToEntry::Told { tag, told, is_hot, direct } => {
+                let told = |question: &mut Question| (question.id, question.handle_told(env.cx.now, told));
+                if let Some((id, Some(record))) = self.questions.update(tag, told) {
+                    self.answered.push_back((tag, Progress::Done(record)));
+                    if is_hot {
+                        self.note_hot(env, id, direct.unwrap_or(DIRECT_UNSAID));
+                    }
                 }
             }
-            ToEntry::Hail { tag }
-                if self.subscribers.has_room_for(env, &from.contact)
-                    && !self.answers.is_overloaded(env.cx.now) =>
-            {
-                env.cx.send(&from.contact, ToEntry::Hailed { tag, acks: true })
-            }
-            ToEntry::Hailed { tag, .. } => self.choice.handle_hailed(env, from.contact, tag),
             ToEntry::Taken { tag, likely } => {
-                _ = self.questions.update(tag, |question| question.handle_taken(env, from, likely))
+                self.questions.update(tag, |question| question.handle_taken(env, from, likely));
             }
-            ToEntry::Enlist => self.subscribers.handle_enlist(env, &from.contact),
-            ToEntry::HubFull => self.choice.handle_full(env, &from.contact),
-            ToEntry::FoundHot(id) => self.subscribers.note_hot(env, id),
-            ToEntry::HotKeys(ids) => ids.into_iter().for_each(|id| self.note_heat(id, true, env.cx.now)),
+            ToEntry::HubFull { tag } => {
+                self.choice.note_busy(from.id(), env.cx.now);
+                tag.and_then(|tag| self.questions.update(tag, |question| question.handle_refusal(env, from)));
+            }
+            ToEntry::Hot { id, direct, span } => {
+                self.note_hot(env, id, direct);
+                word::pass_on(env, id, direct, span);
+            }
+            ToEntry::Hail { tag } if !self.answers.is_busy(env.cx.now) => {
+                env.cx.send(&from.contact, ToEntry::Hailed { tag, acks: true });
+            }
             _ => {}
         }
     }
 
-    /// Takes a question that is put to this node as a hub. It is answered even if the asker is told to move on.
-    pub fn acknowledge(&mut self, env: &mut Env, asker: &mut Asker, memory: Memory) {
-        self.answers.acknowledge(env, asker, memory);
-        if self.answers.is_overloaded(env.cx.now) && env.cx.rng.u8(..ASKS_PER_DISMISSAL) == 0 {
-            env.cx.send(&asker.contact, ToEntry::HubFull);
+    /// Replies to a question that is put to this node as a hub, and returns whether it will be answered.
+    pub fn take(&mut self, env: &mut Env, asker: &mut Asker, memory: Memory, has_room: bool) -> bool {
+        let takes = has_room && !self.answers.is_busy(env.cx.now);
+        if takes {
+            self.answers.acknowledge(env, asker, memory);
+        } else {
+            env.cx.modes.note(Mode::HubFull);
+            env.cx.send(&asker.contact, ToEntry::HubFull { tag: Some(asker.tag) });
         }
+        takes
     }
 
     /// Answers a question that was put to this node as a hub.
-    pub fn tell(&mut self, env: &mut Env, asker: Asker, (id, record): (Id, Option<&Record>), is_hot: bool) {
-        self.answers.tell(env, asker, record, is_hot || self.subscribers.is_hot(id));
+    pub fn tell(&mut self, env: &mut Env, asker: Asker, id: Id, record: Option<&Record>) {
+        self.answers.tell(env, asker, record, self.hot.peek(&id).map(|heat| heat.direct));
     }
 
     pub fn handle_timer(&mut self, env: &mut Env) {
+        self.questions.due(env.cx.now).into_iter().for_each(|tag| self.wake(env, tag));
         self.reads.handle_timer(env);
         self.answers.handle_timer(env);
-        for tag in self.questions.due(env.cx.now) {
-            if self.questions.update(tag, |question| question.handle_timer(env, &self.choice))
-                == Some(Step::Failed)
-                && let Some(Question { id, cached, .. }) = self.questions.remove(tag)
-            {
-                match self.awaits_reports(tag) {
-                    true => self.reads.resume(env, tag),
-                    false => self.reads.begin(env, (tag, id), cached, Standing::Plain, (true, false)),
+    }
+
+    fn wake(&mut self, env: &mut Env, tag: u64) {
+        let Some(step) = self.questions.update(tag, |it| it.handle_timer(env, &self.choice)) else { return };
+        let Some(&Question { id, ref cached, .. }) = self.questions.get(tag) else { return };
+        match step {
+            Step::Waiting => {}
+            Step::LeaveMembers => self.reads.cancel(tag),
+            // If the fault lies with the members, every reader in the ring comes to this at once.
+            Step::HubsFail => {
+                if self.hot.peek(&id).is_none_or(|heat| env.cx.rng.u8(..u8::MAX) < heat.direct) {
+                    self.reads.begin(env, sheddable(tag, id), cached.clone());
                 }
+            }
+            Step::Alone => {
+                self.reads.begin(env, paced(tag, id, 1), cached.clone());
+                self.questions.remove(tag);
             }
         }
     }
 
-    /// The upkeep that no get waits for.
-    pub fn handle_tick(&mut self, env: &mut Env) {
-        self.choice.handle_tick(env);
-        self.subscribers.handle_tick(env);
-    }
-
-    /// The caller cancels a get that is done.
-    pub fn poll(&mut self, env: &mut Env) -> Option<(u64, Progress)> {
-        while let Some((tag, progress)) = self.reads.poll() {
-            match progress {
-                read::Progress::Done { record, is_hot } => {
-                    return Some((tag, Progress::Done { record, is_hot }));
-                }
-                read::Progress::NeedsOwner => return Some((tag, Progress::NeedsOwner)),
-                // Asking swamped members again would keep them so, and a hub's one read serves many.
-                read::Progress::Swamped => match self.reads.key_of(tag).zip(self.choice.hub(env)) {
-                    Some((id, hub)) => self.questions.insert(tag, Question::begin(env, (tag, id), hub, None)),
-                    None => self.reads.resume(env, tag),
-                },
-            }
-        }
-        self.answered.pop_front()
+    /// The caller finishes a get that is done.
+    pub fn poll(&mut self) -> Option<(u64, Progress)> {
+        self.reads.poll().or_else(|| self.answered.pop_front())
     }
 
     pub fn next_timer(&self) -> Time {

@@ -1,127 +1,126 @@
-//! A get that has been put to a hub.
+//! A get that is put to one hub after another, until one answers.
 
-use std::time::Duration;
-
-use super::choice::Choice;
+use super::choice::{self, Choice};
+use crate::context::links::backoff;
 use crate::serve::Env;
 use crate::serve::agenda::Timed;
-use crate::types::{Contact, Id, Record, Sender, Time, secs};
+use crate::serve::paths::Path;
+use crate::types::{Id, Record, Sender, Time};
 use crate::wire::{ToEntry, Told};
 
-const TRIES_MAX: u8 = 8;
-/// A dead hub must leave time to ask the members, however slow the network has seemed.
-const TIMEOUT_MAX: Duration = secs(1);
+/// So many hubs are tried in haste, if they are silent or busy. The members may then be asked as well.
+const HASTY_TRIES: usize = 3;
+const OFFERS_MAX: usize = 8;
 
 #[derive(Debug, PartialEq)]
 pub(super) enum Step {
     Waiting,
-    /// The members must be asked after all.
-    Failed,
+    /// The members have had their time, and must be left to the hubs.
+    LeaveMembers,
+    /// The hubs may be cut off from this node or from the members. The question goes on meanwhile.
+    HubsFail,
+    /// There is no hub to ask.
+    Alone,
 }
 
 pub(super) struct Question {
     tag: u64,
     pub id: Id,
-    hub: Contact,
-    /// The record whose bytes the hub need not send.
+    /// The record whose bytes a hub need not send.
     pub cached: Option<Record>,
     /// The records that came with acknowledgements.
     offered: Vec<Record>,
-    tries: u8,
-    /// Whether the hub has acknowledged the latest try.
-    is_taken: bool,
-    asked_at: Time,
-    /// When the acknowledgement will be late, until it comes.
-    hedge_at: Time,
-    timeout_at: Time,
+    tried: Vec<Id>,
+    /// When the last hub was asked, until it has replied.
+    asked_at: Option<Time>,
+    ask_at: Time,
+    /// While the members are asked too.
+    members_until: Time,
 }
 
 impl Timed for Question {
     fn wake_at(&self) -> Time {
-        self.hedge_at.min(self.timeout_at)
+        self.ask_at.min(self.members_until)
     }
 }
 
 impl Question {
-    pub fn begin(env: &mut Env, (tag, id): (u64, Id), hub: Contact, cached: Option<Record>) -> Question {
+    /// One that is put to a hub at once.
+    pub fn new(tag: u64, id: Id, cached: Option<Record>) -> Question {
+        let (offered, tried, asked_at, ask_at) = Default::default();
+        Question { tag, id, cached, offered, tried, asked_at, ask_at, members_until: Time::NEVER }
+    }
+
+    /// One that waits for the members first.
+    pub fn after_members(self, env: &Env) -> Question {
+        let until = env.cx.now + env.cx.links.stranger_timeout();
+        Question { ask_at: until, members_until: until, ..self }
+    }
+
+    /// A member has refused. The others may yet prove the answer.
+    pub fn hasten(&mut self, now: Time) {
+        if self.tried.is_empty() {
+            self.ask_at = now;
+        }
+    }
+
+    pub fn handle_timer(&mut self, env: &mut Env, choice: &Choice) -> Step {
         let now = env.cx.now;
-        let hedge_at = now + env.cx.links.timeout(hub.id()).min(TIMEOUT_MAX * 3 / 4);
-        let mut question = Question {
-            tag,
-            id,
-            hub,
-            cached,
-            offered: Vec::new(),
-            tries: 0,
-            is_taken: false,
-            asked_at: now,
-            hedge_at,
-            timeout_at: now,
+        if now >= self.members_until {
+            self.members_until = Time::NEVER;
+            return Step::LeaveMembers;
+        }
+        if let Some((silent, _)) = self.tried.last().zip(self.asked_at) {
+            env.cx.links.note_unanswered(*silent, now);
+        }
+        let Some(hub) = choice::nearest(env, &choice.hubs(env, self.id, &self.tried)).cloned() else {
+            return Step::Alone;
         };
-        question.try_again(env);
-        question
-    }
-
-    fn ask(&self, env: &mut Env, hub: Contact) {
         let have = self.cached.as_ref().map(|record| record.version);
-        env.cx.send(&hub, ToEntry::Ask { tag: self.tag, id: self.id, have, wants_ack: true });
+        env.cx.send(&hub.contact, ToEntry::Ask { tag: self.tag, id: self.id, have, wants_ack: true });
+        self.tried.push(hub.id());
+        let is_hasty = self.tried.len() <= HASTY_TRIES;
+        self.asked_at = Some(now);
+        self.ask_at = if is_hasty { now + Path::to(env, &hub).timeout } else { self.timeout_at(env) };
+        if self.tried.len() == HASTY_TRIES + 1 { Step::HubsFail } else { Step::Waiting }
     }
 
-    fn try_again(&mut self, env: &mut Env) {
-        self.ask(env, self.hub);
-        (self.tries, self.asked_at, self.is_taken) = (self.tries + 1, env.cx.now, false);
-        let timeout = env.cx.links.timeout(self.hub.id()) + env.cx.links.stranger_timeout();
-        self.timeout_at = env.cx.now + timeout.min(TIMEOUT_MAX);
+    fn timeout_at(&self, env: &Env) -> Time {
+        env.cx.now + backoff(env.cx.links.stranger_timeout(), self.tried.len() as u32 / 2)
+    }
+
+    /// Whether that is the reply that the question was waiting for.
+    fn note_reply(&mut self, env: &mut Env, from: &Sender) -> bool {
+        let asked_at = self.asked_at.take_if(|_| self.tried.last() == Some(&from.id()));
+        asked_at.inspect(|at| env.cx.note_reply(from, *at)).is_some()
     }
 
     pub fn handle_taken(&mut self, env: &mut Env, from: &Sender, likely: Option<Record>) {
-        if self.hedge_at != Time::NEVER && from.contact == self.hub {
-            env.cx.note_reply(from, self.asked_at);
+        if self.note_reply(env, from) {
+            self.ask_at = self.timeout_at(env);
         }
-        self.is_taken |= from.contact == self.hub;
-        self.hedge_at = Time::NEVER;
-        if self.offered.len() < usize::from(TRIES_MAX) {
+        if self.offered.len() < OFFERS_MAX {
             self.offered.extend(likely);
         }
     }
 
-    /// The record that a hub's answer stands for, or `None` if this node lacks its bytes.
-    pub fn record_of(&self, told: Told) -> Option<Option<Record>> {
-        match told {
-            Told::Version(version) => self
-                .cached
-                .iter()
-                .chain(&self.offered)
-                .find(|record| record.version == version)
-                .cloned()
-                .map(Some),
-            Told::Value(record) => Some(record),
+    pub fn handle_refusal(&mut self, env: &mut Env, from: &Sender) {
+        if self.note_reply(env, from) && self.tried.len() <= HASTY_TRIES {
+            self.ask_at = env.cx.now;
         }
     }
 
-    /// Asks again, unless the hub has twice been silent. One that is alive but slow is waiting for swamped
-    /// members, and going round it would keep them so.
-    pub fn handle_timer(&mut self, env: &mut Env, choice: &Choice) -> Step {
-        let hub = self.hub;
-        if self.hedge_at < self.timeout_at {
-            self.hedge_at = Time::NEVER;
-            self.ask(env, choice.spare_for(self.hub).unwrap_or(self.hub));
-            // If the hub is dead and not just unlucky, the next question must not wait for it.
-            env.cx.links.note_unanswered(hub.id(), env.cx.now);
-            env.cx.send(&hub, ToEntry::Hail { tag: self.tag });
-            return Step::Waiting;
+    /// The record that a hub's answer stands for, or `None` if this node lacks its bytes.
+    pub fn handle_told(&mut self, now: Time, told: Told) -> Option<Option<Record>> {
+        let record = match told {
+            Told::Value(record) => return Some(record),
+            Told::Version(version) => {
+                self.cached.iter().chain(&self.offered).find(|it| it.version == version)
+            }
+        };
+        if record.is_none() && self.asked_at.is_none() {
+            self.ask_at = now;
         }
-        self.hedge_at = Time::NEVER;
-        env.cx.resends.late_requests += u64::from(self.tries == 1);
-        if self.tries >= 2 && !self.is_taken {
-            env.cx.links.note_unanswered(hub.id(), env.cx.now);
-            return Step::Failed;
-        } else if self.tries >= TRIES_MAX {
-            return Step::Failed;
-        } else if env.cx.may_resend(&mut self.timeout_at, 1, 0) {
-            env.cx.send(&hub, ToEntry::Hail { tag: self.tag });
-            self.try_again(env);
-        }
-        Step::Waiting
+        record.cloned().map(Some)
     }
 }

@@ -24,6 +24,7 @@ pub(super) struct Evidence {
     front: Ballot,
     /// Whether some report was not a fresh member's, or differed from another.
     is_mixed: bool,
+    is_sealed: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -59,7 +60,7 @@ impl Evidence {
             self.states.remove(0);
             self.reporters.remove(0);
         }
-        self.expect(state.stamp.ballot);
+        self.front = self.front.max(state.stamp.ballot);
         self.states.push(state);
         self.reporters.push(reporter);
         if self.states.iter().map(|state| state.vote).collect::<Votes>().is_quorum(state.size) {
@@ -68,9 +69,14 @@ impl Evidence {
         }
     }
 
-    /// Notes that the members will soon have this ballot, or a higher.
-    pub fn expect(&mut self, ballot: Ballot) {
-        self.front = self.front.max(ballot);
+    /// Notes that an epoch is about to end.
+    pub fn note_seal(&mut self, epoch: u64) {
+        (self.front, self.is_sealed) = (self.front.max(Ballot::first(epoch.saturating_add(1))), true);
+    }
+
+    /// Whether a member has said that it is sealed. It will report again when it can.
+    pub fn is_sealed(&self) -> bool {
+        self.is_sealed
     }
 
     fn record(&self, version: Version) -> Option<&Record> {

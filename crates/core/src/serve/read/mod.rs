@@ -7,23 +7,17 @@ mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 
-pub(super) use self::get::Standing;
-use self::get::{Get, Step, Writes};
+use self::get::{Get, Step};
 use super::Env;
 use super::agenda::Agenda;
 use crate::types::{Id, Neighbourhood, Record, Sender, Time};
-use crate::wire::Report;
+use crate::wire::{Read, Report};
 
 /// What a get has come to.
 #[derive(Debug, PartialEq)]
 pub(super) enum Progress {
-    /// It sends nothing more until [`Reads::resume`].
-    Swamped,
     NeedsOwner,
-    Done {
-        record: Option<Record>,
-        is_hot: bool,
-    },
+    Done(Option<Record>),
 }
 
 /// The gets under way, each by the tag that its caller gave it. One goes on until it is done or cancelled.
@@ -36,23 +30,12 @@ pub(super) struct Reads {
 }
 
 impl Reads {
-    pub fn begin(
-        &mut self,
-        env: &mut Env,
-        (tag, id): (u64, Id),
-        cached: Option<Record>,
-        standing: Standing,
-        (is_hot, is_changing): (bool, bool),
-    ) {
-        let writes = match self.earlier(id, tag).nth(1) {
-            _ if !is_changing => Writes::Rare,
-            None => Writes::Frequent,
-            Some(_) => Writes::FrequentInCompany,
-        };
+    /// Each read of the get is like `read`, which has its tag and key.
+    pub fn begin(&mut self, env: &mut Env, read: Read, cached: Option<Record>) {
         if !env.cx.links.is_on_one_network() {
-            self.by_key.insert((id, tag));
+            self.by_key.insert((read.id, read.tag));
         }
-        self.gets.insert(tag, Get::begin(env, (tag, id), cached, standing, (is_hot, writes)));
+        self.gets.insert(read.tag, Get::begin(env, read, cached));
     }
 
     /// A key's gets with lower tags. The caller gives tags in the order in which their readers came.
@@ -60,25 +43,24 @@ impl Reads {
         self.by_key.range((id, 0)..(id, tag)).map(|(_, tag)| *tag)
     }
 
-    fn remove(&mut self, tag: u64) -> Option<Get> {
-        self.gets.remove(tag).inspect(|get| _ = self.by_key.remove(&(get.id, tag)))
-    }
-
     pub fn cancel(&mut self, tag: u64) {
-        self.remove(tag);
+        if let Some(get) = self.gets.remove(tag) {
+            self.by_key.remove(&(get.read.id, tag));
+        }
     }
 
-    /// The key that a get is reading, if it is under way.
-    pub fn key_of(&self, tag: u64) -> Option<Id> {
-        self.gets.get(tag).map(|get| get.id)
+    /// What a get was begun with, if it is under way.
+    pub fn get(&self, tag: u64) -> Option<Read> {
+        self.gets.get(tag).map(|get| get.read)
     }
 
-    pub fn resume(&mut self, env: &mut Env, tag: u64) {
-        self.step(tag, |get| get.resume(env));
+    pub fn of_key(&self, id: Id) -> impl Iterator<Item = Read> {
+        self.earlier(id, u64::MAX).filter_map(|tag| self.get(tag))
     }
 
     pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: Report) {
-        if let Some(id) = self.key_of(report.tag) {
+        if let Some(Read { id, .. }) = self.get(report.tag) {
+            env.grants.note(id, from.id(), report.grant, env.cx.now);
             for earlier in self.earlier(id, report.tag).collect::<Vec<_>>() {
                 self.step(earlier, |get| get.overhear(from, &report));
             }
@@ -92,17 +74,20 @@ impl Reads {
 
     pub fn handle_timer(&mut self, env: &mut Env) {
         for tag in self.gets.due(env.cx.now) {
-            self.step(tag, |get| get.handle_timer(env));
+            let Some(Read { id, .. }) = self.get(tag) else { continue };
+            let has_later = self.by_key.range((id, tag + 1)..=(id, u64::MAX)).next().is_some();
+            let is_covered = has_later && self.earlier(id, tag).next().is_some();
+            self.step(tag, |get| get.handle_timer(env, is_covered));
         }
     }
 
     fn step(&mut self, tag: u64, input: impl FnOnce(&mut Get) -> Step) {
         let progress = match self.gets.update(tag, input) {
             None | Some(Step::Waiting) => return,
-            Some(Step::Swamped) => Progress::Swamped,
             Some(Step::NeedsOwner) => Progress::NeedsOwner,
             Some(Step::Done(record)) => {
-                Progress::Done { record, is_hot: self.remove(tag).is_some_and(|get| get.is_hot) }
+                self.cancel(tag);
+                Progress::Done(record)
             }
         };
         self.progress.push_back((tag, progress));

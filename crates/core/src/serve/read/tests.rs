@@ -1,15 +1,19 @@
 //! A get's transitions.
 
-use super::get::{Get, Standing, State, Step, Writes};
+use super::get::{Get, State, Step};
 use super::{Progress, Reads};
 use crate::serve::agenda::Timed;
 use crate::serve::bench::{Bench, TAG, key, node, record, report};
 use crate::types::{Boot, Record, Sender, Time, ms};
-use crate::wire::{Message, Report, ToMember};
+use crate::wire::{Grant, Message, Read, Report, ToMember};
 
-fn begin(cached: Option<Record>, standing: Standing) -> (Bench, Get) {
+fn read(tag: u64) -> Read {
+    Read::of_route(tag, key(), false)
+}
+
+fn begin(cached: Option<Record>) -> (Bench, Get) {
     let mut bench = Bench::new();
-    let get = Get::begin(&mut bench.env(), (TAG, key()), cached, standing, (false, Writes::Rare));
+    let get = Get::begin(&mut bench.env(), read(TAG), cached);
     (bench, get)
 }
 
@@ -24,7 +28,7 @@ fn hear(bench: &mut Bench, get: &mut Get, seats: &[u8], seq: u64) -> Step {
 
 fn time_out(bench: &mut Bench, get: &mut Get) -> Step {
     bench.go_to(get.wake_at());
-    get.handle_timer(&mut bench.env())
+    get.handle_timer(&mut bench.env(), false)
 }
 
 /// Who has been sent a read, and whether for the record however long it is.
@@ -38,14 +42,14 @@ fn reads(bench: &mut Bench) -> Vec<(u8, bool)> {
 
 #[test]
 fn a_quorum_that_agrees_ends_the_get() {
-    let (mut bench, mut get) = begin(Some(record(1)), Standing::Plain);
+    let (mut bench, mut get) = begin(Some(record(1)));
     assert!(matches!(get.state, State::Asking(_)) && reads(&mut bench).len() == 7);
     assert_eq!(hear(&mut bench, &mut get, &[0, 1, 1, 2, 3], 1), Step::Done(Some(record(1))));
 }
 
 #[test]
 fn a_proven_record_that_nobody_sent_is_fetched_from_a_holder() {
-    let (mut bench, mut get) = begin(Some(record(1)), Standing::Plain);
+    let (mut bench, mut get) = begin(Some(record(1)));
     let (source, _) = reads(&mut bench).into_iter().find(|(_, is_source)| *is_source).unwrap();
     let holders: Vec<u8> = (0..7).filter(|seat| *seat != source).take(4).collect();
     hear(&mut bench, &mut get, &[source], 1);
@@ -58,7 +62,7 @@ fn a_proven_record_that_nobody_sent_is_fetched_from_a_holder() {
 
 #[test]
 fn a_restarted_member_lends_its_earlier_vote_to_no_later_report() {
-    let (mut bench, mut get) = begin(Some(record(1)), Standing::Plain);
+    let (mut bench, mut get) = begin(Some(record(1)));
     hear(&mut bench, &mut get, &[0], 2);
     let mut of_old_disk = report(0, 1);
     of_old_disk.state.as_mut().unwrap().vote.fresh = false;
@@ -68,7 +72,7 @@ fn a_restarted_member_lends_its_earlier_vote_to_no_later_report() {
 
 #[test]
 fn a_disagreement_that_outlasts_two_retries_goes_to_the_owner_once() {
-    let (mut bench, mut get) = begin(Some(record(1)), Standing::Plain);
+    let (mut bench, mut get) = begin(Some(record(1)));
     hear(&mut bench, &mut get, &[0, 1], 1);
     hear(&mut bench, &mut get, &[2, 3], 2);
     let steps: Vec<Step> = (0..6).map(|_| time_out(&mut bench, &mut get)).collect();
@@ -78,23 +82,52 @@ fn a_disagreement_that_outlasts_two_retries_goes_to_the_owner_once() {
 }
 
 #[test]
-fn a_replaceable_get_gives_way_to_silence_but_still_listens() {
-    let (mut bench, mut get) = begin(Some(record(1)), Standing::Replaceable);
+fn sealed_members_are_not_asked_again_in_haste_nor_looked_up() {
+    let (mut bench, mut get) = begin(None);
     bench.sent();
-    assert_eq!(time_out(&mut bench, &mut get), Step::Waiting);
-    assert_eq!(time_out(&mut bench, &mut get), Step::Swamped);
-    assert_eq!((get.state, get.wake_at(), reads(&mut bench)), (State::Suspended, Time::NEVER, vec![]));
-    assert_eq!(hear(&mut bench, &mut get, &[0, 1, 2, 3], 1), Step::Done(Some(record(1))));
+    let hear_seals = |bench: &mut Bench, get: &mut Get| {
+        for seat in 0..7 {
+            get.handle_report(
+                &mut bench.env(),
+                &node(seat),
+                Report { sealed: Some(1), ..Report::empty(TAG, None) },
+            );
+        }
+    };
+    hear_seals(&mut bench, &mut get);
+    assert_eq!(bench.sent(), []);
+    for _ in 0..2 {
+        time_out(&mut bench, &mut get);
+        hear_seals(&mut bench, &mut get);
+    }
+    assert_eq!((reads(&mut bench).len(), bench.cx.counters.finger_lookups), (14, 0));
 }
 
 #[test]
-fn a_resumed_get_never_gives_way_again() {
-    let (mut bench, mut get) = begin(None, Standing::Replaceable);
-    while time_out(&mut bench, &mut get) != Step::Swamped {}
+fn a_member_is_asked_no_more_often_than_it_grants_and_the_others_stand_in() {
+    let (mut bench, mut gets) = (Bench::new(), Reads::default());
+    let mut asked = [0; 7];
+    for tag in 0..100 {
+        bench.go_to(Time(0) + ms(20 * tag));
+        gets.begin(&mut bench.env(), read(tag), Some(record(1)));
+        for (seat, _) in reads(&mut bench) {
+            asked[usize::from(seat)] += 1;
+            let grant = Some(Grant { gap_ms: if seat == 0 { 200 } else { 20 }, direct: 0 });
+            gets.handle_report(&mut bench.env(), &node(seat), Report { tag, grant, ..report(seat, 1) });
+        }
+        assert_eq!(gets.poll(), Some((tag, Progress::Done(Some(record(1))))));
+    }
+    assert!((2..=15).contains(&asked[0]) && asked[1] == 100, "{asked:?}");
+}
+
+#[test]
+fn of_a_keys_stalled_gets_only_the_oldest_and_the_newest_ask_again() {
+    let (mut bench, mut gets) = (Bench::new(), Reads::default());
+    (0..20).for_each(|tag| gets.begin(&mut bench.env(), read(tag), None));
     bench.sent();
-    get.resume(&mut bench.env());
-    assert_eq!((get.state, reads(&mut bench).len()), (State::Retrying, 7));
-    assert!((0..5).all(|_| time_out(&mut bench, &mut get) == Step::Waiting));
+    bench.go_to(gets.next_timer());
+    gets.handle_timer(&mut bench.env());
+    assert_eq!(reads(&mut bench).len(), 2 * 7);
 }
 
 /// Seat 0 is the nearest, and seats 4 and up are plainly farther than a quorum.
@@ -103,7 +136,7 @@ fn begin_with_distances() -> (Bench, Get) {
     for (seat, round_trip) in (0..).zip([20, 30, 50, 100, 150, 200, 300]) {
         bench.cx.links.note_round_trip(node(seat).id(), ms(round_trip));
     }
-    let get = Get::begin(&mut bench.env(), (TAG, key()), None, Standing::Plain, (false, Writes::Rare));
+    let get = Get::begin(&mut bench.env(), read(TAG), None);
     assert_eq!(reads(&mut bench), [(0, true), (1, false), (2, false), (3, false), (4, false)]);
     (bench, get)
 }
@@ -133,12 +166,12 @@ fn a_get_counts_a_later_gets_reports_and_never_an_earlier_ones() {
     for (answered, done) in [(TAG, vec![TAG]), (TAG + 1, vec![TAG, TAG + 1])] {
         let (mut bench, mut gets) = (Bench::new(), Reads::default());
         for tag in [TAG, TAG + 1] {
-            gets.begin(&mut bench.env(), (tag, key()), Some(record(1)), Standing::Plain, (false, false));
+            gets.begin(&mut bench.env(), read(tag), Some(record(1)));
         }
         for seat in 0..4 {
             gets.handle_report(&mut bench.env(), &node(seat), Report { tag: answered, ..report(seat, 1) });
         }
-        let answer = |tag| (tag, Progress::Done { record: Some(record(1)), is_hot: false });
+        let answer = |tag| (tag, Progress::Done(Some(record(1))));
         assert_eq!(
             std::iter::from_fn(|| gets.poll()).collect::<Vec<_>>(),
             done.into_iter().map(answer).collect::<Vec<_>>()
@@ -148,7 +181,7 @@ fn a_get_counts_a_later_gets_reports_and_never_an_earlier_ones() {
 
 #[test]
 fn a_get_without_a_quorum_turns_to_relays_ever_more_seldom() {
-    let (mut bench, mut get) = begin(Some(record(1)), Standing::Plain);
+    let (mut bench, mut get) = begin(Some(record(1)));
     hear(&mut bench, &mut get, &[0, 1, 2], 1);
     let mut relayed_at = Vec::new();
     while bench.cx.now < Time(0) + ms(10_000) {
