@@ -212,6 +212,29 @@ fn laggards_give_away_several_old_disks() -> Checked {
     Ok(())
 }
 
+#[test]
+fn an_old_disk_is_given_away_long_after_its_node_was_replaced() -> Checked {
+    let (mut ring, key) = ring_and_key(1, 3, 6)?;
+    let backup = ring.world.machines[3].disk.copy();
+    for _ in 0..10 {
+        assert!(ring.put(1, &key)?.is_ok());
+        ring.run_for(SECOND)?;
+    }
+    ring.world.crash(3);
+    ring.run_for(60 * SECOND)?;
+    for m in [0, 1, 2, 4, 5] {
+        ring.world.crash(m);
+        ring.world.start(m);
+        ring.run_for(10 * SECOND)?;
+    }
+    ring.run_for(3_600 * SECOND)?;
+    ring.world.replace_disk(3, backup);
+    ring.world.start(3);
+    ring.run_for(500 * MS)?;
+    assert!(ring.world.totals().plights.has(Plight::OldDiskFoundOut));
+    ring.finish()
+}
+
 /// The last member promises one ballot twice, before and after it restarts on another disk. The first promise,
 /// which shows a seal, is late.
 fn hear_two_runs_promise(seed: u64, replicas: u8, puts: bool, loss: Option<Loss>) -> Checked {

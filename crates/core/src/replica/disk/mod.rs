@@ -55,6 +55,8 @@ pub(crate) enum Meta {
     Batches = 4,
     /// The progress of the nodes that share a roster with this one.
     Fellows = 5,
+    /// That of the nodes which did so last.
+    FormerFellows = 6,
     /// Kept so that a restart moves no ranges.
     Position = 16,
 }

@@ -6,12 +6,14 @@
 //! it was restored with its memory, and must become a new run first.
 
 mod fellow;
+mod former;
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
 use self::fellow::{Farthest, Fellow, run_of};
+use self::former::FormerFellows;
 use crate::context::Context;
 use crate::context::pace::RealTime;
 use crate::replica::disk::{Disk, Meta};
@@ -37,6 +39,7 @@ const DEFERRED_MAX: usize = 256;
 
 pub(super) struct Rollback {
     fellows: FxHashMap<Id, Fellow>,
+    former: FormerFellows,
     started: RealTime,
     inquiry: Option<Inquiry>,
     /// Whether `fellows` has news for the disk, and when it may next be written.
@@ -109,6 +112,7 @@ impl Rollback {
             .any(|(_, holding)| holding.vote(&env.cx.me).is_some_and(|vote| !vote.fresh));
         let mut rollback = Rollback {
             fellows: saved.into_iter().map(|(id, farthest)| (id, Fellow::remembered(farthest))).collect(),
+            former: FormerFellows::load(env.disk),
             started: env.cx.pace.real_now(),
             inquiry: has_restarted.then(|| Inquiry::new(env.cx.now)),
             has_news: false,
@@ -127,7 +131,17 @@ impl Rollback {
         let mut known = std::mem::take(&mut self.fellows);
         let seats = env.disk.slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats);
         for seat in seats.filter(|seat| !env.cx.is_me(seat)) {
-            self.fellows.entry(seat.id()).or_insert_with(|| known.remove(&seat.id()).unwrap_or_default());
+            let recall =
+                || known.remove(&seat.id()).or_else(|| self.former.get(seat.id())).unwrap_or_default();
+            self.fellows.entry(seat.id()).or_insert_with(recall);
+        }
+        self.former.keep(known);
+    }
+
+    fn recollection(&self, of: Id, now: RealTime) -> Option<Recollection> {
+        match self.fellows.get(&of) {
+            Some(fellow) => fellow.recollection(now),
+            None => self.former.get(of)?.recollection(now),
         }
     }
 
@@ -137,7 +151,7 @@ impl Rollback {
     }
 
     fn pulse(&self, env: &Env, to: Id, is_question: bool, nonce: Option<u32>) -> Message {
-        let yours = self.fellows.get(&to).and_then(|fellow| fellow.recollection(env.cx.pace.real_now()));
+        let yours = self.recollection(to, env.cx.pace.real_now());
         Message::Pulse(Pulse { mine: self.reading(env), yours, is_question, nonce })
     }
 
@@ -189,7 +203,11 @@ impl Rollback {
                 self.pulse(env, from.id(), false, pulse.nonce.filter(|_| pulse.is_question)),
             );
         }
-        let Some(fellow) = self.fellows.get_mut(&from.id()) else { return };
+        let Some(fellow) = self.fellows.get_mut(&from.id()) else {
+            // An old disk may not know of the rosters that it went on to share.
+            let of_past_run = pulse.yours.filter(|recollection| recollection.run != run_of(env.cx.me.boot));
+            return of_past_run.into_iter().for_each(|recollection| self.compare(env, from, recollection));
+        };
         if let Some(inquiry) = self.inquiry.as_mut().filter(|inquiry| inquiry.leap_nonce.is_some()) {
             // What this node remembers is the evidence, so it notes nothing new.
             let is_answer = !pulse.is_question && pulse.nonce == inquiry.leap_nonce;
@@ -288,6 +306,7 @@ impl Rollback {
     /// disks busy for ever.
     pub fn save(&mut self, disk: &mut Disk, now: Time) {
         if self.has_news && now >= self.save_at && disk.has_unbatched() {
+            self.former.save(disk);
             let known = self.fellows.iter().filter_map(|(id, fellow)| Some((*id, fellow.farthest?)));
             disk.set_meta(Meta::Fellows, &known.collect::<Vec<_>>());
             (self.has_news, self.save_at) = (false, now + SAVE_INTERVAL);
