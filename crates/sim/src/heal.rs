@@ -1,6 +1,6 @@
 //! The end of a story: faults stop, and the ring must mend itself in time and still hold every key.
 
-use ringkeep_core::{Failure, Id, Intake, Peer, Request, Response, Span, majority};
+use ringkeep_core::{Failure, Id, Intake, Peer, Request, Response, Span, is_excused, majority};
 
 use crate::audit::{Audit, covers};
 use crate::violation::demand;
@@ -266,8 +266,9 @@ impl Ring {
             fresh += usize::from(audit.is_fresh(seat));
         }
         let majority = majority(seats.len());
+        let voters = seats.iter().filter(|seat| !is_excused(seat)).count();
         let has_quorum = fresh >= majority
-            || intact > seats.len().div_ceil(2)
+            || intact >= majority && intact + majority >= voters + 2
             || seats.len() <= 2 && left == seats.len() && intact > 0;
         (!has_quorum).then_some(intact < majority || self.world.has_had_old_disks)
     }

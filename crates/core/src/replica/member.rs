@@ -46,7 +46,7 @@ pub(crate) fn check(env: &mut Env, from: &Contact, span: Span, ballot: Ballot) -
         }
     }
     // One vote speaks for every part, so it is the weakest.
-    votes.into_iter().min_by_key(|vote| (!vote.blank, vote.fresh)).filter(|_| !is_refused)
+    votes.into_iter().min_by_key(|vote| (!vote.blank, vote.fresh, vote.has_excused)).filter(|_| !is_refused)
 }
 
 /// As [`check`], and promises to take nothing lower.

@@ -64,7 +64,7 @@ mod tests {
     fn answer(reports: &[(u32, u64, Content)]) -> Option<Content> {
         let state = |(seat, &(round, seq, content)): (u8, &_)| {
             let stamp = Stamp { ballot: Ballot { round, ..Ballot::first(1) }, seq };
-            KeyState { size: 3, vote: Vote { seat, fresh: true, blank: false }, stamp, content }
+            KeyState { size: 3, vote: Vote::fresh(seat), stamp, content }
         };
         proven(&(0..).zip(reports).map(state).collect::<Vec<_>>()).next()
     }

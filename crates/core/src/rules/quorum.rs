@@ -12,6 +12,7 @@ pub struct Votes {
     /// Those of them that are not blank.
     intact: u32,
     fresh: u32,
+    has_excused: bool,
 }
 
 impl Votes {
@@ -22,6 +23,7 @@ impl Votes {
     pub fn add(&mut self, vote: Vote) {
         let seat = Votes::bit(vote.seat);
         self.answered |= seat;
+        self.has_excused |= vote.has_excused;
         if !vote.blank || !kept("blank-members-count-for-nothing") {
             self.intact |= seat;
             self.fresh |= if vote.fresh || !kept("restarted-members-count-for-less") { seat } else { 0 };
@@ -42,7 +44,8 @@ impl Votes {
         let (size, majority) = (u32::from(size), majority(size.into()) as u32);
         let fresh_min = if kept("a-quorum-is-a-majority") { majority } else { (majority - 1).max(1) };
         let intact = self.intact.count_ones();
-        let shares_two = intact + majority >= size + 2;
+        let voters = size.saturating_sub(self.has_excused.into());
+        let shares_two = intact >= majority && intact + majority >= voters + 2;
         // One or two members have none to spare for an old disk, and would never get over a restart or a wipe.
         let is_all_there_is = self.answered.count_ones() >= size
             && 2 * intact >= size.max(1)
@@ -66,7 +69,11 @@ mod tests {
     /// The votes of the seats in a bit set.
     fn votes(size: u8, seats: u32, restarted: u32, blank: u32) -> Votes {
         let has = |set: u32, seat: u8| set >> seat & 1 == 1;
-        let vote = |seat| Vote { seat, fresh: !has(restarted | blank, seat), blank: has(blank, seat) };
+        let vote = |seat| Vote {
+            fresh: !has(restarted | blank, seat),
+            blank: has(blank, seat),
+            ..Vote::fresh(seat)
+        };
         (0..size).filter(|seat| has(seats, *seat)).map(vote).collect()
     }
 
@@ -107,6 +114,13 @@ mod tests {
     fn a_majority_of_an_even_roster_has_a_member_to_spare() {
         assert!(votes(4, 0b0111, 0b1111, 0).is_quorum(4));
         assert!(!votes(4, 0b0111, 0b1111, 0b0001).is_quorum(4));
+    }
+
+    #[test]
+    fn beside_an_excused_seat_any_intact_majority_will_do() {
+        let beside = |size, seats, blank| Votes { has_excused: true, ..votes(size, seats, 0xff, blank) };
+        assert!(beside(3, 0b011, 0).is_quorum(3) && beside(7, 0b1111, 0).is_quorum(7));
+        assert!(!beside(3, 0b111, 0b101).is_quorum(3) && !beside(4, 0b0011, 0).is_quorum(4));
     }
 
     #[test]

@@ -63,7 +63,7 @@ pub(super) fn record(seq: u64) -> Record {
 /// A member's report of [`record`], without the bytes.
 pub(super) fn report(seat: u8, seq: u64) -> Report {
     let content = Content::Present { version: record(seq).version, len: 4 };
-    let (vote, stamp) = (Vote { seat, fresh: true, blank: false }, Stamp { ballot: Ballot::first(1), seq });
+    let (vote, stamp) = (Vote::fresh(seat), Stamp { ballot: Ballot::first(1), seq });
     let state = Some(KeyState { size: SEATS, vote, stamp, content });
     Report { state, ..Report::empty(TAG, None) }
 }

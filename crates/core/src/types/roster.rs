@@ -18,7 +18,7 @@ pub struct RosterInfo {
     /// Drawn for each seal, so that a member sealed into this very roster knows that it has its first state.
     #[n(1)]
     pub nonce: u64,
-    /// Each member with the boot that it had when seated.
+    /// Each member with the boot that it had when seated, or else [`excused`].
     #[n(2)]
     pub seats: Vec<Peer>,
     /// The seat that drew this roster up. That run alone may use the epoch's first ballot.
@@ -54,11 +54,13 @@ impl RosterInfo {
 
     /// The vote that a node casts here, if it is a member.
     pub fn vote_of(&self, node: &PeerInfo) -> Option<Vote> {
-        self.seat_of(node.id()).map(|seat| Vote {
-            seat,
-            fresh: self.seats[usize::from(seat)].boot == node.boot,
-            blank: false,
-        })
+        self.vote_of_run(node.id(), node.boot)
+    }
+
+    pub fn vote_of_run(&self, id: Id, boot: Boot) -> Option<Vote> {
+        let seat = self.seat_of(id)?;
+        let fresh = self.seats[usize::from(seat)].boot == boot;
+        Some(Vote { seat, fresh, blank: false, has_excused: self.seats.iter().any(is_excused) })
     }
 
     /// The member that holds a ballot, and which run of it.
@@ -85,6 +87,16 @@ impl fmt::Debug for RosterInfo {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "e{}{:?}", self.epoch, self.seats.iter().map(|seat| seat.id()).collect::<Vec<_>>())
     }
+}
+
+/// A seat that has no vote for as long as its roster lasts. Every write is then on a majority of the others, so
+/// any of them may restart. It names a boot that no run has, which makes it blank to every release.
+pub fn excused(member: &PeerInfo) -> Peer {
+    Peer::new(PeerInfo { boot: Boot::default(), ..member.clone() })
+}
+
+pub fn is_excused(seat: &Peer) -> bool {
+    seat.boot == Boot::default()
 }
 
 /// The fewest hosts that a roster serves with, and shrinks to.
@@ -187,4 +199,14 @@ pub struct Vote {
     /// Whether its disk is known to have lost what an earlier run did in this seat.
     #[cbor(n(2), default, skip_if = "codec::is_false")]
     pub blank: bool,
+    /// Whether some seat of its roster is [`excused`].
+    #[cbor(n(3), default, skip_if = "codec::is_false")]
+    pub has_excused: bool,
+}
+
+impl Vote {
+    /// That of the run which a roster names, where every seat votes.
+    pub const fn fresh(seat: u8) -> Vote {
+        Vote { seat, fresh: true, blank: false, has_excused: false }
+    }
 }

@@ -11,7 +11,7 @@ use crate::wire::{
 
 const ID: Id = Id(0x0102_0304_0506_0708_090a_0b0c_0d0e_0f10);
 const VERSION: Version = Version { boot: Boot(0x1122_3344_5566_7788), serial: 9 };
-const VOTE: Vote = Vote { seat: 2, fresh: true, blank: false };
+const VOTE: Vote = Vote::fresh(2);
 
 fn order() -> Order {
     let ballot = Ballot { epoch: 3, round: 4, seat: 1, boot: Boot(5) };

@@ -80,15 +80,10 @@ impl Doubt {
     pub fn handle_canvass(&mut self, env: &Env, from: &Sender, order: Order) {
         let roster = &self.route.roster;
         let is_relevant = order.ballot == self.route.ballot && order.span.covers(self.span());
-        let Some(seat) = roster.seat_of(from.id()).filter(|_| is_relevant && self.recover_at.is_none())
-        else {
-            return;
-        };
-        let opinion = &mut self.opinions[usize::from(seat)];
-        let is_fresh = roster.seats[usize::from(seat)].boot == from.boot;
         // It doesn't say whether it is blank, which only a member that has restarted can be.
-        if is_fresh {
-            *opinion = Some((Vote { seat, fresh: true, blank: false }, true, env.cx.now));
+        let vote = roster.vote_of_run(from.id(), from.boot).filter(|vote| vote.fresh);
+        if let Some(vote) = vote.filter(|_| is_relevant && self.recover_at.is_none()) {
+            self.opinions[usize::from(vote.seat)] = Some((vote, true, env.cx.now));
         }
     }
 

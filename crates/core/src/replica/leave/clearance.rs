@@ -147,13 +147,9 @@ impl Clearance {
         self.ask(env, &roster.seats);
         // A sealed member reports no state. Neither does one whose roster is too small to serve.
         let is_unsealed = report.state.is_some_and(|state| state.stamp.ballot.epoch == roster.epoch);
-        let vote = roster.seat_of(from.id()).filter(|_| is_unsealed || !roster.serving).map(|seat| Vote {
-            seat,
-            fresh: roster.seats[usize::from(seat)].boot == from.boot,
-            blank: report.is_blank,
-        });
+        let vote = roster.vote_of_run(from.id(), from.boot).filter(|_| is_unsealed || !roster.serving);
         if let Some(asked) = self.asked.iter_mut().find(|asked| asked.peer.id() == from.id()) {
-            asked.word = vote.map(|vote| (route.clone(), vote));
+            asked.word = vote.map(|vote| (route.clone(), Vote { blank: report.is_blank, ..vote }));
         }
         let words = self.asked.iter().filter_map(|asked| asked.word.as_ref());
         let alike = words.filter(|(other, _)| other.roster.nonce == roster.nonce);

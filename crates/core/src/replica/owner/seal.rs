@@ -10,7 +10,7 @@ use super::state::sweeps::Sweeps;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::{Electorate, succession};
-use crate::types::{Id, Peer, Roster, RosterInfo, hosts_min, kept, majority};
+use crate::types::{Id, Peer, Roster, RosterInfo, excused, hosts_min, kept, majority};
 use crate::wire::ToMember;
 
 /// Far above any epoch that the missing members can reach by themselves.
@@ -37,6 +37,9 @@ impl Claim {
                 seats.iter_mut().filter(|seat| seat.id() == old.id()).for_each(|seat| *seat = old.clone());
             }
         }
+        if let Some(dead) = self.seat_to_excuse(env, &seats) {
+            seats[dead] = excused(&seats[dead]);
+        }
         let fences = self.followers.iter().filter_map(|follower| follower.fenced);
         RosterInfo {
             epoch: fences
@@ -50,10 +53,17 @@ impl Claim {
     }
 
     /// Seals the survivors' newest state into a roster of the survivors alone. It then grows as any other does.
+    /// Two of three would be too few to serve, so they keep the third seat, excused.
     pub fn seal_recovery(&mut self, env: &mut Env) {
         let Electorate::Survivors(survivors) = self.electorate else { return };
-        let seats = (0..).zip(&self.followers).filter(|(seat, _)| survivors.has(*seat));
-        let next = self.draw_up(env, seats.map(|(_, follower)| follower.peer.clone()).collect());
+        let is_two_of_three = self.roster.serving
+            && self.roster.size() == 3
+            && (0..3).filter(|seat| survivors.has(*seat)).count() == 2;
+        let seats = (0..).zip(&self.followers).filter(|(seat, _)| is_two_of_three || survivors.has(*seat));
+        let mut next = self.draw_up(env, seats.map(|(_, follower)| follower.peer.clone()).collect());
+        if let Some(missing) = (0..3).find(|seat| is_two_of_three && !survivors.has(*seat)).map(usize::from) {
+            next.seats[missing] = excused(&next.seats[missing]);
+        }
         let next = recovered(env, next);
         self.seal_into(env, next);
     }

@@ -7,22 +7,29 @@ use super::claim::{Claim, Follower};
 use super::plan::{Goals, Member, Situation, Volunteer};
 use crate::replica::env::Env;
 use crate::rules::succession::{self, count_hosts};
-use crate::types::{Id, Intake, Neighbourhood, Peer, Roster, RosterInfo, hosts_min, secs};
+use crate::types::{Id, Intake, Neighbourhood, Peer, Roster, RosterInfo, hosts_min, is_excused, kept, secs};
 use crate::wire::Priority;
 
 /// How long a dead member keeps its seat. A restart within this costs no copy.
 const GRACE: Duration = secs(6);
+/// How long a dead member keeps its vote, where it keeps its seat. Until then it could still make a quorum with any
+/// one other, if it was only cut off. Afterwards the others can restart without it.
+const VOTE_GRACE: Duration = secs(20);
 
 impl Follower {
     pub fn is_ready(&self, env: &Env) -> bool {
         self.in_step && !self.is_silent(env) && self.fenced.is_none()
     }
 
-    fn assess(&self, env: &Env) -> Member {
-        let (is_ready, intake) = (self.is_ready(env), self.peer.intake);
+    fn is_dead_for(&self, env: &Env, time: Duration) -> bool {
         let dead_since = env.ring.dead_since(self.peer.id());
         let missing_since = dead_since.map(|dead| dead.min(self.unanswered_since.unwrap_or(dead)));
-        let is_lost = self.is_silent(env) && missing_since.is_some_and(|since| env.cx.now - since > GRACE);
+        self.is_silent(env) && missing_since.is_some_and(|since| env.cx.now - since > time)
+    }
+
+    fn assess(&self, env: &Env) -> Member {
+        let (is_ready, intake) = (self.is_ready(env), self.peer.intake);
+        let is_lost = self.is_dead_for(env, GRACE);
         // A node that is leaving is closed too, but goes on syncing.
         let is_stalled = intake.is_closed() && (self.sweeps.is_overdue() || self.is_silent(env));
         let is_broken = is_lost || is_stalled || intake == Intake::Spent;
@@ -179,12 +186,23 @@ impl Claim {
     }
 
     /// Whether a member refuses this roster, or has caught up after a restart or a move, or the owner's own
-    /// seat names an incarnation that it will soon refuse.
+    /// seat names an incarnation that it will soon refuse, or a seat is to lose its vote or to have it back.
     fn has_stale_seat(&self, env: &Env, incarnation_due: u64) -> bool {
         self.followers.iter().zip(&self.roster.seats).any(|(follower, seat)| {
             let has_changed = (follower.peer.boot, follower.peer.contact) != (seat.boot, seat.contact);
             let is_too_old = env.cx.is_me(seat) && seat.incarnation < incarnation_due;
-            follower.fenced.is_some() || follower.in_step && (has_changed || is_too_old)
-        })
+            let is_back = is_excused(seat) && follower.is_blank && follower.unanswered_since.is_none();
+            follower.fenced.is_some() || is_back || follower.in_step && (has_changed || is_too_old)
+        }) || self.seat_to_excuse(env, &self.roster.seats).is_some()
+    }
+
+    /// A member that is long dead, if excusing it would let the rest restart. One is enough for that, and an even
+    /// roster needs none.
+    pub fn seat_to_excuse(&self, env: &Env, seats: &[Peer]) -> Option<usize> {
+        let is_long_dead = |seat: &Peer| {
+            self.followers.iter().any(|it| it.peer.id() == seat.id() && it.is_dead_for(env, VOTE_GRACE))
+        };
+        let would_help = seats.len() % 2 == 1 && !seats.iter().any(is_excused);
+        seats.iter().position(is_long_dead).filter(|_| would_help && kept("a-long-dead-seat-is-excused"))
     }
 }

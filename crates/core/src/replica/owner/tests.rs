@@ -66,7 +66,7 @@ impl Case {
                 Some(Message::Member(message)) => member::handle(env, &me.contact, message),
                 Some(Message::Owner(message)) => self.owner.handle(env, &me, message),
                 Some(Message::Election(ToElection::Beat { order, .. })) => {
-                    let vote = Vote { seat: 0, fresh: true, blank: false };
+                    let vote = Vote::fresh(0);
                     self.owner.handle(env, &me, order.answer(Reply::Alive { vote, peer: None }));
                 }
                 Some(_) => {}
@@ -84,7 +84,7 @@ impl Case {
 
     /// The second member answers all that it has been sent. Its promise shows `seal`.
     fn answer(&mut self, seal: Option<Roster>) {
-        let vote = Vote { seat: 1, fresh: true, blank: false };
+        let vote = Vote::fresh(1);
         for message in std::mem::take(&mut self.sent) {
             let (order, reply): (Order, Reply) = match message {
                 Message::Member(ToMember::Prepare { order, .. }) => {

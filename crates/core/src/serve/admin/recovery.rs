@@ -125,9 +125,8 @@ impl Part {
         self.ask_the_rest(env, tag);
         self.holders.retain(|(holder, ..)| holder.id() != from.id());
         let roster = &route.roster;
-        let Some(seat) = roster.seat_of(from.id()) else { return false };
-        let vote = Vote { seat, fresh: roster.seats[usize::from(seat)].boot == from.boot, blank };
-        self.holders.push((from.contact, vote, route.clone()));
+        let Some(vote) = roster.vote_of_run(from.id(), from.boot) else { return false };
+        self.holders.push((from.contact, Vote { blank, ..vote }, route.clone()));
         if !blank && !is_hollow {
             self.filled_epoch = self.filled_epoch.max(roster.epoch);
         }

@@ -110,7 +110,7 @@ fn a_quorum_of_receipts_ends_the_write() {
     let (mut case, submit) = Case::put();
     for seat in [0, 1, 1, 2, 3] {
         assert_eq!(case.forwards.poll(), None);
-        let vote = Vote { seat, fresh: true, blank: false };
+        let vote = Vote::fresh(seat);
         case.forwards.handle_receipt(&mut case.bench.env(), submit.serial, 7, vote, WRITTEN);
     }
     assert_eq!(case.forwards.poll(), Some(Progress::Done((), Ok(Response::Written(WRITTEN)))));

@@ -1,0 +1,111 @@
+//! A member that is long dead, where no other host can take its seat.
+
+use ringkeep_core::{Failure, Request, Span, is_excused};
+use ringkeep_sim::{Checked, Cut, MS, Ring, Rows, SECOND, Settings};
+
+const KEYS: usize = 12;
+
+/// A ring with a node on each host, of which only the first two have run for the last 30 s.
+fn two_left(replicas: u8, hosts: usize) -> Checked<Ring> {
+    let mut ring = Ring::formed(1, Settings { replicas, ..Settings::default() }, 0..hosts)?;
+    ring.fill(KEYS)?;
+    for m in (2..hosts).rev() {
+        ring.world.crash(m);
+        ring.run_for(30 * SECOND)?;
+    }
+    Ok(ring)
+}
+
+fn serve_every_key(ring: &mut Ring, entry: usize) -> Checked {
+    for key in (0..KEYS).map(|n| format!("k{n}")) {
+        ring.version(entry, &key)?;
+        assert!(ring.put(entry, &key)?.is_ok());
+    }
+    Ok(())
+}
+
+fn reboot(ring: &mut Ring, machines: &[usize]) -> Checked {
+    machines.iter().for_each(|&m| ring.world.crash(m));
+    ring.run_for(SECOND)?;
+    machines.iter().for_each(|&m| ring.world.start(m));
+    ring.run_for(10 * SECOND)
+}
+
+#[test]
+fn the_rest_may_reboot_in_turn_or_together() -> Checked {
+    for (replicas, hosts) in [(3, 3), (7, 3), (7, 5)] {
+        let mut ring = two_left(replicas, hosts)?;
+        for machines in [&[1][..], &[0], &[0, 1], &[1]] {
+            reboot(&mut ring, machines)?;
+            serve_every_key(&mut ring, 0)?;
+        }
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn one_of_the_rest_may_come_back_on_an_old_disk() -> Checked {
+    let mut ring = two_left(3, 3)?;
+    let backup = ring.world.machines[1].disk.copy();
+    let written = ring.put(0, "k0")?;
+    assert!(written.is_ok());
+    ring.world.replace_disk(1, backup);
+    reboot(&mut ring, &[0, 1])?;
+    serve_every_key(&mut ring, 1)?;
+    ring.finish()
+}
+
+/// If it could make a quorum with machine 1, machine 0 and an old disk of machine 1 would not know what they wrote.
+#[test]
+fn a_member_that_was_only_cut_off_has_no_vote_until_it_is_seated_again() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
+    ring.fill(KEYS)?;
+    ring.world.cuts = vec![Cut::Apart(vec![2])];
+    ring.run_for(30 * SECOND)?;
+    ring.world.cuts = vec![Cut::Apart(vec![0])];
+    ring.run_for(10 * SECOND)?;
+    assert_eq!(ring.get(1, "k0")?, Err(Failure::Unavailable));
+    ring.finish()
+}
+
+#[test]
+fn a_member_that_returns_has_its_vote_back_before_it_has_the_records() -> Checked {
+    let mut ring = Ring::formed(1, Settings { copy_rate: Some(2_000), ..Settings::default() }, 0..3)?;
+    ring.world.crash(2);
+    ring.run_for(30 * SECOND)?;
+    ring.fill(600)?;
+    ring.world.start(2);
+    ring.run_for(2500 * MS)?;
+    let ranges = ring.world.machines[0].status().unwrap().ranges;
+    assert!(ranges.iter().all(|range| !range.settled && !range.members.iter().any(is_excused)));
+    ring.world.crash(1);
+    ring.run_for(3 * SECOND)?;
+    serve_every_key(&mut ring, 0)?;
+    ring.finish()
+}
+
+#[test]
+fn an_emptied_disk_among_the_rest_is_refused_and_then_recovered_whole() -> Checked {
+    let mut ring = two_left(3, 3)?;
+    serve_every_key(&mut ring, 0)?;
+    ring.world.replace_disk(1, Rows::new());
+    ring.world.start(1);
+    ring.world.offer_seed(1, 0);
+    ring.refuse_until_recovered()?;
+    ring.finish()
+}
+
+#[test]
+fn two_of_three_that_an_operator_tells_to_go_on_serve_without_a_third_host() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
+    ring.fill(KEYS)?;
+    ring.world.crash(2);
+    reboot(&mut ring, &[1])?;
+    assert_eq!(ring.get(0, "k0")?, Err(Failure::Unavailable));
+    assert!(ring.ask(0, Request::Recover(Span::ALL))?.is_ok());
+    serve_every_key(&mut ring, 0)?;
+    reboot(&mut ring, &[0])?;
+    serve_every_key(&mut ring, 1)?;
+    ring.finish()
+}
