@@ -8,6 +8,10 @@ pub enum Plight {
     MostBlank,
     /// One had an old disk while another had an empty or damaged one.
     OldBesideBlank,
+    /// With it, so many were blank or gone that some roster may have had only a bare majority that looked intact.
+    OldInBareMajority,
+    /// A long-dead member's seat lost its vote.
+    SeatExcused,
     OldDiskFoundOut,
     RevertFoundOut,
     /// A write was refused because its range was on under three hosts.
@@ -15,10 +19,12 @@ pub enum Plight {
 }
 
 impl Plight {
-    pub const ALL: [Plight; 6] = [
+    pub const ALL: [Plight; 8] = [
         Plight::SeveralBlank,
         Plight::MostBlank,
         Plight::OldBesideBlank,
+        Plight::OldInBareMajority,
+        Plight::SeatExcused,
         Plight::OldDiskFoundOut,
         Plight::RevertFoundOut,
         Plight::TooFewHosts,

@@ -84,6 +84,7 @@ impl Faults<'_> {
 
     /// Aims at a roster that is likely to be written while its laggards are down.
     pub(super) fn begin_blackout(&mut self, m: usize) {
+        let takes_backup = self.has(FaultKind::OldDisk) && self.limits.is_formed(&mut self.ring.world);
         let world = &mut self.ring.world;
         let id = if world.rng.u8(..4) > 0 { Id::of_key(b"k0") } else { world.machines[m].id() };
         let Some(roster) = world.newest_roster(id).cloned() else { return };
@@ -91,6 +92,12 @@ impl Faults<'_> {
         world.rng.shuffle(&mut laggards);
         let rest = laggards.split_off(laggards.len().saturating_sub(1) / 2);
         laggards.iter().for_each(|&m| world.crash(m));
+        // Too late for any peer to tell it from the disk that will have taken the writes.
+        let backups = rest.first().filter(|_| takes_backup).map(|&m| {
+            let (rows, fault) = (world.machines[m].disk.copy(), world.totals.faults);
+            Backup { m, rows, fault, taken_at: world.now, place: None }
+        });
+        self.backups.extend(backups);
         let at = world.now + log_uniform(&mut world.rng, 200 * MS, 4 * SECOND);
         self.undos.push(at, Undo::Blackout { laggards, rest });
     }

@@ -40,11 +40,9 @@ impl Harm {
         self.hosts().len()
     }
 
-    /// One old disk is survived, unless only a bare majority is left that looks intact.
-    fn is_survivable(&self, seats: usize) -> bool {
-        let has_spare = self.count() == 1 || self.count() < majority(seats);
-        !(self.is_relabelled && self.old.len() + self.destroyed.len() > 0)
-            && (self.old.is_empty() || self.old.len() == 1 && self.destroyed.is_empty() && has_spare)
+    /// One old disk is survived, beside any others that are blank or gone.
+    fn is_survivable(&self) -> bool {
+        self.old.len() <= 1 && !(self.is_relabelled && self.old.len() + self.destroyed.len() > 0)
     }
 
     fn is_minority(&self, seats: usize) -> bool {
@@ -92,12 +90,13 @@ impl Limits {
     ) -> bool {
         let seats = self.refresh(world);
         let mut harm = self.harm.clone();
-        if !(self.formed && change(&mut harm, world.machines[m].host, seats) && harm.is_survivable(seats)) {
+        if !(self.formed && change(&mut harm, world.machines[m].host, seats) && harm.is_survivable()) {
             return false;
         }
         let plights = [
             (Plight::SeveralBlank, harm.blank.len() > 1),
             (Plight::MostBlank, harm.blank.len() >= majority(seats)),
+            (Plight::OldInBareMajority, !harm.old.is_empty() && harm.count() >= majority(seats)),
             (Plight::OldBesideBlank, !harm.old.is_empty() && !harm.blank.is_subset(&harm.old)),
         ];
         plights.into_iter().filter(|(_, holds)| *holds).for_each(|(it, _)| world.totals.plights.note(it));
@@ -121,7 +120,8 @@ impl Limits {
         world.first_replicas >= 3
             && self.admit(world, m, |harm, host, seats| {
                 harm.blank.insert(host);
-                (past_minority || harm.is_minority(seats)) && !holders.is_subset(&harm.hosts())
+                (past_minority || 2 * (&harm.blank | &harm.destroyed).len() < seats)
+                    && !holders.is_subset(&harm.hosts())
             })
     }
 

@@ -298,7 +298,10 @@ impl World {
     fn take_stop(&mut self, m: usize, stop: Stop) {
         let id = self.machines[m].id();
         trace!(self, "{id:?} STOP {stop}");
-        let has_twin = self.has_twin(m);
+        // The ruling of a copy that has since been destroyed may still arrive.
+        let was_copied =
+            self.machines.iter().any(|it| it.fate == Fate::Destroyed && it.id() == self.machines[m].id());
+        let has_twin = self.has_twin(m) || was_copied;
         let has_wrong_clocks = self.machines.iter().any(|machine| machine.clock.has_been_wrong);
         let machine = &mut self.machines[m];
         let process = machine.process.as_ref().expect("only a running node stops");

@@ -2,9 +2,10 @@
 
 use rangemap::RangeInclusiveMap;
 use ringkeep_core::rules::Holding;
-use ringkeep_core::{Batch, Id, Roster, Row, Span, Table, hosts_min};
+use ringkeep_core::{Batch, Id, Roster, Row, Span, Table, hosts_min, is_excused};
 
 use super::World;
+use crate::Plight;
 use crate::disk::holding_in;
 
 #[derive(Default)]
@@ -48,6 +49,9 @@ impl World {
         {
             self.check_copies_kept(span, &roster);
             self.ledger.iter_mut().for_each(|ledger| ledger.enter(span, &roster));
+            if roster.seats.iter().any(is_excused) {
+                self.totals.plights.note(Plight::SeatExcused);
+            }
             if roster.serving && roster.seats.len() < hosts_min(self.first_replicas) {
                 self.fail(
                     "promise 8: a range serves with under three copies",
