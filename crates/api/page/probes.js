@@ -92,8 +92,8 @@ const named = (writers) =>
   writers
     .slice(0, 3)
     .map(
-      ({ node, puts, deletes }) =>
-        `${node.host || "gateway"} ${shortId(node.id)}: ${counted(puts, "put")}, ${counted(deletes, "delete")}`,
+      ({ node, invitation, puts, deletes }) =>
+        `${node.host || "gateway"} ${shortId(node.id)}${invitation ? `, invitation ${invitation}` : ""}: ${counted(puts, "put")}, ${counted(deletes, "delete")}`,
     )
     .join("; ");
 

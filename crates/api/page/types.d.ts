@@ -48,7 +48,7 @@ type Check = {
   problems: Finding[];
 };
 
-type Writer = { node: Peer; puts: number; deletes: number };
+type Writer = { node: Peer; invitation: string | null; puts: number; deletes: number };
 
 type Ring = {
   nodes: number;

@@ -18,7 +18,7 @@ use crate::ring::{load_authority, replicas_parser};
 pub struct SignerArgs {
     /// The folder that holds the authority key
     #[arg(long, env = "RINGKEEP_DATA", value_name = "DIR")]
-    data: PathBuf,
+    pub data: PathBuf,
     #[command(flatten)]
     connect: ConnectOptions,
 }

@@ -44,7 +44,7 @@ pub struct Args {
     replicas: Option<u8>,
     /// Where the nodes keep their data and logs
     #[arg(long, env = "RINGKEEP_DIR", default_value = "ringkeep-dev")]
-    dir: PathBuf,
+    pub dir: PathBuf,
     /// The first of the 3N ports that the nodes use
     #[arg(long, env = "RINGKEEP_BASE_PORT", value_name = "P", default_value_t = 7400,
           value_parser = clap::value_parser!(u16).range(1..))]

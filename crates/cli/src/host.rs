@@ -30,7 +30,7 @@ Caps such as --max-disk apply to each node.")]
 pub struct Args {
     /// The folder for the nodes' folders
     #[arg(long, env = "RINGKEEP_DIR")]
-    dir: PathBuf,
+    pub dir: PathBuf,
     /// How many nodes to run
     #[arg(long, env = "RINGKEEP_NODES", value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     nodes: u16,

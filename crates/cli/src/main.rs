@@ -1,10 +1,12 @@
 //! The `ringkeep` command.
 
+mod account;
 mod authority;
 mod config_file;
 mod dev;
 mod fleet;
 mod host;
+mod issued;
 mod node;
 mod process;
 mod retire;
@@ -13,6 +15,7 @@ mod ring;
 mod set_aside;
 
 use std::io::{self, Write};
+use std::path::Path;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
@@ -65,6 +68,19 @@ enum Command {
     Completions { shell: clap_complete::Shell },
 }
 
+impl Command {
+    fn folder_written(&self) -> Option<&Path> {
+        Some(match self {
+            Command::Dev(args) => &args.dir,
+            Command::Init(args) => &args.data,
+            Command::Node(args) => &args.node.data,
+            Command::Host(args) => &args.dir,
+            Command::SetAside(args) => &args.data,
+            _ => return None,
+        })
+    }
+}
+
 fn main() -> ExitCode {
     #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
     process::use_built_in_name_services();
@@ -76,7 +92,13 @@ fn main() -> ExitCode {
 
 fn run() -> anyhow::Result<ExitCode> {
     let arguments = config_file::expand(Command::command(), std::env::args_os().collect())?;
-    match Command::parse_from(arguments) {
+    let command = Command::parse_from(arguments);
+    command.folder_written().into_iter().for_each(account::adopt_owner_of);
+    if !matches!(command, Command::Node(_)) {
+        let warnings = tracing_subscriber::fmt().with_writer(io::stderr).without_time().with_target(false);
+        warnings.log_internal_errors(false).with_max_level(tracing::Level::WARN).init();
+    }
+    match command {
         Command::Dev(args) => process::block_on(dev::run(args))?,
         Command::Init(args) => ring::init(&args)?,
         Command::Invite(args) => ring::invite(&args)?,

@@ -31,7 +31,7 @@ The same command restarts the node. SIGTERM or Ctrl-C stops it and keeps its dat
 `ringkeep leave`. SIGHUP reads the token and TLS files again.")]
 pub struct Args {
     #[command(flatten)]
-    node: ringkeep_node::Args,
+    pub node: ringkeep_node::Args,
     #[command(flatten)]
     config: ConfigFile,
     /// How much to log to standard error: off, error, warn, info, debug or trace

@@ -8,6 +8,7 @@ use ringkeep_core::{REPLICAS_DEFAULT, REPLICAS_MAX};
 use ringkeep_net::{Authority, Identity, Invitation, Terms};
 use ringkeep_node::Folder;
 
+use crate::issued;
 use crate::process::say;
 
 pub fn replicas_parser() -> impl clap::builder::TypedValueParser<Value = u8> {
@@ -21,7 +22,7 @@ pub fn replicas_parser() -> impl clap::builder::TypedValueParser<Value = u8> {
 pub struct InitArgs {
     /// A new or empty folder for the first node
     #[arg(long, env = "RINGKEEP_DATA", value_name = "DIR")]
-    data: PathBuf,
+    pub data: PathBuf,
     /// Copies of each record, each on another host. It can be raised later, but not lowered
     #[arg(long, env = "RINGKEEP_REPLICAS", value_name = "R", default_value_t = REPLICAS_DEFAULT,
           value_parser = replicas_parser())]
@@ -82,6 +83,8 @@ pub fn invite(args: &InviteArgs) -> anyhow::Result<()> {
     let expires = args.expires.0.map(|lifetime| SystemTime::now() + lifetime);
     let invitation = draw_up_invitation(&args.data, expires, args.read_only)?;
     invitation.save(&args.out)?;
+    // The key may be on a stick that can't be written to. `revoke` then takes the file, or --unseen.
+    let _ = issued::note(&args.data, invitation.id());
     let until =
         expires.map_or("for ever".into(), |at| format!("until {}", humantime::format_rfc3339_seconds(at)));
     let kind = if args.read_only { "read-only nodes" } else { "nodes" };

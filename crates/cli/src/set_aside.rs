@@ -19,7 +19,7 @@ or older than the ring's, so compare before you `ringkeep import` any.")]
 pub struct Args {
     /// The data folder of a node that is not running
     #[arg(long, env = "RINGKEEP_DATA", value_name = "DIR")]
-    data: PathBuf,
+    pub data: PathBuf,
     /// Delete the records instead, which clears the warning in `ringkeep status`
     #[arg(long)]
     discard: bool,

@@ -22,9 +22,10 @@ use std::io;
 use std::process::ExitCode;
 
 pub use backup::Seen;
-pub use check::walk;
+pub use check::{WALK_TIME_MAX, walk};
 pub use http::{Client, ConnectOptions, HttpError, Reply, Request};
 pub use input::{Format, InputOptions, Pair, Parsed, Reader};
+pub use words::describe_peer;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {

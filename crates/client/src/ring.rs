@@ -36,12 +36,14 @@ fn tally(counts: &BTreeMap<String, u64>) -> String {
     shown.chain((counts.len() > SHOWN_MAX).then(|| "and more".into())).collect::<Vec<_>>().join(", ")
 }
 
-fn writer(Writer { node, puts, deletes }: &Writer) -> String {
-    let who = match node.host.is_empty() {
-        true => format!("gateway {} at {}", node.id.0, node.addr),
-        false => words::peer(node),
-    };
-    format!("{who}: {}, {}", count(*puts, "put"), count(*deletes, "delete"))
+fn writer(Writer { node, invitation, puts, deletes }: &Writer) -> String {
+    let invitation = invitation.as_ref().map(|id| format!(", invitation {id}")).unwrap_or_default();
+    format!(
+        "{}{invitation}: {}, {}",
+        words::describe_peer(node),
+        count(*puts, "put"),
+        count(*deletes, "delete")
+    )
 }
 
 fn describe(ring: &Ring) -> Vec<String> {

@@ -69,6 +69,15 @@ pub fn peer(peer: &Peer) -> String {
     format!("{} at {} on host {}", short(peer.id), peer.addr, peer.host)
 }
 
+/// For a node, or for a gateway, which has no known host and is named in full.
+pub fn describe_peer(node: &Peer) -> String {
+    inert(&match (node.host.is_empty(), node.addr.is_empty()) {
+        (false, _) => peer(node),
+        (true, false) => format!("gateway {} at {}", node.id.0, node.addr),
+        (true, true) => format!("gateway or former node {}", node.id.0),
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -15,6 +15,7 @@
 //! | `GET /v1/peers/{id}/status` | | [`Status`] of that node |
 //! | `GET /v1/check` | | [`Check`], with 200 whatever it found |
 //! | `GET /v1/ring` | | [`Ring`], likewise |
+//! | `GET /v1/invitations` | | an array of [`Invitees`], likewise |
 //! | `POST /v1/leave` | | 202 with [`Status`], or 409 |
 //! | `POST /v1/recover` | [`Recover`] | 204 |
 //! | `GET /v1/notices` | | an array of the signed orders in force |
@@ -34,7 +35,7 @@ pub use records::{
     BATCH_BODY_MAX, BATCH_ITEMS_MAX, BatchDelete, BatchGet, BatchPut, BatchReply, Delete, LIST_LIMIT_MAX,
     LeftOut, ListQuery, ListRequest, Listing, Outcome, Put, Record,
 };
-pub use ring::{Attention, Ring, Writer};
+pub use ring::{Attention, Invitees, Ring, Writer};
 pub use scalars::{BadId, Blob, RingId};
 pub use status::{Counters, Location, Peer, Peers, Phase, Position, Process, Range, Status, problems};
 

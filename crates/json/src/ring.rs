@@ -58,8 +58,22 @@ pub struct Ring {
 pub struct Writer {
     /// A gateway's host is not known, and is empty.
     pub node: Peer,
+    /// The ID of the invitation that it joined with, if that is known.
+    #[serde(default)]
+    pub invitation: Option<String>,
     pub puts: u64,
     pub deletes: u64,
+}
+
+/// Those who joined with one invitation.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Invitees {
+    /// Its ID, or null for those whose invitation is not known.
+    pub invitation: Option<String>,
+    pub nodes: Vec<Peer>,
+    /// Gateways and former nodes that wrote lately, or that this node has met. Their hosts are empty, and their
+    /// addresses may be.
+    pub others: Vec<Peer>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -12,14 +12,14 @@ use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use ringkeep_core::Failure;
-use ringkeep_json::{Check, FindingKind, Ring};
+use ringkeep_json::{Check, FindingKind, Invitees, Ring};
 use ringkeep_node::Handle;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
 pub(crate) use judge::count_hosts;
 use judge::judge;
-use summary::summarize;
+use summary::{list_invitees, summarize};
 use walk::Walk;
 
 /// Nodes are seen at different moments, so what looks wrong gets a second look. Under live writes,
@@ -37,6 +37,7 @@ pub(crate) struct Findings {
     pub began: Instant,
     pub check: Check,
     pub ring: Ring,
+    pub invitees: Vec<Invitees>,
 }
 
 #[derive(Default)]
@@ -57,7 +58,12 @@ impl Checker {
         let (mut check, walk) = walk_and_judge(node, began).await?;
         check.problems.truncate(PROBLEMS_MAX);
         check.elapsed_ms = began.elapsed().as_millis() as u64;
-        let findings = Arc::new(Findings { began, ring: summarize(&walk, &check), check });
+        let findings = Arc::new(Findings {
+            began,
+            ring: summarize(&walk, &check),
+            invitees: list_invitees(&walk),
+            check,
+        });
         self.latest.store(Some(findings.clone()));
         Ok(findings)
     }

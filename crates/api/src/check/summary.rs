@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use ringkeep_core::{Id, Intake, RangePhase, RangeStatus, Status, majority};
-use ringkeep_json::{self as json, Attention, Check, Ring, RingId, Writer};
+use ringkeep_json::{self as json, Attention, Check, Invitees, Ring, RingId, Writer};
 
 use super::walk::Walk;
 
@@ -81,6 +81,23 @@ fn count_ranges(ring: &mut Ring, walk: &Walk) {
     }
 }
 
+pub(super) fn list_invitees(walk: &Walk) -> Vec<Invitees> {
+    let nameless = |&id: &Id| (id, json::Peer { id: RingId(id), addr: String::new(), host: String::new() });
+    let mut everyone: BTreeMap<Id, json::Peer> = walk.invitations.keys().map(nameless).collect();
+    let writers = count_writers(walk);
+    everyone.extend(writers.iter().map(|(&id, writer)| (id, writer.node.clone())));
+    everyone.extend(walk.named.iter().map(|(&id, peer)| (id, peer.into())));
+    let mut groups = BTreeMap::<Option<&String>, Invitees>::new();
+    for (id, peer) in everyone {
+        let invitation = walk.invitations.get(&id).or_else(|| writers.get(&id)?.invitation.as_ref());
+        let group = groups
+            .entry(invitation)
+            .or_insert_with(|| Invitees { invitation: invitation.cloned(), ..Invitees::default() });
+        if walk.named.contains_key(&id) { &mut group.nodes } else { &mut group.others }.push(peer);
+    }
+    groups.into_values().collect()
+}
+
 fn count_writers(walk: &Walk) -> BTreeMap<Id, Writer> {
     let mut writers = BTreeMap::new();
     for told in walk.seen.values().flat_map(|seen| &seen.status.vitals).flat_map(|vitals| &vitals.writers) {
@@ -88,8 +105,11 @@ fn count_writers(walk: &Walk) -> BTreeMap<Id, Writer> {
         let writer = writers.entry(id).or_insert_with(|| {
             let host = walk.named.get(&id).map_or(String::new(), |peer| peer.host.clone());
             let node = json::Peer { id: RingId(id), addr: told.entry.addr.to_string(), host };
-            Writer { node, puts: 0, deletes: 0 }
+            Writer { node, invitation: walk.invitations.get(&id).cloned(), puts: 0, deletes: 0 }
         });
+        if writer.invitation.is_none() {
+            writer.invitation = told.invitation.map(|id| format!("{id:016x}"));
+        }
         writer.puts = writer.puts.saturating_add(told.puts);
         writer.deletes = writer.deletes.saturating_add(told.deletes);
     }

@@ -9,7 +9,7 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use bytes::Bytes;
 use ringkeep_core::{self as core, Failure, Id, Located, Request, Span};
-use ringkeep_json::{Check, Location, Order, Peer, Peers, Process, Recover, Ring, RingId, Status};
+use ringkeep_json::{Check, Invitees, Location, Order, Peer, Peers, Process, Recover, Ring, RingId, Status};
 use ringkeep_node::{Deadline, Report};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
@@ -182,6 +182,15 @@ pub(super) async fn check(State(service): Shared) -> Result<Json<Check>, Refusal
     responses((status = 200, description = "Versions, space, ranges at risk, rates and more.", body = Ring)))]
 pub(super) async fn ring(State(service): Shared) -> Result<Json<Ring>, Refusal> {
     Ok(Json(service.checker.walk(&service.node).await?.ring.clone()))
+}
+
+/// List who joined with each invitation
+///
+/// Walks the ring as the check does.
+#[utoipa::path(get, path = "/v1/invitations", tag = "ring",
+    responses((status = 200, description = "The nodes and gateways of each invitation.", body = Vec<Invitees>)))]
+pub(super) async fn invitations(State(service): Shared) -> Result<Json<Vec<Invitees>>, Refusal> {
+    Ok(Json(service.checker.walk(&service.node).await?.invitees.clone()))
 }
 
 /// Leave the ring

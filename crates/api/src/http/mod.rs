@@ -56,6 +56,7 @@ impl Port {
             .route("/v1/peers/{id}/status", get(admin::peer_status))
             .route("/v1/check", get(admin::check))
             .route("/v1/ring", get(admin::ring))
+            .route("/v1/invitations", get(admin::invitations))
             .route("/v1/leave", post(admin::leave))
             .route("/v1/recover", post(admin::recover))
             .route("/v1/announce", post(admin::announce))

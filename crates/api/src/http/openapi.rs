@@ -15,6 +15,7 @@ use super::{admin, batch, keys, listing, refusal, site};
         keys::get, keys::put, keys::delete, listing::list, listing::list_unknown, batch::get, batch::put,
         batch::delete, admin::locate_key,
         admin::locate_id, admin::status, admin::peers, admin::peer_status, admin::check, admin::ring,
+        admin::invitations,
         admin::leave,
         admin::recover, admin::announce, admin::notices, admin::metrics, site::healthz, site::readyz,
     ),

@@ -19,6 +19,63 @@ fn a_revoked_node_hands_over_and_a_revoked_invitation_admits_nobody() {
 }
 
 #[test]
+fn a_vandal_is_named_with_its_invitation_and_stopped_in_one_step() {
+    let place = Place::founded(1);
+    let _ring = place.ring(2);
+    place.load(0, 200);
+    let told = place.ok("invite --data node0 --out bob");
+    let invitation = told.split([' ', ',']).nth(2).unwrap();
+    let gateway = |slot| place.node_line(slot, slot).replace("--invite invite", "--gateway --invite bob");
+    let [(vandal, _first), (accomplice, mut second)] = [2, 3].map(|slot| {
+        let process = place.spawn(&gateway(slot), &format!("node{slot}"));
+        place.until("it has joined", || place.status(slot).is_some_and(|status| status.ready));
+        (place.status(slot).unwrap().id.0, process)
+    });
+    place.ok(&format!("delete --prefix key1 --yes {}", place.at(2)));
+    let summary = place.ok(&format!("ring {}", place.at(0)));
+    assert!(summary.contains(&format!("invitation {invitation}: 0 puts, 111 deletes")), "{summary}");
+
+    let told = place.ok(&format!("revoke node {vandal:?} --with-invitation --data node0 {}", place.at(0)));
+    assert!(told.contains(&accomplice.to_string()), "{told}");
+    second.wait();
+    place.fails(&gateway(4), "revoked");
+    place.settle(0..2);
+}
+
+#[test]
+fn a_writer_that_has_gone_is_named_with_its_invitation_through_a_node_that_never_met_it() {
+    let place = Place::founded(1);
+    let _ring = place.ring(1);
+    let start_gateway = |slot| {
+        let process =
+            place.spawn(&format!("{} --gateway", place.node_line(slot, slot)), &format!("node{slot}"));
+        place.until("it has joined", || place.run(&format!("put k v {}", place.at(slot))).status.success());
+        process
+    };
+    drop(start_gateway(1));
+    let _own = start_gateway(2);
+    let ring: ringkeep_json::Ring =
+        serde_json::from_str(&place.ok(&format!("ring --json {}", place.at(2)))).unwrap();
+    let [one, other] = &ring.top_writers[..] else { panic!("{ring:?}") };
+    assert!(one.invitation.is_some() && one.invitation == other.invitation, "{ring:?}");
+}
+
+#[test]
+fn revoking_what_never_existed_is_an_error() {
+    let place = Place::founded(1);
+    let _ring = place.ring(1);
+    let signer = format!("--data node0 {}", place.at(0));
+    for what in ["invitation 0123456789abcdef", "node 0123456789abcdef0123456789abcdef"] {
+        place.fails(&format!("revoke {what} {signer}"), "is not known");
+        place.ok(&format!("revoke {what} --unseen --wait 60s {signer}"));
+        place.ok(&format!("revoke {what} --wait 60s {signer}"));
+    }
+    let told = place.ok("invite --data node0 --out unused");
+    let told = place.ok(&format!("revoke invitation {} {signer}", told.split([' ', ',']).nth(2).unwrap()));
+    assert!(told.contains("No node or gateway is known"), "{told}");
+}
+
+#[test]
 fn an_invitations_nodes_are_shut_out_only_once_others_have_their_ranges() {
     let place = Place::founded(3);
     let mut ring = place.ring(3);

@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 
 use ringkeep_json::Status;
 
@@ -14,6 +14,28 @@ fn keys_are_private_and_never_overwritten() {
     }
     place.fails("init --data node0", "is not empty");
     place.fails("invite --data node0 --out node0/authority.key", "is not an invitation");
+}
+
+#[test]
+fn root_leaves_nothing_of_its_own_in_another_accounts_folder() {
+    let place = Place::new();
+    fs::create_dir(place.path("node0")).unwrap();
+    fs::set_permissions(place.path(""), fs::Permissions::from_mode(0o755)).unwrap();
+    // Only root can give a folder away. For anyone else, this checks that nothing changes hands.
+    let _ = chown(place.path("node0"), Some(7402), Some(7402));
+    let owner = fs::metadata(place.path("node0")).unwrap().uid();
+    place.ok("init --data node0 --replicas 1");
+    let mut node = place.spawn(&format!("node --data node0 {}", place.ports(0)), "node0");
+    place.settle(0..1);
+    place.load(0, 10);
+    node.terminate();
+    place.ok("set-aside --data node0");
+    place.ok("set-aside --data node0 --discard");
+    for file in
+        ["node0", "node0/store"].into_iter().flat_map(|it| fs::read_dir(place.path(it)).unwrap()).flatten()
+    {
+        assert_eq!(file.metadata().unwrap().uid(), owner, "{file:?}");
+    }
 }
 
 #[test]

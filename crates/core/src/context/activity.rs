@@ -67,7 +67,8 @@ impl Activity {
                 writer.puts + writer.deletes > 0
             });
         }
-        let writer = writers.entry(entry.key).or_insert(Writer { entry, puts: 0, deletes: 0 });
+        let writer =
+            writers.entry(entry.key).or_insert(Writer { entry, puts: 0, deletes: 0, invitation: None });
         *(if is_delete { &mut writer.deletes } else { &mut writer.puts }) += 1;
     }
 

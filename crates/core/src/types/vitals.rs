@@ -41,4 +41,6 @@ pub struct Writer {
     #[n(0)] pub entry: Contact,
     #[n(1)] pub puts: u64,
     #[n(2)] pub deletes: u64,
+    /// The ID of its invitation. Only the transport knows it, and fills it in on the way out.
+    #[n(3)] pub invitation: Option<u64>,
 }

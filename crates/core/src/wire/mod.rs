@@ -16,7 +16,7 @@ pub use self::parcel::*;
 pub use self::pulse::*;
 pub use self::replica::*;
 pub use self::transfer::*;
-use crate::types::{Contact, Lineage, Mark, Sender};
+use crate::types::{Contact, Lineage, Mark, Sender, Writer};
 use crate::wire::ring::OverlayMessage;
 
 /// Room for this much a message spares most packets from being copied as they grow.
@@ -119,6 +119,15 @@ pub struct Transmit {
 pub struct Malformed(#[from] minicbor::decode::Error);
 
 impl Packet {
+    /// The writers that its statuses name.
+    pub fn writers_mut(&mut self) -> impl Iterator<Item = &mut Writer> {
+        let vitals = self.messages.iter_mut().filter_map(|message| match message {
+            Message::Entry(ToEntry::Inspected { status, .. }) => status.vitals.as_mut(),
+            _ => None,
+        });
+        vitals.flat_map(|vitals| &mut vitals.writers)
+    }
+
     /// Encodes the messages, in order, into as few packets of at most `len_max` bytes as hold them.
     /// A message that is longer gets a packet to itself.
     pub fn encode(&self, len_max: usize) -> Vec<Vec<u8>> {

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
@@ -74,8 +75,18 @@ pub fn save(kind: &'static str, path: &Path, content: &impl Serialize) -> Result
         let mut draft = tempfile::NamedTempFile::new_in(folder)?;
         draft.write_all((serde_json::to_string_pretty(&envelope)? + "\n").as_bytes())?;
         draft.as_file().sync_all()?;
-        draft.persist(path)?;
+        if is_exposed(&draft.persist(path)?)? {
+            tracing::warn!(
+                "other users of this machine may read the {kind} {path:?}, as its file system keeps no permissions. \
+                 Keep it on another, or mount this one with umask=077"
+            );
+        }
         File::open(folder)?.sync_all()
     };
     write().map_err(|cause| KeyFileError::Write { kind, path: path.into(), cause })
+}
+
+/// FAT, exFAT and many network shares give every file the mode that they were mounted with.
+fn is_exposed(file: &File) -> io::Result<bool> {
+    Ok(file.metadata()?.permissions().mode() & 0o044 != 0)
 }

@@ -61,3 +61,9 @@ impl RingId {
         AuthorityId(self.0)
     }
 }
+
+impl From<InvitationId> for u64 {
+    fn from(id: InvitationId) -> u64 {
+        u64::from_be_bytes(id.0)
+    }
+}

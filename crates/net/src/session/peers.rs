@@ -173,6 +173,10 @@ impl Sessions {
         heard.into_iter().map(|it| (Contact { key: it.key, addr: addr_from(it.heard_from) }, it.listen_port))
     }
 
+    pub fn invitation_of(&self, key: &NodeKey) -> Option<InvitationId> {
+        self.known(key)?.invitation
+    }
+
     pub fn acquaintances(&self) -> Vec<Acquaintance> {
         let met = self.peers.used_since(0).filter_map(|peer| Some((peer.key, peer.invitation?)));
         let nodes = met.chain([(self.me.key, self.membership.credential().invitation())]);

@@ -242,7 +242,11 @@ impl Transport {
     }
 
     /// Never waits. What can't be sent is dropped and counted.
-    pub fn send(&self, transmit: Transmit) {
+    pub fn send(&self, mut transmit: Transmit) {
+        for writer in transmit.packet.writers_mut() {
+            writer.invitation =
+                self.shared.state.lock().sessions.invitation_of(&writer.entry.key).map(u64::from);
+        }
         self.shared.send(&transmit);
     }
 

@@ -1,0 +1,72 @@
+//! Who joined with which invitation, so that `revoke` can say whom it reaches, and refuse a name that fits nobody.
+
+use ringkeep_client::{Request, WALK_TIME_MAX, describe_peer};
+use ringkeep_core::{Id, Span};
+use ringkeep_json::{Invitees, Peer};
+use ringkeep_net::{Decree, InvitationId, Notice, Subject};
+
+use crate::authority::Signer;
+use crate::process::say;
+
+const NAMED_MAX: usize = 10;
+
+pub struct Census {
+    /// `None` from a node of release 0.2.0.
+    groups: Option<Vec<Invitees>>,
+    decrees: Vec<Decree>,
+}
+
+impl Census {
+    pub async fn take(signer: &Signer) -> anyhow::Result<Census> {
+        let request = Request { patience: WALK_TIME_MAX, ..Request::get("/v1/invitations") };
+        let groups = match signer.client.send(&request).await {
+            Err(error) if error.has_code("no_such_route") => None,
+            reply => Some(reply?.json()?),
+        };
+        Ok(Census { groups, decrees: signer.notices().await?.iter().filter_map(Notice::decree).collect() })
+    }
+
+    fn everyone(&self) -> impl Iterator<Item = (Option<InvitationId>, &Peer)> {
+        self.groups.iter().flatten().flat_map(|group| {
+            let invitation = group.invitation.as_ref().and_then(|id| id.parse().ok());
+            group.nodes.iter().chain(&group.others).map(move |peer| (invitation, peer))
+        })
+    }
+
+    pub fn ids_in(&self, span: Span) -> impl Iterator<Item = Id> {
+        self.everyone().map(|(_, peer)| peer.id.0).filter(move |&id| span.contains(id))
+    }
+
+    pub fn invitation_of(&self, node: Id) -> Option<InvitationId> {
+        self.everyone().find(|(_, peer)| peer.id.0 == node)?.0
+    }
+
+    pub fn invitees(&self, invitation: InvitationId) -> impl Iterator<Item = &Peer> {
+        self.everyone().filter(move |(used, _)| *used == Some(invitation)).map(|(_, peer)| peer)
+    }
+
+    /// Whether the ring is known to have no trace of it. An earlier revocation is one.
+    pub fn lacks(&self, subject: Subject) -> bool {
+        let is_seen = match subject {
+            Subject::Node(id) => self.ids_in(Span::new(id, id)).next().is_some(),
+            Subject::Invitation(id) => {
+                self.invitees(id).next().is_some() || self.decrees.contains(&Decree::RevokeInvitation(id))
+            }
+        };
+        let is_revoked =
+            [Decree::Drain(subject), Decree::ShutOut(subject)].iter().any(|it| self.decrees.contains(it));
+        self.groups.is_some() && !is_seen && !is_revoked
+    }
+
+    /// Names those who joined with the invitation, but for one.
+    pub fn tell_invitees(&self, invitation: InvitationId, but: Option<Id>) {
+        let invitees: Vec<_> = self.invitees(invitation).filter(|peer| Some(peer.id.0) != but).collect();
+        let other = if but.is_some() { " other" } else { "" };
+        match invitees.len() {
+            _ if self.groups.is_none() => {}
+            0 => say!("No{other} node or gateway is known to have joined with it."),
+            count => say!("These{other} nodes and gateways joined with it, {count} in all:"),
+        }
+        invitees.iter().take(NAMED_MAX).for_each(|peer| say!("  {}", describe_peer(peer)));
+    }
+}
