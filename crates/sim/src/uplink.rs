@@ -135,14 +135,15 @@ impl Uplink {
         self.datagrams += datagrams as u64;
     }
 
-    /// What the transport tells the core.
+    /// What the transport tells the core: what waits, and the cap on copies. The line's rate is the core's to learn.
     pub fn reading(&self, now: Micros, copy_rate: Option<u64>) -> ringkeep_core::Uplink {
         let rate = (self.mbit_s * 125_000.0) as u64;
         let [datagrams, values, copies] = self.free_at.map(|at| at.saturating_sub(now));
         let mut reading = ringkeep_core::Uplink::default();
-        (reading.values.rate, reading.values.unsent_bytes) = (rate, (values - datagrams) * rate / SECOND);
+        reading.values.unsent_bytes = (values - datagrams) * rate / SECOND;
         let rate = copy_rate.filter(|cap| rate == 0 || *cap < rate).unwrap_or(rate);
-        (reading.copies.rate, reading.copies.unsent_bytes) = (rate, (copies - values) * rate / SECOND);
+        reading.copies.unsent_bytes = (copies - values) * rate / SECOND;
+        reading.copies.rate = copy_rate.unwrap_or(0);
         reading.receivers.extend(self.receivers.iter().filter(|(_, until)| *until > now).map(|(id, _)| *id));
         reading
     }
@@ -166,6 +167,8 @@ mod tests {
         assert_eq!(send(938, false), Some(2_000));
         assert_eq!((0..1_000).filter_map(|_| send(938, false)).count(), 499);
         let reading = uplink.reading(0, None);
-        assert!(reading.is_sending_to(to.id()) && reading.copy_backlog().as_secs() == 1);
+        assert!(
+            reading.is_sending_to(to.id()) && (1_000_000..1_100_000).contains(&reading.copies.unsent_bytes)
+        );
     }
 }

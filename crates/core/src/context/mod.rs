@@ -26,7 +26,9 @@ use crate::context::config::Config;
 use crate::context::links::Links;
 use crate::context::pace::Pace;
 use crate::types::{Contact, Counters, Event, Id, Mark, Modes, Notice, Peer, Sender, Time, codec};
-use crate::wire::Message;
+use crate::wire::{Class, Message};
+
+const RESEND_WAIT_MAX: Duration = Duration::from_millis(150);
 
 /// Messages by destination, and whether they are bulk.
 pub(crate) type Outbox = FxHashMap<(Contact, bool), Vec<Message>>;
@@ -149,6 +151,15 @@ impl Context {
             *retry_at = self.wake_after(wait);
         }
         is_permitted
+    }
+
+    /// Whether to send something again now. While the first copy may still wait here, `retry_at` is put off instead.
+    pub fn has_room_or_defers(&mut self, class: Class, retry_at: &mut Time) -> bool {
+        let wait = self.budget.wait(class);
+        if wait > RESEND_WAIT_MAX {
+            *retry_at = self.wake_after(wait);
+        }
+        wait <= RESEND_WAIT_MAX
     }
 
     pub fn is_me(&self, peer: &Peer) -> bool {

@@ -9,7 +9,10 @@ use crate::wire::ring::{Echo, OverlayMessage};
 use crate::wire::{Message, Packet, Transmit};
 
 impl Node {
-    pub fn set_uplink(&mut self, uplink: Uplink) {
+    pub fn set_uplink(&mut self, mut uplink: Uplink) {
+        for queue in [&mut uplink.values, &mut uplink.copies].into_iter().filter(|queue| queue.rate == 0) {
+            queue.rate = self.cx.budget.rate();
+        }
         self.cx.budget.note_unsent(uplink.values.unsent_bytes + uplink.copies.unsent_bytes);
         self.cx.uplink = uplink;
     }

@@ -49,7 +49,7 @@ impl<T: Timed> Agenda<T> {
     }
 
     /// In the order of their tags.
-    pub fn iter(&self) -> impl Iterator<Item = (u64, &T)> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (u64, &T)> {
         self.machines.iter().map(|(tag, machine)| (*tag, machine))
     }
 

@@ -85,6 +85,16 @@ impl Budget {
         self.time_for(self.overdraft(class) + ahead as f64)
     }
 
+    /// Whether there is room for what can be done without, such as a spare copy.
+    pub fn has_room(&self, class: Class) -> bool {
+        self.wait(class).is_zero()
+    }
+
+    /// How long so many bytes may take between this node and another, whose line is not known.
+    pub fn transfer_time(&self, len: usize) -> Duration {
+        Duration::from_secs_f64(len as f64 / self.gauge.rate.min(gauge::RATE_FIRST))
+    }
+
     fn time_for(&self, len: f64) -> Duration {
         Duration::from_secs_f64(len.max(0.0) / self.gauge.rate)
     }

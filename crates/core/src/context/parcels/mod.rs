@@ -16,7 +16,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::Context;
-use super::links::{Links, backoff};
+use super::links::backoff;
 use super::pace::RealTime;
 use crate::types::{Contact, Id, Mode, NodeKey, Peer, Sender, Time, secs};
 use crate::wire::{Chains, Expiry, Label, Letter, Message, PIECES_MAX, Submit, ToParcels};
@@ -106,7 +106,7 @@ impl Parcel {
             cx.modes.note(Mode::Parcel);
             send_pieces(cx, first, label, &self.value, label.all_pieces(), Some(&chains));
         }
-        Links::transfer_time(self.value.len()) * count
+        cx.budget.transfer_time(self.value.len()) * count
     }
 
     /// The letter as it should travel to a node that [`Parcel::spread`] has been given.

@@ -10,7 +10,7 @@ use rangemap::RangeInclusiveSet;
 use super::claim::Claim;
 use super::state::catch_up::{Fetch, Survey};
 use super::state::phase::Phase;
-use crate::context::links::{Links, backoff};
+use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::Votes;
@@ -63,7 +63,7 @@ impl Claim {
         for (&id, fetch) in &mut catch_up.fetches {
             if env.cx.is_due(fetch.resend_at) {
                 let own = env.disk.cell(id).record;
-                let transfer = Links::transfer_time(own.as_ref().map_or(0, Record::len));
+                let transfer = env.cx.budget.transfer_time(own.as_ref().map_or(0, Record::len));
                 fetch.resend_at = env.cx.wake_after(backoff(timeout + transfer, fetch.tries));
                 fetch.tries += 1;
                 let order = self.order(Span::new(id, self.span.last), fetch.tag);

@@ -6,13 +6,13 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use super::claim::Claim;
-use crate::context::links::{Links, backoff};
+use crate::context::links::backoff;
 use crate::context::parcels::Parcel;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::Votes;
 use crate::types::{Ballot, Id, Mode, Peer, Record, Roster, Sender, Span, Time, Vote, Written, kept, secs};
-use crate::wire::{Accept, Letter, Outcome, ToMember};
+use crate::wire::{Accept, Class, Letter, Outcome, ToMember};
 
 /// What holding a request costs besides its own bytes.
 pub(super) const OVERHEAD: usize = 1024;
@@ -28,8 +28,8 @@ const WRITE_TIME_MAX: Duration = secs(12);
 /// Once a write has its quorum, the other members get this many copies in all. A pass mends the rest.
 const TRIES_FOR_ALL: u32 = 3;
 const CHOSEN_TIME_MAX: Duration = secs(3);
-/// One key's writes take at most one part in this many of a home uplink.
-const UPLINK_PARTS: u32 = 8;
+/// One key's writes take at most one part in this many of the uplink.
+const UPLINK_PARTS: u32 = 4;
 const COMBINE_TIME_MAX: Duration = Duration::from_millis(100);
 
 /// A key's state that some member has yet to acknowledge.
@@ -43,8 +43,6 @@ struct Proposal {
     /// The sequence number of the first of those writes.
     first_seq: u64,
     len: usize,
-    /// The bytes of the records in the latest round of copies.
-    whole_len: usize,
     /// When it was, or will be, first sent.
     sent_at: Time,
     tries: u32,
@@ -85,15 +83,17 @@ impl Proposal {
                 false => whole_copies += 1,
             }
         }
-        self.whole_len = whole_copies * (self.len - OVERHEAD);
+        let whole_len = whole_copies * (self.len - OVERHEAD);
         let spreading = self.parcel.as_ref().map_or(Duration::ZERO, |parcel| parcel.spread(env.cx, &covered));
-        let transfer = spreading + Links::transfer_time(self.whole_len);
+        let transfer = spreading + env.cx.budget.transfer_time(whole_len) + env.cx.budget.wait(Class::Write);
         self.resend_at = env.cx.wake_after(backoff(timeout, self.tries) + transfer);
         self.tries += 1;
     }
 
-    fn transfer_time(&self) -> Duration {
-        Links::transfer_time((self.len - OVERHEAD) * self.roster.seats.len())
+    /// How long after this one the key's next state should go.
+    fn gap(&self, env: &Env) -> Duration {
+        let transfer = env.cx.budget.transfer_time((self.len - OVERHEAD) * self.roster.seats.len());
+        (transfer * UPLINK_PARTS).min(COMBINE_TIME_MAX) + env.cx.budget.wait(Class::Request)
     }
 
     fn is_chosen(&self) -> bool {
@@ -117,7 +117,6 @@ impl Proposals {
         let (now, seq) = (env.cx.now, accept.order.tag);
         let mut proposal = Proposal {
             len: OVERHEAD + accept.record.as_ref().map_or(0, Record::len),
-            whole_len: 0,
             parcel: accept.record.as_ref().and_then(|record| Parcel::new(env.cx, accept.id, &record.value)),
             accept,
             roster: claim.roster.clone(),
@@ -147,9 +146,7 @@ impl Proposals {
         let is_alike = |previous: &&Proposal| previous.accept.order.ballot == next.accept.order.ballot;
         let Some(previous) = self.by_seq.get(&previous_seq).filter(is_alike) else { return };
         if previous.tries > 0 || previous.answers.len() >= env.cx.config.tuning.combined_writes_max {
-            next.sent_at = next
-                .sent_at
-                .max(previous.sent_at + (previous.transfer_time() * UPLINK_PARTS).min(COMBINE_TIME_MAX));
+            next.sent_at = next.sent_at.max(previous.sent_at + previous.gap(env));
         } else if let Some(previous) = self.remove(previous_seq) {
             env.cx.modes.note(Mode::CombinedWrites);
             next.answers.extend(previous.answers);
@@ -178,7 +175,6 @@ impl Proposals {
         let (votes, size) = (proposal.votes, proposal.roster.size());
         let chosen = (!proposal.is_chosen() && votes.is_quorum(size)).then_some(proposal.accept.id);
         if chosen.is_some() {
-            env.cx.resends.note_success();
             proposal.finish(Outcome::Written, &mut self.outcomes);
         }
         if (0..size).all(|seat| votes.has(seat)) {
@@ -242,9 +238,9 @@ impl Proposals {
                     is_given_up,
                 });
             }
-            let seats = write.roster.seats.len();
-            let (copies, len) = (seats / 2, write.whole_len / seats);
-            if !is_given_up && (write.tries == 0 || env.cx.may_resend(&mut write.resend_at, copies, len)) {
+            if !is_given_up
+                && (write.tries == 0 || env.cx.has_room_or_defers(Class::Write, &mut write.resend_at))
+            {
                 write.send(env);
             }
         }

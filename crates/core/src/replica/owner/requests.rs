@@ -16,12 +16,13 @@ use crate::replica::env::Env;
 use crate::rules::proof::owners_copy_stands;
 use crate::types::{
     Ballot, Change, Filter, Id, Mode, Page, Postmark, Record, Sender, Span, Time, Version, Vote, Write,
-    Written, codec, kept, secs,
+    Written, codec, kept, ms, secs,
 };
-use crate::wire::{Accept, Command, Expiry, Outcome, ReceiptOrder, Submit, ToEntry};
+use crate::wire::{Accept, Class, Command, Expiry, Outcome, ReceiptOrder, Submit, ToEntry};
 
 /// A request that has waited this long is refused, while that can still be said.
 const WAIT_MAX: Duration = secs(2);
+const UPLINK_WAIT_MAX: Duration = ms(100);
 /// A shorter page comes as soon as word of it would.
 const ANNOUNCED_PAGE_LEN_MIN: usize = 1024;
 
@@ -93,6 +94,13 @@ impl Requests {
         self.answer(env, client, Outcome::Refused(env.known_route(id)));
     }
 
+    /// When to come back, if a write that began now would wait long for the uplink, the disk or memory.
+    fn busy_for(&self, env: &Env) -> Option<Duration> {
+        let wait = env.cx.budget.wait(Class::Write);
+        let is_full = self.held_len + self.proposals.held_len >= env.cx.config.tuning.owner_held_len_max;
+        (wait > UPLINK_WAIT_MAX || is_full || env.disk.is_congested()).then_some(wait.max(UPLINK_WAIT_MAX))
+    }
+
     /// Runs a job under the claim on its key, or makes it wait for that claim, or refuses it.
     /// Returns false if the claim has more to do for it.
     pub fn dispatch(&mut self, env: &mut Env, claim: Option<&mut Claim>, job: Job) -> bool {
@@ -104,17 +112,18 @@ impl Requests {
             }
             return true;
         }
-        let has_room = self.held_len + self.proposals.held_len < env.cx.config.tuning.owner_held_len_max
-            && !env.disk.is_congested();
-        if !has_room {
-            env.cx.modes.note(Mode::OwnerFull);
-        }
-        let Some(claim) =
-            claim.filter(|claim| claim.roster.serving && has_room && env.cx.now < job.refuse_at)
-        else {
+        let Some(claim) = claim.filter(|claim| claim.roster.serving && env.cx.now < job.refuse_at) else {
             self.refuse(env, job.client, job.id);
             return true;
         };
+        if let Some(wait) = self.busy_for(env) {
+            env.cx.modes.note(Mode::OwnerFull);
+            let (Client { sender, serial }, wait_ms) = (job.client, wait.as_millis() as u32);
+            // Release 0.2.0 ignores this for a write, and sends it again. That copy is refused outright.
+            self.sessions.finish(sender.boot, serial, &Outcome::Refused(None));
+            env.cx.send(&sender.contact, ToEntry::Outcome { serial, outcome: Outcome::Later { wait_ms } });
+            return true;
+        }
         let is_open = claim.takes_requests() && !claim.is_out_of_touch(env);
         // A spent member soon loses its seat if the ring can spare it, so until then a put only waits.
         let lacks_room = matches!(job.command, Command::Write(Write { change: Change::Put(_), .. }))
@@ -180,8 +189,11 @@ impl Requests {
             return self.answer(env, client, Outcome::Written(written));
         }
         let entry = client.sender.contact;
-        // Receipts save half a round trip, which is not worth their cost on one network.
-        let wants_receipts = is_unique && written.previous.is_none() && !env.cx.links.is_near(entry.id());
+        // Receipts save half a round trip, which is not worth their cost on one network, or on a full uplink.
+        let wants_receipts = is_unique
+            && written.previous.is_none()
+            && env.cx.budget.has_room(Class::Write)
+            && !env.cx.links.is_near(entry.id());
         let receipt =
             wants_receipts.then(|| ReceiptOrder { entry, serial: client.serial, written: written.clone() });
         let order = claim.order(claim.span, env.cx.next_serial());

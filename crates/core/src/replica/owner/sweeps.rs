@@ -81,8 +81,8 @@ impl Claim {
                         timeout += RECORDS_TIMEOUT;
                         env.cx.send_bulk(&to, ToMember::Sweep(sweep));
                     } else {
-                        timeout = 2 * timeout
-                            + crate::context::links::Links::transfer_time(full.iter().map(Record::len).sum());
+                        timeout =
+                            2 * timeout + env.cx.budget.transfer_time(full.iter().map(Record::len).sum());
                         env.cx.send(&to, ToMember::Sweep(sweep));
                     }
                 } else {

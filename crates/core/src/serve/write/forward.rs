@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::attempt::Attempt;
 use super::target::Target;
-use crate::context::links::{Links, backoff};
+use crate::context::links::backoff;
 use crate::context::pace::RealTime;
 use crate::context::parcels::Parcel;
 use crate::serve::agenda::Timed;
@@ -16,13 +16,13 @@ use crate::serve::{Env, paths};
 use crate::types::{
     Answer, Change, Failure, Id, Neighbourhood, Response, Sender, Time, Vote, Write, Written, kept, ms,
 };
-use crate::wire::{Command, Letter, Message, Outcome, Read, Report, Submit};
+use crate::wire::{Class, Command, Letter, Message, Outcome, Read, Report, Submit};
 
-/// What one member's answer to a canvass weighs, with its roster.
-const CANVASS_LEN: usize = 300;
 const RETRY_MAX: Duration = ms(500);
 /// A write's way to its owner is the one hop with no spare, so a short one goes twice, this far apart.
 const SPARE_COPY_GAP: Duration = ms(2);
+/// With more under way, the client is loading in bulk, and cares more for its uplink than for one write's wait.
+const SPARED_WRITES_MAX: usize = 32;
 const SHORT_LEN_MAX: usize = 3000;
 /// An owner that has been silent this long may be behind a cut, whatever the transport is still trying.
 const RELAY_AFTER: Duration = ms(1500);
@@ -58,6 +58,8 @@ pub(super) enum Step {
 pub(super) struct Serials {
     pub own: u64,
     pub open_from: u64,
+    /// How many forwards are under way.
+    pub open: usize,
 }
 
 pub(super) struct Forward {
@@ -71,6 +73,8 @@ pub(super) struct Forward {
     /// The timeouts in this state.
     tries: u32,
     canvasses: u32,
+    /// How often an owner has been too busy.
+    deferrals: u32,
     is_late: bool,
 }
 
@@ -97,6 +101,7 @@ impl Forward {
             search: Search::default(),
             tries: 0,
             canvasses: 0,
+            deferrals: 0,
             is_late: false,
         };
         let step = match forward.can_arrive_in_time(env) {
@@ -223,7 +228,7 @@ impl Forward {
         }
         let transfer = match &self.parcel {
             Some(parcel) => parcel.spread(env.cx, &owner.with_fellows(env, self.id)),
-            None => Links::transfer_time(self.command.len()) * u32::from(env.cx.config.replicas),
+            None => env.cx.budget.transfer_time(self.command.len()) * u32::from(env.cx.config.replicas),
         };
         let timeout = env.cx.links.write_timeout(owner.id());
         self.wake_at = env.cx.now + backoff(timeout, self.tries / 3).min(RETRY_MAX.max(timeout)) + transfer;
@@ -255,17 +260,21 @@ impl Forward {
                 Step::Done(Ok(Response::Page(page)))
             }
             Outcome::Page(_) => Step::Waiting,
-            Outcome::Later { .. } | Outcome::PageComing { .. } if is_write => Step::Waiting,
+            Outcome::PageComing { .. } if is_write => Step::Waiting,
             Outcome::Later { wait_ms } => {
                 (self.state, self.tries) = (State::Seeking { refuser: None, vouched: Some(*from) }, 0);
-                self.wake_at = env.cx.now + ms(wait_ms.into());
+                // Each refusal doubles the wait, so a crowd thins out to what the owner can take.
+                let wait = env.cx.jitter(backoff(ms(wait_ms.into()), self.deferrals * u32::from(is_write)));
+                let wait = wait.max(ms(wait_ms.into()));
+                (self.wake_at, self.deferrals) = (env.cx.now + wait, self.deferrals + 1);
                 // Waiting for its turn is no sign of congestion.
                 self.is_late = true;
-                let is_hopeless = env.cx.pace.real_now() + ms(wait_ms.into()) >= self.deadline;
+                let is_hopeless = env.cx.pace.real_now() + wait + 2 * env.cx.links.write_timeout(from.id())
+                    >= self.deadline;
                 if is_hopeless { Step::Done(Err(Failure::Overloaded)) } else { Step::Waiting }
             }
             Outcome::PageComing { len } => {
-                self.wake_at = env.cx.now + 2 * RETRY_MAX + 2 * Links::transfer_time(len as usize);
+                self.wake_at = env.cx.now + 2 * RETRY_MAX + 2 * env.cx.budget.transfer_time(len as usize);
                 Step::Waiting
             }
             Outcome::NoRoom => Step::Done(Err(Failure::NoRoom)),
@@ -355,14 +364,15 @@ impl Forward {
         if let State::Sent(attempt) = &mut self.state
             && let Some(timeout_at) = attempt.timeout_after_spare.take()
         {
-            let attempt = attempt.clone();
-            env.cx.send(&attempt.owner.contact, self.compose(env, &attempt, serials));
+            if serials.open <= SPARED_WRITES_MAX && env.cx.budget.has_room(Class::Request) {
+                let attempt = attempt.clone();
+                env.cx.send(&attempt.owner.contact, self.compose(env, &attempt, serials));
+            }
             self.wake_at = timeout_at;
             return Step::Waiting;
         }
         env.cx.resends.late_requests += u64::from(!std::mem::replace(&mut self.is_late, true));
-        let len = self.submit_len() + CANVASS_LEN * usize::from(env.cx.config.replicas);
-        if !env.cx.may_resend(&mut self.wake_at, 1, len) {
+        if !env.cx.has_room_or_defers(Class::Request, &mut self.wake_at) {
             return Step::Waiting;
         }
         match &mut self.state {

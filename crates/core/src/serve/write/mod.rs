@@ -64,7 +64,8 @@ impl<Caller> Forwards<Caller> {
     }
 
     fn serials(&self, own: u64) -> Serials {
-        Serials { own, open_from: self.open.iter().next().map_or(own, |(lowest, _)| lowest.min(own)) }
+        let open_from = self.open.iter().next().map_or(own, |(lowest, _)| lowest.min(own));
+        Serials { own, open_from, open: self.open.iter().len() }
     }
 
     fn step(&mut self, env: &mut Env, serial: u64, input: impl FnOnce(&mut Forward, &mut Env) -> Step) {

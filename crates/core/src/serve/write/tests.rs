@@ -106,6 +106,24 @@ fn a_put_that_cannot_leave_in_time_is_refused_at_once_and_never_sent() {
 }
 
 #[test]
+fn a_busy_owner_is_asked_ever_less_often_and_the_write_ends_as_not_applied() {
+    let (mut case, mut submit) = Case::put();
+    let mut gaps = Vec::new();
+    let end = loop {
+        if let Some(end) = case.hear(node(0), &submit, Outcome::Later { wait_ms: 100 }) {
+            break end;
+        }
+        assert_eq!(case.bench.sent(), []);
+        gaps.push(case.forwards.next_timer() - case.bench.cx.now);
+        case.bench.go_to(case.forwards.next_timer());
+        case.forwards.handle_timer(&mut case.bench.env());
+        submit = case.submit().unwrap();
+    };
+    assert_eq!(Some(end), failed(Failure::Overloaded));
+    assert!(gaps[0] >= ms(100) && gaps[3] >= ms(600) && gaps.len() < 10, "{gaps:?}");
+}
+
+#[test]
 fn a_quorum_of_receipts_ends_the_write() {
     let (mut case, submit) = Case::put();
     for seat in [0, 1, 1, 2, 3] {
