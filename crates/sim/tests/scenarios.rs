@@ -1,6 +1,7 @@
 //! Situations that the design must meet, each as a short story. `finish` checks every promise.
 
-use ringkeep_core::{Failure, Id, Intake, RangePhase, Request, Span, Table};
+use ringkeep_core::wire::ToMember;
+use ringkeep_core::{Failure, Id, Intake, Message, RangePhase, Request, Span, Table};
 use ringkeep_sim::{Checked, Cut, Fate, Latency, MS, Ring, SECOND, Settings};
 
 fn settings(replicas: u8) -> Settings {
@@ -27,19 +28,32 @@ fn a_join_storm_through_one_seed_fails_no_request_and_outlives_the_seed() -> Che
 
 #[test]
 fn a_slow_handoff_under_puts_and_deletes_survives_its_sender_or_its_receiver() -> Checked {
-    for (seed, victim) in [None, Some(2), Some(4)].into_iter().enumerate() {
+    let victims = [None, Some(2), Some(4)].into_iter().enumerate();
+    for ((seed, victim), is_seated) in victims.flat_map(|victim| [(victim, false), (victim, true)]) {
         let mut ring = Ring::formed(seed as u64, Settings { copy_rate: Some(2_000), ..settings(3) }, 0..4)?;
         ring.fill(600)?;
         let key = ring.keys_of(2).next().unwrap();
         ring.start_clients(600);
         ring.forbid_failures(victim.is_none());
         let newcomer = ring.join_at(ring.world.machines[2].id().previous(), 4);
-        while ring.range_at(newcomer, &key).is_none_or(|range| range.keys == 0) {
+        let id = Id::of_key(key.as_bytes());
+        // Or the newcomer might be seated and swept between two looks.
+        ring.world.screen([newcomer], move |message| {
+            matches!(message, Message::Member(ToMember::Sweep(sweep)) if sweep.order.span.contains(id))
+        });
+        let has_begun = |ring: &mut Ring| match is_seated {
+            true => ring.range_at(newcomer, &key).is_some_and(|range| range.keys > 0),
+            false => ring.world.machines[newcomer].status().unwrap().counters.copied_bytes_received > 0,
+        };
+        while !has_begun(&mut ring) {
             assert!(ring.world.now < 60 * SECOND, "the handoff never began");
             ring.run_for(10 * MS)?;
         }
-        assert_eq!(ring.range_at(newcomer, &key).unwrap().phase, RangePhase::Copying);
+        let phase = ring.range_at(newcomer, &key).map(|range| range.phase);
+        assert_eq!(phase, is_seated.then_some(RangePhase::Copying));
         victim.into_iter().for_each(|m| ring.world.crash(m));
+        let late = ring.world.lift_snares();
+        ring.world.deliver(late);
         ring.run_for(10 * SECOND)?;
         ring.finish()?;
     }
