@@ -7,7 +7,7 @@ use prometheus::{
     Counter, Gauge, Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, IntGauge, IntGaugeVec,
     Opts, Registry, TextEncoder,
 };
-use ringkeep_core::{Answer, Change, Failure, RangePhase, Request, Status, Write};
+use ringkeep_core::{Answer, Change, Failure, Kind, RangePhase, Request, Spending, Status, Write};
 use ringkeep_node::Report;
 
 use crate::check::Findings;
@@ -254,6 +254,17 @@ impl Snapshot {
             ("tombstones", "Deletions not yet collected.", held().map(|range| range.tombstones).sum()),
         ] {
             self.gauge(name, help, value as f64);
+        }
+        let Spending { sent, shed, rate } = status.spending;
+        self.gauge("uplink_bytes_per_second", "What this node has learned that it may send.", rate as f64);
+        for (name, help, bytes) in [
+            ("message_sent_bytes_total", "Messages sent to peers.", sent),
+            ("message_shed_bytes_total", "Messages dropped for want of uplink.", shed),
+        ] {
+            let counters = add(&self.0, IntCounterVec::new(opts(name, help), &["kind"]));
+            for (kind, label) in Kind::ALL {
+                counters.with_label_values(&[label]).inc_by(bytes[kind as usize]);
+            }
         }
         let counters = status.counters;
         for (name, help, value) in [

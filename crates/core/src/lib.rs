@@ -25,7 +25,6 @@ mod serve;
 mod types;
 pub mod wire;
 
-pub use context::budget::Spending;
 pub use context::config::{Config, REPLICAS_DEFAULT, REPLICAS_MAX};
 pub use context::uplink::{Queue, Uplink};
 pub use node::Node;

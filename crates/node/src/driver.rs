@@ -298,7 +298,7 @@ impl<'a> Driver<'a> {
                 self.stranger_met_at = self.now();
             }
             Notice::LineageKnown(lineage) => self.remember(|state| state.lineage = Some(lineage.0)),
-            Notice::Joined => tracing::info!("{notice}"),
+            Notice::Joined | Notice::SlowRequest(_) => tracing::info!("{notice}"),
             _ => tracing::warn!("{notice}"),
         }
     }

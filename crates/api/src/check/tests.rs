@@ -41,6 +41,7 @@ fn settled_ring(nodes: usize, hosts: usize, replicas: u8) -> Ring {
         ranges: Vec::new(),
         leaving: false,
         leave_waits: false,
+        spending: Default::default(),
         vitals: None,
         disk_stalled: false,
         has_set_aside: false,

@@ -2,10 +2,12 @@
 
 mod dispatch;
 mod sending;
+mod trace;
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use self::trace::Trace;
 use crate::context::Context;
 use crate::context::config::Config;
 use crate::context::routes::Routes;
@@ -48,6 +50,7 @@ pub struct Node {
     tickets: u64,
     /// How many the budget has sent.
     pings: u32,
+    trace: Trace,
     ticked_at: Time,
     tidy_at: Time,
     complain_at: Time,
@@ -93,6 +96,7 @@ impl Node {
             has_stopped: false,
             tickets: 0,
             pings: 0,
+            trace: Trace::default(),
             ticked_at: now,
             tidy_at: now + TIDY_INTERVAL,
             complain_at: now,
@@ -142,6 +146,7 @@ impl Node {
         self.tickets += 1;
         let ticket = Ticket(self.tickets);
         self.cx.activity.note_request(ticket, &request);
+        self.trace.begin(&self.cx, ticket, &request);
         let answer = match request {
             Request::Inspect(None) => Some(Ok(Response::Status(Box::new(self.status())))),
             _ if self.replica.departure().is_some_and(|departure| departure.refuses_clients(now)) => {
@@ -229,6 +234,7 @@ impl Node {
         };
         if let Event::Answer(ticket, answer) = &event {
             self.cx.activity.note_answer(*ticket, answer);
+            self.trace.end(&mut self.cx, *ticket, answer);
         }
         self.has_stopped = matches!(event, Event::Stop(_));
         Some(event)
@@ -275,6 +281,7 @@ impl Node {
             leaving: self.replica.departure().is_some_and(Departure::is_leave),
             leave_waits: matches!(self.replica.departure(), Some(Departure::Leaving { .. })),
             vitals: Some(self.cx.activity.vitals(self.cx.pace.real_now())),
+            spending: self.cx.budget.spending(),
             disk_stalled: self.is_disk_stalled,
             has_set_aside: self.replica.disk().has_set_aside,
             lost,

@@ -1,7 +1,7 @@
 //! The way out of a node: through its budget, to the driver.
 
 use super::Node;
-use crate::context::budget::{NEIGHBOURS, Spending};
+use crate::context::budget::NEIGHBOURS;
 use crate::context::uplink::Uplink;
 use crate::replica::leave::Departure;
 use crate::types::{Contact, Stop};
@@ -17,11 +17,8 @@ impl Node {
         self.cx.uplink = uplink;
     }
 
-    pub fn spending(&self) -> Spending {
-        self.cx.budget.spending()
-    }
-
     pub fn poll_transmits(&mut self) -> Vec<Transmit> {
+        self.trace.note_outbox(&self.cx);
         let crosses_uplink = !self.cx.links.is_on_one_network();
         self.cx.budget.spend(&mut self.cx.outbox, crosses_uplink);
         let ping = if crosses_uplink && self.cx.budget.wants_ping() { self.ping() } else { None };

@@ -38,6 +38,9 @@ pub enum Notice {
          writes; this node catches up before it votes again", .0.addr
     )]
     OldDisk(Contact),
+    /// A sample of those that took over a second, with where the time went.
+    #[error("{0}")]
+    SlowRequest(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -38,6 +38,9 @@ pub struct Status {
     pub leave_waits: bool,
     #[n(13)]
     pub vitals: Option<Vitals>,
+    /// Only the node's own driver sees it.
+    #[cbor(skip)]
+    pub spending: super::Spending,
     /// The latest of the nodes that went in the last hour and are not back, and how many there are in all.
     #[cbor(n(16), default)]
     pub lost: Vec<Lost>,

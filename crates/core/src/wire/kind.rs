@@ -1,25 +1,8 @@
 //! What a message is for, which decides its place in the queue for the uplink.
 
+use crate::types::Kind;
 use crate::wire::ring::OverlayMessage as Overlay;
 use crate::wire::{Message, Report, ToEntry, ToMember, ToOwner, ToTransfer};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kind {
-    /// Heartbeats and probes.
-    Heartbeat,
-    /// Ballots, seals, sweeps and the votes for them.
-    Ballot,
-    /// A write that an owner has begun, and the word of its end.
-    Write,
-    Request,
-    Reply,
-    /// Lookups, and replies that tell a route.
-    Route,
-    Relay,
-    /// Who is on the ring.
-    News,
-    Copy,
-}
 
 /// The most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,19 +20,6 @@ impl Class {
 }
 
 impl Kind {
-    /// With their names in metrics.
-    pub const ALL: [(Kind, &str); 9] = [
-        (Kind::Heartbeat, "heartbeat"),
-        (Kind::Ballot, "ballot"),
-        (Kind::Write, "write"),
-        (Kind::Request, "request"),
-        (Kind::Reply, "reply"),
-        (Kind::Route, "route"),
-        (Kind::Relay, "relay"),
-        (Kind::News, "news"),
-        (Kind::Copy, "copy"),
-    ];
-
     pub fn class(self) -> Class {
         match self {
             Kind::Heartbeat | Kind::Ballot => Class::Vital,

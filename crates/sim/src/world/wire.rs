@@ -1,7 +1,6 @@
 //! A packet's way from one node to another.
 
-use ringkeep_core::wire::Kind;
-use ringkeep_core::{Contact, Lineage, Message, Packet, Sender, Transmit, codec};
+use ringkeep_core::{Contact, Kind, Lineage, Message, Packet, Sender, Transmit, codec};
 
 use super::drive::Happening;
 use super::{World, trace};

@@ -12,8 +12,8 @@ use std::time::Duration;
 use self::gauge::Gauge;
 pub(crate) use self::gauge::NEIGHBOURS;
 use super::Outbox;
-use crate::types::{Contact, Id, Time, codec, ms};
-use crate::wire::{Class, Kind, Message, ToOwner};
+use crate::types::{Contact, Id, Kind, Spending, Time, codec, ms};
+use crate::wire::{Class, Message, ToOwner};
 
 /// What a datagram has besides its messages.
 const HEADERS_LEN: usize = 70;
@@ -27,15 +27,6 @@ const WAKE_GAP: Duration = ms(2);
 const WAIT_MAX: [Duration; 4] = [ms(1000), ms(1000), ms(300), ms(500)];
 /// What a byte of each class weighs when they compete. Vital ones never yield, and no other class starves.
 const WEIGHTS: [u64; 4] = [0, 1, 4, 16];
-
-/// Bytes, by [`Kind`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Spending {
-    pub sent: [u64; Kind::ALL.len()],
-    pub shed: [u64; Kind::ALL.len()],
-    /// Bytes a second.
-    pub rate: u64,
-}
 
 struct Waiting {
     to: Contact,
