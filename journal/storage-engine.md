@@ -70,8 +70,19 @@ first tightening (a44be43).
 | Make every read in the core asynchronous | Not built. Some twenty handlers would each need a suspended state, and a rule for what may change meanwhile. |
 | Hold the message back while another thread fetches its rows | Kept. To the protocol it is a late packet, so safety needs no new argument. `RWF_NOWAIT` tells what is cold. |
 
-A read that nobody asked about first is still right, and only blocks. Seeds run every other boot with half of its reads cold. With real tables
-dropped from the page cache before a round of gets, of puts, an export and a join, one read in all blocked, during the join.
+At first a read that nobody had asked about was still right, and only blocked. That was thought rare, from one run in which one read blocked.
+But each new path had to remember to ask, and batches of gets didn't: 1,000 cold keys held the thread for 12 s on a spinning disk. Nine other
+reads had no guard either, and a file system with no `RWF_NOWAIT` had none at all.
+
+| option | verdict |
+| --- | --- |
+| Add the missing guards, and have the simulator fail a read that had none | Not built. The guard and the read can disagree, as when an unsynced delete makes a scan go further. |
+| **The read itself gives `None`, and starts its fetch** | Chosen. A path that forgets doesn't compile, and copies and sweeps scan once where they scanned twice. No handler needed a suspended state: each drops a message, or leaves its work queued. |
+| The fetch hands its rows to the core | Not built. They would have to be merged with every batch that is synced meanwhile. |
+| **The store keeps the bytes that a fetch has read** | Chosen. Files never change where readers look, so there is nothing to invalidate, and nothing rests on the page cache. |
+
+Seeds run every other boot with half of its reads cold. A waiting message used to be tried again whenever any fetch ended, and now only when its own has.
+`RWF_NOWAIT` may itself start a read ahead, which can wait for a file system's own index. That is left.
 
 Gets of unwritten keys waited since each write is followed by a sweep, which raises the floor of every key in the range. A member now reports such
 a key under its last synced floor. With syncs of up to 2 s on a joining node, p99 of gets through it is 171 ms, against 120 on a fast disk.

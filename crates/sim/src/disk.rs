@@ -1,6 +1,6 @@
 //! A disk in memory, whose batch in flight may show to reads or not, and may survive a crash or not.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -8,6 +8,8 @@ use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use bytes::Bytes;
 use ringkeep_core::rules::{Holding, Slot};
 use ringkeep_core::{Batch, Fetch, Id, Row, Span, Store, StoreError, Table};
+
+const FETCHES_KEPT: usize = 64;
 
 pub type Rows = BTreeMap<Row, Bytes>;
 
@@ -26,13 +28,18 @@ struct Platter {
     rows: Rows,
     /// Makes every read of a record fail its checksum.
     damaged: bool,
-    /// Half of all reads say that they would wait for the device, even just after their fetch.
+    /// Half of all reads would wait for the device, unless theirs was among the latest fetches.
     is_cold: bool,
+    fetched: VecDeque<Span>,
     /// Whether a read has failed, which the node may act on after the damage has gone.
     has_failed: AtomicBool,
 }
 
 impl Platter {
+    fn is_warm(&self, span: Span) -> bool {
+        !self.is_cold || span.first.0.count_ones().is_multiple_of(2) || self.fetched.contains(&span)
+    }
+
     fn write(&mut self, row: Row, value: Option<Bytes>) -> Option<Bytes> {
         match value {
             Some(value) => self.rows.insert(row, value),
@@ -70,11 +77,17 @@ impl Store for Reader {
     }
 
     fn get_if_warm(&self, row: Row) -> Option<Result<Option<Bytes>, StoreError>> {
-        self.is_warm(Fetch::all(Span::point(row.id))).then(|| self.get(row))
+        let is_warm = self.read().is_warm(Span::point(row.id));
+        is_warm.then(|| self.get(row))
     }
 
-    fn is_warm(&self, fetch: Fetch) -> bool {
-        !self.read().is_cold || fetch.span.first.0.count_ones().is_multiple_of(2)
+    fn scan_if_warm(
+        &self,
+        span: Span,
+        visit: &mut dyn FnMut(Id, Bytes) -> ControlFlow<()>,
+    ) -> Option<Result<(), StoreError>> {
+        let is_warm = self.read().is_warm(span);
+        is_warm.then(|| self.scan(Table::Records, span, visit))
     }
 
     fn scan(
@@ -146,6 +159,12 @@ impl Disk {
 
     pub fn set_damaged(&mut self, damaged: bool) {
         self.reader.write().damaged = damaged;
+    }
+
+    pub(crate) fn note_fetched(&mut self, fetch: Fetch) {
+        let fetched = &mut self.reader.write().fetched;
+        fetched.truncate(FETCHES_KEPT - 1);
+        fetched.push_front(fetch.span);
     }
 
     pub(crate) fn set_cold(&mut self, is_cold: bool) {

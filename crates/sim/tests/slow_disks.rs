@@ -1,6 +1,9 @@
 //! A slow disk costs only the requests that need it.
 
-use ringkeep_sim::{Checked, MS, Ring, SECOND, Settings};
+use std::time::Duration;
+
+use ringkeep_core::Tuning;
+use ringkeep_sim::{Checked, MS, Ring, SECOND, Settings, is};
 
 #[test]
 fn a_get_of_an_unwritten_key_waits_for_no_sync_of_another_key_or_of_a_sweep() -> Checked {
@@ -32,5 +35,21 @@ fn records_that_must_be_fetched_are_served_copied_and_purged() -> Checked {
     ring.forbid_failures(true);
     ring.join();
     ring.run_for(20 * SECOND)?;
+    ring.finish()
+}
+
+#[test]
+fn a_batch_of_cold_gets_waits_for_its_fetches_and_needs_no_member() -> Checked {
+    let tuning = Tuning { near: Duration::from_secs(1), batch_gets_min: 1, ..Tuning::default() };
+    let mut ring = Ring::formed(1, Settings { tuning, cold_reads: true, ..Settings::default() }, 0..6)?;
+    let keys: Vec<_> = (0..6).flat_map(|owner| ring.keys_of(owner).take(20).collect::<Vec<_>>()).collect();
+    for key in &keys {
+        assert!(ring.put(0, key)?.is_ok());
+    }
+    ring.run_for(40 * SECOND)?;
+    ring.world.screen(0..6, is!(Member(Read(_))));
+    let tags: Vec<_> = keys.iter().map(|key| ring.begin_get(0, key)).collect();
+    assert!(ring.wait_for(&tags)?.iter().all(Result::is_ok));
+    assert!(ring.world.lift_snares().is_empty());
     ring.finish()
 }

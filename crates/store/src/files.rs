@@ -5,22 +5,27 @@ use std::fs;
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use rustix::fs::{AtFlags, Dir, Mode, OFlags};
+use rustix::fs::{AtFlags, Dir, FsWord, Mode, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 use serde::{Deserialize, Serialize};
 
+use crate::fetched::Fetched;
 use crate::{Error, Reserve, Result};
 
+const TMPFS_MAGIC: FsWord = 0x0102_1994;
 const DESCRIPTOR_POLL: Duration = Duration::from_millis(20);
 
 /// Whether a read may wait for the device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Patience {
     Full,
-    /// Bytes that are not in the page cache give [`ErrorKind::WouldBlock`].
+    /// As `Full`, and the same read with no patience then succeeds for a while.
+    Fetching,
+    /// Bytes that are not known to be in memory give [`ErrorKind::WouldBlock`].
     None,
 }
 
@@ -45,10 +50,12 @@ pub trait Folder: Send {
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     fn remove(&self, name: &str) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// Lets go of what was fetched before the last call.
+    fn age_fetched(&self) {}
 }
 
 /// A real folder, locked and held open, so that nothing mounted or moved onto its path can take its place.
-pub struct DiskFolder(fs::File, Reserve);
+pub struct DiskFolder(fs::File, Reserve, Arc<Fetched>);
 
 impl DiskFolder {
     /// Waits until the folder's last user has let go of it.
@@ -56,18 +63,21 @@ impl DiskFolder {
         let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
         let folder = fs::File::from(with_descriptor(|| rustix::fs::open(path, flags, Mode::empty()))?);
         folder.lock()?;
-        Ok(DiskFolder(folder, Reserve::default()))
+        Ok(DiskFolder(folder, Reserve::default(), Arc::default()))
     }
 
     pub fn drawing_on(self, reserve: Reserve) -> DiskFolder {
-        DiskFolder(self.0, reserve)
+        DiskFolder(self.0, reserve, self.2)
     }
 
     fn open_with(&self, name: &str, flags: OFlags) -> io::Result<Box<dyn File>> {
         let flags = flags | OFlags::RDWR | OFlags::CLOEXEC;
         let open = || with_descriptor(|| rustix::fs::openat(&self.0, name, flags, Mode::from(0o666)));
         let file = self.1.spend(0, open)?.into();
-        Ok(Box::new(DiskFile { file, appended: AtomicU64::new(0), reserve: self.1.clone() }))
+        let is_in_memory = rustix::fs::fstatfs(&self.0)?.f_type == TMPFS_MAGIC;
+        let (number, appended, reserve, fetched) =
+            (fastrand::u64(..), AtomicU64::new(0), self.1.clone(), self.2.clone());
+        Ok(Box::new(DiskFile { file, number, is_in_memory, appended, reserve, fetched }))
     }
 }
 
@@ -111,12 +121,19 @@ impl Folder for DiskFolder {
     fn sync(&self) -> io::Result<()> {
         self.0.sync_all()
     }
+
+    fn age_fetched(&self) {
+        self.2.age();
+    }
 }
 
 struct DiskFile {
     file: fs::File,
+    number: u64,
+    is_in_memory: bool,
     appended: AtomicU64,
     reserve: Reserve,
+    fetched: Arc<Fetched>,
 }
 
 impl File for DiskFile {
@@ -125,20 +142,26 @@ impl File for DiskFile {
     }
 
     fn read(&self, offset: u64, into: &mut [u8], patience: Patience) -> io::Result<()> {
-        if patience == Patience::None {
-            match rustix::io::preadv2(
-                &self.file,
-                &mut [IoSliceMut::new(into)],
-                offset,
-                ReadWriteFlags::NOWAIT,
-            ) {
-                Ok(count) if count == into.len() => return Ok(()),
-                // This file system can't tell. Among the usual ones that is tmpfs, which never waits.
-                Err(Errno::OPNOTSUPP | Errno::NOSYS) => {}
-                _ => return Err(ErrorKind::WouldBlock.into()),
+        let stretch = (self.number, offset, into.len());
+        match patience {
+            Patience::None if !self.is_in_memory => {
+                let cached = rustix::io::preadv2(
+                    &self.file,
+                    &mut [IoSliceMut::new(into)],
+                    offset,
+                    ReadWriteFlags::NOWAIT,
+                );
+                if cached != Ok(into.len()) {
+                    self.fetched.read(stretch, into).ok_or(ErrorKind::WouldBlock)?;
+                }
             }
+            Patience::Fetching => {
+                self.file.read_exact_at(into, offset)?;
+                self.fetched.keep(stretch, (*into).into());
+            }
+            _ => self.file.read_exact_at(into, offset)?,
         }
-        self.file.read_exact_at(into, offset)
+        Ok(())
     }
 
     fn append(&self, bytes: &[u8]) -> io::Result<()> {

@@ -174,8 +174,9 @@ impl Keeper {
         Ok(())
     }
 
-    /// Frees the room of removed files that readers have let go of.
+    /// Frees the room of removed files that readers have let go of, and the memory of old fetches.
     pub fn close_retired(&mut self) {
+        self.folder.age_fetched();
         self.retired.retain(|view| Arc::strong_count(view) > 1);
     }
 

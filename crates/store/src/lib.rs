@@ -7,6 +7,7 @@
 //! The engine starts no thread, and reaches the disk only through [`Folder`], so tests can cut the power at any call.
 
 mod cursor;
+mod fetched;
 mod files;
 mod filter;
 mod journal;

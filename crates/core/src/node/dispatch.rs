@@ -48,7 +48,7 @@ impl Node {
 
     /// Records for the driver to read on another thread, so that the store has them in memory.
     pub fn poll_fetch(&mut self) -> Option<Fetch> {
-        self.replica.disk_mut().take_fetch()
+        self.replica.disk_mut().fetches().take()
     }
 
     /// The fetch has ended. If it failed instead, drop the node.

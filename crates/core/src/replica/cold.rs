@@ -4,18 +4,24 @@ use super::Replica;
 use super::disk::Disk;
 use crate::context::Context;
 use crate::ring::Overlay;
-use crate::types::{Fetch, Sender, codec};
+use crate::types::{Fetch, Sender, Span, codec};
 use crate::wire::{Command, Contents, Message, Sweep, ToMember, ToOwner, ToTransfer};
 
-/// A page of a scan, with room for what a filter leaves out.
-const SCAN_LEN: usize = 1 << 20;
 const WAITING_MAX: usize = 1024;
 const WAITING_LEN_MAX: usize = 8 << 20;
 
 #[derive(Default)]
 pub(super) struct Cold {
-    waiting: Vec<(Sender, Message)>,
+    waiting: Vec<Waiting>,
     len: usize,
+}
+
+struct Waiting {
+    from: Sender,
+    message: Message,
+    len: usize,
+    /// Its fetch, or `None` if it waits for room for one.
+    awaits: Option<Span>,
 }
 
 impl Cold {
@@ -27,14 +33,15 @@ impl Cold {
         from: &Sender,
         message: Message,
     ) -> Option<Message> {
-        if is_warm(cx, disk, &message) {
+        if warm_up(disk, &message).is_some() {
             return Some(message);
         }
         if self.waiting.len() < WAITING_MAX && self.len < WAITING_LEN_MAX
             || from.contact.key == cx.me.contact.key
         {
-            self.len += codec::encoded_len(&message);
-            self.waiting.push((*from, message));
+            let len = codec::encoded_len(&message);
+            self.len += len;
+            self.waiting.push(Waiting { from: *from, message, len, awaits: disk.fetches().awaited });
         }
         None
     }
@@ -42,36 +49,51 @@ impl Cold {
 
 impl Replica {
     pub fn handle_fetched(&mut self, cx: &mut Context, ring: &mut Overlay, fetch: Fetch) {
-        self.holdings.disk.note_fetched(fetch);
-        for (from, message) in std::mem::take(&mut self.cold).waiting {
-            self.handle_message(cx, ring, &from, message);
+        self.holdings.disk.fetches().note_done(fetch);
+        for waiting in std::mem::take(&mut self.cold.waiting) {
+            if waiting.awaits.map_or(self.holdings.disk.fetches().has_room(), |span| span == fetch.span) {
+                self.cold.len -= waiting.len;
+                self.handle_message(cx, ring, &waiting.from, waiting.message);
+            } else {
+                self.cold.waiting.push(waiting);
+            }
         }
     }
 }
 
-fn is_warm(cx: &Context, disk: &mut Disk, message: &Message) -> bool {
+/// Reads what a message will need. Its handler drops it, as if it were lost, if anything is cold after all.
+fn warm_up(disk: &mut Disk, message: &Message) -> Option<()> {
     match message {
-        Message::Member(ToMember::Read(read)) => disk.is_cell_warm(read.id),
-        Message::Member(ToMember::Accept(accept)) => disk.is_cell_warm(accept.id),
-        Message::Member(ToMember::Fetch { order, .. }) => disk.is_cell_warm(order.span.first),
+        Message::Member(ToMember::Read(read)) => disk.cell(read.id).map(drop),
+        Message::Member(ToMember::Accept(accept)) => disk.cell(accept.id).map(drop),
+        Message::Member(ToMember::Fetch { order, .. }) => disk.cell(order.span.first).map(drop),
         Message::Member(ToMember::Sweep(Sweep { order, contents, .. })) => match contents {
-            Contents::Digest(_) => disk.is_summary_warm(order.span),
-            Contents::Records { .. } => disk.are_records_warm(order.span),
+            Contents::Digest(_) => disk.summary(order.span).map(drop),
+            Contents::Records { .. } => disk.records(order.span).map(drop),
         },
         Message::Member(ToMember::Survey { order, list, .. }) => {
-            disk.is_summary_warm(order.span) && (!list || disk.are_records_warm(order.span))
+            disk.summary(order.span)?;
+            if *list { disk.records(order.span).map(drop) } else { Some(()) }
         }
-        Message::Owner(ToOwner::Submit(submit)) => match submit.command {
-            Command::Scan { span, limit, .. } => {
-                let limit = limit.clamp(1, cx.config.tuning.page_records_max);
-                disk.are_records_warm_up_to(span, limit as usize, SCAN_LEN)
+        // A page is read when its turn has come.
+        Message::Owner(ToOwner::Submit(submit)) if !matches!(submit.command, Command::Scan { .. }) => {
+            disk.cell(submit.command.id()).map(drop)
+        }
+        Message::Owner(ToOwner::GetMany { ids, .. }) => {
+            let mut awaited = None;
+            for id in ids.iter().take(u8::MAX.into()) {
+                if disk.cell(*id).is_none() {
+                    awaited = Some(disk.fetches().awaited?);
+                }
             }
-            ref command => disk.is_cell_warm(command.id()),
-        },
-        Message::Transfer(ToTransfer::Compare { chunks, .. }) => {
-            chunks.iter().all(|(span, _)| disk.is_summary_warm(*span))
+            disk.fetches().awaited = awaited;
+            awaited.is_none().then_some(())
         }
-        Message::Transfer(ToTransfer::Chunk(chunk)) => disk.are_records_warm(chunk.span),
-        _ => true,
+        Message::Transfer(ToTransfer::Fill(fill)) => disk.summary(fill.route.span).map(drop),
+        Message::Transfer(ToTransfer::Compare { chunks, .. }) => {
+            chunks.iter().try_for_each(|(span, _)| disk.summary(*span).map(drop))
+        }
+        Message::Transfer(ToTransfer::Chunk(chunk)) => disk.records(chunk.span).map(drop),
+        _ => Some(()),
     }
 }

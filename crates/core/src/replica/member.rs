@@ -103,7 +103,7 @@ pub(crate) fn store_cell(
         let found_unsealed = slot_span.overlap(order.span).filter(|span| span.contains(id))?;
         env.disk.slots.update(found_unsealed, |holding| holding.note_write(order.ballot));
     }
-    let old = env.disk.cell(id);
+    let old = env.disk.cell(id)?;
     if holding.takes(order.stamp(), old.stamp) {
         env.disk.put_cell(id, old.record.as_ref(), Cell { stamp: order.stamp(), record });
     }
@@ -120,10 +120,14 @@ pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
     let stamp = order.stamp();
     let matched = match contents {
         Contents::Digest(theirs) => match env.disk.summary(order.span) {
-            own if own == theirs || !kept("digests-must-match") && own.count == theirs.count => Ok(()),
-            own => Err(Reply::Differs(own)),
+            None => return,
+            Some(own) if own == theirs || !kept("digests-must-match") && own.count == theirs.count => Ok(()),
+            Some(own) => Err(Reply::Differs(own)),
         },
-        Contents::Records { named, full } => match_records(env, order, named, full).map_err(Reply::Lacks),
+        Contents::Records { named, full } => {
+            let Some(records) = env.disk.records(order.span) else { return };
+            match_records(env, order, records, named, full).map_err(Reply::Lacks)
+        }
     };
     if let Err(reply) = matched {
         return env.cx.send(from, order.answer(reply));
@@ -138,6 +142,7 @@ pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
 fn match_records(
     env: &mut Env,
     order: Order,
+    records: Vec<(Id, Stamp, Record)>,
     named: Vec<(Id, Version)>,
     full: Vec<Record>,
 ) -> Result<(), Vec<Id>> {
@@ -145,9 +150,7 @@ fn match_records(
     env.cx.counters.copied_bytes_received += full.iter().map(Record::len).sum::<usize>() as u64;
     let mut own: BTreeMap<Id, (Stamp, Option<Record>)> =
         env.disk.tombstones(order.span).map(|(id, stamp)| (id, (stamp, None))).collect();
-    own.extend(
-        env.disk.records(order.span).into_iter().map(|(id, stamp, record)| (id, (stamp, Some(record)))),
-    );
+    own.extend(records.into_iter().map(|(id, stamp, record)| (id, (stamp, Some(record)))));
     let mut wanted: BTreeMap<Id, (Version, Option<Record>)> =
         named.into_iter().map(|(id, version)| (id, (version, None))).collect();
     wanted.extend(full.into_iter().map(|record| (Id::of_key(&record.key), (record.version, Some(record)))));
@@ -189,7 +192,7 @@ fn witnessed(env: &Env, span: Span, nonce: u64) -> Vec<Span> {
 
 fn fetch(env: &mut Env, from: &Contact, order: Order, nonce: u64, have: Option<Version>) {
     let id = order.span.first;
-    let cell = env.disk.cell(id);
+    let Some(cell) = env.disk.cell(id) else { return };
     let (vote, (stamp, content)) = if witnessed(env, Span::point(id), nonce).is_empty() {
         let Some(vote) = check(env, from, Span::point(id), order.ballot) else { return };
         let Some((slot_span, holding)) = env.disk.slots.holding(id) else { return };
@@ -224,7 +227,8 @@ fn survey(env: &mut Env, from: &Contact, order: Order, nonce: u64, list: bool) {
     let mut listing = Vec::new();
     if list {
         let is_of_epoch = |stamp: Stamp| vote.is_some() && stamp.ballot.epoch == order.ballot.epoch;
-        for (id, stamp, record) in env.disk.records(order.span) {
+        let Some(records) = env.disk.records(order.span) else { return };
+        for (id, stamp, record) in records {
             if is_of_epoch(stamp) || full.iter().any(|part| part.contains(id)) {
                 listing.push((id, Some(record.version)));
             }
@@ -236,7 +240,8 @@ fn survey(env: &mut Env, from: &Contact, order: Order, nonce: u64, list: bool) {
                 .map(|(id, _)| (id, None)),
         );
     }
-    let surveyed = Surveyed { vote, summary: env.disk.summary(order.span), full, listing };
+    let Some(summary) = env.disk.summary(order.span) else { return };
+    let surveyed = Surveyed { vote, summary, full, listing };
     env.send_synced(env.disk.full_barrier(), from, order.answer(Reply::Surveyed(surveyed)));
 }
 
@@ -285,7 +290,7 @@ fn vacate(env: &mut Env, span: Span, old: &Holding, new: &Roster) -> Option<Span
         return None;
     }
     let limit = SET_ASIDE_BUCKETS * env.cx.config.tuning.bucket_records_max as usize;
-    let (span, records) = env.disk.set_aside(span, limit);
+    let (span, records) = env.disk.set_aside(span, limit)?;
     if records > 0 {
         env.cx.notify(Notice::SetAside { span, records });
     }

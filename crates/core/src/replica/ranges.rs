@@ -11,15 +11,18 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
         let waiting_for = election.missing(span, env.cx.now);
         let is_fresh = holding.roster.vote_of(&env.cx.me).is_some_and(|vote| vote.fresh);
         let is_sealed = env.disk.slots.held(span).any(|(_, part)| part.seal_state.seal.is_some());
+        let summary = env.disk.summary(span);
         let phase = match () {
             _ if holding.superseded.is_some() => RangePhase::HandingOver,
             _ if waiting_for.is_some() || owner.lacks_records(span) => RangePhase::NoQuorum,
             _ if !holding.roster.serving => RangePhase::Founding,
             _ if holding.hollow => RangePhase::Copying,
-            _ if is_sealed || !is_fresh || !election.is_settled(span) => RangePhase::Moving,
+            _ if is_sealed || !is_fresh || summary.is_none() || !election.is_settled(span) => {
+                RangePhase::Moving
+            }
             _ => RangePhase::Settled,
         };
-        let summary = env.disk.summary(span);
+        let summary = summary.unwrap_or_else(|| env.disk.rough_summary(span));
         let range = RangeStatus {
             start: span.first.previous(),
             end: span.last,

@@ -59,18 +59,10 @@ impl Fetch {
 }
 
 /// Reads of committed rows. A batch that is being committed may show or not.
+///
+/// A node waits for the device only while it starts. After that it reads what is warm, and has the rest fetched.
 pub trait Store: Send {
     fn get(&self, row: Row) -> Result<Option<Bytes>, StoreError>;
-
-    /// As [`Store::get`], or `None` if that would wait for the device.
-    fn get_if_warm(&self, row: Row) -> Option<Result<Option<Bytes>, StoreError>> {
-        Some(self.get(row))
-    }
-
-    /// Whether these rows can be scanned without waiting for the device.
-    fn is_warm(&self, _: Fetch) -> bool {
-        true
-    }
 
     /// Visits a table's rows within `span`, in order, until `visit` breaks.
     fn scan(
@@ -79,4 +71,18 @@ pub trait Store: Send {
         span: Span,
         visit: &mut dyn FnMut(Id, Bytes) -> ControlFlow<()>,
     ) -> Result<(), StoreError>;
+
+    /// As [`Store::get`], or `None` if that would wait for the device. What was just fetched must be warm.
+    fn get_if_warm(&self, row: Row) -> Option<Result<Option<Bytes>, StoreError>> {
+        Some(self.get(row))
+    }
+
+    /// As [`Store::scan`] of the records, but it ends with `None` where that would wait for the device.
+    fn scan_if_warm(
+        &self,
+        span: Span,
+        visit: &mut dyn FnMut(Id, Bytes) -> ControlFlow<()>,
+    ) -> Option<Result<(), StoreError>> {
+        Some(self.scan(Table::Records, span, visit))
+    }
 }

@@ -1,6 +1,6 @@
 //! The core's rows, as the engine's.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 
 use bytes::Bytes;
 use ringkeep_core::{Fetch, Id, Row, Span, Store, StoreError, Table};
@@ -13,6 +13,10 @@ pub struct Engine(pub Reader);
 
 fn key(table: Table, id: Id) -> Key {
     Key::new(table as u8, id.0)
+}
+
+fn keys(table: Table, span: Span) -> RangeInclusive<Key> {
+    key(table, span.first)..=key(table, span.last)
 }
 
 /// Writes all the rows or none, and syncs them.
@@ -33,56 +37,49 @@ pub fn to_core(error: Error) -> StoreError {
 }
 
 impl Engine {
-    /// Reads the rows and drops them.
-    pub fn fetch(&self, Fetch { span, mut limit, mut len_max }: Fetch, patience: Patience) -> Result<()> {
-        let keys = key(Table::Records, span.first)..=key(Table::Records, span.last);
+    /// Reads the rows, so that they are warm, and drops them.
+    pub fn fetch(&self, Fetch { span, mut limit, mut len_max }: Fetch) -> Result<()> {
         if span.first == span.last {
-            return self.0.get(*keys.start(), patience, |_| ()).map(drop);
+            return self.0.get(key(Table::Records, span.first), Patience::Fetching, |_| ()).map(drop);
         }
-        self.0.scan(keys, patience, |_, value| {
+        self.0.scan(keys(Table::Records, span), Patience::Fetching, |_, value| {
             (limit, len_max) = (limit.saturating_sub(1), len_max.saturating_sub(value.len()));
             if limit.min(len_max) > 0 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })
     }
+
+    fn read(&self, row: Row, patience: Patience) -> Result<Option<Bytes>> {
+        self.0.get(key(row.table, row.id), patience, Bytes::copy_from_slice)
+    }
+
+    fn visit(&self, table: Table, span: Span, patience: Patience, visit: Visitor) -> Result<()> {
+        self.0.scan(keys(table, span), patience, |key, value| {
+            visit(Id(key.id()), Bytes::copy_from_slice(value))
+        })
+    }
+}
+
+type Visitor<'a> = &'a mut dyn FnMut(Id, Bytes) -> ControlFlow<()>;
+type Read<T> = std::result::Result<T, StoreError>;
+
+fn unless_cold<T>(read: Result<T>) -> Option<Read<T>> {
+    (!matches!(read, Err(Error::Cold))).then(|| read.map_err(to_core))
 }
 
 impl Store for Engine {
-    fn get(&self, row: Row) -> std::result::Result<Option<Bytes>, StoreError> {
-        self.get_if_warm(row).unwrap_or_else(|| {
-            tracing::debug!("waiting for the disk to read {row:?}");
-            self.0.get(key(row.table, row.id), Patience::Full, Bytes::copy_from_slice).map_err(to_core)
-        })
+    fn get(&self, row: Row) -> Read<Option<Bytes>> {
+        self.read(row, Patience::Full).map_err(to_core)
     }
 
-    fn get_if_warm(&self, row: Row) -> Option<std::result::Result<Option<Bytes>, StoreError>> {
-        match self.0.get(key(row.table, row.id), Patience::None, Bytes::copy_from_slice) {
-            Err(Error::Cold) => None,
-            read => Some(read.map_err(to_core)),
-        }
+    fn scan(&self, table: Table, span: Span, visit: Visitor) -> Read<()> {
+        self.visit(table, span, Patience::Full, visit).map_err(to_core)
     }
 
-    fn is_warm(&self, fetch: Fetch) -> bool {
-        self.fetch(fetch, Patience::None) != Err(Error::Cold)
+    fn get_if_warm(&self, row: Row) -> Option<Read<Option<Bytes>>> {
+        unless_cold(self.read(row, Patience::None))
     }
 
-    fn scan(
-        &self,
-        table: Table,
-        span: Span,
-        visit: &mut dyn FnMut(Id, Bytes) -> ControlFlow<()>,
-    ) -> std::result::Result<(), StoreError> {
-        let mut visited = None;
-        let mut scan = |patience| {
-            let keys = visited.unwrap_or(key(table, span.first))..=key(table, span.last);
-            self.0.scan(keys, patience, |key, value| match visited.replace(key) {
-                Some(same) if same == key => ControlFlow::Continue(()),
-                _ => visit(Id(key.id()), Bytes::copy_from_slice(value)),
-            })
-        };
-        let scanned = scan(Patience::None).or_else(|_| {
-            tracing::debug!("waiting for the disk to read {table:?} in {span:?}");
-            scan(Patience::Full)
-        });
-        scanned.map_err(to_core)
+    fn scan_if_warm(&self, span: Span, visit: Visitor) -> Option<Read<()>> {
+        unless_cold(self.visit(Table::Records, span, Patience::None, visit))
     }
 }

@@ -17,7 +17,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use ringkeep_core::{Batch, Fetch, StoreError};
-use ringkeep_store::{Patience, Reader, Store, Writer};
+use ringkeep_store::{Reader, Store, Writer};
 use tokio::sync::mpsc;
 
 pub use engine::{Engine, commit, to_core};
@@ -90,7 +90,7 @@ impl Disk {
     pub fn fetch(&self, fetch: Fetch) {
         let (engine, report) = (self.engine.clone(), self.report.clone());
         tokio::task::spawn_blocking(move || {
-            let fetched = engine.fetch(fetch, Patience::Full).map_err(to_core);
+            let fetched = engine.fetch(fetch).map_err(to_core);
             let _ =
                 report.blocking_send(fetched.map_or_else(DiskEvent::Fault, |()| DiskEvent::Fetched(fetch)));
         });

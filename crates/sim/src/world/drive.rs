@@ -110,7 +110,10 @@ impl World {
                 machine.disk.end_sync(true);
                 self.give(m, Input::Synced);
             }
-            Happening::FetchEnd(.., fetch) => self.give(m, Input::Fetched(*fetch)),
+            Happening::FetchEnd(.., fetch) => {
+                self.machines[m].disk.note_fetched(*fetch);
+                self.give(m, Input::Fetched(*fetch));
+            }
             Happening::Timer(..) | Happening::Arrival(_) | Happening::Turn => {}
         }
     }

@@ -79,10 +79,7 @@ impl Buckets {
     /// A cold bucket is left for a later write.
     fn split(&mut self, rows: &mut Rows, first: Id, whole: Summary) {
         let last = self.buckets.range(first..).nth(1).map_or(Id::MAX, |(next, _)| next.previous());
-        if !rows.is_warm(Fetch::all(Span::new(first, last))) {
-            return;
-        }
-        let records = Buckets::read(rows, Span::new(first, last));
+        let Some(records) = Buckets::read(rows, Span::new(first, last)) else { return };
         if let [(low, _), .., (high, _)] = records[..] {
             let at = roundest_between(low, high);
             let before = records.iter().filter(|(id, _)| *id < at).map(|(_, one)| *one);
@@ -90,13 +87,13 @@ impl Buckets {
         }
     }
 
-    fn read(rows: &mut Rows, span: Span) -> Vec<(Id, Summary)> {
+    fn read(rows: &mut Rows, span: Span) -> Option<Vec<(Id, Summary)>> {
         let mut records = Vec::new();
-        rows.scan(Table::Records, span, |id, Stored { record, .. }| {
+        rows.scan_records(Fetch::all(span), |id, Stored { record, .. }| {
             records.push((id, Summary::of(id, &record)));
             ControlFlow::Continue(())
-        });
-        records
+        })?;
+        Some(records)
     }
 
     fn cut_with(&mut self, first: Id, whole: Summary, at: Id, before: impl Iterator<Item = Summary>) {
@@ -105,29 +102,23 @@ impl Buckets {
         self.set(at, whole.minus(before));
     }
 
-    fn cut(&mut self, rows: &mut Rows, at: Id) {
+    fn cut(&mut self, rows: &mut Rows, at: Id) -> Option<()> {
         let (first, whole) = self.holding(at);
         if first != at && whole.count > 0 {
-            let before = Buckets::read(rows, Span::new(first, at.previous()));
+            let before = Buckets::read(rows, Span::new(first, at.previous()))?;
             self.cut_with(first, whole, at, before.into_iter().map(|(_, one)| one));
         }
-    }
-
-    /// Says whether a bucket begins there now, or needn't.
-    pub fn cut_if_warm(&mut self, rows: &mut Rows, at: Id) -> bool {
-        let (first, whole) = self.holding(at);
-        let is_warm =
-            first == at || whole.count == 0 || rows.is_warm(Fetch::all(Span::new(first, at.previous())));
-        if is_warm {
-            self.cut(rows, at);
-        }
-        is_warm
+        Some(())
     }
 
     /// Cuts buckets at the span's ends, so that asking again reads no record.
-    pub fn summary(&mut self, rows: &mut Rows, span: Span) -> Summary {
-        self.cut(rows, span.first);
-        self.cut(rows, span.last.next());
+    pub fn summary(&mut self, rows: &mut Rows, span: Span) -> Option<Summary> {
+        self.cut(rows, span.last.next())?;
+        self.cut(rows, span.first)?;
+        Some(self.rough_summary(span))
+    }
+
+    pub fn rough_summary(&self, span: Span) -> Summary {
         self.buckets.range(span.range()).map(|(_, summary)| *summary).fold(Summary::default(), Summary::plus)
     }
 

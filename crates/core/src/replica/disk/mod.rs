@@ -1,10 +1,13 @@
 //! A node's durable state. Writes show at once, and reach the store in atomic batches.
+//!
+//! No read of records waits for the device. One that would gives `None`, and has them fetched. The node's alarm rings
+//! when they have come.
 
 mod buckets;
+mod fetches;
 mod history;
 mod rows;
 mod slots;
-mod warmth;
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -12,6 +15,7 @@ use std::ops::ControlFlow;
 use minicbor::{Decode, Encode};
 
 use self::buckets::Buckets;
+use self::fetches::Fetches;
 use self::history::History;
 pub(crate) use self::rows::Barrier;
 use self::rows::Rows;
@@ -19,7 +23,7 @@ pub(crate) use self::slots::Slots;
 use crate::context::config::Config;
 use crate::rules::{Cell, Holding};
 use crate::types::{
-    Batch, Id, PeerInfo, Recent, Record, Span, Stamp, Store, StoreError, Summary, Table, Tuning,
+    Batch, Fetch, Id, PeerInfo, Recent, Record, Span, Stamp, Store, StoreError, Summary, Table, Tuning,
 };
 
 const CACHE_ENTRY_COST: usize = 300;
@@ -128,13 +132,17 @@ impl Disk {
         self.rows.put(Table::Meta, which.row(), value);
     }
 
-    pub fn cell(&mut self, id: Id) -> Cell {
+    /// A cell that has just been read is never cold.
+    pub fn cell(&mut self, id: Id) -> Option<Cell> {
         if let Some(&stamp) = self.tombstones.get(&id) {
-            return Cell { stamp, record: None };
+            return Some(Cell { stamp, record: None });
         }
-        let read = || Some(self.rows.get::<Stored>(Table::Records, id)?.open(self.generation));
-        let stored = self.cache.touch(id, self.tuning.disk_cache_budget, read, cache_cost).clone();
-        stored.map_or_else(Cell::default, |(stamp, record)| Cell { stamp, record: Some(record) })
+        let stored = match self.cache.peek(&id) {
+            Some(cached) => cached.clone(),
+            None => self.rows.record::<Stored>(id)?.map(|stored| stored.open(self.generation)),
+        };
+        self.cache.touch(id, self.tuning.disk_cache_budget, || stored.clone(), cache_cost);
+        Some(stored.map_or_else(Cell::default, |(stamp, record)| Cell { stamp, record: Some(record) }))
     }
 
     /// Stores a record or a tombstone. `old` is the record that the key has now.
@@ -171,10 +179,19 @@ impl Disk {
     }
 
     /// A span's records in order, until `limit` of them or a little over `len_max` bytes.
-    pub fn records_up_to(&mut self, span: Span, limit: usize, len_max: usize) -> Vec<(Id, Stamp, Record)> {
+    pub fn records_up_to(
+        &mut self,
+        span: Span,
+        limit: usize,
+        len_max: usize,
+    ) -> Option<Vec<(Id, Stamp, Record)>> {
+        if span.first == span.last {
+            let Cell { stamp, record } = self.cell(span.first)?;
+            return Some(record.map(|record| (span.first, stamp, record)).into_iter().collect());
+        }
         let (mut records, mut len) = (Vec::new(), 0);
-        let Some(span) = self.buckets.occupied(span) else { return records };
-        self.rows.scan(Table::Records, span, |id, stored: Stored| {
+        let Some(span) = self.buckets.occupied(span) else { return Some(records) };
+        self.rows.scan_records(Fetch { span, limit, len_max }, |id, stored: Stored| {
             let (stamp, record) = stored.open(self.generation);
             len += record.len();
             records.push((id, stamp, record));
@@ -183,12 +200,12 @@ impl Disk {
             } else {
                 ControlFlow::Break(())
             }
-        });
-        records
+        })?;
+        Some(records)
     }
 
     /// For spans that are known to be short.
-    pub fn records(&mut self, span: Span) -> Vec<(Id, Stamp, Record)> {
+    pub fn records(&mut self, span: Span) -> Option<Vec<(Id, Stamp, Record)>> {
         self.records_up_to(span, usize::MAX, usize::MAX)
     }
 
@@ -206,29 +223,37 @@ impl Disk {
         self.buckets.total().bytes
     }
 
-    pub fn summary(&mut self, span: Span) -> Summary {
+    pub fn summary(&mut self, span: Span) -> Option<Summary> {
         self.buckets.summary(&mut self.rows, span)
+    }
+
+    /// It may be off by a bucket at each end.
+    pub fn rough_summary(&self, span: Span) -> Summary {
+        self.buckets.rough_summary(span)
+    }
+
+    pub fn fetches(&mut self) -> &mut Fetches {
+        &mut self.rows.fetches
     }
 
     /// Copies a span's first records, up to `limit`, to where only an operator reads them. Returns the part
     /// of the span that is done, and how many records that has.
-    pub fn set_aside(&mut self, span: Span, limit: usize) -> (Span, u64) {
-        let records = self.records_up_to(span, limit, SET_ASIDE_LEN_MAX);
+    pub fn set_aside(&mut self, span: Span, limit: usize) -> Option<(Span, u64)> {
+        let (total, records) =
+            (self.summary(span)?.count, self.records_up_to(span, limit, SET_ASIDE_LEN_MAX)?);
         let count = records.len() as u64;
-        let last =
-            records.last().filter(|_| count < self.summary(span).count).map_or(span.last, |(id, ..)| *id);
+        let last = records.last().filter(|_| count < total).map_or(span.last, |(id, ..)| *id);
         for (id, stamp, record) in records {
             // Mixed with the version, so that a later recovery can't overwrite what an earlier one kept.
             let row = Id(id.0 ^ record.version.bits());
             self.rows.put(Table::SetAside, row, &Stored { record, stamp, generation: self.generation });
             self.has_set_aside = true;
         }
-        (Span::new(span.first, last), count)
+        Some((Span::new(span.first, last), count))
     }
 
     pub fn tidy(&mut self) {
         self.cache.age();
-        self.rows.fetches.forget();
         self.buckets.tidy(|id| self.slots.is_bound(id));
     }
 

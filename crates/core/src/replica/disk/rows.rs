@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use super::warmth::Fetches;
+use super::fetches::Fetches;
 use crate::types::{Batch, Fetch, Id, Row, Span, Store, StoreError, Table, codec};
 
 /// Numbers the batches. What was written in one may be shown once it is synced.
@@ -46,6 +46,7 @@ impl Rows {
         result.map_err(|error| self.fault.get_or_insert(error)).ok()
     }
 
+    /// It may wait for the device, so it is for a node that starts.
     pub fn get<T: for<'a> Decode<'a, ()>>(&mut self, table: Table, id: Id) -> Option<T> {
         let row = Row { table, id };
         let bytes = match self.unsynced(row) {
@@ -60,30 +61,75 @@ impl Rows {
     }
 
     /// `None` while the row is fetched.
-    pub fn record_if_warm<T: for<'a> Decode<'a, ()>>(&mut self, id: Id) -> Option<Option<T>> {
-        let row = Row { table: Table::Records, id };
-        let mut read = self.unsynced(row).cloned().map(Ok);
-        let try_read = || {
-            read = read.take().or_else(|| self.store.get_if_warm(row));
-            read.is_some()
+    pub fn record<T: for<'a> Decode<'a, ()>>(&mut self, id: Id) -> Option<Option<T>> {
+        let (row, span) = (Row { table: Table::Records, id }, Span::point(id));
+        let read = match self.unsynced(row) {
+            Some(unsynced) => Ok(unsynced.clone()),
+            None => {
+                if self.fetches.wait_if_under_way(span) {
+                    return None;
+                }
+                self.store.get_if_warm(row).or_else(|| {
+                    self.fetches.begin(Fetch::all(span));
+                    None
+                })?
+            }
         };
-        if !self.fetches.admit(Fetch::all(Span::point(id)), try_read) {
-            return None;
-        }
-        let read = read.unwrap_or_else(|| self.store.get(row));
         Some(self.note(read).flatten().and_then(|bytes| self.note(decode(&bytes))))
     }
 
-    pub fn is_warm(&mut self, fetch: Fetch) -> bool {
-        self.fetches.admit(fetch, || self.store.is_warm(fetch))
+    /// Visits records until `visit` breaks, which should be about where `fetch` ends. `None` while they are fetched,
+    /// though the first may have been visited.
+    pub fn scan_records<T: for<'a> Decode<'a, ()>>(
+        &mut self,
+        fetch: Fetch,
+        mut visit: impl FnMut(Id, T) -> ControlFlow<()>,
+    ) -> Option<()> {
+        if fetch.span.first == fetch.span.last {
+            // A single row is fetched as one, which would not warm a scan.
+            return self.record(fetch.span.first).map(|row| _ = row.map(|row| visit(fetch.span.first, row)));
+        } else if self.fetches.wait_if_under_way(fetch.span) {
+            return None;
+        }
+        let (mut count, mut len) = (0, 0);
+        let scanned = self.scan_with(Table::Records, fetch.span, visit, |store, visit| {
+            store.scan_if_warm(fetch.span, &mut |id, stored| {
+                (count, len) = (count + 1, len + stored.len());
+                visit(id, stored)
+            })
+        });
+        if scanned.is_none() {
+            // Rows are longer than their records, and some may have been removed since. So the fetch goes further.
+            let (limit, len_max) = (fetch.limit.max(2 * count), fetch.len_max.max(2 * len));
+            self.fetches.begin(Fetch {
+                span: fetch.span,
+                limit,
+                len_max: len_max.saturating_add(len_max / 4),
+            });
+        }
+        scanned
     }
 
+    /// It may wait for the device, so it is for a node that starts.
     pub fn scan<T: for<'a> Decode<'a, ()>>(
         &mut self,
         table: Table,
         span: Span,
-        mut visit: impl FnMut(Id, T) -> ControlFlow<()>,
+        visit: impl FnMut(Id, T) -> ControlFlow<()>,
     ) {
+        self.scan_with(table, span, visit, |store, visit| Some(store.scan(table, span, visit)));
+    }
+
+    fn scan_with<T: for<'a> Decode<'a, ()>>(
+        &mut self,
+        table: Table,
+        span: Span,
+        mut visit: impl FnMut(Id, T) -> ControlFlow<()>,
+        scan: impl FnOnce(
+            &dyn Store,
+            &mut dyn FnMut(Id, Bytes) -> ControlFlow<()>,
+        ) -> Option<Result<(), StoreError>>,
+    ) -> Option<()> {
         let rows = Row { table, id: span.first }..=Row { table, id: span.last };
         let layers = self.syncing.iter().map(|batch| &**batch).chain([&self.open]);
         let unsynced: BTreeMap<Id, &Option<Bytes>> =
@@ -101,15 +147,16 @@ impl Rows {
             }
             flow
         };
-        let read = self.store.scan(table, span, &mut |id, stored| {
+        let read = scan(&*self.store, &mut |id, stored| {
             while let Some((earlier, bytes)) = unsynced.next_if(|(other, _)| *other < id) {
                 emit(earlier, bytes)?;
             }
             emit(id, unsynced.next_if(|(other, _)| *other == id).map_or(&Some(stored), |(_, bytes)| bytes))
-        });
+        })?;
         let _ = unsynced.try_for_each(|(id, bytes)| emit(id, bytes));
         drop(unsynced);
         self.note(read.and(damage));
+        Some(())
     }
 
     /// Every row of a table that is small enough to keep in memory.

@@ -13,7 +13,7 @@ use super::state::phase::Phase;
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::rules::Votes;
+use crate::rules::{Cell, Votes};
 use crate::types::{Id, Record, Span, Stamp, Time, Vote, kept, ms, secs};
 use crate::wire::{Content, Contents, Surveyed, Sweep, ToMember};
 
@@ -38,9 +38,12 @@ impl Claim {
         let (timeout, nonce) = (self.timeout(env), self.roster.nonce);
         while catch_up.surveys.len() < env.cx.config.tuning.surveys_in_flight_max
             && catch_up.fetches.len() < env.cx.config.tuning.fetches_in_flight_max
-            && let Some((span, list)) = catch_up.unsurveyed.pop_front()
+            && let Some(&(span, list)) = catch_up.unsurveyed.front()
+            && let Some(own) = env.disk.summary(span)
+            && (!list || env.disk.records(span).is_some())
         {
-            let (tag, own) = (env.cx.next_serial(), env.disk.summary(span));
+            catch_up.unsurveyed.pop_front();
+            let tag = env.cx.next_serial();
             catch_up.surveys.push(Survey {
                 span,
                 list,
@@ -61,8 +64,9 @@ impl Claim {
             }
         }
         for (&id, fetch) in &mut catch_up.fetches {
-            if env.cx.is_due(fetch.resend_at) {
-                let own = env.disk.cell(id).record;
+            if env.cx.is_due(fetch.resend_at)
+                && let Some(Cell { record: own, .. }) = env.disk.cell(id)
+            {
                 let transfer = env.cx.budget.transfer_time(own.as_ref().map_or(0, Record::len));
                 fetch.resend_at = env.cx.wake_after(backoff(timeout + transfer, fetch.tries));
                 fetch.tries += 1;
@@ -109,10 +113,13 @@ impl Claim {
         if !agrees && !self.suffices(survey.span, survey.replies.iter()) {
             return;
         }
+        let disputed =
+            if agrees || !survey.list { Some(BTreeSet::new()) } else { self.disputed_keys(env, survey) };
+        // If this node's own records have gone cold, the survey is sent again.
+        let Some(disputed) = disputed else { return };
         let survey = self.catch_up.surveys.swap_remove(index);
         self.catch_up.progress_at = env.cx.now;
         if agrees || survey.list {
-            let disputed = if agrees { BTreeSet::new() } else { self.disputed_keys(env, &survey) };
             self.catch_up.known.insert(survey.span.range());
             for id in disputed {
                 self.catch_up.known.remove(id..=id);
@@ -132,9 +139,9 @@ impl Claim {
     }
 
     /// The keys, not yet known, for which some listing differs from this node's own copy.
-    fn disputed_keys(&self, env: &mut Env, survey: &Survey) -> BTreeSet<Id> {
+    fn disputed_keys(&self, env: &mut Env, survey: &Survey) -> Option<BTreeSet<Id>> {
         let own: BTreeMap<_, _> =
-            env.disk.records(survey.span).into_iter().map(|(id, _, record)| (id, record.version)).collect();
+            env.disk.records(survey.span)?.into_iter().map(|(id, _, record)| (id, record.version)).collect();
         let mut disputed = BTreeSet::new();
         for reply in &survey.replies {
             let listed: BTreeMap<_, _> = reply.listing.iter().copied().collect();
@@ -146,7 +153,7 @@ impl Claim {
             disputed.extend(own.keys().filter(is_denied));
         }
         disputed.retain(|id| survey.span.contains(*id) && !self.catch_up.knows(*id));
-        disputed
+        Some(disputed)
     }
 
     pub fn handle_fetched(
@@ -162,18 +169,20 @@ impl Claim {
         if !fetch.recall.is_complete(&self.electorate, self.roster.size()) {
             return;
         }
+        let Some(own) = env.disk.cell(id) else { return };
         let best = self.catch_up.fetches.remove(&id).and_then(|fetch| fetch.recall.into_newest());
         self.catch_up.progress_at = env.cx.now;
         // A key that a survey made known meanwhile may have been written since, which voids the fetch.
         if let Some((_, content, sent)) =
             best.filter(|_| !self.catch_up.knows(id) || !kept("a-fetch-is-void-after-a-write"))
         {
-            let record = sent.or_else(|| env.disk.cell(id).record).filter(|_| content != Content::Absent);
+            let record = sent.or(own.record).filter(|_| content != Content::Absent);
             self.store_tip(env, id, record);
         }
         self.catch_up.known.insert(id..=id);
     }
 
+    /// The cell must have just been read, or it might be cold and the tip not stored.
     fn store_tip(&self, env: &mut Env, id: Id, record: Option<Record>) {
         let (me, tag) = (env.cx.me.contact, env.cx.next_serial());
         match self.sealed_into() {

@@ -29,14 +29,16 @@ impl Claim {
         filling.answer.take_if(|(_, at)| now - *at > ANSWER_LIFE);
         let is_answered = filling.answer.is_some_and(|(_, at)| at >= filling.asked_at);
         let wait = if is_answered { REPEAT_INTERVAL } else { env.cx.links.timeout(peer.id()).max(ms(100)) };
-        if !sources.is_empty() && (sources != filling.sources || env.cx.is_due(filling.asked_at + wait)) {
+        if !sources.is_empty()
+            && (sources != filling.sources || env.cx.is_due(filling.asked_at + wait))
+            && let Some(summary) = env.disk.summary(self.span)
+        {
             (filling.sources, filling.asked_at) = (sources.clone(), now);
             env.cx.wake_after(wait);
             if may_retire && filling.answer.is_none() {
                 // It may still hold the span under an earlier roster. The job keeps its records from being purged.
                 env.cx.send(&peer.contact, ToMember::Retire { span: self.span, roster: self.roster.clone() });
             }
-            let summary = env.disk.summary(self.span);
             let fill = Fill { tag: filling.tag, route, sources, summary, priority };
             env.cx.send(&peer.contact, ToTransfer::Fill(fill.into()));
         }

@@ -27,14 +27,17 @@ pub(super) struct Query<'a> {
     pub len_max: usize,
 }
 
-/// Reads from the start of the span, which must be wholly in step here. Returns the part that was covered.
-pub(super) fn read(env: &mut Env, query: Query) -> (Span, Page) {
+/// Reads from the start of the span, which must be wholly in step here. Returns the part that was covered, which
+/// ends where the records are cold.
+pub(super) fn read(env: &mut Env, query: Query) -> Option<(Span, Page)> {
     let Query { span, limit, keys_only, filter, len_max } = query;
     let (mut sieve, mut records) = (Sieve::new(filter), Vec::new());
     let (mut len, mut read_len, mut read_count, mut unread) = (0, 0, 0, span);
     let step = if *filter == Filter::default() { limit } else { READ_STEP };
     let last = 'reading: loop {
-        let found = env.disk.records_up_to(unread, step, len_max);
+        let Some(found) = env.disk.records_up_to(unread, step, len_max) else {
+            break (unread != span).then(|| unread.first.previous())?;
+        };
         let Some(&(last, ..)) = found.last() else { break span.last };
         for (id, _, record) in found {
             (read_len, read_count) = (read_len + record.len(), read_count + 1);
@@ -50,7 +53,7 @@ pub(super) fn read(env: &mut Env, query: Query) -> (Span, Page) {
         }
         unread.first = last.next();
     };
-    (Span::new(span.first, last), Page { records, next: None, left_out: Some(sieve.finish()) })
+    Some((Span::new(span.first, last), Page { records, next: None, left_out: Some(sieve.finish()) }))
 }
 
 /// The key is copied, as it shares its buffer with the value.

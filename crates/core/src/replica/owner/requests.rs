@@ -129,9 +129,12 @@ impl Requests {
         let lacks_room = matches!(job.command, Command::Write(Write { change: Change::Put(_), .. }))
             && claim.lacks_room(env);
         match job.command {
-            Command::Scan { span, limit, keys_only, filter } if is_open && claim.is_in_step() => {
-                self.snapshot(env, claim, job.client, span, (limit, keys_only), filter);
-            }
+            Command::Scan { span, limit, keys_only, ref filter }
+                if is_open
+                    && claim.is_in_step()
+                    && self
+                        .snapshot(env, claim, job.client, span, (limit, keys_only), filter.clone())
+                        .is_some() => {}
             Command::Write(_)
                 if is_open && job.postmark.is_some_and(|at| env.marks.bars(at, claim.ballot)) =>
             {
@@ -149,9 +152,10 @@ impl Requests {
             Command::Write(_) | Command::Get(_)
                 if is_open
                     && !lacks_room
-                    && (claim.catch_up.knows(job.id) || !kept("fetch-before-the-first-write")) =>
+                    && (claim.catch_up.knows(job.id) || !kept("fetch-before-the-first-write"))
+                    && let Some(tip) = env.disk.cell(job.id) =>
             {
-                self.propose(env, claim, job);
+                self.propose(env, claim, job, tip.record);
                 return true;
             }
             _ => {
@@ -175,7 +179,7 @@ impl Requests {
     }
 
     /// Every answer is a write, even of an unchanged tip: only a quorum can say that the tip stands.
-    fn propose(&mut self, env: &mut Env, claim: &mut Claim, job: Job) {
+    fn propose(&mut self, env: &mut Env, claim: &mut Claim, job: Job, tip: Option<Record>) {
         let Job { client, id, command, postmark, .. } = job;
         postmark.into_iter().for_each(|postmark| env.marks.note_applied(postmark));
         let mark = Some(env.marks.own_mark(env.cx.mark()));
@@ -184,7 +188,7 @@ impl Requests {
         }
         // Only a write is proposed at most once, so only its receipts are all for one proposal.
         let is_unique = matches!(command, Command::Write(_));
-        let (record, written) = apply(command, client, env.disk.cell(id).record);
+        let (record, written) = apply(command, client, tip);
         if !kept("no-answer-from-memory") && !written.applied {
             return self.answer(env, client, Outcome::Written(written));
         }
@@ -244,6 +248,7 @@ impl Requests {
         troubles
     }
 
+    /// `None` while the page's first records are fetched.
     fn snapshot(
         &mut self,
         env: &mut Env,
@@ -252,26 +257,27 @@ impl Requests {
         span: Span,
         (limit, keys_only): (u32, bool),
         filter: Filter,
-    ) {
+    ) -> Option<()> {
         let is_repeat =
             |other: &Snapshot| (other.client.sender, other.client.serial) == (client.sender, client.serial);
         if self.snapshots.len() * PAGE_LEN_MAX >= env.cx.config.tuning.owner_held_len_max
             || self.snapshots.iter().any(is_repeat)
         {
-            return;
+            return Some(());
         }
         let is_local = client.sender.contact.key == env.cx.me.contact.key;
         let len_max = match if is_local { Ok(PAGE_LEN_MAX) } else { self.page_pacer.admit(env) } {
             Ok(len_max) => len_max,
             Err(wait) => {
-                return self.answer(env, client, Outcome::Later { wait_ms: wait.as_millis() as u32 + 1 });
+                self.answer(env, client, Outcome::Later { wait_ms: wait.as_millis() as u32 + 1 });
+                return Some(());
             }
         };
         let is_announced = !is_local;
         let owned = Span::new(span.first, span.last.min(claim.span.last));
         let limit = limit.clamp(1, env.cx.config.tuning.page_records_max) as usize;
         let (covered, mut page) =
-            pages::read(env, Query { span: owned, limit, keys_only, filter: &filter, len_max });
+            pages::read(env, Query { span: owned, limit, keys_only, filter: &filter, len_max })?;
         page.next = (covered.last < span.last).then(|| covered.last.next());
         if !is_local {
             self.page_pacer.charge(env, &page);
@@ -287,6 +293,7 @@ impl Requests {
             give_up_at,
         });
         claim.beat.hurry();
+        Some(())
     }
 
     pub fn release_snapshots(&mut self, env: &mut Env, claim: &mut Claim) {

@@ -113,7 +113,8 @@ impl Claim {
         sweeps.needed_repair |= !matches!(reply, Reply::Swept(_));
         match reply {
             Reply::Differs(theirs) => {
-                let (own, records_max) = (env.disk.summary(span), env.cx.config.tuning.bucket_records_max);
+                let (own, records_max) =
+                    (env.disk.rough_summary(span), env.cx.config.tuning.bucket_records_max);
                 let buckets = own.buckets(records_max).max(theirs.buckets(records_max));
                 let may_pull = !follower.in_step && !env.cx.is_me(&follower.peer);
                 if may_pull && buckets > 1 && sweeps.pulling == Pulling::NotYet {

@@ -48,6 +48,7 @@ impl Reads {
 
 /// Returns the bytes that the report has beyond a short message, and the length of the key's record.
 fn answer(env: &mut Env, to: &Contact, read: Read, grant: Option<Grant>) -> (usize, Option<usize>) {
+    let Some(own) = env.disk.cell(read.id) else { return (0, None) };
     grant.iter().for_each(|_| env.cx.modes.note(Mode::HotKey));
     let mut report = Report::empty(read.tag, grant);
     report.void_proof = read.owner_silent.then(|| env.marks.latest(read.id)).flatten();
@@ -55,7 +56,7 @@ fn answer(env: &mut Env, to: &Contact, read: Read, grant: Option<Grant>) -> (usi
     let mut is_assumed_right = false;
     if let Some(holding) = holding.cloned() {
         report.is_blank = holding.blank;
-        if let Some((state, cell)) = holding.report(&env.cx.me, || env.disk.cell(read.id)) {
+        if let Some((state, cell)) = holding.report(&env.cx.me, || own) {
             is_assumed_right = read.assumed == fingerprint(holding.roster.seats.iter().map(|seat| seat.id()));
             report.state = Some(state);
             report.record = record_unless_had(cell, state.content, read.have)

@@ -37,13 +37,16 @@ pub(super) fn mark_as_spare(env: &mut Env, span: Span) {
 }
 
 /// Adds `records` to a span and removes those with `stale` fingerprints, wherever that changes nothing that counts.
-pub(super) fn store(env: &mut Env, span: Span, records: &[Record], stale: &[u32]) {
+/// `None` if its records are cold.
+pub(super) fn store(env: &mut Env, span: Span, records: &[Record], stale: &[u32]) -> Option<()> {
     let mut arrived: BTreeMap<Id, Record> =
         records.iter().map(|record| (Id::of_key(&record.key), record.clone())).collect();
     for (part, floor) in open_parts(env, span) {
         let mut own: BTreeMap<Id, (Stamp, Option<Record>)> =
             env.disk.tombstones(part).map(|(id, stamp)| (id, (stamp, None))).collect();
-        own.extend(env.disk.records(part).into_iter().map(|(id, stamp, record)| (id, (stamp, Some(record)))));
+        own.extend(
+            env.disk.records(part)?.into_iter().map(|(id, stamp, record)| (id, (stamp, Some(record)))),
+        );
 
         let is_stale = |id: Id, record: &Record| stale.contains(&fingerprint(id, record));
         let mut changes: BTreeMap<Id, Option<Record>> = (own.iter())
@@ -58,6 +61,7 @@ pub(super) fn store(env: &mut Env, span: Span, records: &[Record], stale: &[u32]
             }
         }
     }
+    Some(())
 }
 
 #[cfg(test)]
@@ -88,7 +92,7 @@ mod tests {
         env.disk.put_cell(id, None, own);
         let arrived = if is_deleted { Vec::new() } else { vec![record(2)] };
         store(env, Span::ALL, &arrived, &[fingerprint(id, &record(1))]);
-        env.disk.cell(id).record.map(|record| record.version.serial)
+        env.disk.cell(id)?.record.map(|record| record.version.serial)
     }
 
     fn outcomes(slot: Slot, stamp: Stamp, record: Option<Record>) -> [Option<u64>; 2] {

@@ -118,7 +118,8 @@ impl Puller {
 
     pub fn handle_fill(&mut self, env: &mut Env, from: &Sender, fill: Fill) {
         let Fill { tag, route, sources, summary, priority } = fill;
-        let priority = priority.refined_by_size(summary.bytes, env.disk.summary(route.span).bytes);
+        let Some(own) = env.disk.summary(route.span) else { return };
+        let priority = priority.refined_by_size(summary.bytes, own.bytes);
         let (span, roster) = (route.span, &route.roster);
         let is_seated = roster.seat_of(env.cx.me.id()).is_some();
         let (is_under_way, intake) = (self.spans().any(|other| other.covers(span)), env.cx.me.intake);
@@ -158,7 +159,6 @@ impl Puller {
             expires_at: env.cx.now + JOB_LIFE,
         };
 
-        let own = env.disk.summary(span);
         let first_step =
             if buckets > 1 && own.count > summary.count / 8 { Step::Compare } else { Step::Pull };
         let mut begun = rangemap::RangeInclusiveSet::new();
@@ -234,8 +234,9 @@ impl Puller {
         env.cx.counters.copied_bytes_received += records.iter().map(Record::len).sum::<usize>() as u64;
         if self.missing.overlaps(&span.range()) && stale.len() <= CHUNK_LEN_MAX / 4 {
             let jobs: Vec<Span> = self.spans().filter_map(|job| job.overlap(span)).collect();
-            jobs.into_iter().for_each(|part| loose::store(env, part, &records, &stale));
-            self.missing.remove(span.range());
+            if jobs.into_iter().all(|part| loose::store(env, part, &records, &stale).is_some()) {
+                self.missing.remove(span.range());
+            }
         }
     }
 
@@ -309,8 +310,7 @@ impl Puller {
         let Some((source, window)) = self.choose_source(env, job, None) else { return false };
         let count = if step == Step::Compare { COMPARED_MAX } else { 1 };
         let last = job.chunks(part).take(count).last().map_or(part.last, |chunk| chunk.last);
-        self.ask(env, job, (source, window), Span::new(part.first, last), step);
-        true
+        self.ask(env, job, (source, window), Span::new(part.first, last), step).is_some()
     }
 
     /// Near the end, one slow source or one lost request would hold the whole job up. So an idle source is
@@ -338,24 +338,33 @@ impl Puller {
         oldest
             .span
             .overlap(job.span)
-            .into_iter()
-            .for_each(|span| self.ask(env, job, (source, window), span, step));
-        true
+            .and_then(|span| self.ask(env, job, (source, window), span, step))
+            .is_some()
     }
 
-    fn ask(&mut self, env: &mut Env, job: &Job, (source, window): (Contact, Window), span: Span, step: Step) {
+    /// `None` while what this node has of the span is fetched.
+    fn ask(
+        &mut self,
+        env: &mut Env,
+        job: &Job,
+        (source, window): (Contact, Window),
+        span: Span,
+        step: Step,
+    ) -> Option<()> {
         let (tag, priority) = (env.cx.next_serial(), job.priority);
         let round_trip = env.cx.links.timeout(source.id());
         let (mut span, mut chunks, mut len) = (span, Vec::new(), job.chunk_len / 16 + 1);
         let patience = if step == Step::Compare {
             chunks.extend(job.chunks(span).take(COMPARED_MAX));
-            let digests =
-                chunks.iter().map(|chunk| (*chunk, env.disk.summary(*chunk).digest as u64)).collect();
+            let digests = chunks
+                .iter()
+                .map(|chunk| Some((*chunk, env.disk.summary(*chunk)?.digest as u64)))
+                .collect::<Option<_>>()?;
             env.cx.send(&source, ToTransfer::Compare { tag, chunks: digests });
             2 * round_trip + window.latency
         } else {
             let own;
-            (span, own) = read_chunk(env, span);
+            (span, own) = read_chunk(env, span)?;
             len = len.max(job.chunk_len.saturating_sub(own.iter().map(|(_, record)| record.len()).sum()));
             let have = own.into_iter().map(|(print, _)| print).collect();
             env.cx.send(&source, ToTransfer::Pull(Pull { tag, span, have, priority }));
@@ -378,6 +387,7 @@ impl Puller {
             may_double: true,
             is_light: len <= job.chunk_len / 4,
         });
+        Some(())
     }
 
     pub fn describe(&self) -> String {

@@ -51,12 +51,11 @@ impl Purge {
         for (part, _) in
             parts.into_iter().filter(|(_, slot)| has_spares || matches!(slot, Some(Slot::Fence(_))))
         {
-            if !env.disk.are_records_warm_up_to(part, STEP_RECORDS, STEP_LEN) {
+            let Some(records) = env.disk.records_up_to(part, STEP_RECORDS, STEP_LEN) else {
                 self.look_at = now;
                 return;
-            }
+            };
             env.disk.remove_tombstones(part, |_| true);
-            let records = env.disk.records_up_to(part, STEP_RECORDS, STEP_LEN);
             if !records.is_empty() {
                 records.iter().for_each(|(id, _, record)| env.disk.replace_record(*id, Some(record), None));
                 self.look_at = env.cx.wake_after(STEP_INTERVAL);

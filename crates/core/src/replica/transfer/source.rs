@@ -38,7 +38,8 @@ fn has_every_record(env: &Env, span: Span) -> bool {
 
 pub(super) fn compare(env: &mut Env, from: &Contact, tag: u64, chunks: &[(Span, u64)]) {
     let is_alike = |(_, (span, digest)): &(u8, &(Span, u64))| {
-        has_every_record(env, *span) && env.disk.summary(*span).digest as u64 == *digest
+        has_every_record(env, *span)
+            && env.disk.summary(*span).is_some_and(|own| own.digest as u64 == *digest)
     };
     let alike = (0..COMPARED_MAX as u8).zip(chunks).filter(is_alike).map(|(place, _)| place).collect();
     env.cx.send(from, ToTransfer::Compared { tag, alike });
@@ -57,21 +58,18 @@ impl Source {
     pub fn pursue(&mut self, env: &mut Env) {
         self.queue.retain(|(.., since)| env.cx.now - *since < QUEUE_LIFE);
         while !self.queue.is_empty() && env.pacer.permits(env.cx, Lead::Copy) {
-            let limit = chunk_records_max(env);
             let is_backed_up = env.cx.uplink.copy_backlog() > BACKLOG_MAX;
             if is_backed_up {
                 env.cx.wake_after(BACKLOG_MAX / 8);
             }
             // One who has records already most likely lacks only a few.
             let may_go = |(_, pull, _): &&(_, Pull, _)| !is_backed_up || !pull.have.is_empty();
-            let mut next = self.queue.iter().take_while(may_go).take(READ_AHEAD);
-            let is_warm = |(_, pull, _): &(_, Pull, _)| {
-                env.disk.are_records_warm_up_to(pull.span, limit, CHUNK_LEN_MAX)
-            };
-            let Some(place) = next.position(is_warm) else { break };
+            let mut next = self.queue.iter().take_while(may_go).take(READ_AHEAD).enumerate();
+            let warm = next.find_map(|(place, (_, pull, _))| Some((place, read_chunk(env, pull.span)?)));
+            let Some((place, chunk)) = warm else { break };
             let (to, pull, _) = self.queue.remove(place);
             if has_every_record(env, pull.span) {
-                send_chunk(env, &to, pull);
+                send_chunk(env, &to, pull, chunk);
             }
         }
     }
@@ -81,19 +79,21 @@ fn chunk_records_max(env: &Env) -> usize {
     (CHUNK_BUCKETS_MAX * env.cx.config.tuning.bucket_records_max) as usize
 }
 
-/// The first records of a span, no more than a chunk holds, and the part of the span that they cover.
-pub(super) fn read_chunk(env: &mut Env, span: Span) -> (Span, Vec<(u32, Record)>) {
+/// Records with their fingerprints, and the span that they cover.
+type OwnChunk = (Span, Vec<(u32, Record)>);
+
+/// The first records of a span, no more than a chunk holds.
+pub(super) fn read_chunk(env: &mut Env, span: Span) -> Option<OwnChunk> {
     let limit = chunk_records_max(env);
-    let found = env.disk.records_up_to(span, limit, CHUNK_LEN_MAX);
+    let found = env.disk.records_up_to(span, limit, CHUNK_LEN_MAX)?;
     let is_cut_short =
         found.len() == limit || found.iter().map(|(.., record)| record.len()).sum::<usize>() >= CHUNK_LEN_MAX;
     let last = found.last().filter(|_| is_cut_short).map_or(span.last, |(id, ..)| *id);
     let records = found.into_iter().map(|(id, _, record)| (fingerprint(id, &record), record)).collect();
-    (Span::new(span.first, last), records)
+    Some((Span::new(span.first, last), records))
 }
 
-fn send_chunk(env: &mut Env, to: &Contact, Pull { tag, span, have, .. }: Pull) {
-    let (span, own) = read_chunk(env, span);
+fn send_chunk(env: &mut Env, to: &Contact, Pull { tag, have, .. }: Pull, (span, own): OwnChunk) {
     let mut stale: BTreeSet<u32> = have.into_iter().collect();
     let lacking: Vec<Record> =
         own.into_iter().filter(|(print, _)| !stale.remove(print)).map(|(_, record)| record).collect();

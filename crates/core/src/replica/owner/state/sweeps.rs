@@ -91,8 +91,8 @@ impl Sweeps {
     pub fn next(&mut self, env: &mut Env, is_urgent: bool) -> Option<(Span, Means, Contents)> {
         let window = if self.timeouts > 0 { 1 } else { env.cx.config.tuning.sweeps_in_flight_max };
         while self.in_flight.len() < window {
-            let (span, means) = self.owed.pop_front_if(|(span, _)| env.disk.is_summary_warm(*span))?;
-            let summary = env.disk.summary(span);
+            let summary = env.disk.summary(self.owed.front()?.0)?;
+            let (span, means) = self.owed.pop_front()?;
             let buckets = summary.buckets(env.cx.config.tuning.bucket_records_max);
             if means == Means::Digest {
                 return Some((span, means, Contents::Digest(summary)));
@@ -100,10 +100,10 @@ impl Sweeps {
                 self.owe_parts(span, buckets, &means);
             } else if (is_urgent
                 || env.pacer.permits(env.cx, if means == Means::Copy { Lead::Copy } else { Lead::Repair }))
-                && env.disk.are_records_warm(span)
+                && let Some(records) = env.disk.records(span)
             {
                 let (mut named, mut full) = (Vec::new(), Vec::new());
-                for (id, _, record) in env.disk.records(span) {
+                for (id, _, record) in records {
                     match &means {
                         Means::Names(lacking) if !lacking.contains(&id) => named.push((id, record.version)),
                         _ => full.push(record),
