@@ -12,13 +12,19 @@ pub struct Bounds {
     pub sweeps: u8,
     /// New owners' bids.
     pub bids: u8,
+    /// Whether bids wait until every disk has been wiped or put back, which leaves far fewer states.
+    pub bids_come_last: bool,
     /// Next rosters drawn up.
     pub moves: u8,
+    /// Those of them that may excuse a seat.
+    pub excuses: u8,
     /// Copies dropped by former members.
     pub retirements: u8,
     pub restarts: u8,
     /// Restarts on a disk that keeps nothing but the record.
     pub wipes: u8,
+    /// Whether only a node that has dropped its copy is wiped, so that all it loses is its fence.
+    pub wipes_fences_only: bool,
     /// Restarts on a copy of the disk from any earlier moment, which nothing gives away. The promises allow one.
     pub old_disks: u8,
     /// Restarts under another node's host label.
@@ -43,15 +49,22 @@ const ONE_PUT: Bounds = Bounds {
     deletes: 0,
     sweeps: 0,
     bids: 0,
+    bids_come_last: false,
     moves: 0,
+    excuses: 0,
     retirements: 0,
     restarts: 0,
     wipes: 0,
+    wipes_fences_only: false,
     old_disks: 0,
     relabellings: 0,
     slow_gets: 0,
     own_reads: 0,
 };
+
+const OLD_AND_BLANK: Bounds = Bounds { bids: 1, bids_come_last: true, wipes: 1, old_disks: 1, ..ONE_PUT };
+const DROPPED_COPY: Bounds = Bounds { spares: 1, moves: 1, retirements: 1, ..OLD_AND_BLANK };
+const EXCUSED: Bounds = Bounds { moves: 1, excuses: 1, bids: 1, old_disks: 1, ..ONE_PUT };
 
 const fn quick(name: &'static str, bounds: Bounds) -> Scenario {
     Scenario { name, bounds, is_quick: true }
@@ -67,6 +80,8 @@ pub const SCENARIOS: &[Scenario] = &[
     quick("rival-owners", Bounds { puts: 2, bids: 1, sweeps: 1, ..ONE_PUT }),
     quick("delete-and-bid", Bounds { deletes: 1, bids: 1, sweeps: 1, ..ONE_PUT }),
     quick("blank-disks", Bounds { puts: 2, bids: 1, wipes: 2, ..ONE_PUT }),
+    quick("old-beside-blank", Bounds { puts: 2, bids: 1, wipes: 1, old_disks: 1, ..ONE_PUT }),
+    quick("excused-and-old-disk", EXCUSED),
     quick("two-moves", Bounds { spares: 1, moves: 2, retirements: 1, ..ONE_PUT }),
     quick("move-and-old-disk", Bounds { moves: 1, bids: 1, old_disks: 1, ..ONE_PUT }),
     quick("move-and-bid", Bounds { spares: 1, moves: 1, bids: 1, ..ONE_PUT }),
@@ -79,5 +94,11 @@ pub const SCENARIOS: &[Scenario] = &[
     long("two-moves-and-bid", Bounds { spares: 1, moves: 2, bids: 1, ..ONE_PUT }),
     long("two-moves-and-old-disk", Bounds { spares: 1, moves: 2, old_disks: 1, restarts: 1, ..ONE_PUT }),
     long("two-moves-and-blank-disks", Bounds { spares: 1, moves: 2, wipes: 2, ..ONE_PUT }),
+    long("ended-roster", Bounds { puts: 2, wipes_fences_only: true, ..DROPPED_COPY }),
+    long("dropped-old-and-blank", DROPPED_COPY),
+    long("excused-old-and-blank", Bounds { moves: 1, excuses: 1, ..OLD_AND_BLANK }),
+    long("excused-and-restart", Bounds { restarts: 1, bids_come_last: true, ..EXCUSED }),
+    long("excused-and-back", Bounds { moves: 2, bids_come_last: true, ..EXCUSED }),
+    long("four-with-old-and-blank", Bounds { replicas: 4, puts: 2, bids_come_last: false, ..OLD_AND_BLANK }),
     long("five-with-old-and-blank", Bounds { replicas: 5, puts: 2, old_disks: 1, wipes: 1, ..ONE_PUT }),
 ];

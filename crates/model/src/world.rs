@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ringkeep_core::rules::{self, Holding, Slot, succession};
-use ringkeep_core::{Ballot, Id, Peer, Roster, RosterInfo, Stamp};
+use ringkeep_core::{Ballot, Id, Peer, Roster, RosterInfo, Stamp, excused};
 
 use crate::bounds::Bounds;
 use crate::clients::{Clients, Value};
@@ -33,6 +33,7 @@ pub enum Event {
     Move {
         owner: Node,
         seats: u8,
+        excused: Option<Node>,
     },
     Deliver {
         proposal: usize,
@@ -107,6 +108,7 @@ impl World {
 
     pub fn list_events(&self, events: &mut Vec<Event>) {
         let (nodes, left) = (0..self.members.len(), self.left);
+        let may_bid = left.bids > 0 && (!left.bids_come_last || left.wipes + left.old_disks == 0);
         let mut offer = |is_possible: bool, event| events.extend(is_possible.then_some(event));
         offer(self.copy.is_some(), Event::RestoreDisk);
         for node in nodes.clone() {
@@ -114,7 +116,8 @@ impl World {
             let is_asking = self.owners[node].is_some() && !is_leading;
             let is_reading = self.owners[node].as_ref().is_some_and(Owner::is_reading);
             offer(left.restarts > 0, Event::Restart(node));
-            offer(left.wipes > 0, Event::Wipe(node));
+            let is_fenced = matches!(self.members[node].disk.slot, Some(Slot::Fence(_)));
+            offer(left.wipes > 0 && (is_fenced || !left.wipes_fences_only), Event::Wipe(node));
             offer(left.old_disks > 0 && self.copy.is_none(), Event::CopyDisk(node));
             offer(left.slow_gets > 0 || self.clients.is_getting(), Event::SlowGet(node));
             offer(is_leading && left.puts > 0, Event::Put(node));
@@ -123,17 +126,19 @@ impl World {
             offer(is_asking, Event::Conclude(node));
             offer(is_leading && left.own_reads > 0, Event::ReadOwnCopy(node));
             offer(is_reading, Event::AnswerFromOwnCopy(node));
-            self.rounds(node).for_each(|round| offer(left.bids > 0, Event::Bid { node, round }));
+            self.rounds(node).for_each(|round| offer(may_bid, Event::Bid { node, round }));
             for other in nodes.clone() {
                 offer(is_reading, Event::Confirm { owner: node, member: other });
                 offer(is_asking, Event::Ask { owner: node, member: other });
                 offer(left.relabellings > 0 && other < node, Event::Relabel { node, like: other });
             }
             for seats in (0..1u8 << nodes.len()).filter(|_| is_leading && left.moves > 0) {
-                offer(
-                    seats >> node & 1 == 1 && seats.count_ones() <= u32::from(left.replicas),
-                    Event::Move { owner: node, seats },
-                );
+                let is_sound = seats >> node & 1 == 1 && seats.count_ones() <= u32::from(left.replicas);
+                let others =
+                    nodes.clone().filter(|it| left.excuses > 0 && *it != node && seats >> it & 1 == 1);
+                for excused in others.map(Some).chain([None]) {
+                    offer(is_sound, Event::Move { owner: node, seats, excused });
+                }
             }
             (0..self.proposals.len())
                 .for_each(|proposal| offer(true, Event::Deliver { proposal, member: node }));
@@ -191,7 +196,7 @@ impl World {
                 let proposal = owner.propose(&self.clients, owner.tip()?, Kind::Sweep { seal: None });
                 self.send(proposal);
             }
-            Event::Move { owner, seats } => self.seal(owner, seats)?,
+            Event::Move { owner, seats, excused } => self.seal(owner, seats, excused)?,
             Event::Deliver { proposal, member } => self.deliver(proposal, member)?,
             Event::Learn { roster, member } => self.members[member].learn(&self.installed[roster]),
             Event::Retire { roster, member } => {
@@ -263,14 +268,22 @@ impl World {
         Some(())
     }
 
-    fn seal(&mut self, node: Node, chosen: u8) -> Option<()> {
+    fn seal(&mut self, node: Node, chosen: u8, absent: Option<Node>) -> Option<()> {
         spend(&mut self.left.moves)?;
+        self.left.excuses -= u8::from(absent.is_some());
         let owner = self.owners[node].as_mut()?;
         let chosen_members = (0..).zip(&self.members).filter(|(index, _)| chosen >> index & 1 == 1);
-        let seats: Vec<Peer> = chosen_members.map(|(_, member)| member.me.clone()).collect();
+        let seat = |(index, member): (Node, &Member)| match Some(index) == absent {
+            true => excused(&member.me),
+            false => member.me.clone(),
+        };
+        let seats: Vec<Peer> = chosen_members.map(seat).collect();
         let lead = seats.iter().position(|seat| *seat == self.members[node].me)? as u8;
         // States are told apart by their rosters' nonces, so a nonce spells out all that was drawn.
-        let drawn = seats.iter().map(|seat| seat.boot.0).chain([lead.into(), self.left.moves.into()]);
+        let drawn = seats
+            .iter()
+            .map(|seat| seat.boot.0.max(seat.contact.addr.port().into()))
+            .chain([lead.into(), self.left.moves.into()]);
         let nonce = drawn.fold(1, |nonce, part| nonce * 1000 + part);
         let next = RosterInfo { epoch: owner.roster.epoch + 1, nonce, seats, lead, ..*owner.roster };
         // Taking every member for full only allows more.
@@ -312,8 +325,8 @@ impl World {
     pub fn is_complete(&self) -> bool {
         let Bounds { puts, deletes, sweeps, bids, moves, restarts, wipes, old_disks, relabellings, .. } =
             self.left;
-        let is_spent =
-            [puts, deletes, sweeps, bids, moves, restarts, old_disks, relabellings, wipes] == [0; 9];
+        let is_spent = self.left.excuses == 0
+            && [puts, deletes, sweeps, bids, moves, restarts, old_disks, relabellings, wipes] == [0; 9];
         let newest = self.installed.last().map(|roster| roster.epoch);
         let reports = self.members.iter().filter_map(Member::report);
         let reports = reports.filter(|report| Some(report.stamp.ballot.epoch) == newest);

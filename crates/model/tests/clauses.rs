@@ -18,6 +18,9 @@ const NEEDED: &[(&str, &[&str])] = &[
     ),
     ("delete-and-bid", &["an-absent-key-has-the-floor"]),
     ("blank-disks", &["an-unknown-boot-is-blank", "blank-members-count-for-nothing"]),
+    ("old-beside-blank", &["a-bare-majority-must-be-fresh"]),
+    ("ended-roster", &["a-bare-majority-must-be-fresh"]),
+    ("excused-and-old-disk", &["an-unknown-boot-is-blank"]),
     (
         "two-moves",
         &[
