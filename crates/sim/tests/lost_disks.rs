@@ -127,13 +127,14 @@ fn a_roster_that_has_ended_stays_ended_when_wipes_have_erased_its_fences() -> Ch
             ring.run_for(20 * SECOND)?;
         }
         assert!(ring.delete(0, &key)?.is_ok());
+        // From here on, no wiped node hears how far its disk had come.
+        ring.world.crash(old);
+        ring.run_for(60 * SECOND)?;
         for m in 1..old {
             lose_disk(&mut ring, m, Loss::Emptied);
             start(&mut ring, [m]);
             ring.run_for(120 * SECOND)?;
         }
-        ring.world.crash(old);
-        ring.run_for(60 * SECOND)?;
         ring.world.replace_disk(old, backup);
         (old..=last).for_each(|m| ring.world.start(m));
         ring.world.cuts = vec![Cut::Apart((1..=last).collect())];
@@ -298,5 +299,20 @@ fn a_run_that_its_disk_has_not_recorded_is_not_given_its_seat() -> Checked {
     ring.world.start(4);
     ring.wait(|ring| ring.range_at(1, &key).unwrap().epoch > epoch)?;
     assert!(ring.range_at(1, &key).unwrap().members.iter().all(|member| member.boot != unrecorded));
+    ring.finish()
+}
+
+#[test]
+fn an_owner_whose_disk_has_not_recorded_its_run_does_not_seat_it() -> Checked {
+    let (mut ring, key) = ring_and_key(1, 5, 6)?;
+    ring.world.crash(1);
+    ring.world.machines[1].stalled_until = ring.world.now + 60 * SECOND;
+    ring.world.start(1);
+    let unrecorded = ring.world.machines[1].status().unwrap().me.boot;
+    ring.wait(|ring| ring.range_at(1, &key).is_some_and(|range| range.owning))?;
+    ring.world.crash(4);
+    ring.world.start(4);
+    ring.run_for(3 * SECOND)?;
+    assert!(ring.range_at(2, &key).unwrap().members.iter().all(|member| member.boot != unrecorded));
     ring.finish()
 }

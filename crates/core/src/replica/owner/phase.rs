@@ -18,7 +18,7 @@ use super::claim::Claim;
 use super::requests::Requests;
 use super::state::phase::{Handover, Phase};
 use crate::replica::env::Env;
-use crate::types::{Notice, Peer, secs};
+use crate::types::{Notice, Peer, kept, secs};
 use crate::wire::ToElection;
 
 const HANDOVER_TIME_MAX: Duration = secs(3);
@@ -66,7 +66,8 @@ impl Claim {
         self.publish_void_proof(env);
         match self.phase {
             Phase::Leading if common.is_resigning => self.resign(env),
-            Phase::Leading => {
+            // A crash would leave a seat blank that named a run which is not yet on the disk.
+            Phase::Leading if env.disk.history.has_this_run() || !kept("an-owner-waits-for-its-run") => {
                 if let Some(around) = self.neighbourhood(env) {
                     if let parts @ Some(_) = self.split(env, &around) {
                         return parts;
