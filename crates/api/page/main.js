@@ -110,9 +110,10 @@ function showNode(status) {
 }
 
 /** @param {HeldRange} range */
-function rangeRow({ start, end, phase, owning, keys, bytes, members, waiting_for }) {
-  const awaited =
-    waiting_for.length > 0 ? [html("span", "bad", "waits for "), ...waiting_for.map(hostChip)] : [];
+function rangeRow({ start, end, phase, owning, keys, bytes, members, waiting_for, blank, restarted }) {
+  const awaited = Object.entries({ "waits for": waiting_for, "no vote": blank, restarted }).flatMap(
+    ([words, peers]) => (peers.length > 0 ? [html("span", "bad", `${words} `), ...peers.map(hostChip)] : []),
+  );
   return html(
     "tr",
     "",

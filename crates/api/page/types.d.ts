@@ -13,6 +13,8 @@ type HeldRange = {
   owning: boolean;
   members: Peer[];
   waiting_for: Peer[];
+  blank: Peer[];
+  restarted: Peer[];
 };
 
 type Status = Peer & {

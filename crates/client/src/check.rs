@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use ringkeep_json::{Check, Domain, FindingKind, Loss, LostRange};
+use ringkeep_json::{Check, Domain, FindingKind, Loss, LostRange, Peer, RecoveryRisk};
 
 use crate::Exit;
 use crate::http::{Client, HttpError, Request};
@@ -91,9 +91,32 @@ fn describe(check: &Check) -> Vec<String> {
     } else if check.no_quorum.is_empty() {
         "The ring mends what joins, leaves and crashes cause. See whether this lasts: `ringkeep check --wait 120`.".into()
     } else {
-        "Bring back the nodes that are waited for. Only if they are gone for good, run `ringkeep recover`.".into()
+        advice(&check.no_quorum)
     });
     lines
+}
+
+pub fn is_intact(range: &LostRange) -> bool {
+    range.recovery_risk == RecoveryRisk::NoneUnlessRestored
+}
+
+fn advice(lost: &[LostRange]) -> String {
+    let steps = [
+        (
+            lost.iter().any(|range| !range.waiting_for.is_empty() || range.survivors.is_empty()),
+            "Bring back the nodes that are waited for.",
+        ),
+        (
+            lost.iter().any(is_intact),
+            "If no disk was put back to an older copy, `ringkeep recover --intact` brings back every range that \
+             has an intact majority.",
+        ),
+        (
+            !lost.iter().all(is_intact),
+            "Only if the missing copies are gone for good, run `ringkeep recover`.",
+        ),
+    ];
+    steps.into_iter().filter_map(|(applies, step)| applies.then_some(step)).collect::<Vec<_>>().join(" ")
 }
 
 pub fn describe_losses(losses: &[Loss]) -> impl Iterator<Item = String> {
@@ -121,10 +144,18 @@ pub fn describe_lost(range: &LostRange) -> Vec<String> {
     let mut lines = vec![format!("- Range {} has no quorum.", words::arc(range.start, range.end))];
     lines.extend(range.waiting_for.iter().map(|peer| format!("    waits for  {}", words::peer(peer))));
     lines.extend(range.survivors.iter().map(|survivor| {
-        format!("    copy on    {}, with {}", words::peer(&survivor.node), count(survivor.keys, "record"))
+        let is_among = |peers: &[Peer]| peers.iter().any(|peer| peer.id == survivor.node.id);
+        let standing = match (is_among(&range.blank), is_among(&range.restarted)) {
+            (true, _) => "; no vote, after a lost disk or a long absence",
+            (false, true) => "; restarted",
+            (false, false) => "",
+        };
+        let (node, records) = (words::peer(&survivor.node), count(survivor.keys, "record"));
+        format!("    copy on    {node}, with {records}{standing}")
     }));
     if range.survivors.is_empty() {
         lines.push("    no node that answers has a copy".into());
     }
+    lines.push(format!("    recovery   {}", range.recovery_risk.words()));
     lines
 }

@@ -6,19 +6,19 @@ use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use ringkeep_core::{Boot, Span, codec};
 use ringkeep_json::{Blob, LostRange, Recover, RingId};
 use ringkeep_net::Authority;
 use serde_json::json;
 
 use crate::Exit;
-use crate::check::{describe_lost, walk};
+use crate::check::{describe_lost, is_intact, walk};
 use crate::http::{Client, Request};
 use crate::progress::Progress;
 use crate::words::{self, count, note, print_json, print_lines};
 
-const RECOVERIES_AT_ONCE: usize = 8;
+const RECOVERIES_AT_ONCE: usize = 32;
 /// How long recovered ranges are given to show a quorum.
 const SETTLE_TIME: Duration = Duration::from_secs(30);
 /// A recovery copies records before it answers.
@@ -35,6 +35,9 @@ pub struct Args {
     /// Recover only this range, named as `check` names it [default: every range with no quorum]
     #[arg(long, value_name = "START..END")]
     range: Vec<RangeName>,
+    /// Recover only the ranges that have a majority of intact disks, as after a power cut
+    #[arg(long)]
+    intact: bool,
     /// Don't ask first
     #[arg(long)]
     yes: bool,
@@ -75,29 +78,35 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         );
     }
     lost.retain(|range| args.range.is_empty() || args.range.iter().any(|name| name.names(range)));
+    let is_passed_over = |range: &LostRange| args.intact && !is_intact(range);
+    let mut passed_over: Vec<LostRange> = lost.extract_if(.., |range| is_passed_over(range)).collect();
     if !lost.is_empty() {
         warning(&lost).iter().for_each(|line| note(line));
         if !args.yes {
             confirm()?;
             // Members may have come back while the question stood.
             let now_lost = walk(&client).await?.no_quorum;
-            lost.retain(|range| is_among(range, &now_lost));
+            lost = now_lost.into_iter().filter(|range| is_among(range, &lost)).collect();
+            passed_over.extend(lost.extract_if(.., |range| is_passed_over(range)));
         }
     }
 
     recover(&client, &authority, &lost).await?;
-    let still_lost = await_quorum(&client, &lost).await?;
+    let still_lost = [await_quorum(&client, &lost).await?, passed_over.clone()].concat();
     if json {
         let recovered: Vec<_> = lost.iter().filter(|range| !is_among(range, &still_lost)).collect();
         print_json(&json!({ "recovered": recovered, "still_lost": still_lost }))?;
     } else {
-        print_lines(&[outcome(lost.len(), still_lost.len())])?;
+        print_lines(&[outcome(lost.len() + passed_over.len(), still_lost.len())])?;
     }
     Ok(if still_lost.is_empty() { Exit::Done } else { Exit::Problems })
 }
 
 fn warning(lost: &[LostRange]) -> Vec<String> {
     let mut lines: Vec<String> = lost.iter().flat_map(describe_lost).collect();
+    if lost.iter().all(is_intact) {
+        return lines;
+    }
     lines.extend(
         [
             "",
@@ -141,7 +150,10 @@ async fn recover(client: &Client, authority: &Authority, lost: &[LostRange]) -> 
         let reply = client.send(&Request { patience: RECOVERY_TIME_MAX, ..request }).await;
         reply.map(drop).with_context(|| format!("can't recover {}", words::arc(range.start, range.end)))
     };
-    stream::iter(spans).map(Ok).try_for_each_concurrent(RECOVERIES_AT_ONCE, recovery).await
+    // One range that fails must not keep the rest down.
+    let results: Vec<_> =
+        stream::iter(spans).map(recovery).buffer_unordered(RECOVERIES_AT_ONCE).collect().await;
+    results.into_iter().collect()
 }
 
 /// Those of `recovered` that still have no quorum after a while.

@@ -1,5 +1,6 @@
 //! The result of a walk of the whole ring.
 
+use ringkeep_core::RangeStatus;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -28,7 +29,7 @@ pub struct Check {
     pub problem_count: u64,
     /// The first 1,000 problems, the gravest first.
     pub problems: Vec<Finding>,
-    /// Every range that waits for members that don't answer.
+    /// Every range that waits for its members, or for an operator.
     pub no_quorum: Vec<LostRange>,
     /// Nodes that others spoke of, and that didn't answer.
     pub unreachable: Vec<Peer>,
@@ -103,7 +104,50 @@ pub struct LostRange {
     pub end: RingId,
     /// The nodes that still hold a copy.
     pub survivors: Vec<Survivor>,
+    /// The members that don't answer.
     pub waiting_for: Vec<Peer>,
+    /// Members that answer and have no vote: their disks were emptied, damaged or old, or they were long away.
+    #[serde(default)]
+    pub blank: Vec<Peer>,
+    /// Members that have restarted. Their disks look intact, but so would an older copy.
+    #[serde(default)]
+    pub restarted: Vec<Peer>,
+    #[serde(default)]
+    pub recovery_risk: RecoveryRisk,
+}
+
+/// What `ringkeep recover` could lose. The gravest comes last.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum RecoveryRisk {
+    /// A majority answers with intact disks. Nothing is lost, unless one of `restarted` is on an older copy of its disk.
+    NoneUnlessRestored,
+    /// Those that only the missing members have, or that only the blank ones had.
+    #[default]
+    AcknowledgedWrites,
+    /// No node that answers has a copy.
+    AllRecords,
+}
+
+impl RecoveryRisk {
+    /// By one copy's account.
+    pub fn of(range: &RangeStatus) -> RecoveryRisk {
+        match range.stall.as_ref().is_some_and(|stall| stall.has_every_write) {
+            true => RecoveryRisk::NoneUnlessRestored,
+            false => RecoveryRisk::AcknowledgedWrites,
+        }
+    }
+
+    /// Follows "recovery".
+    pub fn words(self) -> &'static str {
+        match self {
+            RecoveryRisk::NoneUnlessRestored => {
+                "loses nothing, unless a node that restarted was put back to an older copy of its disk"
+            }
+            RecoveryRisk::AcknowledgedWrites => "may lose acknowledged writes, and bring back deleted keys",
+            RecoveryRisk::AllRecords => "starts the range empty",
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -30,7 +30,9 @@ mod status;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-pub use check::{Check, Domain, Finding, FindingKind, InvitationUse, Loss, LostRange, Survivor};
+pub use check::{
+    Check, Domain, Finding, FindingKind, InvitationUse, Loss, LostRange, RecoveryRisk, Survivor,
+};
 pub use records::{
     BATCH_BODY_MAX, BATCH_ITEMS_MAX, BatchDelete, BatchGet, BatchPut, BatchReply, Delete, LIST_LIMIT_MAX,
     LeftOut, ListQuery, ListRequest, Listing, Outcome, Put, Record,

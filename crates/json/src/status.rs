@@ -1,10 +1,12 @@
 //! What a node says about itself and its peers.
 
+use std::collections::BTreeSet;
+
 use ringkeep_core::{self as core, Intake, RangePhase};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::RingId;
+use super::{RecoveryRisk, RingId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Peer {
@@ -122,6 +124,15 @@ pub struct Range {
     pub members: Vec<Peer>,
     /// In the phase `no_quorum`, the members that don't answer.
     pub waiting_for: Vec<Peer>,
+    /// In that phase, those that answer and have no vote.
+    #[serde(default)]
+    pub blank: Vec<Peer>,
+    /// In that phase, those that have restarted, and so may be on older copies of their disks.
+    #[serde(default)]
+    pub restarted: Vec<Peer>,
+    /// Null in any other phase.
+    #[serde(default)]
+    pub recovery_risk: Option<RecoveryRisk>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
@@ -230,8 +241,31 @@ impl From<&core::RangeStatus> for Range {
             owning: range.owning,
             members: Peer::list(&range.members),
             waiting_for: Peer::list(&range.waiting_for),
+            blank: Peer::list(range.stall.iter().flat_map(|stall| &stall.blank)),
+            restarted: Peer::list(range.stall.iter().flat_map(|stall| &stall.restarted)),
+            recovery_risk: (range.phase == RangePhase::NoQuorum).then(|| RecoveryRisk::of(range)),
         }
     }
+}
+
+/// Whom the ranges with no quorum wait for, and what a recovery would risk.
+fn describe_stalls(status: &core::Status) -> Option<String> {
+    let stalled = status.ranges.iter().filter(|range| range.phase == RangePhase::NoQuorum);
+    let stalled: Vec<Range> = stalled.map(Range::from).collect();
+    let risk = stalled.iter().filter_map(|range| range.recovery_risk).max()?;
+    let list = |label: &str, peers: fn(&Range) -> &Vec<Peer>| {
+        let name = |peer: &Peer| format!("{:?} on host {}", peer.id.0, peer.host);
+        let names = Vec::from_iter(stalled.iter().flat_map(peers).map(name).collect::<BTreeSet<_>>());
+        if names.is_empty() { String::new() } else { format!(" {label}: {}.", names.join(", ")) }
+    };
+    Some(format!(
+        "Some ranges have no quorum, so their keys can't be read or written.{}{}{} Recovery {}. \
+         `ringkeep check` says what to do.",
+        list("Not answering", |range| &range.waiting_for),
+        list("Without a vote, after a lost disk or a long absence", |range| &range.blank),
+        list("Restarted", |range| &range.restarted),
+        risk.words()
+    ))
 }
 
 /// What needs a person, as far as the protocol's state shows.
@@ -239,6 +273,7 @@ pub fn problems(status: &core::Status) -> Vec<String> {
     let newer = status.successors.iter().filter(|peer| peer.release() > status.me.release()).count();
     let in_phase = |phase| status.ranges.iter().any(|range| range.phase == phase);
     let founding = in_phase(RangePhase::Founding);
+    let stalls = describe_stalls(status);
     let hosts_needed = core::hosts_min(status.replicas);
     let open_hosts =
         core::placement::distinct_hosts(&status.successors, hosts_needed, |peer| !peer.intake.is_closed());
@@ -251,11 +286,7 @@ pub fn problems(status: &core::Status) -> Vec<String> {
             !status.ready && !founding && !status.leaving,
             "This node takes no requests yet. If that lasts, see that it can reach its peers.",
         ),
-        (
-            in_phase(RangePhase::NoQuorum),
-            "Some ranges have no quorum: too few of their replicas answer, so their keys can't be read or written. \
-             Nothing is lost if those come back. `ringkeep check` names them, and says what to do if they can't.",
-        ),
+        (stalls.is_some(), stalls.as_deref().unwrap_or_default()),
         (
             status.leaving && !status.ranges.is_empty() && is_stuck,
             "This node can't finish leaving, as too few other hosts take ranges. Add nodes on other hosts.",

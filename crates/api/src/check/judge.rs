@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, HashSet};
 
 use rangemap::RangeInclusiveSet;
 use ringkeep_core::{Id, Intake, Peer, RangePhase, RangeStatus, Span, placement};
-use ringkeep_json::{self as json, Check, Finding, FindingKind, InvitationUse, LostRange, RingId, Survivor};
+use ringkeep_json::{
+    self as json, Check, Finding, FindingKind, InvitationUse, LostRange, RecoveryRisk, RingId, Survivor,
+};
 
 use super::survival::worst_losses;
 use super::walk::{Seen, Walk};
@@ -290,18 +292,25 @@ impl Judge<'_> {
     }
 
     fn report_lost(&mut self, (start, end): Bounds, replicas: &[Replica]) {
-        let awaited: BTreeMap<Id, &Peer> =
-            replicas.iter().flat_map(|copy| &copy.range.waiting_for).map(|peer| (peer.id(), peer)).collect();
-        let awaited: Vec<&Peer> = awaited.into_values().collect();
+        let stalled = || replicas.iter().map(|copy| copy.range).filter(|it| it.phase == RangePhase::NoQuorum);
+        let stalls = || stalled().flat_map(|range| &range.stall);
+        let awaited = distinct(stalled().flat_map(|range| &range.waiting_for));
+        let blank = distinct(stalls().flat_map(|stall| &stall.blank));
+        let restarted = distinct(stalls().flat_map(|stall| &stall.restarted));
+        let recovery_risk = stalled().map(RecoveryRisk::of).max().unwrap_or(RecoveryRisk::AllRecords);
         let holders: Vec<&Peer> = replicas.iter().map(Replica::node).collect();
-        let detail = match replicas {
+        let mut detail = match replicas {
             [] => "is held by no node that answers".to_owned(),
-            _ => format!(
-                "has no quorum: it survives on {}, and waits for {}",
-                names(&holders),
-                names(&awaited)
-            ),
+            _ => format!("has no quorum: it survives on {}", names(&holders)),
         };
+        for (words, peers) in
+            [("waits for", &awaited), ("has no vote on", &blank), ("restarted on", &restarted)]
+        {
+            if !peers.is_empty() {
+                detail += &format!(", and {words} {}", names(peers));
+            }
+        }
+        detail += &format!("; recovery {}", recovery_risk.words());
         self.report(FindingKind::NoQuorum, Some((start, end)), detail, &[holders, awaited.clone()].concat());
         let survivors = replicas.iter().map(|copy| Survivor {
             node: copy.node().into(),
@@ -313,6 +322,9 @@ impl Judge<'_> {
             end: RingId(end),
             survivors: survivors.collect(),
             waiting_for: json::Peer::list(awaited),
+            blank: json::Peer::list(blank),
+            restarted: json::Peer::list(restarted),
+            recovery_risk,
         });
     }
 }
@@ -333,6 +345,10 @@ fn disagreement(replicas: &[Replica]) -> Option<String> {
     let advice =
         if all_changed { "; writes kept changing it, so check again when they are fewer" } else { "" };
     Some(format!("differs between {} and {}{advice}", name(first.node()), names(&apart)))
+}
+
+fn distinct<'a>(peers: impl Iterator<Item = &'a Peer>) -> Vec<&'a Peer> {
+    peers.map(|peer| (peer.id(), peer)).collect::<BTreeMap<_, _>>().into_values().collect()
 }
 
 fn name(peer: &Peer) -> String {

@@ -8,7 +8,7 @@ use ringkeep_core::{
     Boot, Contact, Counters, Failure, Id, Located, NodeKey, Peer, PeerInfo, RangePhase, RangeStatus, Request,
     Response, Status, placement,
 };
-use ringkeep_json::{Check, FindingKind};
+use ringkeep_json::{Check, FindingKind, RecoveryRisk};
 use ringkeep_node::{Command, Handle};
 use tokio::time::{Instant, sleep};
 
@@ -67,6 +67,7 @@ fn settled_ring(nodes: usize, hosts: usize, replicas: u8) -> Ring {
                 members: members.clone(),
                 owning: member == owner,
                 waiting_for: Vec::new(),
+                stall: None,
             });
         }
     }
@@ -187,6 +188,10 @@ async fn lost_ranges_name_their_survivors_and_whom_they_wait_for() {
             found.survivors.iter().map(|survivor| survivor.node.id.0).eq(alive.iter().map(|peer| peer.id()))
         );
         assert_eq!(found.waiting_for.len(), 2 * survivors);
+        assert_eq!(
+            found.recovery_risk,
+            [RecoveryRisk::AllRecords, RecoveryRisk::AcknowledgedWrites][survivors]
+        );
         assert_eq!((check.ok, check.unreachable.len()), (false, dead.len()));
     }
 }

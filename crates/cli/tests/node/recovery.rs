@@ -1,4 +1,4 @@
-use ringkeep_json::Check;
+use ringkeep_json::{Check, RecoveryRisk};
 
 use crate::harness::Place;
 
@@ -55,4 +55,38 @@ fn the_only_node_of_a_ring_is_recovered_from_what_its_damaged_store_still_yields
     place.settle([0]);
     let salvaged = place.records(0);
     assert!(salvaged.len() > 900 && salvaged.iter().all(|record| records.contains(record)));
+}
+
+#[test]
+fn after_a_power_cut_the_ranges_with_an_intact_majority_are_explained_and_recovered_apart_from_the_rest() {
+    let place = Place::founded(3);
+    let ring = place.ring(4);
+    let at = place.at(0);
+    drop(ring);
+    // Of four ranges, two have one of these among their members, and two have both.
+    (2..4).for_each(|node| std::fs::remove_dir_all(place.path(&format!("node{node}/store"))).unwrap());
+    let _ring: Vec<_> = (0..4).map(|node| place.node(node)).collect();
+    let risks = || {
+        let lost = check(&place).map(|check| check.no_quorum).unwrap_or_default();
+        let mut risks: Vec<_> =
+            lost.iter().map(|it| (it.recovery_risk, it.blank.len(), it.restarted.len())).collect();
+        risks.sort();
+        risks
+    };
+    let (intact, harmed) =
+        ((RecoveryRisk::NoneUnlessRestored, 1, 2), (RecoveryRisk::AcknowledgedWrites, 2, 1));
+    place.until("every range is explained", || risks() == [intact, intact, harmed, harmed]);
+    let problems = place.status(0).unwrap().problems.concat();
+    let words = ["on host host2", "on host host3", "Restarted", "may lose acknowledged writes"];
+    assert!(words.iter().all(|word| problems.contains(word)), "{problems}");
+    let said = String::from_utf8(place.run(&format!("check {at}")).stdout).unwrap();
+    assert!(
+        ["no vote", "loses nothing", "recover --intact"].iter().all(|word| said.contains(word)),
+        "{said}"
+    );
+
+    assert_eq!(place.run(&format!("recover --intact --data node0 --yes {at}")).status.code(), Some(4));
+    assert_eq!(risks(), [harmed, harmed]);
+    place.ok(&format!("recover --data node0 --yes {at}"));
+    place.settle(0..4);
 }

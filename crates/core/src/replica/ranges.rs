@@ -8,10 +8,12 @@ use crate::types::{Id, RangePhase, RangeStatus, Roster, Span};
 pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<RangeStatus> {
     let mut ranges: Vec<(Roster, RangeStatus)> = Vec::new();
     for (span, holding) in env.disk.slots.pieces(Span::ALL) {
-        let waiting_for = election.missing(span, env.cx.now);
+        let (waiting_for, mut stall) = election.explain_stall(span, env.cx.now).unzip();
         let is_fresh = holding.roster.vote_of(&env.cx.me).is_some_and(|vote| vote.fresh);
         let is_sealed = env.disk.slots.held(span).any(|(_, part)| part.seal_state.seal.is_some());
         let summary = env.disk.summary(span);
+        // The roster that a seal names may have gone on to take writes.
+        stall.iter_mut().for_each(|stall| stall.has_every_write &= !is_sealed);
         let phase = match () {
             _ if holding.superseded.is_some() => RangePhase::HandingOver,
             _ if waiting_for.is_some() || owner.lacks_records(span) => RangePhase::NoQuorum,
@@ -36,6 +38,7 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
             members: holding.roster.seats.clone(),
             owning: owner.claimed(span).next().is_some(),
             waiting_for: waiting_for.unwrap_or_default(),
+            stall,
         };
         let next = (holding.roster, range);
         match ranges.last_mut().filter(|last| continues(last, &next)) {
@@ -76,4 +79,6 @@ fn extend(range: &mut RangeStatus, next: RangeStatus) {
     range.phase = range.phase.max(next.phase);
     range.epoch = range.epoch.max(next.epoch);
     range.owning |= next.owning;
+    let has_every_write = next.stall.is_some_and(|stall| stall.has_every_write);
+    range.stall.iter_mut().for_each(|stall| stall.has_every_write &= has_every_write);
 }

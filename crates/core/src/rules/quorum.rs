@@ -38,17 +38,22 @@ impl Votes {
         self.answered & others.answered == others.answered
     }
 
+    /// Whether some of them remember each write, if no disk is old.
+    pub fn is_intact_majority(self, size: u8) -> bool {
+        self.intact.count_ones() as usize >= majority(size.into())
+    }
+
     /// Rule 1. Two quorums share a member that remembers the first, though any number of disks be blank and one
     /// be old without anyone knowing: they share a fresh member, or two intact ones.
     pub fn is_quorum(self, size: u8) -> bool {
-        let (size, majority) = (u32::from(size), majority(size.into()) as u32);
+        let (seats, majority) = (u32::from(size), majority(size.into()) as u32);
         let fresh_min = if kept("a-quorum-is-a-majority") { majority } else { (majority - 1).max(1) };
         let intact = self.intact.count_ones();
-        let voters = size.saturating_sub(self.has_excused.into());
-        let shares_two = intact >= majority && intact + majority >= voters + 2;
+        let voters = seats.saturating_sub(self.has_excused.into());
+        let shares_two = self.is_intact_majority(size) && intact + majority >= voters + 2;
         // One or two members have none to spare for an old disk, and would never get over a restart or a wipe.
-        let is_all_there_is = self.answered.count_ones() >= size
-            && 2 * intact >= size.max(1)
+        let is_all_there_is = self.answered.count_ones() >= seats
+            && 2 * intact >= seats.max(1)
             && (size <= 2 || !kept("a-bare-majority-must-be-fresh"));
         self.fresh.count_ones() >= fresh_min || shares_two || is_all_there_is
     }

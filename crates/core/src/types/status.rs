@@ -90,6 +90,22 @@ pub struct RangeStatus {
     /// With [`RangePhase::NoQuorum`], the members that don't answer.
     #[n(11)]
     pub waiting_for: Vec<Peer>,
+    /// With that phase, what is known of those that do.
+    #[n(12)]
+    pub stall: Option<Stall>,
+}
+
+/// Why the members that answer are no quorum.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Stall {
+    #[n(0)]
+    pub blank: Vec<Peer>,
+    /// Those whose disks look intact, and may be old.
+    #[n(1)]
+    pub restarted: Vec<Peer>,
+    /// Whether they hold every acknowledged write, if none of those disks is old.
+    #[n(2)]
+    pub has_every_write: bool,
 }
 
 /// In order of how much attention each deserves.

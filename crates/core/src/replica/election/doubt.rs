@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::rules::{Electorate, Votes};
-use crate::types::{Peer, Sender, Span, Time, Vote, kept, ms, secs};
+use crate::types::{Peer, Sender, Span, Stall, Time, Vote, kept, ms, secs};
 use crate::wire::{Order, Route, ToElection};
 
 /// How often the owner is asked before it counts as silent. A quorum must find it so, which makes up for losses.
@@ -109,12 +109,26 @@ impl Doubt {
             .collect()
     }
 
-    /// The members that keep the span from having a quorum, if it has long had none.
-    pub fn missing(&self, now: Time) -> Option<Vec<Peer>> {
+    /// Whether the span has long had no quorum.
+    pub fn is_stuck(&self, now: Time) -> bool {
+        now - self.began > STUCK_AFTER && !self.votes(now, false).is_quorum(self.route.roster.size())
+    }
+
+    /// The members that don't answer, and what is wrong with the rest.
+    pub fn explain(&self, now: Time) -> (Vec<Peer>, Stall) {
         let (present, roster) = (self.votes(now, false), &self.route.roster);
-        let absent =
-            (0..).zip(&roster.seats).filter(|(seat, _)| !present.has(*seat)).map(|(_, peer)| peer.clone());
-        (now - self.began > STUCK_AFTER && !present.is_quorum(roster.size())).then(|| absent.collect())
+        let mut stall =
+            Stall { has_every_write: present.is_intact_majority(roster.size()), ..Stall::default() };
+        let mut absent = Vec::new();
+        for (peer, opinion) in roster.seats.iter().zip(&self.opinions) {
+            match opinion.map(|(vote, ..)| vote).filter(|vote| present.has(vote.seat)) {
+                None => absent.push(peer.clone()),
+                Some(vote) if vote.blank => stall.blank.push(peer.clone()),
+                Some(vote) if !vote.fresh => stall.restarted.push(peer.clone()),
+                Some(_) => {}
+            }
+        }
+        (absent, stall)
     }
 
     /// Sends the probes that are due. Returns an electorate once it is this node's turn to claim.

@@ -16,7 +16,7 @@ use crate::replica::member;
 use crate::replica::owner::{BEAT_INTERVAL, Owner, recovered};
 use crate::rules::{Electorate, Holding, Slot};
 use crate::types::{
-    Contact, Id, Neighbourhood, Notice, Peer, Roster, RosterInfo, Sender, Span, Time, kept, ms, secs,
+    Contact, Id, Neighbourhood, Notice, Peer, Roster, RosterInfo, Sender, Span, Stall, Time, kept, ms, secs,
 };
 use crate::wire::{Order, Reply, Route, ToElection, ToMember};
 
@@ -59,12 +59,10 @@ impl Election {
         self.settled.gaps(&span.range()).next().is_none() && !is_vacant
     }
 
-    /// The members that a span has long been waiting for.
-    pub fn missing(&self, span: Span, now: Time) -> Option<Vec<Peer>> {
-        self.doubts
-            .iter()
-            .filter(|doubt| doubt.span().overlap(span).is_some())
-            .find_map(|doubt| doubt.missing(now))
+    /// The members that a span has long been waiting for, and why the rest can't go on.
+    pub fn explain_stall(&self, span: Span, now: Time) -> Option<(Vec<Peer>, Stall)> {
+        let is_stuck = |doubt: &&Doubt| doubt.span().overlap(span).is_some() && doubt.is_stuck(now);
+        self.doubts.iter().find(is_stuck).map(|doubt| doubt.explain(now))
     }
 
     fn note_heard(&mut self, span: Span, at: Time, settled: bool) {
@@ -255,7 +253,7 @@ impl Election {
     /// Those, and spans that are stuck, are also announced to the ring successor, where requests arrive.
     fn announce(&mut self, env: &mut Env) {
         let mut unsettled: Vec<Span> =
-            self.doubts.iter().filter(|doubt| doubt.missing(env.cx.now).is_some()).map(Doubt::span).collect();
+            self.doubts.iter().filter(|doubt| doubt.is_stuck(env.cx.now)).map(Doubt::span).collect();
         for (span, holding) in env.disk.slots.pieces(Span::ALL) {
             if let Some(newer) = &holding.superseded {
                 for seat in &newer.seats {
