@@ -147,9 +147,10 @@ fn keys_that_collide_or_look_mangled_are_reported() {
     }
     shell.run("import --key-field id in.csv").says("Imported 5 records under 3 keys");
     assert_eq!(node.world().records.len(), 3);
-    shell.write("in.csv", "id,pages\n1.5e+12,10\nTotal,10\n");
+    shell.write("in.csv", "id,pages\n1.5e+12,10\nTotal,10\n#N/A,7\n");
     let ran = shell.run("import --key-field id --key-prefix isbn/ in.csv").exits(0);
-    ran.says("spreadsheet rounded")
+    ran.says("stand-in")
+        .says("spreadsheet rounded")
         .says(r#"line 3: the key "isbn/Total" is in a row that looks like totals"#);
 }
 

@@ -10,6 +10,10 @@ use crate::words::{self, count};
 /// Past this many, odd keys are only counted.
 const NAMED_MAX: u64 = 10;
 
+/// What people, spreadsheets and programs put where they have no value.
+const STAND_INS: [&str; 13] =
+    ["-", "–", "n/a", "N/A", "NA", "NaN", "nan", "NULL", "None", r"\N", "#N/A", "#REF!", "#VALUE!"];
+
 pub struct Audit {
     mode: Mode,
     /// Of `--key-prefix`, which is no part of what the file holds.
@@ -82,6 +86,8 @@ fn oddity(key: &[u8]) -> Option<&'static str> {
         Some("ends in a space or an invisible character, which is part of the key")
     } else if text.starts_with(is_unseen) {
         Some("starts with a space or an invisible character, which is part of the key")
+    } else if STAND_INS.contains(&text) {
+        Some("looks like a stand-in for a missing value, or a row of units")
     } else if is_rounded(text) {
         Some("looks like a number that a spreadsheet rounded; save that column as text")
     } else {
