@@ -1,9 +1,10 @@
 //! `ring`: the whole ring at a glance.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use indicatif::HumanBytes;
-use ringkeep_json::{Ring, Writer};
+use indicatif::{HumanBytes, HumanDuration};
+use ringkeep_json::{LostNode, Ring, Writer};
 
 use crate::Exit;
 use crate::check::{WALK_TIME_MAX, describe_losses, describe_lost};
@@ -51,10 +52,16 @@ fn describe(ring: &Ring) -> Vec<String> {
     let mut row =
         |name: &str, text: String| lines.extend((!text.is_empty()).then(|| format!("{name:<10}{text}")));
     let (nodes, hosts) = (count(ring.nodes, "node"), count(ring.hosts, "host"));
+    let Ring { unreachable_nodes: silent, lost_nodes: gone, full_nodes: full, .. } = ring;
     row(
         "nodes",
-        format!("{nodes} on {hosts}; {} not answering, {} full", ring.unreachable_nodes, ring.full_nodes),
+        format!("{nodes} on {hosts}; {silent} not answering, {gone} lost in the last hour, {full} full"),
     );
+    for (place, LostNode { node, seconds_ago, shut_down }) in ring.lost.iter().take(SHOWN_MAX).enumerate() {
+        let how = if *shut_down { "shut down" } else { "fell silent" };
+        let ago = HumanDuration(Duration::from_secs(*seconds_ago));
+        row(if place == 0 { "lost" } else { "" }, format!("{}, which {how} {ago} ago", words::peer(node)));
+    }
     row("versions", tally(&ring.versions));
     row("zones", tally(&ring.zones));
     row(

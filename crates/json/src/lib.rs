@@ -37,7 +37,7 @@ pub use records::{
     BATCH_BODY_MAX, BATCH_ITEMS_MAX, BatchDelete, BatchGet, BatchPut, BatchReply, Delete, LIST_LIMIT_MAX,
     LeftOut, ListQuery, ListRequest, Listing, Outcome, Put, Record,
 };
-pub use ring::{Attention, Invitees, Ring, Writer};
+pub use ring::{Attention, Invitees, LostNode, Ring, Writer};
 pub use scalars::{BadId, Blob, RingId};
 pub use status::{Counters, Location, Peer, Peers, Phase, Position, Process, Range, Status, problems};
 

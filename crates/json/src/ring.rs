@@ -17,6 +17,12 @@ pub struct Ring {
     pub hosts: u64,
     /// Nodes that others spoke of, and that didn't answer.
     pub unreachable_nodes: u64,
+    /// Nodes that crashed, were cut off or shut down in the last hour, and are not back.
+    #[serde(default)]
+    pub lost_nodes: u64,
+    /// The latest of them, up to 100.
+    #[serde(default)]
+    pub lost: Vec<LostNode>,
     pub replicas: u8,
     /// The count of nodes that run each release.
     pub versions: BTreeMap<String, u64>,
@@ -53,6 +59,14 @@ pub struct Ring {
     pub elapsed_ms: u64,
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LostNode {
+    pub node: Peer,
+    pub seconds_ago: u64,
+    /// Whether it said that it was going.
+    pub shut_down: bool,
+}
+
 /// As counted by the owners that were written to. The counts may be too low, but not too high.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Writer {
@@ -71,8 +85,8 @@ pub struct Invitees {
     /// Its ID, or null for those whose invitation is not known.
     pub invitation: Option<String>,
     pub nodes: Vec<Peer>,
-    /// Gateways and former nodes that wrote lately, or that this node has met. Their hosts are empty, and their
-    /// addresses may be.
+    /// Gateways and former nodes that wrote or were lost lately, or that this node has met. Their hosts and
+    /// addresses may be empty.
     pub others: Vec<Peer>,
 }
 

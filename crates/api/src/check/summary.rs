@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use ringkeep_core::{Id, Intake, RangePhase, RangeStatus, Status, majority};
-use ringkeep_json::{self as json, Attention, Check, Invitees, Ring, RingId, Writer};
+use ringkeep_core::{Id, Intake, Lost, RangePhase, RangeStatus, Status, majority};
+use ringkeep_json::{self as json, Attention, Check, Invitees, LostNode, Ring, RingId, Writer};
 
 use super::walk::Walk;
 
@@ -26,6 +26,7 @@ pub(super) fn summarize(walk: &Walk, check: &Check) -> Ring {
     };
     walk.seen.values().for_each(|seen| add_node(&mut ring, &seen.status));
     count_ranges(&mut ring, walk);
+    list_lost(&mut ring, walk);
     ring.ranges_without_quorum = ring.ranges_without_quorum.max(check.no_quorum.len() as u64);
     ring.ok = ring.ranges_without_quorum == 0;
     let writers = count_writers(walk);
@@ -62,6 +63,21 @@ fn add_node(ring: &mut Ring, status: &Status) {
     }
 }
 
+fn list_lost(ring: &mut Ring, walk: &Walk) {
+    let is_away = |id: &Id| !walk.seen.contains_key(id);
+    let mut lost: Vec<_> = walk.lost.values().filter(|lost| is_away(&lost.peer.id())).collect();
+    // A node that was itself cut off has lost everyone, so its count is believed only if its names are right.
+    let counts = walk.lost_counts.iter().filter(|(named, _)| named.iter().all(is_away));
+    ring.lost_nodes = counts.map(|(_, &count)| count.into()).fold(lost.len() as u64, u64::max);
+    lost.sort_by_key(|lost| lost.seconds_ago);
+    let describe = |lost: &Lost| LostNode {
+        node: (&lost.peer).into(),
+        seconds_ago: lost.seconds_ago.into(),
+        shut_down: lost.has_shut_down,
+    };
+    ring.lost = lost.into_iter().take(LISTED_MAX).map(describe).collect();
+}
+
 /// Goes by who answered the walk, which shows a lost quorum before the members themselves have given up.
 fn count_ranges(ring: &mut Ring, walk: &Walk) {
     let mut copies: BTreeMap<(Id, Id), Vec<&RangeStatus>> = BTreeMap::new();
@@ -86,6 +102,7 @@ pub(super) fn list_invitees(walk: &Walk) -> Vec<Invitees> {
     let mut everyone: BTreeMap<Id, json::Peer> = walk.invitations.keys().map(nameless).collect();
     let writers = count_writers(walk);
     everyone.extend(writers.iter().map(|(&id, writer)| (id, writer.node.clone())));
+    everyone.extend(walk.lost.iter().map(|(&id, lost)| (id, (&lost.peer).into())));
     everyone.extend(walk.named.iter().map(|(&id, peer)| (id, peer.into())));
     let mut groups = BTreeMap::<Option<&String>, Invitees>::new();
     for (id, peer) in everyone {

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ringkeep_core::{
-    Boot, Contact, Counters, Failure, Id, Located, NodeKey, Peer, PeerInfo, RangePhase, RangeStatus, Request,
-    Response, Status, placement,
+    Boot, Contact, Counters, Failure, Id, Located, Lost, NodeKey, Peer, PeerInfo, RangePhase, RangeStatus,
+    Request, Response, Status, placement,
 };
 use ringkeep_json::{Check, FindingKind, RecoveryRisk};
 use ringkeep_node::{Command, Handle};
 use tokio::time::{Instant, sleep};
 
-use super::Checker;
+use super::{Checker, Findings};
 
 const ROUND_TRIP: Duration = Duration::from_millis(150);
 const LOOKUP_HOPS: u32 = 7;
@@ -75,7 +75,7 @@ fn settled_ring(nodes: usize, hosts: usize, replicas: u8) -> Ring {
 }
 
 /// Checks through the first node, which has no peer table. `live` alters a status as time passes.
-async fn check_while(ring: Ring, live: fn(&mut Status, Duration)) -> Check {
+async fn walk_while(ring: Ring, live: fn(&mut Status, Duration)) -> Arc<Findings> {
     let (node, mut inbox) = Handle::new(Duration::from_secs(10));
     let (ring, began) = (Arc::new(ring), Instant::now());
     let answer = move |request| {
@@ -117,7 +117,26 @@ async fn check_while(ring: Ring, live: fn(&mut Status, Duration)) -> Check {
             }
         }
     });
-    Checker::default().walk(&node).await.unwrap().check.clone()
+    Checker::default().walk(&node).await.unwrap()
+}
+
+async fn check_while(ring: Ring, live: fn(&mut Status, Duration)) -> Check {
+    walk_while(ring, live).await.check.clone()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_summary_lists_the_lost_nodes_that_are_not_back() {
+    let mut ring = settled_ring(30, 6, 3);
+    let lost = |status: &Status| Lost { peer: status.me.clone(), seconds_ago: 20, has_shut_down: false };
+    let (gone, back) = (lost(&ring.pop_last().unwrap().1), lost(tenth(&mut ring)));
+    let mut statuses = ring.values_mut();
+    for (lost, count) in [(vec![gone.clone()], 40), (vec![gone.clone(), back], 900)] {
+        let status = statuses.next().unwrap();
+        (status.lost, status.lost_count) = (lost, count);
+    }
+    let summary = &walk_while(ring, |_, _| ()).await.ring;
+    assert_eq!(summary.lost.iter().map(|it| it.node.id.0).collect::<Vec<_>>(), [gone.peer.id()]);
+    assert_eq!(summary.lost_nodes, 40);
 }
 
 async fn kinds_after(damage: impl FnOnce(&mut Ring)) -> Vec<FindingKind> {

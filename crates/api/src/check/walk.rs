@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::time::Duration;
 
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
-use ringkeep_core::{Failure, Id, Located, Peer, Request, Status};
+use ringkeep_core::{Failure, Id, Located, Lost, Peer, Request, Status};
 use ringkeep_node::Handle;
 use tokio::time::timeout;
 
@@ -37,6 +37,10 @@ pub(super) struct Walk {
     pub revoked: BTreeSet<Id>,
     /// The ID of the invitation that each node joined with, for those that this one has met.
     pub invitations: HashMap<Id, String>,
+    /// Every node that anyone has lost lately. Some may be back, or have been cut off from that one alone.
+    pub lost: BTreeMap<Id, Lost>,
+    /// A status names only the latest few. For each set of those, the highest count that was given with it.
+    pub lost_counts: HashMap<Vec<Id>, u32>,
     to_ask: VecDeque<Id>,
 }
 
@@ -53,6 +57,8 @@ impl Walk {
             seen: BTreeMap::new(),
             revoked: BTreeSet::new(),
             invitations: HashMap::new(),
+            lost: BTreeMap::new(),
+            lost_counts: HashMap::new(),
             to_ask: VecDeque::new(),
         };
         let peers = [&own.me].into_iter().chain(&own.successors).chain(&starts).chain(&known);
@@ -95,6 +101,14 @@ impl Walk {
 
     fn record(&mut self, mut status: Status, before: Option<Seen>) {
         self.named.insert(status.me.id(), status.me.clone());
+        let lost = std::mem::take(&mut status.lost);
+        if status.lost_count as usize > lost.len() {
+            let count = self.lost_counts.entry(lost.iter().map(|it| it.peer.id()).collect()).or_default();
+            *count = status.lost_count.max(*count);
+        }
+        for told in lost {
+            self.lost.entry(told.peer.id()).or_insert(told);
+        }
         let in_ranges =
             status.ranges.iter_mut().flat_map(|range| range.members.iter_mut().chain(&mut range.waiting_for));
         for peer in status.successors.iter_mut().chain(&mut status.predecessor).chain(in_ranges) {
