@@ -76,9 +76,10 @@ fn a_member_that_returns_has_its_vote_back_before_it_has_the_records() -> Checke
     ring.run_for(30 * SECOND)?;
     ring.fill(600)?;
     ring.world.start(2);
-    ring.run_for(2500 * MS)?;
-    let ranges = ring.world.machines[0].status().unwrap().ranges;
-    assert!(ranges.iter().all(|range| !range.settled && !range.members.iter().any(is_excused)));
+    let (started_at, ranges) =
+        (ring.world.now, |ring: &mut Ring| ring.world.machines[0].status().unwrap().ranges);
+    ring.wait(|ring| !ranges(ring).iter().flat_map(|range| &range.members).any(is_excused))?;
+    assert!(ring.world.now - started_at <= 2500 * MS && ranges(&mut ring).iter().all(|range| !range.settled));
     ring.world.crash(1);
     ring.run_for(3 * SECOND)?;
     serve_every_key(&mut ring, 0)?;
