@@ -176,10 +176,6 @@ impl Node {
             self.ring.handle_timer(&mut self.cx);
         }
         if now >= self.entry.next_timer() {
-            if let Some(position) = self.cx.me.position().filter(|it| Some(*it) != self.saved_position) {
-                self.saved_position = Some(position);
-                self.replica.disk_mut().set_meta(Meta::Position, &position);
-            }
             self.serve(Entry::handle_timer);
         }
         if now < self.next_tick() {
@@ -197,6 +193,10 @@ impl Node {
             self.is_disk_stalled = true;
             self.cx.notify(Notice::DiskStalled);
             self.publish_intake();
+        }
+        if let Some(position) = self.cx.me.position().filter(|it| Some(*it) != self.saved_position) {
+            self.saved_position = Some(position);
+            self.replica.disk_mut().set_meta(Meta::Position, &position);
         }
         if let Some(peers) = self.ring.poll_remembered() {
             self.replica.disk_mut().set_meta(Meta::RememberedPeers, &peers);
