@@ -4,7 +4,7 @@ use super::Node;
 use crate::context::budget::NEIGHBOURS;
 use crate::context::uplink::Uplink;
 use crate::replica::leave::Departure;
-use crate::types::{Contact, Stop};
+use crate::types::{Contact, Peer, Stop};
 use crate::wire::ring::{Echo, OverlayMessage};
 use crate::wire::{Message, Packet, Transmit};
 
@@ -38,7 +38,13 @@ impl Node {
     fn ping(&mut self) -> Option<(Contact, Message)> {
         let (mut neighbours, links) = (self.ring.successors(), &self.cx.links);
         neighbours.retain(|peer| !self.cx.is_me(peer) && !links.is_unresponsive(peer.id(), self.cx.now));
-        neighbours.sort_by_cached_key(|peer| links.timeout_for(peer));
+        // A cut between two homes says nothing of this one's line.
+        let rank = |peer: &Peer| {
+            let timeout = links.timeout_for(peer);
+            let has_detour = links.detour(peer.id(), self.cx.now).is_some();
+            (has_detour || self.cx.budget.is_ignored_by(peer.id(), timeout), timeout)
+        };
+        neighbours.sort_by_cached_key(rank);
         self.pings = self.pings.wrapping_add(1);
         let to = neighbours.get(self.pings as usize % neighbours.len().clamp(1, NEIGHBOURS))?.contact;
         let echo = self.cx.rng.u32(..);

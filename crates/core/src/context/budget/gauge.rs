@@ -101,10 +101,22 @@ impl Default for Gauge {
 }
 
 impl Gauge {
+    /// By time alone, as a node that has nobody to ping gets no samples.
+    pub fn forget_old_limit(&mut self, now: Time) {
+        if self.limit.take_if(|limit| now - limit.found_at > LIMIT_LIFE).is_some() {
+            self.rate = self.rate.max(RATE_FIRST);
+        }
+    }
+
     pub fn wants_ping(&self, now: Time, is_full: bool) -> bool {
         let (at, total) = self.last_ping;
         let bytes = if is_full { (PING_LEN / PING_SHARE) as u64 } else { BYTES_PER_PING };
         now - at >= PING_GAP && self.total - total >= bytes
+    }
+
+    /// Whether a neighbour has left more than one ping unanswered, and has answered none since.
+    pub fn is_ignored_by(&self, to: Id, now: Time, timeout: Duration) -> bool {
+        self.pings.iter().filter(|ping| ping.to == to && now - ping.sent_at > timeout).nth(1).is_some()
     }
 
     pub fn note_ping(&mut self, now: Time, to: Id, echo: u32) {
@@ -166,9 +178,6 @@ impl Gauge {
 
     fn judge(&mut self, now: Time, sample: Sample) {
         let Sample { ping, queue } = sample;
-        if self.limit.take_if(|limit| now - limit.found_at > LIMIT_LIFE).is_some() {
-            self.rate = self.rate.max(RATE_FIRST);
-        }
         if self.limit.as_ref().is_some_and(|limit| ping.sent_at < limit.found_at) {
             return;
         }

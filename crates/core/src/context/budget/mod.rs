@@ -109,6 +109,7 @@ impl Budget {
     }
 
     pub fn set_time(&mut self, now: Time) {
+        self.gauge.forget_old_limit(now);
         let elapsed = now - std::mem::replace(&mut self.now, now);
         self.backlog = (self.backlog - self.gauge.rate * elapsed.as_secs_f64()).max(0.0);
     }
@@ -124,6 +125,10 @@ impl Budget {
 
     pub fn wants_ping(&self) -> bool {
         self.gauge.wants_ping(self.now, self.is_holding())
+    }
+
+    pub fn is_ignored_by(&self, neighbour: Id, timeout: Duration) -> bool {
+        self.gauge.is_ignored_by(neighbour, self.now, timeout)
     }
 
     pub fn note_ping(&mut self, to: Id, echo: u32) {
