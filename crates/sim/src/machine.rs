@@ -5,7 +5,7 @@ use ringkeep_core::{Boot, Contact, Fetch, Id, Intake, Node, Packet, Request, Sen
 use rustc_hash::FxHashMap;
 
 use crate::uplink::Uplink;
-use crate::{Clocks, Disk, Micros, Rows};
+use crate::{Clocks, Disk, Line, Micros, Rows};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
@@ -27,8 +27,12 @@ pub struct Machine {
     pub stalled_until: Micros,
     /// Added to every sync.
     pub sync_extra: Micros,
+    pub line: Line,
+    pub(crate) line_free_at: [Micros; 2],
     pub(crate) uplink: Option<Uplink>,
     pub(crate) starts: u64,
+    /// When it last began to shut down.
+    pub(crate) shut_down_at: Option<Micros>,
     /// The runs since its disk was last replaced, or found to be old.
     pub(crate) boots_on_disk: Vec<Boot>,
     /// What a run in quarantine does to its own disk is undone too.
@@ -47,8 +51,11 @@ impl Machine {
             fate: Fate::Present,
             stalled_until: 0,
             sync_extra: 0,
+            line: Line::Good,
+            line_free_at: [0; 2],
             uplink: None,
             starts: 0,
+            shut_down_at: None,
             disk_before_quarantine: None,
             boots_on_disk: Vec::new(),
             clock: Clock::starting_at(0, Time(0)),

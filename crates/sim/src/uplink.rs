@@ -14,7 +14,7 @@ use crate::{Micros, SECOND};
 /// The most that the transport puts in one datagram.
 pub(crate) const PAYLOAD_MAX: usize = 1_198;
 /// IPv4 and UDP headers, and the transport's own.
-const DATAGRAM_OVERHEAD: usize = 28 + 34;
+pub(crate) const DATAGRAM_OVERHEAD: usize = 28 + 34;
 const FRAGMENT_HEADER: usize = 3;
 const FRAGMENTS_MAX: usize = 3;
 const PIECE_HEADER: usize = 17;

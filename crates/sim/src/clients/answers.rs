@@ -19,7 +19,7 @@ impl Clients {
         self.order += 1;
         self.open -= 1;
         let call = &mut self.calls[tag as usize];
-        call.answered_at = Some(world.now);
+        (call.answered_at, call.has_failed) = (Some(world.now), answer.is_err());
         let (request, key, mut step, entry) = (call.request.clone(), call.key, call.step.clone(), call.entry);
         trace!(world, "{:?} ANSWER #{tag} {answer:?}", world.machines[entry].id());
         self.scans_open -= usize::from(matches!(request, Request::Scan { .. }));

@@ -40,6 +40,7 @@ struct Call {
     order: i64,
     at: Micros,
     answered_at: Option<Micros>,
+    has_failed: bool,
     /// Whether it failed in a way that promises no effect.
     refused: bool,
     /// Whether no other request could touch its key when it began.
@@ -87,6 +88,12 @@ impl Clients {
 
     pub fn key_count(&self) -> usize {
         self.keys.len()
+    }
+
+    /// How long a request waited, once it has been answered. For ever, if it failed.
+    pub fn wait_of(&self, tag: u64) -> Option<Micros> {
+        let call = &self.calls[tag as usize];
+        call.answered_at.map(|at| if call.has_failed { Micros::MAX } else { at - call.at })
     }
 
     /// Names its request, so that no two puts write the same.
@@ -155,6 +162,7 @@ impl Clients {
             order: self.order,
             at: world.now,
             answered_at: None,
+            has_failed: false,
             refused: false,
             alone,
             disks_replaced: world.disks_replaced,

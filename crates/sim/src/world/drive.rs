@@ -22,6 +22,8 @@ const LATE: &str = "promise 4: a request was not answered by its deadline";
 
 pub(super) enum Happening {
     Arrival(Flight),
+    /// A packet has waited for its receiver's line.
+    Through(usize, Flight),
     Timer(usize, Boot),
     Flush(usize, Boot),
     SyncEnd(usize, Boot),
@@ -79,6 +81,7 @@ impl World {
     fn happen(&mut self, happening: Happening) {
         let (m, boot) = match happening {
             Happening::Arrival(flight) => return self.arrive(flight),
+            Happening::Through(m, flight) => return self.receive(m, flight),
             Happening::Turn => return self.take_turn(),
             Happening::Timer(m, boot)
             | Happening::Flush(m, boot)
@@ -114,7 +117,7 @@ impl World {
                 self.machines[m].disk.note_fetched(*fetch);
                 self.give(m, Input::Fetched(*fetch));
             }
-            Happening::Timer(..) | Happening::Arrival(_) | Happening::Turn => {}
+            Happening::Timer(..) | Happening::Arrival(_) | Happening::Through(..) | Happening::Turn => {}
         }
     }
 
@@ -170,7 +173,7 @@ impl World {
                 process.leaving |= result.is_ok();
             }
             Input::ShutDown => {
-                process.shutting_down = true;
+                (process.shutting_down, machine.shut_down_at) = (true, Some(self.now));
                 node.shut_down(now);
             }
             Input::Intake(intake) => node.set_intake(now, intake),

@@ -4,10 +4,11 @@ use ringkeep_core::{Contact, Kind, Lineage, Message, Packet, Sender, Transmit, c
 
 use super::drive::Happening;
 use super::{World, trace};
+use crate::line::Way;
 use crate::machine::Input;
 use crate::network::serial_of;
-use crate::uplink::{GROUP_LEN, Lane, PAYLOAD_MAX, Shape};
-use crate::{Micros, seconds};
+use crate::uplink::{DATAGRAM_OVERHEAD, GROUP_LEN, Lane, PAYLOAD_MAX, Shape};
+use crate::{Machine, Micros, seconds};
 
 pub(crate) struct Flight {
     source: usize,
@@ -91,8 +92,9 @@ impl World {
 
     fn schedule(&mut self, flight: Flight) {
         self.totals.packets += 1;
+        let Some(left) = self.pass_line(flight.source, Way::Out, flight.sent, &flight) else { return };
         let one_way = self.settings.one_way(&mut self.rng, flight.from.contact.addr, flight.to.addr);
-        let at = flight.sent + one_way + self.noise.hold(&mut self.rng, one_way);
+        let at = left + one_way + self.noise.hold(&mut self.rng, one_way);
         if flight.shard(self.shards) == self.shard {
             self.expect(at, flight);
         } else {
@@ -100,11 +102,21 @@ impl World {
         }
     }
 
+    fn pass_line(&mut self, m: usize, way: Way, at: Micros, flight: &Flight) -> Option<Micros> {
+        let Machine { line, line_free_at, .. } = &mut self.machines[m];
+        let len = || flight.packet.encoded_len() + DATAGRAM_OVERHEAD;
+        let through = line.carry((way, line_free_at), at, len, &mut self.rng);
+        if through.is_none() {
+            self.trace_flight(flight, "LOST ");
+        }
+        through
+    }
+
     pub(crate) fn expect(&mut self, at: Micros, flight: Flight) {
         self.queue.push(at, Happening::Arrival(flight));
     }
 
-    pub(super) fn arrive(&mut self, mut flight: Flight) {
+    pub(super) fn arrive(&mut self, flight: Flight) {
         // Another node at that address could not open the packet.
         let listens = |&m: &usize| self.machines[m].is_running() && self.machines[m].contact == flight.to;
         let Some(m) = self.addresses.get(&flight.to.addr).copied().filter(listens) else {
@@ -117,8 +129,16 @@ impl World {
         {
             return self.trace_flight(&flight, "CUT ");
         }
+        match self.pass_line(m, Way::In, self.now, &flight) {
+            Some(at) if at > self.now => self.queue.push(at, Happening::Through(m, flight)),
+            Some(_) => self.receive(m, flight),
+            None => {}
+        }
+    }
+
+    pub(super) fn receive(&mut self, m: usize, mut flight: Flight) {
         if let Some(uplink) = &mut self.machines[m].uplink {
-            uplink.meet(from);
+            uplink.meet(flight.from.contact.addr);
             flight.flow.into_iter().for_each(|shape| uplink.acknowledge(shape));
         }
         if self.pass_snares(m, flight.from, &mut flight.packet) {
