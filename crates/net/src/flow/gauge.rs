@@ -11,6 +11,8 @@ const CALM: Seconds = 0.012;
 const QUEUED: Seconds = 0.022;
 /// A queue must outlast this, and these many samples. What a stalled machine lets go at once does not.
 const QUEUED_FOR: (Seconds, u32) = (0.010, 3);
+/// Over less, the rate through a short queue can't be told.
+const STANDING_SPAN_MIN: Seconds = 0.05;
 const ALLOWANCE_MAX: Seconds = 0.03;
 const SHORT_QUEUE_MEMORY: Seconds = 2.0;
 /// No rate is measured across a longer pause.
@@ -43,8 +45,7 @@ pub struct Delivery {
 
 pub enum Verdict {
     Calm(Delivery),
-    /// With the wait that the piece met.
-    Congested(Delivery, Seconds),
+    Congested(Delivery),
 }
 
 /// The delay of a path with no queue.
@@ -64,6 +65,7 @@ struct Base {
 pub struct Gauge {
     base: Base,
     last_sent_at: Seconds,
+    cut_at: Seconds,
     calm_since: Option<Sample>,
     rising_since: Option<Sample>,
     queued_since: Option<(Sample, u32)>,
@@ -113,16 +115,32 @@ impl Base {
 }
 
 impl Gauge {
-    pub fn note_fate(&mut self, is_lost: bool) {
+    pub fn note_fate(&mut self, sent_at: Seconds, is_lost: bool) {
+        if sent_at <= self.cut_at {
+            return;
+        }
         self.fates = self.fates << 1 | u64::from(is_lost);
         self.since_history += 1;
     }
 
+    /// How long a piece waited on its way.
+    pub fn queue(&mut self, sent: Mark, arrived: u32) -> Seconds {
+        self.base.queue(sent.at, arrived)
+    }
+
     /// What was sent before `cut_at` has been answered for. A calm spell is judged once it has lasted `spell`.
-    pub fn judge(&mut self, sent: Mark, arrived: u32, cut_at: Seconds, spell: Seconds) -> Option<Verdict> {
-        let sample = Sample { sent, queue: self.base.queue(sent.at, arrived) };
+    /// A queue that `is_standing` counts however short it is.
+    pub fn judge(
+        &mut self,
+        sent: Mark,
+        queue: Seconds,
+        cut_at: Seconds,
+        spell: Seconds,
+        is_standing: bool,
+    ) -> Option<Verdict> {
+        let sample = Sample { sent, queue };
         if sent.at <= cut_at {
-            *self = Gauge { base: self.base, ..Gauge::default() };
+            *self = Gauge { base: self.base, cut_at, ..Gauge::default() };
             return None;
         }
         if sent.at > std::mem::replace(&mut self.last_sent_at, sent.at) + GAP_MAX {
@@ -135,7 +153,7 @@ impl Gauge {
         if self.fates.count_ones() >= LOSSES_MAX
             && let Some(earlier) = self.history[1]
         {
-            return Some(Verdict::Congested(sample.delivery_since(earlier, through), sample.queue));
+            return Some(Verdict::Congested(sample.delivery_since(earlier, through)));
         }
 
         self.calm_since = self.calm_since.or(Some(sample)).filter(|_| sample.queue < QUEUED);
@@ -147,7 +165,12 @@ impl Gauge {
         {
             let delivery = sample.delivery_since(self.rising_since?, 1.0);
             self.base.note_queue(sample, delivery.on_uplink);
-            return Some(Verdict::Congested(delivery, sample.queue));
+            return Some(Verdict::Congested(delivery));
+        }
+        if is_standing {
+            let earlier =
+                self.history[1].or(self.history[0]).filter(|it| sent.at >= it.sent.at + STANDING_SPAN_MIN)?;
+            return Some(Verdict::Congested(sample.delivery_since(earlier, 1.0)));
         }
         let began =
             self.calm_since.filter(|began| sample.queue < CALM && sent.at >= began.sent.at + spell)?;

@@ -11,6 +11,7 @@ mod pacer;
 mod path;
 mod receiver;
 mod sender;
+mod strain;
 #[cfg(test)]
 mod tests;
 

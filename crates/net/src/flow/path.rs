@@ -9,6 +9,7 @@ use super::gauge::{Gauge, Mark};
 use super::layout::{Ack, Header};
 use super::message::Message;
 use super::pacer::Pacer;
+use super::strain::Strain;
 use crate::wire::Lane;
 
 /// Until the first acknowledgement.
@@ -16,6 +17,9 @@ const ROUND_TRIP_GUESS: Seconds = 0.3;
 /// Within it, to send a piece again is cheaper than parity.
 const NEAR: Seconds = 0.01;
 const REORDERING_MIN: Seconds = 0.008;
+/// Bonded lines and radios deliver some packets this late. Such a piece may be sent again, but is no sign of congestion.
+const REORDERING_USUAL: Seconds = 0.06;
+const REORDERING_MAX: Seconds = 0.25;
 const PROBE_INTERVAL_MAX: Seconds = 1.0;
 
 struct Flight {
@@ -42,6 +46,10 @@ pub struct Path {
     round_trip: Option<Seconds>,
     last_round_trip: Seconds,
     flights: VecDeque<Flight>,
+    /// Those that have been sent again and may yet arrive, and whether each has been counted as lost.
+    overdue: VecDeque<(Flight, bool)>,
+    /// How late a piece has arrived.
+    reordering: Seconds,
     newest_acked: u32,
     serial: u32,
     numbers: u16,
@@ -70,6 +78,8 @@ impl Path {
             round_trip: None,
             last_round_trip: 0.0,
             flights: VecDeque::new(),
+            overdue: VecDeque::new(),
+            reordering: REORDERING_MIN,
             newest_acked: 0,
             serial: 0,
             numbers: 0,
@@ -135,8 +145,9 @@ impl Path {
     }
 
     /// Returns when the newest piece was sent, if this is the first word of it.
-    pub fn handle_ack(&mut self, ack: &Ack, now: Seconds) -> Option<Mark> {
+    pub fn handle_ack(&mut self, ack: &Ack, strain: &mut Strain, now: Seconds) -> Option<Mark> {
         (self.waiting_since, self.probes) = (now, 0);
+        let is_news = ack.newest > self.newest_acked;
         self.newest_acked = self.newest_acked.max(ack.newest);
         let (mut at, mut newest) = (0, None);
         while let Some(flight) = self.flights.get(at).filter(|flight| flight.serial <= ack.newest) {
@@ -144,39 +155,71 @@ impl Path {
                 at += 1;
                 continue;
             }
-            if flight.serial == ack.newest {
+            if flight.serial == ack.newest && is_news {
                 let sample = now - flight.sent.at;
                 self.round_trip = Some(self.round_trip.map_or(sample, |mean| (3.0 * mean + sample) / 4.0));
                 (newest, self.last_round_trip) = (Some(flight.sent), sample);
             }
-            self.land(at, false);
+            self.flights.remove(at).into_iter().for_each(|flight| self.land(flight, strain, now));
+        }
+        while let Some(at) = self.overdue.iter().position(|(it, _)| ack.has(it.serial) == Some(true))
+            && let Some((flight, _)) = self.overdue.remove(at)
+        {
+            let lateness = now - flight.sent.at - self.round_trip();
+            self.reordering = self.reordering.max(1.25 * lateness).min(REORDERING_MAX);
+            self.land(flight, strain, now);
         }
         self.messages.retain(|message| !message.has_arrived());
         newest
     }
 
-    fn land(&mut self, at: usize, is_lost: bool) {
-        let Some(Flight { piece: Some((number, index)), .. }) = self.flights.remove(at) else { return };
-        self.gauge.note_fate(is_lost);
-        self.pieces_acked += usize::from(!is_lost);
-        match self.messages.iter_mut().find(|message| message.number == number) {
-            Some(message) if is_lost => message.note_lost(index),
-            Some(message) => message.note_acked(index),
-            None => {}
-        }
+    fn message(&mut self, number: u16) -> Option<&mut Message> {
+        self.messages.iter_mut().find(|message| message.number == number)
     }
 
-    /// When the oldest piece counts as lost, given that a later one has arrived.
+    fn land(&mut self, flight: Flight, strain: &mut Strain, now: Seconds) {
+        let Some((number, index)) = flight.piece else { return };
+        self.gauge.note_fate(flight.sent.at, false);
+        strain.note_fate(false, now);
+        self.pieces_acked += 1;
+        self.message(number).into_iter().for_each(|message| message.note_acked(index));
+    }
+
+    fn longer_round_trip(&self) -> Seconds {
+        self.round_trip().max(self.last_round_trip)
+    }
+
+    /// When the oldest piece is to be sent again, given that a later one has arrived.
     pub fn loss_due(&self) -> Option<Seconds> {
         let oldest = self.flights.front().filter(|oldest| oldest.serial < self.newest_acked)?;
-        let round_trip = self.round_trip().max(self.last_round_trip);
-        Some(oldest.sent.at + round_trip + REORDERING_MIN.max(round_trip / 8.0))
+        let round_trip = self.longer_round_trip();
+        Some(oldest.sent.at + round_trip + self.reordering.max(round_trip / 8.0))
     }
 
-    pub fn write_off_losses(&mut self, now: Seconds) {
-        while self.loss_due().is_some_and(|due| due <= now) {
-            self.land(0, true);
+    pub fn write_off_losses(&mut self, strain: &mut Strain, now: Seconds) {
+        while self.loss_due().is_some_and(|due| due <= now)
+            && let Some(flight) = self.flights.pop_front()
+        {
+            if let Some((number, index)) = flight.piece {
+                self.message(number).into_iter().for_each(|message| message.note_lost(index));
+                self.overdue.push_back((flight, false));
+            }
         }
+        let expected_by = now - self.longer_round_trip();
+        let lost_by = expected_by - self.reordering.max(REORDERING_USUAL);
+        for (flight, is_counted) in
+            self.overdue.iter_mut().take_while(|(flight, _)| flight.sent.at <= lost_by)
+        {
+            if !std::mem::replace(is_counted, true) {
+                self.gauge.note_fate(flight.sent.at, true);
+                strain.note_fate(true, now);
+            }
+        }
+        while self
+            .overdue
+            .pop_front_if(|(flight, _)| flight.sent.at <= expected_by - REORDERING_MAX)
+            .is_some()
+        {}
         if self.messages.is_empty() {
             self.flights.clear();
         }

@@ -128,7 +128,10 @@ impl Receiver {
             None => Ack { seen: seen | 1u64.unbounded_shl(newest - header.serial), ..flow.ack },
         };
         flow.unacked += 1;
-        if header.wants_ack
+        if flow.ack.has(header.serial).is_none() {
+            // It is too late for the usual acknowledgement to cover it.
+            receipt.ack = Some(Ack { newest: header.serial, seen: 1, arrived: micros(arrived), ..flow.ack });
+        } else if header.wants_ack
             || header.serial < newest
             || flow.unacked == UNACKED_MAX
             || arrived >= flow.acked_at + ACK_INTERVAL

@@ -10,6 +10,7 @@ use super::gauge::{Delivery, Mark, Verdict};
 use super::layout::{Ack, PIECE_LEN};
 use super::pacer::Pacer;
 use super::path::{Path, Rank};
+use super::strain::Strain;
 use super::{RATE_GUESS, Seconds};
 use crate::session::DATAGRAM_LEN_MAX;
 use crate::wire::{Lane, PACKET_LEN_MAX};
@@ -65,6 +66,7 @@ pub struct Sender {
     paths: Vec<Path>,
     uplink: Pacer,
     findings: Findings,
+    strain: Strain,
     /// `--max-upload`.
     cap: Pacer,
     pieces_acked: usize,
@@ -91,6 +93,7 @@ impl Sender {
             paths: Vec::new(),
             uplink: Pacer::new(RATE_GUESS),
             findings: Findings::default(),
+            strain: Strain::default(),
             cap: Pacer::new(cap.map_or(f64::INFINITY, |cap| cap.max(1) as f64)),
             pieces_acked: 0,
             last_piece_at: 0.0,
@@ -176,7 +179,7 @@ impl Sender {
 
     fn give_up(&mut self, now: Seconds) {
         self.paths.retain_mut(|path| {
-            path.write_off_losses(now);
+            path.write_off_losses(&mut self.strain, now);
             let before = path.messages.len();
             path.messages.retain(|message| message.is_begun || now < message.since + STALE_AFTER);
             let patience = if path.in_flight() > 0 { SILENCE_MAX } else { IDLE_MAX };
@@ -265,32 +268,52 @@ impl Sender {
         let is_its = |path: &Path| (path.to.key, path.flow) == (from, ack.flow);
         let Some(place) = self.paths.iter().position(is_its) else { return };
         let path = &mut self.paths[place];
-        let before = path.pieces_acked;
-        let newest = path.handle_ack(ack, now);
+        let (before, lane) = (path.pieces_acked, path.first_lane());
+        let newest = path.handle_ack(ack, &mut self.strain, now);
         self.pieces_acked += path.pieces_acked - before;
         let Some(sent) = newest else { return };
 
         let spell = (path.round_trip() / 2.0).clamp(0.005, 0.05);
-        let (lag, lane) = (path.round_trip() + spell, path.first_lane());
-        match path.gauge.judge(sent, ack.arrived, path.pacer.cut_at.max(self.uplink.cut_at), spell) {
+        let (lag, cut_at) = (path.round_trip() + spell, path.pacer.cut_at.max(self.uplink.cut_at));
+        let queue = path.gauge.queue(sent, ack.arrived);
+        if sent.at > cut_at {
+            self.strain.note_delay(queue, now);
+        }
+        let is_standing = lane == Lane::Bulk && self.strain.is_standing(now);
+        match path.gauge.judge(sent, queue, cut_at, spell, is_standing) {
             Some(Verdict::Calm(delivery)) => {
                 path.calm = Some((now, delivery.on_uplink));
-                path.pacer.grow(delivery.on_path, lag, lane);
+                path.pacer.grow(delivery.on_path, lag, lane, now);
                 // The next message may be for a far peer, whose news will take longer.
-                self.uplink.grow(delivery.on_uplink, lag.max(FAR_LAG), lane);
+                self.uplink.grow(delivery.on_uplink, lag.max(FAR_LAG), lane, now);
                 self.findings.note_calm(from, delivery.on_uplink);
             }
-            Some(Verdict::Congested(delivery, queue)) => {
+            Some(Verdict::Congested(delivery)) => {
                 path.calm = None;
-                if self.findings.note_rate(from, delivery.on_uplink) > MUCH_MORE * delivery.on_uplink
-                    || self.is_uplink_cleared(delivery, now)
-                {
-                    self.paths[place].pacer.cut(delivery.on_path, queue, (sent.at, sent.on_path), lane, now);
-                } else {
-                    if !self.uplink.is_retreating() {
-                        self.findings.note_bottleneck(from, delivery.on_uplink, now);
-                    }
-                    self.uplink.cut(delivery.on_uplink, queue, (sent.at, sent.on_uplink), lane, now);
+                let is_managed = lane == Lane::Bulk && self.strain.is_managed(now);
+                let is_own = is_managed || is_standing;
+                let is_further_on = self.findings.note_rate(from, delivery.on_uplink)
+                    > MUCH_MORE * delivery.on_uplink
+                    || self.is_uplink_cleared(delivery, now);
+                if is_further_on && !is_own {
+                    return self.paths[place].pacer.cut(
+                        delivery.on_path,
+                        queue,
+                        (sent.at, sent.on_path),
+                        lane,
+                        now,
+                    );
+                }
+                if !self.uplink.is_retreating() {
+                    self.findings.note_bottleneck(from, delivery.on_uplink, now);
+                }
+                // A radio that has stalled delivers faster than the rate, and jitter comes and goes.
+                let is_full =
+                    delivery.on_uplink <= 1.05 * self.uplink.rate && self.strain.is_beyond_jitter(queue);
+                self.uplink.cut(delivery.on_uplink, queue, (sent.at, sent.on_uplink), lane, now);
+                self.strain.note_cut();
+                if is_own || is_full && lane == Lane::Bulk {
+                    self.uplink.make_room(is_managed, now);
                 }
             }
             None => {}

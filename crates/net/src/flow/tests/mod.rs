@@ -1,199 +1,14 @@
-//! One sender and its peers on a model network, in steps of a millisecond.
+mod link;
+mod net;
+mod upload;
 
-use std::collections::BTreeMap;
-
-use ringkeep_core::{Contact, NodeKey};
+use link::{Link, MBIT, Management};
+use net::{CHUNK, Net, STEP, contact, filler};
+use ringkeep_core::NodeKey;
+use upload::Upload;
 
 use super::*;
 use crate::wire::Lane;
-
-const STEP: Seconds = 0.001;
-const MBIT: f64 = 125_000.0;
-/// What sealing and the headers below add to a frame.
-const OVERHEAD: usize = 34 + 42;
-const CHUNK: usize = 100_000;
-
-/// A router's queue.
-#[derive(Clone, Copy)]
-struct Link {
-    rate: f64,
-    buffer: Seconds,
-    free_at: Seconds,
-}
-
-impl Link {
-    fn new(mbit: f64, buffer: Seconds) -> Link {
-        Link { rate: mbit * MBIT, buffer, free_at: 0.0 }
-    }
-
-    fn pass(&mut self, len: usize, now: Seconds) -> Option<Seconds> {
-        (self.free_at < now + self.buffer).then(|| {
-            self.free_at = self.free_at.max(now) + len as f64 / self.rate;
-            self.free_at
-        })
-    }
-}
-
-struct Peer {
-    round_trip: Seconds,
-    downlink: Link,
-    receiver: Receiver,
-    /// When each message was whole, and its length.
-    got: Vec<(Seconds, usize)>,
-    is_dead: bool,
-}
-
-enum Packet {
-    Piece(usize, Vec<u8>),
-    Ack(usize, Ack),
-}
-
-struct Net {
-    now: Seconds,
-    sender: Sender,
-    uplink: Link,
-    loss: f64,
-    /// The longest that the sender waits for a processor, and when it next has one.
-    starvation: Seconds,
-    runs_at: Seconds,
-    /// Of pieces, which stay in order. Under load it acts as more delay.
-    ordered_jitter: Seconds,
-    /// Of a radio hop behind the uplink: how often a second it stalls, and for how long at most.
-    stalls: (f64, Seconds),
-    radio: Link,
-    peers: Vec<Peer>,
-    packets: BTreeMap<(u64, u64), Packet>,
-    serial: u64,
-    /// The uplink's wait at every step.
-    waits: Vec<Seconds>,
-    rng: fastrand::Rng,
-    jitter_rng: fastrand::Rng,
-}
-
-fn contact(peer: usize) -> Contact {
-    Contact { key: NodeKey([peer as u8; 32]), addr: ([192, 0, 2, peer as u8], 1).into() }
-}
-
-fn filler(seed: u64, len: usize) -> Vec<u8> {
-    let mut bytes = vec![0; len];
-    fastrand::Rng::with_seed(seed).fill(&mut bytes);
-    bytes[..8].copy_from_slice(&seed.to_be_bytes());
-    bytes
-}
-
-impl Net {
-    fn new(uplink: Link, loss: f64, round_trips: &[Seconds]) -> Net {
-        let mut net = Net {
-            now: 1.0,
-            sender: Sender::new(None),
-            uplink,
-            loss,
-            starvation: 0.0,
-            runs_at: 0.0,
-            ordered_jitter: 0.0,
-            stalls: (0.0, 0.0),
-            radio: Link::new(f64::INFINITY, 1.0),
-            peers: Vec::new(),
-            packets: BTreeMap::new(),
-            serial: 0,
-            waits: Vec::new(),
-            rng: fastrand::Rng::with_seed(7),
-            jitter_rng: fastrand::Rng::with_seed(8),
-        };
-        round_trips.iter().for_each(|round_trip| net.add_peer(*round_trip));
-        net
-    }
-
-    fn add_peer(&mut self, round_trip: Seconds) {
-        let (downlink, receiver) = (Link::new(1000.0, 1.0), Receiver::default());
-        self.peers.push(Peer { round_trip, downlink, receiver, got: Vec::new(), is_dead: false });
-    }
-
-    fn send(&mut self, peer: usize, lane: Lane, len: usize) {
-        self.sender.enqueue(contact(peer), lane, 0, filler(self.rng.u64(..), len), self.now);
-    }
-
-    fn post(&mut self, left: Seconds, peer: usize, packet: Packet) {
-        let due = left + self.peers[peer].round_trip / 2.0 + 0.005 * self.rng.f64();
-        self.serial += 1;
-        if self.rng.f64() >= self.loss && !self.peers[peer].is_dead {
-            self.packets.insert((due.to_bits(), self.serial), packet);
-        }
-    }
-
-    fn step(&mut self) {
-        self.now += STEP;
-        while let Some(first) = self.packets.first_entry().filter(|first| first.key().0 <= self.now.to_bits())
-        {
-            match first.remove_entry() {
-                (_, Packet::Ack(peer, ack)) => self.sender.handle_ack(contact(peer).key, &ack, self.now),
-                ((due, _), Packet::Piece(peer, piece)) => self.receive(peer, &piece, f64::from_bits(due)),
-            }
-        }
-        if self.stalls.0 > 0.0 && self.rng.f64() < self.stalls.0 * STEP {
-            self.radio.free_at = self.radio.free_at.max(self.now + self.stalls.1 * self.rng.f64());
-        }
-        let mut piece = Vec::new();
-        let runs = self.now >= self.runs_at;
-        if runs && self.starvation > 0.0 {
-            self.runs_at = self.now + self.starvation * self.rng.f64();
-        }
-        while runs && let Next::Piece(to) = self.sender.next(self.now, &mut piece) {
-            let len = piece.len() + OVERHEAD;
-            let jitter = self.ordered_jitter * self.jitter_rng.f64();
-            if let Some(left) =
-                self.uplink.pass(len, self.now).and_then(|left| self.radio.pass(len, left + jitter))
-            {
-                self.post(left, to.key.0[0].into(), Packet::Piece(to.key.0[0].into(), piece.clone()));
-            }
-        }
-        self.waits.push((self.uplink.free_at - self.now).max(0.0));
-    }
-
-    fn receive(&mut self, index: usize, piece: &[u8], due: Seconds) {
-        let peer = &mut self.peers[index];
-        let Some(arrived) = peer.downlink.pass(piece.len() + OVERHEAD, due) else { return };
-        // Its clock is far from the sender's, and about to wrap.
-        let receipt = peer.receiver.take(NodeKey([99; 32]), piece, arrived + 4290.0).unwrap();
-        if let Some((_, bytes)) = receipt.message {
-            assert!(bytes == filler(u64::from_be_bytes(bytes[..8].try_into().unwrap()), bytes.len()));
-            peer.got.push((arrived, bytes.len()));
-        }
-        if let Some(ack) = receipt.ack {
-            self.post(arrived, index, Packet::Ack(index, Ack::read(&ack.to_bytes()).unwrap()));
-        }
-    }
-
-    fn run(&mut self, seconds: Seconds) {
-        (0..(seconds / STEP) as usize).for_each(|_| self.step());
-    }
-
-    /// Keeps chunks on order for every peer. Returns the Mbit/s that each got.
-    fn copy(&mut self, seconds: Seconds, mut meanwhile: impl FnMut(&mut Net)) -> Vec<f64> {
-        let began = self.now;
-        let mut ordered: Vec<usize> = self.peers.iter().map(|peer| peer.got.len()).collect();
-        while self.now < began + seconds {
-            for (peer, ordered) in ordered.iter_mut().enumerate() {
-                let window = 2 + (self.uplink.rate.min(self.peers[peer].downlink.rate) as usize) / CHUNK;
-                if *ordered < self.peers[peer].got.len() + window {
-                    *ordered += 1;
-                    self.send(peer, Lane::Bulk, CHUNK);
-                }
-            }
-            meanwhile(self);
-            self.step();
-        }
-        let bytes =
-            |peer: &Peer| peer.got.iter().filter(|(at, _)| *at > began).map(|(_, len)| len).sum::<usize>();
-        self.peers.iter().map(|peer| bytes(peer) as f64 / seconds / MBIT).collect()
-    }
-
-    fn wait_at(&self, share: f64) -> Seconds {
-        let mut waits = self.waits.clone();
-        waits.sort_by(f64::total_cmp);
-        waits[((waits.len() - 1) as f64 * share) as usize]
-    }
-}
 
 #[test]
 fn a_copy_fills_any_uplink_and_adds_little_delay() {
@@ -451,4 +266,100 @@ fn a_value_gets_through_beside_four_copies_to_the_same_peer() {
         ends.zip(1..).map(|((at, _), round)| at - 1.0 - 10.0 * f64::from(round)).collect::<Vec<_>>()
     });
     assert!(took.iter().all(|took| took.len() == 6 && took.iter().all(|took| *took < 5.0)), "{took:.1?}");
+}
+
+/// The share of the uplink that a household's upload gets beside a copy.
+fn share_of_an_upload(link: Link, round_trip: Seconds, peers: &[Seconds]) -> f64 {
+    let mut net = Net::new(link, 0.0, peers);
+    net.copy(8.0, |_| {});
+    net.upload = Some(Upload::new(round_trip));
+    net.copy(10.0, |_| {});
+    let before = net.upload.as_ref().unwrap().delivered;
+    net.copy(40.0, |_| {});
+    (net.upload.unwrap().delivered - before) / 40.0 / link.rate
+}
+
+fn queues(mbit: f64) -> [(&'static str, Link); 5] {
+    [
+        ("PIE", Link::new(mbit, 0.5).managed_by(Management::pie())),
+        ("CoDel", Link::new(mbit, 0.5).managed_by(Management::codel())),
+        ("20 ms", Link::new(mbit, 0.02)),
+        ("100 ms", Link::new(mbit, 0.1)),
+        ("2 s", Link::new(mbit, 2.0)),
+    ]
+}
+
+#[test]
+fn a_household_keeps_half_of_its_uplink_behind_short_deep_and_managed_queues() {
+    let mut misses = Vec::new();
+    for (name, link) in [2.0, 5.0, 20.0].into_iter().flat_map(queues) {
+        let shares = [0.02, 0.04, 0.12].map(|round_trip| {
+            [&[0.04][..], &[0.25], &[0.03, 0.1, 0.2]].map(|peers| share_of_an_upload(link, round_trip, peers))
+        });
+        let figures = format!("{} Mbit/s, {name}: {shares:.2?}", link.rate / MBIT);
+        println!("{figures}");
+        // An upload to a far server takes so long to recover from a drop that it may not keep half behind a managed
+        // queue. `docs/network.md` states that limit.
+        let held = if link.is_managed() { &shares[..2] } else { &shares[..] };
+        misses.extend(held.as_flattened().iter().any(|share| *share < 0.5).then_some(figures));
+    }
+    assert!(misses.is_empty(), "{misses:#?}");
+}
+
+#[test]
+fn a_copy_by_itself_fills_a_link_behind_any_queue() {
+    let mut misses = Vec::new();
+    for (name, link) in [2.0, 10.0].into_iter().flat_map(queues) {
+        let shares = [0.04, 0.25]
+            .map(|round_trip| Net::new(link, 0.005, &[round_trip]).copy(40.0, |_| {})[0] * MBIT / link.rate);
+        let figures = format!("{} Mbit/s, {name}: {shares:.2?}", link.rate / MBIT);
+        println!("{figures}");
+        misses.extend(shares.iter().any(|share| *share < 0.7).then_some(figures));
+    }
+    assert!(misses.is_empty(), "{misses:#?}");
+}
+
+#[test]
+fn copies_from_six_senders_fill_one_downlink() {
+    let shares = [10.0, 50.0].map(|mbit| {
+        let mut nets =
+            [0.03, 0.05, 0.1, 0.13, 0.16, 0.24].map(|it| Net::new(Link::new(10.0, 0.1), 0.005, &[it]));
+        nets.iter_mut().for_each(|net| net.sender = Sender::new(Some(1_000_000)));
+        let (mut downlink, seconds) = (Link::new(mbit, 0.1), 450.0 / mbit);
+        for _ in 0..(seconds / STEP) as usize {
+            for net in &mut nets {
+                if net.sender.unsent(Lane::Bulk) == 0 {
+                    net.send(0, Lane::Bulk, CHUNK);
+                }
+                net.peers[0].downlink = downlink;
+                net.step();
+                downlink = net.peers[0].downlink;
+            }
+        }
+        nets.iter().map(|net| net.peers[0].got.len() * CHUNK).sum::<usize>() as f64 / seconds / downlink.rate
+    });
+    println!("{shares:.2?}");
+    assert!(shares.iter().all(|share| *share > 0.7), "{shares:.2?}");
+}
+
+#[test]
+fn late_pieces_are_not_taken_for_lost_ones() {
+    let mut misses = Vec::new();
+    for (share, lateness) in [(0.0, 0.0), (0.1, 0.04), (0.3, 0.04), (0.5, 0.02), (0.05, 0.15)] {
+        let figures = [(10.0, 0.03), (10.0, 0.25), (50.0, 0.1)].map(|(mbit, round_trip)| {
+            let mut net = Net::new(Link::new(mbit, 0.2), 0.0, &[round_trip]);
+            net.late = (share, lateness);
+            let slowest = (0..5).map(|_| {
+                let began = net.now;
+                net.send(0, Lane::Requests, 1 << 20);
+                net.run(12.0);
+                net.peers[0].got.pop().map_or(99.0, |(at, _)| at - began)
+            });
+            (slowest.fold(0.0, f64::max), net.copy(20.0, |_| {})[0] / mbit)
+        });
+        let line = format!("{share} late by {lateness}: {figures:.2?}");
+        println!("{line}");
+        misses.extend(figures.iter().any(|(took, share)| *took > 1.8 || *share < 0.7).then_some(line));
+    }
+    assert!(misses.is_empty(), "{misses:#?}");
 }
