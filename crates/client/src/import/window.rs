@@ -2,12 +2,13 @@
 
 use std::time::{Duration, Instant};
 
-const RECORDS_FIRST: usize = 512;
-const RECORDS_MIN: usize = 16;
+/// The first flight shows how long the path takes with no queue, so a home uplink must pass it in a moment.
+const RECORDS_FIRST: usize = 32;
+const RECORDS_MIN: usize = 8;
 /// Twice what a node runs at once for batches, since as many again may be on the path to it.
 const RECORDS_MAX_A_NODE: usize = 24_576;
 /// How much longer than twice the best a batch may take before it counts as having queued.
-const QUEUE_ALLOWANCE: Duration = Duration::from_millis(100);
+const QUEUE_ALLOWANCE: Duration = Duration::from_millis(50);
 
 pub struct Window {
     records: usize,
@@ -87,6 +88,12 @@ mod tests {
     #[test]
     fn it_keeps_the_queue_of_a_slow_ring_short() {
         assert!(settle(Window::new(1), Duration::from_millis(1), 5000.0) < 2500);
+    }
+
+    #[test]
+    fn it_never_takes_its_own_queue_for_the_path() {
+        let rate = 1700.0;
+        assert!((settle(Window::new(1), Duration::from_millis(1), rate) as f64) < rate / 8.0);
     }
 
     #[test]
