@@ -1,7 +1,7 @@
 //! Every target, on its seeds and on a fixed series of mutations of them.
 
 use fastrand::Rng;
-use ringkeep_fuzzing::{import, key_files, node, resp, transport};
+use ringkeep_fuzzing::{import, key_files, node, resp, store, transport};
 
 /// Lengths, limits and delimiters of the formats.
 const TELLING: [&[u8]; 9] = [
@@ -67,6 +67,11 @@ fn packets() {
 #[test]
 fn redis_requests() {
     survives(resp::feed, &resp::seeds(), 100_000);
+}
+
+#[test]
+fn damaged_stores() {
+    survives(store::feed, &store::seeds(), 1000);
 }
 
 #[test]

@@ -89,7 +89,7 @@ impl UpgradeRoom {
     }
 }
 
-fn lack_of_room(disk: Space, rows_len: u64, purpose: &str) -> Option<String> {
+pub(super) fn lack_of_room(disk: Space, rows_len: u64, purpose: &str) -> Option<String> {
     let need = rows_len + rows_len / 8 + rows_len.min(WORKSPACE_MAX) + disk.margin();
     let [need_text, free] = [need, disk.free].map(|bytes| ByteSize(bytes).display().si());
     (rows_len > 0 && disk.free < need).then(|| {

@@ -178,3 +178,21 @@ fn a_damaged_store_of_format_1_is_salvaged_and_not_upgraded() {
         assert!(slots.is_empty() && records.len() > 250, "{file}: {} records", records.len());
     }
 }
+
+#[test]
+fn a_copy_that_would_fill_the_disk_is_not_begun() {
+    let disk = |free: u64| Space { free: free << 20, total: 4000 << 20, ..Space::default() };
+    let lack = |free| opening::lack_of_room(disk(free), 800 << 20, "upgrade");
+    assert!(lack(1000).is_some_and(|words| words.contains("needs 1.1 GB") && words.contains("to upgrade")));
+    assert_eq!(lack(1100), None);
+    assert_eq!(UpgradeRoom::default().lack(folder_of_format_1().path()), Ok(None));
+}
+
+#[test]
+fn blocks_past_a_files_end_are_not_counted() {
+    let data = tempdir().unwrap();
+    fs::write(data.path().join("table"), [1; 1 << 20]).unwrap();
+    let file = fs::File::options().write(true).open(data.path().join("table")).unwrap();
+    rustix::fs::fallocate(file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, 8 << 20).unwrap();
+    assert_eq!(space::blocks_used(data.path()), 1 << 20);
+}
