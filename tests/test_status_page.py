@@ -9,8 +9,8 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from harness import READ_TOKEN, Node, dev_ring, run
-from playwright.sync_api import Browser, Page, expect, sync_playwright
+from harness import READ_TOKEN, RINGKEEP, Node, dev_ring, free_ports, run, wait_for
+from playwright.sync_api import Browser, Page, Route, expect, sync_playwright
 
 MARKUP = '<img src=x onerror="document.title=1">'
 QUIET = ["gpu", "quic", "background-networking", "component-update", "sync"]
@@ -90,6 +90,90 @@ def test_the_page_says_only_what_is_true_now(page: Page, tmp_path: Path) -> None
             expect(page.locator("#state")).to_have_text("Ready")
 
 
+def test_an_outage_shows_steadily_on_nodes_that_it_does_not_touch(page: Page, tmp_path: Path) -> None:
+    with dev_ring(tmp_path, nodes=9, replicas=3) as ring, ring.joined("web", "--gateway") as (gateway, _):
+        wait_for(gateway.is_ready, "the gateway")
+        page.goto(gateway.url)
+        expect(page.locator("#state")).to_have_text("Ready")
+        expect(page.locator("#figures")).to_contain_text("gateway")
+        page.get_by_role("button", name="Check every node").click()
+        expect(page.locator("#checked-age")).to_have_text(re.compile("s ago$"))
+
+        # Most of the longest range's members go.
+        statuses = [node.http("GET", "/v1/status").json for node in ring.nodes]
+        ranges = [held for status in statuses for held in status["ranges"]]
+        longest = max(ranges, key=lambda held: (int(held["end"], 16) - int(held["start"], 16)) % 2**128)
+        lost = {member["id"] for member in longest["members"][:2]}
+        pids = [pid for pid, status in zip(ring.pids(), statuses, strict=True) if status["id"] in lost]
+        bystander = next(
+            node
+            for node, status in zip(ring.nodes, statuses, strict=True)
+            if not any(lost <= {member["id"] for member in held["members"]} for held in status["ranges"])
+            and status["id"] not in lost
+        )
+        try:
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+            expect(page.locator("#state")).to_have_text("Ranges have no quorum")
+            expect(page.locator("#checked-age")).to_contain_text("out of date")
+            for _ in range(4):
+                assert b"no quorum" in run(RINGKEEP, "status", "--node", bystander.url)
+                assert gateway.is_ready()
+                for _ in range(10):
+                    assert page.locator("#state").inner_text() == "Ranges have no quorum"
+                    assert "this machine's network" not in page.locator("#problems").inner_text()
+                    page.wait_for_timeout(200)
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+        expect(page.locator("#state")).to_have_text("Ready")
+
+
+def test_copies_and_caps_are_true_and_a_leave_ends_well(page: Page, tmp_path: Path) -> None:
+    caps = ["--max-upload=2", "--max-disk=5GB", "--max-traffic=3GiB"]
+    with dev_ring(tmp_path, nodes=3, replicas=5) as ring, ring.joined("newcomer", *caps) as (node, _):
+        wait_for(node.is_ready, "the newcomer")
+        page.goto(node.url)
+        for words in ("of 2 Mbit/s", "of 5 GB", "of 3 GiB"):
+            expect(page.locator("#figures")).to_contain_text(words)
+        ring.wait_until_sound(4)
+        expect(page.locator("#figures")).to_contain_text("Fewest copies of a range4 of 5")
+
+        def still_filling(route: Route) -> None:
+            status = route.fetch().json()
+            phase = "copying" if status["host"] in ("host0", "host1") else "moving"
+            route.fulfill(json=status | {"ranges": [held | {"phase": phase} for held in status["ranges"]]})
+
+        page.route(re.compile("/status"), still_filling)
+        expect(page.locator("#figures")).to_contain_text("Fewest copies of a range2 of 5")
+        page.unroute_all(behavior="ignoreErrors")
+        node.http("POST", "/v1/leave")
+        expect(page.locator("#state")).to_have_text("Left the ring")
+        expect(page.locator("#problems li")).to_have_count(0)
+
+
+def test_a_node_whose_seed_is_wrong_says_so(page: Page, tmp_path: Path) -> None:
+    with dev_ring(tmp_path, nodes=1, replicas=1) as ring:
+        ring.nodes = [Node(free_ports(3))]
+        with ring.joined("lost") as (node, _):
+            wait_for(
+                lambda: "no seed" in (tmp_path / f"extra{node.http_port}.log").read_text(), "its first try"
+            )
+            page.goto(node.url)
+            expect(page.locator("#problems")).to_have_text(re.compile("^no seed answers"))
+            expect(page.locator("#state")).to_have_text("Not serving")
+
+
+def test_a_long_host_name_fits_a_phone(page: Page, tmp_path: Path) -> None:
+    with dev_ring(tmp_path, nodes=3, replicas=7) as ring, ring.joined("W" * 64) as (node, _):
+        ring.wait_until_sound(4)
+        page.set_viewport_size({"width": 360, "height": 700})
+        page.goto(node.url)
+        trace(page, "any")
+        fits = "all => all.every(it => it.scrollWidth <= it.clientWidth)"
+        assert page.locator("html, header, .card").evaluate_all(fits)
+
+
 def test_a_phone_shows_every_column_and_the_keyboard_keeps_its_place(page: Page, node: Node) -> None:
     page.set_viewport_size({"width": 360, "height": 700})
     page.goto(node.url)
@@ -113,6 +197,7 @@ def test_a_stored_page_is_downloaded_and_never_run(page: Page, node: Node, key: 
 
 
 def test_the_page_asks_for_a_token(page: Page, locked: Node) -> None:
+    page.set_viewport_size({"width": 360, "height": 700})
     page.goto(locked.url)
     for token, place, words in [
         ("wrong", "#problems", "did not accept"),
@@ -122,6 +207,7 @@ def test_the_page_asks_for_a_token(page: Page, locked: Node) -> None:
         page.get_by_label("This node needs a token").fill(token)
         page.get_by_role("button", name="Sign in").click()
         expect(page.locator(place)).to_contain_text(words)
+    expect(page.locator("#state")).to_be_in_viewport()
     page.reload()
     trace(page, "any")
 

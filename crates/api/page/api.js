@@ -5,6 +5,8 @@ export const WAIT_MS = 15_000;
 
 export class NeedsToken extends Error {}
 export class NotFound extends Error {}
+/** The node answered, and the message is its own. */
+export class Refused extends Error {}
 
 /** @param {string} token */
 export const keepToken = (token) => sessionStorage.setItem(TOKEN, token);
@@ -17,7 +19,7 @@ export async function request(path, waitMs = WAIT_MS) {
     signal: AbortSignal.timeout(waitMs),
   });
   if (response.status === 401) throw new NeedsToken("a valid token is needed");
-  if (!response.ok) throw new (response.status === 404 ? NotFound : Error)((await response.json()).detail);
+  if (!response.ok) throw new (response.status === 404 ? NotFound : Refused)((await response.json()).detail);
   return response;
 }
 

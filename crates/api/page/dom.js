@@ -82,10 +82,28 @@ export const count = (value) => value.toLocaleString("en", { maximumFractionDigi
 /** @type {(value: number, noun: string) => string} */
 export const counted = (value, noun) => `${count(value)} ${noun}${value === 1 ? "" : "s"}`;
 
-/** @param {number} bytes */
+/** @param {number} value */
+const precise = (value) => value.toLocaleString("en", { maximumSignificantDigits: 3 });
+
+/**
+ * In powers of 1,000, as caps are typed.
+ * @param {number} bytes
+ */
 export function size(bytes) {
-  const power = Math.min(Math.floor(Math.log2(Math.max(bytes, 1)) / 10), 4);
-  return `${count(bytes / 1024 ** power)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
+  const power = Math.min(Math.floor(Math.log10(Math.max(bytes, 1)) / 3), 4);
+  return `${precise(Math.round(bytes) / 1000 ** power)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+/** @param {number} bytesASecond */
+export const megabits = (bytesASecond) => precise(Math.round(bytesASecond / 125) / 1000);
+
+/**
+ * A cap that was typed as 256MiB is shown so.
+ * @param {number} bytes
+ */
+export function capSize(bytes) {
+  if (bytes % 2 ** 20 !== 0 || bytes % 1e6 === 0) return size(bytes);
+  return bytes % 2 ** 30 === 0 ? `${count(bytes / 2 ** 30)} GiB` : `${count(bytes / 2 ** 20)} MiB`;
 }
 
 /** @param {number} seconds */

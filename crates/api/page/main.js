@@ -1,14 +1,17 @@
 // Keeps the page up to date.
 
-import { getJson, hasToken, keepToken, NeedsToken, reason, request, WAIT_MS } from "./api.js";
+import { getJson, hasToken, keepToken, NeedsToken, Refused, reason, request } from "./api.js";
+import { askMembers, fewestCopies } from "./copies.js";
 import {
   byId,
+  capSize,
   cell,
   count,
   counted,
   duration,
   hostChip,
   html,
+  megabits,
   numberCell,
   phaseBadge,
   shortId,
@@ -20,22 +23,25 @@ import { check, sumUp, trace } from "./probes.js";
 import { drawRing, idBeside, idUnder } from "./ring.js";
 import { addReading, currentRate, drawTraffic, requestRate } from "./traffic.js";
 
-const REFRESH_MS = 1000;
+/** Under the second for which a node that has left still says so. */
+const REFRESH_MS = 800;
 /** After this, what the page shows is marked as old, though the node may yet answer. */
 const PATIENCE_MS = 2000;
 const PROBE_MS = 2000;
 /** A large ring's peer list is megabytes, so it is read less often. */
 const REFRESH_MS_PER_PEER = 3;
 
-const CUT_OFF =
-  "No read through this node reaches enough replicas, so its clients get errors. Saved records are not lost by this. " +
-  "Check this machine's network, and then run `ringkeep ring` through another node.";
+/** After this, what a check or a summary found is dimmed, and taken off the ring. */
+const FINDINGS_LIFE_MS = 60_000;
+const OUTAGES = { no_quorum: "Ranges have no quorum", cut_off: "Can't reach the ring" };
 
 /** @type {Scene | undefined} */
 let scene;
 let peersDue = 0;
-/** Whether a read through the node reaches a quorum. A node that is cut off can't tell from its own state. */
-let reachesRing = /** @type {boolean | undefined} */ (undefined);
+/** A node that is cut off can't tell from its own state, so it is not called ready before it has read the ring. */
+let hasProbed = false;
+/** When each output was found, and the node's health then. */
+const findings = /** @type {Map<string, {at: number, health: string}>} */ (new Map());
 let tracedKey = /** @type {string | undefined} */ (undefined);
 
 /** @param {Partial<Scene>} changes */
@@ -50,15 +56,25 @@ function showState(tone, words, problems) {
   show("problems", ...problems.map((problem) => html("li", "", problem)));
 }
 
-/** @type {(used: number, cap: number | null, unit?: string) => string} */
-const against = (used, cap, unit = "") =>
-  `${size(used)}${unit}${cap === null ? "" : ` of ${size(cap)}${unit}`}`;
+/** @type {(used: number, cap: number | null) => string} */
+const against = (used, cap) => `${size(used)}${cap === null ? "" : ` of ${capSize(cap)}`}`;
 
 /** @param {Status} status */
-function copies({ ranges, replicas }) {
-  const current = ranges.filter(({ phase }) => phase !== "handing_over");
-  const counts = current.map(({ members, waiting_for }) => members.length - waiting_for.length);
-  return counts.length > 0 ? `${Math.min(...counts)} of ${replicas}` : "None here";
+const healthOf = ({ problems, ranges, process }) =>
+  `${problems.length > 0} ${process.outage} ${ranges.every(({ phase }) => phase === "settled")}`;
+
+/** @param {Status} status */
+function ageFindings(status) {
+  for (const [output, { at, health }] of findings) {
+    const age = Date.now() - at;
+    if (age > FINDINGS_LIFE_MS || health !== healthOf(status)) byId(output).classList.add("stale");
+    const isOld = byId(output).classList.contains("stale");
+    show(
+      `${output}-age`,
+      `${duration(Math.max(1, Math.round(age / 1000)))} ago${isOld ? ", and out of date" : ""}`,
+    );
+    if (isOld && output === "checked" && scene) scene.findings = [];
+  }
 }
 
 /** @param {Status} status */
@@ -69,23 +85,30 @@ function showNode(status) {
     "identity",
     hostChip(status),
     html("code", "", shortId(status.id)),
-    ` at ${status.addr} · version ${process.version}`,
+    ` at ${status.addr} · ${process.gateway ? "gateway · " : ""}version ${process.version}`,
   );
-  const isFounding = ranges.some(({ phase }) => phase === "founding");
-  if (reachesRing === false && !isFounding && !status.leaving)
-    showState("bad", "Can't reach the ring", [CUT_OFF, ...problems]);
+  if (process.outage && !status.leaving) showState("bad", OUTAGES[process.outage], problems);
+  else if (ranges.some(({ phase }) => phase === "no_quorum")) showState("bad", OUTAGES.no_quorum, problems);
   else if (problems.length > 0) showState("bad", "Needs attention", problems);
   else if (status.leaving) showState("busy", "Leaving", []);
-  else showState(reachesRing ? "good" : "busy", reachesRing ? "Ready" : "Connecting", []);
+  else showState(hasProbed ? "good" : "busy", hasProbed ? "Ready" : "Connecting", []);
 
   const settled = ranges.filter(({ phase }) => phase === "settled").length;
-  const figures = {
+  const [copyCap, copyRate] = [
+    process.upload_cap_bytes_per_second,
+    currentRate("ringkeep_copy_sent_bytes_total"),
+  ];
+  const holdings = {
     "Records here": count(ranges.reduce((sum, { keys }) => sum + keys, 0)),
     "Ranges settled": `${settled} of ${ranges.length}`,
-    "Fewest copies of a range": copies(status),
+    "Fewest copies of a range": fewestCopies(status),
+    "Sending copies": `${megabits(copyRate)}${copyCap === null ? "" : ` of ${megabits(copyCap)}`} Mbit/s`,
+  };
+  const figures = {
+    ...(process.gateway ? { "This node is a gateway": "It holds no records" } : holdings),
     "Requests a second": count(requestRate()),
     "Disk used": against(process.disk_bytes, process.disk_cap_bytes),
-    Sending: against(process.sent_bytes_per_second, process.upload_cap_bytes_per_second, "/s"),
+    "Sending in all, last minute": `${megabits(process.sent_bytes_per_second)} Mbit/s`,
     "Sent in 30 days": against(process.month_sent_bytes, process.traffic_cap_bytes),
     "Up for": duration(process.uptime_seconds),
   };
@@ -136,6 +159,7 @@ async function refresh() {
   scene ??= { status, peers: [], hosts: 0, focus: status.id, findings: [] };
   showNode(status);
   drawTraffic();
+  ageFindings(status);
   changeScene({ status });
   byId("dashboard").classList.remove("stale");
 }
@@ -146,6 +170,16 @@ function showTrouble(why) {
   showState("bad", "No answer", [`The node gives no status, so what is shown is old. ${why}`]);
 }
 
+/** @param {unknown} error */
+function showFailure(error) {
+  const last = scene?.status;
+  byId("dashboard").classList.add("stale");
+  hasProbed = false;
+  if (last?.leaving && last.ranges.length === 0 && !last.leave_waits) showState("good", "Left the ring", []);
+  else if (error instanceof Refused) showState("bad", "Not serving", [error.message]);
+  else showTrouble(reason(error));
+}
+
 async function keepFresh() {
   let needsToken = false;
   try {
@@ -153,13 +187,13 @@ async function keepFresh() {
   } catch (error) {
     needsToken = error instanceof NeedsToken;
     if (needsToken) showState("busy", "Locked", hasToken() ? ["The node did not accept that token."] : []);
-    else showTrouble(reason(error));
+    else showFailure(error);
   }
   const [wasLocked, wasHidden] = [!byId("login").hidden, byId("dashboard").hidden];
   byId("login").hidden = !needsToken;
   byId("dashboard").hidden = needsToken || !scene;
   if (needsToken && !wasLocked) byId("token").focus();
-  else if (wasLocked && wasHidden && !byId("dashboard").hidden) byId("key").focus();
+  else if (wasLocked && wasHidden && !byId("dashboard").hidden) byId("state").focus();
   // Signing in starts this again.
   if (!needsToken) setTimeout(keepFresh, REFRESH_MS);
 }
@@ -204,6 +238,22 @@ async function probe(event, button, output, work) {
   byId(button).ariaDisabled = "false";
 }
 
+/**
+ * For a walk of the ring, whose findings are not kept up to date.
+ * @type {(button: string, output: string, work: () => Promise<void>) => void}
+ */
+function offerWalk(button, output, work) {
+  byId(button).addEventListener("click", (event) =>
+    probe(event, button, output, async () => {
+      findings.delete(output);
+      show(`${output}-age`);
+      byId(output).classList.remove("stale");
+      await work();
+      if (scene) findings.set(output, { at: Date.now(), health: healthOf(scene.status) });
+    }),
+  );
+}
+
 byId("login").addEventListener("submit", (event) => {
   event.preventDefault();
   keepToken(typedIn("token").trim());
@@ -216,10 +266,8 @@ byId("trace").addEventListener("submit", (event) =>
     if (scene?.traced) changeScene({ focus: scene.traced.key_id });
   }),
 );
-byId("check").addEventListener("click", (event) =>
-  probe(event, "check", "checked", async () => changeScene({ findings: await check() })),
-);
-byId("sum-up").addEventListener("click", (event) => probe(event, "sum-up", "summed", sumUp));
+offerWalk("check", "checked", async () => changeScene({ findings: await check() }));
+offerWalk("sum-up", "summed", sumUp);
 byId("ring").addEventListener("click", (event) => changeScene({ focus: idUnder(event) }));
 for (const [button, step] of Object.entries({ back: -1, on: 1 })) {
   byId(button).addEventListener("click", () => scene && changeScene({ focus: idBeside(scene, step) }));
@@ -227,6 +275,9 @@ for (const [button, step] of Object.entries({ back: -1, on: 1 })) {
 keepFresh();
 keepProbing(readPeers);
 keepProbing(retrace);
+keepProbing(async () => scene && askMembers(scene.status));
 keepProbing(async () => {
-  reachesRing = (await fetch("/readyz", { signal: AbortSignal.timeout(WAIT_MS) })).ok;
+  const status = await getJson("/v1/status?probe=true");
+  hasProbed = true;
+  showNode(status);
 });

@@ -1,6 +1,7 @@
 // What the page asks of the ring only when told to: a key's trace, the check and the summary.
 
 import { getJson, NotFound, reason, request } from "./api.js";
+import { isWithin } from "./copies.js";
 import { cell, count, counted, hostChip, html, numberCell, phaseBadge, shortId, show, size } from "./dom.js";
 
 /** @typedef {import("./dom.js").Child} Child */
@@ -8,9 +9,6 @@ import { cell, count, counted, hostChip, html, numberCell, phaseBadge, shortId, 
 const FINDINGS_SHOWN = 20;
 const CHECK_WAIT_MS = 300_000;
 const REPLICA_WAIT_MS = 2500;
-
-/** @type {(id: string, range: HeldRange) => boolean} */
-const isWithin = (id, { start, end }) => (start < end ? start < id && id <= end : start < id || id <= end);
 
 /** @type {(peer: Peer, located: Located) => Promise<HTMLElement>} */
 async function replicaRow(peer, { key_id, owner }) {
@@ -73,7 +71,7 @@ export async function check() {
       `badge ${found.ok ? "good" : "bad"}`,
       found.ok ? "In step" : counted(found.problem_count, "problem"),
     ),
-    ` At ${new Date().toLocaleTimeString()}, ${counted(found.nodes, "node")} on ${counted(found.hosts, "host")} answered,`,
+    ` ${counted(found.nodes, "node")} on ${counted(found.hosts, "host")} answered,`,
     ` with ${counted(found.healthy_ranges, "sound range")} and ${found.totals_are_partial ? "at least " : ""}${counted(found.keys, "record")}.`,
     ...shown.map(({ detail }) => html("p", "", detail)),
     ...(more > 0 ? [html("p", "note", `And ${count(more)} more; run \`ringkeep check\`.`)] : []),
@@ -101,7 +99,6 @@ export async function sumUp() {
   /** @type {Ring} */
   const ring = await getJson("/v1/ring", CHECK_WAIT_MS);
   const facts = {
-    "As of": new Date().toLocaleTimeString(),
     Nodes: `${count(ring.nodes)} answered, ${count(ring.unreachable_nodes)} did not, ${count(ring.full_nodes)} full`,
     Versions: tally(ring.versions),
     Zones: tally(ring.zones),

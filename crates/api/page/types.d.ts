@@ -21,6 +21,7 @@ type Status = Peer & {
   ranges: HeldRange[];
   ready: boolean;
   leaving: boolean;
+  leave_waits: boolean;
   problems: string[];
   replicas: number;
   process: {
@@ -33,6 +34,7 @@ type Status = Peer & {
     upload_cap_bytes_per_second: number | null;
     month_sent_bytes: number;
     traffic_cap_bytes: number | null;
+    outage: "no_quorum" | "cut_off" | null;
   };
 };
 

@@ -8,6 +8,7 @@ mod credentials;
 mod http;
 mod listener;
 mod local_user;
+mod lookout;
 mod memory;
 mod metrics;
 mod readiness;

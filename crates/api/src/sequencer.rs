@@ -189,6 +189,7 @@ impl Sequencer {
     }
 
     fn finish(&mut self, key: Bytes, serial: u64, answer: Answer) {
+        self.service.lookout.note(&key, &answer);
         self.value_bytes = value_bytes(&answer).max(self.value_bytes - self.value_bytes / 8);
         let mut steps = self.lanes.get_mut(&key).into_iter().flat_map(|lane| &mut lane.steps);
         if let Some(step) =

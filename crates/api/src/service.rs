@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 
 use crate::check::Checker;
 use crate::credentials::Current;
+use crate::lookout::Lookout;
 use crate::memory::Pool;
 use crate::metrics::{Metrics, Operation};
 use crate::readiness::Readiness;
@@ -51,6 +52,7 @@ pub(crate) struct Service {
     pub metrics: Metrics,
     pub checker: Checker,
     pub readiness: Readiness,
+    pub lookout: Arc<Lookout>,
     /// A permit for each item of a batch that is with the node.
     pub batch_room: Arc<Semaphore>,
 }
@@ -62,6 +64,7 @@ impl Service {
         Service {
             http_limit: TimeLimit { whole: node.deadline(), margin },
             resp_limit: TimeLimit { whole: resp_deadline, margin },
+            lookout: Lookout::start(node.clone()),
             node,
             credentials,
             pool: Pool::default(),
@@ -75,7 +78,12 @@ impl Service {
     /// Makes a request for a client, and counts it.
     pub async fn call<T: Expected>(&self, request: Request, deadline: Deadline) -> Result<T, Failure> {
         let (operation, started) = (Operation::of(&request), Moment::now());
+        let key = match &request {
+            Request::Get { key } | Request::Write(Write { key, .. }) => Some(key.clone()),
+            _ => None,
+        };
         let answer = self.node.call_by(request, deadline).await;
+        key.inspect(|key| self.lookout.note(key, &answer));
         self.metrics.record(operation, &answer, started.elapsed());
         expect(answer)
     }

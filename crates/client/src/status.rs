@@ -14,7 +14,7 @@ pub struct Args {
 }
 
 pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
-    let reply = client.send(&Request::get("/v1/status")).await?;
+    let reply = client.send(&Request::get("/v1/status?probe=true")).await?;
     if json {
         print_json(&reply.json::<serde_json::Value>()?)?;
         return Ok(Exit::Done);

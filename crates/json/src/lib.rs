@@ -39,7 +39,9 @@ pub use records::{
 };
 pub use ring::{Attention, Invitees, LostNode, Ring, Writer};
 pub use scalars::{BadId, Blob, RingId};
-pub use status::{Counters, Location, Peer, Peers, Phase, Position, Process, Range, Status, problems};
+pub use status::{
+    Counters, Location, Outage, Peer, Peers, Phase, Position, Process, Range, Status, problems,
+};
 
 /// An error, as `application/problem+json` (RFC 9457).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

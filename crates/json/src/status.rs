@@ -102,6 +102,34 @@ pub struct Process {
     /// To peers, in the last 30 days.
     pub month_sent_bytes: Option<u64>,
     pub traffic_cap_bytes: Option<u64>,
+    /// What reads through this node have found. `problems` says the same in words.
+    #[serde(default)]
+    pub outage: Option<Outage>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Outage {
+    /// Some keys can't be read, though other hosts answer.
+    NoQuorum,
+    /// No other host answers.
+    CutOff,
+}
+
+impl Outage {
+    pub fn problem(self) -> &'static str {
+        match self {
+            Outage::NoQuorum => {
+                "Some of the ring's ranges have no quorum, so their keys can't be read or written. This node reaches \
+                 other hosts, but too few of those replicas: they are down, or the network to them is cut. Keep this \
+                 node running, and tell the ring's operator. `ringkeep check` names the ranges, and says what to do."
+            }
+            Outage::CutOff => {
+                "No other host answers this node, so it reaches no quorum and its clients get errors. Saved records \
+                 are not lost by this. Check this machine's network. If that works, tell the ring's operator."
+            }
+        }
+    }
 }
 
 /// The IDs after `start`, up to and including `end`. Equal bounds mean the whole ring.

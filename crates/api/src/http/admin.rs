@@ -9,7 +9,9 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use bytes::Bytes;
 use ringkeep_core::{self as core, Failure, Id, Located, Request, Span};
-use ringkeep_json::{Check, Invitees, Location, Order, Peer, Peers, Process, Recover, Ring, RingId, Status};
+use ringkeep_json::{
+    Check, Invitees, Location, Order, Outage, Peer, Peers, Process, Recover, Ring, RingId, Status,
+};
 use ringkeep_node::{Deadline, Report};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
@@ -24,6 +26,14 @@ use crate::service::{Service, expect};
 
 /// Well within Prometheus's default timeout. A longer walk shows in a later scrape.
 const SCRAPE_WALK_WAIT: Duration = Duration::from_secs(5);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct StatusQuery {
+    /// First reads some keys, to find ranges elsewhere that have no quorum. In an outage that takes a few seconds.
+    #[serde(default)]
+    probe: bool,
+}
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -106,8 +116,13 @@ async fn own_status(service: &Service) -> (Result<core::Status, Failure>, Report
     (status, report)
 }
 
-fn describe(status: &core::Status, report: &Report) -> Status {
+fn describe(service: &Service, status: &core::Status, report: &Report) -> Status {
     let mut described = Status::from(status);
+    let outage = service.lookout.outage().filter(|_| status.ready);
+    // The node's own ranges say more.
+    let is_told = status.ranges.iter().any(|range| range.phase == core::RangePhase::NoQuorum);
+    let news = outage.filter(|outage| *outage == Outage::CutOff || !is_told);
+    described.problems.splice(..0, news.map(|outage| outage.problem().into()));
     described.problems.splice(..0, report.problems.iter().cloned());
     described.process = Some(Process {
         version: report.version.to_owned(),
@@ -120,16 +135,35 @@ fn describe(status: &core::Status, report: &Report) -> Status {
         sent_bytes_per_second: Some(report.send_rate),
         month_sent_bytes: Some(report.month_bytes_sent),
         traffic_cap_bytes: report.traffic_cap,
+        outage,
     });
     described
 }
 
 /// Describe this node
-#[utoipa::path(get, path = "/v1/status", tag = "ring",
+#[utoipa::path(get, path = "/v1/status", tag = "ring", params(StatusQuery),
     responses((status = 200, description = "Its neighbours, ranges and problems.", body = Status)))]
-pub(super) async fn status(State(service): Shared) -> Result<Json<Status>, Refusal> {
-    match own_status(&service).await {
-        (Ok(status), report) => Ok(Json(describe(&status, &report))),
+pub(super) async fn status(
+    State(service): Shared,
+    query: Result<Query<StatusQuery>, QueryRejection>,
+) -> Result<Json<Status>, Refusal> {
+    if query.map_err(Refusal::bad_request)?.probe {
+        let _ = tokio::time::timeout(service.node.deadline() / 2, service.lookout.look()).await;
+    }
+    described(&service).await.map(Json)
+}
+
+async fn described(service: &Service) -> Result<Status, Refusal> {
+    match own_status(service).await {
+        (Ok(status), report) => {
+            let has_lost_many = status.lost_count as usize >= core::majority(status.replicas.into());
+            if has_lost_many && 4 * status.lost_count > status.known_peers
+                || service.lookout.outage().is_some()
+            {
+                service.lookout.look_soon();
+            }
+            Ok(describe(service, &status, &report))
+        }
         (Err(failure), report) if report.problems.is_empty() => Err(failure.into()),
         (Err(_), report) => {
             Err(Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "not_ready", report.problems.join(" ")))
@@ -201,7 +235,7 @@ pub(super) async fn invitations(State(service): Shared) -> Result<Json<Vec<Invit
     ))]
 pub(super) async fn leave(State(service): Shared) -> Result<(StatusCode, Json<Status>), Refusal> {
     // Read first, since a node that holds little may be gone a moment later.
-    let Json(before) = status(State(service.clone())).await?;
+    let before = described(&service).await?;
     service.node.leave().await.map_err(|error| Refusal::new(StatusCode::CONFLICT, "cannot_leave", error))?;
     Ok((StatusCode::ACCEPTED, Json(Status { leaving: true, leave_waits: true, ..before })))
 }
@@ -250,8 +284,9 @@ pub(super) async fn metrics(
     let findings = service.checker.latest().filter(|_| query.ring);
     let (status, report) = own_status(&service).await;
     let status = status.ok();
-    let problems =
-        status.as_ref().map_or(report.problems.len(), |status| describe(status, &report).problems.len());
+    let problems = status
+        .as_ref()
+        .map_or(report.problems.len(), |status| describe(&service, status, &report).problems.len());
     let text =
         service.metrics.render(status.as_ref(), &report, problems, service.pool.lent(), findings.as_deref());
     Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text))

@@ -36,6 +36,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     asset!("icon.svg", "image/svg+xml"),
     asset!("main.js", "text/javascript"),
     asset!("api.js", "text/javascript"),
+    asset!("copies.js", "text/javascript"),
     asset!("dom.js", "text/javascript"),
     asset!("probes.js", "text/javascript"),
     asset!("ring.js", "text/javascript"),

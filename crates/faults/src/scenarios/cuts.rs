@@ -8,10 +8,11 @@ use ringkeep_load::Action;
 
 use crate::audit::Service;
 use crate::survey::id_of_key;
-use crate::trial::Trial;
+use crate::trial::{HEALING, Trial};
 
 /// Longer than a request's deadline.
 const CUT_SECONDS: u64 = 14;
+const OWN_NETWORK: &str = "this machine's network";
 
 fn question(trial: &mut Trial, node: usize) -> Result<()> {
     let pending = trial.force(node, &trial.sample_keys(), || Action::Get)?;
@@ -55,6 +56,32 @@ pub fn half(trial: &mut Trial) -> Result<()> {
         trial.await_healed()?;
     }
     Ok(())
+}
+
+/// Most of one range's members are cut off, each alone. Other ranges go on.
+pub fn shown_everywhere(trial: &mut Trial) -> Result<()> {
+    trial.begin(9)?;
+    trial.await_in_step()?;
+    let order = trial.ring_order_from_longest()?;
+    let (lost, rest) = order.split_at(2);
+    trial.cut(&lost[..1], &order[1..])?;
+    trial.cut(&lost[1..], rest)?;
+    let all_say = |trial: &mut Trial, nodes: &[usize], words: &str| {
+        nodes.iter().try_for_each(|&node| {
+            let said = String::from_utf8(trial.command(node, &["status"])?.stdout)?;
+            let blames_itself = said.contains(OWN_NETWORK) && words != OWN_NETWORK;
+            ensure!(said.contains(words) && !blames_itself, "node {node} said: {said}");
+            Ok(())
+        })
+    };
+    trial.run_for(CUT_SECONDS);
+    for _ in 0..2 {
+        all_say(trial, rest, "no quorum")?;
+        all_say(trial, lost, OWN_NETWORK)?;
+    }
+    trial.mend_cuts()?;
+    trial
+        .within(HEALING, "no node needs attention", |trial| all_say(trial, &order, "Nothing needs attention"))
 }
 
 pub fn one_way(trial: &mut Trial) -> Result<()> {

@@ -80,6 +80,7 @@ pub const ALL: &[Scenario] = &[
     full("clocks", 5, time::clocks, "wall clocks move by hours and years, both ways").short().needs(Need::Faketime),
     full("cut-one-node", 3, cuts::one_node, "one node is cut off").short(),
     full("cut-half", 5, cuts::half, "the ring is cut in two").short(),
+    full("cut-shown-everywhere", 3, cuts::shown_everywhere, "a range loses its quorum, and every node says so").short(),
     full("cut-one-way", 5, cuts::one_way, "a node is deaf, then mute; then half the ring is").short(),
     full("cut-neighbours", 5, cuts::neighbours, "two neighbours lose each other, and nothing flaps").short(),
     full("disk-forgets-write", 3, disks::forgets_write, "an acknowledger's old disk returns; the other is cut off").short(),

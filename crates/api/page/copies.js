@@ -1,0 +1,52 @@
+// How many whole copies the node's ranges have. A roster also seats members that are still being filled, or are down.
+
+import { getJson } from "./api.js";
+
+const MEMBER_WAIT_MS = 2500;
+
+/**
+ * What the members of unsettled ranges last said that they hold. One that did not answer holds nothing.
+ * @type {Map<string, HeldRange[]>}
+ */
+let held = new Map();
+
+/** @type {(id: string, range: HeldRange) => boolean} */
+export const isWithin = (id, { start, end }) =>
+  start < end ? start < id && id <= end : start < id || id <= end;
+
+/** @param {HeldRange} range */
+const isInDoubt = ({ phase }) => phase !== "settled" && phase !== "handing_over";
+
+/** @param {Status} status */
+export async function askMembers(status) {
+  const ids = new Set(status.ranges.filter(isInDoubt).flatMap(({ members }) => members.map(({ id }) => id)));
+  /** @type {(id: string) => Promise<[string, HeldRange[]]>} */
+  const ask = (id) =>
+    getJson(`/v1/peers/${id}/status`, MEMBER_WAIT_MS).then(
+      ({ ranges }) => [id, ranges],
+      () => [id, []],
+    );
+  ids.delete(status.id);
+  held = new Map(await Promise.all([...ids].map(ask)));
+}
+
+/** @type {(range: HeldRange, status: Status) => number} */
+function wholeCopies(range, status) {
+  if (!isInDoubt(range)) return range.members.length;
+  const counts = range.members.map(({ id }) => {
+    const ranges = id === status.id ? [range] : held.get(id);
+    const shared = ranges?.filter((its) => isWithin(range.end, its) || isWithin(its.end, range));
+    return shared
+      ? Number(shared.length > 0 && shared.every(({ phase }) => phase !== "copying"))
+      : Number.NaN;
+  });
+  return counts.reduce((sum, count) => sum + count, 0);
+}
+
+/** @param {Status} status */
+export function fewestCopies(status) {
+  const current = status.ranges.filter(({ phase }) => phase !== "handing_over");
+  if (current.length === 0) return "None here";
+  const fewest = Math.min(...current.map((range) => wholeCopies(range, status)));
+  return Number.isNaN(fewest) ? "Counting…" : `${fewest} of ${status.replicas}`;
+}
