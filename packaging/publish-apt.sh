@@ -18,6 +18,7 @@ trap 'rm -rf "$work"' EXIT
 mkdir -p "$folder/pool"
 
 for package; do
+    # shellcheck disable=SC2016 # These are dpkg's variables.
     published=$folder/pool/$(dpkg-deb --show --showformat '${Package}_${Version}_${Architecture}.deb' "$package")
     if [ -e "$published" ] && ! cmp -s "$package" "$published"; then
         echo "$published exists with other contents, and apt would not fetch it again; raise the version" >&2 && exit 2
@@ -55,6 +56,8 @@ CONFIGURATION
 version=$(date -u +%Y%m%d.%H%M%S)
 maintainer=$(dpkg-deb --field "$1" Maintainer)
 "$(dirname "$0")/deb-notes.sh" "$stage/usr/share/doc/ringkeep-apt-source" "$version" "$maintainer"
+mkdir -p "$stage/usr/share/lintian/overrides"
+echo "ringkeep-apt-source: package-installs-apt-preferences *" >"$stage/usr/share/lintian/overrides/ringkeep-apt-source"
 cat >"$stage/DEBIAN/control" <<CONTROL
 Package: ringkeep-apt-source
 Version: $version

@@ -9,6 +9,7 @@ mod host;
 mod issued;
 mod node;
 mod process;
+mod require_version;
 mod retire;
 mod revoke;
 mod ring;
@@ -57,6 +58,8 @@ enum Command {
     Revoke(revoke::Command),
     /// Keep more copies of each record, on a running ring
     RaiseReplicas(authority::RaiseArgs),
+    /// Have nodes of earlier versions hand their ranges over
+    RequireVersion(require_version::Args),
     /// Back up, add or retire authority keys
     #[command(subcommand)]
     Authority(authority::Command),
@@ -106,6 +109,7 @@ fn run() -> anyhow::Result<ExitCode> {
         Command::Host(args) => process::block_on(host::run(*args))?,
         Command::Client(command) => return Ok(ringkeep_client::run(*command)),
         Command::Revoke(command) => process::block_on(revoke::run(command))?,
+        Command::RequireVersion(args) => process::block_on(require_version::run(args))?,
         Command::RaiseReplicas(args) => process::block_on(authority::raise_replicas(args))?,
         Command::Authority(command) => process::block_on(authority::run(command))?,
         Command::SetAside(args) => set_aside::run(&args)?,

@@ -2,12 +2,14 @@
 //! first still leaves the second to say so.
 
 use std::ffi::OsString;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::Context;
 use clap::{CommandFactory, Parser};
+use futures_util::future::{FusedFuture, FutureExt};
 use ringkeep_api::{Server, StartError};
-use ringkeep_node::Runner;
+use ringkeep_node::{Folder, Runner};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{oneshot, watch};
 use tracing::level_filters::LevelFilter;
@@ -37,6 +39,9 @@ pub struct Args {
     /// How much to log to standard error: off, error, warn, info, debug or trace
     #[arg(long, env = "RINGKEEP_LOG", value_name = "LEVEL", default_value = "info")]
     log: LevelFilter,
+    /// Once the node has left the ring, wait idle instead of exiting. For a container that is always restarted
+    #[arg(long, env = "RINGKEEP_IDLE_AFTER_LEAVING")]
+    idle_after_leaving: bool,
     /// Stop when the pipe on standard input closes
     #[arg(long, hide = true)]
     supervised: bool,
@@ -64,6 +69,20 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     logger.with_target(false).with_max_level(args.log).init();
     process::raise_open_file_limit();
 
+    let (data, idles) = (args.node.data.clone(), args.idle_after_leaving);
+    let must_idle = || idles && Folder::has_left(&data).unwrap_or(false);
+    let mut interruption = pin!(interruption.fuse());
+    if !must_idle() {
+        serve(args, &mut interruption, hang_ups).await?;
+    }
+    if !interruption.is_terminated() && must_idle() {
+        tracing::info!("this node has left the ring, and waits to be stopped; its data can be deleted");
+        interruption.await;
+    }
+    Ok(())
+}
+
+async fn serve(args: Args, interruption: impl Future<Output = ()>, hang_ups: Signal) -> anyhow::Result<()> {
     let (runner, handle) = Runner::new(args.node)?;
     let server = Server::bind(&args.clients)?;
     if let Some(addr) = server.http_addr() {

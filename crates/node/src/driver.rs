@@ -5,7 +5,9 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use std::pin::pin;
 use std::time::{Duration, UNIX_EPOCH};
 
-use ringkeep_core::{Answer, Config, Event, Intake, Node, Notice, Span, Stop, StoreError, Ticket, Time};
+use ringkeep_core::{
+    Answer, Config, Event, Intake, Node, Notice, Release, Span, Stop, StoreError, Ticket, Time,
+};
 use ringkeep_net::{Incoming, Transport};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -368,11 +370,24 @@ impl<'a> Driver<'a> {
         intake
     }
 
+    fn review_release(&self) -> Intake {
+        let board = &self.around.inbox.board;
+        let Some(needed) = self.around.transport.release_min().filter(|needed| *needed > Release::CURRENT)
+        else {
+            board.clear(Topic::Release);
+            return Intake::Open;
+        };
+        let effect = "so this node hands its ranges to others until it is upgraded";
+        board.raise(Topic::Release, format!("the ring requires Ringkeep {needed} or later, {effect}"));
+        Intake::Closed
+    }
+
     /// The chores of every few seconds. They ride on the disk's measurements, to wake an idle node less.
     fn review(&mut self, space: Space) {
         self.read_wall_clock();
         let now = self.now();
         let intake = self.around.policy.decide(std::time::Instant::now(), space).max(self.review_traffic());
+        let intake = intake.max(self.review_release());
         let intake = if self.is_unreachable { intake.max(Intake::Closed) } else { intake };
         let board = &self.around.inbox.board;
         if std::mem::replace(&mut self.intake, intake) != intake {

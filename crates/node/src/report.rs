@@ -86,6 +86,7 @@ pub(crate) enum Topic {
     Space,
     Traffic,
     Revoked,
+    Release,
     Name,
     Reachability,
     Width,

@@ -1,6 +1,11 @@
 use std::fs;
 use std::time::Duration;
 
+use ringkeep_client::{Client, Request};
+use ringkeep_core::Release;
+use ringkeep_json::{Blob, Order};
+use ringkeep_net::{Authority, Decree};
+
 use crate::harness::Place;
 
 #[test]
@@ -160,4 +165,28 @@ fn a_replacement_key_governs_the_ring_and_the_retired_one_does_not() {
     });
     place.settle(0..4);
     place.fails(&format!("raise-replicas 3 --data second {at}"), "cannot be lowered");
+}
+
+#[test]
+fn a_node_below_the_required_version_says_so_and_keeps_what_no_other_can_take() {
+    let place = Place::founded(3);
+    let _ring = place.ring(3);
+    let (records, signer) = (place.load(0, 20), format!("--data node0 {}", place.at(0)));
+    place.fails(&format!("require-version 255.0.0 {signer}"), "can't require a later one");
+    place.ok(&format!("require-version {} {signer}", Release::CURRENT));
+
+    // As the command of a later version would.
+    let authority = Authority::load(&place.path("node0").join(Authority::FILE)).unwrap();
+    let notice = authority.sign_decree(Decree::RequireRelease("255.0.0".parse().unwrap()));
+    let order = Order { order: Blob(serde_json::to_vec(&notice).unwrap().into()) };
+    let address = place.at(0).rsplit([' ', '/']).next().unwrap().parse().unwrap();
+    let announce =
+        async { Client::at(address, None).unwrap().send(&Request::post("/v1/announce", &order)).await };
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(announce).unwrap();
+    place.until("every node is closed", || {
+        (0..3).flat_map(|slot| place.status(slot)).all(|status| {
+            !status.takes_ranges && status.problems.iter().any(|it| it.contains("requires Ringkeep 255.0.0"))
+        })
+    });
+    assert_eq!(place.load(1, 20), records);
 }

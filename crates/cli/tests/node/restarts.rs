@@ -129,3 +129,18 @@ fn a_node_that_reaches_no_quorum_is_not_ready() {
     signal(ring[1].pid(), Signal::CONT);
     place.until("it is ready", || place.http_status(0, "/readyz") == 200);
 }
+
+#[test]
+fn a_node_for_a_container_idles_once_it_has_left_and_after_a_reboot() {
+    let place = Place::founded(1);
+    let _founder = place.ring(1);
+    let line = format!("{} --idle-after-leaving", place.node_line(1, 1));
+    let mut leaver = place.spawn(&line, "first");
+    place.settle(0..2);
+    place.ok(&format!("leave {}", place.at(1)));
+    place.until("it idles", || place.read("first.log").contains("waits to be stopped"));
+    assert!(leaver.terminate().success());
+    let mut rebooted = place.spawn(&line, "second");
+    place.until("it idles again", || place.read("second.log").contains("waits to be stopped"));
+    assert!(rebooted.terminate().success());
+}

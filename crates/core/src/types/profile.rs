@@ -33,7 +33,7 @@ impl Features {
 }
 
 /// A version of Ringkeep, with a byte for each of its three numbers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 #[cbor(transparent)]
 pub struct Release(#[n(0)] pub u32);
 
@@ -54,6 +54,17 @@ const fn number(digits: &str) -> u32 {
 impl Default for Release {
     fn default() -> Release {
         Release(1 << 8)
+    }
+}
+
+impl std::str::FromStr for Release {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Release, Self::Err> {
+        match text.split('.').map(str::parse).collect::<Result<Vec<u8>, _>>().as_deref() {
+            Ok(&[major, minor, patch]) => Ok(Release(u32::from_be_bytes([0, major, minor, patch]))),
+            _ => Err("expected a version such as 0.2.0"),
+        }
     }
 }
 

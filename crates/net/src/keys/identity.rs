@@ -131,6 +131,11 @@ impl Identity {
         self.ledger.is_unwanted(self.key().id(), self.invitation())
     }
 
+    /// The earliest release that may hold ranges, if the ring has named one.
+    pub fn release_min(&self) -> Option<ringkeep_core::Release> {
+        self.ledger.release_min()
+    }
+
     pub fn notices(&self) -> &[Notice] {
         self.ledger.notices()
     }

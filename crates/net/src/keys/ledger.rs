@@ -3,7 +3,7 @@
 //! A notice counts if an earlier one named its signer. Retiring a key also drops whatever it signed
 //! that the retirement doesn't list, so nodes agree whichever of the two they heard first.
 
-use ringkeep_core::{Id, REPLICAS_MAX};
+use ringkeep_core::{Id, REPLICAS_MAX, Release};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,7 @@ pub struct Ledger {
     kept_invitations: FxHashMap<AuthorityId, FxHashSet<InvitationId>>,
     has_shut_out: bool,
     replicas: u8,
+    release_min: Option<Release>,
     digest: u32,
 }
 
@@ -48,6 +49,7 @@ impl Ledger {
             kept_invitations: FxHashMap::default(),
             has_shut_out: false,
             replicas: 0,
+            release_min: None,
             digest: 0,
         }
     }
@@ -94,6 +96,7 @@ impl Ledger {
         match decree {
             Some(Decree::ShutOut(_)) => self.has_shut_out = true,
             Some(Decree::RaiseReplicas(count)) => self.replicas = self.replicas.max(count.min(REPLICAS_MAX)),
+            Some(Decree::RequireRelease(release)) => self.release_min = self.release_min.max(Some(release)),
             Some(Decree::AddAuthority(key)) if !self.authorities.contains(&key) => self.authorities.push(key),
             Some(Decree::RetireAuthority(key)) => {
                 let kept: FxHashSet<NoticeId> = notice.kept().collect();
@@ -126,6 +129,10 @@ impl Ledger {
 
     pub fn replicas(&self) -> u8 {
         self.replicas
+    }
+
+    pub fn release_min(&self) -> Option<Release> {
+        self.release_min
     }
 
     pub fn authorities(&self) -> &[AuthorityId] {

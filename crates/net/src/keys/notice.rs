@@ -2,7 +2,7 @@
 
 use minicbor::bytes::ByteArray;
 use minicbor::{Decode, Encode};
-use ringkeep_core::{Id, codec};
+use ringkeep_core::{Id, Release, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{Authority, AuthorityId, InvitationId, RingId};
@@ -38,6 +38,9 @@ pub enum Decree {
     /// the notice lists stay.
     #[n(5)]
     RetireAuthority(#[n(0)] AuthorityId),
+    /// Nodes of earlier releases hand their ranges over, and take none.
+    #[n(6)]
+    RequireRelease(#[n(0)] Release),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

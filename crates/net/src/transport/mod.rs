@@ -348,4 +348,8 @@ impl Transport {
     pub fn notices(&self) -> Vec<Notice> {
         self.shared.state.lock().sessions.membership.identity().notices().to_vec()
     }
+
+    pub fn release_min(&self) -> Option<ringkeep_core::Release> {
+        self.shared.state.lock().sessions.membership.identity().release_min()
+    }
 }

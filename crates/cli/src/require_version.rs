@@ -1,0 +1,48 @@
+//! `ringkeep require-version`.
+
+use anyhow::ensure;
+use ringkeep_client::{Request, WALK_TIME_MAX};
+use ringkeep_core::Release;
+use ringkeep_json::Ring;
+use ringkeep_net::Decree;
+
+use crate::authority::{Signer, SignerArgs};
+use crate::process::say;
+
+#[derive(Debug, clap::Args)]
+#[command(after_help = "Example:
+  ringkeep require-version 0.3.0 --data ./founder
+
+Nodes of earlier versions hand their ranges over, take no more, and ask to be upgraded. They keep what no other \
+host can take, and go on serving their clients. Version 0.2.0 passes the order on, but does not obey it.")]
+pub struct Args {
+    /// The earliest version that may hold ranges. It can be raised later, but not lowered
+    #[arg(value_name = "VERSION")]
+    release: Release,
+    /// Go on even if over a third of the nodes are older, so that the rest must take all their ranges
+    #[arg(long)]
+    now: bool,
+    #[command(flatten)]
+    signer: SignerArgs,
+}
+
+pub async fn run(Args { release, now, signer }: Args) -> anyhow::Result<()> {
+    // A mistyped version could never be taken back.
+    ensure!(
+        release <= Release::CURRENT,
+        "this command is version {}, and can't require a later one",
+        Release::CURRENT
+    );
+    let signer = Signer::new(&signer)?;
+    let request = Request { patience: WALK_TIME_MAX, ..Request::get("/v1/ring") };
+    let Ring { nodes, versions, .. } = signer.client.send(&request).await?.json()?;
+    let is_older = |version: &str| version.parse().is_ok_and(|version: Release| version < release);
+    let older: u64 = versions.iter().filter(|(version, _)| is_older(version)).map(|(_, count)| count).sum();
+    ensure!(
+        now || 3 * older <= nodes,
+        "{older} of {nodes} nodes are older; wait for their upgrades, or pass --now"
+    );
+    signer.decree(Decree::RequireRelease(release)).await?;
+    say!("The ring requires {release} or later from now on. {older} of {nodes} nodes are older.");
+    Ok(())
+}
