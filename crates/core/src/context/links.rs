@@ -8,7 +8,7 @@ use crate::types::{Boot, Contact, Id, PeerInfo, Position, Recent, Sender, Time, 
 
 const DETOUR_LIFE: Duration = secs(20);
 const REPLY_DETOUR_LIFE: Duration = ms(500);
-/// A node that relays to this one, and was heard directly this lately, is told so. It is told no more often.
+/// A node that relays to this one is told whether it was heard directly this lately. It is told no more often.
 const VOUCHING_INTERVAL: Duration = ms(250);
 /// Relayed copies that were already on their way must not start a new detour.
 const VOUCHING_LIFE: Duration = secs(1);
@@ -173,18 +173,15 @@ impl Links {
         }
     }
 
-    /// Whether to tell a node that it relays needlessly. Congestion starts detours, and their copies would
-    /// keep up the congestion.
-    pub fn should_vouch_for_path(&mut self, id: Id, now: Time) -> bool {
-        if self.get(id).heard_directly.is_none_or(|at| now - at > VOUCHING_INTERVAL) {
-            return false;
-        }
+    /// Whether a node that relays to this one is heard directly too, if it is time to tell it. Congestion starts
+    /// detours, and their copies would keep up the congestion.
+    pub fn judge_path(&mut self, id: Id, now: Time) -> Option<bool> {
+        let works = self.get(id).heard_directly.is_some_and(|at| now - at <= VOUCHING_INTERVAL);
         let vouching = self.vouchings.touch(id, VOUCHINGS_LEN, Vouching::default, |_| 1);
-        let is_due = now >= vouching.next_at;
-        if is_due {
+        (now >= vouching.next_at).then(|| {
             vouching.next_at = now + VOUCHING_INTERVAL;
-        }
-        is_due
+            works
+        })
     }
 
     pub fn note_path_works(&mut self, id: Id, now: Time) {

@@ -7,7 +7,7 @@ use crate::context::{Context, parcels};
 use crate::replica::Replica;
 use crate::ring::OverlayEvent;
 use crate::serve::{Entry, Env, LocalReplica};
-use crate::types::{Fetch, Id, Lineage, Notice, Sender, Time, secs};
+use crate::types::{Contact, Fetch, Id, Lineage, Notice, Sender, Time, secs};
 use crate::wire::ring::OverlayMessage;
 use crate::wire::{Message, Packet, Route, ToEntry};
 
@@ -32,13 +32,11 @@ impl Node {
                 Message::Relay { to, message } if to.key != self.cx.me.contact.key => {
                     self.cx.send_direct(&to, Message::Relayed { from, message });
                 }
-                Message::Relay { message, .. } => self.handle_encoded(&from, &message),
+                Message::Relay { message, .. } => {
+                    minicbor::decode(&message).into_iter().for_each(|it| self.handle_message(&from, it))
+                }
                 Message::Relayed { from: origin, message } => {
-                    self.cx.links.note_relayed(&origin, from.contact, self.cx.now);
-                    if self.cx.links.should_vouch_for_path(origin.id(), self.cx.now) {
-                        self.cx.send_direct(&origin.contact, Message::DirectPathWorks);
-                    }
-                    self.handle_encoded(&origin, &message);
+                    self.handle_relayed(&origin, from.contact, &message)
                 }
                 Message::DirectPathWorks => self.cx.links.note_path_works(from.id(), self.cx.now),
                 message => self.handle_message(&from, message),
@@ -82,10 +80,19 @@ impl Node {
         true
     }
 
-    fn handle_encoded(&mut self, from: &Sender, message: &[u8]) {
-        if let Ok(message) = minicbor::decode(message) {
-            self.handle_message(from, message);
+    /// Only the receiver can tell whether a direct path works, so it tells the sender.
+    fn handle_relayed(&mut self, origin: &Sender, via: Contact, message: &[u8]) {
+        let (cx, message) = (&mut self.cx, minicbor::decode(message));
+        cx.links.note_relayed(origin, via, cx.now);
+        if let Ok(Message::DirectPathFails) = message {
+            return cx.links.set_detour(origin.id(), via, cx.now);
         }
+        match cx.links.judge_path(origin.id(), cx.now) {
+            Some(true) => cx.send_direct(&origin.contact, Message::DirectPathWorks),
+            Some(false) => cx.send_via(&via, &origin.contact, Message::DirectPathFails),
+            None => {}
+        }
+        message.into_iter().for_each(|message| self.handle_message(origin, message));
     }
 
     pub(super) fn handle_message(&mut self, from: &Sender, message: Message) {
@@ -113,7 +120,10 @@ impl Node {
                 }
                 self.serve(|entry, env| entry.handle(env, from, message));
             }
-            Message::Relay { .. } | Message::Relayed { .. } | Message::DirectPathWorks => {}
+            Message::Relay { .. }
+            | Message::Relayed { .. }
+            | Message::DirectPathWorks
+            | Message::DirectPathFails => {}
         }
     }
 

@@ -33,7 +33,7 @@ impl Kind {
 impl Message {
     pub fn kind(&self) -> Kind {
         match self {
-            Message::Pulse(_) | Message::DirectPathWorks => Kind::Heartbeat,
+            Message::Pulse(_) | Message::DirectPathWorks | Message::DirectPathFails => Kind::Heartbeat,
             Message::Overlay(
                 Overlay::Ping(..)
                 | Overlay::Pong(..)

@@ -52,6 +52,9 @@ pub enum Message {
     /// The sender hears the receiver directly. It is never relayed, so its arrival shows that both ways work.
     #[n(7)]
     DirectPathWorks,
+    /// The sender hears the receiver only by relay. It goes back the same way.
+    #[n(16)]
+    DirectPathFails,
     #[n(10)]
     Transfer(#[n(0)] ToTransfer),
     #[n(8)]

@@ -24,8 +24,6 @@ const SPARE_COPY_GAP: Duration = ms(2);
 /// With more under way, the client is loading in bulk, and cares more for its uplink than for one write's wait.
 const SPARED_WRITES_MAX: usize = 32;
 const SHORT_LEN_MAX: usize = 3000;
-/// An owner that has been silent this long may be behind a cut, whatever the transport is still trying.
-const RELAY_AFTER: Duration = ms(1500);
 /// The rest is for the members to get the value and sync it.
 const UPLINK_SHARE_OF_DEADLINE: f32 = 0.7;
 
@@ -213,18 +211,22 @@ impl Forward {
         attempt.resent_at = env.cx.now;
         let State::Sent(attempt) = &self.state else { return };
         let (owner, submit) = (&attempt.owner, self.compose(env, attempt, serials));
-        let is_on_its_way = self.submit_len() > SHORT_LEN_MAX && env.cx.uplink.is_sending_to(owner.id());
         if self.tries == 0 {
             env.cx.send(&owner.contact, submit);
-        } else if !is_on_its_way || attempt.heard_at(env) + RELAY_AFTER < env.cx.now {
-            // Waiting to hear who can relay would cost a second timeout, so at first the nearest member is tried.
-            let others =
-                self.search.nodes.iter().filter(|node| ![owner.id(), env.cx.me.id()].contains(&node.id()));
-            let nearest =
-                others.min_by_key(|node| node.path.rank(node.id(), self.id)).map(|node| node.contact);
-            let relays = self.search.answered().filter(|_| self.tries > 1).chain(nearest);
-            paths::send_by_relay(env, relays, &owner.contact, submit.clone());
-            env.cx.send(&owner.contact, submit);
+        } else {
+            // The transport may be trying for nothing, which a short question finds out as well as a long copy would.
+            let is_on_its_way = self.submit_len() > SHORT_LEN_MAX
+                && env.cx.uplink.is_sending_to(owner.id())
+                && env.cx.links.detour(owner.id(), env.cx.now).is_none();
+            let message =
+                if is_on_its_way { Read::of_route(serials.own, self.id, false).into() } else { submit };
+            paths::send_by_relay(
+                env,
+                owner.relay(env, self.id, self.tries).into_iter(),
+                &owner.contact,
+                message.clone(),
+            );
+            env.cx.send(&owner.contact, message);
         }
         let transfer = match &self.parcel {
             Some(parcel) => parcel.spread(env.cx, &owner.with_fellows(env, self.id)),
@@ -401,8 +403,8 @@ impl Forward {
             env.cx.links.note_unanswered(attempt.owner.id(), env.cx.now);
         }
         self.tries += 1;
-        // An owner that is heard from but slow is most likely overloaded, and needs no canvass on top.
-        if is_silent || self.tries.is_multiple_of(4) {
+        // An owner that is heard from may be deaf, but is likelier to be overloaded, and to need no canvass on top.
+        if is_silent || self.tries.is_multiple_of(2) {
             self.canvass(env, serials.own, true);
         }
         self.submit(env, serials);

@@ -56,6 +56,14 @@ impl Target {
         members
     }
 
+    /// The owner's fellows take turns to pass a request on to it, the nearest first.
+    pub fn relay(&self, env: &Env, key: Id, tries: u32) -> Option<Contact> {
+        let mut fellows = self.with_fellows(env, key).split_off(1);
+        fellows.retain(|fellow| !env.cx.is_me(fellow));
+        fellows.sort_by_cached_key(|fellow| env.cx.links.timeout_for(fellow));
+        fellows.iter().cycle().nth(tries as usize - 1).map(|fellow| fellow.contact)
+    }
+
     pub fn id(&self) -> Id {
         self.peer.id()
     }
