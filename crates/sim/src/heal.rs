@@ -9,6 +9,7 @@ use crate::{Checked, Fate, MS, Machine, Micros, Noise, Ring, SECOND, Violation};
 
 /// From promises 7 and 8.
 const HEAL: Micros = 30 * SECOND;
+const SHUTDOWN_WAIT: Micros = 180 * SECOND;
 const LOOK_EVERY: Micros = 500 * MS;
 /// How long an operator waits before doing what the promises leave to one.
 const PATIENCE: Micros = 15 * SECOND;
@@ -51,7 +52,7 @@ impl Ring {
     pub fn settle(&mut self) -> Checked {
         let began = self.world.now;
         self.insist(began + HEAL, Ring::check_routing)?;
-        let deadline = began + HEAL + self.copying_time();
+        let deadline = began.max(self.end_of_waits()) + HEAL + self.copying_time();
         self.insist(deadline, |ring| Ok(ring.audit().check_replicas()))?;
         self.insist_on_best_places(deadline)
     }
@@ -67,6 +68,13 @@ impl Ring {
             }
             self.run_until(due.min(self.world.now + LOOK_EVERY))?;
         }
+    }
+
+    /// Until when ranges of seven may wait for a node that shut down, and will never be back.
+    fn end_of_waits(&self) -> Micros {
+        let gone = self.world.machines.iter().filter(|machine| machine.fate == Fate::Destroyed);
+        let shut_down_at = gone.filter_map(|machine| machine.shut_down_at).max();
+        shut_down_at.filter(|_| self.world.settings.replicas >= 7).map_or(0, |at| at + SHUTDOWN_WAIT)
     }
 
     fn audit(&mut self) -> Audit {
@@ -95,7 +103,7 @@ impl Ring {
                 began = self.world.now;
             }
         }
-        let deadline = began + HEAL + self.copying_time();
+        let deadline = began.max(self.end_of_waits()) + HEAL + self.copying_time();
         self.insist(deadline, placed)?;
         self.world.totals.healing += self.world.now - began;
         if self.world.machines.iter().any(|machine| machine.clock.has_been_wrong) {

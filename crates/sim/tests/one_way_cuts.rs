@@ -1,6 +1,6 @@
-//! Half of a ring can send to the other half, and hears nothing from it.
+//! Paths that are cut one way, or between some nodes only, while a quorum is still in reach.
 
-use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, Settings};
+use ringkeep_sim::{Checked, Cut, Latency, MS, Micros, Ring, SECOND, Settings, Stream};
 
 const ENTRY: usize = 0;
 
@@ -31,5 +31,48 @@ fn on_one_network_requests_with_no_quorum_leave_resends_for_those_with_one() -> 
         assert!(ring.world.now - began < 200 * MS, "round {round} took {} µs", ring.world.now - began);
     }
     ring.world.cuts.clear();
+    ring.finish()
+}
+
+/// Well within the Redis port's deadline, with room for a pipeline.
+const WAIT_MAX: Micros = 2 * SECOND;
+
+fn ring_of(seed: u64, latency: Latency, nodes: usize) -> Checked<Ring> {
+    let settings = Settings { replicas: 7, table_capacity: 100, latency, ..Settings::default() };
+    let mut ring = Ring::formed(seed, settings, 0..nodes)?;
+    ring.run_for(40 * SECOND)?;
+    ring.settle()?;
+    ring.world.noise.loss = if latency == Latency::Wan { 0.005 } else { 0.0 };
+    Ok(ring)
+}
+
+#[test]
+fn writes_go_round_a_cut_between_their_entry_nodes_and_the_owner() -> Checked {
+    let cuts: [fn(usize, usize) -> Cut; 3] =
+        [Cut::OneWay, |entry, owner| Cut::OneWay(owner, entry), Cut::Pair];
+    for (seed, cut) in (0..6).zip(cuts.into_iter().cycle()) {
+        let mut ring = ring_of(seed, [Latency::Wan, Latency::Flat(200)][seed as usize % 2], 20)?;
+        let keys: Vec<String> = ring.keys_of(0).take(200).collect();
+        let entries: Vec<usize> = (0..20).filter(|&m| ring.range_at(m, &keys[0]).is_none()).collect();
+        let puts = Stream::of_puts(&entries, &keys, 40 * MS);
+        ring.stream(&puts, 2 * SECOND)?;
+        ring.world.cuts = entries.iter().map(|&entry| cut(entry, 0)).collect();
+        let tags = ring.stream(&puts, 30 * SECOND)?;
+        let waits = ring.waits(&tags)?;
+        assert!(waits.longest() < WAIT_MAX, "seed {seed}: {} µs", waits.longest());
+    }
+    Ok(())
+}
+
+#[test]
+fn an_owner_that_is_heard_and_hears_nobody_is_replaced_as_soon_as_a_dead_one() -> Checked {
+    let mut ring = ring_of(1, Latency::Flat(200), 8)?;
+    let keys: Vec<String> = ring.keys_of(4).take(20).collect();
+    ring.world.cuts = vec![Cut::Deaf(vec![4])];
+    // Its own client's write has no quorum, which starts a round of heartbeats that never ends.
+    ring.begin_write(4, &keys[0], true);
+    ring.run_for(SECOND)?;
+    let tags = ring.stream(&Stream::of_puts(&[0, 3], &keys, 50 * MS), 3 * SECOND)?;
+    assert!(ring.waits(&tags)?.longest() < WAIT_MAX);
     ring.finish()
 }

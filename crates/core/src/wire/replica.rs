@@ -32,7 +32,14 @@ pub enum ToMember {
 #[rustfmt::skip]
 pub enum ToElection {
     /// The owner is at work. `knows` is the boot and incarnation that it has for the receiver.
-    #[n(0)] Beat { #[n(0)] order: Order, #[n(1)] settled: bool, #[n(2)] knows: (Boot, u64), #[n(3)] mark: Option<Mark> },
+    #[n(0)] Beat {
+        #[n(0)] order: Order,
+        #[n(1)] settled: bool,
+        #[n(2)] knows: (Boot, u64),
+        #[n(3)] mark: Option<Mark>,
+        /// The owner has long heard no quorum, so this is no sign that it works.
+        #[cbor(n(4), default, skip_if = "crate::types::codec::is_false")] is_adrift: bool,
+    },
     /// Asks whether anyone owns a span. An owner answers with a beat. Only a `canvass` spreads the doubt.
     #[n(1)] Probe { #[n(0)] order: Order, #[n(1)] roster: Roster, #[n(2)] canvass: bool },
     #[n(2)] Opinion { #[n(0)] tag: u64, #[n(1)] vote: Vote, #[n(2)] vacant: bool },
@@ -377,4 +384,6 @@ pub enum Refusal {
     #[n(2)] Superseded(#[n(0)] Roster),
     /// The node takes no roster there up to that epoch.
     #[n(3)] Fenced(#[n(0)] u64),
+    /// To a handover: the node is leaving or stopping, or its disk is in trouble.
+    #[n(4)] Unwilling,
 }

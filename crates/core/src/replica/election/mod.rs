@@ -18,7 +18,7 @@ use crate::rules::{Electorate, Holding, Slot};
 use crate::types::{
     Contact, Id, Neighbourhood, Notice, Peer, Roster, RosterInfo, Sender, Span, Stall, Time, kept, ms, secs,
 };
-use crate::wire::{Order, Reply, Route, ToElection, ToMember};
+use crate::wire::{Order, Refusal, Reply, Route, ToElection, ToMember, ToOwner};
 
 const SILENCE_MAX: Duration = BEAT_INTERVAL.saturating_mul(2);
 const ANNOUNCE_INTERVAL: Duration = secs(1);
@@ -103,12 +103,14 @@ impl Election {
 
     pub fn handle(&mut self, env: &mut Env, owner: &mut Owner, from: &Sender, message: ToElection) {
         match message {
-            ToElection::Beat { order, settled, knows, .. } => {
+            ToElection::Beat { order, settled, knows, is_adrift, .. } => {
                 let Some(vote) = member::admit(env, &from.contact, order.span, order.ballot) else {
                     return;
                 };
                 self.follow_disturbances(env, owner);
-                self.note_heard(order.span, env.cx.now, settled);
+                if !is_adrift || !kept("a-deaf-owner-is-replaced") {
+                    self.note_heard(order.span, env.cx.now, settled);
+                }
                 let me = &env.cx.me;
                 let peer = (knows != (me.boot, me.incarnation)).then(|| me.clone());
                 env.send_synced(
@@ -147,9 +149,13 @@ impl Election {
                 }
                 owner.handle_announcement(env, &from.contact, route.span, held_epoch);
             }
+            ToElection::Handover { span, ballot } if env.cx.me.intake.is_closed() || owner.is_resigning => {
+                let refusal = ToOwner::Refused { span, epoch: ballot.epoch, reason: Refusal::Unwilling };
+                env.cx.send(&from.contact, refusal);
+            }
             ToElection::Handover { span, ballot } => {
                 for (piece, holding) in env.disk.slots.pieces(span) {
-                    if holding.route(piece).ballot == ballot && !env.cx.me.intake.is_closed() {
+                    if holding.route(piece).ballot == ballot {
                         owner.claim(env, holding.route(piece), Electorate::AnyQuorum);
                     }
                 }

@@ -6,7 +6,7 @@ use super::claim::Claim;
 use super::state::beat::Beat;
 use crate::context::links::backoff;
 use crate::replica::env::Env;
-use crate::types::{Contact, Peer, Sender, Vote, ms, secs};
+use crate::types::{Contact, Mark, Peer, Sender, Vote, ms, secs};
 use crate::wire::ToElection;
 
 pub(crate) const BEAT_INTERVAL: Duration = secs(4);
@@ -38,8 +38,8 @@ impl Claim {
                 if !self.beat.votes.has(seat) {
                     let follower = &mut self.followers[usize::from(seat)];
                     follower.unanswered_since.get_or_insert(now);
-                    let to = follower.peer.contact;
-                    self.send_beat(env, &to);
+                    let peer = follower.peer.clone();
+                    self.beat_to(env, &peer.contact, &peer, self.beat.tag, self.is_adrift(env));
                 }
             }
         }
@@ -70,29 +70,39 @@ impl Claim {
         }
     }
 
+    /// For a member that has asked, and so is heard.
     pub fn send_beat(&self, env: &mut Env, to: &Contact) {
         if let Some(follower) = self.followers.iter().find(|follower| follower.peer.id() == to.id()) {
-            self.beat_to(env, to, &follower.peer, self.beat.tag);
+            self.beat_to(env, to, &follower.peer, self.beat.tag, false);
         }
     }
 
     /// A round whose votes the caller counts. It is sent once, and shows nothing about who is silent.
     pub fn send_extra_beats(&self, env: &mut Env, tag: u64) {
         for follower in &self.followers {
-            self.beat_to(env, &follower.peer.contact, &follower.peer, tag);
+            self.beat_to(env, &follower.peer.contact, &follower.peer, tag, self.is_adrift(env));
         }
     }
 
-    fn beat_to(&self, env: &mut Env, to: &Contact, known: &Peer, tag: u64) {
+    fn beat_to(&self, env: &mut Env, to: &Contact, known: &Peer, tag: u64, is_adrift: bool) {
         let (order, knows) = (self.order(self.span, tag), (known.boot, known.incarnation));
-        let mark = Some(env.marks.own_mark(env.cx.mark()));
-        env.cx.send(to, ToElection::Beat { order, settled: self.beat.settled, knows, mark });
+        let mark = Some(self.mark(env));
+        env.cx.send(to, ToElection::Beat { order, settled: self.beat.settled, knows, mark, is_adrift });
+    }
+
+    /// An owner that may be deaf stops following the clock, so that the writes which it misses can be proven void.
+    pub fn mark(&self, env: &mut Env) -> Mark {
+        let clock = if self.is_adrift(env) { Mark::default() } else { env.cx.mark() };
+        env.marks.own_mark(clock)
+    }
+
+    fn is_adrift(&self, env: &Env) -> bool {
+        !self.beat.is_confirmed() && env.cx.now - self.beat.started > ms(300) + 3 * self.timeout(env)
     }
 
     /// Whether the members have been silent for so long that a new write would likely end in doubt.
     pub fn is_out_of_touch(&self, env: &Env) -> bool {
-        self.beat.follows_pause
-            || !self.beat.is_confirmed() && env.cx.now - self.beat.started > ms(300) + 3 * self.timeout(env)
+        self.beat.follows_pause || self.is_adrift(env)
     }
 
     pub fn handle_alive(&mut self, env: &mut Env, from: &Sender, tag: u64, vote: Vote, peer: Option<Peer>) {

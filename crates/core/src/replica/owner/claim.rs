@@ -55,12 +55,17 @@ pub(super) struct Follower {
     pub is_blank: bool,
     /// It refuses rosters up to this epoch, the present one among them.
     pub fenced: Option<u64>,
+    /// When it may next be asked to take over.
+    pub offer_at: Time,
 }
 
 impl Follower {
+    pub fn patience(&self, env: &Env) -> Duration {
+        ms(600) + 2 * env.cx.links.timeout(self.peer.id())
+    }
+
     pub fn is_silent(&self, env: &Env) -> bool {
-        let patience = ms(600) + 2 * env.cx.links.timeout(self.peer.id());
-        self.unanswered_since.is_some_and(|since| env.cx.now - since > patience)
+        self.unanswered_since.is_some_and(|since| env.cx.now - since > self.patience(env))
     }
 
     /// Takes a newer record. What an earlier run acknowledged says nothing of a later run's disk.
@@ -86,6 +91,7 @@ impl Claim {
             sweeps: Sweeps::of(span),
             is_blank: false,
             fenced: None,
+            offer_at: Time(0),
         };
         Claim {
             followers: roster.seats.iter().map(follower).collect(),
@@ -276,7 +282,7 @@ impl Claim {
     pub fn describe(&self) -> String {
         let Claim { span, roster, ballot, phase, electorate, fills, catch_up, bearings, .. } = self;
         let followers = self.followers.iter().map(|follower| {
-            let Follower { peer, unanswered_since, in_step, sweeps, is_blank, fenced } = follower;
+            let Follower { peer, unanswered_since, in_step, sweeps, is_blank, fenced, .. } = follower;
             format!(
                 "\n    {:?} in_step={in_step} blank={is_blank} unanswered={unanswered_since:?} fenced={fenced:?} {sweeps:?}",
                 peer.id()

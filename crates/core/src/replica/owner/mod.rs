@@ -231,6 +231,10 @@ impl Owner {
                     follower.fenced = follower.fenced.max(Some(fence));
                 }
             }
+            (Refusal::Unwilling, Some(claim)) => {
+                claim.call_off_handover(env, from.id());
+                self.stirred.push(span.first);
+            }
             (_, None) => {}
         }
     }

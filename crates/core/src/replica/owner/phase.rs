@@ -6,7 +6,7 @@
 //! | `Leading` | Orders writes, and steers toward the roster that the ring calls for. | `Sealing`, `HandingOver` |
 //! | `Recovering` | Gives the survivors their newest state. | `Sealing` |
 //! | `Sealing` | Holds requests, and sweeps with the next roster's name. | A new claim under that roster |
-//! | `HandingOver` | Finishes its writes, and asks an heir to claim. | Outbid by the heir; `Leading` if it never does |
+//! | `HandingOver` | Finishes its writes, and asks an heir to claim. | Outbid by the heir; `Leading` if it declines or is silent |
 //!
 //! A higher ballot, or a long silence of the members, ends a claim in any phase. After `Preparing`, the owner first
 //! makes its own copy the newest (`catch_up.rs`), and only requests for single keys are served until it has.
@@ -14,14 +14,15 @@
 use std::time::Duration;
 
 use super::candidates::Candidates;
-use super::claim::Claim;
+use super::claim::{Claim, Follower};
 use super::requests::Requests;
 use super::state::phase::{Handover, Phase};
 use crate::replica::env::Env;
-use crate::types::{Notice, Peer, kept, secs};
+use crate::types::{Id, Notice, Peer, kept, secs};
 use crate::wire::ToElection;
 
-const HANDOVER_TIME_MAX: Duration = secs(3);
+/// Before a member that has not taken over is asked again.
+const OFFER_GAP: Duration = secs(3);
 
 /// What a claim has come to.
 pub(super) enum Fate {
@@ -102,27 +103,40 @@ impl Claim {
     pub fn offer_to(&mut self, env: &mut Env, heirs: &[Peer]) -> bool {
         let follower_of =
             |heir: &Peer| self.followers.iter().find(|follower| follower.peer.id() == heir.id());
-        let heir = heirs.iter().filter_map(follower_of).find(|follower| self.could_own(env, follower));
-        let Some(heir) = heir.filter(|heir| !env.cx.is_me(&heir.peer)).map(|heir| heir.peer.contact) else {
-            return false;
-        };
+        let is_fit = |follower: &&Follower| self.could_own(env, follower) && env.cx.now >= follower.offer_at;
+        let heir = heirs.iter().filter_map(follower_of).find(is_fit);
+        let Some(heir) = heir.filter(|heir| !env.cx.is_me(&heir.peer)) else { return false };
         if !env.cx.is_due(self.bearings.handover_at) {
             return false;
         }
-        let give_up_at = env.cx.wake_after(HANDOVER_TIME_MAX);
-        self.bearings.handover_at = give_up_at + HANDOVER_TIME_MAX;
-        self.enter(Phase::HandingOver(Handover { heir, resend_at: env.cx.now, give_up_at }));
+        let (heir, patience) = (heir.peer.contact, heir.patience(env));
+        let give_up_at = env.cx.wake_after(patience);
+        self.enter(Phase::HandingOver(Handover { heir, resend_at: None, patience, give_up_at }));
         true
     }
 
     /// The heir is asked only once no write is in flight, so that its claim leaves none in doubt.
     fn pursue_handover(&mut self, env: &mut Env, requests: &Requests) {
-        let Phase::HandingOver(Handover { heir, resend_at, give_up_at }) = &mut self.phase else { return };
+        let Phase::HandingOver(Handover { heir, resend_at, patience, give_up_at }) = &mut self.phase else {
+            return;
+        };
         if env.cx.is_due(*give_up_at) {
-            self.enter(Phase::Leading);
-        } else if !requests.has_writes_in_flight(self.span) && env.cx.is_due(*resend_at) {
-            *resend_at = env.cx.wake_after(env.cx.links.timeout(heir.id()));
+            let heir = heir.id();
+            self.call_off_handover(env, heir);
+        } else if !requests.has_writes_in_flight(self.span) && resend_at.is_none_or(|at| env.cx.is_due(at)) {
+            if resend_at.replace(env.cx.wake_after(env.cx.links.timeout(heir.id()))).is_none() {
+                *give_up_at = env.cx.wake_after(*patience);
+            }
             env.cx.send(heir, ToElection::Handover { span: self.span, ballot: self.ballot });
+        }
+    }
+
+    /// Writes wait for as long as a handover lasts, so they go on as soon as it is known to have failed.
+    pub fn call_off_handover(&mut self, env: &mut Env, heir: Id) {
+        if matches!(&self.phase, Phase::HandingOver(handover) if handover.heir.id() == heir) {
+            self.enter(Phase::Leading);
+            self.follower_mut(heir).into_iter().for_each(|heir| heir.offer_at = env.cx.now + OFFER_GAP);
+            env.cx.wake_after(Duration::ZERO);
         }
     }
 }

@@ -13,6 +13,8 @@ pub(super) struct Member {
     pub peer: Peer,
     /// It answers, and has every record.
     pub is_ready: bool,
+    /// It has shut down, and keeps its seat for now.
+    pub is_awaited: bool,
     /// It has been dead for long enough to be worth a copy.
     pub is_lost: bool,
     /// It is lost, or its disk takes no more writes.
@@ -173,7 +175,13 @@ mod tests {
             |name: &str| test_peer(name[1..].trim_end_matches(['!', '?', '+']).parse().unwrap(), &name[..1]);
         let member = |name: &str| {
             let is_lost = name.ends_with('!');
-            Member { peer: peer(name), is_ready: !name.ends_with(['!', '?']), is_lost, is_broken: is_lost }
+            Member {
+                peer: peer(name),
+                is_ready: !name.ends_with(['!', '?']),
+                is_awaited: false,
+                is_lost,
+                is_broken: is_lost,
+            }
         };
         let members: Vec<Member> = members.split_whitespace().map(member).collect();
         let ring: Vec<Peer> = others.split_whitespace().map(peer).collect();

@@ -5,9 +5,12 @@ use std::time::Duration;
 use super::candidates::Candidates;
 use super::claim::{Claim, Follower};
 use super::plan::{Goals, Member, Situation, Volunteer};
+use super::state::sweeps::Pulling;
 use crate::replica::env::Env;
 use crate::rules::succession::{self, count_hosts};
-use crate::types::{Id, Intake, Neighbourhood, Peer, Roster, RosterInfo, hosts_min, is_excused, kept, secs};
+use crate::types::{
+    Id, Intake, Neighbourhood, Peer, Roster, RosterInfo, hosts_min, is_excused, kept, majority, secs,
+};
 use crate::wire::Priority;
 
 /// How long a dead member keeps its seat. A restart within this costs no copy.
@@ -15,6 +18,18 @@ const GRACE: Duration = secs(6);
 /// How long a dead member keeps its vote, where it keeps its seat. Until then it could still make a quorum with any
 /// one other, if it was only cut off. Afterwards the others can restart without it.
 const VOTE_GRACE: Duration = secs(20);
+
+/// How long a member that has shut down keeps its seat, if the range can spare it. A reboot then costs no copy.
+const SHUTDOWN_GRACE: Duration = secs(170);
+
+fn is_expected_back(env: &Env, peer: &Peer) -> bool {
+    env.ring.shut_down_since(peer).is_some_and(|since| env.cx.now - since < SHUTDOWN_GRACE)
+}
+
+/// Whether so many members could lose two more, and still serve.
+fn can_wait(sound: usize, seats: usize) -> bool {
+    sound >= majority(seats) + 2
+}
 
 impl Follower {
     pub fn is_ready(&self, env: &Env) -> bool {
@@ -27,13 +42,18 @@ impl Follower {
         self.is_silent(env) && missing_since.is_some_and(|since| env.cx.now - since > time)
     }
 
-    fn assess(&self, env: &Env) -> Member {
+    fn is_missing(&self, env: &Env) -> bool {
+        !self.in_step && self.unanswered_since.is_some() || self.is_silent(env)
+    }
+
+    fn assess(&self, env: &Env, may_wait: bool) -> Member {
         let (is_ready, intake) = (self.is_ready(env), self.peer.intake);
-        let is_lost = self.is_dead_for(env, GRACE);
+        let is_awaited = may_wait && is_expected_back(env, &self.peer);
+        let is_lost = !is_awaited && self.is_dead_for(env, GRACE);
         // A node that is leaving is closed too, but goes on syncing.
         let is_stalled = intake.is_closed() && (self.sweeps.is_overdue() || self.is_silent(env));
         let is_broken = is_lost || is_stalled || intake == Intake::Spent;
-        Member { peer: self.peer.clone(), is_ready, is_lost, is_broken }
+        Member { peer: self.peer.clone(), is_ready, is_awaited, is_lost, is_broken }
     }
 }
 
@@ -61,8 +81,18 @@ impl Claim {
 
     /// How urgent it is to fill a member that lacks records.
     pub fn repair_priority(&self, env: &Env, ahead: usize) -> Priority {
-        let members: Vec<Member> = self.followers.iter().map(|follower| follower.assess(env)).collect();
+        let members = self.members(env);
         self.situation(env, &members).priority(ahead, true, env.outage.is_recent(env.cx.now))
+    }
+
+    fn members(&self, env: &Env) -> Vec<Member> {
+        let is_sound = |it: &&Follower| {
+            let is_there = !it.is_silent(env) && env.ring.dead_since(it.peer.id()).is_none();
+            let is_fresh = self.roster.vote_of(&it.peer).is_some_and(|vote| vote.fresh);
+            is_there && is_fresh && it.sweeps.pulling != Pulling::UnderWay
+        };
+        let may_wait = can_wait(self.followers.iter().filter(is_sound).count(), self.followers.len());
+        self.followers.iter().map(|follower| follower.assess(env, may_wait)).collect()
     }
 
     fn situation<'a>(&self, env: &Env, members: &'a [Member]) -> Situation<'a> {
@@ -86,7 +116,7 @@ impl Claim {
             return;
         }
         self.follow_news(around);
-        let members: Vec<Member> = self.followers.iter().map(|follower| follower.assess(env)).collect();
+        let members = self.members(env);
         let situation = self.situation(env, &members);
         // These very records may have made it full, and giving up would only empty it again.
         let is_willing = |peer: &Peer| {
@@ -98,6 +128,9 @@ impl Claim {
         self.bearings.is_at_rest = false;
 
         let is_placed = situation.is_seated_as(&due);
+        if best != due && self.awaits_candidate(env, around) {
+            self.bearings.best.1 = env.cx.now;
+        }
         let is_steady = self.bearings.is_steady(&best, &around.successors, env.cx.now);
         let is_at_leisure = is_placed && is_steady && best != due;
         let wanted = if is_at_leisure { &best } else { &due };
@@ -112,13 +145,17 @@ impl Claim {
             situation.newcomers(wanted).into_iter().filter_map(recruit).collect();
 
         // Copies outlast a change of owner, so they need not wait for it.
-        // Making way for a member that may be dead would pass the range round too fast for anyone to find it so.
-        let is_absent_rival = |it: &Member| {
-            !it.is_ready && !it.is_lost && !env.cx.is_me(&it.peer) && it.peer.shares_host(&env.cx.me)
+        // An heir would count a missing member's grace from the start, so that is seen to first.
+        let can_replace = situation.newcomers(&due).iter().any(|peer| !peer.shares_host(&env.cx.me));
+        let is_pending = |(member, follower): (&Member, &Follower)| {
+            follower.is_missing(env) && !member.is_awaited && (!member.is_broken || can_replace)
         };
-        let is_wanted = due.iter().any(|peer| env.cx.is_me(peer))
-            || !env.cx.me.intake.is_closed() && members.iter().any(is_absent_rival);
-        if self.roster.serving && self.offer_to(env, &due[..if is_wanted { 1 } else { due.len() }]) {
+        let may_offer = env.cx.me.intake.is_closed() || !members.iter().zip(&self.followers).any(is_pending);
+        let is_wanted = due.iter().any(|peer| env.cx.is_me(peer));
+        if self.roster.serving
+            && may_offer
+            && self.offer_to(env, &due[..if is_wanted { 1 } else { due.len() }])
+        {
             return;
         }
         if !self.has_written(self.votes_of(|follower| follower.is_ready(env))) {
@@ -140,6 +177,14 @@ impl Claim {
             Some(seats) => self.seal_with(env, seats, anchor, serving),
             None => self.bearings.is_at_rest = is_whole && self.roster.serving && env.cx.is_me(&due[0]),
         }
+    }
+
+    /// Whether the best place has changed for the want of a node that is only rebooting, and holds no seat here.
+    fn awaits_candidate(&self, env: &Env, around: &Neighbourhood) -> bool {
+        let is_away = |old: &&Peer| around.successors.iter().all(|new| new.id() != old.id());
+        let replicas = usize::from(env.cx.config.replicas);
+        can_wait(replicas - 1, replicas)
+            && self.bearings.candidates.iter().filter(is_away).any(|it| is_expected_back(env, it))
     }
 
     /// A founder's first seal also founds the archive, so it waits until there are hosts enough.

@@ -65,7 +65,7 @@ impl Claim {
             let is_urgent = seal.is_some() && self.followers[index].in_step;
             self.followers[index].sweeps.requeue_overdue(env);
             while let Some((span, means, contents)) = self.followers[index].sweeps.next(env, is_urgent) {
-                let mark = Some(env.marks.own_mark(env.cx.mark()));
+                let mark = Some(self.mark(env));
                 let sweep = Sweep { order: self.order(span, tag), contents, seal: seal.clone(), mark };
                 let follower = &mut self.followers[index];
                 let to = follower.peer.contact;

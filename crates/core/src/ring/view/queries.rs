@@ -100,14 +100,18 @@ impl View {
         self.members.deaths.get(&id).map(|death| death.since)
     }
 
-    /// Since when a node has been off the ring on its own word. One whose word was missed looks as if it had crashed.
-    pub fn shut_down_since(&self, id: Id) -> Option<Time> {
-        match self.members.deaths.get(&id).filter(|death| death.evidence == Evidence::Departed) {
-            Some(death) => Some(death.since),
+    /// Since when a node has been off the ring on its own word, and not for good. One whose word was missed looks as
+    /// if it had crashed, and so does one whose last record was missed, as that may have said that it was leaving.
+    pub fn shut_down_since(&self, peer: &Peer) -> Option<Time> {
+        let since = match self.members.deaths.get(&peer.id()).filter(|it| it.evidence == Evidence::Departed) {
+            Some(death) => Some(death.since).filter(|_| death.incarnation <= peer.incarnation),
             None => {
-                self.table.absent.get(id).filter(|absence| absence.has_departed).map(|absence| absence.since)
+                let absence = self.table.absent.get(peer.id())?;
+                let is_that_run = absence.peer.boot == peer.boot && !absence.peer.intake.is_closed();
+                Some(absence.since).filter(|_| absence.has_departed && is_that_run)
             }
-        }
+        };
+        since.filter(|_| !peer.intake.is_closed())
     }
 
     /// The latest nodes that have gone and are not back, and how many there are. Those that left for good aren't lost.
@@ -120,7 +124,7 @@ impl View {
         let shown = lost.into_iter().take(LOST_SHOWN).map(|absence| Lost {
             peer: absence.peer.clone(),
             seconds_ago: (now - absence.since).as_secs() as u32,
-            has_shut_down: self.shut_down_since(absence.peer.id()).is_some(),
+            has_shut_down: self.shut_down_since(&absence.peer).is_some(),
         });
         (shown.collect(), count)
     }

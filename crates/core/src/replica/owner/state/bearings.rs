@@ -26,6 +26,8 @@ pub struct Bearings {
     pub is_ring_short_of_hosts: bool,
     /// A hash of the best holders and of what makes them so, and since when it has stood.
     pub best: (u64, Time),
+    /// Those that the best holders were last chosen from.
+    pub candidates: Vec<Peer>,
 }
 
 impl Bearings {
@@ -40,6 +42,7 @@ impl Bearings {
             steer_at: now + ms(5),
             is_ring_short_of_hosts: false,
             best: (0, now),
+            candidates: Vec::new(),
         }
     }
 
@@ -47,6 +50,7 @@ impl Bearings {
     pub fn inherit(&mut self, old: &Bearings) {
         (self.neighbourhood, self.is_ring_short_of_hosts, self.best) =
             (old.neighbourhood.clone(), old.is_ring_short_of_hosts, old.best);
+        self.candidates.clone_from(&old.candidates);
     }
 
     /// Whether these have been the best holders for so long that it is not just some node's restart, nor one step
@@ -58,7 +62,11 @@ impl Bearings {
         if best != self.best.0 {
             self.best = (best, now);
         }
-        now - self.best.1 >= STEADY_TIME
+        let is_steady = now - self.best.1 >= STEADY_TIME;
+        if is_steady && self.candidates != candidates {
+            self.candidates = candidates.to_vec();
+        }
+        is_steady
     }
 
     pub fn forget(&mut self) {

@@ -1,5 +1,7 @@
 //! The phases of a claim, and which may follow which.
 
+use std::time::Duration;
+
 use crate::rules::Promises;
 use crate::types::{Contact, Roster, Time};
 
@@ -15,7 +17,10 @@ pub enum Phase {
 #[derive(Clone, Debug)]
 pub struct Handover {
     pub heir: Contact,
-    pub resend_at: Time,
+    /// `None` until the heir has been asked.
+    pub resend_at: Option<Time>,
+    /// For the writes in flight, and then again for the heir.
+    pub patience: Duration,
     pub give_up_at: Time,
 }
 

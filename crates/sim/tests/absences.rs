@@ -1,0 +1,137 @@
+//! Nodes that join, leave, die or shut down for a while, and what that costs the others.
+
+use ringkeep_core::{Id, RangePhase};
+use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings, Stream};
+
+fn ring_of(seed: u64, latency: Latency, nodes: usize) -> Checked<Ring> {
+    let settings = Settings { replicas: 7, table_capacity: 100, latency, ..Settings::default() };
+    let mut ring = Ring::formed(seed, settings, 0..nodes)?;
+    ring.run_for(40 * SECOND)?;
+    ring.settle()?;
+    Ok(ring)
+}
+
+fn keys(count: usize) -> Vec<String> {
+    (0..count).map(|n| format!("k{n}")).collect()
+}
+
+fn has_seat(ring: &mut Ring, id: Id) -> bool {
+    let statuses = ring.world.machines.iter_mut().filter_map(|machine| machine.status());
+    statuses
+        .flat_map(|status| status.ranges)
+        .filter(|range| range.phase != RangePhase::HandingOver)
+        .flat_map(|range| range.members)
+        .any(|seat| seat.id() == id)
+}
+
+#[test]
+fn neighbours_that_leave_together_and_others_that_join_hold_no_request_up() -> Checked {
+    for seed in 0..4 {
+        let mut ring = ring_of(seed, Latency::Wan, 18)?;
+        ring.fill(2_000)?;
+        ring.world.noise.loss = 0.005;
+        let leaving: Vec<usize> = (0..18).filter(|&m| ring.range_at(m, "k0").is_some()).take(3).collect();
+        let staying: Vec<usize> = (0..18).filter(|m| !leaving.contains(m)).collect();
+        let load = Stream { put_percent: 60, ..Stream::of_puts(&staying, &keys(2_000), 4 * MS) };
+        leaving.into_iter().for_each(|m| ring.world.leave(m));
+        let mut tags = ring.stream(&load, 12 * SECOND)?;
+        (0..3).for_each(|_| _ = ring.join());
+        tags.extend(ring.stream(&load, 12 * SECOND)?);
+        let longest = ring.waits(&tags)?.longest();
+        assert!(longest < 1_500 * MS, "seed {seed}: {longest} µs");
+    }
+    Ok(())
+}
+
+#[test]
+fn joins_do_not_put_off_a_dead_owners_replacement() -> Checked {
+    for seed in 0..20 {
+        let mut ring = ring_of(seed, Latency::Flat(200), 12)?;
+        ring.fill(300)?;
+        let (dead, died_at) = (ring.world.machines[0].id(), ring.world.now);
+        ring.world.destroy(0);
+        for _ in 0..2 {
+            ring.run_for(3 * SECOND + seed * 40 * MS)?;
+            ring.join();
+        }
+        ring.wait(|ring| !has_seat(ring, dead))?;
+        assert!(ring.world.now - died_at < 9 * SECOND, "seed {seed}");
+    }
+    Ok(())
+}
+
+/// The bytes of records that all running machines have been sent since they started.
+fn received(ring: &mut Ring) -> u64 {
+    let statuses = ring.world.machines.iter_mut().filter_map(|machine| machine.status());
+    statuses.map(|status| status.counters.copied_bytes_received).sum()
+}
+
+fn shut_down(ring: &mut Ring, m: usize) -> Checked {
+    ring.world.shut_down(m);
+    ring.wait(|ring| !ring.world.machines[m].is_running())
+}
+
+#[test]
+fn a_node_that_is_back_in_two_minutes_is_sent_only_what_it_missed() -> Checked {
+    for (seed, latency) in
+        [(1, Latency::Flat(20 * MS)), (2, Latency::Wan), (3, Latency::Wan), (4, Latency::Wan)]
+    {
+        let mut ring = ring_of(seed, latency, 20)?;
+        ring.fill(3_000)?;
+        ring.run_for(60 * SECOND)?;
+        ring.settle()?;
+        let held: u64 = ring.world.machines[0].status().unwrap().ranges.iter().map(|range| range.bytes).sum();
+        shut_down(&mut ring, 0)?;
+        let before = received(&mut ring);
+        let tags = ring.stream(&Stream::of_puts(&[5, 15], &keys(3_000), 20 * SECOND), 120 * SECOND)?;
+        assert!(ring.waits(&tags)?.longest() < SECOND);
+        ring.world.start(0);
+        ring.settle()?;
+        ring.run_for(20 * SECOND)?;
+        let copied = received(&mut ring) - before;
+        assert!(copied < held / 100, "seed {seed}: {copied} bytes of {held}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_that_has_shut_down_is_waited_for_three_minutes_at_most() -> Checked {
+    let mut ring = ring_of(1, Latency::Flat(20 * MS), 9)?;
+    let id = ring.world.machines[0].id();
+    shut_down(&mut ring, 0)?;
+    ring.run_for(150 * SECOND)?;
+    assert!(has_seat(&mut ring, id));
+    ring.run_for(30 * SECOND)?;
+    assert!(!has_seat(&mut ring, id));
+    ring.finish()
+}
+
+#[test]
+fn a_second_absence_ends_the_wait() -> Checked {
+    for is_clean in [false, true] {
+        let mut ring = ring_of(1, Latency::Flat(20 * MS), 12)?;
+        let key = ring.keys_of(0).next().unwrap();
+        let id = ring.world.machines[1].id();
+        shut_down(&mut ring, 1)?;
+        ring.run_for(30 * SECOND)?;
+        if is_clean {
+            ring.world.shut_down(2)
+        } else {
+            ring.world.crash(2)
+        }
+        ring.run_for(6 * SECOND)?;
+        assert!(ring.range_at(0, &key).unwrap().members.iter().all(|member| member.id() != id));
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_range_that_could_not_lose_two_more_does_not_wait() -> Checked {
+    let mut ring = Ring::formed(1, Settings { replicas: 5, ..Settings::default() }, 0..9)?;
+    let id = ring.world.machines[0].id();
+    shut_down(&mut ring, 0)?;
+    ring.run_for(8 * SECOND)?;
+    assert!(!has_seat(&mut ring, id));
+    ring.finish()
+}
