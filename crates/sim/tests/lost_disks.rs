@@ -316,3 +316,32 @@ fn an_owner_whose_disk_has_not_recorded_its_run_does_not_seat_it() -> Checked {
     assert!(ring.range_at(2, &key).unwrap().members.iter().all(|member| member.boot != unrecorded));
     ring.finish()
 }
+
+/// The power fails as machine 1 seals its range, and its disk is lost. Only machine 2 has the seal.
+#[test]
+fn a_seal_puts_a_recovery_at_risk_only_if_its_roster_could_have_gone_on_without_the_survivors() -> Checked {
+    for has_newcomer in [false, true] {
+        let (mut ring, key) = ring_and_key(1, 3, 5)?;
+        let start = ring.world.machines[0].id().next();
+        ring.world.snare([2, 3], is!(Member(Sweep(it)) if it.order.span.first == start && it.seal.is_some()));
+        if has_newcomer {
+            ring.join_at(ring.world.machines[3].id().previous(), 5);
+        } else {
+            ring.world.crash(3);
+            ring.world.start(3);
+        }
+        let seal = ring.await_snared(2)?;
+        ring.world.crash(1);
+        ring.world.deliver(seal);
+        ring.run_for(50 * MS)?;
+        ring.running().into_iter().for_each(|m| ring.world.crash(m));
+        lose_disk(&mut ring, 1, Loss::Emptied);
+        ring.stop_faults();
+        ring.world.offer_seed(1, 0);
+        ring.run_for(10 * SECOND)?;
+        assert_eq!(ring.range_at(2, &key).unwrap().stall.unwrap().has_every_write, !has_newcomer);
+        ring.refuse_until_recovered()?;
+        ring.finish()?;
+    }
+    Ok(())
+}

@@ -297,7 +297,10 @@ impl Judge<'_> {
         let awaited = distinct(stalled().flat_map(|range| &range.waiting_for));
         let blank = distinct(stalls().flat_map(|stall| &stall.blank));
         let restarted = distinct(stalls().flat_map(|stall| &stall.restarted));
-        let recovery_risk = stalled().map(RecoveryRisk::of).max().unwrap_or(RecoveryRisk::AllRecords);
+        // A member that has yet to find itself stuck may be the one that knows of a later roster.
+        let oldest = stalled().map(|range| range.epoch).min();
+        let current = replicas.iter().map(|copy| copy.range).filter(|range| Some(range.epoch) >= oldest);
+        let recovery_risk = current.map(RecoveryRisk::of).max().unwrap_or(RecoveryRisk::AllRecords);
         let holders: Vec<&Peer> = replicas.iter().map(Replica::node).collect();
         let mut detail = match replicas {
             [] => "is held by no node that answers".to_owned(),

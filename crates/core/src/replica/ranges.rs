@@ -3,7 +3,7 @@
 use crate::replica::election::Election;
 use crate::replica::env::Env;
 use crate::replica::owner::Owner;
-use crate::types::{Id, RangePhase, RangeStatus, Roster, Span};
+use crate::types::{Id, RangePhase, RangeStatus, Roster, Span, is_excused, majority};
 
 pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<RangeStatus> {
     let mut ranges: Vec<(Roster, RangeStatus)> = Vec::new();
@@ -12,8 +12,14 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
         let is_fresh = holding.roster.vote_of(&env.cx.me).is_some_and(|vote| vote.fresh);
         let is_sealed = env.disk.slots.held(span).any(|(_, part)| part.seal_state.seal.is_some());
         let summary = env.disk.summary(span);
-        // The roster that a seal names may have gone on to take writes.
-        stall.iter_mut().for_each(|stall| stall.has_every_write &= !is_sealed);
+        if let (Some(absent), Some(stall)) = (&waiting_for, &mut stall) {
+            let is_intact = |id: Id| {
+                holding.roster.seat_of(id).is_some()
+                    && absent.iter().chain(&stall.blank).all(|it| it.id() != id)
+            };
+            let mut seals = env.disk.slots.held(span).flat_map(|(_, part)| &part.seal_state.seal);
+            stall.has_every_write &= !seals.any(|next| may_have_written(next, is_intact));
+        }
         let phase = match () {
             _ if holding.superseded.is_some() => RangePhase::HandingOver,
             _ if waiting_for.is_some() || owner.lacks_records(span) => RangePhase::NoQuorum,
@@ -58,6 +64,12 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
         (whole.start, whole.end) = (roster.anchor, roster.anchor);
     }
     ranges.into_iter().map(|(_, range)| range).collect()
+}
+
+/// Whether the roster that a seal names has a majority without the members that are known not to have adopted it.
+fn may_have_written(next: &Roster, is_behind: impl Fn(Id) -> bool) -> bool {
+    let others = next.seats.iter().filter(|seat| !is_excused(seat) && !is_behind(seat.id()));
+    others.count() >= majority(next.seats.len())
 }
 
 fn continues((roster, range): &(Roster, RangeStatus), (next_roster, next): &(Roster, RangeStatus)) -> bool {
