@@ -1,5 +1,6 @@
 //! The scenarios. Each is a script of faults; [`Trial::conclude`] then holds its record to every promise.
 
+mod bare_majorities;
 mod cuts;
 mod disks;
 mod handoff;
@@ -85,6 +86,9 @@ pub const ALL: &[Scenario] = &[
     full("cut-neighbours", 5, cuts::neighbours, "two neighbours lose each other, and nothing flaps").short(),
     full("disk-forgets-write", 3, disks::forgets_write, "an acknowledger's old disk returns; the other is cut off").short(),
     full("disk-many-blank", 7, power::many_blank_disks, "empty and damaged disks make a majority with laggards").short(),
+    full("disk-old-beside-blank", 3, bare_majorities::old_beside_blank, "one acknowledger returns empty, and the other on an old disk").short(),
+    full("disk-ended-roster", 3, bare_majorities::ended_roster, "a wipe erases fences, and a roster that has ended meets again"),
+    full("dead-member-reboots", 3, bare_majorities::reboots_beside_the_dead, "one of three hosts is long dead, and the others reboot").short(),
     full("disk-torn-pages", 3, power::torn_pages, "power cuts lose some of the unsynced pages on every disk").short().needs(Need::Volume),
     full("disk-mounted-late", 3, disks::mounted_late, "a node starts before its disk is mounted").short(),
     full("disk-wiped", 3, disks::wiped, "a node loses its store, then its whole folder").short(),

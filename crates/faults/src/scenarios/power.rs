@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use ringkeep_load::{Action, Key};
 
 use super::disks::flip;
+use super::recovery::recover_intact;
 use crate::audit::Service;
 use crate::system::{Volume, copy_folder, files_under};
 use crate::trial::Trial;
@@ -24,6 +25,7 @@ enum Harm {
 
 /// Three of seven replicas miss some writes. The four that acknowledged them lose power, and those with
 /// harmed disks come back first. With the three, they are a majority that knows nothing of the writes.
+/// Three harmed disks leave a bare majority, which waits for an operator.
 pub fn many_blank_disks(trial: &mut Trial) -> Result<()> {
     use Harm::{Damaged, Emptied};
     trial.begin(7)?;
@@ -48,13 +50,16 @@ pub fn many_blank_disks(trial: &mut Trial) -> Result<()> {
         trial.run_for(6);
         ask(trial, &[harmed[0], laggards[0]], &keys)?;
         intact.iter().try_for_each(|&node| trial.start(node))?;
+        if harms.len() == 3 {
+            recover_intact(trial, harmed)?;
+        }
         trial.await_healed()?;
         trial.get_all(&order, &keys)?;
     }
     Ok(())
 }
 
-fn ask(trial: &mut Trial, nodes: &[usize], keys: &[Key]) -> Result<()> {
+pub fn ask(trial: &mut Trial, nodes: &[usize], keys: &[Key]) -> Result<()> {
     let pending = nodes.iter().map(|&node| trial.force(node, keys, || Action::Get));
     let pending = pending.collect::<Result<Vec<_>>>()?;
     trial.collect(pending.into_iter().flatten().collect());

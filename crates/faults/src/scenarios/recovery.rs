@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
+use ringkeep_load::Action;
 use serde::Deserialize;
 
 use crate::audit::Service;
@@ -19,6 +20,34 @@ struct Check {
 struct LostRange {
     end: Id,
     waiting_for: Vec<Peer>,
+    blank: Vec<Peer>,
+    recovery_risk: String,
+}
+
+/// Every range must refuse, and `check` must blame these nodes' disks. One command must then bring all back.
+pub fn recover_intact(trial: &mut Trial, blank: &[usize]) -> Result<()> {
+    let via = trial.all_but(blank)[0];
+    trial.within(HEALING, "`check` names the blank members, and finds a recovery safe", |trial| {
+        let ids: BTreeSet<Id> =
+            blank.iter().map(|&node| Ok(trial.status(node)?.id)).collect::<Result<_>>()?;
+        let output = trial.command(via, &["check", "--json"])?;
+        let lost = serde_json::from_slice::<Check>(&output.stdout)?.no_quorum;
+        let is_explained = |range: &LostRange| {
+            range.waiting_for.is_empty()
+                && range.blank.iter().map(|peer| peer.id.clone()).collect::<BTreeSet<_>>() == ids
+                && range.recovery_risk == "none_unless_restored"
+        };
+        let is_all = lost.len() >= trial.members().len() && lost.iter().all(is_explained);
+        ensure!(is_all, "`check` says {}", String::from_utf8_lossy(&output.stdout));
+        Ok(())
+    })?;
+    let pending = trial.force(via, &trial.sample_keys(), || Action::Get)?;
+    ensure!(trial.collect(pending).iter().all(|get| get.failure().is_some()), "a bare majority serves");
+    trial.fault("recover --intact");
+    let authority = trial.spec(0).data.display().to_string();
+    let output = trial.command(via, &["recover", "--intact", "--data", &authority, "--yes"])?;
+    ensure!(output.status.success(), "`recover` ended with {output:?}");
+    Ok(())
 }
 
 /// `check` must fail, and name the range of the first missing node and both that it waits for.
