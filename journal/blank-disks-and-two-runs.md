@@ -30,6 +30,8 @@ with a blank and an old disk of three. But eight scripted stories then left a ra
 emptied while its neighbour restarts. A power cut of a few machines does the same to the ranges at its edge. So it was taken out. To the three nodes, the losing execution is the same as a power cut of A and B that damaged A,
 which has to heal with no operator. And restarting C would have lifted the refusal at the same risk. The limit in docs/promises.md now names the state, not the cause.
 
+That choice was later reversed: see [the strict quorum rule](strict-quorums.md).
+
 A `720acaf` reader doesn't know the flag and would count such a vote. So blank members send no reports and no receipts at all.
 
 A blank member's records are no source either, though they look "at worst old": salvage keeps records without their floors.
