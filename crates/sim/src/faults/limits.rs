@@ -50,6 +50,12 @@ impl Harm {
     }
 }
 
+/// The hosts that hold a range. Only such a node starts a ring, so one must stay unharmed.
+fn holders(world: &World) -> BTreeSet<usize> {
+    let holders = world.machines.iter().filter(|it| it.is_staying() && !it.disk.holdings().is_empty());
+    holders.map(|it| it.host).collect()
+}
+
 impl Limits {
     /// Forgets past harm once every roster is settled and seats only running nodes as they are now. Returns the
     /// size of the smallest roster.
@@ -105,18 +111,17 @@ impl Limits {
     }
 
     pub fn admit_old_disk(&mut self, world: &mut World, m: usize) -> bool {
+        let holders = holders(world);
         world.first_replicas >= 3
             && self.admit(world, m, |harm, host, _| {
                 harm.old.insert(host);
-                true
+                !holders.is_subset(&harm.hosts())
             })
     }
 
     /// However many there are, no answer may be wrong. Past a minority, ranges may need an operator.
     pub fn admit_blank_disk(&mut self, world: &mut World, m: usize, past_minority: bool) -> bool {
-        // Only a node that holds a range starts a ring, so someone must.
-        let holders = world.machines.iter().filter(|it| it.is_staying() && !it.disk.holdings().is_empty());
-        let holders: BTreeSet<usize> = holders.map(|it| it.host).collect();
+        let holders = holders(world);
         world.first_replicas >= 3
             && self.admit(world, m, |harm, host, seats| {
                 harm.blank.insert(host);
