@@ -43,7 +43,7 @@ mostly have one owner, so one export runs at the speed of one node's link. `--pa
 ## How much to keep in flight
 
 A fixed number is either too small for 300 ms round trips or fills a nearby node's queue, which other clients then wait in.
-The window grows while batches return within twice the best wait plus 100 ms, shrinks by an eighth when they don't, and halves on a refusal.
+The window grows while batches return within twice the best wait plus an allowance, shrinks by an eighth when they don't, and halves on a refusal.
 
 The first version took the best wait from single batches and capped the window at 8,192. With emulated 300 ms round trips to the node
 and between peers it stored 5,600 records a second. The guess was that the window had collapsed. Reading the code did show

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ringkeep_core::{
-    Answer, Change, Condition, Failure, KEY_LEN_MAX, Located, Page, Record, Request, Response, Status, Write,
-    Written,
+    Answer, Change, Condition, Failure, KEY_LEN_MAX, Located, PAGE_LEN_MAX, Page, Record, Request, Response,
+    Status, VALUE_LEN_MAX, Write, Written,
 };
 use ringkeep_node::{Deadline, Handle, Moment};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
 
 use crate::check::Checker;
 use crate::credentials::Current;
@@ -20,6 +21,9 @@ use crate::readiness::Readiness;
 
 /// Three quarters of the requests that a node takes on, so that imports leave room for other clients.
 const BATCHED_MAX: usize = 12_288;
+
+/// The bytes that the pages under way may come to: room for 32 of the longest, which is what an export asks for.
+const PAGES_LEN_MAX: usize = 32 * (PAGE_LEN_MAX + KEY_LEN_MAX + VALUE_LEN_MAX);
 
 const MARGIN_MAX: Duration = Duration::from_secs(1);
 
@@ -55,6 +59,8 @@ pub(crate) struct Service {
     pub lookout: Arc<Lookout>,
     /// A permit for each item of a batch that is with the node.
     pub batch_room: Arc<Semaphore>,
+    /// A permit for each byte of `PAGES_LEN_MAX`.
+    page_room: Semaphore,
 }
 
 impl Service {
@@ -72,6 +78,7 @@ impl Service {
             checker: Checker::default(),
             readiness: Readiness::default(),
             batch_room: Arc::new(Semaphore::new(BATCHED_MAX)),
+            page_room: Semaphore::new(PAGES_LEN_MAX),
         }
     }
 
@@ -82,10 +89,26 @@ impl Service {
             Request::Get { key } | Request::Write(Write { key, .. }) => Some(key.clone()),
             _ => None,
         };
-        let answer = self.node.call_by(request, deadline).await;
+        let answer = match self.room_for(&request, deadline).await {
+            Ok(_room) => self.node.call_by(request, deadline).await,
+            Err(failure) => Err(failure),
+        };
         key.inspect(|key| self.lookout.note(key, &answer));
         self.metrics.record(operation, &answer, started.elapsed());
         expect(answer)
+    }
+
+    /// A page's length is known only once it is in memory, so it waits for room for the most that it could be.
+    async fn room_for(
+        &self,
+        request: &Request,
+        deadline: Deadline,
+    ) -> Result<Option<SemaphorePermit<'_>>, Failure> {
+        let &Request::Scan { limit, keys_only, .. } = request else { return Ok(None) };
+        let record_len = KEY_LEN_MAX + if keys_only { 0 } else { VALUE_LEN_MAX };
+        let len = (limit as usize * record_len).min(PAGE_LEN_MAX + record_len);
+        let room = timeout(deadline.begin_by.left(), self.page_room.acquire_many(len as u32)).await;
+        room.ok().and_then(Result::ok).map(Some).ok_or(Failure::Overloaded)
     }
 }
 

@@ -123,6 +123,16 @@ async fn batches_together_leave_room_for_other_requests() {
 }
 
 #[tokio::test]
+async fn only_so_many_long_pages_are_asked_for_at_once() {
+    let ports = start(&[]);
+    let mut listings: FuturesUnordered<_> =
+        (0..100).map(|_| http(&ports, "GET /v1/keys?values=true&prefix=stuck", "")).collect();
+    assert!(listings.next().await.unwrap().starts_with("HTTP/1.1 503"));
+    assert_eq!(ports.archive.lock().unwrap().stuck.len(), 32);
+    assert!(http(&ports, "PUT /v1/keys/k", "v").await.starts_with("HTTP/1.1 201"));
+}
+
+#[tokio::test]
 async fn scan_lists_each_key_once_whatever_the_count() {
     let ports = start(&[]);
     let keys: BTreeSet<String> = (0..100).map(|number| format!("key{number}")).collect();

@@ -98,7 +98,9 @@ pub fn start(flags: &[&str]) -> Ports {
     tokio::spawn(async move {
         let mut random = fastrand::Rng::with_seed(1);
         while let Some(Command::Call(request, _, reply)) = inbox.commands.recv().await {
-            if let Request::Get { key } | Request::Write(Write { key, .. }) = &request
+            if let Request::Get { key }
+            | Request::Write(Write { key, .. })
+            | Request::Scan { filter: ringkeep_core::Filter { prefix: key, .. }, .. } = &request
                 && key.starts_with(b"stuck")
             {
                 archive.lock().unwrap().stuck.push(reply);

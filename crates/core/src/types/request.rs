@@ -123,6 +123,9 @@ pub struct Write {
     pub wants_previous: bool,
 }
 
+/// A page ends with the record that takes it to this length.
+pub const PAGE_LEN_MAX: usize = 512 << 10;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
     /// Answered by [`Response::Value`].

@@ -5,9 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::replica::env::Env;
-use crate::types::{Filter, Page, Record, Sieve, Span, Time, codec, ms, secs};
+use crate::types::{Filter, PAGE_LEN_MAX, Page, Record, Sieve, Span, Time, codec, ms, secs};
 
-pub(super) const PAGE_LEN_MAX: usize = 512 << 10;
 /// A page is no longer than the cap allows in this time, so that it arrives well within its deadline.
 const PAGE_TIME: Duration = ms(250);
 const PAGE_LEN_MIN: usize = 16 << 10;

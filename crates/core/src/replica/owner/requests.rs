@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use super::claim::Claim;
 use super::expiry::expires_at;
-use super::pages::{self, PAGE_LEN_MAX, PagePacer, Query};
+use super::pages::{self, PagePacer, Query};
 use super::proposals::{Client, OVERHEAD, Proposals, Trouble};
 use super::sessions::{Arrival, Sessions};
 use super::sweeps::PASS_AFTER_WRITE;
@@ -15,8 +15,8 @@ use crate::context::pace::RealTime;
 use crate::replica::env::Env;
 use crate::rules::proof::owners_copy_stands;
 use crate::types::{
-    Ballot, Change, Filter, Id, Mode, Page, Postmark, Record, Sender, Span, Time, Version, Vote, Write,
-    Written, codec, kept, ms, secs,
+    Ballot, Change, Filter, Id, Mode, PAGE_LEN_MAX, Page, Postmark, Record, Sender, Span, Time, Version,
+    Vote, Write, Written, codec, kept, ms, secs,
 };
 use crate::wire::{Accept, Class, Command, Expiry, Outcome, ReceiptOrder, Submit, ToEntry};
 
