@@ -292,11 +292,6 @@ impl Links {
         self.overall.map_or(TIMEOUT_UNMEASURED, |all| all.timeout(3))
     }
 
-    /// How long the bytes themselves may take, on a home uplink.
-    pub fn transfer_time(len: usize) -> Duration {
-        Duration::from_micros(len as u64)
-    }
-
     /// For a while, messages to `id` also go through `via`.
     pub fn set_detour(&mut self, id: Id, via: Contact, now: Time) {
         if self.detours.len() >= self.tuning.link_generation_len {

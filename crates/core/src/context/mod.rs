@@ -141,18 +141,6 @@ impl Context {
         }
     }
 
-    /// Whether there is room to send something again. If not, `retry_at` is put off.
-    pub fn may_resend(&mut self, retry_at: &mut Time, copies: usize, len: usize) -> bool {
-        let is_near = self.links.is_on_one_network();
-        // A few go regardless, so that one key's resends can't starve another's until its deadline.
-        let is_permitted = self.resends.permit(self.now, copies, len, is_near) || self.rng.u8(..16) == 0;
-        if !is_permitted {
-            let wait = self.jitter(self.links.stranger_timeout());
-            *retry_at = self.wake_after(wait);
-        }
-        is_permitted
-    }
-
     /// Whether to send something again now. While the first copy may still wait here, `retry_at` is put off instead.
     pub fn has_room_or_defers(&mut self, class: Class, retry_at: &mut Time) -> bool {
         let wait = self.budget.wait(class);

@@ -96,9 +96,11 @@ impl Grants {
         self.0.peek(&key).and_then(turn).unwrap_or_default()
     }
 
-    /// How many of each 255 gets the members can take without hubs, if they have said.
-    pub(super) fn direct(&self, key: Id, replicas: u8) -> Option<u8> {
-        let key = self.0.peek(&key)?;
-        key.pacer(replicas).or(key.members.last()).map(|member| member.grant.direct)
+    /// How many of each 255 gets most of the members can take without hubs, if they have said.
+    pub(super) fn direct(&self, key: Id) -> Option<u8> {
+        let mut shares: Vec<u8> =
+            self.0.peek(&key)?.members.iter().map(|member| member.grant.direct).collect();
+        shares.sort_unstable();
+        shares.get(shares.len() / 3).copied()
     }
 }

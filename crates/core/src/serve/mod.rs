@@ -219,7 +219,7 @@ impl Entry {
 
     fn finish_round(&mut self, env: &mut Env, tag: u64, record: Option<Record>) {
         for (tag, round) in self.rounds.finish(env, tag, record.as_ref()) {
-            self.gets.finish(tag, round.id, env.cx.now);
+            self.gets.finish(env, tag, round.id);
             for (reader, _) in round.readers {
                 self.answer_reader(env, reader, round.id, Ok(record.as_ref()));
             }
@@ -251,9 +251,6 @@ impl Entry {
     /// Answers a request that has a place in the admission window.
     fn answer(&mut self, env: &mut Env, ticket: Ticket, answer: Answer) {
         self.admission.note_finished(ticket);
-        if answer.is_ok() {
-            env.cx.resends.note_success();
-        }
         self.deliver(env, ticket, answer);
     }
 

@@ -54,11 +54,22 @@ pub(super) struct Fanout {
     pub asked: usize,
     /// Those that send the record, and not only its stamp.
     pub sources: usize,
+    /// Whether even the nearest member is too far away to be asked twice in good time.
+    pub is_far: bool,
 }
 
 impl Fanout {
-    pub fn all(members: usize) -> Fanout {
-        Fanout { asked: members, sources: members }
+    /// The ranks of the sources. The second is as good as any in the quorum, and has seen a later moment than the first.
+    pub fn pick_sources(
+        self,
+        members: usize,
+        rng: &mut fastrand::Rng,
+    ) -> impl Iterator<Item = usize> + use<> {
+        let quorum = majority(members).min(members);
+        let is_pair = self.sources == 2 && quorum >= 2;
+        let first = if is_pair && self.is_far { rng.usize(..quorum / 2) } else { 0 };
+        let second = if is_pair { rng.usize(quorum / 2..quorum) } else { 1 };
+        [first, second].into_iter().chain(2..members).take(self.sources.min(members))
     }
 
     /// On one network a retry is cheap and messages are not, so a bare quorum is asked. Across the internet a
@@ -66,20 +77,26 @@ impl Fanout {
     pub fn over(paths: &[Path]) -> Fanout {
         let quorum = majority(paths.len());
         if paths.iter().all(|path| path.is_near) {
-            return Fanout { asked: quorum, sources: 1 };
+            return Fanout { asked: quorum, sources: 1, is_far: false };
         }
         let trips: Option<Vec<Duration>> = paths.iter().map(|path| path.round_trip).collect();
-        let Some(trips) = trips.filter(|trips| trips.len() > 1) else { return Fanout::all(paths.len()) };
+        let Some(trips) = trips.filter(|trips| trips.len() > 1) else {
+            return Fanout { asked: paths.len(), sources: paths.len(), is_far: false };
+        };
         let to_quorum = trips[quorum - 1];
         // A reader that is far from all the members has no time for second thoughts.
         if trips[0] > to_quorum / 2 {
-            return Fanout { asked: paths.len(), sources: 3.min(paths.len()) };
+            return Fanout { asked: paths.len(), sources: 2, is_far: true };
         }
         let rivals = trips.iter().filter(|trip| **trip <= to_quorum + to_quorum / 10).count();
         // One source will do if, when it fails, the next could still beat the farthest member.
         let has_slack =
             paths[0].patience().map(|patience| patience + trips[1]) <= trips.iter().copied().max();
-        Fanout { asked: rivals.max(quorum + 1).min(paths.len()), sources: if has_slack { 1 } else { 2 } }
+        Fanout {
+            asked: rivals.max(quorum + 1).min(paths.len()),
+            sources: if has_slack { 1 } else { 2 },
+            is_far: false,
+        }
     }
 }
 
@@ -116,7 +133,7 @@ mod tests {
             let round_trip = (trip > 0).then_some(ms(trip));
             Path { round_trip, timeout: ms(400), is_near: trip == 1, is_unresponsive: false }
         };
-        let Fanout { asked, sources } = Fanout::over(&trips.map(path));
+        let Fanout { asked, sources, .. } = Fanout::over(&trips.map(path));
         (asked, sources)
     }
 
@@ -126,7 +143,7 @@ mod tests {
         assert_eq!(fanout([25, 25, 45, 100, 160, 160, 240]), (5, 1));
         assert_eq!(fanout([25, 25, 45, 100, 100, 105, 240]), (6, 1));
         assert_eq!(fanout([40, 125, 125, 125, 180, 180, 180]), (5, 2));
-        assert_eq!(fanout([80; 7]), (7, 3));
+        assert_eq!(fanout([80; 7]), (7, 2));
         assert_eq!(fanout([25, 25, 45, 100, 160, 160, 0]), (7, 7));
     }
 }

@@ -147,12 +147,17 @@ pub struct Read {
     #[n(6)] #[cbor(default)] pub may_be_shed: bool,
     /// How many gets share this read, if the asker is one of a few that read the key and keeps to its [`Grant`].
     #[n(7)] pub readers: Option<u16>,
+    /// A version whose bytes the asker needs. A member that has moved on may still have them.
+    #[n(8)] pub want: Option<Version>,
+    /// The asker is too far away to ask twice, so it takes a short record that has just changed, whatever `len_max`.
+    #[cbor(n(9), default, skip_if = "crate::types::codec::is_false")] pub is_far: bool,
 }
 
 impl Read {
     /// Assuming nothing makes every member send its route.
     pub(crate) fn of_route(tag: u64, id: Id, owner_silent: bool) -> Read {
-        Read { tag, id, assumed: 0, len_max: 0, owner_silent, have: None, may_be_shed: false, readers: None }
+        let (assumed, len_max, have, may_be_shed, readers, want, is_far) = Default::default();
+        Read { tag, id, assumed, len_max, owner_silent, have, may_be_shed, readers, want, is_far }
     }
 }
 

@@ -42,6 +42,8 @@ fn a_get() {
         have: Some(VERSION),
         may_be_shed: false,
         readers: None,
+        want: None,
+        is_far: false,
     };
     let content = Content::Present { version: VERSION, len: 5 };
     let state = Some(KeyState { size: 7, vote: VOTE, stamp: order().stamp(), content });

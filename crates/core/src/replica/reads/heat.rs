@@ -7,8 +7,8 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::context::Context;
-use crate::types::{Id, Time, ms, secs};
-use crate::wire::{Class, Grant, Read, SHORT_MESSAGE_LEN};
+use crate::types::{Id, Time, codec, ms, secs};
+use crate::wire::{Class, Content, Grant, KeyState, Read, Report, SHORT_MESSAGE_LEN};
 
 /// Rates are means over about this long.
 const MEMORY: Duration = secs(3);
@@ -56,7 +56,12 @@ struct Key {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Treatment {
+    /// The key has too few readers for anything to be worth keeping.
     Answer,
+    /// `has_room` if it could afford to send every reader the record.
+    AnswerOften {
+        has_room: bool,
+    },
     Refuse,
     /// Even refusals would fill the line.
     Ignore,
@@ -91,8 +96,8 @@ impl Heat {
             key.paced.insert(from);
         }
         let debt = (key.paid_at - now).div_duration_f32(DEBT_STEP);
-        // Each reader has the record from a few members, and only its stamp from the others.
-        let direct_len = gets * (SHORT_MESSAGE_LEN + key.record_len / 2) as f32;
+        // What it would take to answer everyone, most of them with the record.
+        let direct_len = gets * (SHORT_MESSAGE_LEN + key.record_len * 2 / 3) as f32;
         let has_crowd =
             |gets: f32| gets > tuning.hot_key_reads.into() && ring_size >= tuning.crowded_ring_min;
         let was_hot = key.is_hot;
@@ -100,16 +105,21 @@ impl Heat {
             || is_crowded && has_crowd(gets)
             || was_hot && (2.0 * direct_len > share || has_crowd(2.0 * gets));
         self.hot_keys = (self.hot_keys + usize::from(key.is_hot)).saturating_sub(was_hot.into());
+        let answer = Treatment::AnswerOften { has_room: 2.0 * direct_len < share };
         if !key.is_hot {
-            return (Treatment::Answer, None);
+            return (if gets > READS_MIN { answer } else { Treatment::Answer }, None);
         }
         let treatment = match (debt as u32, read.may_be_shed) {
-            (0, _) | (1..=2, false) => Treatment::Answer,
-            (_, false) if cx.budget.wait(Class::Request) < QUEUE_MAX => Treatment::Answer,
+            (0, _) | (1..=2, false) => answer,
+            (_, false) if cx.budget.wait(Class::Request) < QUEUE_MAX => answer,
             (1, true) => Treatment::Refuse,
             _ => Treatment::Ignore,
         };
-        (treatment, Some(key.grant(share, direct_len)))
+        // A router has room for half a crowd of strangers, or for the same quarter of a crowded ring again and again.
+        let strangers = f32::from(tuning.crowd_reads) / 2.0 / self.hot_keys.max(1) as f32 / gets;
+        let regulars = tuning.crowded_ring_min as f32 / 4.0 / ring_size as f32;
+        let for_router = if ring_size < tuning.crowded_ring_min { 1.0 } else { strangers.max(regulars) };
+        (treatment, Some(key.grant(share, for_router.min(share / 2.0 / direct_len))))
     }
 
     /// Bytes a second: what other hot keys leave, and at least an equal part.
@@ -120,15 +130,17 @@ impl Heat {
         (all - others).max(all / self.hot_keys.max(1) as f32)
     }
 
-    /// Charges a reply of `len` bytes to its key, whose record is `record_len` long if that is known.
-    pub fn charge(&mut self, cx: &Context, read: &Read, len: usize, record_len: Option<usize>) {
+    pub fn charge(&mut self, cx: &Context, read: &Read, reply: &Report) {
         let (now, share) = (cx.now, self.share(cx, read.id));
         let Some(key) = self.keys.get_mut(&read.id) else { return };
         // A long record goes behind all short messages, so it takes little from other keys.
-        let len = len.min(cx.config.tuning.piece_len as usize);
+        let record = reply.record.as_ref().map_or(0, |it| it.len().min(cx.config.tuning.piece_len as usize));
+        let len = SHORT_MESSAGE_LEN + record + reply.route.as_ref().map_or(0, codec::encoded_len);
         let cost = Duration::from_secs_f32(len as f32 / share.max(1.0));
         key.paid_at = (key.paid_at.max(now) + cost).min(now + 4 * DEBT_STEP);
-        key.record_len = record_len.unwrap_or(key.record_len);
+        if let Some(KeyState { content: Content::Present { len, .. }, .. }) = reply.state {
+            key.record_len = len as usize;
+        }
         key.len.add(now, len);
         key.paced_reads.add(now, read.readers.is_some().into());
         key.paced_len.add(now, if read.readers.is_some() { len } else { 0 });
@@ -151,13 +163,13 @@ impl Heat {
 impl Key {
     /// Direct readers may have half of the share, and those that keep to grants split the rest. Neither figure
     /// follows from how well the last grant was used, so they can't swing.
-    fn grant(&self, share: f32, direct_len: f32) -> Grant {
+    fn grant(&self, share: f32, direct: f32) -> Grant {
         let for_paced = (share - (self.len.per_second - self.paced_len.per_second)).max(share / 2.0);
         let reply_len = self.paced_len.per_second / self.paced_reads.per_second.max(f32::MIN_POSITIVE);
         let readers = self.paced.len().max(self.paced_earlier) as f32;
         Grant {
             gap_ms: GAP_MAX_MS.min((1000.0 * readers * reply_len / for_paced) as u16),
-            direct: (f32::from(u8::MAX) * share / 2.0 / direct_len) as u8,
+            direct: (f32::from(u8::MAX) * direct) as u8,
         }
     }
 }

@@ -2,18 +2,22 @@
 
 mod heat;
 mod rereads;
+mod versions;
 
 use self::heat::{Heat, Treatment};
 use self::rereads::Rereads;
+use self::versions::Versions;
+use crate::replica::disk::Barrier;
 use crate::replica::env::Env;
 use crate::replica::member::record_unless_had;
-use crate::types::{Contact, Mode, codec, fingerprint};
-use crate::wire::{Content, Grant, Read, Report, Route, SHORT_MESSAGE_LEN, ToEntry};
+use crate::types::{Contact, Mode, Roster, fingerprint};
+use crate::wire::{Read, Report, ToEntry};
 
 #[derive(Default)]
 pub(super) struct Reads {
     heat: Heat,
     rereads: Rereads,
+    versions: Versions,
 }
 
 impl Reads {
@@ -25,61 +29,60 @@ impl Reads {
     }
 
     pub fn read(&mut self, env: &mut Env, from: &Contact, read: Read) {
-        if env.cx.links.is_on_one_network() {
-            answer(env, from, read, None);
-            return;
-        }
-        let (treatment, grant) = self.heat.admit(env.cx, from.id(), &read, env.ring.listed_peer_count());
-        let (len, record_len) = match treatment {
-            Treatment::Answer => {
-                self.rereads.note(&env.disk.slots, from, read, env.cx.now);
-                answer(env, from, read, grant)
-            }
-            Treatment::Refuse => {
-                env.cx.modes.note(Mode::FloodedKey);
-                env.cx.send(from, ToEntry::Report(Report::empty(read.tag, grant)));
-                (0, None)
-            }
-            Treatment::Ignore => return env.cx.modes.note(Mode::SpentKey),
+        let is_metered = !env.cx.links.is_on_one_network();
+        let (treatment, grant) = match is_metered {
+            true => self.heat.admit(env.cx, from.id(), &read, env.ring.listed_peer_count()),
+            false => (Treatment::Answer, None),
         };
-        self.heat.charge(env.cx, &read, SHORT_MESSAGE_LEN + len, record_len);
+        grant.iter().for_each(|_| env.cx.modes.note(Mode::HotKey));
+        let mut report = Report::empty(read.tag, grant);
+        if treatment == Treatment::Ignore {
+            return env.cx.modes.note(Mode::SpentKey);
+        } else if treatment == Treatment::Refuse {
+            env.cx.modes.note(Mode::FloodedKey);
+            self.heat.charge(env.cx, &read, &report);
+            return env.cx.send(from, ToEntry::Report(report));
+        }
+        let Some(barrier) = fill_in(env, &read, &mut report) else { return };
+        let mut len_max = read.len_max;
+        if let Treatment::AnswerOften { has_room } = treatment {
+            let short_max = env.cx.config.tuning.short_record_max;
+            let short = report.record.as_ref().filter(|record| record.len() <= short_max as usize);
+            // Members then differ, and the reader can't know whose version it will need.
+            let is_unsettled = short.is_some_and(|record| self.versions.note(read.id, record, env.cx.now));
+            if is_unsettled && (has_room || read.is_far) {
+                len_max = short_max;
+            }
+            report.record = read.want.and_then(|it| self.versions.get(read.id, it)).or(report.record);
+        }
+        report.record.take_if(|record| Some(record.version) == read.have || record.len() > len_max as usize);
+        if is_metered {
+            self.heat.charge(env.cx, &read, &report);
+            self.rereads.note(&env.disk.slots, from, read, env.cx.now);
+        }
+        env.send_synced(barrier, from, ToEntry::Report(report));
     }
 }
 
-/// Returns the bytes that the report has beyond a short message, and the length of the key's record.
-fn answer(env: &mut Env, to: &Contact, read: Read, grant: Option<Grant>) -> (usize, Option<usize>) {
-    let Some(own) = env.disk.cell(read.id) else { return (0, None) };
-    grant.iter().for_each(|_| env.cx.modes.note(Mode::HotKey));
-    let mut report = Report::empty(read.tag, grant);
+/// Puts what this node holds into a report, and returns what must be synced before it is sent.
+fn fill_in(env: &mut Env, read: &Read, report: &mut Report) -> Option<Barrier> {
+    let own = env.disk.cell(read.id)?;
+    let is_assumed = |roster: &Roster| read.assumed == fingerprint(roster.seats.iter().map(|seat| seat.id()));
     report.void_proof = read.owner_silent.then(|| env.marks.latest(read.id)).flatten();
     let (holding, barrier) = env.disk.holding_to_report(read.id);
-    let mut is_assumed_right = false;
-    if let Some(holding) = holding.cloned() {
+    if let Some(holding) = holding {
         report.is_blank = holding.blank;
         if let Some((state, cell)) = holding.report(&env.cx.me, || own) {
-            is_assumed_right = read.assumed == fingerprint(holding.roster.seats.iter().map(|seat| seat.id()));
-            report.state = Some(state);
-            report.record = record_unless_had(cell, state.content, read.have)
-                .filter(|record| record.len() <= read.len_max as usize);
+            (report.state, report.record) = (Some(state), record_unless_had(cell, state.content, None));
+            // A route is five reports long, so a member with a state sends it only if it was asked for bytes.
+            if is_assumed(&holding.roster) || read.len_max == 0 && read.assumed != 0 {
+                return Some(barrier);
+            }
         } else if holding.seal_state.seal.is_some() && holding.superseded.is_none() {
             report.sealed = Some(holding.roster.epoch);
         }
     }
-    // A route is five reports long. Of the members that have a state, only those that were asked for bytes send it.
-    let wants_route = read.assumed == 0 || report.state.is_none() || read.len_max > 0;
-    if wants_route && !is_assumed_right {
-        let is_news = |route: &Route| {
-            read.assumed != fingerprint(route.roster.seats.iter().map(|seat| seat.id()))
-                || !route.roster.serving
-        };
-        report.route = env.known_route(read.id).filter(is_news);
-    }
-    let len = report.record.as_ref().map_or(0, |record| record.len())
-        + report.route.as_ref().map_or(0, codec::encoded_len);
-    let record_len = report.state.map(|state| match state.content {
-        Content::Present { len, .. } => len as usize,
-        Content::Absent | Content::Unknown => 0,
-    });
-    env.send_synced(barrier, to, ToEntry::Report(report));
-    (len, record_len)
+    report.route =
+        env.known_route(read.id).filter(|route| !is_assumed(&route.roster) || !route.roster.serving);
+    Some(barrier)
 }

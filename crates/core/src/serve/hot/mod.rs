@@ -24,7 +24,7 @@ use crate::wire::{Read, Report, ToEntry};
 
 const HOT_KEYS_MAX: usize = 512;
 /// A get that ends when nobody has called its key hot for so long shows that it has cooled.
-const HEAT_LIFE: Duration = secs(10);
+const HEAT_LIFE: Duration = secs(20);
 /// Of each 255 gets, for members that grant nothing because they are of 0.2.0.
 const DIRECT_UNSAID: u8 = 8;
 
@@ -41,6 +41,8 @@ struct Heat {
     said_at: Time,
     /// As in the members' [`crate::wire::Grant`].
     direct: u8,
+    /// What it was before the gets that are under way.
+    direct_before: u8,
 }
 
 #[derive(Default)]
@@ -71,7 +73,7 @@ impl Gets {
         }
         let Some(heat) = self.hot.peek(&id) else { return self.reads.begin(env, sheddable(tag, id), cached) };
         let question = Question::new(tag, id, cached.clone());
-        if choice::is_far(env, id, &self.choice.hubs(env, id, &[]), heat.direct) {
+        if choice::is_far(env, id, heat.direct) {
             self.reads.begin(env, sheddable(tag, id), cached);
             self.questions.insert(tag, question.after_members(env));
         } else {
@@ -86,23 +88,29 @@ impl Gets {
     }
 
     /// Ends a get that has an answer.
-    pub fn finish(&mut self, tag: u64, id: Id, now: Time) {
+    pub fn finish(&mut self, env: &mut Env, tag: u64, id: Id) {
         self.cancel(tag);
-        if self.hot.peek(&id).is_some_and(|heat| now - heat.said_at >= HEAT_LIFE) {
-            self.hot.remove(&id, |_| 1);
+        let Some(&Heat { said_at, direct, direct_before }) = self.hot.peek(&id) else { return };
+        if env.cx.now - said_at >= HEAT_LIFE {
+            return self.hot.remove(&id, |_| 1);
+        }
+        self.hot.touch(id, HOT_KEYS_MAX, Heat::default, |_| 1).direct_before = direct;
+        if direct < direct_before / 3 * 2 {
+            word::maybe_start(env, id, direct);
         }
     }
 
     /// Returns whether it is news. The gets that went to the members for want of it then get a hub to turn to.
     fn note_hot(&mut self, env: &mut Env, id: Id, direct: u8) -> bool {
-        let is_news = self.hot.peek(&id).is_none();
-        *self.hot.touch(id, HOT_KEYS_MAX, Heat::default, |_| 1) = Heat { said_at: env.cx.now, direct };
-        if is_news {
+        let known = self.hot.peek(&id).map(|heat| heat.direct_before);
+        let heat = Heat { said_at: env.cx.now, direct, direct_before: known.unwrap_or(direct) };
+        *self.hot.touch(id, HOT_KEYS_MAX, Heat::default, |_| 1) = heat;
+        if known.is_none() {
             for Read { tag, .. } in self.reads.of_key(id).filter(|read| read.may_be_shed) {
                 self.questions.insert(tag, Question::new(tag, id, None).after_members(env));
             }
         }
-        is_news
+        known.is_none()
     }
 
     pub fn awaits_reports(&self, tag: u64) -> bool {
@@ -114,7 +122,7 @@ impl Gets {
         let is_refusal = report.state.is_none();
         self.reads.handle_report(env, from, report);
         let Some(Read { tag, id, may_be_shed, .. }) = hot else { return };
-        let direct = env.grants.direct(id, env.cx.config.replicas).unwrap_or(DIRECT_UNSAID);
+        let direct = env.grants.direct(id).unwrap_or(DIRECT_UNSAID);
         if self.note_hot(env, id, direct) && may_be_shed {
             word::maybe_start(env, id, direct);
         }
@@ -148,6 +156,7 @@ impl Gets {
             }
             ToEntry::Hot { id, direct, span } => {
                 self.note_hot(env, id, direct);
+                self.hot.touch(id, HOT_KEYS_MAX, Heat::default, |_| 1).direct_before = direct;
                 word::pass_on(env, id, direct, span);
             }
             ToEntry::Hail { tag } if !self.answers.is_busy(env.cx.now) => {
@@ -187,8 +196,10 @@ impl Gets {
             Step::Waiting => {}
             Step::LeaveMembers => self.reads.cancel(tag),
             // If the fault lies with the members, every reader in the ring comes to this at once.
-            Step::HubsFail => {
-                if self.hot.peek(&id).is_none_or(|heat| env.cx.rng.u8(..u8::MAX) < heat.direct) {
+            Step::HubsFail { has_any_replied } => {
+                if !has_any_replied
+                    || self.hot.peek(&id).is_none_or(|heat| env.cx.rng.u8(..u8::MAX) < heat.direct)
+                {
                     self.reads.begin(env, sheddable(tag, id), cached.clone());
                 }
             }

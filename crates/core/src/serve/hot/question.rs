@@ -1,6 +1,6 @@
 //! A get that is put to one hub after another, until one answers.
 
-use super::choice::{self, Choice};
+use super::choice::Choice;
 use crate::context::links::backoff;
 use crate::serve::Env;
 use crate::serve::agenda::Timed;
@@ -18,7 +18,9 @@ pub(super) enum Step {
     /// The members have had their time, and must be left to the hubs.
     LeaveMembers,
     /// The hubs may be cut off from this node or from the members. The question goes on meanwhile.
-    HubsFail,
+    HubsFail {
+        has_any_replied: bool,
+    },
     /// There is no hub to ask.
     Alone,
 }
@@ -33,6 +35,7 @@ pub(super) struct Question {
     tried: Vec<Id>,
     /// When the last hub was asked, until it has replied.
     asked_at: Option<Time>,
+    has_any_replied: bool,
     ask_at: Time,
     /// While the members are asked too.
     members_until: Time,
@@ -47,8 +50,18 @@ impl Timed for Question {
 impl Question {
     /// One that is put to a hub at once.
     pub fn new(tag: u64, id: Id, cached: Option<Record>) -> Question {
-        let (offered, tried, asked_at, ask_at) = Default::default();
-        Question { tag, id, cached, offered, tried, asked_at, ask_at, members_until: Time::NEVER }
+        let (offered, tried, asked_at, has_any_replied, ask_at) = Default::default();
+        Question {
+            tag,
+            id,
+            cached,
+            offered,
+            tried,
+            asked_at,
+            has_any_replied,
+            ask_at,
+            members_until: Time::NEVER,
+        }
     }
 
     /// One that waits for the members first.
@@ -73,7 +86,7 @@ impl Question {
         if let Some((silent, _)) = self.tried.last().zip(self.asked_at) {
             env.cx.links.note_unanswered(*silent, now);
         }
-        let Some(hub) = choice::nearest(env, &choice.hubs(env, self.id, &self.tried)).cloned() else {
+        let Some(hub) = choice.nearest(env, self.id, &self.tried).cloned() else {
             return Step::Alone;
         };
         let have = self.cached.as_ref().map(|record| record.version);
@@ -82,7 +95,11 @@ impl Question {
         let is_hasty = self.tried.len() <= HASTY_TRIES;
         self.asked_at = Some(now);
         self.ask_at = if is_hasty { now + Path::to(env, &hub).timeout } else { self.timeout_at(env) };
-        if self.tried.len() == HASTY_TRIES + 1 { Step::HubsFail } else { Step::Waiting }
+        if self.tried.len() == HASTY_TRIES + 1 {
+            Step::HubsFail { has_any_replied: self.has_any_replied }
+        } else {
+            Step::Waiting
+        }
     }
 
     fn timeout_at(&self, env: &Env) -> Time {
@@ -91,6 +108,7 @@ impl Question {
 
     /// Whether that is the reply that the question was waiting for.
     fn note_reply(&mut self, env: &mut Env, from: &Sender) -> bool {
+        self.has_any_replied = true;
         let asked_at = self.asked_at.take_if(|_| self.tried.last() == Some(&from.id()));
         asked_at.inspect(|at| env.cx.note_reply(from, *at)).is_some()
     }

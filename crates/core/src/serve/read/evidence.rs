@@ -2,7 +2,7 @@
 
 use crate::rules::Votes;
 use crate::rules::proof::proven;
-use crate::types::{Ballot, Contact, Record, Stamp, Version, majority};
+use crate::types::{Ballot, Contact, Record, Version, majority};
 use crate::wire::{Content, KeyState};
 
 const REPORTS_MAX: usize = 32;
@@ -83,9 +83,9 @@ impl Evidence {
         self.records.iter().find(|record| record.version == version)
     }
 
-    /// The version that members need not send.
-    pub fn have(&self) -> Option<Version> {
-        self.records.last().map(|record| record.version)
+    /// The record that came last, which members need not send.
+    pub fn have(&self) -> Option<&Record> {
+        self.records.last()
     }
 
     pub fn finding(&self) -> Finding {
@@ -131,17 +131,48 @@ impl Evidence {
         self.reports().filter(move |(_, state)| state.content == content).map(|(holder, _)| holder)
     }
 
-    /// The members whose reports will soon be out of date, and can't be counted with the newest. Those behind
+    /// The oldest state that a proof may end with, once a quorum has reported and disagreed.
+    fn goal(&self) -> Option<&KeyState> {
+        let size = self.states.first().filter(|_| self.is_mixed)?.size;
+        let is_first = |index: &usize| !self.reporters[..*index].contains(&self.reporters[*index]);
+        let mut firsts: Vec<&KeyState> =
+            (0..self.states.len()).filter(is_first).map(|it| &self.states[it]).collect();
+        firsts.sort_by_key(|state| state.stamp);
+        firsts.get(majority(size.into()) - 1).copied()
+    }
+
+    /// The version that is or will likely be proven, if its bytes are lacking.
+    pub fn want(&self) -> Option<Version> {
+        let content = self.proven.last().copied().or_else(|| Some(self.goal()?.content))?;
+        let Content::Present { version, .. } = content else { return None };
+        self.record(version).is_none().then_some(version)
+    }
+
+    /// The members whose last reports will soon be out of date, and can't be counted with the newest. Those behind
     /// on a write count only once a quorum has reported, as until then a later write may be the one to wait for.
     pub fn laggards(&self) -> impl Iterator<Item = Contact> {
-        let mut stamps: Vec<Stamp> = Vec::new();
-        if self.is_mixed {
-            stamps.extend(self.states.iter().map(|state| state.stamp));
-            stamps.sort_unstable();
-        }
-        let goal = self.states.first().and_then(|state| stamps.get(majority(state.size.into()) - 1).copied());
+        let goal = self.goal().map(|state| state.stamp);
         let lags = move |state: &KeyState| state.stamp.ballot < self.front || Some(state.stamp) < goal;
-        self.reports().filter(move |(_, state)| lags(state)).map(|(laggard, _)| laggard)
+        let is_last = |index: &usize| !self.reporters[index + 1..].contains(&self.reporters[*index]);
+        (0..self.states.len())
+            .filter(is_last)
+            .filter(move |it| lags(&self.states[*it]))
+            .map(|it| self.reporters[it])
+    }
+
+    /// Whether too few are left for a proof, without those that are `gone` and the newcomers that still wait for their
+    /// copies. A write of the key reaches those at once.
+    pub fn is_hopeless(&self, gone: usize) -> bool {
+        let Some(full) = self.states.iter().find(|state| state.content != Content::Unknown) else {
+            return false;
+        };
+        let is_hollow = |state: &&KeyState| {
+            state.content == Content::Unknown
+                && state.stamp < full.stamp
+                && state.stamp.ballot.epoch == full.stamp.ballot.epoch
+        };
+        let (hollow, size) = (self.states.iter().filter(is_hollow).count(), usize::from(full.size));
+        hollow > 0 && hollow + gone + majority(size) > size
     }
 
     /// Whether there are reports enough for a proof, so that only their disagreement stands in its way.

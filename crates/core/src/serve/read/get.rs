@@ -6,14 +6,14 @@
 use std::time::Duration;
 
 use super::evidence::{Evidence, Finding};
-use crate::context::links::{Links, backoff};
+use crate::context::links::backoff;
 use crate::serve::agenda::Timed;
 use crate::serve::grants::Turn;
 use crate::serve::paths::{Fanout, Path};
 use crate::serve::search::{Candidate, Search};
 use crate::serve::{Env, paths};
 use crate::types::{Contact, Id, Mode, Neighbourhood, Record, Sender, Time, secs};
-use crate::wire::{Content, Read, Report, Route};
+use crate::wire::{Class, Content, Read, Report, Route};
 
 /// Duplicate reports must not each bring on another request for the record.
 const FETCHES_MAX: u8 = 2;
@@ -93,7 +93,12 @@ impl Get {
     }
 
     fn read(&self, len_max: u32) -> Read {
-        Read { assumed: self.search.assumed, len_max, have: self.evidence.have(), ..self.read }
+        let (have, want) = (self.evidence.have().map(|record| record.version), self.evidence.want());
+        Read { assumed: self.search.assumed, len_max, have, want, ..self.read }
+    }
+
+    pub fn last_record(&self) -> Option<&Record> {
+        self.evidence.have()
     }
 
     fn ask_first(&mut self, env: &mut Env) {
@@ -103,7 +108,9 @@ impl Get {
         let paths: Vec<Path> = members.iter().map(|member| member.path).collect();
         env.cx.modes.note(if paths.iter().all(|path| path.is_near) { Mode::NearGet } else { Mode::FarGet });
         let fanout = Fanout::over(&paths);
-        self.sources = members.iter().take(fanout.sources).map(Candidate::id).collect();
+        self.sources =
+            fanout.pick_sources(paths.len(), &mut env.cx.rng).map(|rank| members[rank].id()).collect();
+        self.read.is_far = fanout.is_far;
         self.state = State::Asking(fanout);
         self.ask(env, |rank, _| rank < fanout.asked);
         self.start_timeout(env);
@@ -232,11 +239,21 @@ impl Get {
                     && env.grants.take(self.read.id, laggard.id(), Turn::Again, env.cx.now)
                 {
                     self.prompted.push(laggard.id());
-                    let is_lacking = self.evidence.lacks_record();
+                    let is_lacking = self.evidence.lacks_record() || self.evidence.want().is_some();
                     let len_max = if is_lacking { env.cx.config.tuning.short_record_max } else { 0 };
                     env.cx.send(&laggard, self.read(len_max));
                 }
             }
+        }
+        let is_gone = |member: &&Candidate| {
+            let is_off = env.ring.dead_since(member.id()).is_some();
+            !member.has_answered && (is_off || env.cx.links.is_unresponsive(member.id(), env.cx.now))
+        };
+        if !self.has_asked_owner
+            && self.evidence.is_hopeless(self.search.nodes.iter().filter(is_gone).count())
+        {
+            self.has_asked_owner = true;
+            return Step::NeedsOwner;
         }
         let is_expected =
             |member: &Candidate| member.is_awaited && !env.cx.links.is_unresponsive(member.id(), env.cx.now);
@@ -265,15 +282,19 @@ impl Get {
             let is_holder = |id: &Id| self.evidence.holders(content).any(|holder| holder.id() == *id);
             let (mut sources, others): (Vec<Id>, Vec<Id>) =
                 self.search.nodes.iter().map(Candidate::id).partition(is_holder);
-            // If the holders have moved on, it takes a quorum's reports to prove what they send.
-            match is_short && !self.evidence.is_unanimous() {
-                true => sources.extend(others),
-                false => sources.truncate(if is_short { 2 } else { 1 }),
+            // The nearest members may have had it too. If none still does, it takes a quorum to prove what they send.
+            match (is_short && !self.evidence.is_unanimous(), fetches) {
+                (true, 0) => {
+                    sources = sources.into_iter().take(1).chain(others.into_iter().take(1)).collect()
+                }
+                (true, _) => sources.extend(others),
+                (false, _) => sources.truncate(if is_short { 2 } else { 1 }),
             }
             (self.state, self.sources) = (State::Fetching { fetches: fetches + 1 }, sources.clone());
             self.ask(env, |_, member| sources.contains(&member.id()));
         }
-        self.timeout_at = self.asked_at + self.search.timeout(env) + Links::transfer_time(2 * len as usize);
+        self.timeout_at =
+            self.asked_at + self.search.timeout(env) + env.cx.budget.transfer_time(2 * len as usize);
         Step::Waiting
     }
 
@@ -290,9 +311,11 @@ impl Get {
             self.start_timeout(env);
             return Step::Waiting;
         }
-        let (copies, len) =
-            (self.search.nodes.len().max(1), env.cx.config.tuning.short_record_max as usize / 2);
-        if env.cx.may_resend(&mut self.timeout_at, copies, len) { self.retry(env) } else { Step::Waiting }
+        if env.cx.has_room_or_defers(Class::Request, &mut self.timeout_at) {
+            self.retry(env)
+        } else {
+            Step::Waiting
+        }
     }
 
     /// Asks everyone again. From the second time the silent are also asked through relays, and from the third

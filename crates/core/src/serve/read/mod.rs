@@ -32,6 +32,9 @@ pub(super) struct Reads {
 impl Reads {
     /// Each read of the get is like `read`, which has its tag and key.
     pub fn begin(&mut self, env: &mut Env, read: Read, cached: Option<Record>) {
+        let latest =
+            self.earlier(read.id, read.tag).next_back().and_then(|tag| self.gets.get(tag)?.last_record());
+        let cached = latest.cloned().or(cached);
         if !env.cx.links.is_on_one_network() {
             self.by_key.insert((read.id, read.tag));
         }
@@ -39,7 +42,7 @@ impl Reads {
     }
 
     /// A key's gets with lower tags. The caller gives tags in the order in which their readers came.
-    fn earlier(&self, id: Id, tag: u64) -> impl Iterator<Item = u64> {
+    fn earlier(&self, id: Id, tag: u64) -> impl DoubleEndedIterator<Item = u64> {
         self.by_key.range((id, 0)..(id, tag)).map(|(_, tag)| *tag)
     }
 

@@ -5,7 +5,7 @@ use super::{Progress, Reads};
 use crate::serve::agenda::Timed;
 use crate::serve::bench::{Bench, TAG, key, node, record, report};
 use crate::types::{Boot, Record, Sender, Time, ms};
-use crate::wire::{Grant, Message, Read, Report, ToMember};
+use crate::wire::{Content, Grant, Message, Read, Report, ToMember};
 
 fn read(tag: u64) -> Read {
     Read::of_route(tag, key(), false)
@@ -79,6 +79,23 @@ fn a_disagreement_that_outlasts_two_retries_goes_to_the_owner_once() {
     assert_eq!(steps.iter().filter(|step| **step == Step::NeedsOwner).count(), 1);
     assert_eq!((&steps[0], get.state), (&Step::Waiting, State::Retrying));
     assert!(bench.sent().iter().any(|(_, message)| matches!(message, Message::Relay { .. })));
+}
+
+#[test]
+fn a_get_goes_to_the_owner_at_once_if_newcomers_and_the_dead_leave_no_quorum() {
+    for (is_one_dead, step) in [(false, Step::Waiting), (true, Step::NeedsOwner)] {
+        let (mut bench, mut get) = begin(Some(record(1)));
+        if is_one_dead {
+            bench.cx.links.note_unanswered(node(6).id(), Time(0));
+        }
+        hear(&mut bench, &mut get, &[0], 1);
+        let steps = [1, 2, 3].map(|seat| {
+            let mut hollow = report(seat, 0);
+            hollow.state.as_mut().unwrap().content = Content::Unknown;
+            get.handle_report(&mut bench.env(), &node(seat), hollow)
+        });
+        assert_eq!(steps, [Step::Waiting, Step::Waiting, step]);
+    }
 }
 
 #[test]
