@@ -5,7 +5,6 @@ use crate::context::routes::Routes;
 use crate::replica::archive::Archive;
 use crate::replica::disk::{Barrier, Disk};
 use crate::replica::marks::Marks;
-use crate::replica::outage::Outage;
 use crate::replica::transfer::pacer::Pacer;
 use crate::ring::Overlay;
 use crate::types::{Contact, Id, Mode, Peer, Span, kept};
@@ -19,7 +18,6 @@ pub(crate) struct Holdings {
     /// The routes that holders have announced to this node.
     pub announced: Routes,
     pacer: Pacer,
-    outage: Outage,
     /// Replies that show state which is not yet synced.
     withheld: Vec<(Barrier, Contact, Message)>,
 }
@@ -32,7 +30,6 @@ pub(crate) struct Env<'a> {
     pub marks: &'a mut Marks,
     pub announced: &'a mut Routes,
     pub pacer: &'a mut Pacer,
-    pub outage: &'a mut Outage,
     withheld: &'a mut Vec<(Barrier, Contact, Message)>,
 }
 
@@ -45,14 +42,13 @@ impl Holdings {
             marks: Marks::default(),
             announced: Routes::default(),
             pacer: Pacer::default(),
-            outage: Outage::default(),
             withheld: Vec::new(),
         }
     }
 
     pub fn env<'a>(&'a mut self, cx: &'a mut Context, ring: &'a mut Overlay) -> Env<'a> {
-        let Holdings { disk, archive, marks, announced, pacer, outage, withheld } = self;
-        Env { cx, ring, disk, archive, marks, announced, pacer, outage, withheld }
+        let Holdings { disk, archive, marks, announced, pacer, withheld } = self;
+        Env { cx, ring, disk, archive, marks, announced, pacer, withheld }
     }
 
     pub fn known_route(&self, cx: &Context, id: Id) -> Option<Route> {
@@ -104,7 +100,7 @@ impl Env<'_> {
     }
 
     pub fn is_in_outage(&self) -> bool {
-        self.outage.is_under_way(self.ring.known_peer_count(), &self.cx.config.tuning)
+        self.ring.weather().is_in_outage()
     }
 
     pub fn latest(&self, seat: &Peer) -> Peer {

@@ -11,7 +11,6 @@ pub(crate) mod founding;
 pub(crate) mod leave;
 mod marks;
 mod member;
-mod outage;
 mod owner;
 mod ranges;
 mod reads;

@@ -10,19 +10,24 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::brief::shorten;
 use super::env::Env;
 use super::seen::Seen;
 use super::signal::TICK;
+use super::table::Table;
 use super::view::View;
 use crate::context::Context;
-use crate::types::{Contact, Id, Mode, Peer, Sender, Span, Time, codec, ms, shard_of};
-use crate::wire::ring::{News, OverlayMessage, Spread};
+use crate::types::{Contact, Features, Id, Mode, Peer, Sender, Span, Time, codec, ms, shard_of};
+use crate::wire::ring::{Brief, News, OverlayMessage, Spread};
 
 const FANOUT: usize = 16;
 const DIGIT_BITS: u32 = FANOUT.ilog2();
 /// The length of a prefix that is a whole ID.
 const LEAF: u8 = (u128::BITS / DIGIT_BITS) as u8;
-const ATTEMPTS: usize = 6;
+/// Enough for a third of the ring to be gone unnoticed.
+const ATTEMPTS: usize = 10;
+/// Where there is only one node to try.
+const REPEATS: usize = 5;
 /// How far along the ring the next pick lies: enough to get past a row of one host's nodes.
 const STRIDE_MAX: usize = 32;
 /// After so many refusals a node must pass news on even if its table is not whole.
@@ -32,13 +37,11 @@ const BATCH_GAPS: [Duration; 2] = [ms(50), ms(150)];
 const LARGE_RING_BATCH_GAPS: [Duration; 2] = [ms(150), ms(400)];
 /// So that a message fits in one datagram.
 const BATCH_BYTES: usize = 1000;
-/// A head fans so many parts of a batch out itself, and hands each further one to another node of its sixteenth.
-/// The return of a region would otherwise fill its uplink for ten seconds.
+/// A head fans out as many parts of a batch as half of its uplink carries, up to this. The rest wait for the next
+/// batch if they are for the whole ring, and go to other nodes of its sixteenth if they are for that.
 const OWN_PARTS_MAX: usize = 3;
 const BATCHED_MAX: usize = 1 << 14;
 const DELIVERIES_MAX: usize = 1 << 12;
-/// So much news in a tick or two is a storm.
-const STORM: usize = 8;
 const GUESTS_MAX: usize = 32;
 
 /// A message that awaits its acknowledgement.
@@ -57,8 +60,6 @@ pub(super) struct Broadcast {
     batches: [(Vec<News>, Time); 2],
     deliveries: FxHashMap<u32, Delivery>,
     pub seen: Seen,
-    /// News heard in this tick and the last.
-    heard: [usize; 2],
     /// Gateways whose successor this node is. No table lists them, so it passes news on to them.
     guests: Vec<(Contact, Time)>,
 }
@@ -76,10 +77,59 @@ fn head(view: &View, id: Id, attempt: usize) -> Option<&Peer> {
     view.table.within(Span::new(Id(span.first.0 + offset), span.last)).flatten().next()
 }
 
-fn helper(cx: &mut Context, view: &View, span: Span) -> Option<Contact> {
-    let count: usize = view.table.within(span).map(<[Peer]>::len).sum();
-    let peer = view.table.within(span).flatten().nth(cx.rng.usize(..count.max(1)))?;
-    (!cx.is_me(peer)).then_some(peer.contact)
+/// Any other node of this one's sixteenth.
+fn helper<'a>(cx: &Context, view: &'a View, spread: &Spread, attempt: usize) -> Option<&'a Peer> {
+    let others = || view.table.within(prefix_span(cx.me.id(), 1)).flatten().filter(|peer| !cx.is_me(peer));
+    others().nth((spread.salt as usize + attempt * STRIDE_MAX + attempt) % others().count().max(1))
+}
+
+/// Cuts news into messages of one datagram each.
+fn parts(news: impl IntoIterator<Item = News>, digits: u8, must: bool) -> Vec<Spread> {
+    let (mut rest, mut parts) = (news.into_iter().peekable(), Vec::new());
+    while rest.peek().is_some() {
+        let mut bytes = 0;
+        let mut fits = |news: &News| {
+            let is_first = bytes == 0;
+            bytes += codec::encoded_len(news);
+            is_first || bytes <= BATCH_BYTES
+        };
+        let news = codec::Shared::new(std::iter::from_fn(|| rest.next_if(&mut fits)).collect::<Vec<_>>());
+        parts.push(Spread { salt: xxh3_64(&codec::encode(&news)) as u32, digits, must, news });
+    }
+    parts
+}
+
+/// For a node that may not read briefs. What can't be spelled out is left to the mending of tables.
+fn spelled_out(table: &Table, spread: Spread) -> Vec<Spread> {
+    if !spread.news.iter().any(|news| matches!(news, News::Brief(_))) {
+        return vec![spread];
+    }
+    let in_full = spread.news.iter().filter_map(|news| match news {
+        News::Brief(brief) => brief.spell_out(table),
+        _ => Some(news.clone()),
+    });
+    parts(in_full, spread.digits, spread.must)
+}
+
+/// Nodes that come back together would miss each other's news until their own has gone round. They get it unasked.
+fn tell_absent(env: &mut Env, spread: &Spread, span: Span) {
+    if spread.news.iter().any(|news| matches!(news, News::Brief(brief) if brief.is_return())) {
+        let absent = env.view.table.absent.within(span);
+        for absence in absent.filter(|it| !it.has_departed && it.peer.supports(Features::BRIEF_NEWS)) {
+            env.cx.send(
+                &absence.peer.contact,
+                OverlayMessage::Spread(0, Spread { digits: LEAF, ..spread.clone() }),
+            );
+        }
+    }
+}
+
+fn is_verdict(news: &News) -> bool {
+    match news {
+        News::Alive(_) => false,
+        News::Dead { departed, .. } => !departed,
+        News::Brief(brief) => !brief.is_return(),
+    }
 }
 
 fn may_gather(cx: &Context, view: &View) -> bool {
@@ -106,6 +156,10 @@ fn pick<'a>(
             let successors = &view.chord.successors;
             (successors.get(attempt).or(successors.first()), successors.len())
         }
+        // Its heads may have seen this news already, and handed it to the node that has now failed.
+        1 if view.is_ring_large(cx) && attempt > 0 && span.contains(cx.me.id()) => {
+            (helper(cx, view, spread, attempt).or(view.table.get(cx.me.id())), ATTEMPTS)
+        }
         1 if view.is_ring_large(cx) => (head(view, span.first, attempt), ATTEMPTS),
         digits => {
             let count: usize = view.table.within(span).map(<[Peer]>::len).sum();
@@ -117,17 +171,9 @@ fn pick<'a>(
 }
 
 impl Broadcast {
-    /// Says whether a storm has just ended. Its many dead or new nodes may have left holes in the trees.
-    pub fn tick(&mut self, now: Time) -> bool {
-        let has_calmed = self.heard[0] == 0 && self.heard[1] >= STORM;
-        self.heard = [0, self.heard[0]];
+    pub fn tick(&mut self, now: Time) {
         self.guests.retain(|(_, heard)| now - *heard < 4 * TICK);
         self.deliveries.shrink_to(2 * self.deliveries.len());
-        has_calmed
-    }
-
-    pub fn is_storming(&self) -> bool {
-        self.heard[0] + self.heard[1] >= STORM
     }
 
     pub fn note_guest(&mut self, guest: Contact, now: Time) {
@@ -150,10 +196,9 @@ impl Broadcast {
             match &news {
                 News::Alive(peer) => env.view.table.insert(peer, env.cx.now),
                 News::Dead { id, .. } => env.view.table.remove(*id, env.cx.now),
+                News::Brief(_) => {}
             }
-            if !(env.view.is_cut_off && matches!(news, News::Dead { departed: false, .. })) {
-                self.enqueue(env, 0, [news]);
-            }
+            self.enqueue(env, 0, [news]);
         }
     }
 
@@ -174,28 +219,30 @@ impl Broadcast {
         if batch.is_empty() || *at > env.cx.now {
             return;
         }
-        *at = env.cx.now + gaps[usize::from(digits)];
-        if gaps == LARGE_RING_BATCH_GAPS {
-            env.cx.modes.note(Mode::LargeRing);
+        let gap = gaps[usize::from(digits)];
+        *at = env.cx.now + gap;
+        // A witness on the smaller side of a cut may have had a lucky poll. Its head is unlikely to have had one too.
+        if digits == 0 && env.view.weather.is_cut_off {
+            batch.retain(|news| !is_verdict(news));
+        } else if digits == 0 && env.detector.is_polling() && batch.iter().any(is_verdict) {
+            return env.view.signals.wake_at(*at);
         }
-        let mut batch = std::mem::take(batch).into_iter().peekable();
-        for part in 0.. {
-            if batch.peek().is_none() {
-                break;
-            }
-            let mut bytes = 0;
-            let mut fits = |news: &News| {
-                let is_first = bytes == 0;
-                bytes += codec::encoded_len(news);
-                is_first || bytes <= BATCH_BYTES
-            };
-            let news =
-                codec::Shared::new(std::iter::from_fn(|| batch.next_if(&mut fits)).collect::<Vec<_>>());
-            let spread = Spread { salt: xxh3_64(&codec::encode(&news)) as u32, digits, must: false, news };
+        let (mut parts, mut own_parts) = (parts(std::mem::take(batch), digits, false), usize::MAX);
+        if env.view.is_ring_large(env.cx) {
+            env.cx.modes.note(Mode::LargeRing);
+            let bytes = env.cx.budget.rate() as f32 * gap.as_secs_f32() / 2.0;
+            own_parts = (bytes as usize / (FANOUT * BATCH_BYTES)).clamp(1, OWN_PARTS_MAX);
+        }
+        if digits == 0 && parts.len() > own_parts {
+            batch.extend(parts.drain(own_parts..).flat_map(|part| part.news.to_vec()));
+            env.view.signals.wake_at(*at);
+        }
+        for (part, spread) in parts.into_iter().enumerate() {
             let own = prefix_span(env.cx.me.id(), 1);
-            let is_surplus = digits == 1 && part >= OWN_PARTS_MAX && env.view.is_ring_large(env.cx);
-            if let Some(helper) = is_surplus.then(|| helper(env.cx, env.view, own)).flatten() {
-                self.send(env, spread, own, helper, 0);
+            if let Some(helper) =
+                (part >= own_parts).then(|| helper(env.cx, env.view, &spread, 1).cloned()).flatten()
+            {
+                self.send(env, spread, own, &helper, 1);
             } else if digits > 0 || (knows(env.view, Span::ALL) && may_gather(env.cx, env.view)) {
                 self.fan_out(env, &spread);
             } else {
@@ -213,9 +260,11 @@ impl Broadcast {
                 self.deliver(env, Spread { digits: LEAF, ..spread.clone() }, Span::point(id), 0);
             }
             for (guest, _) in &self.guests {
-                env.cx.send(guest, OverlayMessage::Spread(0, Spread { digits: LEAF, ..spread.clone() }));
+                for part in spelled_out(&env.view.table, Spread { digits: LEAF, ..spread.clone() }) {
+                    env.cx.send(guest, OverlayMessage::Spread(0, part));
+                }
             }
-            return;
+            return tell_absent(env, spread, span);
         }
         let longer = Spread { digits: spread.digits + 1, ..spread.clone() };
         let shift = u128::BITS - u32::from(longer.digits) * DIGIT_BITS;
@@ -233,21 +282,34 @@ impl Broadcast {
         if attempt >= ATTEMPTS {
             return;
         }
-        let (Some(to), count) = pick(env.cx, env.view, &spread, span, attempt) else { return };
-        let to = to.contact;
+        let (Some(to), count) = pick(env.cx, env.view, &spread, span, attempt) else {
+            return tell_absent(env, &spread, span);
+        };
+        if count == 1 && attempt >= REPEATS {
+            return;
+        }
+        let to = to.clone();
         spread.must = attempt + 1 >= count.min(REFUSALS + 1);
-        if to.key == env.cx.me.contact.key {
+        if env.cx.is_me(&to) {
             return self.carry_on(env, &spread);
         }
-        self.send(env, spread, span, to, attempt);
+        self.send(env, spread, span, &to, attempt);
     }
 
-    fn send(&mut self, env: &mut Env, spread: Spread, span: Span, to: Contact, attempt: usize) {
+    fn send(&mut self, env: &mut Env, spread: Spread, span: Span, to: &Peer, attempt: usize) {
+        if to.supports(Features::BRIEF_NEWS) {
+            return self.send_part(env, spread, span, to, attempt);
+        }
+        for part in spelled_out(&env.view.table, spread) {
+            self.send_part(env, part, span, to, attempt);
+        }
+    }
+
+    fn send_part(&mut self, env: &mut Env, spread: Spread, span: Span, to: &Peer, attempt: usize) {
         let number = env.cx.next_serial() as u32;
-        env.cx.send(&to, OverlayMessage::Spread(number, spread.clone()));
+        env.cx.send(&to.contact, OverlayMessage::Spread(number, spread.clone()));
         if self.deliveries.len() < DELIVERIES_MAX {
-            let due =
-                env.cx.now + env.cx.links.timeout(to.id()) * (1 + attempt as u32 / 2) + env.detector.lag();
+            let due = env.cx.now + env.cx.links.timeout_for(to) * (1 + attempt as u32 / 2) + env.own_delay();
             self.deliveries
                 .insert(number, Delivery { spread, span, to: to.id(), attempt, sent: env.cx.now, due });
             env.view.signals.wake_at(due);
@@ -259,7 +321,7 @@ impl Broadcast {
             || (spread.digits == 0 && env.view.is_ring_large(env.cx) && knows(env.view, Span::ALL))
         {
             // Several nodes may report one death, and they pick the same heads.
-            let is_new = |news: &&News| self.seen.is_new((spread.digits, codec::encode(news)));
+            let is_new = |news: &&News| self.seen.is_new((spread.digits, Brief::of(news)));
             let news: Vec<News> = spread.news.iter().filter(is_new).cloned().collect();
             self.enqueue(env, spread.digits, news);
             self.send_batch(env, spread.digits);
@@ -270,13 +332,49 @@ impl Broadcast {
 
     pub fn handle_spread(&mut self, env: &mut Env, from: &Sender, number: u32, mut spread: Spread) {
         spread.digits = spread.digits.min(LEAF);
-        let is_fit = knows(env.view, prefix_span(env.cx.me.id(), spread.digits)) && !env.cx.pace.is_swamped();
+        let is_fit = knows(env.view, prefix_span(env.cx.me.id(), spread.digits))
+            && !env.cx.pace.is_swamped()
+            && !env.is_uplink_full();
         let takes = spread.digits == LEAF || (env.view.table.is_enabled() && (spread.must || is_fit));
         env.cx.send(&from.contact, OverlayMessage::Spreading(number, takes));
-        self.heard[0] += spread.news.len();
-        spread.news.iter().for_each(|news| env.detector.hear_news(env.cx, env.view, news));
+        let heard = spread.news.clone();
+        if spread.digits <= 1 && env.view.is_ring_large(env.cx) && !env.view.table.is_capped() {
+            spread.news = codec::Shared::new(heard.iter().map(|news| shorten(env.view, news)).collect());
+        }
+        Broadcast::hear(env, from, &heard);
         if takes {
             self.carry_on(env, &spread);
+        }
+    }
+
+    fn hear(Env { cx, view, detector }: &mut Env, from: &Sender, heard: &[News]) {
+        view.weather.note_news(heard.len());
+        let mut unread = Vec::new();
+        for news in heard {
+            let News::Brief(brief) = news else {
+                detector.hear_news(cx, view, news);
+                continue;
+            };
+            match brief.spell_out(&view.table) {
+                Some(news) => detector.hear_news(cx, view, &news),
+                None if brief.is_return() || !view.table.is_whole(shard_of(brief.span().first)) => {
+                    unread.push(*brief)
+                }
+                None => {}
+            }
+        }
+        if !unread.is_empty() {
+            cx.send(&from.contact, OverlayMessage::Explain(unread));
+        }
+    }
+
+    pub fn handle_explain(env: &mut Env, from: &Sender, briefs: &[Brief]) {
+        for news in briefs
+            .iter()
+            .take(BATCH_BYTES / size_of::<Brief>())
+            .filter_map(|it| it.spell_out(&env.view.table))
+        {
+            env.cx.send(&from.contact, OverlayMessage::Tell(news));
         }
     }
 
@@ -293,10 +391,8 @@ impl Broadcast {
         let overdue: Vec<_> = self.deliveries.extract_if(|_, it| it.due <= env.cx.now).collect();
         for (_, delivery) in overdue {
             // A pick that has since been found dead isn't counted, or a row of the dead would use up all tries.
-            let attempt = delivery.attempt
-                + usize::from(
-                    !env.view.members.deaths.contains_key(&delivery.to) || delivery.spread.digits == 0,
-                );
+            let is_listed = env.view.table.get(delivery.to).is_some();
+            let attempt = delivery.attempt + usize::from(is_listed || delivery.spread.digits == 0);
             self.deliver(env, delivery.spread, delivery.span, attempt);
         }
         self.send_batch(env, 0);

@@ -15,6 +15,9 @@ use crate::context::Context;
 use crate::types::{Id, Peer, Sender, Time};
 use crate::wire::ring::{Echo, News, OverlayMessage, Role, Stabilize, State};
 
+/// Strangers' pings may take this part of the uplink.
+const STRANGERS_SHARE: u64 = 8;
+const PONG_LEN: u64 = 200;
 const TICKS_PER_CLEANUP: u32 = 4;
 const TICKS_PER_WIDENING: u32 = 20;
 
@@ -27,6 +30,8 @@ pub(super) struct Parts {
     locator: Locator,
     next_tick: Time,
     ticks: u32,
+    /// When the strangers' share of the uplink will have carried the answers that they were sent.
+    pongs_paid_at: Time,
 }
 
 impl Parts {
@@ -40,6 +45,7 @@ impl Parts {
             locator: Locator::new(cx),
             next_tick: cx.now + TICK * cx.rng.u32(1..=1000) / 1000,
             ticks: 0,
+            pongs_paid_at: cx.now,
         }
     }
 
@@ -52,6 +58,8 @@ impl Parts {
             env.detector.correct(env.cx, env.view, from);
         }
         match message {
+            M::Ping(_) if env.view.is_stranger(env.cx, from.id()) && !self.may_answer_stranger(env.cx) => {}
+            M::Compare(_) | M::Pull(_) | M::Explain(_) if env.is_uplink_full() => {}
             M::Ping(echo) => send_pong(env, from, echo),
             M::Pong(echo, peer, role) => self.handle_pong(env, from, echo, &peer, role),
             M::Stabilize(asked) => self.handle_stabilize(env, from, &asked),
@@ -64,6 +72,7 @@ impl Parts {
             M::Lookup(number, query) => self.lookups.handle_lookup(env, from, number, query),
             M::Taken(number, is_taken) => self.lookups.handle_taken(env, from, number, is_taken),
             M::Found { serial, hops, result } => self.lookups.handle_found(env, serial, hops, result),
+            M::Confirmed { serial, hops } => self.lookups.handle_confirmed(env, serial, hops),
             M::Check(echo, peer) => env.detector.handle_check(env.cx, env.view, from, echo, &peer),
             M::Report(echo, id, record) => {
                 env.detector.handle_report(env.cx, env.view, from, echo, id, record)
@@ -79,12 +88,24 @@ impl Parts {
             M::Twin(_) => {}
             M::Spread(number, spread) => self.broadcast.handle_spread(env, from, number, spread),
             M::Spreading(number, is_taken) => self.broadcast.handle_spreading(env, from, number, is_taken),
+            M::Explain(briefs) => Broadcast::handle_explain(env, from, &briefs),
             M::Compare(sums) => Sync::handle_compare(env, from, &sums),
             M::Sums(group, sums) => self.sync.handle_sums(env, from, group, &sums),
             M::Pull(pull) => Sync::handle_pull(env, from, pull),
             M::Part { serial, records, peers } => self.sync.handle_part(env, from, serial, records, &peers),
             M::Pulled(pulled) => self.sync.handle_pulled(env, pulled),
         }
+    }
+
+    /// Answers to pings go before all else, and the whole ring may miss one node at once.
+    fn may_answer_stranger(&mut self, cx: &Context) -> bool {
+        let has_room = self.pongs_paid_at <= cx.now + TICK;
+        if has_room {
+            let cost = Duration::from_secs(PONG_LEN * STRANGERS_SHARE)
+                / cx.budget.rate().clamp(1, u32::MAX.into()) as u32;
+            self.pongs_paid_at = self.pongs_paid_at.max(cx.now) + cost;
+        }
+        has_room
     }
 
     fn handle_pong(&mut self, env: &mut Env, from: &Sender, echo: Echo, peer: &Peer, role: Role) {
@@ -151,7 +172,7 @@ impl Parts {
         let table = &env.view.table;
         if table.is_enabled() {
             if env.view.chord.successors.iter().skip(1).any(|peer| table.get(peer.id()).is_none()) {
-                self.sync.refill(env, Vec::new());
+                self.sync.refill(env);
             }
             if env.view.chord.is_member() {
                 self.broadcast.announce(env, News::Alive(env.cx.me.clone()));
@@ -192,17 +213,19 @@ impl Parts {
 
     fn tick(&mut self, env: &mut Env) {
         (self.next_tick, self.ticks) = (env.cx.now + TICK, self.ticks.wrapping_add(1));
-        env.detector.tick(env.cx, env.view);
+        let (table, tuning) = (&mut env.view.table, &env.cx.config.tuning);
+        if env.view.weather.tick(table.len(), std::mem::take(&mut table.returns), env.cx.now, tuning) {
+            self.sync.hasten();
+        }
+        env.detector.tick(env.cx);
         self.identity.tick(env);
         env.view.chord.tick(env.cx, &mut env.view.signals);
         self.lookups.refresh_fingers(env);
         self.merge.tick(env);
-        self.locator.tick(env, self.broadcast.is_storming());
-        if self.broadcast.tick(env.cx.now) {
-            self.sync.hasten();
-        }
+        self.locator.tick(env);
+        self.broadcast.tick(env.cx.now);
         if env.view.table.is_enabled() {
-            self.sync.tick(env, self.broadcast.is_storming());
+            self.sync.tick(env);
         }
         if self.ticks.is_multiple_of(TICKS_PER_WIDENING) {
             env.view.table.widen();

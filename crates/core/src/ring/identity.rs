@@ -171,7 +171,7 @@ impl Identity {
         }
         // A refutation costs every node a message. A neighbour hears what the ring hears, but anyone else
         // may have been cut off, and has a ping to go by.
-        let is_credible = !env.view.is_ring_large(env.cx) || env.view.chord.is_next_to(from.id());
+        let is_credible = !env.view.is_stranger(env.cx, from.id());
         let held_dead = held_dead.filter(|incarnation| is_credible || *incarnation < env.cx.me.incarnation);
         let to_beat =
             held_dead.max(record.as_ref().filter(|it| it.boot != env.cx.me.boot).map(|it| it.incarnation));

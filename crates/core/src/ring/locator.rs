@@ -101,10 +101,11 @@ impl Locator {
         }
     }
 
-    pub fn tick(&mut self, Env { cx, view, .. }: &mut Env, is_storming: bool) {
+    pub fn tick(&mut self, Env { cx, view, .. }: &mut Env) {
         let is_placed = cx.me.position().is_some();
         // Until a node has a position its ranges are open to the loss of a region, so it doesn't wait for calm.
-        let must_wait = view.is_cut_off || is_too_busy(cx) || (is_placed && is_storming);
+        let must_wait =
+            view.weather.is_cut_off || is_too_busy(cx) || (is_placed && view.weather.is_storming());
         let has_ring =
             view.chord.successor().is_some() && (view.chord.predecessor.is_some() || view.chord.is_gateway);
         if !has_ring || must_wait || self.survey.is_some() {

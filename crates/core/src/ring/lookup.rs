@@ -12,7 +12,7 @@ use super::env::Env;
 use super::fingers::finger_target;
 use super::seen::Seen;
 use super::signal::{OverlayEvent, Signal};
-use crate::types::{Contact, Id, Neighbourhood, Peer, Sender, Time, ms, secs};
+use crate::types::{Contact, Id, Neighbourhood, Peer, Sender, Time, ms, record_hash, secs};
 use crate::wire::ring::{OverlayMessage, Query, Want};
 
 const LOOKUP_LIFE: Duration = secs(5);
@@ -41,6 +41,8 @@ pub(super) enum Purpose {
 struct Lookup {
     purpose: Purpose,
     target: Id,
+    /// What the table says. It is mostly right, and the owner then need not send it.
+    expected: Option<Neighbourhood>,
     attempts: u32,
     retry_at: Time,
     deadline: Time,
@@ -63,6 +65,11 @@ pub(super) struct Lookups {
     pub seen: Seen,
 }
 
+fn hash_of(found: &Neighbourhood) -> u32 {
+    found.successors.iter().map(record_hash).fold((found.predecessor.0 >> 64) as u64, u64::wrapping_add)
+        as u32
+}
+
 impl Lookups {
     pub fn has(&self, purpose: Purpose) -> bool {
         self.own.values().any(|lookup| lookup.purpose == purpose)
@@ -83,8 +90,17 @@ impl Lookups {
             return self.finish(env, purpose, None, 0);
         }
         let serial = env.cx.next_serial() as u32;
-        let lookup =
-            Lookup { purpose, target, attempts: 0, retry_at: env.cx.now, deadline: env.cx.now + LOOKUP_LIFE };
+        let expected = matches!(purpose, Purpose::Caller { .. } | Purpose::Place(_))
+            .then(|| env.view.guess(env.cx, target))
+            .flatten();
+        let lookup = Lookup {
+            purpose,
+            target,
+            expected,
+            attempts: 0,
+            retry_at: env.cx.now,
+            deadline: env.cx.now + LOOKUP_LIFE,
+        };
         self.own.insert(serial, lookup);
         self.attempt(env, serial, owner);
     }
@@ -110,7 +126,7 @@ impl Lookups {
         lookup.retry_at = lookup.deadline.min(env.cx.now + wait.min(RETRY_WAIT_MAX));
         env.view.signals.wake_at(lookup.retry_at);
         let (purpose, target, attempt) = (lookup.purpose, lookup.target, lookup.attempts);
-        let is_retry = attempt > 1;
+        let (is_retry, expected) = (attempt > 1, lookup.expected.as_ref().map(hash_of));
         let want = match purpose {
             Purpose::Caller { .. } | Purpose::FirstNodes => Want::Neighbourhood,
             Purpose::Finger(_) | Purpose::Record => Want::Owner,
@@ -124,8 +140,18 @@ impl Lookups {
                 Purpose::Place(_) => env.view.chord.successors.is_empty(),
                 Purpose::Finger(_) | Purpose::Record | Purpose::FirstNodes => true,
             };
-        let mut query =
-            Query { serial, target, want, hops: 0, past: false, asker: None, via: None, attempt, by_table };
+        let mut query = Query {
+            serial,
+            target,
+            want,
+            hops: 0,
+            past: false,
+            asker: None,
+            via: None,
+            attempt,
+            by_table,
+            expected,
+        };
         if let Purpose::Place(through) = purpose {
             query.via = is_retry.then_some(through);
             return self.send_hop(env, query, through, false, Vec::new());
@@ -168,7 +194,7 @@ impl Lookups {
         let seeker = query.asker.filter(|_| query.want == Want::Place).map(|asker| asker.id());
         let is_usable = |peer: &&Peer| !tried.contains(&peer.id()) && Some(peer.id()) != seeker;
         let usable = || env.view.chord.contacts().filter(is_usable);
-        let by_table = query.by_table && !env.view.is_cut_off;
+        let by_table = query.by_table && !env.view.weather.is_cut_off;
         let listed = by_table.then(|| env.view.table.clockwise(target).find(is_usable)).flatten();
         let first_after = usable().chain(listed).min_by_key(|peer| target.distance_to(peer.id()));
         let back = first_after.filter(|peer| target.distance_to(peer.id()) < target.distance_to(me));
@@ -188,7 +214,7 @@ impl Lookups {
         env.cx
             .send(&to, OverlayMessage::Lookup(number, Query { hops: query.hops + 1, past, ..query.clone() }));
         if self.hops.len() < LOOKUPS_MAX {
-            let due = env.cx.now + env.cx.links.timeout(to.id()) + env.detector.lag();
+            let due = env.cx.now + env.cx.links.timeout(to.id()) + env.own_delay();
             self.hops.insert(number, Hop { query, to, tried, sent: env.cx.now, due });
             env.view.signals.wake_at(due);
         }
@@ -200,7 +226,11 @@ impl Lookups {
         else {
             return self.handle_found(env, query.serial, query.hops, result);
         };
-        let found = OverlayMessage::Found { serial: query.serial, hops: query.hops, result };
+        let Query { serial, hops, expected, .. } = *query;
+        let found = match expected.is_some() && expected == result.as_ref().map(hash_of) {
+            true => OverlayMessage::Confirmed { serial, hops },
+            false => OverlayMessage::Found { serial, hops, result },
+        };
         if let Some(via) = query.via.filter(|via| via.key != env.cx.me.contact.key) {
             env.cx.send_via(&via, &asker, found.clone());
         }
@@ -244,13 +274,18 @@ impl Lookups {
     pub fn handle_found(&mut self, env: &mut Env, serial: u32, hops: u32, result: Option<Neighbourhood>) {
         let Some(lookup) = self.own.get_mut(&serial) else { return };
         let Some(found) = result.filter(|found| !found.successors.is_empty()) else {
-            lookup.retry_at = lookup.retry_at.min(env.cx.now + DEAD_END_PAUSE);
+            lookup.retry_at = lookup.retry_at.min(env.cx.now + DEAD_END_PAUSE * lookup.attempts);
             env.view.signals.wake_at(lookup.retry_at);
             return;
         };
         let purpose = lookup.purpose;
         self.own.remove(&serial);
         self.finish(env, purpose, Some(found), hops);
+    }
+
+    pub fn handle_confirmed(&mut self, env: &mut Env, serial: u32, hops: u32) {
+        let expected = self.own.get(&serial).and_then(|lookup| lookup.expected.clone());
+        self.handle_found(env, serial, hops, expected);
     }
 
     fn finish(&mut self, env: &mut Env, purpose: Purpose, result: Option<Neighbourhood>, hops: u32) {

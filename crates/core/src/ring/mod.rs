@@ -4,14 +4,16 @@
 //!
 //! | part | job |
 //! | --- | --- |
-//! | `chord`, `members`, `table` | Successors, predecessor and fingers; records and deaths; all peers |
-//! | `view` | Keeps those three in step, and answers questions |
+//! | `chord`, `members`, `table` | Successors, predecessor and fingers; records and deaths; all peers, and those `absent` |
+//! | `weather` | Whether the ring is in a storm, an outage, a cut or a reunion |
+//! | `view` | Keeps those in step, and answers questions |
 //! | `detector` | Tells a dead node from a slow one or a cut path |
-//! | `lookup`, `broadcast`, `sync`, `identity` | Finding an ID's successor; spreading news; mending the table; this node's record |
+//! | `lookup`, `broadcast`, `sync`, `identity` | Finding an ID's successor; spreading news, in `brief` where it can; mending the table; this node's record |
 //! | `merge`, `locator` | Joining and merging rings; this node's position |
 //! | `dispatch` | Gives each message, timer and signal to its part |
 
 mod absent;
+mod brief;
 mod broadcast;
 mod chord;
 mod detector;
@@ -32,6 +34,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod view;
+mod weather;
 
 use std::net::SocketAddr;
 use std::ops::Deref;

@@ -43,6 +43,8 @@ pub(super) struct Table {
     reach: usize,
     shared: Option<SharedRing>,
     pub absent: Absent,
+    /// How many absent nodes have been listed again, since this was last taken.
+    pub returns: usize,
 }
 
 impl Table {
@@ -57,6 +59,7 @@ impl Table {
             reach: if capacity == 0 { 0 } else { REACH_ALL },
             shared,
             absent: Absent::new(),
+            returns: 0,
         }
     }
 
@@ -153,7 +156,7 @@ impl Table {
         let is_listed = self.get(peer.id()) == Some(peer);
         if self.distance(shard_of(peer.id())) < self.reach && !is_listed {
             self.replace(peer.id(), Some(peer), now);
-            self.absent.remove(peer.id());
+            self.returns += usize::from(self.absent.remove(peer.id()));
             self.set_capacity(self.capacity);
         }
     }

@@ -16,9 +16,12 @@ impl Features {
     const SINCE_0_2: Features = Features(0b1_0011_1001);
     /// It passes on word that a key is hot.
     pub const HOT_WORD: Features = Features(1 << 13);
+    /// It reads news in brief.
+    pub const BRIEF_NEWS: Features = Features(1 << 12);
 
     /// All that this version has.
-    pub const CURRENT: Features = Features::all_of(&[Features::SINCE_0_2, Features::HOT_WORD]);
+    pub const CURRENT: Features =
+        Features::all_of(&[Features::BRIEF_NEWS, Features::SINCE_0_2, Features::HOT_WORD]);
 
     pub const fn all_of(list: &[Features]) -> Features {
         match list {

@@ -45,7 +45,9 @@ impl Message {
                 | Overlay::Correct { .. }
                 | Overlay::Twin(_),
             ) => Kind::Heartbeat,
-            Message::Overlay(Overlay::Lookup(..) | Overlay::Taken(..) | Overlay::Found { .. })
+            Message::Overlay(
+                Overlay::Lookup(..) | Overlay::Taken(..) | Overlay::Found { .. } | Overlay::Confirmed { .. },
+            )
             | Message::Entry(ToEntry::Report(Report { route: Some(_), .. })) => Kind::Route,
             Message::Overlay(_) => Kind::News,
             Message::Relay { .. } | Message::Relayed { .. } => Kind::Relay,

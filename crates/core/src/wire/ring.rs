@@ -92,6 +92,9 @@ pub struct Query {
     /// Whether hops may go by the peer table.
     #[n(8)]
     pub by_table: bool,
+    /// A hash of the answer that the asker expects.
+    #[n(9)]
+    pub expected: Option<u32>,
 }
 
 /// A change to who is on the ring.
@@ -109,7 +112,15 @@ pub enum News {
         #[n(2)]
         departed: bool,
     },
+    /// Only in a [`Spread`], and only to a node that reads it.
+    #[n(2)]
+    Brief(#[n(0)] Brief),
 }
+
+/// From the top: 32 bits of a node's ID, whether it is alive, the last byte of its incarnation, and a hash of the news.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Brief(#[n(0)] pub u64);
 
 /// News for every node whose ID starts as the receiver's does.
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -260,4 +271,15 @@ pub enum OverlayMessage {
     },
     #[n(21)]
     Pulled(#[n(0)] Pulled),
+    /// Asks for news in full, as the sender lacks the records that it refers to.
+    #[n(22)]
+    Explain(#[n(0)] Vec<Brief>),
+    /// In place of [`OverlayMessage::Found`], if the answer is the one expected.
+    #[n(23)]
+    Confirmed {
+        #[n(0)]
+        serial: u32,
+        #[n(1)]
+        hops: u32,
+    },
 }

@@ -251,7 +251,6 @@ impl Election {
             }
             self.remind_newcomers(env);
             self.bids.tidy(env.cx.now);
-            env.outage.note_ring_size(env.ring.known_peer_count(), env.cx.now, &env.cx.config.tuning);
         }
     }
 

@@ -82,7 +82,7 @@ impl Claim {
     /// How urgent it is to fill a member that lacks records.
     pub fn repair_priority(&self, env: &Env, ahead: usize) -> Priority {
         let members = self.members(env);
-        self.situation(env, &members).priority(ahead, true, env.outage.is_recent(env.cx.now))
+        self.situation(env, &members).priority(ahead, true, env.ring.weather().had_outage_lately())
     }
 
     fn members(&self, env: &Env) -> Vec<Member> {

@@ -17,7 +17,9 @@ use super::members::{DEATH_LIFE, Evidence};
 use super::signal::Signal;
 use super::view::View;
 use crate::context::Context;
+use crate::context::links::backoff;
 use crate::types::{Contact, Id, Peer, Sender, Time, ms, secs};
+use crate::wire::Class;
 use crate::wire::ring::{Echo, OverlayMessage};
 
 /// The least silence, beyond one timeout, that makes a verdict.
@@ -57,7 +59,7 @@ pub(super) struct Detector {
     resting: FxHashMap<Id, Time>,
     /// The nodes that answered last, newest first.
     answers: VecDeque<(Id, Time)>,
-    /// How late this node's timers have lately been: a measure of its machine's overload.
+    /// How late this node's timers or pings have lately been: a measure of its own overload.
     lag: Duration,
 }
 
@@ -74,6 +76,11 @@ impl Detector {
         self.answers.iter().find(|(answerer, _)| *answerer == id).map(|(_, at)| *at)
     }
 
+    /// Whether this node has yet to find out which side of a cut it is on, or is on the smaller one.
+    pub fn is_polling(&self) -> bool {
+        self.reach.next_timer() != Time::NEVER
+    }
+
     pub fn lag(&self) -> Duration {
         self.lag
     }
@@ -81,21 +88,25 @@ impl Detector {
     pub fn note_lateness(&mut self, lateness: Duration, now: Time) {
         self.lag = self.lag.max(lateness.min(LAG_MAX));
         if lateness > PAUSE {
-            for probe in self.running.values_mut() {
-                probe.since = now.min(probe.since + lateness);
-                probe.trial.iter_mut().for_each(|trial| trial.agreed.clear());
-            }
+            self.discount_silence(lateness, now);
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context, view: &mut View) {
+    /// So much of the silence so far may have been this node's own trouble.
+    fn discount_silence(&mut self, time: Duration, now: Time) {
+        for probe in self.running.values_mut() {
+            probe.since = now.min(probe.since + time);
+            probe.trial.iter_mut().for_each(|trial| trial.agreed.clear());
+        }
+    }
+
+    pub fn tick(&mut self, cx: &Context) {
         self.lag -= self.lag / 16;
         self.resting.retain(|_, until| *until > cx.now);
-        self.reach.tick(cx, view);
     }
 
     pub fn next_timer(&self) -> Time {
-        self.running.values().map(|probe| probe.next_ping).min().unwrap_or(Time::NEVER)
+        self.running.values().map(|probe| probe.next_ping).fold(self.reach.next_timer(), Time::min)
     }
 
     fn note_answerer(&mut self, id: Id, at: Time) {
@@ -247,6 +258,7 @@ impl Detector {
     }
 
     pub fn handle_timer(&mut self, cx: &mut Context, view: &mut View) {
+        self.lag = self.lag.max(cx.budget.wait(Class::Vital).min(LAG_MAX));
         let due = self.running.iter().filter(|(_, probe)| probe.next_ping <= cx.now);
         for id in due.map(|(id, _)| *id).collect::<Vec<_>>() {
             if let Some(mut probe) = self.running.remove(&id)
@@ -255,6 +267,7 @@ impl Detector {
                 self.running.insert(id, probe);
             }
         }
+        self.reach.handle_timer(cx, view, self.lag);
         self.probe_ahead(cx, view);
     }
 
@@ -282,6 +295,9 @@ impl Detector {
             }
             Some(Trial { reached: Some(_), .. }) => true,
             Some(trial) => {
+                if probe.pings > 0 {
+                    self.reach.is_sure(cx, view, probe.since);
+                }
                 let is_ripe = trial.rounds > 0 && cx.now >= judge_at;
                 let is_over = is_ripe && self.judge(cx, view, &probe.peer, trial, probe.since);
                 if !is_over && cx.now >= trial.next_ask {
@@ -294,7 +310,9 @@ impl Detector {
             let gap = (timeout + self.lag).max(PING_GAP_MIN * (probe.pings / 2 + 1));
             let gap = gap.min(PING_GAP_MAX.max(timeout / 2));
             let gap = if is_sending && probe.pings > 2 { gap.max(REST) } else { gap };
-            if probe.pinged_at.is_none_or(|at| cx.now - at >= gap / 2) {
+            // The whole ring may be missing this node at once. Its neighbours ping it for all.
+            let least_gap = if view.is_stranger(cx, id) { backoff(gap, probe.pings) } else { gap } / 2;
+            if probe.pinged_at.is_none_or(|at| cx.now - at >= least_gap) {
                 view.chord.echoes.ping(cx, &probe.peer.contact);
                 (probe.pings, probe.pinged_at) = (probe.pings + 1, Some(cx.now));
             }

@@ -1,85 +1,114 @@
-//! Whether this node is on the small side of a cut in a large ring.
+//! Whether this node is on the smaller side of a cut in a large ring, as pings of random nodes tell.
 //!
-//! From there nearly everyone looks dead. Verdicts that got out as the cut healed would each cost every node
-//! two broadcasts, so they are kept in, and the table is kept as it was for that day.
+//! From there nearly everyone looks dead. Verdicts that got out as the cut healed would drop live nodes from every
+//! table, so a verdict waits until answers lead silences by a margin that chance seldom gives the smaller side.
 
 use std::time::Duration;
 
 use crate::context::Context;
-use crate::ring::signal::Signal;
+use crate::ring::signal::{Signal, TICK};
 use crate::ring::view::View;
-use crate::types::{Id, Time, secs};
+use crate::types::{Id, Time, ms, secs};
 
-/// An answer makes up for two silences, so the line is at a third of the ring.
-const ANSWER_WEIGHT: u32 = 2;
-const SILENCES_MAX: u32 = 10;
-const SAMPLES: usize = 4;
+const LEAD_TO_BE_SURE: i32 = 8;
+const LEAD_WHEN_CUT_OFF: i32 = -12;
+const SAMPLES: usize = 16;
+const SAMPLES_WHEN_CUT_OFF: usize = 4;
+const ROUND_MIN: Duration = ms(500);
 const SURE_TIME: Duration = secs(1);
+/// After so long the rest of the ring is taken to be lost for good. Waiting spares news, whose cost grows with the ring.
+const WAIT_PER_NODE: Duration = ms(100);
+const WAIT_MAX: Duration = secs(300);
 
 #[derive(Default)]
 pub(super) struct Reach {
-    silences: u32,
-    /// The random nodes that were pinged last, and have yet to answer.
-    samples: Vec<Id>,
-    sampled_at: Time,
+    poll: Option<Poll>,
+    /// A silence that began before this needs no poll.
     sure_until: Time,
 }
 
+struct Poll {
+    began: Time,
+    /// Answers less silences.
+    lead: i32,
+    was_behind: bool,
+    /// The nodes that have yet to answer, and when they count as silent.
+    awaited: Vec<Id>,
+    due: Time,
+}
+
 impl Reach {
-    pub fn is_in_doubt(&self, view: &View) -> bool {
-        self.silences > 0 && !view.is_cut_off
+    /// Whether this node knows which side it has been on since then. If not, it finds out.
+    pub fn is_sure(&mut self, cx: &mut Context, view: &mut View, since: Time) -> bool {
+        let is_sure = !view.is_ring_large(cx) || view.weather.is_cut_off || since < self.sure_until;
+        if !is_sure && self.poll.is_none() {
+            self.poll =
+                Some(Poll { began: cx.now, lead: 0, was_behind: false, awaited: Vec::new(), due: cx.now });
+            view.signals.wake_at(cx.now);
+        }
+        is_sure
     }
 
-    /// A verdict may be due soon. Two answers from random nodes end the doubt before then.
-    pub fn doubt(&mut self, cx: &mut Context, view: &mut View) {
-        if view.is_ring_large(cx) && self.silences == 0 && cx.now >= self.sure_until {
-            self.silences = 2 * ANSWER_WEIGHT;
-            self.sample(cx, view, SAMPLES);
-        }
+    pub fn next_timer(&self) -> Time {
+        self.poll.as_ref().map_or(Time::NEVER, |poll| poll.due)
     }
 
-    pub fn note_answer(&mut self, cx: &mut Context, view: &mut View, from: Id) {
-        if self.samples.extract_if(.., |id| *id == from).count() == 0 {
-            return;
+    /// Says whether a cut may just have healed.
+    pub fn note_answer(&mut self, cx: &mut Context, view: &mut View, from: Id) -> bool {
+        let Some(poll) = &mut self.poll else { return false };
+        let answers = poll.awaited.extract_if(.., |id| *id == from).count();
+        poll.lead += answers as i32;
+        if poll.lead - poll.awaited.len() as i32 >= LEAD_TO_BE_SURE {
+            let was_behind = poll.was_behind;
+            if self.conclude(view, cx.now + SURE_TIME) {
+                view.weather.begin_reunion();
+                // The rest of the ring holds this node dead, and would be slow to notice it again.
+                view.signals.raise(Signal::CalledDead(cx.me.incarnation));
+            }
+            return was_behind;
         }
-        self.silences = self.silences.saturating_sub(ANSWER_WEIGHT);
-        if self.silences > 0 {
+        if poll.awaited.is_empty() {
             // The end of a cut is then known in a few round trips.
-            return self.sample(cx, view, view.is_cut_off.into());
+            poll.due = cx.now;
+            view.signals.wake_at(cx.now);
         }
-        self.samples.clear();
-        self.sure_until = cx.now + SURE_TIME;
-        if std::mem::take(&mut view.is_cut_off) {
-            view.members.forget_verdicts();
-            // The rest of the ring holds this node dead, and would be slow to notice it again.
-            view.signals.raise(Signal::CalledDead(cx.me.incarnation));
-        }
+        false
     }
 
-    /// Dropping a silent sample now and then ends the cut in hours, if the rest of the ring never returns.
-    pub fn tick(&mut self, cx: &mut Context, view: &mut View) {
-        if self.silences == 0 || cx.now - self.sampled_at < cx.links.stranger_timeout() {
+    /// Says whether this node was cut off. If so, its verdicts have not reached the table, and are tried anew.
+    fn conclude(&mut self, view: &mut View, sure_until: Time) -> bool {
+        *self = Reach { poll: None, sure_until };
+        if view.weather.is_cut_off {
+            view.members.forget_verdicts();
+        }
+        std::mem::take(&mut view.weather.is_cut_off)
+    }
+
+    pub fn handle_timer(&mut self, cx: &mut Context, view: &mut View, lag: Duration) {
+        let Some(poll) = self.poll.as_mut().filter(|poll| poll.due <= cx.now) else { return };
+        let wait = WAIT_MAX.min(WAIT_PER_NODE * view.table.len() as u32);
+        if cx.now - poll.began > wait {
+            if self.conclude(view, cx.now + wait.max(SURE_TIME)) && view.chord.successors.is_empty() {
+                view.table.clear();
+            }
             return;
         }
-        let silent = std::mem::take(&mut self.samples);
-        self.silences = SILENCES_MAX.min(self.silences + silent.len() as u32);
-        view.is_cut_off |= self.silences == SILENCES_MAX;
-        if let Some(id) = silent.first().filter(|_| view.is_cut_off) {
-            view.table.remove(*id, cx.now);
-        }
-        if view.table.len() < SAMPLES {
-            (*self, view.is_cut_off) = (Reach::default(), false);
-        } else {
-            self.sample(cx, view, SAMPLES);
-        }
-    }
-
-    fn sample(&mut self, cx: &mut Context, view: &mut View, count: usize) {
+        let silences = std::mem::take(&mut poll.awaited).len();
+        poll.lead = LEAD_WHEN_CUT_OFF.max(poll.lead - silences as i32);
+        poll.was_behind |= poll.lead < 0;
+        view.weather.is_cut_off |= poll.lead == LEAD_WHEN_CUT_OFF;
+        let (count, least_gap) = match view.weather.is_cut_off && silences > 0 {
+            true => (SAMPLES_WHEN_CUT_OFF, TICK),
+            false => (SAMPLES, ROUND_MIN),
+        };
+        poll.due = cx.now + least_gap.max(cx.links.stranger_timeout() + lag);
         for _ in 0..count {
-            self.sampled_at = cx.now;
-            if let Some(peer) = view.table.random(&mut cx.rng).filter(|peer| peer.id() != cx.me.id()) {
-                self.samples.push(peer.id());
-                view.chord.echoes.ping(cx, &peer.contact);
+            match view.table.random(&mut cx.rng).filter(|peer| !cx.is_me(peer)) {
+                Some(peer) => {
+                    poll.awaited.push(peer.id());
+                    view.chord.echoes.ping(cx, &peer.contact);
+                }
+                None => poll.lead += 1,
             }
         }
     }

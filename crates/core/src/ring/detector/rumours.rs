@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::ring::members::Evidence;
 use crate::ring::signal::Signal;
 use crate::ring::view::View;
-use crate::types::{Peer, Sender, ms};
+use crate::types::{Peer, Sender, Time, ms};
 use crate::wire::ring::{News, OverlayMessage, Role};
 
 /// No true verdict is reached this soon after the node last answered.
@@ -21,6 +21,7 @@ impl Detector {
                     view.chord.consider(cx, &peer);
                 }
             }
+            News::Brief(_) => {}
             News::Dead { id, incarnation, .. } if id == cx.me.id() => {
                 view.signals.raise(Signal::CalledDead(incarnation))
             }
@@ -49,7 +50,7 @@ impl Detector {
         let record = known.filter(|known| known.boot != from.boot).cloned();
         let is_same_run = known.is_some() && record.is_none();
         let death = view.members.deaths.get(&from.id()).filter(|death| match death.evidence {
-            Evidence::Witnessed => !view.is_cut_off,
+            Evidence::Witnessed => !view.weather.is_cut_off,
             Evidence::Unwitnessed => false,
             Evidence::Departed => !is_same_run,
         });
@@ -78,7 +79,9 @@ impl Detector {
         peer: &Peer,
         role: Role,
     ) -> Option<Peer> {
-        self.reach.note_answer(cx, view, from.id());
+        if self.reach.note_answer(cx, view, from.id()) {
+            self.discount_silence(cx.now - Time(0), cx.now);
+        }
         if role == Role::Gateway {
             let incarnation = view.record(from.id())?.incarnation;
             view.declare_dead(cx, from.id(), incarnation, Evidence::Departed);

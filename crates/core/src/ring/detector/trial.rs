@@ -29,6 +29,13 @@ pub(super) struct Trial {
     pub reached: Option<(Contact, Time)>,
 }
 
+fn give_up(cx: &mut Context, view: &mut View, peer: &Peer) {
+    match view.weather.is_cut_off {
+        true => view.hold_dead(cx, peer.id(), peer.incarnation, Evidence::Unwitnessed),
+        false => view.declare_dead(cx, peer.id(), peer.incarnation, Evidence::Unwitnessed),
+    }
+}
+
 impl Detector {
     /// Says whether the trial is over.
     pub(super) fn judge(
@@ -54,8 +61,12 @@ impl Detector {
         if view.members.is_dead(peer) {
             return is_proven || is_long;
         }
-        if is_proven && self.reach.is_in_doubt(view) && cx.now - since < 2 * LONG_PATIENCE {
+        if is_proven && !self.reach.is_sure(cx, view, since) && cx.now - since < 2 * LONG_PATIENCE {
             return false;
+        }
+        if is_proven && (view.weather.is_cut_off || view.is_stranger(cx, peer.id())) {
+            view.hold_dead(cx, peer.id(), peer.incarnation, Evidence::Witnessed);
+            return true;
         }
         if is_proven {
             let news = News::Dead { id: peer.id(), incarnation: peer.incarnation, departed: false };
@@ -72,7 +83,7 @@ impl Detector {
         let has_company = self.answers.front().is_some_and(|(_, at)| cx.now - *at < LONG_PATIENCE);
         let is_alone = trial.asked.is_empty() || (is_long && !has_company);
         if is_alone {
-            view.declare_dead(cx, peer.id(), peer.incarnation, Evidence::Unwitnessed);
+            give_up(cx, view, peer);
             if !trial.asked.is_empty() {
                 self.isolate(cx, view);
             }
@@ -89,7 +100,6 @@ impl Detector {
     ) {
         trial.rounds += 1;
         let elsewhere = trial.agreed.iter().filter(|witness| !witness.shares_host(&cx.me)).count();
-        self.reach.doubt(cx, view);
         // Each witness pings too, and a node that is only slow would never catch up with them all.
         let rounds = (trial.asked.len() / WITNESSES).saturating_sub(1) as u32;
         let rounds = if view.is_ring_large(cx) { trial.rounds.saturating_sub(2) } else { rounds };
@@ -99,7 +109,10 @@ impl Detector {
             return;
         }
         let mut witnesses = Vec::new();
-        if view.is_ring_large(cx) && !view.is_cut_off && (trial.rounds <= 2 || 2 * elsewhere >= WITNESSES) {
+        if view.is_ring_large(cx)
+            && !view.weather.is_cut_off
+            && (trial.rounds <= 2 || 2 * elsewhere >= WITNESSES)
+        {
             witnesses = self.usual_witnesses(cx, view, peer);
         }
         if witnesses.len() < WITNESSES {
@@ -163,10 +176,12 @@ impl Detector {
         contacts.sort_by_key(|peer| peer.id().distance_to(cx.me.id()));
         for peer in contacts {
             view.signals.raise(Signal::NeighbourLost(peer.contact));
-            view.declare_dead(cx, peer.id(), peer.incarnation, Evidence::Unwitnessed);
+            give_up(cx, view, &peer);
         }
         self.answers.clear();
         view.chord.floor = None;
-        view.table.clear();
+        if !view.weather.is_cut_off {
+            view.table.clear();
+        }
     }
 }

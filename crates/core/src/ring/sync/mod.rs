@@ -34,18 +34,11 @@ const HASTY_ROUNDS: u32 = 6;
 const QUIET: Duration = secs(3);
 /// So many contacts missing from the table show that it was made in another ring.
 const UNLISTED_MIN: usize = 3;
-const MERGING_TIME: Duration = secs(10);
 /// Ticks that a successor may be missing from the table before this node announces it.
 const UNLISTED_TICKS: u32 = 3;
 /// An announcement costs every node a record. While many tables are behind, as after a cut, repeating it would
 /// only keep them busy. So a node rests this long, for each node of the ring, before it makes another.
 const ANNOUNCING_REST_PER_NODE: Duration = ms(10);
-/// A table that has quickly grown by this part of itself has met nodes that other tables may still lack.
-const SURGE_SHARE: usize = 32;
-/// A smaller table is mended in a round or two.
-const OUTNUMBERED_TABLE_MIN: usize = 256;
-const SURGE_MIN: usize = 32;
-const KEEPING_TIME: Duration = secs(30);
 
 #[derive(Default)]
 pub(super) struct Sync {
@@ -67,25 +60,14 @@ pub(super) struct Sync {
     undisputed: usize,
     /// How many more than the least number of shards a round may pull.
     breadth: usize,
-    /// Until then two tables are being made one, so an entry needs only one partner's word, and none is dropped.
-    merging_until: Time,
     /// The near successors that the table lacks, and for how many ticks it has.
     unlisted: Vec<(Id, u32)>,
     /// Others' tables are capped, so a shard has to be pulled from a node near it.
     has_met_cap: bool,
-    is_storming: bool,
-    /// For how many ticks the table has lacked most of the successors.
-    outnumbered_ticks: u32,
-    /// The nodes to fill the table from, if those that it lists are likely to lack the same.
-    sources: Vec<Contact>,
     /// The successors that this node has announced for being unlisted, and when it may again.
     vouched: Vec<(Id, Time)>,
     /// The same for itself.
     refute_after: Time,
-    /// The table's least size lately.
-    recent_len: usize,
-    /// Until then an entry needs only one partner's word and none is dropped, but rounds keep their breadth.
-    keeping_until: Time,
 }
 
 /// Zero for a shard that isn't whole.
@@ -107,6 +89,10 @@ impl Sync {
         self.hasty_rounds = HASTY_ROUNDS;
     }
 
+    fn is_hasty(&self, env: &Env) -> bool {
+        self.hasty_rounds > 0 && !env.view.weather.is_storming()
+    }
+
     fn note_mended(&mut self) {
         self.breadth = SHARDS.min(self.breadth + 4);
         self.hasten();
@@ -117,7 +103,7 @@ impl Sync {
         if self.disputes.len() >= DISPUTES_MAX && !self.disputes.contains_key(&id) {
             return 0;
         }
-        self.hasty_rounds = self.hasty_rounds.max(1);
+        self.hasty_rounds = self.hasty_rounds.max(ROUNDS_TO_DROP);
         let (round, count) = self.disputes.entry(id).or_default();
         *count += u32::from(std::mem::replace(round, self.round) != self.round);
         *count
@@ -142,18 +128,15 @@ impl Sync {
         listed.map(|peer| peer.contact).or_else(|| env.view.chord.random_contact(&mut env.cx.rng))
     }
 
-    pub fn tick(&mut self, env: &mut Env, is_storming: bool) {
-        self.is_storming = is_storming;
+    pub fn tick(&mut self, env: &mut Env) {
         self.vouch_for_gap(env);
-        self.note_growth(env);
         self.round_ticks += 1;
-        // In a storm, tables differ mostly by news that is on its way.
-        let is_hasty = self.hasty_rounds > 0 && !self.is_storming;
+        let is_hasty = self.is_hasty(env);
         if !self.is_settled && (is_hasty || self.round_ticks >= SETTLE_TICKS) {
             self.is_settled = true;
             self.differing.retain(|shard| is_hasty || env.cx.now - env.view.table.changed(*shard) > QUIET);
         }
-        let is_due = (is_hasty || self.round_ticks >= ROUND_TICKS) && !env.view.is_cut_off;
+        let is_due = (is_hasty || self.round_ticks >= ROUND_TICKS) && !env.view.weather.is_cut_off;
         if is_due && self.is_settled && self.differing.is_empty() {
             self.begin_round(is_hasty);
             self.partner = Sync::random_peer(env);
@@ -162,21 +145,6 @@ impl Sync {
             }
         }
         self.start_pulls(env);
-    }
-
-    /// The majority still lacks nodes that have just returned, so for a while its word drops nobody.
-    fn note_growth(&mut self, env: &Env) {
-        let len = env.view.table.len();
-        let is_filling = (0..=u8::MAX).any(|shard| env.view.table.is_filling(shard));
-        if !is_filling {
-            self.sources = Vec::new();
-        }
-        if self.recent_len == 0 || is_filling || !env.view.is_ring_large(env.cx) {
-            self.recent_len = len;
-        } else if len >= self.recent_len + SURGE_MIN.max(len / SURGE_SHARE) {
-            (self.recent_len, self.keeping_until) = (len, env.cx.now + KEEPING_TIME);
-        }
-        self.recent_len = len.min(self.recent_len + 1 + len / 4096);
     }
 
     /// The ring is the authority: each node sees to it that its near successors are in the table. The first alone
@@ -189,23 +157,9 @@ impl Sync {
             env.view.table.is_whole(shard_of(peer.id())) && env.view.table.get(peer.id()).is_none()
         };
         if env.view.chord.contacts().filter(is_unlisted).count() >= UNLISTED_MIN {
-            self.merging_until = env.cx.now + MERGING_TIME;
+            env.view.weather.begin_reunion();
             self.hasten();
         }
-        let successors = &env.view.chord.successors;
-        let strangers: Vec<Contact> =
-            successors.iter().filter(is_unlisted).map(|peer| peer.contact).collect();
-        if env.view.table.len() >= OUTNUMBERED_TABLE_MIN
-            && strangers.len() > UNBROKEN.max(successors.len() / 2)
-        {
-            // This node was on the small side of a cut. The ring knows those nodes, and needs no word of them.
-            self.outnumbered_ticks += 1;
-            if self.outnumbered_ticks > UNLISTED_TICKS {
-                self.refill(env, strangers);
-            }
-            return env.detector.probe_ahead(env.cx, env.view);
-        }
-        self.outnumbered_ticks = 0;
         self.vouched.retain(|(_, until)| *until > env.cx.now);
         let before = std::mem::take(&mut self.unlisted);
         for (place, peer) in
@@ -240,7 +194,8 @@ impl Sync {
         }
         let sums: Vec<u32> = shard_sums(&env.view.table, group).collect();
         for (shard, (mine, theirs)) in (group * GROUP_LEN..=u8::MAX).zip(sums.into_iter().zip(theirs)) {
-            let has_room = env.cx.now < self.merging_until || self.undisputed < BREADTH_MIN + self.breadth;
+            let is_cheap = env.view.weather.is_reuniting() && !env.view.is_ring_large(env.cx);
+            let has_room = is_cheap || self.undisputed < BREADTH_MIN + self.breadth;
             let is_disputed = self.disputed.contains(&shard);
             let differs = mine != *theirs && mine != 0 && *theirs != 0;
             if differs && (has_room || is_disputed) && !self.differing.contains(&shard) {
@@ -262,10 +217,11 @@ impl Sync {
             // The partner has another version, which is not to lack it.
             self.disputes.insert(id, (self.round, 0));
         }
-        let is_trusted = is_far_behind
-            || env.cx.now < self.merging_until.max(self.keeping_until)
-            || id == from.id()
-            || !env.view.table.is_whole(shard_of(id));
+        let is_trusted = match env.view.table.absent.get(id) {
+            Some(absence) => absence.peer.incarnation < peer.incarnation,
+            None => is_far_behind || env.view.weather.is_reuniting(),
+        };
+        let is_trusted = is_trusted || id == from.id() || !env.view.table.is_whole(shard_of(id));
         if is_known || is_trusted || self.dispute(id) >= ROUNDS_TO_ADD {
             self.mend(env, peer);
         }
@@ -279,7 +235,7 @@ impl Sync {
         // Others have had time to hear of this death, so it may be one that never was.
         // After a cut, every table would ping every node that has returned.
         if env.view.dead_since(peer.id()).is_some_and(|since| env.cx.now - since > QUIET)
-            && env.cx.now >= self.keeping_until
+            && !(env.view.weather.is_reuniting() && env.view.is_ring_large(env.cx))
             && env.detector.may_ping(peer.id(), 0, env.cx.now)
         {
             env.view.chord.echoes.ping(env.cx, &peer.contact);
@@ -293,8 +249,7 @@ impl Sync {
         let lacked =
             env.view.table.shard(shard).iter().filter(|peer| unknown.contains(&short_hash(peer, serial)));
         for id in lacked.map(|peer| peer.id()).collect::<Vec<_>>() {
-            if (env.cx.now < self.merging_until.max(self.keeping_until) && id != env.cx.me.id())
-                || self.dispute(id) < ROUNDS_TO_DROP
+            if (env.view.weather.is_reuniting() && id != env.cx.me.id()) || self.dispute(id) < ROUNDS_TO_DROP
             {
                 continue;
             }
@@ -310,10 +265,9 @@ impl Sync {
     }
 
     /// The table lacks nodes that this one has just met: it has joined a ring that it didn't know.
-    pub fn refill(&mut self, env: &mut Env, sources: Vec<Contact>) {
+    pub fn refill(&mut self, env: &mut Env) {
         (0..=u8::MAX).for_each(|shard| env.view.table.set_whole(shard, false));
-        let keeping_until = if sources.is_empty() { env.cx.now } else { env.cx.now + KEEPING_TIME };
-        *self = Sync { sources, keeping_until, ..Sync::default() };
+        *self = Sync::default();
         self.start_pulls(env);
     }
 }

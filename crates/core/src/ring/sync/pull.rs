@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 
-use super::{MERGING_TIME, Sync};
+use super::Sync;
 use crate::ring::env::Env;
 use crate::types::{Contact, Peer, SHARDS, Sender, Time, ms, record_hash, shard_of};
 use crate::wire::ring::{OverlayMessage, Pull, Pulled};
@@ -16,7 +16,6 @@ const PULL_GAP: Duration = ms(60);
 const REFUSAL_PAUSE: Duration = ms(250);
 /// After so many refusals in a row no table is likely to be whole, as when the whole ring has restarted.
 const REFUSALS_MAX: u32 = 10;
-const SOURCE_TIMEOUTS_MAX: u32 = 4;
 const MISSES_MAX: u32 = 40;
 const CAPPED_DRAWS: usize = 8;
 /// A reply goes on to the next shard while it has fewer records than this.
@@ -62,9 +61,6 @@ impl Sync {
     }
 
     fn source_of(&self, env: &mut Env, shard: u8) -> Option<Contact> {
-        if !self.sources.is_empty() && self.lanes.iter().all(|lane| lane.timeouts < SOURCE_TIMEOUTS_MAX) {
-            return env.cx.rng.choice(&self.sources).copied();
-        }
         let draws = if self.has_met_cap { CAPPED_DRAWS } else { 1 };
         let gap = |peer: &Contact| (shard_of(peer.id()).wrapping_sub(shard) as i8).unsigned_abs();
         (0..draws).filter_map(|_| Sync::random_peer(env)).min_by_key(gap)
@@ -72,7 +68,7 @@ impl Sync {
 
     /// Starts a pull in each idle lane that has shards to fill or mend.
     pub fn start_pulls(&mut self, env: &mut Env) {
-        let may_mend = self.is_settled || (self.hasty_rounds > 0 && !self.is_storming);
+        let may_mend = self.is_settled || self.is_hasty(env);
         for lane in 0..LANES {
             if self.lanes[lane].due.is_some_and(|due| due > env.cx.now) {
                 continue;
@@ -115,7 +111,7 @@ impl Sync {
             lane.due = Some(
                 env.cx.now
                     + (2 << (lane.timeouts / 2).min(2)) * env.cx.links.timeout(source.id())
-                    + env.detector.lag(),
+                    + env.own_delay(),
             );
         }
         env.view.signals.wake_at(self.next_timer());
@@ -172,7 +168,7 @@ impl Sync {
         let pause = REFUSAL_PAUSE * (1 + lane.misses / 2);
         // While nothing may be dropped, a partner that only lacks records has nothing to teach.
         let is_futile =
-            end.records == 0 && env.cx.now < self.keeping_until && env.view.table.is_whole(*shards.start());
+            end.records == 0 && env.view.weather.is_reuniting() && env.view.table.is_whole(*shards.start());
         let gap = if is_futile { REFUSAL_PAUSE } else { PULL_GAP };
         let due = if end.last.is_some() { env.cx.now.max(sent + gap) } else { env.cx.now + pause };
         (lane.due, lane.timeouts) = (Some(due), 0);
@@ -187,7 +183,7 @@ impl Sync {
             for peer in env.view.chord.contacts().cloned().collect::<Vec<_>>() {
                 env.view.list(env.cx, &peer);
             }
-            self.merging_until = env.cx.now + MERGING_TIME;
+            env.view.weather.begin_reunion();
             self.hasten();
         }
         for shard in *shards.start()..=last.min(*shards.end()) {

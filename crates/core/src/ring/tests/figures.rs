@@ -6,7 +6,7 @@ use std::time::Duration;
 use ringkeep_wan::Wan;
 
 use super::mean_hops;
-use super::net::Net;
+use super::net::{Net, flat};
 use crate::types::{ms, secs};
 
 const NODES: usize = 20_000;
@@ -146,9 +146,9 @@ fn a_storm_of_joins() {
 fn a_tenth_cut_off_for_two_minutes() {
     let mut net = Net::settled(5, UNCAPPED, 5000);
     net.run(secs(5));
-    net.paths = Box::new(|from, to| super::net::flat(from, to).filter(|_| (from < 500) == (to < 500)));
+    net.paths = Box::new(|from, to| flat(from, to).filter(|_| (from < 500) == (to < 500)));
     print_upkeep(&mut net, "5000 nodes, during the cut", 120, |_, _| {});
-    net.paths = Box::new(super::net::flat);
+    net.paths = Box::new(flat);
     print_spread(&mut net, "  after it");
 }
 
@@ -180,32 +180,43 @@ fn positions_from_nothing() {
     }
 }
 
+/// `RING_CUT` gives the nodes, the percentage that is cut off, and for how many seconds.
 #[test]
 #[ignore = "a measurement"]
-fn a_region_cut_off_for_half_a_minute() {
-    let (wan, count) = (network(), 2500);
-    let mut net = Net::settled(6, UNCAPPED, count);
-    use_wan(&mut net);
+fn a_region_goes_and_returns() {
+    let plan = std::env::var("RING_CUT").unwrap_or("20000 26 90".into());
+    let plan: Vec<usize> = plan.split(' ').map(|word| word.parse().expect("a number")).collect();
+    let (count, region, length) = (plan[0], plan[0] * plan[1] / 100, plan[2]);
+    let mut net = Net::settled(1, UNCAPPED, count);
     net.run(secs(5));
-    let is_out: Vec<bool> = (0..count).map(|process| region_of(&wan, process) == 0).collect();
-    let (whole, sides) = (std::mem::replace(&mut net.paths, Box::new(super::net::flat)), is_out.clone());
-    net.paths = Box::new(move |from, to| whole(from, to).filter(|_| sides[from] == sides[to]));
-    print_upkeep(&mut net, "during the cut", 30, |_, _| {});
-    use_wan(&mut net);
-    for period in 0..10 {
-        let known = |side: bool| {
-            let nodes = net.nodes.iter().zip(&is_out).filter(|(_, is_out)| **is_out == side);
-            let mut lacked: Vec<usize> = nodes.map(|(node, _)| count - node.overlay.table.len()).collect();
-            lacked.sort_unstable();
-            format!("{} or {}", lacked[lacked.len() / 2], lacked[lacked.len() * 99 / 100])
+    let before = net.ring();
+    net.paths = Box::new(move |from, to| flat(from, to).filter(|_| (from < region) == (to < region)));
+    let mut total = 0;
+    for second in 1..=length + 60 {
+        net.nodes.iter_mut().for_each(|node| node.bytes_sent = 0);
+        net.kinds = Some(Default::default());
+        net.run(secs(1));
+        let sent = net.nodes.iter().map(|node| node.bytes_sent).sum::<usize>() / count;
+        total += sent;
+        let listed = |nodes: &[super::net::Process]| {
+            let mut lens: Vec<usize> = nodes.iter().map(|node| node.overlay.table.len()).collect();
+            lens.sort_unstable();
+            [lens[lens.len() / 100], lens[lens.len() / 2], lens[lens.len() * 99 / 100]]
         };
-        let raised: u64 = net.ring().iter().map(|peer| peer.incarnation - 1).sum();
-        let label = format!(
-            "{} s: tables lack {} inside, {} outside; {raised} new records",
-            3 * period,
-            known(true),
-            known(false)
+        let mut kinds: Vec<_> =
+            net.kinds.iter().flatten().map(|(kind, bytes)| (bytes / count, kind)).collect();
+        kinds.sort_unstable_by(|a, b| b.cmp(a));
+        let refuted = net.ring().iter().zip(&before).filter(|(now, before)| now != before).count();
+        let cut_off = net.nodes.iter().filter(|node| node.overlay.weather.is_cut_off).count();
+        println!(
+            "{second} s: inside {:?}, outside {:?}; {cut_off} cut off, {refuted} refuted, {} wrong; {sent} B, {total} in all; {:?}",
+            listed(&net.nodes[..region]),
+            listed(&net.nodes[region..]),
+            net.wrong_tables(),
+            &kinds[..kinds.len().min(5)],
         );
-        print_upkeep(&mut net, &label, 3, |_, _| {});
+        if second == length {
+            (net.paths, total) = (Box::new(flat), 0);
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Stories about the ring. Each runs by fingers alone, and again with the peer table.
 
+mod absence;
 mod figures;
 mod net;
 mod positions;

@@ -13,12 +13,15 @@ use crate::ring::selection::Selection;
 use crate::ring::table::Table;
 use crate::ring::{Overlay, OverlayEvent};
 use crate::types::{
-    Boot, Contact, Id, Neighbourhood, NodeKey, Peer, PeerInfo, Sender, SharedRing, Time, ms, record_hash,
+    Boot, Contact, Features, Id, Neighbourhood, NodeKey, Peer, PeerInfo, Sender, SharedRing, Time, ms,
+    record_hash,
 };
 use crate::wire::Message;
+use crate::wire::ring::{News, OverlayMessage};
 
 /// IP and UDP headers, and the transport's envelope.
 const DATAGRAM_OVERHEAD: usize = 75;
+const KINDS_SAMPLING: u64 = 16;
 const DATAGRAM_PAYLOAD: usize = 1200;
 
 pub struct Process {
@@ -47,6 +50,8 @@ pub struct Net {
     pub rng: fastrand::Rng,
     /// By tag: the answer, its hops and when it came.
     pub found: BTreeMap<u64, (Option<Neighbourhood>, u32, Time)>,
+    /// If set, the bytes sent are counted here by the kind of message.
+    pub kinds: Option<BTreeMap<String, usize>>,
     /// Timers have no parcel.
     queue: BinaryHeap<Reverse<(Time, usize, Option<u64>)>>,
     parcels: FxHashMap<u64, (Sender, NodeKey, Vec<Message>)>,
@@ -77,6 +82,7 @@ impl Net {
             shared_ring: None,
             rng: fastrand::Rng::with_seed(seed),
             found: BTreeMap::new(),
+            kinds: None,
             queue: BinaryHeap::new(),
             parcels: FxHashMap::default(),
             parcels_sent: 0,
@@ -85,8 +91,18 @@ impl Net {
 
     /// A ring that starts out converged.
     pub fn settled(seed: u64, table_capacity: usize, count: usize) -> Net {
+        Net::settled_with(seed, table_capacity, count, |_, _| {})
+    }
+
+    pub fn settled_with(
+        seed: u64,
+        table_capacity: usize,
+        count: usize,
+        edit: impl Fn(usize, &mut PeerInfo),
+    ) -> Net {
         let mut net = Net::new(seed, table_capacity);
-        let configs: Vec<Config> = (0..count).map(|index| net.config(index)).collect();
+        let mut configs: Vec<Config> = (0..count).map(|index| net.config(index)).collect();
+        configs.iter_mut().enumerate().for_each(|(index, config)| edit(index, &mut config.me));
         net.shared_ring = Some(SharedRing::new(configs.iter().map(|it| Peer::new(it.me.clone())).collect()));
         for config in configs {
             net.start(Config { shared_ring: net.shared_ring.clone(), ..config }, Vec::new(), false);
@@ -184,6 +200,17 @@ impl Net {
             let len: usize = messages.iter().map(crate::types::codec::encoded_len).sum();
             node.datagrams_sent += len.div_ceil(DATAGRAM_PAYLOAD);
             node.bytes_sent += len + len.div_ceil(DATAGRAM_PAYLOAD) * DATAGRAM_OVERHEAD;
+            if let Some(kinds) =
+                self.kinds.as_mut().filter(|_| self.parcels_sent.is_multiple_of(KINDS_SAMPLING))
+            {
+                for message in &messages {
+                    let text = format!("{message:?}");
+                    let kind =
+                        text.trim_start_matches("Overlay(").split(|it: char| !it.is_alphabetic()).next();
+                    let bytes = KINDS_SAMPLING as usize * crate::types::codec::encoded_len(message);
+                    *kinds.entry(kind.unwrap_or_default().into()).or_default() += bytes;
+                }
+            }
             let target = index_of(to.addr);
             if let Some(delay) = (self.paths)(index, target).filter(|_| self.rng.f64() >= self.loss) {
                 self.parcels_sent += 1;
@@ -340,6 +367,12 @@ pub fn truth(ring: &[Peer], id: Id) -> Neighbourhood {
 /// What a node does with a message before its overlay sees it.
 fn deliver(overlay: &mut Overlay, cx: &mut Context, from: &Sender, message: Message) {
     match message {
+        Message::Overlay(OverlayMessage::Spread(_, spread))
+            if !cx.me.supports(Features::BRIEF_NEWS)
+                && spread.news.iter().any(|it| matches!(it, News::Brief(_))) =>
+        {
+            panic!("release 0.2.0 would skip this message")
+        }
         Message::Overlay(message) => overlay.handle_message(cx, from, message),
         Message::Relay { to, message } => cx.send_direct(&to, Message::Relayed { from: *from, message }),
         Message::Relayed { from: origin, message } => {

@@ -9,6 +9,7 @@ use super::members::{DEATH_LIFE, Evidence, Members};
 use super::selection::Selection;
 use super::signal::{OverlayEvent, Signal, Signals};
 use super::table::Table;
+use super::weather::Weather;
 use crate::context::Context;
 use crate::types::{Id, Peer, Sender, Time};
 use crate::wire::ring::{OverlayMessage, State};
@@ -21,8 +22,7 @@ pub(crate) struct View {
     pub(super) table: Table,
     /// It may list nodes that died while this one was held dead.
     pub(super) table_is_stale_until: Time,
-    /// On the small side of a cut in a large ring.
-    pub(super) is_cut_off: bool,
+    pub(super) weather: Weather,
     pub(super) signals: Signals,
 }
 
@@ -34,7 +34,7 @@ impl View {
             members: Members::default(),
             table: Table::new(cx.me.id(), cx.config.table_capacity, cx.config.shared_ring.clone()),
             table_is_stale_until: cx.now,
-            is_cut_off: false,
+            weather: Weather::default(),
             signals: Signals::new(),
         }
     }
@@ -65,9 +65,13 @@ impl View {
         (0..=u8::MAX).for_each(|shard| self.table.set_whole(shard, true));
     }
 
-    /// A cut shrinks the table, and not the ring.
     pub(super) fn is_ring_large(&self, cx: &Context) -> bool {
-        self.table.len() >= cx.config.tuning.large_ring_min || self.is_cut_off
+        self.table.len().max(self.weather.size()) >= cx.config.tuning.large_ring_min
+    }
+
+    /// Whether a node's life is for its neighbours to judge, and not for this one.
+    pub(super) fn is_stranger(&self, cx: &Context, id: Id) -> bool {
+        self.is_ring_large(cx) && !self.chord.is_close(id)
     }
 
     /// For an answer from a peer that came at random, unlike the successor.
@@ -146,14 +150,19 @@ impl View {
     }
 
     pub(super) fn declare_dead(&mut self, cx: &mut Context, id: Id, incarnation: u64, evidence: Evidence) {
+        self.table.remove(id, cx.now);
+        if evidence == Evidence::Departed {
+            self.table.absent.note_departure(id);
+        }
+        self.hold_dead(cx, id, incarnation, evidence);
+    }
+
+    /// Has no more to do with a node, but leaves it in the table.
+    pub(super) fn hold_dead(&mut self, cx: &mut Context, id: Id, incarnation: u64, evidence: Evidence) {
         if self.members.note_death(id, incarnation, evidence, cx.now) {
             self.signals.report(OverlayEvent::Lost);
             self.signals.raise(Signal::Settled(id));
             cx.links.clear_detour(id);
-            self.table.remove(id, cx.now);
-            if evidence == Evidence::Departed {
-                self.table.absent.note_departure(id);
-            }
             self.chord.drop_neighbour(cx, &mut self.signals, id, evidence == Evidence::Departed);
         }
     }

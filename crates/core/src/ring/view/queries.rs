@@ -4,6 +4,7 @@ use super::View;
 use crate::context::Context;
 use crate::ring::members::Evidence;
 use crate::ring::table::Directory;
+use crate::ring::weather::Weather;
 use crate::types::{Contact, Id, Intake, Lost, Neighbourhood, Peer, Span, Time};
 
 /// So that a status stays short.
@@ -71,10 +72,8 @@ impl View {
 
     /// From memory, if this node believes that it knows every node there. Called for each request.
     pub fn guess(&self, cx: &Context, id: Id) -> Option<Neighbourhood> {
-        self.chord.neighbourhood_of(cx, id).or_else(|| self.chord.guess_in_small_ring(cx, id)).or_else(|| {
-            let table = Some(&self.table).filter(|_| !self.is_cut_off)?;
-            table.neighbourhood(id, cx.config.replicas, self.chord.open_hosts)
-        })
+        let listed = || self.table.neighbourhood(id, cx.config.replicas, self.chord.open_hosts);
+        self.chord.neighbourhood_of(cx, id).or_else(|| self.chord.guess_in_small_ring(cx, id)).or_else(listed)
     }
 
     /// The newest record of a live node, if there is one.
@@ -89,6 +88,7 @@ impl View {
     pub fn is_watching(&self, id: Id, now: Time) -> bool {
         let mut neighbours = self.chord.successors.iter().chain(&self.chord.predecessor);
         now >= self.table_is_stale_until
+            && !self.weather.is_cut_off
             && !self.table.is_capped()
             && self.table.clockwise(id).next().is_some_and(|peer| peer.id() == id)
             || neighbours.any(|peer| peer.id() == id)
@@ -112,6 +112,10 @@ impl View {
             }
         };
         since.filter(|_| !peer.intake.is_closed())
+    }
+
+    pub fn weather(&self) -> &Weather {
+        &self.weather
     }
 
     /// The latest nodes that have gone and are not back, and how many there are. Those that left for good aren't lost.

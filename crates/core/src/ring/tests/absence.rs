@@ -1,0 +1,137 @@
+//! Stories of large rings from which many nodes go at once, most of them to come back.
+
+use super::net::{Net, flat};
+use crate::types::{Features, Id, Peer, PeerInfo, codec, ms, secs};
+
+const UNCAPPED: usize = 100_000;
+const NODES: usize = 2000;
+/// The processes below this index are a region.
+const REGION: usize = NODES * 3 / 10;
+
+fn large_ring(seed: u64) -> Net {
+    let mut net = Net::settled(seed, UNCAPPED, NODES);
+    net.run(secs(3));
+    net
+}
+
+fn cut_region(net: &mut Net) {
+    net.paths = Box::new(|from, to| flat(from, to).filter(|_| (from < REGION) == (to < REGION)));
+}
+
+fn tables_are_right(net: &Net) -> bool {
+    net.wrong_tables() == 0
+}
+
+/// Heals the cut, and gives the mean of the bytes that nodes send until every table is right.
+fn heal(net: &mut Net, limit: u64) -> usize {
+    net.nodes.iter_mut().for_each(|node| node.bytes_sent = 0);
+    net.paths = Box::new(flat);
+    let took = net.run_until(secs(limit), tables_are_right);
+    let mean = net.nodes.iter().map(|node| node.bytes_sent).sum::<usize>() / net.nodes.len();
+    println!("right after {took:?}, and {mean} bytes from each node");
+    net.run_until(secs(10), Net::is_converged);
+    mean
+}
+
+#[test]
+fn a_region_returns_for_less_than_its_records_and_nobody_else_is_dropped() {
+    for (seed, length) in [(1, 3), (2, 8), (3, 40)] {
+        let mut net = large_ring(seed);
+        let others: Vec<Peer> = (REGION..NODES).map(|index| net.peer(index)).collect();
+        cut_region(&mut net);
+        net.run(secs(length));
+        assert!(net.nodes[..REGION].iter().all(|node| node.overlay.guess(&node.cx, Id::MIN).is_some()));
+        if length >= 8 {
+            let known = net.nodes[REGION..].iter().map(|node| node.overlay.known_peer_count());
+            assert!(known.filter(|count| *count > others.len() + REGION / 50).count() < NODES / 50);
+        }
+        let bytes = heal(&mut net, 25);
+        assert!(bytes < REGION * codec::encoded_len(&net.peer(0)) * 2, "{bytes}");
+        let refuted = (REGION..NODES).filter(|index| net.peer(*index) != others[index - REGION]).count();
+        assert!(refuted < NODES / 100, "{refuted} after {length} s");
+    }
+}
+
+#[test]
+fn a_region_returns_after_it_has_given_the_rest_up() {
+    let mut net = large_ring(4);
+    cut_region(&mut net);
+    net.run_until(secs(300), |net| net.nodes[0].overlay.known_peer_count() == REGION);
+    heal(&mut net, 60);
+}
+
+#[test]
+fn tables_recover_when_two_thirds_are_lost_for_good() {
+    let mut net = large_ring(5);
+    (NODES / 3..NODES).for_each(|index| net.nodes[index].is_up = false);
+    net.run(secs(30));
+    net.look_up(&net.members(), true);
+    println!("right after {:?}", net.run_until(secs(240), tables_are_right));
+}
+
+#[test]
+fn tables_are_rebuilt_when_every_node_restarts_at_once() {
+    let mut net = large_ring(6);
+    net.shared_ring = None;
+    (0..NODES).for_each(|index| _ = net.rerun(index, index));
+    net.run(secs(30));
+    net.look_up(&net.members(), true);
+    println!("right after {:?}", net.run_until(secs(60), tables_are_right));
+}
+
+#[test]
+fn a_node_whose_line_drops_keeps_its_table() {
+    let mut net = large_ring(7);
+    net.paths = Box::new(|from, to| flat(from, to).filter(|_| from != 0 && to != 0));
+    net.run(secs(60));
+    assert_eq!(net.nodes[0].overlay.table.len(), NODES);
+    let (lost, count) = net.nodes[1].overlay.lost(net.now);
+    assert_eq!((&lost[0].peer, lost[0].has_shut_down, count), (&net.peer(0), false, 1));
+    heal(&mut net, 10);
+    assert_eq!(net.nodes[1].overlay.lost(net.now).1, 0);
+}
+
+#[test]
+fn an_absent_node_is_forgotten_after_an_hour() {
+    let mut net = Net::settled(8, UNCAPPED, 10);
+    net.with(0, |overlay, cx| overlay.depart(cx));
+    net.run(secs(1));
+    net.nodes[0].is_up = false;
+    let shut_down_since = |net: &Net| net.nodes[1].overlay.shut_down_since(&net.peer(0));
+    net.run(secs(3500));
+    assert!(shut_down_since(&net).is_some());
+    net.run(secs(200));
+    assert_eq!((shut_down_since(&net), net.nodes[1].overlay.table.absent.len()), (None, 0));
+}
+
+#[test]
+fn news_in_brief_reaches_nodes_that_do_not_read_it_or_lack_the_record() {
+    let mut net = Net::settled_with(9, UNCAPPED, NODES, |index, me: &mut PeerInfo| {
+        if let Some(profile) = me.profile.as_mut().filter(|_| index % 3 == 0) {
+            profile.features.0 &= !Features::BRIEF_NEWS.0;
+        }
+    });
+    net.run(secs(3));
+    net.paths = Box::new(|from, to| flat(from, to).filter(|_| from >= 20 && to >= 20));
+    net.run(secs(5));
+    assert!(net.nodes[20..].iter().all(|node| node.overlay.known_peer_count() == NODES - 20));
+    let newcomer = net.join(Some(100), |_| {});
+    net.run(secs(25));
+    net.paths = Box::new(flat);
+    net.run(ms(4000));
+    assert_eq!(net.nodes[newcomer].overlay.known_peer_count(), NODES + 1);
+    assert!(net.wrong_tables() < NODES / 50);
+}
+
+#[test]
+fn an_owner_that_all_look_up_sends_little_to_those_that_knew_the_answer() {
+    let mut net = large_ring(10);
+    let (owner, before) = (net.peer(0), net.nodes[0].bytes_sent);
+    for asker in 1..NODES {
+        net.with(asker, |overlay, cx| overlay.lookup(cx, asker as u64, owner.id(), false));
+    }
+    net.run_until(secs(5), |net| net.found.len() == NODES - 1);
+    let truth = super::net::truth(&net.ring(), owner.id());
+    assert!(net.found.values().all(|(found, ..)| found.as_ref() == Some(&truth)));
+    assert!(net.nodes[0].bytes_sent - before < 130 * NODES);
+}

@@ -1,0 +1,106 @@
+//! The state of the ring as a whole, as this node sees it. Every part that acts differently in trouble asks here.
+
+use std::time::Duration;
+
+use crate::types::{Time, Tuning, ms, secs};
+
+/// So much news in a tick or two is a storm.
+const STORM: usize = 8;
+/// A loss is taken to be for good after one to two of these.
+const PERIOD: Duration = secs(5 * 60);
+const AFTERMATH: Duration = secs(60);
+/// The loss of this part of the ring is an outage.
+const OUTAGE_SHARE: usize = 16;
+/// The return of this part within a few seconds is a reunion.
+const REUNION_SHARE: usize = 128;
+const REUNION_MIN: Duration = secs(10);
+const REUNION_PER_NODE: Duration = ms(1);
+
+#[derive(Default)]
+pub(crate) struct Weather {
+    /// Of the last tick.
+    now: Time,
+    /// News heard in this tick and the last.
+    heard: [usize; 2],
+    /// The most nodes that the table has listed in this period and the last.
+    peaks: [usize; 2],
+    period_began: Time,
+    is_in_outage: bool,
+    aftermath_until: Time,
+    /// Absent nodes that have come back lately.
+    returns: usize,
+    reunion_until: Time,
+    /// On the smaller side of a cut in a large ring. The table is then kept as it was, for the day that it heals.
+    pub(super) is_cut_off: bool,
+}
+
+impl Weather {
+    /// Says whether a storm has just ended. Its many dead or new nodes may have left holes in the trees.
+    pub(super) fn tick(&mut self, listed: usize, returns: usize, now: Time, tuning: &Tuning) -> bool {
+        self.now = now;
+        if now - self.period_began > PERIOD {
+            (self.peaks, self.period_began) = ([0, self.peaks[0]], now);
+        }
+        self.peaks[0] = self.peaks[0].max(listed);
+        self.is_in_outage = self.size() - listed >= tuning.outage_nodes_min.max(self.size() / OUTAGE_SHARE);
+        if self.is_in_outage {
+            self.aftermath_until = now + AFTERMATH;
+        }
+        self.returns = self.returns * 3 / 4 + returns;
+        if self.returns >= STORM.max(self.size() / REUNION_SHARE) {
+            self.begin_reunion();
+        }
+        let has_calmed = self.heard[0] == 0 && self.heard[1] >= STORM;
+        self.heard = [0, self.heard[0]];
+        has_calmed
+    }
+
+    pub(super) fn note_news(&mut self, count: usize) {
+        self.heard[0] += count;
+    }
+
+    pub(super) fn begin_reunion(&mut self) {
+        self.reunion_until = self.now + REUNION_MIN + REUNION_PER_NODE * self.size() as u32;
+    }
+
+    /// An outage or a cut shrinks the table, and not the ring.
+    pub(super) fn size(&self) -> usize {
+        self.peaks[0].max(self.peaks[1])
+    }
+
+    /// Tables differ mostly by news that is on its way.
+    pub(super) fn is_storming(&self) -> bool {
+        self.heard[0] + self.heard[1] >= STORM
+    }
+
+    /// Many nodes have just come back, or two rings have met. That a table lacks a node then says nothing.
+    pub(super) fn is_reuniting(&self) -> bool {
+        self.now < self.reunion_until
+    }
+
+    /// So many nodes are gone, as with a region or a provider, that they are likely to come back together.
+    pub fn is_in_outage(&self) -> bool {
+        self.is_in_outage
+    }
+
+    /// Whether one is under way, or nodes that have just come back may yet take their seats again.
+    pub fn had_outage_lately(&self) -> bool {
+        self.now < self.aftermath_until
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_outage_is_a_large_share_and_ends_when_it_has_lasted_ten_minutes() {
+        let mut weather = Weather::default();
+        let mut is_in_outage = |listed, minute: u64| {
+            weather.tick(listed, 0, Time(0) + secs(minute * 60), &Tuning::default());
+            weather.is_in_outage()
+        };
+        assert!(!is_in_outage(20_000, 0) && !is_in_outage(19_500, 0));
+        assert!((5..=12).contains(&(0..200).take_while(|minute| is_in_outage(15_000, *minute)).count()));
+    }
+}
