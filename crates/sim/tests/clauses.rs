@@ -84,7 +84,7 @@ fn a_reply_to_an_earlier_fetch_does_not_undo_a_write() -> Checked {
         assert!(ring.put(1, &key)?.is_ok());
         isolate(&mut ring, &[1]);
         // Machine 2 must be the one that claims.
-        ring.world.snare([0], is!(Election(Opinion { .. })));
+        ring.world.snare([0], is!(Election(Opinion { .. }) | Owner(Reply { reply: Promised { .. }, .. })));
         ring.world.snare([2], is!(Owner(Reply { reply: Fetched { .. }, .. })));
         ring.await_snared(2)
     };
