@@ -74,7 +74,8 @@ A dropped copy, a wipe, an old disk and a rival owner in every order did not fin
 had one put, and could never have failed: blank members report nothing to readers, so a revived roster shows only by taking a second write.
 
 Seeds may now put an old disk beside any number of blank or lost ones, and a blackout takes a backup just before its writes. Of 8,000 seeds, 1,404 reached an old disk
-in a bare majority, and 349 an excused seat. The stricter rule also exposed a vote that had been lost unseen: an owner seated itself under a boot that its stalled disk had not
+in a bare majority, and 349 an excused seat. With the old rule put back, 2 of 1,500 seeds give a wrong answer, and 189 need an operator; under the new one, about 400 do.
+The stricter rule also exposed a vote that had been lost unseen: an owner seated itself under a boot that its stalled disk had not
 recorded, so a plain crash left it blank. It now waits for that batch.
 
 ## Telling the operator
