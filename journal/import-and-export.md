@@ -56,3 +56,33 @@ On six quiet cores the same setup gave 13,200 a second once under way, so half o
 the cap's place. A batch spent 0.3 s on the path and 0.6 s in the node, so a third of the window was never in the node that it protected. Nor did it
 protect it from two imports. The limit of 12,288 is now the node's, for all batches together, and the import's cap is twice that. One run
 each, of 400,000 records: 33.9 s before, and 22.7 s after (21,400 a second once under way).
+
+## Not flooding the gateway
+
+Through a gateway on 10 Mbit/s with no delay, 25,000 records of 561 bytes took 1,265 bytes each on the wire. The router dropped a fifth of
+the packets, and the gateway's gets took 0.64 s. There were two causes.
+
+- Each short write goes twice, to hide a loss. That suits a lone write, and doubles a bulk load. A node with many writes open now sends no spare.
+- The window began at 512 records, which is 0.3 s of that uplink. So the best wait already held a queue, and the window settled at twice that.
+  It now begins at 32, and the allowance is 50 ms, where it was 100.
+
+Together they gave 729 bytes a record, and 2% of packets dropped. The window by itself, on 12 nodes of release 0.2.0 with emulated `wan.json`,
+R = 7 and 8,000 records of 500 bytes (two runs each, on a busy machine):
+
+| first window | records a second | median get through the same node |
+| --- | --- | --- |
+| 512 | 511, 504 | 405, 541 ms |
+| 32 | 561, 560 | 231, 239 ms |
+
+## Memory that a file or a listing can ask for
+
+A compressed file names its own window: up to 4 GiB in xz, which was granted, and 2 GiB in zstd, which was refused with no cure. Both now get
+128 MiB, which covers every preset, and the stretches of an export share that. The refusal gives the pipe that leaves the choice to the user.
+
+A node counted a page of a listing only once it had arrived. 800 listings of long values at once took it to 644 MiB. Each now waits for room for
+the longest page that it could be, and the same test peaks at 75 MiB, with all 800 answered.
+
+## Rows that are no records
+
+A row of totals or units, or a rounded key, may be a record all the same: `total,123` is a fair counter. Skipping it would lose data with exit 0,
+so it is stored and named.

@@ -100,6 +100,7 @@ export async function sumUp() {
   const ring = await getJson("/v1/ring", CHECK_WAIT_MS);
   const facts = {
     Nodes: `${count(ring.nodes)} answered, ${count(ring.unreachable_nodes)} did not, ${count(ring.full_nodes)} full`,
+    "Lost in the last hour": counted(ring.lost_nodes, "node"),
     Versions: tally(ring.versions),
     Zones: tally(ring.zones),
     Space: `${size(ring.disk_used_bytes)} used, ${size(ring.disk_room_bytes)} to spare`,

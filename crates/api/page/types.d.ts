@@ -64,6 +64,7 @@ type Ring = {
   disk_room_bytes: number;
   ranges_short_of_copies: number;
   ranges_at_risk: number;
+  lost_nodes: number;
   ranges_without_quorum: number;
   gets_per_second: number;
   writes_per_second: number;

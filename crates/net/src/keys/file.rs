@@ -90,3 +90,16 @@ pub fn save(kind: &'static str, path: &Path, content: &impl Serialize) -> Result
 fn is_exposed(file: &File) -> io::Result<bool> {
     Ok(file.metadata()?.permissions().mode() & 0o044 != 0)
 }
+
+#[test]
+fn a_key_file_is_exposed_once_others_may_read_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("key");
+    save("key", &path, &1).unwrap();
+    let file = File::open(path).unwrap();
+    assert!(!is_exposed(&file).unwrap());
+    for mode in [0o755, 0o640] {
+        file.set_permissions(std::fs::Permissions::from_mode(mode)).unwrap();
+        assert!(is_exposed(&file).unwrap());
+    }
+}
