@@ -35,14 +35,15 @@ On a modelled line with ten times its rate on offer (`context/budget/tests.rs`),
 Wrong guesses on the way:
 
 - **Rest after a cut, to drain the queue.** A rest long enough for a 2 s buffer starves requests whenever the queue is the household's. Cutting deeper
-  for a longer queue drains it too, and the longest queue in a steady flood fell from 1,090 ms to 150.
+  for a longer queue drains it too, and the longest queue from 4 s into a flood fell from 1,090 ms to 320.
 - **The ping goes first in its burst.** On a line that drops, it then always found the room that had just come free, and saw no loss. It goes last now.
   Then all of them were lost, no answer came to show it, and the rate stood still for ever. Hence the cut after 32 silent pings.
 - **A ping that a later one passes is lost.** While a queue drains, pings sent far apart arrive together. Its late answer went on to the ring as if it were the ring's.
 - **Any queue is a reason to slow down.** A stall of the processor, or the household's upload, looks just like a line that has shrunk to what the node is sending. A quiet
   node would be held to its own 9 KB/s. So a node that sends under 32 KB/s never cuts.
 
-Strict priority below the vital class was not built: a member that is always full would pass on no news and answer no lookup. Deadline order shares a full line
+At first heartbeats and ballots shared one queue that never yielded. One seed in 5,000 then never mended its ring: ranges with no quorum filled a slow line with probes, and
+the node's pongs waited behind them until it was held dead. What is urgent can flood too, so now every kind takes turns. With strict priority, a member that is always full would also pass on no news. Deadline order shares a full line
 by what each class offers, so a flood wins. Weighted turns do neither.
 
 ## What the queue gains by itself
@@ -69,4 +70,5 @@ Calm rings don't notice: at 1,000 nodes gets are 129 / 244 ms with it and withou
 A busy owner refused with the whole route, 750 bytes, and the entry node then canvassed all seven members for seven more. It now says "later" in a few bytes,
 before it touches the disk. 0.2.0 ignores that word for a write and sends it again, so the owner remembers the write as refused, and the repeat gets a plain refusal. That needs no new field.
 
-A `Submit` is charged but never queued. It carries the time that its client has left, which a wait would make untrue.
+At first a `Submit` was charged but never queued, since it carries the time that its client has left. A gateway under a bulk import then flooded its modem with them, and lost the ring.
+It waits now like all else, and that time is lowered as it leaves.

@@ -151,15 +151,19 @@ impl Gauge {
             return true;
         }
         self.unanswered = 0;
+        let cut_at = self.limit.as_ref().map_or(Time(0), |limit| limit.found_at);
         // A neighbour that is dead or cut off answers no later ping, and so counts for nothing.
         for lost in self.pings.iter_mut().filter(|it| it.to == from && it.sent_at + SPAN_MIN < ping.sent_at) {
-            lost.sent_at = Time::NEVER;
-            self.loss += (1.0 - self.loss) / 16.0;
+            if std::mem::replace(&mut lost.sent_at, Time::NEVER) >= cut_at {
+                self.loss += (1.0 - self.loss) / 16.0;
+            }
         }
         self.loss -= self.loss / 16.0;
         let took = now - ping.sent_at;
         let queue = took - self.base(now, from, took);
-        self.judge(now, Sample { ping, queue });
+        if ping.sent_at >= cut_at {
+            self.judge(now, Sample { ping, queue });
+        }
         true
     }
 
@@ -178,9 +182,6 @@ impl Gauge {
 
     fn judge(&mut self, now: Time, sample: Sample) {
         let Sample { ping, queue } = sample;
-        if self.limit.as_ref().is_some_and(|limit| ping.sent_at < limit.found_at) {
-            return;
-        }
         let shared_queue = self.latest.replace(sample).map_or(Duration::ZERO, |last| last.queue.min(queue));
         let start = *self.span_start.get_or_insert(sample);
         let span = (ping.sent_at + queue) - (start.ping.sent_at + start.queue);

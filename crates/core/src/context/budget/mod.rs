@@ -13,7 +13,7 @@ use self::gauge::Gauge;
 pub(crate) use self::gauge::NEIGHBOURS;
 use super::Outbox;
 use crate::types::{Contact, Id, Kind, Spending, Time, codec, ms};
-use crate::wire::{Class, Message, ToOwner};
+use crate::wire::{Class, Expiry, Message, ToOwner};
 
 /// What a datagram has besides its messages.
 const HEADERS_LEN: usize = 70;
@@ -23,10 +23,28 @@ const DATAGRAMS_LEN_MAX: usize = 3_500;
 const BURST: Duration = ms(20);
 const BURST_LEN_MIN: f64 = 16_000.0;
 const WAKE_GAP: Duration = ms(2);
-/// By class. Its sender will have sent an older message again.
-const WAIT_MAX: [Duration; 4] = [ms(1000), ms(1000), ms(300), ms(500)];
-/// What a byte of each class weighs when they compete. Vital ones never yield, and no other class starves.
-const WEIGHTS: [u64; 4] = [0, 1, 4, 16];
+
+/// Its sender will have sent an older message again.
+fn wait_max(kind: Kind) -> Duration {
+    match kind.class() {
+        Class::Vital | Class::Write => ms(1000),
+        Class::Request => ms(300),
+        Class::Background => ms(500),
+    }
+}
+
+/// What a byte weighs when kinds compete. One that sends little goes at once, and a flood of one starves no other.
+fn weight(kind: Kind) -> u64 {
+    match kind.class() {
+        Class::Vital | Class::Write => 1,
+        Class::Request => 4,
+        Class::Background => 16,
+    }
+}
+
+fn kinds() -> impl Iterator<Item = Kind> {
+    Kind::ALL.into_iter().map(|(kind, _)| kind)
+}
 
 struct Waiting {
     to: Contact,
@@ -39,7 +57,7 @@ struct Waiting {
 struct Queue {
     messages: VecDeque<Waiting>,
     len: usize,
-    /// The weight of what it has sent since all the queues were last empty.
+    /// The weight of what it has sent. Time spent empty earns it no turns.
     served: u64,
 }
 
@@ -53,11 +71,13 @@ impl Queue {
 #[derive(Default)]
 pub(crate) struct Budget {
     gauge: Gauge,
-    queues: [Queue; 4],
-    /// The weight served by the class that sent last.
+    queues: [Queue; Kind::ALL.len()],
+    /// The weight served by the kind that sent last.
     served: u64,
     /// The bytes that the line has yet to carry, if it is as fast as it seems.
     backlog: f64,
+    /// What the work that has begun since the last spending will send.
+    expected_len: usize,
     now: Time,
     /// The bytes of long messages that the transport still holds.
     unsent_len: u64,
@@ -72,8 +92,15 @@ impl Budget {
 
     /// How long a message of that class would wait here now.
     pub fn wait(&self, class: Class) -> Duration {
-        let ahead: usize = self.queues[..=class as usize].iter().map(|queue| queue.len).sum();
-        self.time_for(self.overdraft(class) + ahead as f64)
+        let ahead = kinds().filter(|kind| kind.class() as usize <= class as usize);
+        let len: usize = ahead.map(|kind| self.queues[kind as usize].len).sum();
+        self.time_for(self.overdraft() + (len + self.expected_len) as f64)
+    }
+
+    /// Lets [`Budget::wait`] count messages that are still in the outbox, or yet to be made.
+    #[cfg_attr(not(test), allow(dead_code))]
+    pub fn expect(&mut self, len: usize) {
+        self.expected_len += len;
     }
 
     /// Whether there is room for what can be done without, such as a spare copy.
@@ -90,9 +117,8 @@ impl Budget {
         Duration::from_secs_f64(len.max(0.0) / self.gauge.rate)
     }
 
-    fn overdraft(&self, class: Class) -> f64 {
-        let burst = (self.gauge.rate * BURST.as_secs_f64()).max(BURST_LEN_MIN);
-        self.backlog - if class == Class::Vital { 2.0 * burst } else { burst }
+    fn overdraft(&self) -> f64 {
+        self.backlog - (self.gauge.rate * BURST.as_secs_f64()).max(BURST_LEN_MIN)
     }
 
     fn is_holding(&self) -> bool {
@@ -104,8 +130,7 @@ impl Budget {
     }
 
     pub fn next_timer(&self) -> Time {
-        let first = Class::ALL.into_iter().find(|class| self.queues[*class as usize].len > 0);
-        first.map_or(Time::NEVER, |class| self.now + self.time_for(self.overdraft(class)).max(WAKE_GAP))
+        if self.is_holding() { self.now + self.time_for(self.overdraft()).max(WAKE_GAP) } else { Time::NEVER }
     }
 
     pub fn set_time(&mut self, now: Time) {
@@ -142,6 +167,7 @@ impl Budget {
 
     /// Leaves in the outbox what may go now. Messages that cross no uplink are only counted.
     pub fn spend(&mut self, outbox: &mut Outbox, crosses_uplink: bool) {
+        self.expected_len = 0;
         outbox.retain(|&(to, is_bulk), messages| {
             let (was_empty, mut headers_len) = (messages.is_empty(), HEADERS_LEN);
             messages.retain_mut(|message| {
@@ -160,14 +186,14 @@ impl Budget {
     }
 
     /// Counts a message as sent, unless it must wait.
-    fn pass(&mut self, message: &Message, len: usize, is_bulk: bool, crosses_uplink: bool) -> bool {
+    fn pass(&mut self, message: &mut Message, len: usize, is_bulk: bool, crosses_uplink: bool) -> bool {
         let kind = if is_bulk && message.kind() != Kind::News { Kind::Copy } else { message.kind() };
         if crosses_uplink && (is_bulk || len > DATAGRAMS_LEN_MAX) {
             self.unsent_len += len as u64;
         } else if crosses_uplink {
-            // It says how much time is left, so its entry node holds it back instead.
-            let is_dated = matches!(message, Message::Owner(ToOwner::Submit(_)));
-            if !is_dated && (self.is_holding() || self.overdraft(kind.class()) > 0.0) {
+            // Nothing in it says how long it may wait here.
+            let is_dated = matches!(expiry_of(message), Some(Expiry::OnOwnersClock(_)));
+            if !is_dated && (self.is_holding() || self.overdraft() > 0.0) {
                 return false;
             }
             self.charge(len);
@@ -177,48 +203,62 @@ impl Budget {
     }
 
     fn charge(&mut self, len: usize) {
-        self.backlog += len as f64;
+        // A modem would have dropped what is further behind.
+        self.backlog = (self.backlog + len as f64).min(self.gauge.rate);
         self.gauge.total += len as u64;
     }
 
     fn hold(&mut self, to: Contact, message: Message, len: usize) {
-        let queue = &mut self.queues[message.kind().class() as usize];
+        let queue = &mut self.queues[message.kind() as usize];
         (queue.len, queue.served) = (queue.len + len, queue.served.max(self.served));
         queue.messages.push_back(Waiting { to, message, len, since: self.now });
     }
 
     fn release(&mut self, outbox: &mut Outbox) {
-        self.shed(|age, _, wait_max| age > wait_max);
-        while let Some(class) = self.next_class()
-            && let Some(Waiting { to, message, len, .. }) = self.queues[class as usize].pop()
+        self.shed(|age, _| age);
+        while self.overdraft() <= 0.0
+            && let Some(kind) = self.next_kind()
+            && let Some(Waiting { to, mut message, len, since }) = self.queues[kind as usize].pop()
         {
-            let queue = &mut self.queues[class as usize];
-            if class != Class::Vital {
-                self.served = queue.served;
+            if let Some(Expiry::Estimated { left_ms, .. }) = expiry_of(&mut message) {
+                let Some(left) = left_ms.checked_sub((self.now - since).as_millis() as u32) else {
+                    self.spending.shed[kind as usize] += len as u64;
+                    continue;
+                };
+                *left_ms = left;
             }
-            queue.served += WEIGHTS[class as usize] * len as u64;
+            self.served = self.queues[kind as usize].served;
+            self.queues[kind as usize].served += weight(kind) * len as u64;
             self.charge(len);
-            self.spending.sent[message.kind() as usize] += len as u64;
+            self.spending.sent[kind as usize] += len as u64;
             outbox.entry((to, false)).or_default().push(message);
         }
         // The oldest go, so that what does get through a flood is fresh.
-        self.shed(|_, time_to_send, wait_max| time_to_send > wait_max);
+        self.shed(|_, time_to_send| time_to_send);
     }
 
-    fn next_class(&self) -> Option<Class> {
-        let waiting = Class::ALL.into_iter().filter(|class| self.queues[*class as usize].len > 0);
-        let turn = |class: &Class| (*class != Class::Vital, self.queues[*class as usize].served);
-        waiting.min_by_key(turn).filter(|class| self.overdraft(*class) <= 0.0)
+    fn next_kind(&self) -> Option<Kind> {
+        let queue = |kind: &Kind| &self.queues[*kind as usize];
+        kinds().filter(|kind| queue(kind).len > 0).min_by_key(|kind| queue(kind).served)
     }
 
-    fn shed(&mut self, is_hopeless: impl Fn(Duration, Duration, Duration) -> bool) {
-        for (class, wait_max) in WAIT_MAX.into_iter().enumerate() {
-            while let Some(first) = self.queues[class].messages.front()
-                && is_hopeless(self.now - first.since, self.time_for(self.queues[class].len as f64), wait_max)
+    /// `wait` is given the age of a queue's first message, and the time that the whole queue would take.
+    fn shed(&mut self, wait: impl Fn(Duration, Duration) -> Duration) {
+        for kind in kinds() {
+            let at = kind as usize;
+            while let Some(first) = self.queues[at].messages.front()
+                && wait(self.now - first.since, self.time_for(self.queues[at].len as f64)) > wait_max(kind)
             {
-                self.spending.shed[first.message.kind() as usize] += first.len as u64;
-                self.queues[class].pop();
+                self.spending.shed[at] += first.len as u64;
+                self.queues[at].pop();
             }
         }
+    }
+}
+
+fn expiry_of(message: &mut Message) -> Option<&mut Expiry> {
+    match message {
+        Message::Owner(ToOwner::Submit(submit)) => submit.expiry.as_mut(),
+        _ => None,
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::*;
 use crate::types::{secs, test_peer};
-use crate::wire::{Read, ToMember};
+use crate::wire::{Command, Read, Submit, ToMember};
 
 struct Line {
     budget: Budget,
@@ -65,7 +65,7 @@ impl Line {
                 messages.push(Message::Relay { to, message: vec![0; 900] });
                 owed -= 1000.0;
             }
-            if self.now.0.is_multiple_of(100_000) {
+            if self.now.0 % 100_000 == 1_000 {
                 messages.push(ToMember::Invite.into());
                 tally.vital_lost += 1;
             }
@@ -111,7 +111,7 @@ fn a_line_that_only_drops_is_found_by_its_losses() {
     let mut line = Line::new(1.0, ms(10));
     line.offer(20.0 * line.rate, secs(10));
     let tally = line.offer(20.0 * line.rate, secs(30));
-    assert!(tally.used > 0.5 && tally.vital_lost < 60, "{tally:?}");
+    assert!(tally.used > 0.7 && tally.vital_lost < 60, "{tally:?}");
 }
 
 #[test]
@@ -147,4 +147,52 @@ fn requests_pass_a_flood_of_relays_which_is_shed_but_not_starved() {
     assert_eq!(shed[Kind::Request as usize], 0);
     assert!(sent[Kind::Relay as usize] > 100_000 && shed[Kind::Relay as usize] > 4_000_000);
     assert!(budget.wait(Class::Request) < ms(20) && budget.wait(Class::Background) > ms(400));
+}
+
+#[test]
+fn a_flood_of_ballots_holds_back_no_heartbeat_and_starves_no_request() {
+    let (mut budget, to) = (Budget::default(), test_peer(1, "").contact);
+    for step in 0..1000 {
+        let mut messages = vec![ToMember::Invite.into(); 500];
+        messages.extend([Message::DirectPathWorks, Read::of_route(step, Id(1), false).into()]);
+        budget.set_time(Time(0) + ms(step));
+        budget.spend(&mut Outbox::from_iter([((to, false), messages)]), true);
+        assert!(budget.queues[Kind::Heartbeat as usize].messages.len() < 4);
+    }
+    let shed = budget.spending().shed;
+    assert!(shed[Kind::Ballot as usize] > 0 && shed[Kind::Request as usize] == 0);
+}
+
+#[test]
+fn work_that_has_begun_counts_before_its_messages_are_made() {
+    let mut budget = Budget::default();
+    budget.expect(100_000);
+    assert!(budget.wait(Class::Request) > ms(100));
+    budget.spend(&mut Outbox::default(), true);
+    assert!(budget.has_room(Class::Request));
+}
+
+#[test]
+fn a_write_that_waits_here_has_less_time_left_and_is_not_sent_without_any() {
+    let (mut budget, to) = (Budget::default(), test_peer(1, "").contact);
+    let submit = |left_ms| {
+        let (owner, command) = Default::default();
+        let expiry = Some(Expiry::Estimated { left_ms, wall_clock: Default::default() });
+        let command = Command::Get(command);
+        Message::from(ToOwner::Submit(Submit {
+            serial: 1,
+            open_from: 1,
+            owner,
+            command,
+            postmark: None,
+            expiry,
+        }))
+    };
+    budget.charge(50_000);
+    let mut outbox = Outbox::from_iter([((to, false), vec![submit(99), submit(1_000)])]);
+    budget.spend(&mut outbox, true);
+    assert!(outbox.is_empty());
+    budget.set_time(Time(0) + ms(100));
+    budget.spend(&mut outbox, true);
+    assert_eq!(outbox[&(to, false)], [submit(900)]);
 }
