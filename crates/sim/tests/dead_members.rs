@@ -1,7 +1,7 @@
 //! A member that is long dead, where no other host can take its seat.
 
 use ringkeep_core::{Failure, Request, Span, is_excused};
-use ringkeep_sim::{Checked, Cut, MS, Ring, Rows, SECOND, Settings};
+use ringkeep_sim::{Checked, Cut, MS, Ring, Rows, SECOND, Settings, is};
 
 const KEYS: usize = 12;
 
@@ -75,12 +75,15 @@ fn a_member_that_returns_has_its_vote_back_before_it_has_the_records() -> Checke
     ring.world.crash(2);
     ring.run_for(30 * SECOND)?;
     ring.fill(600)?;
+    // The last resends of those writes would bring it records.
+    ring.world.screen([2], is!(Member(Accept(_))));
     ring.world.start(2);
     let (started_at, ranges) =
         (ring.world.now, |ring: &mut Ring| ring.world.machines[0].status().unwrap().ranges);
     ring.wait(|ring| !ranges(ring).iter().flat_map(|range| &range.members).any(is_excused))?;
     assert!(ring.world.now - started_at <= 2500 * MS && ranges(&mut ring).iter().all(|range| !range.settled));
     ring.world.crash(1);
+    ring.world.lift_snares();
     ring.run_for(3 * SECOND)?;
     serve_every_key(&mut ring, 0)?;
     ring.finish()
