@@ -120,7 +120,7 @@ impl Locator {
             return;
         }
         let is_in_doubt = is_in_doubt(cx, view);
-        if !is_placed && !view.table.is_whole(0) && view.known_peers().iter().any(has_position) {
+        if !is_placed && view.table.is_capped() && view.known_peers().iter().any(has_position) {
             view.signals.raise(Signal::FirstNodesSought);
         } else if is_in_doubt || self.provisional.is_some() {
             let landmarks = self.choose_landmarks(cx, view, &view.known_peers());

@@ -3,6 +3,7 @@
 //! A query first moves clockwise, always nearer to its target. Once it has passed the target it only moves
 //! back, again always nearer. So no state of the fingers can make it loop.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -20,6 +21,12 @@ const RETRY_WAIT_MIN: Duration = ms(250);
 const RETRY_WAIT_MAX: Duration = ms(1500);
 const DEAD_END_PAUSE: Duration = ms(200);
 const LOOKUPS_MAX: usize = 1 << 15;
+/// One lookup for the layers above may be under way for each so many bytes a second of the uplink.
+const RATE_PER_LOOKUP: u64 = 8000;
+/// So many may be whatever the uplink, and no more are on the smaller side of a cut.
+const WINDOW_MIN: usize = 2;
+/// A node that has answered this lately is busy if it misses a hop, and a probe would only add to its work.
+const ANSWER_LIFE: Duration = secs(2);
 const HOPS_MAX: u32 = 128;
 /// How many next hops one node tries for one query.
 const TRIES_MAX: usize = 5;
@@ -48,6 +55,14 @@ struct Lookup {
     deadline: Time,
 }
 
+/// A lookup for the layers above that has yet to begin. Another's answer may do for it.
+struct Queued {
+    tag: u64,
+    by_fingers: bool,
+    target: Id,
+    deadline: Time,
+}
+
 /// A query that has been passed on, and not yet acknowledged.
 struct Hop {
     query: Query,
@@ -60,6 +75,7 @@ struct Hop {
 #[derive(Default)]
 pub(super) struct Lookups {
     own: FxHashMap<u32, Lookup>,
+    queue: VecDeque<Queued>,
     hops: FxHashMap<u32, Hop>,
     /// A detour or a late acknowledgement doubles a query, and copies must not double again at each hop.
     pub seen: Seen,
@@ -81,26 +97,66 @@ impl Lookups {
 
     pub fn next_timer(&self) -> Time {
         let retries = self.own.values().map(|lookup| lookup.retry_at);
-        retries.chain(self.hops.values().map(|hop| hop.due)).min().unwrap_or(Time::NEVER)
+        let queued = self.queue.front().map(|queued| queued.deadline);
+        retries.chain(queued).chain(self.hops.values().map(|hop| hop.due)).min().unwrap_or(Time::NEVER)
+    }
+
+    fn has_room(&self, env: &Env) -> bool {
+        let is_strained = env.view.weather.is_cut_off || env.is_uplink_full();
+        let window = if is_strained { 0 } else { (env.cx.budget.rate() / RATE_PER_LOOKUP) as usize };
+        self.own.values().filter(|it| matches!(it.purpose, Purpose::Caller { .. })).count()
+            < window.max(WINDOW_MIN)
+    }
+
+    pub fn start_for_caller(&mut self, env: &mut Env, tag: u64, target: Id, by_fingers: bool) {
+        let purpose = Purpose::Caller { tag, by_fingers };
+        let is_twin = |it: &Lookup| it.target == target && matches!(it.purpose, Purpose::Caller { .. });
+        let may_begin = self.has_room(env) && !self.own.values().any(is_twin);
+        if may_begin || env.view.chord.neighbourhood_of(env.cx, target).is_some() {
+            self.start(env, purpose, target, None);
+        } else if self.queue.len() < LOOKUPS_MAX {
+            let deadline = env.cx.now + LOOKUP_LIFE;
+            self.queue.push_back(Queued { tag, by_fingers, target, deadline });
+            env.view.signals.wake_at(deadline);
+        } else {
+            self.finish(env, purpose, None, 0);
+        }
+    }
+
+    /// The newest go first, as the callers of the oldest are the likeliest to have given up.
+    fn start_queued(&mut self, env: &mut Env) {
+        while let Some(Queued { tag, .. }) = self.queue.pop_front_if(|it| it.deadline <= env.cx.now) {
+            env.view.signals.report(OverlayEvent::Found { tag, result: None, hops: 0 });
+        }
+        while !self.queue.is_empty()
+            && self.has_room(env)
+            && let Some(Queued { tag, by_fingers, target, deadline }) = self.queue.pop_back()
+        {
+            self.begin(env, Purpose::Caller { tag, by_fingers }, target, None, deadline);
+        }
+    }
+
+    fn share(&mut self, env: &mut Env, found: &Neighbourhood, hops: u32) {
+        self.queue.retain(|&Queued { tag, by_fingers, target, .. }| {
+            let is_answered = !by_fingers && target.is_within(found.predecessor, found.successors[0].id());
+            if is_answered {
+                env.view.signals.report(OverlayEvent::Found { tag, result: Some(found.clone()), hops });
+            }
+            !is_answered
+        });
     }
 
     /// `owner` is a guess at the answer, to be tried first.
     pub fn start(&mut self, env: &mut Env, purpose: Purpose, target: Id, owner: Option<Contact>) {
-        if self.own.len() >= LOOKUPS_MAX {
-            return self.finish(env, purpose, None, 0);
-        }
+        self.begin(env, purpose, target, owner, env.cx.now + LOOKUP_LIFE);
+    }
+
+    fn begin(&mut self, env: &mut Env, purpose: Purpose, target: Id, owner: Option<Contact>, deadline: Time) {
         let serial = env.cx.next_serial() as u32;
         let expected = matches!(purpose, Purpose::Caller { .. } | Purpose::Place(_))
             .then(|| env.view.guess(env.cx, target))
             .flatten();
-        let lookup = Lookup {
-            purpose,
-            target,
-            expected,
-            attempts: 0,
-            retry_at: env.cx.now,
-            deadline: env.cx.now + LOOKUP_LIFE,
-        };
+        let lookup = Lookup { purpose, target, expected, attempts: 0, retry_at: env.cx.now, deadline };
         self.own.insert(serial, lookup);
         self.attempt(env, serial, owner);
     }
@@ -292,6 +348,10 @@ impl Lookups {
         let owner = result.as_ref().and_then(|found| env.view.absorb(env.cx, &found.successors[0]));
         match (purpose, owner, result) {
             (Purpose::Caller { tag, .. }, _, result) => {
+                if !self.queue.is_empty() {
+                    result.iter().for_each(|found| self.share(env, found, hops));
+                    env.view.signals.wake_at(env.cx.now);
+                }
                 env.view.signals.report(OverlayEvent::Found { tag, result, hops });
             }
             (Purpose::Finger(power), Some(owner), _) => env.view.chord.fingers.set(power, owner),
@@ -310,7 +370,13 @@ impl Lookups {
     pub fn handle_timer(&mut self, env: &mut Env) {
         let overdue: Vec<_> = self.hops.extract_if(|_, hop| hop.due <= env.cx.now).collect();
         for (_, hop) in overdue {
-            if let Some(peer) = env.view.peer(hop.to.id()).cloned() {
+            // The hop may never have left this node. The asker will try again.
+            if env.is_uplink_full() {
+                continue;
+            }
+            let is_busy =
+                env.detector.last_answer(hop.to.id()).is_some_and(|at| env.cx.now - at < ANSWER_LIFE);
+            if let Some(peer) = env.view.peer(hop.to.id()).filter(|_| !is_busy).cloned() {
                 env.probe(&peer, hop.sent);
             }
             self.reroute(env, hop);
@@ -323,5 +389,6 @@ impl Lookups {
         for serial in due.map(|(serial, _)| *serial).collect::<Vec<_>>() {
             self.attempt(env, serial, None);
         }
+        self.start_queued(env);
     }
 }

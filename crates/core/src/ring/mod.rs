@@ -44,7 +44,6 @@ use self::detector::Detector;
 use self::dispatch::Parts;
 use self::env::Env;
 use self::identity::Identity;
-use self::lookup::Purpose;
 pub(crate) use self::signal::OverlayEvent;
 use self::signal::Signal;
 pub use self::table::Directory;
@@ -136,7 +135,7 @@ impl Overlay {
 
     /// Asks the ID's successor, retrying round dead hops. `by_fingers` forbids the table.
     pub fn lookup(&mut self, cx: &mut Context, tag: u64, id: Id, by_fingers: bool) {
-        self.step(cx, |parts, env| parts.lookups.start(env, Purpose::Caller { tag, by_fingers }, id, None));
+        self.step(cx, |parts, env| parts.lookups.start_for_caller(env, tag, id, by_fingers));
     }
 
     /// Takes in a record heard of elsewhere, or met first-hand. The higher incarnation wins.
