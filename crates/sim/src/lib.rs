@@ -6,6 +6,7 @@
 mod audit;
 pub mod campaign;
 mod clients;
+mod crush;
 mod disk;
 mod faults;
 mod heal;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use clap::ValueEnum;
+use ringkeep_core::Tuning;
 
 use crate::clients::Workload;
 use crate::{Latency, MS, Micros, Noise, SECOND, Settings, log_uniform, pick, tuning};
@@ -111,6 +112,8 @@ pub struct Plan {
     pub rough_start: bool,
     /// Whether the run waits for tombstones and moved records to go.
     pub lingers: bool,
+    /// Whether it ends with far more load than slow lines can carry.
+    pub is_crushed: bool,
     /// Whether most of a roster's disks, or all, may be emptied or damaged at once.
     pub is_ruinous: bool,
 }
@@ -158,6 +161,7 @@ impl Plan {
             fault_len_max: pick(rng, &[1, 4, 10, 25]) * SECOND,
             length: rng.u64(10..=30) * SECOND,
             rough_start: rng.u8(..8) == 0,
+            is_crushed: false,
             lingers: rng.u8(..8) == 0,
             is_ruinous: rng.u8(..4) == 0,
         };
@@ -167,6 +171,14 @@ impl Plan {
             (plan.fault_gap, plan.workload.gap) = (3 * plan.fault_gap, 4 * plan.workload.gap);
         }
         plan.settings.tuning = tuning::draw(rng, plan.is_graceful(), plan.settings.table_capacity > 100);
+        // Nodes on one network share no home line, and long values would be too much for a slow one by themselves.
+        plan.is_crushed =
+            plan.settings.one_way_min() >= 10 * MS && plan.value_len_max == 0 && rng.u8(..16) == 0;
+        if plan.is_crushed {
+            let Tuning { bucket_records_max, hub_ring_min, large_ring_min, .. } = plan.settings.tuning;
+            plan.settings.tuning =
+                Tuning { bucket_records_max, hub_ring_min, large_ring_min, ..Tuning::default() };
+        }
         plan.rough_start &= !plan.is_graceful();
         if plan.value_len_max > 0 {
             plan.settings.copy_rate = plan.settings.copy_rate.map(|rate| rate.max(1_000_000));

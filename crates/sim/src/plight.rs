@@ -16,10 +16,12 @@ pub enum Plight {
     RevertFoundOut,
     /// A write was refused because its range was on under three hosts.
     TooFewHosts,
+    /// A node shed messages that its line could not carry.
+    UplinkFull,
 }
 
 impl Plight {
-    pub const ALL: [Plight; 8] = [
+    pub const ALL: [Plight; 9] = [
         Plight::SeveralBlank,
         Plight::MostBlank,
         Plight::OldBesideBlank,
@@ -28,6 +30,7 @@ impl Plight {
         Plight::OldDiskFoundOut,
         Plight::RevertFoundOut,
         Plight::TooFewHosts,
+        Plight::UplinkFull,
     ];
 }
 

@@ -133,7 +133,10 @@ impl Story {
         ring.workload = None;
         ring.settle_with_operator(may_be_strangers)?;
         ring.read_back()?;
-        if self.plan.lingers { ring.clear_away() } else { Ok(()) }
+        if self.plan.lingers {
+            ring.clear_away()?;
+        }
+        if self.plan.is_crushed { ring.crush() } else { Ok(()) }
     }
 
     /// Returns whether some node may be left with no address that answers.

@@ -59,7 +59,7 @@ impl Clients {
         let machine = &world.machines[call.entry];
         let turned_away = failure == Failure::Stopping && !machine.is_staying();
         demand!(
-            !self.must_succeed || turned_away,
+            !self.must_succeed || turned_away || call.at < self.excused_until,
             format!("promise 9: a request failed with no fault under way ({failure:?})"),
             "#{tag} via {:?}, called at {:.4}: {:?} {:?}",
             machine.id(),

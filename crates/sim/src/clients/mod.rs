@@ -65,6 +65,8 @@ pub(crate) struct Clients {
     pub value_len_max: usize,
     /// Whether a failed request breaks promise 9.
     pub must_succeed: bool,
+    /// Not if it was called before this.
+    pub excused_until: Micros,
 }
 
 impl Clients {

@@ -24,6 +24,7 @@ pub(crate) use self::census::Census;
 use self::drive::Happening;
 pub(crate) use self::ledger::Ledger;
 pub(crate) use self::processors::Processors;
+pub(crate) use self::snapshot::ABANDONED;
 pub use self::snapshot::{Clocks, Snapshot};
 use self::snares::Snare;
 pub use self::snares::Snared;

@@ -10,7 +10,7 @@ use crate::machine::{Clock, Input};
 use crate::{Machine, Micros};
 
 /// Tags the requests that were open in a snapshot. Their clients have had an answer, and are gone.
-pub(super) const ABANDONED: u64 = u64::MAX;
+pub(crate) const ABANDONED: u64 = u64::MAX;
 
 pub struct Snapshot {
     m: usize,
