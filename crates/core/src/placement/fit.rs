@@ -7,7 +7,7 @@ use std::array::from_fn;
 
 use crate::types::{DIMENSIONS, Position};
 
-const STEPS: usize = 60;
+const STEPS: usize = 80;
 /// A sample that is off by more pulls no harder, as some paths fit no space and some positions are wrong.
 const OUTLIER_MS: f32 = 8.0;
 /// A published position stands until its mean error is this much and half again above the best one's.
@@ -63,8 +63,8 @@ fn descend(mut point: [f32; DIMENSIONS], mut height: f32, samples: &[Sample]) ->
             push = from_fn(|axis| push[axis] + weight * excess * away[axis] / distance);
             (lift, weights) = (lift + weight * excess, weights + weight);
         }
-        point = from_fn(|axis| point[axis] + 1.5 * push[axis] / weights);
-        height = (height + 0.5 * lift / weights).max(0.0);
+        point = from_fn(|axis| point[axis] + 1.2 * push[axis] / weights);
+        height = (height + 0.3 * lift / weights).max(0.0);
     }
     Position {
         point: point.map(|at| at.round() as i16),
