@@ -115,11 +115,15 @@ fn news_in_brief_reaches_nodes_that_do_not_read_it_or_lack_the_record() {
     net.paths = Box::new(|from, to| flat(from, to).filter(|_| from >= 20 && to >= 20));
     net.run(secs(5));
     assert!(net.nodes[20..].iter().all(|node| node.overlay.known_peer_count() == NODES - 20));
-    let newcomer = net.join(Some(100), |_| {});
+    let gone: Vec<Id> = (0..20).map(|index| net.peer(index).id()).collect();
+    for forgetful in 100..300 {
+        net.with(forgetful, |overlay, _| {
+            gone.iter().for_each(|id| _ = overlay.view.table.absent.remove(*id))
+        });
+    }
     net.run(secs(25));
     net.paths = Box::new(flat);
-    net.run(ms(4000));
-    assert_eq!(net.nodes[newcomer].overlay.known_peer_count(), NODES + 1);
+    net.run(ms(2500));
     assert!(net.wrong_tables() < NODES / 50);
 }
 
