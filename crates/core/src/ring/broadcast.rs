@@ -332,22 +332,24 @@ impl Broadcast {
 
     pub fn handle_spread(&mut self, env: &mut Env, from: &Sender, number: u32, mut spread: Spread) {
         spread.digits = spread.digits.min(LEAF);
-        let is_fit = knows(env.view, prefix_span(env.cx.me.id(), spread.digits))
-            && !env.cx.pace.is_swamped()
-            && !env.is_uplink_full();
-        let takes = spread.digits == LEAF || (env.view.table.is_enabled() && (spread.must || is_fit));
-        env.cx.send(&from.contact, OverlayMessage::Spreading(number, takes));
         let heard = spread.news.clone();
         if spread.digits <= 1 && env.view.is_ring_large(env.cx) && !env.view.table.is_capped() {
             spread.news = codec::Shared::new(heard.iter().map(|news| shorten(env.view, news)).collect());
         }
-        Broadcast::hear(env, from, &heard);
+        let has_read_all = Broadcast::hear(env, from, &heard);
+        let is_fit = has_read_all
+            && knows(env.view, prefix_span(env.cx.me.id(), spread.digits))
+            && !env.cx.pace.is_swamped()
+            && !env.is_uplink_full();
+        let takes = spread.digits == LEAF || (env.view.table.is_enabled() && (spread.must || is_fit));
+        env.cx.send(&from.contact, OverlayMessage::Spreading(number, takes));
         if takes {
             self.carry_on(env, &spread);
         }
     }
 
-    fn hear(Env { cx, view, detector }: &mut Env, from: &Sender, heard: &[News]) {
+    /// Says whether this node could read it all, and so could spell it out for others.
+    fn hear(Env { cx, view, detector }: &mut Env, from: &Sender, heard: &[News]) -> bool {
         view.weather.note_news(heard.len());
         let mut unread = Vec::new();
         for news in heard {
@@ -363,9 +365,11 @@ impl Broadcast {
                 None => {}
             }
         }
-        if !unread.is_empty() {
+        let has_read_all = unread.is_empty();
+        if !has_read_all {
             cx.send(&from.contact, OverlayMessage::Explain(unread));
         }
+        has_read_all
     }
 
     pub fn handle_explain(env: &mut Env, from: &Sender, briefs: &[Brief]) {

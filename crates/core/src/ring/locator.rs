@@ -17,6 +17,8 @@ use crate::types::{Id, Peer, Position, Span, Time, ms, secs, shard_of};
 const LANDMARKS: usize = 32;
 /// Fewer round trips than this fit some other position better by chance, unless they are to half of the ring.
 const SAMPLES_MIN: usize = 16;
+/// If most round trips are off by this much, a few will do. An idle node takes minutes to measure more.
+const FAR_OFF_MS: f32 = 100.0;
 /// So many of a ring's first positions are measured one at a time.
 const ONE_BY_ONE: usize = 12;
 const STALLED_REVIEWS: usize = 12;
@@ -272,6 +274,9 @@ fn is_in_doubt(cx: &Context, view: &View) -> bool {
         Some(Sample { landmark: view.peer(id)?.position()?, round_trip_ms: took.as_secs_f32() * 1000.0 })
     };
     let samples: Vec<Sample> = cx.links.shortest_round_trips().filter_map(sample).take(LANDMARKS).collect();
-    samples.len() >= SAMPLES_MIN.min(view.known_peer_count() / 2)
+    let is_far_off =
+        |it: &&Sample| (present.round_trip_ms(it.landmark) as f32 - it.round_trip_ms).abs() > FAR_OFF_MS;
+    let is_flagrant = samples.iter().filter(is_far_off).count() > (samples.len() / 2).max(2);
+    (is_flagrant || samples.len() >= SAMPLES_MIN.min(view.known_peer_count() / 2))
         && better_position(present, &samples).is_some()
 }

@@ -102,7 +102,7 @@ impl Lookups {
     }
 
     fn has_room(&self, env: &Env) -> bool {
-        let is_strained = env.view.weather.is_cut_off || env.is_uplink_full();
+        let is_strained = env.view.weather.is_cut_off() || env.is_uplink_full();
         let window = if is_strained { 0 } else { (env.cx.budget.rate() / RATE_PER_LOOKUP) as usize };
         self.own.values().filter(|it| matches!(it.purpose, Purpose::Caller { .. })).count()
             < window.max(WINDOW_MIN)

@@ -78,6 +78,11 @@ impl Weather {
         self.now < self.reunion_until
     }
 
+    /// Whether most of a large ring is out of this node's reach.
+    pub fn is_cut_off(&self) -> bool {
+        self.is_cut_off
+    }
+
     /// So many nodes are gone, as with a region or a provider, that they are likely to come back together.
     pub fn is_in_outage(&self) -> bool {
         self.is_in_outage
