@@ -74,6 +74,9 @@ R = 7 and 8,000 records of 500 bytes (two runs each, on a busy machine):
 | 512 | 511, 504 | 405, 541 ms |
 | 32 | 561, 560 | 231, 239 ms |
 
+It costs nothing on one network. A million records of 100 bytes into three nodes on loopback took 17.1 to 27.8 s before `e908357`, and 16.4 to
+20.4 s with it (four runs each, alternating, on an idle 32-core EPYC, release builds without LTO).
+
 ## Memory that a file or a listing can ask for
 
 A compressed file names its own window: up to 4 GiB in xz, which was granted, and 2 GiB in zstd, which was refused with no cure. Both now get

@@ -76,6 +76,8 @@ pub fn save(kind: &'static str, path: &Path, content: &impl Serialize) -> Result
         draft.write_all((serde_json::to_string_pretty(&envelope)? + "\n").as_bytes())?;
         draft.as_file().sync_all()?;
         if is_exposed(&draft.persist(path)?)? {
+            // A node reaches its folder through /proc.
+            let path = path.canonicalize()?;
             tracing::warn!(
                 "other users of this machine may read the {kind} {path:?}, as its file system keeps no permissions. \
                  Keep it on another, or mount this one with umask=077"
