@@ -66,7 +66,10 @@ the packets, and the gateway's gets took 0.64 s. There were two causes.
 - The window began at 512 records, which is 0.3 s of that uplink. So the best wait already held a queue, and the window settled at twice that.
   It now begins at 32, and the allowance is 50 ms, where it was 100.
 
-Together they gave 729 bytes a record, and 2% of packets dropped. The window by itself, on 12 nodes of release 0.2.0 with emulated `wan.json`,
+Together they gave 741 bytes a record, 1,673 records a second where there had been 984, and gets of 0.05 s. With the old window and no spares,
+it was 797 bytes, 1,506 a second and 0.60 s. The window alone does not end the drops: it overshoots a router's queue of 100 ms, which still lost 9% of the packets.
+
+The window by itself, on 12 nodes of release 0.2.0 with emulated `wan.json`,
 R = 7 and 8,000 records of 500 bytes (two runs each, on a busy machine):
 
 | first window | records a second | median get through the same node |
