@@ -1,8 +1,9 @@
 //! Which of this machine's users is at the other end of a loopback connection.
 
-use std::io;
+use std::io::{self, Write};
 use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::fchown;
 
 use netlink_packet_core::{NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
 use netlink_packet_sock_diag::inet::{ExtensionFlags, InetRequest, SocketId, StateFlags};
@@ -11,6 +12,8 @@ use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketFlags, Socket
 
 const ROOT: u32 = 0;
 const NOBODY: u32 = 65534;
+/// The state of a socket whose closing has yet to be acknowledged, which on loopback takes about 40 ms.
+const FIN_WAIT1: u8 = 4;
 const TABLES: [&str; 2] = ["/proc/net/tcp", "/proc/net/tcp6"];
 const ANY_COOKIE: [u8; 8] = [0xff; 8];
 
@@ -21,6 +24,8 @@ pub(crate) struct LocalUsers {
     own: u32,
     /// The ID that the kernel shows for every account outside the node's user namespace, if there are any.
     stranger: Option<u32>,
+    /// Older kernels show a socket as root's from the moment that its program closes it.
+    remembers_closers: bool,
 }
 
 impl LocalUsers {
@@ -30,7 +35,9 @@ impl LocalUsers {
             net::socket_with(AddressFamily::NETLINK, SocketType::DGRAM, flags, Some(netlink::SOCK_DIAG));
         let read = |path| std::fs::read_to_string(path).unwrap_or_default();
         let stranger = stranger(&read("/proc/self/uid_map"), &read("/proc/sys/kernel/overflowuid"));
-        let users = LocalUsers { kernel: kernel.ok(), own: rustix::process::geteuid().as_raw(), stranger };
+        let own = rustix::process::geteuid().as_raw();
+        let mut users = LocalUsers { kernel: kernel.ok(), own, stranger, remembers_closers: true };
+        users.remembers_closers = users.knows_a_closer().unwrap_or(false);
         if users.knows_itself().unwrap_or(false) {
             return Ok(users);
         }
@@ -42,6 +49,12 @@ impl LocalUsers {
         let listener = TcpListener::bind("127.0.0.1:0")?;
         let client = TcpStream::connect(listener.local_addr()?)?;
         Ok(self.user_of(client.local_addr()?, listener.local_addr()?) == Some(self.own))
+    }
+
+    fn knows_a_closer(&self) -> io::Result<bool> {
+        let user = if self.own == ROOT { ROOT + 1 } else { self.own };
+        let (listener, from) = close_unacknowledged(user)?;
+        Ok(self.user_of(from, listener.local_addr()?) == Some(user))
     }
 
     /// Whether the client is known to be root or the node's own user.
@@ -79,11 +92,23 @@ impl LocalUsers {
         else {
             return None;
         };
-        // A socket that its program has closed is shown as root's, with no inode. With no such connection at all,
-        // the kernel describes whatever listens on the client's port.
+        // A socket that its program has closed has no inode, and is soon shown as root's. With no such connection at
+        // all, the kernel describes whatever listens on the client's port.
         let found = answer.header;
-        (found.inode != 0 && found.socket_id.destination_port == port.port()).then_some(found.uid)
+        let has_user = found.inode != 0 || self.remembers_closers && found.state == FIN_WAIT1;
+        (has_user && found.socket_id.destination_port == port.port()).then_some(found.uid)
     }
+}
+
+/// Closes a connection of `user`'s with bytes that nobody reads, so that its end is not acknowledged.
+fn close_unacknowledged(user: u32) -> io::Result<(TcpListener, SocketAddr)> {
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let mut client = TcpStream::connect(listener.local_addr()?)?;
+    fchown(&client, Some(user), None)?;
+    net::sockopt::set_socket_send_buffer_size(&client, 0)?;
+    client.set_nonblocking(true)?;
+    while client.write(&[0; 16 << 10]).is_ok() {}
+    Ok((listener, client.local_addr()?))
 }
 
 /// Each line of the map ends in the number of IDs that it covers. See user_namespaces(7).
@@ -139,15 +164,28 @@ mod tests {
     }
 
     #[test]
-    fn a_client_has_a_user_only_while_it_keeps_its_socket() {
+    fn a_client_that_has_just_closed_is_never_taken_for_another_user() {
+        let users = LocalUsers::open().unwrap();
+        let user = if users.own == ROOT { 1234 } else { users.own };
+        let (listener, from) = close_unacknowledged(user).unwrap();
+        assert_eq!(
+            users.user_of(from, listener.local_addr().unwrap()),
+            users.remembers_closers.then_some(user)
+        );
+    }
+
+    #[test]
+    fn a_client_has_no_user_once_its_closing_is_acknowledged() {
         let asking = LocalUsers::open().unwrap();
         for users in [LocalUsers { kernel: None, ..asking }, asking] {
             for listener in ["127.0.0.1:0", "[::1]:0"].into_iter().flat_map(TcpListener::bind) {
                 let port = listener.local_addr().unwrap();
                 let client = TcpStream::connect(port).unwrap();
-                let (_accepted, from) = listener.accept().unwrap();
+                let (mut accepted, from) = listener.accept().unwrap();
                 assert_eq!(users.user_of(from, port), Some(users.own));
                 drop(client);
+                assert_eq!(io::Read::read(&mut accepted, &mut [0]).unwrap(), 0);
+                accepted.shutdown(std::net::Shutdown::Write).unwrap();
                 assert_eq!(users.user_of(from, port), None);
                 assert_eq!(users.user_of(port, SocketAddr::new(port.ip(), 1)), None);
             }
