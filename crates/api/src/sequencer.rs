@@ -12,7 +12,7 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use ringkeep_core::{Answer, Change, Request, Response, Version, Write};
+use ringkeep_core::{Answer, Change, Failure, Request, Response, Version, Write};
 use ringkeep_node::{Call, Deadline};
 use smallvec::{SmallVec, smallvec};
 use tokio::task::coop::{Unconstrained, unconstrained};
@@ -114,7 +114,7 @@ impl Sequencer {
     }
 
     fn window(&self) -> usize {
-        (WINDOW_BYTES / self.value_bytes.max(1)).min(CALLS_MAX)
+        (WINDOW_BYTES / self.value_bytes.max(1)).min(CALLS_MAX).min(self.service.node.line().share())
     }
 
     /// Gives back the room that a burst took.
@@ -127,6 +127,11 @@ impl Sequencer {
     /// Nothing starts until the next poll, so that what arrives together can merge.
     pub fn submit(&mut self, tag: Tag, action: Action, deadline: Deadline) {
         self.unanswered += 1;
+        if self.service.node.is_too_busy_for(&deadline) {
+            let refusal = Err(Failure::Overloaded);
+            self.service.metrics.record(Operation::of_action(&action), &refusal, deadline.arrived.elapsed());
+            return self.answers.push_back((tag, refusal));
+        }
         let steps = &mut self.lanes.entry(action.key().clone()).or_default().steps;
         if let Some(last @ Step { state: State::Waiting, .. }) = steps.back_mut()
             && (last.action.is_get() && action.is_get()

@@ -104,6 +104,9 @@ impl Service {
         request: &Request,
         deadline: Deadline,
     ) -> Result<Option<SemaphorePermit<'_>>, Failure> {
+        if self.node.is_too_busy_for(&deadline) {
+            return Err(Failure::Overloaded);
+        }
         let &Request::Scan { limit, keys_only, .. } = request else { return Ok(None) };
         let record_len = KEY_LEN_MAX + if keys_only { 0 } else { VALUE_LEN_MAX };
         let len = (limit as usize * record_len).min(PAGE_LEN_MAX + record_len);

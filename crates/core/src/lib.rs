@@ -32,6 +32,7 @@ pub use replica::disk::decode_set_aside;
 pub use replica::founding::{PlacedRange, found_ranges};
 pub use replica::leave::CannotLeave;
 pub use ring::Directory;
+pub use serve::Line;
 pub use types::*;
 pub use wire::ring::OverlayMessage;
 pub use wire::{Malformed, Message, Packet, Transmit};

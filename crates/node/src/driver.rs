@@ -22,6 +22,7 @@ use crate::lost_time::{Detector, Loss};
 use crate::moment::Moment;
 use crate::report::Topic;
 use crate::rest::Rest;
+use crate::schedule::Strain;
 use crate::seeds::Finding;
 use crate::storage::{Disk, DiskEvent, Engine, IntakePolicy, Space};
 use crate::trim;
@@ -57,6 +58,7 @@ pub struct Driver<'a> {
     lost_time: Detector,
     alarm: Alarm,
     rest: Rest,
+    strain: Strain,
     /// The least time from the start of this round to the next.
     round_time: Duration,
     /// Dropping a reply tells its caller that the outcome is unknown.
@@ -81,6 +83,7 @@ impl<'a> Driver<'a> {
             origin: Moment::now(),
             lost_time: Detector::new().map_err(failed)?,
             rest: Rest::default(),
+            strain: Strain::of_this_thread(),
             round_time: Duration::ZERO,
             alarm: Alarm::new().map_err(failed)?,
             replies: FxHashMap::default(),
@@ -124,6 +127,7 @@ impl<'a> Driver<'a> {
             let began = self.now();
             first.into_iter().for_each(|incoming| self.handle_incoming(began, incoming));
             let inputs = self.drain_inputs();
+            self.core.set_strain(self.strain.note_round(began, inputs > 0));
             // Whatever is sent after this check answers what came before it, so at worst it is a late packet.
             if let Break(stop) = self.check_for_lost_time() {
                 return stop;
@@ -217,6 +221,7 @@ impl<'a> Driver<'a> {
         }
         self.round_time = self.rest.note_round(now, self.replies.len(), answers.len());
         self.around.courier.send(answers);
+        self.around.inbox.board.set_line(self.core.waiting_line());
         self.around.inbox.set_ready(self.core.is_ready());
         if self.core.is_ready() {
             self.around.inbox.release();

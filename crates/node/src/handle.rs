@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use ringkeep_core::{Answer, CannotLeave, Failure, Peer, Request, Span};
+use ringkeep_core::{Answer, CannotLeave, Failure, Line, Peer, Request, Span};
 use ringkeep_net::{Acquaintance, Notice};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot};
@@ -185,6 +185,21 @@ impl Handle {
             },
         };
         Call { answer, unanswered, expiry: deadline.answer_by, timer: None }
+    }
+
+    /// What waits to begin, in the node and on the way there.
+    pub fn line(&self) -> Line {
+        let mut line = self.board.line();
+        if line.gap_nanos > 0 {
+            line.len += (QUEUED_MAX - self.commands.capacity()) as u32;
+        }
+        line
+    }
+
+    /// Whether a request would only be refused. To find that out here leaves the node's time to those that it serves.
+    pub fn is_too_busy_for(&self, deadline: &Deadline) -> bool {
+        let line = self.line();
+        line.gap_nanos > 0 && line.is_too_long(deadline.answer_by.left())
     }
 
     pub fn deadline(&self) -> Duration {

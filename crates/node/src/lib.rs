@@ -23,6 +23,7 @@ mod reachability;
 mod report;
 mod rest;
 mod runner;
+mod schedule;
 mod seeds;
 mod storage;
 mod trim;

@@ -4,7 +4,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ringkeep_core::{Config, Contact, Failure, Intake, Lineage, Node, PeerInfo, Profile, Stop, StoreError};
+use ringkeep_core::{
+    Config, Contact, Failure, Intake, Line, Lineage, Node, PeerInfo, Profile, Stop, StoreError,
+};
 use ringkeep_net::{Identity, Transport, TransportConfig};
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
@@ -153,6 +155,7 @@ impl Life {
                     Err(fault) => Stop::Disk(fault),
                 };
                 inbox.board.expect_driver(None);
+                inbox.board.set_line(Line::default());
                 tasks.shutdown().await;
                 let _ = tokio::time::timeout(DEADLINE_MARGIN, self.allowance.save(self.folder.path.clone()))
                     .await;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use ringkeep_core::{Boot, HostCondition, Status};
+use ringkeep_core::{Boot, HostCondition, Line, Status};
 
 /// How late the driver may be before it counts as stuck.
 const LATENESS_MAX: Duration = Duration::from_secs(3);
@@ -102,6 +102,7 @@ pub(crate) struct Board {
     started: Instant,
     /// When the driver means to wake next, in milliseconds from `started`.
     due: AtomicU64,
+    line: AtomicU64,
     posted: Mutex<(Report, BTreeMap<Topic, String>)>,
 }
 
@@ -112,6 +113,7 @@ impl Board {
             ready: false.into(),
             started: Instant::now(),
             due: u64::MAX.into(),
+            line: 0.into(),
             posted: Mutex::new((report, BTreeMap::new())),
         }
     }
@@ -129,6 +131,15 @@ impl Board {
     fn is_stuck(&self) -> bool {
         let due = Duration::from_millis(self.due.load(Ordering::Relaxed));
         self.started.elapsed().saturating_sub(due) > LATENESS_MAX
+    }
+
+    pub fn set_line(&self, Line { len, gap_nanos }: Line) {
+        self.line.store(u64::from(len) << 32 | u64::from(gap_nanos), Ordering::Relaxed);
+    }
+
+    pub fn line(&self) -> Line {
+        let line = self.line.load(Ordering::Relaxed);
+        Line { len: (line >> 32) as u32, gap_nanos: line as u32 }
     }
 
     pub fn set_ready(&self, ready: bool) {

@@ -18,6 +18,9 @@ const TIMEOUT_MIN: Duration = ms(25);
 const TIMEOUT_MAX: Duration = secs(2);
 const TIMEOUT_UNMEASURED: Duration = ms(400);
 const LEAST_PERIOD: Duration = ms(400);
+/// A node that measures so many round trips in a period is busy, and may be what keeps a queue standing.
+const BUSY_SAMPLES: u32 = 100;
+const LEAST_PERIOD_BUSY: Duration = secs(2);
 
 /// A smoothed round trip and its variation, as TCP keeps them, in microseconds.
 #[derive(Clone, Copy)]
@@ -52,9 +55,9 @@ struct Least {
 }
 
 impl Least {
-    fn update(least: &mut Option<Least>, sample: u32, now: Time) -> u32 {
+    fn update(least: &mut Option<Least>, sample: u32, now: Time, period: Duration) -> u32 {
         let least = least.get_or_insert(Least { current: sample, previous: sample, since: now });
-        if now - least.since > LEAST_PERIOD {
+        if now - least.since > period {
             *least = Least { current: sample, previous: least.current, since: now };
         }
         least.current = least.current.min(sample);
@@ -106,6 +109,11 @@ pub(crate) struct Links {
     unpredicted: Option<Estimate>,
     /// The mean of each peer's shortest round trip, which load does not move.
     unloaded: Option<Estimate>,
+    /// See [`crate::Node::set_strain`]. Round trips hold queues for as long as it lasts.
+    pub strain: Duration,
+    /// The round trips that were measured since a time, and until when they showed the node to be busy.
+    samples: (u32, Time),
+    busy_until: Time,
     detours: FxHashMap<Id, (Contact, Time)>,
     vouchings: Recent<Id, Vouching>,
 }
@@ -205,12 +213,30 @@ impl Links {
     /// Round trips are in real time. Timeouts are waited on the protocol's clock, and so stretch with it.
     pub fn note_round_trip(&mut self, id: Id, took: Duration) {
         let sample = took.min(TIMEOUT_MAX).as_micros() as u32;
+        Estimate::update(&mut self.overall, sample);
         let link = self.touch(id);
         Estimate::update(&mut link.estimate, sample);
         // The reply has just been heard.
-        let least = Least::update(&mut link.least, sample, link.heard.unwrap_or_default());
-        Estimate::update(&mut self.unloaded, least);
-        Estimate::update(&mut self.overall, sample);
+        let (now, mut least) = (link.heard.unwrap_or_default(), link.least);
+        let period = self.least_period(now);
+        if least.is_some() || period == LEAST_PERIOD || !self.is_on_one_network() {
+            Estimate::update(&mut self.unloaded, Least::update(&mut least, sample, now, period));
+            self.touch(id).least = least;
+        }
+    }
+
+    /// How long a link's round trips must all be longer before its path is taken to be.
+    fn least_period(&mut self, now: Time) -> Duration {
+        self.samples =
+            if now - self.samples.1 > LEAST_PERIOD { (1, now) } else { (self.samples.0 + 1, self.samples.1) };
+        if self.samples.0 >= BUSY_SAMPLES {
+            self.busy_until = now + LEAST_PERIOD_BUSY;
+        }
+        match () {
+            _ if !self.strain.is_zero() => Duration::MAX,
+            _ if now < self.busy_until => LEAST_PERIOD_BUSY,
+            _ => LEAST_PERIOD,
+        }
     }
 
     /// For a request that may have been sent again. The reply is taken for the first copy's, within reason,
@@ -241,9 +267,14 @@ impl Links {
         self.unloaded.is_some_and(|all| Duration::from_micros(all.mean.into()) < self.tuning.near)
     }
 
+    /// With no queue on the way.
+    pub fn usual_round_trip(&self) -> Duration {
+        self.unloaded.map_or(Duration::ZERO, |all| Duration::from_micros(all.mean.into()))
+    }
+
     /// How long to wait for a node's reply before asking again.
     pub fn timeout(&self, id: Id) -> Duration {
-        self.get(id).estimate.map_or_else(|| self.stranger_timeout(), |own| own.timeout(4))
+        self.get(id).estimate.map_or_else(|| self.stranger_timeout(), |own| self.eased(own.timeout(4)))
     }
 
     /// As [`Links::timeout`], but a near stranger is told from a far one by its position.
@@ -289,7 +320,12 @@ impl Links {
     }
 
     pub fn stranger_timeout(&self) -> Duration {
-        self.overall.map_or(TIMEOUT_UNMEASURED, |all| all.timeout(3))
+        self.overall.map_or(TIMEOUT_UNMEASURED, |all| self.eased(all.timeout(3)))
+    }
+
+    /// Replies come in bunches to a node that is short of processor time, and asking again would make it shorter.
+    fn eased(&self, timeout: Duration) -> Duration {
+        (timeout + 4 * self.strain).min(TIMEOUT_MAX)
     }
 
     /// For a while, messages to `id` also go through `via`.
@@ -314,6 +350,25 @@ impl Links {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Whether a node that was on one network still thinks so, after round trips of 50 ms for so long.
+    fn stays_near(strain: Duration, gap: Duration, time: Duration) -> bool {
+        let peer = crate::types::test_peer(1, "");
+        let (from, mut links) = (Sender::new(peer.contact, peer.boot), Links::new(&Tuning::default()));
+        links.note_round_trip(from.id(), ms(1));
+        links.strain = strain;
+        for step in 0..time.div_duration_f32(gap) as u32 {
+            links.note_heard_directly(&from, Time(0) + step * gap);
+            links.note_round_trip(from.id(), ms(50));
+        }
+        links.is_on_one_network()
+    }
+
+    #[test]
+    fn a_queue_is_not_distance_but_a_new_path_is() {
+        assert!(stays_near(ms(5), ms(1), secs(300)) && stays_near(Duration::ZERO, ms(1), secs(3)));
+        assert!(!stays_near(Duration::ZERO, ms(1), secs(5)) && !stays_near(Duration::ZERO, ms(50), secs(1)));
+    }
 
     #[test]
     fn late_replies_after_a_cut_leave_timeouts_short_but_a_slow_path_lengthens_them() {

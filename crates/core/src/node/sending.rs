@@ -1,9 +1,12 @@
 //! The way out of a node: through its budget, to the driver.
 
+use std::time::Duration;
+
 use super::Node;
 use crate::context::budget::NEIGHBOURS;
 use crate::context::uplink::Uplink;
 use crate::replica::leave::Departure;
+use crate::serve::Line;
 use crate::types::{Contact, Peer, Stop};
 use crate::wire::ring::{Echo, OverlayMessage};
 use crate::wire::{Message, Packet, Transmit};
@@ -15,6 +18,18 @@ impl Node {
         }
         self.cx.budget.note_unsent(uplink.values.unsent_bytes + uplink.copies.unsent_bytes);
         self.cx.uplink = uplink;
+    }
+
+    /// How long the driver's rounds take while it is short of processor time, and otherwise zero. Every input waits about
+    /// that long, which must pass neither for distance nor for a full uplink.
+    pub fn set_strain(&mut self, round: Duration) {
+        self.cx.links.strain = round;
+        self.cx.budget.set_strain(round);
+    }
+
+    /// For a driver that would refuse requests before they have cost it anything.
+    pub fn waiting_line(&self) -> Line {
+        self.entry.line(self.cx.pace.real_now())
     }
 
     pub fn poll_transmits(&mut self) -> Vec<Transmit> {

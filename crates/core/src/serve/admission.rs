@@ -1,4 +1,4 @@
-//! Keeps the requests in flight in proportion to what the ring has lately finished.
+//! Keeps the requests in flight in proportion to what the ring has lately finished, and refuses what can't begin in time.
 //!
 //! Work that waits in the network is sent again when its timer fires, which is how overload feeds on itself.
 //! Work that waits here costs nothing, and can still be refused honestly.
@@ -8,23 +8,60 @@ use std::time::Duration;
 
 use crate::context::pace::RealTime;
 use crate::serve::Env;
-use crate::types::{Change, Failure, Request, Ticket, Time, Write, ms, secs};
+use crate::types::{Change, Failure, Request, Ticket, Write, ms};
+use crate::wire::Class;
 
-/// On one network the processor is the limit, and the window is this part of what a period finishes.
-const NEAR_PERIOD: Duration = ms(250);
-const NEAR_PARTS: usize = 4;
-const NEAR_WAIT_MAX: Duration = secs(1);
-const FAR_PERIOD_MIN: Duration = ms(100);
-const FAR_WAIT_MAX: Duration = secs(3);
+/// The window holds what the ring finishes in this time and so many round trips.
+const WINDOW_TIME: Duration = ms(60);
+const WINDOW_ROUND_TRIPS: u32 = 2;
+/// A period is that time, and this much more.
+const PERIOD_SLACK: Duration = ms(190);
+/// It also has a fixed part, for slow disks and first bursts, which is halved so many times at most.
+const HALVINGS_MAX: u32 = 4;
+/// What a request's first messages have beside its value, which the transport paces if it is long.
+const REQUEST_LEN: usize = 800;
+const UNPACED_LEN_MAX: usize = 3_500;
+/// Only the least window's requests begin while they would wait longer than this for the uplink.
+const UPLINK_WAIT_MAX: Duration = ms(20);
+/// A request joins the queue only if it should begin within this time, and this part of its own.
+const EXPECTED_WAIT_MAX: Duration = ms(1000);
+const EXPECTED_WAIT_PARTS: u32 = 3;
+/// It is refused if it has not begun within this part, so that the rest is enough to learn its outcome.
+const WAIT_PARTS: u32 = 2;
+
+/// The requests that wait to begin.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Line {
+    pub len: u32,
+    /// How far apart they begin, or zero while none has had to wait for long.
+    pub gap_nanos: u32,
+}
+
+impl Line {
+    /// Whether a request that has so much time should be refused at once.
+    pub fn is_too_long(self, time_left: Duration) -> bool {
+        let wait = Duration::from_nanos(u64::from(self.len) * u64::from(self.gap_nanos));
+        wait > EXPECTED_WAIT_MAX.min(time_left / EXPECTED_WAIT_PARTS)
+    }
+
+    /// How many requests one client may have here, so that it never makes the line too long by itself.
+    pub fn share(self) -> usize {
+        (EXPECTED_WAIT_MAX.as_nanos() as usize / 2)
+            .checked_div(self.gap_nanos as usize)
+            .unwrap_or(usize::MAX)
+            .max(1)
+    }
+}
 
 #[derive(Clone, Copy, Default)]
 struct Period {
     first_ticket: u64,
     in_flight: usize,
+    /// What left the queue by starting.
     started: usize,
     finished: usize,
-    /// Whether a request had to wait.
-    was_full: bool,
+    /// Those of them that were served, but had begun before the previous period.
+    slow: usize,
 }
 
 /// A request counts against the window for two periods at most, so a range that is stuck blocks no other.
@@ -35,11 +72,11 @@ pub(super) struct Admission {
     pub held_len: usize,
     previous: Period,
     current: Period,
-    period_ends: Time,
+    period: Duration,
+    period_ends: RealTime,
     next_ticket: u64,
-    /// Across the internet an uplink is the limit, and timeouts show where it lies.
-    far_window: Option<usize>,
-    late_requests_seen: u64,
+    /// How often the window's fixed part has been halved, as requests were slow.
+    halvings: u32,
 }
 
 pub(super) enum Decision {
@@ -54,6 +91,12 @@ pub(super) struct Queued {
     pub deadline: RealTime,
 }
 
+impl Queued {
+    fn begin_by(&self) -> RealTime {
+        self.arrived + (self.deadline - self.arrived) / WAIT_PARTS
+    }
+}
+
 pub(super) fn value_len(request: &Request) -> usize {
     match request {
         Request::Write(Write { change: Change::Put(value), .. }) => value.len(),
@@ -62,9 +105,21 @@ pub(super) fn value_len(request: &Request) -> usize {
 }
 
 impl Admission {
-    pub fn enqueue(&mut self, queued: Queued) {
+    /// A burst is given a period to open the window before its pace is judged.
+    pub fn line(&self, now: RealTime) -> Line {
+        let is_standing = self.queue.front().is_some_and(|first| now - first.arrived > self.period);
+        let started = self.previous.started.max(self.current.started).max(1);
+        let gap = if is_standing { self.period / started as u32 } else { Duration::ZERO };
+        Line { len: self.queue.len() as u32, gap_nanos: gap.as_nanos().try_into().unwrap_or(u32::MAX) }
+    }
+
+    pub fn enqueue(&mut self, queued: Queued) -> Result<(), Failure> {
+        if self.line(queued.arrived).is_too_long(queued.deadline - queued.arrived) {
+            return Err(Failure::Overloaded);
+        }
         self.held_len += value_len(&queued.request);
         self.queue.push_back(queued);
+        Ok(())
     }
 
     fn pop(&mut self, decision: Decision) -> Option<(Decision, Queued)> {
@@ -73,11 +128,11 @@ impl Admission {
         Some((decision, queued))
     }
 
-    /// Drops the requests whose deadlines have passed, wherever they are in the queue.
+    /// Drops the requests that have waited too long, wherever they are in the queue.
     pub fn expire(&mut self, env: &mut Env) -> Vec<Ticket> {
         let mut expired = Vec::new();
         self.queue.retain(|queued| {
-            let is_late = env.cx.has_passed(queued.deadline);
+            let is_late = env.cx.has_passed(queued.begin_by());
             if is_late {
                 self.held_len -= value_len(&queued.request);
                 expired.push(queued.ticket);
@@ -87,21 +142,22 @@ impl Admission {
         expired
     }
 
-    fn begin_period(&mut self, env: &Env, is_near: bool) {
-        let late = (env.cx.resends.late_requests - self.late_requests_seen) as usize;
-        self.late_requests_seen = env.cx.resends.late_requests;
-        let initial = env.cx.config.tuning.admission_window;
-        let (mut window, window_min) = (self.far_window.unwrap_or(initial), initial.div_ceil(8));
-        if !is_near && late > 0 && late >= window_min / 4 && late > self.current.started / 8 {
-            window = (window / 2).max(window_min);
-        } else if self.current.was_full {
-            window += window.div_ceil(if late > self.current.started / 50 { 16 } else { 2 });
-        }
-        self.far_window = Some(window.min(env.cx.config.requests_max));
-        self.period_ends = env.cx.now
-            + if is_near { NEAR_PERIOD } else { env.cx.links.stranger_timeout().max(FAR_PERIOD_MIN) };
+    fn begin_period(&mut self, env: &Env) {
+        let Period { finished, slow, .. } = self.current;
+        self.halvings = match 4 * slow > finished {
+            true => (self.halvings + 1).min(HALVINGS_MAX),
+            false => self.halvings.saturating_sub(u32::from(slow == 0)),
+        };
+        self.period = WINDOW_TIME + WINDOW_ROUND_TRIPS * env.cx.links.usual_round_trip() + PERIOD_SLACK;
+        self.period_ends = env.cx.pace.real_now() + self.period;
         let next = Period { first_ticket: self.next_ticket, ..Period::default() };
         self.previous = std::mem::replace(&mut self.current, next);
+    }
+
+    fn window(&self, env: &Env) -> usize {
+        let finished = self.previous.finished.max(self.current.finished) as u128;
+        let earned = finished * (self.period - PERIOD_SLACK).as_micros() / self.period.as_micros();
+        env.cx.config.tuning.admission_window.div_ceil(1 << self.halvings) + earned as usize
     }
 
     pub fn peek(&self) -> Option<&Request> {
@@ -110,42 +166,109 @@ impl Admission {
 
     /// Decides the oldest request, if it can be. One that `is_free` is not counted against the window.
     pub fn poll(&mut self, env: &mut Env, is_free: bool) -> Option<(Decision, Queued)> {
-        let &Queued { ticket, arrived, deadline, .. } = self.queue.front()?;
-        if env.cx.pace.real_now() >= deadline {
-            return self.pop(Decision::Refuse(Failure::Unavailable));
+        let (first, now) = (self.queue.front()?, env.cx.pace.real_now());
+        let (ticket, begin_by, len) = (first.ticket, first.begin_by(), value_len(&first.request));
+        if now >= self.period_ends {
+            self.begin_period(env);
+        }
+        if now >= begin_by {
+            return self.pop(Decision::Refuse(Failure::Overloaded));
         } else if is_free {
+            self.current.started += 1;
             return self.pop(Decision::Start);
         }
-        let is_near = env.cx.links.is_on_one_network();
-        if env.cx.now >= self.period_ends {
-            self.begin_period(env, is_near);
-        }
-        let initial = env.cx.config.tuning.admission_window;
-        let (window, wait_max) = match is_near {
-            true => (initial + self.previous.finished.max(self.current.finished) / NEAR_PARTS, NEAR_WAIT_MAX),
-            false => (self.far_window.unwrap_or(initial), FAR_WAIT_MAX),
-        };
-        if self.previous.in_flight + self.current.in_flight < window {
+        let uplink_wait = env.cx.budget.wait(Class::Request);
+        let in_flight = self.previous.in_flight + self.current.in_flight;
+        if uplink_wait > UPLINK_WAIT_MAX
+            && in_flight >= env.cx.config.tuning.admission_window.div_ceil(1 << HALVINGS_MAX)
+        {
+            env.cx.wake_after(uplink_wait - UPLINK_WAIT_MAX);
+        } else if in_flight < self.window(env) {
+            if !env.cx.links.is_on_one_network() {
+                env.cx.budget.expect(REQUEST_LEN + len.min(UNPACED_LEN_MAX));
+            }
             self.current.in_flight += 1;
             self.current.started += 1;
             self.next_ticket = ticket.0 + 1;
             return self.pop(Decision::Start);
         }
-        self.current.was_full = !is_near;
-        env.cx.is_due(self.period_ends);
-        if env.cx.has_passed(arrived + wait_max) {
-            self.pop(Decision::Refuse(Failure::Overloaded))
-        } else {
-            None
-        }
+        env.cx.has_passed(self.period_ends.min(begin_by));
+        None
     }
 
-    pub fn note_finished(&mut self, ticket: Ticket) {
-        self.current.finished += 1;
-        if let Some(period) =
-            [&mut self.current, &mut self.previous].into_iter().find(|period| ticket.0 >= period.first_ticket)
-        {
-            period.in_flight -= 1;
+    pub fn note_finished(&mut self, ticket: Ticket, is_served: bool) {
+        self.current.finished += usize::from(is_served);
+        if ticket.0 >= self.current.first_ticket {
+            self.current.in_flight -= 1;
+        } else if ticket.0 >= self.previous.first_ticket {
+            self.previous.in_flight -= 1;
+        } else {
+            self.current.slow += usize::from(is_served);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::serve::bench::Bench;
+    use crate::types::{Time, secs};
+
+    const DEADLINE: Duration = secs(4);
+
+    #[derive(Default)]
+    struct Tally {
+        served: usize,
+        refused_at_once: usize,
+        refused_later: usize,
+        longest: Duration,
+    }
+
+    /// Offers so many requests each millisecond to a ring that finishes one in each, in the order that they began.
+    fn offer(rate_at: impl Fn(u64) -> usize, counted_from_ms: u64) -> Tally {
+        let (mut bench, mut admission, mut tally) = (Bench::new(), Admission::default(), Tally::default());
+        bench.cx.links.note_round_trip(crate::types::Id(1), ms(1));
+        let (mut ring, mut tickets) = (VecDeque::<Queued>::new(), 0..);
+        for millis in 0..20_000 {
+            if millis == counted_from_ms {
+                tally = Tally::default();
+            }
+            bench.cx.pace.advance(Time(0) + ms(millis));
+            let arrived = bench.cx.pace.real_now();
+            for ticket in tickets.by_ref().take(rate_at(millis)).map(Ticket) {
+                let queued =
+                    Queued { ticket, request: Request::Inspect(None), arrived, deadline: arrived + DEADLINE };
+                tally.refused_at_once += usize::from(admission.enqueue(queued).is_err());
+            }
+            while let Some((decision, queued)) = admission.poll(&mut bench.env(), false) {
+                match decision {
+                    Decision::Start => ring.push_back(queued),
+                    Decision::Refuse(_) => tally.refused_later += 1,
+                }
+            }
+            if let Some(done) = ring.pop_front() {
+                admission.note_finished(done.ticket, true);
+                (tally.served, tally.longest) = (tally.served + 1, tally.longest.max(arrived - done.arrived));
+            }
+        }
+        tally
+    }
+
+    #[test]
+    fn five_times_what_a_ring_can_do_keeps_it_busy_and_the_rest_is_refused_at_once() {
+        let tally = offer(|_| 5, 5_000);
+        assert_eq!((tally.served, tally.refused_later), (15_000, 0));
+        assert!(tally.longest < DEADLINE / 2, "{:?}", tally.longest);
+    }
+
+    #[test]
+    fn a_burst_that_can_finish_in_time_is_not_refused() {
+        assert_eq!(offer(|millis| if millis == 0 { 2_000 } else { 0 }, 0).served, 2_000);
+    }
+
+    #[test]
+    fn nothing_is_refused_or_waits_soon_after_a_flood() {
+        let tally = offer(|millis| if millis < 10_000 { 5 } else { millis as usize % 2 }, 14_000);
+        assert_eq!((tally.refused_at_once, tally.refused_later, tally.longest), (0, 0, Duration::ZERO));
     }
 }

@@ -23,6 +23,7 @@ mod write;
 use std::time::Duration;
 
 use self::admin::{Inquiries, Inquiry};
+pub use self::admission::Line;
 use self::admission::{Admission, Decision, Queued};
 use self::batches::{Batches, Wanted};
 pub(crate) use self::env::{Env, LocalReplica};
@@ -30,6 +31,7 @@ pub(crate) use self::grants::Grants;
 use self::hot::{Asker, Gets};
 use self::rounds::{Reader, Rounds};
 use self::write::Forwards;
+use crate::context::pace::RealTime;
 use crate::types::{
     Answer, Event, Failure, Id, KEY_LEN_MAX, Neighbourhood, Record, Request, Response, Sender, Ticket, Time,
     VALUE_LEN_MAX, Write, ms,
@@ -77,6 +79,10 @@ impl Entry {
         self.clients == 0
     }
 
+    pub fn line(&self, now: RealTime) -> Line {
+        self.admission.line(now)
+    }
+
     /// Takes a request that must be answered within `time_left`, or refuses it at once.
     pub fn submit(
         &mut self,
@@ -103,11 +109,11 @@ impl Entry {
         {
             return Err(Failure::Overloaded);
         }
-        self.clients += 1;
         let arrived = env.cx.pace.real_now();
         let deadline = arrived + (time_left - DEADLINE_MARGIN.min(time_left / 4));
+        self.admission.enqueue(Queued { ticket, request, arrived, deadline })?;
         env.cx.has_passed(deadline);
-        self.admission.enqueue(Queued { ticket, request, arrived, deadline });
+        self.clients += 1;
         Ok(())
     }
 
@@ -250,7 +256,7 @@ impl Entry {
 
     /// Answers a request that has a place in the admission window.
     fn answer(&mut self, env: &mut Env, ticket: Ticket, answer: Answer) {
-        self.admission.note_finished(ticket);
+        self.admission.note_finished(ticket, answer.is_ok());
         self.deliver(env, ticket, answer);
     }
 

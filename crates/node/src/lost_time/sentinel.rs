@@ -3,14 +3,13 @@
 //! The kernel accounts for every other reason to wake late. A thread that is stopped, or waits for a page, gets a
 //! second turn on a CPU, and the time that it queues for one is counted.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use super::LOSS_MIN;
 use crate::moment::Moment;
+use crate::schedule::{Account, Schedule};
 
 const NAP: Duration = Duration::from_secs(2);
 
@@ -44,38 +43,21 @@ pub fn saw_freeze_since(then: Moment) -> bool {
 }
 
 fn keep_watch() {
-    let schedstat = File::open("/proc/thread-self/schedstat").ok();
-    let account = || schedstat.as_ref().and_then(Account::read).unwrap_or_default();
+    let schedule = Schedule::of_this_thread();
     loop {
-        let (before, began) = (account(), Instant::now());
+        let (before, began) = (schedule.account(), Instant::now());
         watch().nap_began = Some(began);
         WOKEN.notify_all();
         thread::sleep(NAP);
         let took = began.elapsed();
-        if !account().explains(before, took) {
+        if !is_explained(took, before, schedule.account()) {
             watch().thawed_at = Some(Moment::now());
         }
     }
 }
 
-/// What the scheduler has noted of this thread.
-#[derive(Clone, Copy, Default)]
-struct Account {
-    queued: Duration,
-    turns: u64,
-}
-
-impl Account {
-    fn read(schedstat: &File) -> Option<Account> {
-        let mut bytes = [0; 64];
-        let len = schedstat.read_at(&mut bytes, 0).ok()?;
-        let mut fields = str::from_utf8(&bytes[..len]).ok()?.split_whitespace().flat_map(str::parse);
-        Some(Account { queued: Duration::from_nanos(fields.nth(1)?), turns: fields.next()? })
-    }
-
-    fn explains(self, before: Account, nap: Duration) -> bool {
-        self.turns > before.turns + 1 || nap <= NAP + LOSS_MIN + self.queued.saturating_sub(before.queued)
-    }
+fn is_explained(nap: Duration, before: Account, after: Account) -> bool {
+    after.turns > before.turns + 1 || nap <= NAP + LOSS_MIN + after.queued.saturating_sub(before.queued)
 }
 
 #[cfg(test)]
@@ -84,8 +66,9 @@ mod tests {
 
     #[test]
     fn a_long_nap_is_a_freeze_unless_the_thread_was_stopped_or_queued() {
-        let account = |queued, turns| Account { queued: Duration::from_secs(queued), turns };
-        let explains = |after: Account, nap| after.explains(account(50, 7), Duration::from_secs(nap));
+        let account =
+            |queued, turns| Account { queued: Duration::from_secs(queued), turns, ..Account::default() };
+        let explains = |after, nap| is_explained(Duration::from_secs(nap), account(50, 7), after);
         assert!(explains(account(50, 8), 3) && explains(account(50, 9), 60) && explains(account(108, 8), 60));
         // The second is of a process that was restored on another kernel.
         assert!(!explains(account(51, 8), 60) && !explains(account(0, 1), 60));

@@ -18,6 +18,8 @@ const HEADROOM: f64 = 3.0;
 const REGROWTH: f64 = 3.0;
 const LIMIT_LIFE: Duration = secs(60);
 const QUEUE_MAX: Duration = ms(50);
+/// How many rounds a ping may lose, at both ends, where processors are short.
+const ROUNDS_A_PING: u32 = 8;
 /// Of pings. It is the only sign of a line that drops what it can't carry, and keeps no queue.
 const LOSS_MAX: f64 = 0.15;
 const PING_GAP: Duration = ms(25);
@@ -71,6 +73,8 @@ pub(super) struct Gauge {
     /// Bytes a second.
     pub rate: f64,
     pub total: u64,
+    /// Pings wait about so long for a processor at each step, which says nothing of the line.
+    pub strain: Duration,
     limit: Option<Limit>,
     pings: VecDeque<Ping>,
     last_ping: (Time, u64),
@@ -87,6 +91,7 @@ impl Default for Gauge {
             Default::default();
         Gauge {
             rate: RATE_FIRST,
+            strain: Duration::ZERO,
             total,
             limit,
             pings,
@@ -193,7 +198,7 @@ impl Gauge {
         let delivered = bytes / span.as_secs_f64();
         let sent = bytes / (ping.sent_at - start.ping.sent_at).as_secs_f64();
         let is_draining = delivered > 1.1 * sent;
-        if shared_queue <= QUEUE_MAX && self.loss <= LOSS_MAX {
+        if shared_queue <= QUEUE_MAX + ROUNDS_A_PING * self.strain && self.loss <= LOSS_MAX {
             self.grow(delivered, span);
         } else if sent > RATE_MIN && (!is_draining || self.limit.is_none()) {
             let sent_since =

@@ -98,7 +98,6 @@ impl Budget {
     }
 
     /// Lets [`Budget::wait`] count messages that are still in the outbox, or yet to be made.
-    #[cfg_attr(not(test), allow(dead_code))]
     pub fn expect(&mut self, len: usize) {
         self.expected_len += len;
     }
@@ -118,7 +117,9 @@ impl Budget {
     }
 
     fn overdraft(&self) -> f64 {
-        self.backlog - (self.gauge.rate * BURST.as_secs_f64()).max(BURST_LEN_MIN)
+        // A node that seldom gets to run must send more each time.
+        let burst = BURST + 2 * self.gauge.strain;
+        self.backlog - (self.gauge.rate * burst.as_secs_f64()).max(BURST_LEN_MIN)
     }
 
     fn is_holding(&self) -> bool {
@@ -137,6 +138,10 @@ impl Budget {
         self.gauge.forget_old_limit(now);
         let elapsed = now - std::mem::replace(&mut self.now, now);
         self.backlog = (self.backlog - self.gauge.rate * elapsed.as_secs_f64()).max(0.0);
+    }
+
+    pub fn set_strain(&mut self, round: Duration) {
+        self.gauge.strain = round;
     }
 
     pub fn note_pause(&mut self) {
