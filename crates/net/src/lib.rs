@@ -16,5 +16,7 @@ pub use keys::{
     Acquaintance, Authority, AuthorityId, Candidate, Decree, Identity, Invitation, InvitationId,
     KeyFileError, Notice, Refusal, RingId, Subject, Terms, Unauthorized,
 };
-pub use transport::{Greeting, HelloError, Incoming, Reachability, Traffic, Transport, TransportConfig};
+pub use transport::{
+    Greeting, HelloError, Incoming, LineFault, PortMapping, Reachability, Traffic, Transport, TransportConfig,
+};
 pub use wire::{PACKET_LEN_MAX, WIRE_VERSION};

@@ -2,6 +2,7 @@
 # Sourced by the tests that run real nodes on networks made of namespaces.
 
 declare -a extra_tools
+patience=90
 ringkeep=$(realpath "${1:-target/release/ringkeep}")
 for tool in ip nft curl "${extra_tools[@]}"; do
     command -v "$tool" >/dev/null || { echo "this test needs $tool" >&2; exit 2; }
@@ -24,7 +25,7 @@ fail() {
 }
 
 eventually() {
-    local what=$1 deadline=$((SECONDS + 90))
+    local what=$1 deadline=$((SECONDS + patience))
     shift
     until "$@" >last.log 2>&1; do
         ((SECONDS < deadline)) || fail "$what"

@@ -54,6 +54,7 @@ pub struct Life {
     pub courier: Courier,
     pub policy: IntakePolicy,
     pub allowance: Allowance,
+    pub mapping: ringkeep_net::PortMapping,
 }
 
 impl Life {
@@ -87,7 +88,7 @@ impl Life {
             advertise,
             remembered_ip: self.folder.state.public_ip,
             bulk_rate: upload_cap,
-            map_port: self.args.map_port,
+            mapping: self.args.map_port.then(|| self.mapping.clone()),
             ..TransportConfig::new(identity, listen)
         };
         let transport = Transport::bind(config)

@@ -89,6 +89,7 @@ pub(crate) enum Topic {
     Release,
     Name,
     Reachability,
+    Line,
     Width,
     Seeds,
     Outdated,

@@ -63,7 +63,15 @@ impl Runner {
         });
         Ok((
             Runner {
-                life: Life { args, allowance, folder, policy, board, courier: Courier::spawn() },
+                life: Life {
+                    args,
+                    allowance,
+                    folder,
+                    policy,
+                    board,
+                    courier: Courier::spawn(),
+                    mapping: Default::default(),
+                },
                 inbox,
             },
             handle,
@@ -80,6 +88,7 @@ impl Runner {
         while let Some(command) = self.inbox.take() {
             command.refuse(Failure::Stopping);
         }
+        self.life.mapping.remove().await;
         ended
     }
 

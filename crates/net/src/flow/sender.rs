@@ -162,6 +162,10 @@ impl Sender {
         self.uplink.clear_at = self.uplink.clear_at.min(limit);
     }
 
+    pub fn pieces_lost(&self) -> u64 {
+        self.strain.pieces_lost
+    }
+
     pub fn is_capped(&self) -> bool {
         self.cap.rate.is_finite()
     }

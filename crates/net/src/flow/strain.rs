@@ -28,6 +28,7 @@ struct Window {
 
 #[derive(Default)]
 pub struct Strain {
+    pub pieces_lost: u64,
     window: Option<Window>,
     /// The least delay of any window since the last cut. What stays through a cut is not this node's to drain.
     floor: Option<Seconds>,
@@ -52,6 +53,7 @@ impl Strain {
     }
 
     pub fn note_fate(&mut self, is_lost: bool, now: Seconds) {
+        self.pieces_lost += u64::from(is_lost);
         self.drops <<= 1;
         if now >= self.queued_until {
             let kept = 1.0 - 1.0 / CALM_PIECES_REMEMBERED;

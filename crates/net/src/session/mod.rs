@@ -54,9 +54,13 @@ pub struct Sessions {
     pub membership: Membership,
     pub me: Contact,
     pub first_contacts: u64,
+    /// Datagrams that peers have sent, going by their counters, and that have not come.
+    pub missed: i64,
     pub own_link: OwnLink,
     /// The last node of release 0.1.0 that called, and when.
     pub outdated: Option<(SocketAddr, Tick)>,
+    /// When a datagram last came from a peer that no NAT would have expected.
+    pub stranger_called_at: Option<Tick>,
     soundings: Soundings,
     directory: Directory,
     /// Since when this node has been a member at that address.
@@ -80,8 +84,10 @@ impl Sessions {
             me: Contact { key: membership.identity().key(), addr },
             membership,
             first_contacts: 0,
+            missed: 0,
             own_link: OwnLink::default(),
             outdated: None,
+            stranger_called_at: None,
             soundings: Soundings::default(),
             directory: Directory::default(),
             listed: None,

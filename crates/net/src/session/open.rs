@@ -8,12 +8,14 @@ use std::net::SocketAddr;
 use ringkeep_core::{Boot, Contact, Sender, codec};
 
 use super::datagram::{Challenge, Form, Header, SessionId, name_of};
-use super::peers::Peer;
+use super::peers::{MAPPING_LIFE_MAX, Peer};
 use super::width::kind_in;
 use super::{DATAGRAM_LEN_MAX, ReplayWindow, Sessions, Tick, version1};
 use crate::crypto::{MAC_LEN, Mac, Purpose};
 use crate::keys::Credential;
 use crate::wire::{Control, addr_bytes, addr_from, frame, ip_bytes, take};
+
+const GAP_COUNTED_MAX: i64 = 4;
 
 /// What comes of a datagram.
 pub enum Output<'a> {
@@ -96,6 +98,7 @@ impl Sessions {
     ) -> Option<Unsealed<'a>> {
         let (subject, ip) = (header.sender, ip_bytes(source.ip()));
         let known = self.peers.peek(subject).map(|(peer, _)| peer);
+        let is_stranger = self.peers.peek(subject).is_none_or(|(_, used)| now > used + MAPPING_LIFE_MAX);
         let may_vouch =
             !self.membership.demands_credentials() && known.is_none_or(|peer| !peer.owes_credential);
         known.is_none_or(|peer| !self.membership.is_shut_out(&peer.key, peer.invitation)).then_some(())?;
@@ -155,7 +158,10 @@ impl Sessions {
             self.retired.insert(peer.inbound, (), now);
             (peer.inbound, peer.window) = (session, ReplayWindow::default());
         }
-        peer.window.is_fresh(header.counter).then(|| peer.window.mark(header.counter))?;
+        peer.window.is_fresh(header.counter).then_some(())?;
+        let skipped = peer.window.mark(header.counter);
+        // A long gap is an outage, or a session that began elsewhere.
+        self.missed += if was_proven { skipped.min(GAP_COUNTED_MAX) } else { 0 };
         announced.into_iter().for_each(|addr| peer.note_announced(addr, self.me.addr));
         if let Some(opening) = header.opening {
             peer.wants_credential &= std::mem::replace(&mut peer.boot, opening.boot) == opening.boot;
@@ -166,6 +172,9 @@ impl Sessions {
         let finding = peer.width.note_received(len, *plain.get(size_of::<u32>())?, now);
         finding.into_iter().for_each(|finding| self.own_link.note(finding, source, peer.shares_ip, now));
         (peer.heard, peer.heard_from) = (now, addr_bytes(source));
+        if is_stranger && !peer.shares_ip {
+            self.stranger_called_at = Some(now);
+        }
         Some(Unsealed::Authentic(Authentic {
             from: Sender {
                 contact: Contact { key, addr: source },

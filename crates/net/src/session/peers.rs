@@ -19,6 +19,8 @@ pub const PEER_LIFE: Tick = 1800 * TICKS_A_SECOND;
 const FRESH_FOR: Tick = 5 * TICKS_A_SECOND;
 /// How long a silent NAT is sure to keep a port open.
 const MAPPING_LIFE: Tick = 25 * TICKS_A_SECOND;
+/// How long one may go on letting in whoever was called.
+pub const MAPPING_LIFE_MAX: Tick = 300 * TICKS_A_SECOND;
 
 pub struct Peer {
     pub key: NodeKey,
@@ -164,6 +166,13 @@ impl Sessions {
     pub fn listeners_since(&self, since: Tick) -> impl Iterator<Item = Contact> {
         self.heard_since(since)
             .map(|(peer, port)| Contact { addr: SocketAddr::new(peer.addr.ip(), port), ..peer })
+    }
+
+    /// Where this node has been sending to, the last heard first.
+    pub fn called_since(&self, since: Tick) -> impl Iterator<Item = Contact> {
+        let mut called: Vec<&Peer> = self.peers.used_since(since).filter(|peer| peer.counter > 0).collect();
+        called.sort_unstable_by_key(|peer| std::cmp::Reverse(peer.heard));
+        called.into_iter().map(|peer| Contact { key: peer.key, addr: addr_from(peer.sent_to) })
     }
 
     fn heard_since(&self, since: Tick) -> impl Iterator<Item = (Contact, u16)> {

@@ -13,11 +13,13 @@ impl ReplayWindow {
         u128::from_ne_bytes(self.seen).checked_shr(age).is_some_and(|seen| seen & 1 == 0)
     }
 
-    /// Only for a fresh counter whose datagram proved authentic.
-    pub fn mark(&mut self, counter: u32) {
+    /// Only for a fresh counter whose datagram proved authentic. Returns how many it skips, or -1 if it was skipped.
+    pub fn mark(&mut self, counter: u32) -> i64 {
+        let skipped = (i64::from(counter) - i64::from(self.highest) - 1).max(-1);
         let shifted = u128::from_ne_bytes(self.seen).unbounded_shl(counter.saturating_sub(self.highest));
         self.highest = self.highest.max(counter);
         self.seen = (shifted | 1 << (self.highest - counter)).to_ne_bytes();
+        skipped
     }
 }
 

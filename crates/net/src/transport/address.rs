@@ -177,6 +177,24 @@ impl State {
         source.filter(|(addr, _)| addr.ip() == to.addr.ip()).map_or(to, |(addr, _)| Contact { addr, ..to })
     }
 
+    /// Whether the way to that peer crosses this node's line.
+    pub fn is_outside(&self, peer: &Contact) -> bool {
+        peer.addr.ip() != self.sessions.me.addr.ip() && self.is_as_far_as_any(peer.addr.ip())
+    }
+
+    /// At distinct addresses, the last heard first.
+    pub fn outsiders_called_lately(&self, count: usize, now: Tick) -> Vec<Contact> {
+        let mut chosen: Vec<Contact> = Vec::new();
+        for peer in
+            self.sessions.called_since(now.saturating_sub(VOTE_LIFE)).filter(|peer| self.is_outside(peer))
+        {
+            if chosen.len() < count && chosen.iter().all(|other| other.addr.ip() != peer.addr.ip()) {
+                chosen.push(peer);
+            }
+        }
+        chosen
+    }
+
     /// Whether that peer is outside every NAT that this node is inside.
     pub fn is_as_far_as_any(&self, peer: IpAddr) -> bool {
         scope(peer) >= scope(self.sessions.me.addr.ip()).max(Scope::Site)

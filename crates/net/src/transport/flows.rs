@@ -69,6 +69,7 @@ impl Shared {
 
     pub fn take_ack(&self, state: &mut State, from: NodeKey, ack: &[u8]) {
         if let Some(ack) = Ack::read(ack) {
+            state.trains.note(ack);
             state.flows.sender.handle_ack(from, &ack, self.seconds());
         }
     }

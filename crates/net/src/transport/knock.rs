@@ -14,6 +14,7 @@ use tokio::time::timeout;
 
 use super::framing::{self, within};
 use super::{Reachability, Shared, State};
+use crate::session::Tick;
 use crate::wire::Control;
 
 /// Begins a datagram that holds only a knock's number.
@@ -33,23 +34,31 @@ impl Shared {
     pub async fn recheck_reachable(self: &Arc<Self>) -> Option<Reachability> {
         let (peers, (number, mut progress)) = {
             let state = &mut *self.state.lock();
-            let (mut peers, own_ip) = (state.sessions.live_peers(self.now()), state.sessions.me.addr.ip());
-            let is_outside =
-                |peer: &Contact| peer.addr.ip() != own_ip && state.is_as_far_as_any(peer.addr.ip());
-            peers.retain(is_outside);
+            let mut peers = state.sessions.live_peers(self.now());
+            peers.retain(|peer| state.is_outside(peer));
             (peers, state.probes.begin())
         };
-        let needed = WITNESSES.min(peers.len());
+        let (needed, began) = (WITNESSES.min(peers.len()), self.now());
         for peer in peers.into_iter().take(ASKED_MAX) {
             let (addr, before) = (self.me().addr, progress.borrow().knockers);
             self.send_control(&mut self.state.lock(), peer, &Control::PleaseKnock(addr, number));
             let _ = timeout(ANSWER_TIMEOUT, progress.wait_for(|it| it.reached.is_whole())).await;
             let now = *progress.borrow();
             if now.reached.is_whole() || now.knockers > before && now.knockers >= needed {
-                return Some(now.reached);
+                return Some(Reachability {
+                    udp: now.reached.udp && (now.reached.tcp || self.hears_strangers(began)),
+                    ..now.reached
+                });
             }
         }
         None
+    }
+
+    /// Some NATs let in datagrams from any port of an address that was called, and so those of every knocker.
+    fn hears_strangers(&self, since: Tick) -> bool {
+        let sessions = &self.state.lock().sessions;
+        let is_behind_nat = std::net::UdpSocket::bind((sessions.me.addr.ip(), 0)).is_err();
+        !is_behind_nat || sessions.stranger_called_at.is_some_and(|at| at >= since)
     }
 
     pub fn knock(self: &Arc<Self>, state: &mut State, asker: Contact, addr: SocketAddr, number: u64) {

@@ -158,14 +158,20 @@ impl Shared {
         Ok(())
     }
 
-    /// Ends when the connection is idle, or the peer closes one that has carried something.
-    async fn write_stream(&self, claim: &Claim, mut stream: TcpStream) -> io::Result<()> {
-        let begun = self.state.lock().sessions.begin_stream(&claim.to.key, self.now());
+    /// The first bytes of a stream, and the cipher for its frames.
+    pub fn open_stream(&self, to: Contact) -> io::Result<(Vec<u8>, FrameCipher)> {
+        let begun = self.state.lock().sessions.begin_stream(&to.key, self.now());
         let (preface, cipher) = begun.ok_or(io::ErrorKind::PermissionDenied)?;
         let mut cipher = FrameCipher::new(cipher);
         // Release 0.2.0 writes back on a stream that names any other lane.
         let first = cipher.seal(frame::CONTROL, &codec::encode(&Lane::Probe));
-        self.write(claim, &mut stream, &[framing::banner(framing::STREAM), preface, first].concat()).await?;
+        Ok(([framing::banner(framing::STREAM), preface, first].concat(), cipher))
+    }
+
+    /// Ends when the connection is idle, or the peer closes one that has carried something.
+    async fn write_stream(&self, claim: &Claim, mut stream: TcpStream) -> io::Result<()> {
+        let (opening, mut cipher) = self.open_stream(claim.to)?;
+        self.write(claim, &mut stream, &opening).await?;
         let mut is_used = false;
         while !cipher.is_spent() {
             let mut unexpected = [0];

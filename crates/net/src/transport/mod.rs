@@ -11,6 +11,7 @@ mod hello;
 mod housemates;
 mod inbox;
 mod knock;
+mod line;
 mod links;
 mod notices;
 mod reach;
@@ -30,10 +31,12 @@ use address::{AddressVotes, scope};
 use flows::Flows;
 pub use hello::{Greeting, HelloError};
 use inbox::Inbox;
+pub use line::LineFault;
 use links::Links;
 use parking_lot::Mutex;
 pub use reach::Reachability;
 use ringkeep_core::{Boot, Contact, Directory, Packet, Sender, Transmit, Uplink};
+pub use router::PortMapping;
 use sockets::Sockets;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
@@ -60,8 +63,8 @@ pub struct TransportConfig {
     pub remembered_ip: Option<IpAddr>,
     /// Bytes a second for bulk traffic, to all peers together.
     pub bulk_rate: Option<u64>,
-    /// Whether to ask the router, by UPnP, to forward the port.
-    pub map_port: bool,
+    /// If given, the router is asked by UPnP to forward the port.
+    pub mapping: Option<PortMapping>,
     /// The file of an [`Emulation`](crate::Emulation).
     pub emulate: Option<PathBuf>,
     /// The pipe of a [`DelayLine`](crate::DelayLine), for that emulation to use.
@@ -80,7 +83,7 @@ impl TransportConfig {
             advertise: None,
             remembered_ip: None,
             bulk_rate: None,
-            map_port: false,
+            mapping: None,
             emulate: path_in(EMULATE_ENV),
             delay_line: path_in(DELAY_LINE_ENV),
         }
@@ -129,6 +132,7 @@ struct State {
     own_ip: Option<IpAddr>,
     housemates: housemates::Housemates,
     probes: reach::Probes,
+    trains: line::Trains,
     streams_seen: Recent<()>,
     notices_due: Tick,
     tidy_due: Tick,
@@ -189,6 +193,7 @@ impl Transport {
             own_ip: None,
             housemates: housemates::Housemates::default(),
             probes: reach::Probes::default(),
+            trains: line::Trains::default(),
             streams_seen: Recent::new(streams::REMEMBERED_MAX),
             notices_due: 0,
             tidy_due: 0,
@@ -202,7 +207,7 @@ impl Transport {
             emulator,
             started: Instant::now(),
             runtime: Handle::current(),
-            is_port_settled: watch::Sender::new(!config.map_port),
+            is_port_settled: watch::Sender::new(config.mapping.is_none()),
             pieces_due_sooner: Notify::new(),
             state: Mutex::new(state),
             tasks: Mutex::new(Some(JoinSet::new())),
@@ -211,8 +216,8 @@ impl Transport {
         shared.spawn(shared.clone().accept(listener));
         shared.spawn(shared.clone().send_delayed());
         shared.spawn(shared.clone().send_pieces_on_time());
-        if config.map_port {
-            shared.spawn(shared.clone().keep_port_mapped());
+        if let Some(mapping) = config.mapping {
+            shared.spawn(shared.clone().keep_port_mapped(mapping));
         }
         Ok(Transport { _tasks: Arc::new(StopTasks(shared.clone())), shared })
     }
@@ -291,11 +296,17 @@ impl Transport {
         self.shared.recheck_reachable().await
     }
 
+    /// Takes some seconds, and sends up to 220 KB. Needs a caller in `recv`.
+    pub async fn test_line(&self) -> Option<LineFault> {
+        self.shared.test_line().await
+    }
+
     pub fn traffic(&self) -> Traffic {
         let state = self.shared.state.lock();
         let (now, sessions) = (self.shared.now(), &state.sessions);
         let counts = state.meter.read(now);
         Traffic {
+            datagrams_missed: sessions.missed.max(0) as u64 + state.flows.sender.pieces_lost(),
             first_contacts: sessions.first_contacts,
             dropped: counts.dropped + state.flows.sender.dropped,
             is_link_narrow: sessions.own_link.is_narrow(now),

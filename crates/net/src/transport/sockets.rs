@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::os::fd::AsRawFd;
 
 use socket2::{Domain, SockRef, Socket, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -23,10 +24,29 @@ pub struct Sockets {
     pub loopback_datagram_len_max: usize,
 }
 
+/// Peers learn a node's address from what it sends. A temporary one (RFC 8981) changes daily, and no firewall is open to it.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "no socket library wraps this option")]
+fn prefer_stable_address(socket: &impl AsRawFd) -> io::Result<()> {
+    let (option, value) = (libc::IPV6_ADDR_PREFERENCES, libc::IPV6_PREFER_SRC_PUBLIC);
+    let (pointer, len) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+    // SAFETY: the pointer and the length describe `value`, which outlives the call.
+    match unsafe { libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_IPV6, option, pointer, len) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn prefer_stable_address(_: &impl AsRawFd) -> io::Result<()> {
+    Ok(())
+}
+
 fn bound(addr: SocketAddr, kind: Type) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(addr), kind, None)?;
     if addr.is_ipv6() {
         socket.set_only_v6(false)?;
+        prefer_stable_address(&socket)?;
     }
     socket.set_reuse_address(kind == Type::STREAM)?;
     if kind == Type::STREAM {
@@ -85,6 +105,9 @@ impl Sockets {
     pub async fn connect(&self, to: SocketAddr, from: Option<IpAddr>) -> io::Result<TcpStream> {
         let socket = if to.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
         SockRef::from(&socket).set_tcp_mss(SEGMENT_LEN_MAX)?;
+        if to.is_ipv6() {
+            prefer_stable_address(&socket)?;
+        }
         if let Some(from) = Some(self.local.ip()).filter(|ip| !ip.is_unspecified()).or(from) {
             // Lets a node that starts meanwhile listen on the port that this happens to draw.
             socket.set_reuseaddr(true)?;

@@ -17,6 +17,8 @@ pub struct Traffic {
     pub bytes_received: u64,
     pub datagrams_sent: u64,
     pub datagrams_received: u64,
+    /// An estimate of those lost on the way here, and of the pieces of flows lost on the way out.
+    pub datagrams_missed: u64,
     /// Key agreements: one for each peer that was new, or had been forgotten.
     pub first_contacts: u64,
     /// Datagrams and streams that were not authentic, or were replays.
