@@ -16,11 +16,17 @@ threshold helps when another program takes the room, since a delete is a write t
 | Thresholds on free space, less the room to flush and merge | Mends disks that the ring fills. Nothing for disks that others fill. Kept. |
 | A read-only mode on a full disk | Gets need a quorum that can still vote after a restart, and deletes need writes. Not built. |
 | A ballast file that is deleted on the first `ENOSPC` | The program that filled the disk takes it within a second. Not built. |
-| A ballast that is given back 256 KiB at a time, by the write that failed | Leaves the other program only crumbs. Kept. |
-| A pool of spare files that become journals and tables by renaming | The only one that also survives root's use of ext4's reserved blocks, or a neighbour that spins on `write`. Every file would carry a stale tail, and the manifest and `state.json` would need slots of their own. Not built; this is the known gap. |
+| A ballast that is given back 256 KiB at a time, by the write that failed, and takes back what the store frees | Built. It passed `disks-filled-by-others`, and then failed a harder trial; see below. |
+| The same, giving back only what the write needs, and with old files written over instead of freed | Kept. |
+| Spare files made in advance for every journal, table, manifest and `state.json` | The only one that also survives root's use of ext4's reserved blocks, as it never allocates. Not built; this is the known gap. |
 | An unnamed ballast (`O_TMPFILE`) | Keeps the folder tidy, but is lost at a restart, when it is needed most. |
 
-Only the two that were kept were built, so the others have reasons and no figures.
+The harder trial has three members with 300,000 small records, and a neighbour that takes every free block ten times a second. Then come 8,000 single deletes, a kill and a restart,
+and 272,000 deletes in bulk. I had guessed that taking freed room back at once would leave the neighbour only crumbs. But each merge step frees 8 MB, and each 4 KiB manifest was given 256. A
+reserve of 46 MB was gone after about 2,500 single deletes, on ext4 and on tmpfs, and the ring stopped. With old files reused, 25 to 39 MB was left after all 8,000, on ext4, XFS and tmpfs. The two
+changes were not measured apart. The bulk deletes still emptied one or two reserves in each run, as tombstones outran the merges. The 32 MiB for writes in flight had been held only
+during a burst; held always, the whole trial passed on all three, once each, with 19 MiB left at the lowest seen. Deletes are not held back by the reserve's level, so that margin is no proof.
+Reuse needs no change of format: a table's length is in the manifest, and a file's salt keeps old bytes from passing for its rows.
 
 The reserve follows the store's size, because a fixed 64 MiB would cost a host of 500 small nodes 32 GB. It counts a journal's rows and not its
 length, which under single writes is mostly padding. It grows only into room that leaves half a margin, or the first start of this version on a nearly

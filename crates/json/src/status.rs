@@ -287,7 +287,7 @@ fn describe_stalls(status: &core::Status) -> Option<String> {
         if names.is_empty() { String::new() } else { format!(" {label}: {}.", names.join(", ")) }
     };
     Some(format!(
-        "Some ranges have no quorum, so their keys can't be read or written.{}{}{} Recovery {}. \
+        "Some ranges have no quorum, so their keys can't be read or written.{}{}{} Waiting loses nothing. Recovery {}. \
          `ringkeep check` says what to do.",
         list("Not answering", |range| &range.waiting_for),
         list("Without a vote, after a lost disk or a long absence", |range| &range.blank),

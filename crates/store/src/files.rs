@@ -49,6 +49,10 @@ pub trait Folder: Send {
     fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
     fn rename(&self, from: &str, to: &str) -> io::Result<()>;
     fn remove(&self, name: &str) -> io::Result<()>;
+    /// Removes a file that nobody has open, and may keep its blocks for [`Folder::reuse`].
+    fn recycle(&self, name: &str) -> io::Result<()>;
+    /// As `create`, but the file may begin with up to `len_max` bytes of a recycled one.
+    fn reuse(&self, name: &str, len_max: u64) -> io::Result<Box<dyn File>>;
     fn sync(&self) -> io::Result<()>;
     /// Lets go of what was fetched before the last call.
     fn age_fetched(&self) {}
@@ -60,10 +64,7 @@ pub struct DiskFolder(fs::File, Reserve, Arc<Fetched>);
 impl DiskFolder {
     /// Waits until the folder's last user has let go of it.
     pub fn lock(path: &Path) -> io::Result<DiskFolder> {
-        let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
-        let folder = fs::File::from(with_descriptor(|| rustix::fs::open(path, flags, Mode::empty()))?);
-        folder.lock()?;
-        Ok(DiskFolder(folder, Reserve::default(), Arc::default()))
+        Ok(DiskFolder(open_locked(path)?, Reserve::default(), Arc::default()))
     }
 
     pub fn drawing_on(self, reserve: Reserve) -> DiskFolder {
@@ -79,6 +80,12 @@ impl DiskFolder {
             (fastrand::u64(..), AtomicU64::new(0), self.1.clone(), self.2.clone());
         Ok(Box::new(DiskFile { file, number, is_in_memory, appended, reserve, fetched }))
     }
+}
+
+pub(crate) fn open_locked(folder: &Path) -> io::Result<fs::File> {
+    let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
+    let folder = fs::File::from(with_descriptor(|| rustix::fs::open(folder, flags, Mode::empty()))?);
+    folder.lock().map(|()| folder)
 }
 
 /// A lack of descriptors is no fault of the disk's, and reads and commits need none. So the caller waits for one.
@@ -116,6 +123,14 @@ impl Folder for DiskFolder {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         Ok(rustix::fs::unlinkat(&self.0, name, AtFlags::empty())?)
+    }
+
+    fn recycle(&self, name: &str) -> io::Result<()> {
+        self.1.keep(&self.0, name).or_else(|_| self.remove(name))
+    }
+
+    fn reuse(&self, name: &str, len_max: u64) -> io::Result<Box<dyn File>> {
+        if self.1.give(&self.0, name, len_max)? { self.open(name) } else { self.create(name) }
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -227,8 +242,9 @@ pub(crate) struct NamedFile {
 }
 
 impl NamedFile {
-    pub fn create(folder: &dyn Folder, name: Name) -> Result<NamedFile> {
-        Ok(NamedFile { name, file: folder.create(&name.to_string())? })
+    /// For about `len` bytes. Old ones may follow them, which the salt keeps from passing for rows.
+    pub fn create(folder: &dyn Folder, name: Name, len: u64) -> Result<NamedFile> {
+        Ok(NamedFile { name, file: folder.reuse(&name.to_string(), len + len / 4)? })
     }
 
     pub fn open(folder: &dyn Folder, name: Name) -> Result<NamedFile> {

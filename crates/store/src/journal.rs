@@ -4,6 +4,7 @@
 //! no torn write can harm them. The head gives the batch's number and length. The first page is an empty batch 0.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use parking_lot::RwLock;
 
@@ -11,6 +12,7 @@ use crate::Result;
 use crate::files::{Folder, Name, NamedFile, Patience, Role};
 use crate::filter::{Filter, Probe};
 use crate::key::Key;
+use crate::policy::Limits;
 use crate::row::{HEADER_LEN, Header, Row};
 
 pub const PAGE: usize = 4096;
@@ -36,7 +38,7 @@ pub struct Index {
 }
 
 pub struct Journal {
-    pub file: NamedFile,
+    pub file: Arc<NamedFile>,
     pub index: RwLock<Index>,
 }
 
@@ -80,8 +82,10 @@ impl Batch {
 
 impl Journal {
     /// Makes a journal with no batches, and syncs it.
-    pub fn create(folder: &dyn Folder, age: u64, rows_max: usize) -> Result<Journal> {
-        let journal = Journal::new(NamedFile::create(folder, Name::draw(age, Role::Journal))?, rows_max);
+    pub fn create(folder: &dyn Folder, age: u64, limits: Limits) -> Result<Journal> {
+        // Spares are for a cramped store, whose journals overrun their limit a little.
+        let file = NamedFile::create(folder, Name::draw(age, Role::Journal), 2 * limits.journal_len(true))?;
+        let journal = Journal::new(file, limits.journal_rows);
         let mut first = Batch::default();
         first.encode(journal.file.name.salt, std::iter::empty());
         journal.file.file.append(&first.bytes)?;
@@ -93,7 +97,7 @@ impl Journal {
     pub fn new(file: NamedFile, rows_max: usize) -> Journal {
         let filter = Filter::for_keys(rows_max / 2);
         let index = Index { places: BTreeMap::new(), filter, rows_len: 0, len: PAGE as u64, last_batch: 0 };
-        Journal { file, index: RwLock::new(index) }
+        Journal { file: file.into(), index: RwLock::new(index) }
     }
 
     /// Shows a batch to readers.

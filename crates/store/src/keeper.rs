@@ -38,8 +38,9 @@ pub struct Keeper {
     pub(crate) facts: Facts,
     /// Each is of newer runs than the one before, which waits for it.
     pub(crate) merges: Vec<Merge>,
-    /// Closing a removed file can be slow, so the last to drop a view must not be a reader.
-    pub(crate) retired: Vec<Arc<View>>,
+    /// Files that readers may still have, and whether each is to be recycled or is removed already. Closing a
+    /// removed file can be slow, so the last to drop one must not be a reader.
+    pub(crate) retired: Vec<(Arc<NamedFile>, bool)>,
 }
 
 impl Keeper {
@@ -50,7 +51,9 @@ impl Keeper {
         if !is_due || view.runs.len() >= RUNS_MAX {
             return Ok(false);
         }
-        if view.journals.len() > 1 { self.flush_sealed() } else { self.flush() }.map(|()| true)
+        let has_sealed = view.journals.len() > 1;
+        drop(view);
+        if has_sealed { self.flush_sealed() } else { self.flush() }.map(|()| true)
     }
 
     /// Moves all that has been committed to tables.
@@ -58,7 +61,7 @@ impl Keeper {
         let mut view = View::clone(&self.reader.view());
         if view.newest_journal().index.read().len > PAGE as u64 {
             let age = view.newest_journal().file.name.age + 1;
-            let journal = Arc::new(Journal::create(&*self.folder, age, self.reader.limits.journal_rows)?);
+            let journal = Arc::new(Journal::create(&*self.folder, age, self.reader.limits)?);
             view.journals.push(Arc::clone(&journal));
             self.publish(view)?;
             self.tail.lock().switch_to(journal)?;
@@ -83,9 +86,12 @@ impl Keeper {
             garbage += hidden.map_or(0, |len| len + if is_removal { HEADER_LEN } else { 0 }) as u64;
             hidden.is_some() || !is_removal
         };
-        while let Some(table) = self.write_table(&mut cursor, age, &mut is_needed)? {
+        let len = sealed.iter().map(|journal| journal.index.read().rows_len).sum();
+        while let Some(table) = self.write_table(&mut cursor, age, len, &mut is_needed)? {
             run.tables.push(table);
         }
+        drop(cursor);
+        drop(sealed);
         self.facts.garbage += garbage;
         view.runs.extend((!run.tables.is_empty()).then_some(run));
         self.publish(view)
@@ -103,9 +109,11 @@ impl Keeper {
         }
         let Some(mut merge) = self.merges.pop() else { return Ok(false) };
         let mut cursor = Cursor::new(&[], &view.runs[merge.inputs.clone()], merge.next, Patience::Full)?;
+        let len = view.runs[merge.inputs.clone()].iter().map(Run::bytes).sum();
         // A removal is needed only while an older run may have the row.
-        let table =
-            self.write_table(&mut cursor, merge.age, |_, is_removal| !is_removal || merge.inputs.start > 0)?;
+        let table = self.write_table(&mut cursor, merge.age, len, |_, is_removal| {
+            !is_removal || merge.inputs.start > 0
+        })?;
         let freed = cursor.passed - table.as_ref().map_or(0, |table| table.listing.rows_len.into());
         let next = cursor.key();
         view.runs[merge.inputs.end].tables.extend(table);
@@ -135,11 +143,12 @@ impl Keeper {
         limits.alike(&lens[first_free..]).map(|runs| first_free + runs.start..first_free + runs.end)
     }
 
-    /// Writes the cursor's next rows as one table, unless none of them is needed.
+    /// Writes the cursor's next rows as one table, unless none of them is needed. `left` is the most that it has.
     fn write_table(
         &self,
         cursor: &mut Cursor,
         age: u64,
+        left: u64,
         mut is_needed: impl FnMut(Key, bool) -> bool,
     ) -> Result<Option<Arc<Table>>> {
         let len_max = self.reader.limits.table_len(self.reader.usage().table_bytes);
@@ -152,6 +161,7 @@ impl Keeper {
                     none => none.insert(Builder::new(NamedFile::create(
                         &*self.folder,
                         Name::draw(age, Role::Table),
+                        left.min(len_max),
                     )?)),
                 };
                 table.push(row)?;
@@ -166,18 +176,24 @@ impl Keeper {
         Manifest::write(&*self.folder, &self.facts, &view)?;
         let (kept, view) = (view.names().collect::<BTreeSet<_>>(), Arc::new(view));
         let old = std::mem::replace(&mut *self.reader.view.write(), view);
-        for name in old.names().filter(|name| !kept.contains(name)) {
-            self.folder.remove(&name.to_string())?;
+        for file in old.files().filter(|file| !kept.contains(&file.name)) {
+            let is_recycled = self.reader.is_cramped();
+            if !is_recycled {
+                self.folder.remove(&file.name.to_string())?;
+            }
+            self.retired.push((Arc::clone(file), is_recycled));
         }
-        self.retired.push(old);
-        self.close_retired();
-        Ok(())
+        drop(old);
+        self.close_retired()
     }
 
     /// Frees the room of removed files that readers have let go of, and the memory of old fetches.
-    pub fn close_retired(&mut self) {
+    pub fn close_retired(&mut self) -> Result<()> {
         self.folder.age_fetched();
-        self.retired.retain(|view| Arc::strong_count(view) > 1);
+        let closed = self.retired.extract_if(.., |(file, _)| Arc::strong_count(file) == 1);
+        let recycled: Vec<_> =
+            closed.filter_map(|(file, is_recycled)| is_recycled.then_some(file.name)).collect();
+        Ok(recycled.iter().try_for_each(|name| self.folder.recycle(&name.to_string()))?)
     }
 
     /// Writes to a file that was removed succeed, and would be acknowledged.

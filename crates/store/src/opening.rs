@@ -91,7 +91,7 @@ fn open_with(
 
     // Each opening starts a journal, since whole rows of a torn batch could otherwise join a later one.
     let age = journals.last().map_or(0, |name| name.age + 1);
-    let journal = Arc::new(Journal::create(&*folder, age, limits.journal_rows)?);
+    let journal = Arc::new(Journal::create(&*folder, age, limits)?);
     view.journals.push(Arc::clone(&journal));
     let mut tail = Tail::new(journal, last_batch - u64::from(replay.held_back.is_some()));
     if let Some((old, batch)) = replay.held_back {

@@ -1,18 +1,22 @@
-//! Room that is held in a file, and given back a little at a time to writes that find the disk full.
+//! Room that is held in a folder of files, for when the disk is full.
 //!
-//! Free space is no promise, since any program can take it. Giving back only what the next write needs leaves such
-//! a program nothing more to take.
+//! Free space is no promise, since any program can take it, and that includes whatever the store frees. So the files
+//! that a cramped store is done with come here as *spares*, and are written over as its next ones. A write that still
+//! finds the disk full is given just what it needs, from the *ballast* and then from the spares.
 
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use rustix::fs::FallocateFlags;
 
-const STEP: u64 = 256 << 10;
+use crate::files::open_locked;
+use crate::journal::PAGE;
 
-/// The file's blocks are its only state, so any thread may use it. A missing file holds nothing.
+const BALLAST: &str = "ballast";
+
+/// The files are its only state, so any thread may use it. A missing folder holds nothing.
 #[derive(Clone, Default)]
 pub struct Reserve(pub PathBuf);
 
@@ -20,29 +24,82 @@ pub fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
+fn held_by(file: &Path) -> u64 {
+    fs::metadata(file).map_or(0, |file| file.len().min(file.blocks() * 512))
+}
+
 impl Reserve {
     pub fn held(&self) -> u64 {
-        fs::metadata(&self.0).map_or(0, |file| file.len().min(file.blocks() * 512))
+        self.ballast() + self.spares().iter().map(|(len, _)| len).sum::<u64>()
+    }
+
+    /// It falls at the first write that finds the disk full.
+    pub fn ballast(&self) -> u64 {
+        held_by(&self.0.join(BALLAST))
+    }
+
+    /// The longest first.
+    fn spares(&self) -> Vec<(u64, PathBuf)> {
+        let files = fs::read_dir(&self.0).into_iter().flatten().flatten().map(|file| file.path());
+        let mut spares: Vec<_> =
+            files.filter(|file| !file.ends_with(BALLAST)).map(|file| (held_by(&file), file)).collect();
+        spares.sort_by(|a, b| b.cmp(a));
+        spares
     }
 
     pub fn hold(&self, len: u64) -> io::Result<()> {
-        let file = fs::File::options().write(true).create(true).truncate(false).open(&self.0)?;
-        if len > self.held() {
-            rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, len)?;
+        let held = self.held();
+        if len <= held {
+            return self.release(held - len);
         }
-        file.set_len(len)
+        fs::create_dir_all(&self.0)?;
+        let file = fs::File::options().write(true).create(true).truncate(false).open(self.0.join(BALLAST))?;
+        Ok(rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, self.ballast() + len - held)?)
+    }
+
+    fn release(&self, mut len: u64) -> io::Result<()> {
+        // Or a spare could be cut after it has become a table.
+        let _turn = open_locked(&self.0)?;
+        for (held, file) in [(self.ballast(), self.0.join(BALLAST))].into_iter().chain(self.spares()) {
+            if held > len {
+                return fs::File::options().write(true).open(file)?.set_len(held - len);
+            } else if file.exists() {
+                fs::remove_file(file)?;
+            }
+            len -= held;
+        }
+        Ok(())
     }
 
     /// Repeats `attempt`, which needs about `len` bytes, while the disk is full and any room is held.
     pub fn spend<T>(&self, len: usize, mut attempt: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        let mut step = len.max(1).next_multiple_of(PAGE) as u64;
         loop {
             match attempt() {
-                Err(error) if is_full(&error) && self.held() > 0 => {
-                    let kept = self.held().saturating_sub(STEP.max(len as u64));
-                    fs::File::options().write(true).open(&self.0)?.set_len(kept)?;
-                }
+                Err(error) if is_full(&error) && self.held() > 0 => self.release(step)?,
                 outcome => return outcome,
             }
+            // The file system may need more for itself.
+            step += step / 2;
         }
+    }
+
+    /// Takes in a file that nobody has open.
+    pub(crate) fn keep(&self, from: &fs::File, name: &str) -> io::Result<()> {
+        let turn = open_locked(&self.0)?;
+        Ok(rustix::fs::renameat(from, name, &turn, format!("spare-{:x}", fastrand::u64(..)))?)
+    }
+
+    /// Moves out the longest spare of at most `len_max` bytes, and says whether there was one.
+    pub(crate) fn give(&self, to: &fs::File, name: &str, len_max: u64) -> io::Result<bool> {
+        let Ok(turn) = open_locked(&self.0) else { return Ok(false) };
+        let Some((_, spare)) = self.spares().into_iter().find(|(len, _)| *len <= len_max) else {
+            return Ok(false);
+        };
+        if rustix::fs::renameat(rustix::fs::CWD, spare, to, name).is_err() {
+            return Ok(false);
+        }
+        // After a power cut the file must not have both names.
+        turn.sync_all().map(|()| true)
     }
 }

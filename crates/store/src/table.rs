@@ -4,6 +4,7 @@
 //! key costs one short read in the table that has it, and seldom any in the others.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +34,7 @@ pub struct Listing {
 
 pub struct Table {
     pub listing: Listing,
-    pub file: NamedFile,
+    pub file: Arc<NamedFile>,
     /// The [`Key::prefix`] of each block's first row. Rows of one prefix share a block.
     prefixes: Box<[u64]>,
     /// Every [`STRIDE`]th of them. These stay in the processor's cache, and spare a search most of its misses.
@@ -61,7 +62,7 @@ impl Table {
         filter: Filter,
     ) -> Table {
         let coarse = prefixes.iter().copied().step_by(STRIDE).collect();
-        Table { listing, file, prefixes, coarse, offsets, filter }
+        Table { listing, file: file.into(), prefixes, coarse, offsets, filter }
     }
 
     /// Reads rely on the copy in memory, so they would never notice damage to it.

@@ -51,10 +51,12 @@ impl View {
         self.runs.iter().flat_map(|run| &run.tables).map(|table| &**table)
     }
 
+    pub fn files(&self) -> impl Iterator<Item = &Arc<NamedFile>> {
+        self.tables().map(|table| &table.file).chain(self.journals.iter().map(|journal| &journal.file))
+    }
+
     pub fn names(&self) -> impl Iterator<Item = Name> {
-        self.tables()
-            .map(|table| table.file.name)
-            .chain(self.journals.iter().map(|journal| journal.file.name))
+        self.files().map(|file| file.name)
     }
 
     pub fn newest_journal(&self) -> &Journal {

@@ -105,7 +105,7 @@ pub fn filled_by_others(trial: &mut Trial) -> Result<()> {
         threads.spawn(|| {
             while !is_over.load(Ordering::Relaxed) {
                 volumes.iter().for_each(|volume| drop(volume.fill()));
-                std::thread::sleep(Duration::from_secs(1));
+                std::thread::sleep(Duration::from_millis(100));
             }
         });
         let outcome = serve_with_no_room(trial);

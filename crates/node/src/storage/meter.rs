@@ -23,7 +23,7 @@ pub fn reserve_in(data: &Path) -> Reserve {
 pub struct Meter {
     reader: Reader,
     data: Pinned,
-    reserve: Reserve,
+    pub reserve: Reserve,
     cap: u64,
     /// What the reserve has held and still needs. It may take that back even from a disk that is nearly full.
     owned: Mutex<u64>,
@@ -40,10 +40,6 @@ impl Meter {
         (self.cap / MEASUREMENTS_A_CAP).min(IN_FLIGHT_BYTES / 4)
     }
 
-    pub fn held(&self) -> u64 {
-        self.reserve.held()
-    }
-
     /// Whether the disk has filled or emptied, or the folder has moved, so that `space` is worth taking again.
     pub fn has_changed_since(&self, space: Space) -> io::Result<bool> {
         let now = Space::of_disk(&self.data)?;
@@ -51,23 +47,27 @@ impl Meter {
             || self.data.is_displaced() != space.is_displaced)
     }
 
-    /// `burst` is what has been written since the store was last quiet.
-    pub fn measure(&self, burst: u64) -> io::Result<Space> {
+    pub fn measure(&self) -> io::Result<Space> {
         let mut owned = self.owned.lock().unwrap_or_else(PoisonError::into_inner);
-        let (store, disk, held) = (self.reader.usage(), Space::of_disk(&self.data)?, self.held());
+        let (store, disk, held) = (self.reader.usage(), Space::of_disk(&self.data)?, self.reserve.held());
         let used = blocks_used(&self.data).saturating_sub(held).max(store.table_bytes + store.journal_bytes);
         // Deletes add rows until a merge is due.
         let upkeep = store.merge_bytes + store.table_bytes / CRAMPED_GARBAGE_SHARE;
         let reserved = 2 * IN_FLIGHT_BYTES + store.journal_bytes + upkeep;
 
-        let need = RESERVE_MIN + 2 * burst.min(IN_FLIGHT_BYTES) + store.flush_bytes + upkeep;
+        // A host may run hundreds of small nodes, so theirs is in proportion.
+        let in_flight = 2 * (store.table_bytes + store.flush_bytes).min(IN_FLIGHT_BYTES);
+        let need = RESERVE_MIN + in_flight + store.flush_bytes + upkeep;
         let under_cap = self.cap.saturating_sub(used + reserved);
         let wanted = (need.min(under_cap) / RESERVE_MIN).max(1) * RESERVE_MIN;
         let room = held + disk.free;
+        // On a nearly full disk, room that is given up while the need is low can't be had again when it rises.
+        let is_tight = disk.free < reserved + disk.margin();
+        let wanted = if is_tight { wanted.max(held.min(reserved).min(under_cap)) } else { wanted };
         let target = wanted.min(room.saturating_sub(disk.margin() / 2).max(room.min(*owned)));
         // A file system that can't hold room goes without. One that refuses is full, as under a quota.
         let is_refused = target != held && self.reserve.hold(target).is_err_and(|error| is_full(&error));
-        let held = self.held();
+        let held = self.reserve.held();
         *owned = wanted.min(held.max(*owned));
 
         let free = if is_refused { 0 } else { room.saturating_sub(held) };

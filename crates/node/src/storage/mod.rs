@@ -119,7 +119,7 @@ impl Syncer {
     fn run(mut self, batches: std_mpsc::Receiver<Batch>) {
         let mut unmeasured = 0;
         for batch in batches {
-            let (started, held) = (Instant::now(), self.meter.held());
+            let (started, ballast) = (Instant::now(), self.meter.reserve.ballast());
             while self.reader.journal_fill() >= JOURNAL_FILL_MAX && !self.report.is_closed() {
                 let _ = self.nudge.try_send(());
                 thread::sleep(ROOM_POLL);
@@ -131,11 +131,10 @@ impl Syncer {
             let _ = self.report.blocking_send(DiskEvent::Synced(started.elapsed()));
             let len = batch.values().flatten().map(|value| value.len() as u64).sum();
             self.gauges.written.fetch_add(len, Ordering::Relaxed);
-            let burst = self.gauges.burst.fetch_add(len, Ordering::Relaxed) + len;
             unmeasured += len;
             // The upkeep reports a disk that can't be measured.
-            if (unmeasured >= self.meter.interval() || self.meter.held() < held)
-                && let Ok(space) = self.meter.measure(burst)
+            if (unmeasured >= self.meter.interval() || self.meter.reserve.ballast() < ballast)
+                && let Ok(space) = self.meter.measure()
             {
                 unmeasured = 0;
                 let _ = self.report.blocking_send(DiskEvent::Measured(space));

@@ -29,8 +29,6 @@ const BURST_BYTES: u64 = 64 << 10;
 /// What other threads tell the upkeep.
 #[derive(Default)]
 pub struct Gauges {
-    /// The bytes of the values that were written since the store was last quiet.
-    pub burst: AtomicU64,
     /// The bytes of the values that were written since the upkeep last looked.
     pub written: AtomicU64,
     /// What the records take now.
@@ -99,19 +97,14 @@ impl Upkeep {
     pub fn work(&mut self) -> Result<bool> {
         let has_worked = self.keeper.flush_if_due()? || self.keeper.merge_if_due(self.is_quiet)?;
         if has_worked {
-            // At once, so that the reserve gets the room that the step has freed before another program does.
-            self.measure()?;
+            // What the next step needs has changed.
+            self.space = self.meter.measure()?;
         }
         Ok(has_worked)
     }
 
-    fn measure(&mut self) -> Result<()> {
-        self.space = self.meter.measure(self.gauges.burst.load(Ordering::Relaxed))?;
-        Ok(())
-    }
-
     pub fn review(&mut self) -> Result<Space> {
-        self.keeper.close_retired();
+        self.keeper.close_retired()?;
         self.follow_bursts()?;
         let usage = self.reader.usage();
         if usage != self.walked
@@ -119,7 +112,7 @@ impl Upkeep {
             || self.meter.has_changed_since(self.space)?
         {
             self.keeper.check_files_exist()?;
-            self.measure()?;
+            self.space = self.meter.measure()?;
             self.walked = usage;
             self.walk_at = Instant::now() + IDLE_WALK_INTERVAL;
         }
@@ -140,10 +133,7 @@ impl Upkeep {
         self.is_quiet = change <= BUSY_BYTES;
         if !self.is_quiet {
             self.burst_bytes += change;
-            return Ok(());
-        }
-        self.gauges.burst.store(0, Ordering::Relaxed);
-        if std::mem::take(&mut self.burst_bytes) > BURST_BYTES {
+        } else if std::mem::take(&mut self.burst_bytes) > BURST_BYTES {
             self.keeper.flush()?;
             trim::now();
         }

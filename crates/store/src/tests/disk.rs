@@ -32,6 +32,7 @@ pub struct State {
     pub calls: usize,
     pub fail_from: Option<usize>,
     pub is_cold: bool,
+    pub is_cramped: bool,
 }
 
 fn apply(names: &mut BTreeMap<String, usize>, (gone, new): Renaming) {
@@ -84,6 +85,7 @@ impl Disk {
     /// and one in each file may be unreadable.
     pub fn after_power_cut(&self, random: &mut Rng) -> Disk {
         let (old, mut new) = (self.state(), State::default());
+        new.is_cramped = old.is_cramped;
         let luck = [0.0, 0.5, 0.9, 1.0][random.usize(..4)];
         let mut names = old.stored_names.clone();
         old.unsynced
@@ -151,6 +153,20 @@ impl Folder for Disk {
     fn remove(&self, name: &str) -> io::Result<()> {
         self.change()?.rename((Some(name.into()), None));
         Ok(())
+    }
+
+    fn recycle(&self, name: &str) -> io::Result<()> {
+        self.rename(name, &format!("spare{}", fastrand::u64(..)))
+    }
+
+    /// Any spare will do, so that files often have a long tail of another's bytes.
+    fn reuse(&self, name: &str, _: u64) -> io::Result<Box<dyn File>> {
+        let Some(spare) = self.list()?.into_iter().find(|name| name.starts_with("spare")) else {
+            return self.create(name);
+        };
+        self.rename(&spare, name)?;
+        self.state().file(name).appended = 0;
+        self.open(name)
     }
 
     fn sync(&self) -> io::Result<()> {

@@ -50,7 +50,9 @@ fn new_disk() -> Disk {
 }
 
 fn reopen(disk: &Disk) -> Result<Store> {
-    open_past_torn_pages(Box::new(disk.clone()), None, SMALL)
+    let store = open_past_torn_pages(Box::new(disk.clone()), None, SMALL)?;
+    store.reader.set_cramped(disk.state().is_cramped);
+    Ok(store)
 }
 
 fn commit(store: &mut Store, changes: &Changes) -> Result<()> {
@@ -136,6 +138,35 @@ fn removed_rows_stop_taking_space_and_a_merge_needs_little_room() {
         let bytes = disk.state().bytes();
         assert!(bytes as f64 <= 1_060_000.0 * share, "{bytes} bytes");
     }
+}
+
+#[test]
+fn a_cramped_store_writes_over_its_old_files_but_over_none_that_a_reader_has() {
+    let folder = tempfile::tempdir().unwrap();
+    let (path, reserve) = (folder.path().join("store"), Reserve(folder.path().join("reserve")));
+    std::fs::create_dir(&path).unwrap();
+    reserve.hold(4096).unwrap();
+    let disk = DiskFolder::lock(&path).unwrap().drawing_on(reserve.clone());
+    create(&disk).unwrap();
+    let Store { reader, mut writer, mut keeper } = open(Box::new(disk), None, Limits::default()).unwrap();
+    reader.set_cramped(true);
+    let mut rewrite = |round: u8| {
+        let value = [round; 1000];
+        writer.commit((0..500).map(|number| (key(number), Some(&value[..])))).unwrap();
+        keeper.flush().unwrap();
+        while keeper.merge_if_due(false).unwrap() {}
+        reserve.held()
+    };
+    rewrite(0);
+    let mut held = Vec::new();
+    let mut visit = |_, value: &[u8]| {
+        held.extend((held.len() as u8 + 1..=30).map(&mut rewrite));
+        assert_eq!(value, [0; 1000]);
+        ControlFlow::Continue(())
+    };
+    reader.scan(ALL, Patience::Full, &mut visit).unwrap();
+    assert!(held[5] > 500_000 && held[29] <= held[5], "{held:?}");
+    assert!(scan(&reader, ALL).unwrap().values().eq([&[30; 1000]; 500]));
 }
 
 #[test]
