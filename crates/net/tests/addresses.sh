@@ -132,3 +132,24 @@ is_quiet_again() { ! says second "cannot reach"; }
 eventually "the advice mends it" is_quiet_again
 eventually "the others never doubted their own ports" has_no_problem public3
 if grep "cannot reach" public?.log; then fail "a public node took itself for unreachable"; fi
+
+rm ring.invite
+"$ringkeep" init --data moved1 --replicas 3 >/dev/null
+"$ringkeep" invite --data moved1 --out ring.invite >/dev/null
+echo "203.0.113.31 moving.test" >hosts
+for number in 1 2 3 4; do
+    server "moved$number" "203.0.113.3$number/24"
+    start "moved$number" --join moving.test:7402
+done
+for number in 1 2 3 4; do
+    eventually "node $number of a second ring joins" is_at "moved$number" "203.0.113.3$number:7402"
+done
+for number in 1 2 3 4; do
+    ip -n "moved$number" address flush dev eth
+    ip -n "moved$number" address add "203.0.113.4$number/24" dev eth
+done
+echo "203.0.113.41 moving.test" >hosts
+for number in 1 2 3 4; do
+    eventually "when all are renumbered, node $number learns its address" is_at "moved$number" "203.0.113.4$number:7402"
+done
+eventually "they find each other by the seed's name" carries_records moved2 moved4

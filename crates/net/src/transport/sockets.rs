@@ -108,6 +108,8 @@ impl Sockets {
         if to.is_ipv6() {
             prefer_stable_address(&socket)?;
         }
+        // The machine may have lost that address, and only a call from its new one can tell the node so.
+        let from = from.filter(|ip| self.may_send_from(*ip));
         if let Some(from) = Some(self.local.ip()).filter(|ip| !ip.is_unspecified()).or(from) {
             // Lets a node that starts meanwhile listen on the port that this happens to draw.
             socket.set_reuseaddr(true)?;
