@@ -1,7 +1,7 @@
 //! Keys with too many readers for their members.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use ringkeep_core::{Message, Tuning, Version};
 use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings, is};
@@ -50,5 +50,25 @@ fn a_lost_answer_costs_no_round_trip_and_a_lost_question_only_one_to_the_hub() -
     assert!(wait_despite(is!(Entry(Told { .. })))? < 200 * MS);
     assert!(wait_despite(is!(Entry(Ask { .. })))? < 320 * MS);
     assert!(wait_despite(is!(Entry(Taken { .. })))? < 320 * MS);
+    Ok(())
+}
+
+#[test]
+fn a_reader_whose_hubs_die_goes_to_the_next_and_not_to_the_members() -> Checked {
+    let (mut ring, reader, written) = ring_with_a_hot_key()?;
+    let lost = AtomicUsize::new(0);
+    let is_question = is!(Entry(Ask { .. }));
+    ring.world.snare(0..reader, move |message| is_question(message) && lost.fetch_add(1, Relaxed) < 2);
+    ring.world.snare([reader], is!(Entry(Report(_))));
+    assert_eq!(ring.version(reader, "k0")?, written);
+    assert_eq!(ring.world.lift_snares().len(), 2);
+    Ok(())
+}
+
+#[test]
+fn a_reader_that_reaches_no_hub_still_gets_the_key_from_its_members() -> Checked {
+    let (mut ring, reader, written) = ring_with_a_hot_key()?;
+    ring.world.screen(0..reader, is!(Entry(Ask { .. })));
+    assert_eq!(ring.version(reader, "k0")?, written);
     Ok(())
 }

@@ -24,6 +24,17 @@ fn repair_does_not_feed_on_itself_when_a_cut_heals() -> Checked {
     Ok(())
 }
 
+/// The top key's readers would ask three times as much of its members as their lines carry.
+#[test]
+fn a_flash_crowd_on_slow_lines_is_served_though_the_keys_owner_and_two_members_die() -> Checked {
+    let load = "--nodes 300 --uplink 2 --workload flash --rate 8000 --keys 5000000";
+    let report = run(&format!("{load} --seconds 12 --hottest die --hottest-members 3"))?;
+    let gets = report.gets_during_cut.unwrap();
+    assert_eq!((report.gets.failed, report.served_percent), (0, Some(100.0)));
+    assert!(gets.over_1_s * 100 < gets.count, "{} of {}", gets.over_1_s, gets.count);
+    Ok(())
+}
+
 /// The flag that names a file of three regions with these shares.
 fn network(name: &str, shares: &str) -> String {
     let path = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join(name);

@@ -69,7 +69,20 @@ fn likely_owner(env: &Env, id: Id) -> Option<(Span, Peer)> {
 }
 
 impl Batches {
+    /// Whether a batch that is mostly of this key is late. An owner sends the record once for each get in a batch, so a
+    /// hot key would fill a line that is slower than it seemed.
+    fn is_swamped_by(&self, env: &Env, id: Id) -> bool {
+        self.sent.iter().next().is_some_and(|(_, oldest)| {
+            env.cx.now - oldest.sent_at > env.cx.config.tuning.near
+                && 2 * oldest.gets.iter().flatten().filter(|get| get.id == id).count()
+                    > oldest.gets.len().max(2)
+        })
+    }
+
     pub fn add(&mut self, env: &Env, get: Wanted) {
+        if self.is_swamped_by(env, get.id) {
+            return self.returned.push_back(get);
+        }
         let next = self.gathered.range_mut(get.id..).next().map(|(_, gathered)| gathered);
         if let Some(gathered) = next.filter(|gathered| gathered.span.contains(get.id)) {
             return gathered.gets.push(get);

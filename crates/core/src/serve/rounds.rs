@@ -47,6 +47,11 @@ impl Round {
         self.readers.iter().filter(|(reader, _)| matches!(reader, Reader::Peer { .. })).count()
     }
 
+    /// On one network a round is over before another could share it, unless a line is slower than it seemed.
+    fn is_worth_sharing(&self, env: &Env) -> bool {
+        !env.cx.links.is_on_one_network() || env.cx.now - self.begin_at > env.cx.config.tuning.near
+    }
+
     pub fn last_deadline(&self) -> RealTime {
         self.readers.iter().map(|(_, deadline)| *deadline).max().unwrap_or_default()
     }
@@ -80,7 +85,13 @@ impl Rounds {
 
     /// Whether a get of a key would share rounds that are paced already, and so cost the ring nothing.
     pub fn is_pacing(&self, env: &Env, key: &[u8]) -> bool {
-        !env.cx.links.is_on_one_network() && self.of_key.contains_key(&Id::of_key(key))
+        // The first test spares a healthy network the key's hash.
+        self.rounds.iter().next().is_some_and(|(_, oldest)| oldest.is_worth_sharing(env))
+            && self.of_key(Id::of_key(key)).next().is_some_and(|oldest| oldest.is_worth_sharing(env))
+    }
+
+    fn of_key(&self, id: Id) -> impl DoubleEndedIterator<Item = &Round> {
+        self.of_key.get(&id).into_iter().flatten().filter_map(|tag| self.rounds.get(*tag))
     }
 
     fn last(&self, id: Id) -> Option<(u64, &Round)> {
@@ -101,17 +112,14 @@ impl Rounds {
 
     /// When a key's next round may begin. The longer the oldest has been overdue, the fewer follow it.
     fn next_turn(&self, env: &Env, id: Id) -> Time {
-        if env.cx.links.is_on_one_network() {
-            return env.cx.now;
-        }
         let granted = env.grants.next_round(id, env.cx.config.replicas).max(env.cx.now);
-        let rounds = self.of_key.get(&id).into_iter().flatten().filter_map(|tag| self.rounds.get(*tag));
-        let mut begun = rounds.filter(|round| round.has_begun).map(|round| round.begin_at);
-        let Some(oldest) = begun.next() else { return granted };
+        let mut begun = self.of_key(id).filter(|round| round.has_begun);
+        let Some(oldest) = begun.next().filter(|round| round.is_worth_sharing(env)) else { return granted };
         let timeout = env.cx.links.stranger_timeout();
-        let overdue = (env.cx.now - oldest).saturating_sub(timeout);
+        let overdue = (env.cx.now - oldest.begin_at).saturating_sub(timeout);
         granted.max(
-            begun.next_back().unwrap_or(oldest) + (overdue / 2).clamp(timeout / ROUNDS_PER_TIMEOUT, GAP_MAX),
+            begun.next_back().unwrap_or(oldest).begin_at
+                + (overdue / 2).clamp(timeout / ROUNDS_PER_TIMEOUT, GAP_MAX),
         )
     }
 

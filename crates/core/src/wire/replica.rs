@@ -89,8 +89,9 @@ pub enum ToEntry {
     #[n(24)] Got { #[n(0)] batch: u64, #[n(1)] index: u8, #[n(2)] record: Option<Record> },
     /// That get, or with no index the whole batch, must be read from the members.
     #[n(25)] Declined { #[n(0)] batch: u64, #[n(1)] index: Option<u8> },
-    /// A hub has the question. `likely` is a record that the key has had, and is no answer yet.
-    #[n(26)] Taken { #[n(0)] tag: u64, #[n(1)] likely: Option<Record> },
+    /// A hub has the question. `likely` is a record that the key has had, and is no answer yet. `len` is
+    /// that of a long one, which the answer will likely carry.
+    #[n(26)] Taken { #[n(0)] tag: u64, #[n(1)] likely: Option<Record>, #[n(2)] len: Option<u32> },
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

@@ -145,3 +145,15 @@ fn a_record_that_the_first_release_has_passed_on_lacks_only_its_profile() {
     assert_eq!(passed_on, [record.clone(), record]);
     assert_eq!(passed_on[1].profile, None);
 }
+
+#[test]
+fn a_hubs_refusal_means_the_same_to_release_0_2_and_its_enlisting_is_skipped() {
+    #[derive(Debug, PartialEq, minicbor::Encode, minicbor::Decode)]
+    #[rustfmt::skip]
+    enum Earlier { #[n(9)] Enlist, #[n(10)] HubFull }
+    let refusal = crate::types::codec::encode(&ToEntry::HubFull { tag: Some(7) });
+    assert_eq!(minicbor::decode::<Earlier>(&refusal).unwrap(), Earlier::HubFull);
+    let read = |message| minicbor::decode::<ToEntry>(&crate::types::codec::encode(&message));
+    assert_eq!(read(Earlier::HubFull).unwrap(), ToEntry::HubFull { tag: None });
+    assert!(read(Earlier::Enlist).unwrap_err().is_unknown_variant());
+}

@@ -173,3 +173,111 @@ impl Key {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::env::Bench;
+    use crate::types::{Boot, Record, Version};
+
+    const RECORD_LEN: usize = 500;
+
+    struct Member {
+        bench: Bench,
+        heat: Heat,
+        ring_size: usize,
+        sent_len: usize,
+    }
+
+    impl Member {
+        fn of_ring(ring_size: usize) -> Member {
+            Member { bench: Bench::new(), heat: Heat::default(), ring_size, sent_len: 0 }
+        }
+
+        /// A read by that hub, or else by a reader that has one to turn to.
+        fn read(&mut self, key: u128, hub: Option<u128>) -> (Treatment, Option<Grant>) {
+            let read = Read {
+                may_be_shed: hub.is_none(),
+                readers: hub.map(|_| 1),
+                ..Read::of_route(1, Id(key), false)
+            };
+            let (treatment, grant) =
+                self.heat.admit(&self.bench.cx, Id(hub.unwrap_or(0)), &read, self.ring_size);
+            let value = vec![0; RECORD_LEN].into();
+            let record =
+                Some(Record { key: "".into(), value, version: Version { boot: Boot(1), serial: 1 } })
+                    .filter(|_| treatment != Treatment::Refuse);
+            if treatment != Treatment::Ignore {
+                self.sent_len += SHORT_MESSAGE_LEN + record.as_ref().map_or(0, Record::len);
+                self.heat.charge(&self.bench.cx, &read, &Report { record, ..Report::empty(1, grant) });
+            }
+            (treatment, grant)
+        }
+
+        /// Calls `step` so many times a second, for ten seconds.
+        fn run(&mut self, rate: u64, mut step: impl FnMut(&mut Member, u128)) {
+            for nth in 0..10 * rate {
+                self.bench.cx.now = Time(self.bench.cx.now.0 + 1_000_000 / rate);
+                step(self, nth.into());
+            }
+        }
+
+        fn share(&self) -> usize {
+            self.bench.cx.budget.rate() as usize / 2
+        }
+    }
+
+    #[test]
+    fn a_crowd_spends_only_its_keys_share_and_comes_after_hubs_and_other_keys() {
+        let mut member = Member::of_ring(20_000);
+        member.run(20_000, |member, nth| {
+            member.read(1, None);
+            if nth % 200 == 0 {
+                assert!(
+                    nth == 0 || matches!(member.read(1, Some(nth % 32)).0, Treatment::AnswerOften { .. })
+                );
+                assert_eq!(member.read(1_000 + nth, None), (Treatment::Answer, None));
+            }
+        });
+        let other_keys_len = 100 * (SHORT_MESSAGE_LEN + RECORD_LEN);
+        assert!(member.sent_len / 10 < member.share() * 11 / 10 + other_keys_len, "{}", member.sent_len);
+    }
+
+    #[test]
+    fn hubs_that_keep_to_their_grants_fill_the_share_and_no_more() {
+        for (keys, hubs) in [(1, 32), (1, 100), (2, 32)] {
+            let (mut member, mut next_at) = (Member::of_ring(20_000), vec![Time(0); keys * hubs]);
+            for _ in 0..2 {
+                member.sent_len = 0;
+                member.run(200, |member, _| {
+                    let now = member.bench.cx.now;
+                    for (hub, at) in next_at.iter_mut().enumerate().filter(|(_, at)| **at <= now) {
+                        let (_, grant) = member.read((hub % keys) as u128, Some(hub as u128));
+                        *at = now + ms(grant.map_or(0, |grant| grant.gap_ms.into()));
+                    }
+                });
+            }
+            let percent = 10 * member.sent_len / member.share();
+            assert!((80..=110).contains(&percent), "{keys} keys, {hubs} hubs: {percent}%");
+        }
+    }
+
+    #[test]
+    fn a_lesser_key_is_hot_only_at_a_busy_member_of_a_large_ring_and_until_it_has_cooled() {
+        let grant_after = |ring_size, other_reads, rates: &[u64]| {
+            let (mut member, mut grant) = (Member::of_ring(ring_size), None);
+            for rate in rates {
+                member.run(*rate, |member, nth| {
+                    (0..other_reads).for_each(|other| _ = member.read(1_000 + 10 * nth + other, None));
+                    grant = member.read(1, None).1;
+                });
+            }
+            grant
+        };
+        assert_eq!(grant_after(20_000, 0, &[50]), None);
+        assert_eq!(grant_after(1_000, 3, &[50]), None);
+        assert!(grant_after(20_000, 3, &[50, 15]).is_some());
+        assert_eq!(grant_after(20_000, 3, &[50, 5]), None);
+        assert!((10..=14).contains(&grant_after(20_000, 0, &[3_000]).unwrap().direct));
+    }
+}

@@ -53,6 +53,14 @@ impl Reads {
             if is_unsettled && (has_room || read.is_far) {
                 len_max = short_max;
             }
+            let is_due = short.is_some_and(|record| len_max > 0 && Some(record.version) != read.have);
+            if is_due
+                && read.readers.is_some()
+                && read.want.is_none()
+                && self.versions.is_repeat(read.id, from.id(), env.cx.now)
+            {
+                len_max = 0;
+            }
             report.record = read.want.and_then(|it| self.versions.get(read.id, it)).or(report.record);
         }
         report.record.take_if(|record| Some(record.version) == read.have || record.len() > len_max as usize);

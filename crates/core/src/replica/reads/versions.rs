@@ -16,6 +16,8 @@ struct Key {
     /// The newest first.
     records: VecDeque<Record>,
     changed_at: Time,
+    /// Who has been sent the newest.
+    sent_to: Vec<Id>,
 }
 
 #[derive(Default)]
@@ -29,8 +31,21 @@ impl Versions {
             key.records.truncate(VERSIONS_MAX - 1);
             key.records.push_front(record.clone());
             key.changed_at = now;
+            key.sent_to.clear();
         }
         key.records.len() > 1 && now - key.changed_at < UNSETTLED
+    }
+
+    /// Notes that a hub is to be sent the newest record, and returns whether it has been already. Its rounds overlap,
+    /// so it can't yet say so.
+    pub fn is_repeat(&mut self, id: Id, hub: Id, now: Time) -> bool {
+        let key = self.0.touch(id, KEYS_MAX, Key::default, |_| 1);
+        if now - key.changed_at > 2 * UNSETTLED {
+            return false;
+        }
+        let is_repeat = key.sent_to.contains(&hub);
+        key.sent_to.extend((!is_repeat).then_some(hub));
+        is_repeat
     }
 
     pub fn get(&self, id: Id, version: Version) -> Option<Record> {

@@ -48,11 +48,12 @@ impl Answers {
         let is_short = |record: &Record| record.len() <= env.cx.config.tuning.short_record_max as usize;
         let is_news = |record: &Record| Some(record.version) != asker.have && memory.is_steady;
         let likely = memory.record.clone().filter(is_short).filter(is_news);
+        let len = memory.record.filter(|record| !is_short(record)).map(|record| record.len() as u32);
         asker.have = likely.as_ref().map(|record| record.version).or(asker.have);
         self.send(
             env,
             &asker.contact,
-            ToEntry::Taken { tag: asker.tag, likely: likely.clone() },
+            ToEntry::Taken { tag: asker.tag, likely: likely.clone(), len },
             likely.as_ref(),
         );
     }

@@ -147,8 +147,8 @@ impl Gets {
                     }
                 }
             }
-            ToEntry::Taken { tag, likely } => {
-                self.questions.update(tag, |question| question.handle_taken(env, from, likely));
+            ToEntry::Taken { tag, likely, len } => {
+                self.questions.update(tag, |question| question.handle_taken(env, from, likely, len));
             }
             ToEntry::HubFull { tag } => {
                 self.choice.note_busy(from.id(), env.cx.now);

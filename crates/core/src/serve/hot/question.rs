@@ -113,9 +113,9 @@ impl Question {
         asked_at.inspect(|at| env.cx.note_reply(from, *at)).is_some()
     }
 
-    pub fn handle_taken(&mut self, env: &mut Env, from: &Sender, likely: Option<Record>) {
+    pub fn handle_taken(&mut self, env: &mut Env, from: &Sender, likely: Option<Record>, len: Option<u32>) {
         if self.note_reply(env, from) {
-            self.ask_at = self.timeout_at(env);
+            self.ask_at = self.timeout_at(env) + env.cx.budget.transfer_time(2 * len.unwrap_or(0) as usize);
         }
         if self.offered.len() < OFFERS_MAX {
             self.offered.extend(likely);

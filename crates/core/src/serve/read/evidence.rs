@@ -160,9 +160,9 @@ impl Evidence {
             .map(|it| self.reporters[it])
     }
 
-    /// Whether too few are left for a proof, without those that are `gone` and the newcomers that still wait for their
+    /// Whether no member is left to spare, without those that are `gone` and the newcomers that still wait for their
     /// copies. A write of the key reaches those at once.
-    pub fn is_hopeless(&self, gone: usize) -> bool {
+    pub fn lacks_copies(&self, gone: usize) -> bool {
         let Some(full) = self.states.iter().find(|state| state.content != Content::Unknown) else {
             return false;
         };
@@ -172,7 +172,7 @@ impl Evidence {
                 && state.stamp.ballot.epoch == full.stamp.ballot.epoch
         };
         let (hollow, size) = (self.states.iter().filter(is_hollow).count(), usize::from(full.size));
-        hollow > 0 && hollow + gone + majority(size) > size
+        hollow > 0 && gone > 0 && hollow + gone + majority(size) >= size
     }
 
     /// Whether there are reports enough for a proof, so that only their disagreement stands in its way.

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use super::digs::Digs;
 use super::evidence::{Evidence, Finding};
 use crate::context::links::backoff;
 use crate::serve::agenda::Timed;
@@ -198,7 +199,10 @@ impl Get {
         report.sealed.iter().for_each(|epoch| self.evidence.note_seal(*epoch));
         self.evidence.add(from.contact, report.state, report.record);
         let step = match self.evidence.finding() {
-            Finding::Proven(record) => return Step::Done(record),
+            Finding::Proven(record) => {
+                self.end(env);
+                return Step::Done(record);
+            }
             Finding::Lacking(content) => self.fetch(env, content),
             Finding::Unproven => {
                 if let Some(route) = report.route.filter(|route| route.roster.is_well_formed()) {
@@ -209,6 +213,20 @@ impl Get {
         };
         self.hedge(env);
         step
+    }
+
+    /// Notes the members that have long been silent, so that the next get does not count on them.
+    fn end(&self, env: &mut Env) {
+        for member in self.search.nodes.iter().filter(|member| member.is_late(env.cx.now)) {
+            if env.cx.links.last_heard(member.id()).is_some_and(|at| env.cx.now - at > RETRY_MAX) {
+                env.cx.links.note_unanswered(member.id(), env.cx.now);
+            }
+        }
+    }
+
+    /// A version names one value for ever, so a record that an earlier get was sent is as good as any.
+    pub fn lend(&mut self, record: &Record) {
+        self.evidence.add_record(record.clone());
     }
 
     /// Takes a report that was made for a later get of the same key, and so after this one began.
@@ -250,7 +268,7 @@ impl Get {
             !member.has_answered && (is_off || env.cx.links.is_unresponsive(member.id(), env.cx.now))
         };
         if !self.has_asked_owner
-            && self.evidence.is_hopeless(self.search.nodes.iter().filter(is_gone).count())
+            && self.evidence.lacks_copies(self.search.nodes.iter().filter(is_gone).count())
         {
             self.has_asked_owner = true;
             return Step::NeedsOwner;
@@ -263,7 +281,7 @@ impl Get {
             self.ask_the_rest(env);
             Step::Waiting
         } else if matches!(self.state, State::Asking(_)) && !self.evidence.is_sealed() {
-            self.retry(env)
+            self.retry(env, true)
         } else {
             Step::Waiting
         }
@@ -299,7 +317,7 @@ impl Get {
     }
 
     /// A get that is `covered` has an earlier one of its key to dig for it, and a later one whose reports it hears.
-    pub fn handle_timer(&mut self, env: &mut Env, is_covered: bool) -> Step {
+    pub fn handle_timer(&mut self, env: &mut Env, is_covered: bool, digs: &mut Digs) -> Step {
         if env.cx.now < self.timeout_at {
             self.hedge(env);
             return Step::Waiting;
@@ -311,19 +329,23 @@ impl Get {
             self.start_timeout(env);
             return Step::Waiting;
         }
-        if env.cx.has_room_or_defers(Class::Request, &mut self.timeout_at) {
-            self.retry(env)
-        } else {
-            Step::Waiting
+        if !env.cx.has_room_or_defers(Class::Request, &mut self.timeout_at) {
+            return Step::Waiting;
         }
+        let is_afforded = self.retries == 0 || digs.take(env.cx.now);
+        let step = self.retry(env, is_afforded);
+        if !is_afforded && !env.cx.links.is_on_one_network() {
+            self.timeout_at = env.cx.now + 2 * RETRY_MAX;
+        }
+        step
     }
 
     /// Asks everyone again. From the second time the silent are also asked through relays, and from the third
     /// a lookup checks that they are the right nodes at all.
-    fn retry(&mut self, env: &mut Env) -> Step {
+    fn retry(&mut self, env: &mut Env, is_afforded: bool) -> Step {
         env.cx.counters.slow_gets += u64::from(self.retries == 0);
         (self.state, self.retries) = (State::Retrying, self.retries + 1);
-        let may_dig = self.search.may_dig(env.cx.now);
+        let may_dig = is_afforded && self.search.may_dig(env.cx.now);
         for silent in self.search.nodes.iter().filter(|member| member.is_awaited) {
             env.cx.links.note_unanswered(silent.id(), env.cx.now);
             if may_dig && self.retries >= 2 {

@@ -1,5 +1,6 @@
 //! Reading a key from its members.
 
+mod digs;
 mod evidence;
 mod get;
 #[cfg(test)]
@@ -7,6 +8,7 @@ mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 
+use self::digs::Digs;
 use self::get::{Get, Step};
 use super::Env;
 use super::agenda::Agenda;
@@ -27,6 +29,7 @@ pub(super) struct Reads {
     /// Left empty on one network, where a get is over before the next could help it.
     by_key: BTreeSet<(Id, u64)>,
     progress: VecDeque<(u64, Progress)>,
+    digs: Digs,
 }
 
 impl Reads {
@@ -64,6 +67,11 @@ impl Reads {
     pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: Report) {
         if let Some(Read { id, .. }) = self.get(report.tag) {
             env.grants.note(id, from.id(), report.grant, env.cx.now);
+            if let Some(record) = &report.record {
+                for (_, later) in self.by_key.range((id, report.tag + 1)..=(id, u64::MAX)) {
+                    self.gets.update(*later, |get| get.lend(record));
+                }
+            }
             for earlier in self.earlier(id, report.tag).collect::<Vec<_>>() {
                 self.step(earlier, |get| get.overhear(from, &report));
             }
@@ -80,16 +88,23 @@ impl Reads {
             let Some(Read { id, .. }) = self.get(tag) else { continue };
             let has_later = self.by_key.range((id, tag + 1)..=(id, u64::MAX)).next().is_some();
             let is_covered = has_later && self.earlier(id, tag).next().is_some();
-            self.step(tag, |get| get.handle_timer(env, is_covered));
+            let step = self.gets.update(tag, |get| get.handle_timer(env, is_covered, &mut self.digs));
+            self.follow(tag, step);
         }
     }
 
     fn step(&mut self, tag: u64, input: impl FnOnce(&mut Get) -> Step) {
-        let progress = match self.gets.update(tag, input) {
+        let step = self.gets.update(tag, input);
+        self.follow(tag, step);
+    }
+
+    fn follow(&mut self, tag: u64, step: Option<Step>) {
+        let progress = match step {
             None | Some(Step::Waiting) => return,
             Some(Step::NeedsOwner) => Progress::NeedsOwner,
             Some(Step::Done(record)) => {
                 self.cancel(tag);
+                self.digs.note_success();
                 Progress::Done(record)
             }
         };

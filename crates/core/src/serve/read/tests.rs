@@ -1,10 +1,11 @@
 //! A get's transitions.
 
+use super::digs::Digs;
 use super::get::{Get, State, Step};
 use super::{Progress, Reads};
 use crate::serve::agenda::Timed;
 use crate::serve::bench::{Bench, TAG, key, node, record, report};
-use crate::types::{Boot, Record, Sender, Time, ms};
+use crate::types::{Boot, Id, Record, Sender, Time, ms};
 use crate::wire::{Content, Grant, Message, Read, Report, ToMember};
 
 fn read(tag: u64) -> Read {
@@ -28,7 +29,7 @@ fn hear(bench: &mut Bench, get: &mut Get, seats: &[u8], seq: u64) -> Step {
 
 fn time_out(bench: &mut Bench, get: &mut Get) -> Step {
     bench.go_to(get.wake_at());
-    get.handle_timer(&mut bench.env(), false)
+    get.handle_timer(&mut bench.env(), false, &mut Digs::default())
 }
 
 /// Who has been sent a read, and whether for the record however long it is.
@@ -82,7 +83,7 @@ fn a_disagreement_that_outlasts_two_retries_goes_to_the_owner_once() {
 }
 
 #[test]
-fn a_get_goes_to_the_owner_at_once_if_newcomers_and_the_dead_leave_no_quorum() {
+fn a_get_goes_to_the_owner_at_once_if_newcomers_and_the_dead_leave_no_spare() {
     for (is_one_dead, step) in [(false, Step::Waiting), (true, Step::NeedsOwner)] {
         let (mut bench, mut get) = begin(Some(record(1)));
         if is_one_dead {
@@ -94,8 +95,23 @@ fn a_get_goes_to_the_owner_at_once_if_newcomers_and_the_dead_leave_no_quorum() {
             hollow.state.as_mut().unwrap().content = Content::Unknown;
             get.handle_report(&mut bench.env(), &node(seat), hollow)
         });
-        assert_eq!(steps, [Step::Waiting, Step::Waiting, step]);
+        assert_eq!(steps, [Step::Waiting, step, Step::Waiting]);
     }
+}
+
+#[test]
+fn a_node_whose_gets_all_fail_soon_stops_relaying_them() {
+    let (mut bench, mut gets) = (Bench::new(), Reads::default());
+    for tag in 0..500 {
+        gets.begin(&mut bench.env(), Read::of_route(tag, Id(tag.into()), false), None);
+        gets.handle_report(&mut bench.env(), &node(0), Report { tag, ..report(0, 1) });
+    }
+    while bench.cx.now < Time(0) + ms(10_000) {
+        bench.go_to(gets.next_timer());
+        gets.handle_timer(&mut bench.env());
+    }
+    let relayed = bench.sent().iter().filter(|(_, message)| matches!(message, Message::Relay { .. })).count();
+    assert!((1..100 * 6).contains(&relayed), "{relayed}");
 }
 
 #[test]
