@@ -77,7 +77,7 @@ impl Default for Tuning {
             large_ring_min: 1500,
 
             hub_ring_min: 64,
-            hubs_per_key: 128,
+            hubs_per_key: 32,
             hub_askers_max: 4096,
             crowd_reads: 90,
             crowded_ring_min: 4000,

@@ -42,7 +42,7 @@ impl Choice {
 
     /// Of the key's hubs but for this node and those `tried`. A node keeps to the same one, so that each hub meets
     /// only a part of the ring.
-    pub fn nearest<'a>(&self, env: &'a Env, _key: Id, tried: &[Id]) -> Option<&'a Peer> {
+    pub fn nearest<'a>(&self, env: &'a Env, key: Id, tried: &[Id]) -> Option<&'a Peer> {
         let is_fit = |hub: &&Peer| {
             !env.cx.is_me(hub)
                 && !tried.contains(&hub.id())
@@ -50,7 +50,7 @@ impl Choice {
                 && self.busy.peek(&hub.id()).is_none_or(|at| env.cx.now - *at >= BUSY_LIFE)
         };
         let count = env.cx.config.tuning.hubs_per_key.min(env.ring.listed_peer_count().div_ceil(4));
-        let hub = |index| env.ring.clockwise(Id(hash(Id(0), index))).take(STAND_INS_MAX).find(is_fit);
+        let hub = |index| env.ring.clockwise(Id(hash(key, index))).take(STAND_INS_MAX).find(is_fit);
         let spread = |hub: &Peer| ms(hash(hub.id(), env.cx.me.id().0 as u64) as u64 % SPREAD_MS);
         // By positions, since a measured round trip has a hub's queue in it, and only one hub has been measured.
         let trip =
