@@ -112,7 +112,7 @@ eventually "a line that is well again is no longer reported" is_quiet lossy
 rm ring.invite
 "$ringkeep" init --data six1 --replicas 3 >/dev/null
 "$ringkeep" invite --data six1 --out ring.invite >/dev/null
-for number in 1 2; do
+for number in 1 2 3; do
     machine "six$number"
     on "six$number" sysctl -q net.ipv6.conf.default.use_tempaddr=2
     plug "six$number" eth internet

@@ -27,7 +27,7 @@ const LINE_TEST_REST: Duration = Duration::from_secs(90);
 const CONFIRM_AFTER: Duration = Duration::from_secs(10);
 
 fn line_advice(fault: LineFault, port: u16) -> String {
-    let kbit_s = |bytes_a_second: u64| (bytes_a_second as f64 / 1250.0).ceil() * 10.0;
+    let kbit_s = |bytes_a_second: u64| (bytes_a_second.max(1) as f64 / 1250.0).ceil() * 10.0;
     match fault {
         LineFault::UdpBlocked => format!(
             "peers answer over TCP, but UDP is blocked; allow UDP port {port} both ways in the firewalls, or ask the provider to"
@@ -87,17 +87,18 @@ pub async fn check_newcomer(transport: &Transport, seed: Contact, board: &Board)
 #[derive(Default)]
 struct Signs {
     traffic: Traffic,
-    was_check_slow: bool,
+    /// In a row.
+    slow_checks: u32,
 }
 
 impl Signs {
     /// Whether the line has seemed bad since the last review.
     fn review(&mut self, transport: &Transport, is_check_slow: bool) -> bool {
-        let before =
-            std::mem::replace(self, Signs { traffic: transport.traffic(), was_check_slow: is_check_slow });
+        let slow_checks = if is_check_slow { self.slow_checks + 1 } else { 0 };
+        let before = std::mem::replace(self, Signs { traffic: transport.traffic(), slow_checks });
         let missed = self.traffic.datagrams_missed.saturating_sub(before.traffic.datagrams_missed);
         let received = self.traffic.datagrams_received - before.traffic.datagrams_received;
-        is_check_slow && (before.was_check_slow || received == 0)
+        slow_checks > 1
             || missed as f64 > SUSPECT_LOSS * received as f64
             || transport.uplink().copies.rate < SUSPECT_RATE
     }
@@ -165,6 +166,6 @@ pub async fn watch(transport: Transport, board: Arc<Board>, findings: mpsc::Send
             }
             None => _ = board.clear(Topic::Outdated),
         }
-        sleep(jittered(CHECK_INTERVAL)).await;
+        sleep(jittered(if signs.slow_checks == 1 { CONFIRM_AFTER } else { CHECK_INTERVAL })).await;
     }
 }

@@ -249,7 +249,7 @@ impl Sender {
         let path = &mut self.paths[place];
         if let Some(message) = at.map(|at| &path.messages[at]) {
             let len = ON_WIRE_LEN - PIECE_LEN.saturating_sub(message.bytes.len());
-            let rate_min = limits(message.lane).rate_min;
+            let rate_min = if self.strain.is_flooded() { 0.0 } else { limits(message.lane).rate_min };
             if message.lane == Lane::Bulk {
                 self.cap.charge(len - HEADERS_LEN, 0.0, now);
             } else {

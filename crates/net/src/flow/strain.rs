@@ -29,6 +29,8 @@ struct Window {
 #[derive(Default)]
 pub struct Strain {
     pub pieces_lost: u64,
+    /// One bit for each of the last pieces, set if it was lost.
+    fates: u64,
     window: Option<Window>,
     /// The least delay of any window since the last cut. What stays through a cut is not this node's to drain.
     floor: Option<Seconds>,
@@ -37,7 +39,7 @@ pub struct Strain {
     standing_since: Option<Seconds>,
     /// Until then, a loss may be the work of a short queue.
     queued_until: Seconds,
-    /// One bit for each of the last pieces, set if it was lost in such a queue.
+    /// Those of `fates` that were lost in such a queue.
     drops: u64,
     calm_pieces: f64,
     calm_losses: f64,
@@ -54,7 +56,7 @@ impl Strain {
 
     pub fn note_fate(&mut self, is_lost: bool, now: Seconds) {
         self.pieces_lost += u64::from(is_lost);
-        self.drops <<= 1;
+        (self.fates, self.drops) = (self.fates << 1 | u64::from(is_lost), self.drops << 1);
         if now >= self.queued_until {
             let kept = 1.0 - 1.0 / CALM_PIECES_REMEMBERED;
             self.calm_pieces = kept * self.calm_pieces + 1.0;
@@ -94,6 +96,11 @@ impl Strain {
     pub fn is_standing(&self, now: Seconds) -> bool {
         let windows = if self.is_managed(now) { 2.0 } else { 5.0 };
         self.has_dropped || self.standing_since.is_some_and(|since| now >= since + windows * WINDOW)
+    }
+
+    /// Whether over a third of the last pieces were lost.
+    pub fn is_flooded(&self) -> bool {
+        3 * self.fates.count_ones() > u64::BITS
     }
 
     pub fn is_beyond_jitter(&self, delay: Seconds) -> bool {

@@ -35,7 +35,7 @@ const UPLOAD_LEN: usize = 64 << 10;
 pub enum LineFault {
     /// Peers answer over TCP, and no datagram comes back.
     UdpBlocked,
-    /// TCP is at least twice as fast.
+    /// TCP is much faster.
     UdpThrottled {
         bytes_a_second: u64,
     },
@@ -103,14 +103,13 @@ impl Shared {
                     rate.max(self.clone().run_train(echo.peer, BURST).await.map_or(0.0, |burst| burst.rate));
             }
         }
-        if rate > 0.0 && rate < RATE_MIN * (1.0 - loss) {
-            let (limit, bytes_a_second) = (UPLOAD_LEN as f64 / (2.0 * rate), rate as u64);
-            let upload =
-                within(Duration::from_secs_f64(limit).min(ANSWER_TIMEOUT), self.upload(nearest[0].peer));
-            return Some(match upload.await {
-                Ok(()) => LineFault::UdpThrottled { bytes_a_second },
-                Err(_) => LineFault::Slow { bytes_a_second },
-            });
+        if rate < RATE_MIN {
+            let sending = Duration::from_secs_f64(UPLOAD_LEN as f64 / RATE_MIN.max(2.0 * rate));
+            if within(sending + 3 * nearest[0].round_trip, self.upload(nearest[0].peer)).await.is_ok() {
+                return Some(LineFault::UdpThrottled { bytes_a_second: rate as u64 });
+            } else if rate < RATE_MIN * (1.0 - loss) {
+                return Some(LineFault::Slow { bytes_a_second: rate as u64 });
+            }
         }
         let mean_loss = echoes.iter().map(|echo| echo.loss).sum::<f64>() / echoes.len() as f64;
         (loss > LOSS_MAX).then_some(LineFault::HeavyLoss { percent: (100.0 * mean_loss) as u8 })

@@ -363,3 +363,12 @@ fn late_pieces_are_not_taken_for_lost_ones() {
     }
     assert!(misses.is_empty(), "{misses:#?}");
 }
+
+#[test]
+fn values_do_not_flood_a_throttled_line() {
+    let mut net = Net::new(Link::new(0.128, 0.1), 0.0, &[0.1]);
+    (0..20).for_each(|_| net.send(0, Lane::Requests, 20_000));
+    net.run(29.0);
+    let (got, lost) = (net.peers[0].got.len(), net.sender.pieces_lost());
+    assert!(got >= 16 && lost < 400, "{got} arrived, and {lost} pieces were lost");
+}
