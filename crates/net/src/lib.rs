@@ -7,7 +7,6 @@ mod crypto;
 mod emulation;
 mod flow;
 mod keys;
-mod quic;
 mod session;
 mod transport;
 mod wire;

@@ -22,7 +22,6 @@ pub mod frame {
     pub const FRAGMENT: u8 = 2;
     pub const PIECE: u8 = 3;
     pub const ACK: u8 = 4;
-    pub const QUIC: u8 = 5;
 }
 
 /// What transports say to each other. Release 0.2.0 may also send number 3, which needs no answer.

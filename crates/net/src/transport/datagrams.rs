@@ -24,7 +24,6 @@ enum Deferred {
     Control(Sender, Control),
     Acknowledge(Contact, Vec<u8>),
     Acknowledged(Sender, Vec<u8>),
-    Quic,
 }
 
 impl Shared {
@@ -68,7 +67,6 @@ impl Shared {
     /// For a payload that fits.
     pub fn seal(self: &Arc<Self>, state: &mut State, to: Contact, kind: u8, payload: &[u8]) {
         if let Some((via, room)) = self.prepare(state, to) {
-            let room = if kind == frame::QUIC { payload.len() } else { room };
             self.seal_prepared(state, via, room, kind, payload);
         }
     }
@@ -158,7 +156,6 @@ impl Shared {
                     }
                     Deferred::Control(from, control) => self.obey(state, from, control),
                     Deferred::Acknowledge(to, ack) => self.send_frame(state, to, frame::ACK, ack),
-                    Deferred::Quic => has_acks = true,
                     Deferred::Acknowledged(from, ack) => {
                         self.take_ack(state, from.contact.key, &ack);
                         has_acks = true;
@@ -209,16 +206,6 @@ impl Shared {
                 }
                 let frame = match kind {
                     frame::ACK => return deferred.push(Deferred::Acknowledged(from, payload.to_vec())),
-                    frame::QUIC => {
-                        let whole = flows
-                            .quic
-                            .iter_mut()
-                            .flat_map(|quic| quic.receive(from.contact, payload, std::time::Instant::now()));
-                        for packet in whole.filter_map(|message| Packet::decode(message.get(1..)?).ok()) {
-                            inbox.push(Incoming::Packet(from, packet));
-                        }
-                        return deferred.push(Deferred::Quic);
-                    }
                     frame::PIECE => {
                         let arrived = self.seconds() - age.as_secs_f64();
                         let receipt =

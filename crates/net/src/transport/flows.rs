@@ -1,14 +1,13 @@
 //! Drives [flows](crate::flow): seals their pieces when they are due, and hands them what comes back.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ringkeep_core::{Contact, NodeKey, Queue, Uplink};
 use tokio::time::timeout_at;
 
 use super::{Shared, State};
 use crate::flow::{self, Ack, Next, Seconds};
-use crate::quic::{QUIC_ENV, Quic};
 use crate::wire::{Lane, frame};
 
 /// So that a fast link can't keep the caller from its other work.
@@ -21,22 +20,16 @@ const RUNS_PAUSE: Seconds = 60.0;
 pub struct Flows {
     pub sender: flow::Sender,
     pub receiver: flow::Receiver,
-    pub quic: Option<Quic>,
     /// When the timer will next fire.
     wake_at: Option<Seconds>,
 }
 
 impl Flows {
     pub fn new(cap: Option<u64>) -> Flows {
-        let quic =
-            std::env::var(QUIC_ENV).ok().map(|name| Quic::new(&name).expect("its certificate is fixed"));
-        Flows { quic, sender: flow::Sender::new(cap), receiver: flow::Receiver::default(), wake_at: None }
+        Flows { sender: flow::Sender::new(cap), receiver: flow::Receiver::default(), wake_at: None }
     }
 
     pub fn uplink(&self, now: Seconds) -> Uplink {
-        if let Some(quic) = &self.quic {
-            return quic.uplink();
-        }
         let queue =
             |lane| Queue { rate: self.sender.rate(lane, now), unsent_bytes: self.sender.unsent(lane) };
         let receivers = self.sender.receivers_of_values().map(Contact::id).collect();
@@ -70,10 +63,7 @@ impl Shared {
         kind: u8,
         bytes: Vec<u8>,
     ) {
-        match &mut state.flows.quic {
-            Some(quic) => _ = quic.enqueue(to, lane, kind, &bytes, Instant::now()),
-            None => state.flows.sender.enqueue(to, lane, kind, bytes, self.seconds()),
-        }
+        state.flows.sender.enqueue(to, lane, kind, bytes, self.seconds());
         self.send_pieces(state);
     }
 
@@ -98,11 +88,6 @@ impl Shared {
                     break;
                 }
             }
-        }
-        if let Some(quic) = &mut state.flows.quic {
-            let (packets, due) = quic.poll(Instant::now());
-            packets.iter().for_each(|(to, packet)| self.seal(state, *to, frame::QUIC, packet));
-            wake_at = due.map(|due| (due - self.started.into_std()).as_secs_f64());
         }
         state.meter.count_failure(self.sockets.udp.flush(&mut state.run));
         state.run.is_open = false;

@@ -123,29 +123,3 @@ fn a_file_that_makes_no_sense_is_refused() {
         assert!(Emulation::read(file.path()).unwrap_err().to_string().contains(complaint));
     }
 }
-
-#[tokio::test]
-#[ignore = "a measurement"]
-async fn values_between_two_nodes() {
-    for (round_trip, loss_percent, pieces) in [(30.0, 0.0, 64), (200.0, 0.5, 64), (200.0, 0.5, 4)] {
-        let wan = flat(round_trip, 10.0).map(|wan| Wan { loss_percent, ..wan });
-        let (ring, node, _folder) = emulated_pair(&Emulation { wan, ..Emulation::default() }).await;
-        let mut took = Vec::new();
-        for _ in 0..8 {
-            let start = Instant::now();
-            (0..pieces).for_each(|_| node.tell(ring.founder.contact(), &packet(16_400)));
-            let all = async {
-                for _ in 0..pieces {
-                    ring.founder.next_packet().await;
-                }
-                took.push(start.elapsed().as_millis());
-                let _ = tokio::time::timeout(Duration::from_secs(1), ring.founder.idle()).await;
-            };
-            tokio::select! {
-                () = all => {}
-                () = node.idle() => unreachable!(),
-            }
-        }
-        println!("{pieces} pieces, {round_trip} ms, {loss_percent}% loss: {took:?} ms");
-    }
-}
