@@ -91,7 +91,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         }
     }
 
-    recover(&client, &authority, &lost).await?;
+    recover(&client, &authority, &lost, args.intact).await?;
     let still_lost = [await_quorum(&client, &lost).await?, passed_over.clone()].concat();
     if json {
         let recovered: Vec<_> = lost.iter().filter(|range| !is_among(range, &still_lost)).collect();
@@ -134,7 +134,12 @@ fn confirm() -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn recover(client: &Client, authority: &Authority, lost: &[LostRange]) -> anyhow::Result<()> {
+async fn recover(
+    client: &Client,
+    authority: &Authority,
+    lost: &[LostRange],
+    intact: bool,
+) -> anyhow::Result<()> {
     let boot = u64::from_str_radix(&client.status().await?.boot, 16).context("the node's boot is not hex")?;
     let spans = lost.iter().flat_map(|range| {
         Span::of_arc(range.start.0, range.end.0).into_iter().map(move |span| (range, span))
@@ -145,10 +150,14 @@ async fn recover(client: &Client, authority: &Authority, lost: &[LostRange]) -> 
         let order = Blob(authority.sign_order(Boot(boot), &codec::encode(&span)).into());
         let request = Request::post(
             "/v1/recover",
-            &Recover { first: RingId(span.first), last: RingId(span.last), order },
+            &Recover { first: RingId(span.first), last: RingId(span.last), intact, order },
         );
-        let reply = client.send(&Request { patience: RECOVERY_TIME_MAX, ..request }).await;
-        reply.map(drop).with_context(|| format!("can't recover {}", words::arc(range.start, range.end)))
+        match client.send(&Request { patience: RECOVERY_TIME_MAX, ..request }).await {
+            Err(error) if !error.has_code("not_intact") => {
+                Err(error).with_context(|| format!("can't recover {}", words::arc(range.start, range.end)))
+            }
+            _ => Ok(()),
+        }
     };
     // One range that fails must not keep the rest down.
     let results: Vec<_> =

@@ -60,6 +60,9 @@ pub struct Problem {
 pub struct Recover {
     pub first: RingId,
     pub last: RingId,
+    /// Only if a majority of its disks is intact. It then loses nothing, unless one of them is an older copy.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub intact: bool,
     /// The authority's signed order to recover exactly this span.
     pub order: Blob,
 }

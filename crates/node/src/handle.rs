@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use ringkeep_core::{Answer, CannotLeave, Failure, Line, Peer, Request, Span};
+use ringkeep_core::{Answer, CannotLeave, Failure, Line, Peer, Request, Response, Span};
 use ringkeep_net::{Acquaintance, Notice};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot};
@@ -61,6 +61,8 @@ pub enum LeaveError {
 pub enum OrderError {
     #[error("the order is not one that this ring's authority signed: {0}")]
     Unauthorized(String),
+    #[error("the range no longer has a majority of intact disks with its records, so it was left alone")]
+    NotIntact,
     #[error(transparent)]
     Failed(#[from] Failure),
 }
@@ -173,7 +175,8 @@ impl Handle {
     ///
     /// [`Request::Recover`] belongs in [`Handle::recover`], which checks the operator's authority.
     pub fn call_by(&self, request: Request, deadline: Deadline) -> Call {
-        let changes_something = matches!(request, Request::Write(_) | Request::Recover(_));
+        let changes_something =
+            matches!(request, Request::Write(_) | Request::Recover(_) | Request::RecoverIntact(_));
         let (reply, answer) = oneshot::channel();
         let unanswered = match Command::Call(request, deadline, reply).unless_overdue() {
             None => Failure::Unavailable,
@@ -227,13 +230,15 @@ impl Handle {
     }
 
     /// Rebuilds a span that has lost its quorum, if the authority signed the encoded span as `order`.
-    pub async fn recover(&self, span: Span, order: Vec<u8>) -> Result<(), OrderError> {
+    pub async fn recover(&self, span: Span, if_intact: bool, order: Vec<u8>) -> Result<(), OrderError> {
         let checked = self.ask(|reply| Command::CheckRecovery(span, order, reply), LOCAL_DEADLINE);
         checked.await.ok_or(Failure::Unavailable)??;
         // Survivors' copies are brought into step first, which can take many deadlines.
         let give_up_at = Instant::now() + RECOVERY_TIME_MAX;
         loop {
-            match self.call(Request::Recover(span)).await {
+            let request = if if_intact { Request::RecoverIntact(span) } else { Request::Recover(span) };
+            match self.call(request).await {
+                Ok(Response::NotIntact) => return Err(OrderError::NotIntact),
                 Err(Failure::Unavailable) if Instant::now() < give_up_at => sleep(RECOVERY_PAUSE).await,
                 ended => return Ok(ended.map(drop)?),
             }

@@ -1,6 +1,6 @@
 //! A member that is long dead, where no other host can take its seat.
 
-use ringkeep_core::{Failure, Request, Span, is_excused};
+use ringkeep_core::{Failure, Request, Span, Table, is_excused};
 use ringkeep_sim::{Checked, Cut, MS, Ring, Rows, SECOND, Settings, is};
 
 const KEYS: usize = 12;
@@ -82,6 +82,7 @@ fn a_member_that_returns_has_its_vote_back_before_it_has_the_records() -> Checke
         (ring.world.now, |ring: &mut Ring| ring.world.machines[0].status().unwrap().ranges);
     ring.wait(|ring| !ranges(ring).iter().flat_map(|range| &range.members).any(is_excused))?;
     assert!(ring.world.now - started_at <= 2500 * MS && ranges(&mut ring).iter().all(|range| !range.settled));
+    assert!(ring.world.machines[2].disk.ids(Table::Records).len() < 300);
     ring.world.crash(1);
     ring.world.lift_snares();
     ring.run_for(3 * SECOND)?;

@@ -300,7 +300,10 @@ impl Judge<'_> {
         // A member that has yet to find itself stuck may be the one that knows of a later roster.
         let oldest = stalled().map(|range| range.epoch).min();
         let current = replicas.iter().map(|copy| copy.range).filter(|range| Some(range.epoch) >= oldest);
-        let recovery_risk = current.map(RecoveryRisk::of).max().unwrap_or(RecoveryRisk::AllRecords);
+        let recovery_risk = match current.map(RecoveryRisk::of).max() {
+            Some(_) if stalls().all(|stall| stall.lacks_records) => RecoveryRisk::AcknowledgedWrites,
+            risk => risk.unwrap_or(RecoveryRisk::AllRecords),
+        };
         let holders: Vec<&Peer> = replicas.iter().map(Replica::node).collect();
         let mut detail = match replicas {
             [] => "is held by no node that answers".to_owned(),

@@ -19,6 +19,7 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
             };
             let mut seals = env.disk.slots.held(span).flat_map(|(_, part)| &part.seal_state.seal);
             stall.has_every_write &= !seals.any(|next| may_have_written(next, is_intact));
+            stall.lacks_records = env.disk.slots.held(span).any(|(_, part)| part.hollow || part.blank);
         }
         let phase = match () {
             _ if holding.superseded.is_some() => RangePhase::HandingOver,
@@ -91,6 +92,9 @@ fn extend(range: &mut RangeStatus, next: RangeStatus) {
     range.phase = range.phase.max(next.phase);
     range.epoch = range.epoch.max(next.epoch);
     range.owning |= next.owning;
-    let has_every_write = next.stall.is_some_and(|stall| stall.has_every_write);
-    range.stall.iter_mut().for_each(|stall| stall.has_every_write &= has_every_write);
+    if let Some(stall) = &mut range.stall {
+        let next = next.stall.unwrap_or_default();
+        stall.has_every_write &= next.has_every_write;
+        stall.lacks_records |= next.lacks_records;
+    }
 }

@@ -17,13 +17,18 @@ pub enum Electorate {
     Sealers(Votes, Vec<Boot>),
     /// All that are left, on an operator's word.
     Survivors(Votes),
+    /// The same, on an operator's word that no disk is old, and only while that loses nothing. It is Paxos with plain
+    /// majorities of intact members, so it honours seals, and waits for records that the survivors lack.
+    IntactSurvivors(Votes),
 }
 
 impl Electorate {
     pub fn has_written(&self, votes: Votes, size: u8) -> bool {
         match self {
+            // Only intact survivors find a seal with less than a quorum.
+            Electorate::Sealers(all, _) if !all.is_quorum(size) => votes.is_intact_majority(size),
             Electorate::AnyQuorum | Electorate::Sealers(..) => votes.is_quorum(size),
-            Electorate::Survivors(all) => votes.includes(*all),
+            Electorate::Survivors(_) | Electorate::IntactSurvivors(_) => self.has_read(votes, size),
         }
     }
 
@@ -31,13 +36,16 @@ impl Electorate {
         match self {
             Electorate::AnyQuorum => votes.is_quorum(size),
             Electorate::Sealers(all, _) | Electorate::Survivors(all) => votes.includes(*all),
+            Electorate::IntactSurvivors(all) => votes.includes(*all) && votes.is_intact_majority(size),
         }
     }
 
     pub fn reads_from_seat(&self, seat: u8) -> bool {
         match self {
             Electorate::AnyQuorum => true,
-            Electorate::Sealers(all, _) | Electorate::Survivors(all) => all.has(seat),
+            Electorate::Sealers(all, _) | Electorate::Survivors(all) | Electorate::IntactSurvivors(all) => {
+                all.has(seat)
+            }
         }
     }
 
@@ -45,16 +53,24 @@ impl Electorate {
     pub fn reads_from_run(&self, boot: Boot) -> bool {
         match self {
             Electorate::Sealers(_, runs) => runs.contains(&boot) || !kept("sealers-are-read-by-run"),
-            Electorate::AnyQuorum | Electorate::Survivors(_) => true,
+            _ => true,
         }
     }
 
     /// Whether what came with a vote is of any use. A blank member's may be all that a recovery has.
     pub fn heeds(&self, vote: Vote) -> bool {
-        !vote.blank || self.is_recovery()
+        !vote.blank || self.may_lose_writes()
     }
 
-    pub fn is_recovery(&self) -> bool {
+    /// Those that a recovery goes on with.
+    pub fn survivors(&self) -> Option<Votes> {
+        match self {
+            Electorate::Survivors(all) | Electorate::IntactSurvivors(all) => Some(*all),
+            Electorate::AnyQuorum | Electorate::Sealers(..) => None,
+        }
+    }
+
+    pub fn may_lose_writes(&self) -> bool {
         matches!(self, Electorate::Survivors(_))
     }
 }
@@ -89,7 +105,7 @@ impl Promises {
     }
 
     /// Rule 9: once there are enough promises, each part of the span with the seal that the highest ballot left
-    /// there, if any, and whom to read that part from. A recovery passes over seals.
+    /// there, if any, and whom to read that part from. A recovery that may lose writes passes over seals.
     pub fn conclude(
         &self,
         electorate: &Electorate,
@@ -108,7 +124,7 @@ impl Promises {
                     state
                         .seal
                         .clone()
-                        .filter(|_| !electorate.is_recovery() && kept("a-fetched-seal-is-final")),
+                        .filter(|_| !electorate.may_lose_writes() && kept("a-fetched-seal-is-final")),
                 )
             })
             .collect();

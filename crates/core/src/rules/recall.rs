@@ -27,10 +27,10 @@ impl<T> Recall<T> {
     }
 
     /// Rule 10: the newest state of a quorum stands, if someone is not hollow or a witness has joined in.
-    /// A recovery makes do with the owner's own records where nobody knows.
+    /// A recovery that may lose writes makes do with the owner's own records where nobody knows.
     pub fn is_complete(&self, electorate: &Electorate, size: u8) -> bool {
         let has_quorum = electorate.has_read(self.votes, size) || !kept("fetch-from-a-quorum");
-        has_quorum && (self.newest.is_some() || electorate.is_recovery())
+        has_quorum && (self.newest.is_some() || electorate.may_lose_writes())
     }
 
     pub fn into_newest(self) -> Option<(Stamp, Content, T)> {

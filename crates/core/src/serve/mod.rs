@@ -96,7 +96,7 @@ impl Entry {
             return Err(Failure::ReadOnly);
         }
         let needs_archive = matches!(request, Request::Get { .. } | Request::Write(_) | Request::Scan { .. });
-        if let Request::Recover(_) = request {
+        if let Request::Recover(_) | Request::RecoverIntact(_) = request {
             env.ring.stand_alone_if_only_node(env.cx);
         }
         let held_len = self.admission.held_len + self.forwards.held_len;
@@ -157,7 +157,8 @@ impl Entry {
             }
             Request::Locate { id, by_fingers } => Inquiry::locate(id, by_fingers),
             Request::Inspect(contact) => Inquiry::inspect(contact.unwrap_or(env.cx.me.contact)),
-            Request::Recover(span) => Inquiry::recover(span, env.cx.now),
+            Request::Recover(span) => Inquiry::recover(span, true, env.cx.now),
+            Request::RecoverIntact(span) => Inquiry::recover(span, false, env.cx.now),
         };
         self.inquiries.begin(env, ticket, inquiry, deadline);
     }

@@ -141,6 +141,8 @@ pub enum Request {
     /// Rebuilds a span that has lost its quorum from the members that still answer, and may lose writes.
     /// The caller must have checked the operator's authority. Answered by [`Response::Recovered`].
     Recover(Span),
+    /// The same, if it loses nothing while no disk is old. Otherwise it is answered by [`Response::NotIntact`].
+    RecoverIntact(Span),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -151,6 +153,7 @@ pub enum Response {
     Located(Located),
     Status(Box<Status>),
     Recovered,
+    NotIntact,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

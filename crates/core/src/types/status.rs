@@ -103,9 +103,12 @@ pub struct Stall {
     /// Those whose disks look intact, and may be old.
     #[n(1)]
     pub restarted: Vec<Peer>,
-    /// Whether they hold every acknowledged write, if none of those disks is old.
+    /// Whether they hold every write that their roster acknowledged, if none of those disks is old.
     #[n(2)]
     pub has_every_write: bool,
+    /// Whether this copy is blank or hollow. If every copy is, they lack the writes from before their roster.
+    #[cbor(n(3), default)]
+    pub lacks_records: bool,
 }
 
 /// In order of how much attention each deserves.

@@ -49,6 +49,8 @@ pub enum ToElection {
     #[n(4)] Handover { #[n(0)] span: Span, #[n(1)] ballot: Ballot },
     /// An operator's order, passed on to a surviving member or, if there is none, to the ring successor.
     #[n(5)] Recover { #[n(0)] span: Span },
+    /// The same, if it loses nothing. Release 0.2.0 would skip a field that said so, and go ahead.
+    #[n(9)] RecoverIntact { #[n(0)] span: Span },
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

@@ -44,7 +44,8 @@ impl Clients {
             }
             (Request::Locate { .. }, _, Ok(Response::Located(_)))
             | (Request::Inspect(_), _, Ok(Response::Status(_)))
-            | (Request::Recover(_), _, Ok(Response::Recovered)) => {}
+            | (Request::Recover(_), _, Ok(Response::Recovered))
+            | (Request::RecoverIntact(_), _, Ok(Response::Recovered | Response::NotIntact)) => {}
             _ => return Err(Violation::new(MALFORMED, format!("#{tag} {request:?} got {answer:?}"))),
         }
         Ok(())

@@ -1,5 +1,6 @@
 //! Bugs that took thousands of seeds to find, each told as a script that finds it at once.
 
+mod intact;
 mod leaving;
 mod recovery;
 mod restarts;

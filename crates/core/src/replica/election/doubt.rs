@@ -35,6 +35,7 @@ pub(super) struct Doubt {
     opinions: Vec<Option<(Vote, bool, Time)>>,
     quorum_since: Option<Time>,
     recover_at: Option<Time>,
+    may_lose_writes: bool,
 }
 
 /// How long an owner has to answer.
@@ -59,6 +60,7 @@ impl Doubt {
             probe_at: env.cx.now,
             quorum_since: None,
             recover_at: None,
+            may_lose_writes: false,
         }
     }
 
@@ -91,7 +93,8 @@ impl Doubt {
         (self.is_vacant, self.probes, self.probe_at) = (true, 0, env.cx.now);
     }
 
-    pub fn begin_recovery(&mut self, env: &mut Env) {
+    pub fn begin_recovery(&mut self, env: &mut Env, may_lose_writes: bool) {
+        self.may_lose_writes = may_lose_writes;
         if self.recover_at.is_none() {
             self.recover_at = Some(env.cx.wake_after(ROLL_CALL));
             // A late answer from a member that has since died would be waited for as a survivor's.
@@ -157,7 +160,11 @@ impl Doubt {
         }
         let present = self.votes(now, false);
         if self.recover_at.is_some_and(|at| env.cx.is_due(at)) && !present.is_quorum(roster.size()) {
-            return Some(Electorate::Survivors(present));
+            if self.may_lose_writes {
+                return Some(Electorate::Survivors(present));
+            } else if present.is_intact_majority(roster.size()) {
+                return Some(Electorate::IntactSurvivors(present));
+            }
         }
         self.recover_at.take_if(|at| *at <= now);
         if !self.is_vacant || !self.votes(now, true).is_quorum(roster.size()) {

@@ -161,6 +161,7 @@ impl Election {
                 }
             }
             ToElection::Recover { span } => self.recover(env, owner, span),
+            ToElection::RecoverIntact { span } => self.call_the_roll(env, owner, span, false),
         }
     }
 
@@ -314,15 +315,19 @@ impl Election {
         span.without(told).for_each(|rest| self.find_successors(env, rest));
     }
 
+    fn call_the_roll(&mut self, env: &mut Env, owner: &Owner, span: Span, may_lose_writes: bool) {
+        self.raise_doubts(env, owner);
+        for doubt in self.doubts.iter_mut().filter(|doubt| doubt.span().overlap(span).is_some()) {
+            doubt.begin_recovery(env, may_lose_writes);
+        }
+        self.is_stirred = true;
+    }
+
     /// Obeys an operator. Where this node is a member, it calls the roll of survivors. Where nobody is,
     /// the span starts again here, with whatever records this disk still has.
     fn recover(&mut self, env: &mut Env, owner: &mut Owner, span: Span) {
         owner.recover(env, span);
-        self.raise_doubts(env, owner);
-        for doubt in self.doubts.iter_mut().filter(|doubt| doubt.span().overlap(span).is_some()) {
-            doubt.begin_recovery(env);
-        }
-        self.is_stirred = true;
+        self.call_the_roll(env, owner, span, true);
         if env.disk.slots.held(span).any(|(_, holding)| holding.superseded.is_none())
             || env.archive.lineage().is_none()
         {

@@ -90,7 +90,7 @@ impl Claim {
     fn suffices<'a>(&self, span: Span, replies: impl Iterator<Item = &'a Surveyed> + Clone) -> bool {
         let votes = replies.clone().filter_map(|reply| reply.vote).collect();
         self.electorate.has_read(votes, self.roster.size())
-            && (self.is_recovery() || is_covered(span, replies))
+            && (self.electorate.may_lose_writes() || is_covered(span, replies))
     }
 
     pub fn handle_surveyed(&mut self, env: &mut Env, tag: u64, mut reply: Surveyed) {

@@ -249,7 +249,7 @@ impl Claim {
     }
 
     pub fn is_recovery(&self) -> bool {
-        self.electorate.is_recovery()
+        self.electorate.survivors().is_some()
     }
 
     /// A blank member need only have said so. Waiting for it to be filled would hold up the roster that ends

@@ -55,7 +55,7 @@ impl Claim {
     /// Seals the survivors' newest state into a roster of the survivors alone. It then grows as any other does.
     /// Two of three would be too few to serve, so they keep the third seat, excused.
     pub fn seal_recovery(&mut self, env: &mut Env) {
-        let Electorate::Survivors(survivors) = self.electorate else { return };
+        let Some(survivors) = self.electorate.survivors() else { return };
         let is_two_of_three = self.roster.serving
             && self.roster.size() == 3
             && (0..3).filter(|seat| survivors.has(*seat)).count() == 2;

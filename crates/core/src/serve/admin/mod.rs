@@ -63,6 +63,9 @@ impl Inquiries {
     fn pursue(&mut self, env: &mut Env, tag: u64) {
         self.step(tag, |open| {
             open.retry_at = env.cx.now + RETRY;
+            if matches!(&open.inquiry, Inquiry::Recover(recovery) if recovery.is_refused(env.cx.now)) {
+                return Some(Ok(Response::NotIntact));
+            }
             let is_late = env.cx.pace.real_now() >= open.deadline;
             (is_late || !open.inquiry.pursue(env, tag)).then_some(Err(Failure::Unavailable))
         });
@@ -109,8 +112,8 @@ impl Inquiry {
         Inquiry::Inspect { contact, tries: 0 }
     }
 
-    pub fn recover(span: Span, now: Time) -> Inquiry {
-        Inquiry::Recover(Recovery::new(span, now))
+    pub fn recover(span: Span, may_lose_writes: bool, now: Time) -> Inquiry {
+        Inquiry::Recover(Recovery::new(span, may_lose_writes, now))
     }
 
     /// Sends what is needed now. Returns whether there is still hope.

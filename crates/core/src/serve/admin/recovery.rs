@@ -19,6 +19,9 @@ pub(in crate::serve) struct Recovery(Vec<Part>);
 /// Works through a span from its start, until all of it has a new roster or turns out to have a quorum.
 struct Part {
     rest: Span,
+    may_lose_writes: bool,
+    /// When the holders were last an intact majority with the records, or else when the search began.
+    intact_at: Time,
     search: Search,
     began: Time,
     successor: Option<(Contact, Span)>,
@@ -29,8 +32,13 @@ struct Part {
 }
 
 impl Recovery {
-    pub fn new(span: Span, now: Time) -> Recovery {
-        Recovery(vec![Part::new(span, now)])
+    pub fn new(span: Span, may_lose_writes: bool, now: Time) -> Recovery {
+        Recovery(vec![Part::new(span, may_lose_writes, now)])
+    }
+
+    /// This only spares the operator a wait. It is the claimant that loses nothing.
+    pub fn is_refused(&self, now: Time) -> bool {
+        self.0.iter().any(|part| !part.may_lose_writes && now - part.intact_at > HOLDER_SEARCH)
     }
 
     pub fn pursue(&mut self, env: &mut Env, tag: u64) {
@@ -54,7 +62,7 @@ impl Recovery {
             part.ask_the_rest(env, tag);
             part.successor = Some((successor.contact, span));
             if has_room && span.last < part.rest.last {
-                let mut next = Part::new(Span::new(span.last.next(), part.rest.last), env.cx.now);
+                let mut next = part.after(span, env.cx.now);
                 part.rest = span;
                 next.pursue(env, tag);
                 self.0.push(next);
@@ -76,15 +84,21 @@ impl Recovery {
 }
 
 impl Part {
-    fn new(rest: Span, now: Time) -> Part {
+    fn new(rest: Span, may_lose_writes: bool, now: Time) -> Part {
         Part {
             rest,
+            may_lose_writes,
+            intact_at: now,
             search: Search::default(),
             began: now,
             successor: None,
             holders: Vec::new(),
             filled_epoch: 0,
         }
+    }
+
+    fn after(&self, span: Span, now: Time) -> Part {
+        Part::new(Span::new(span.last.next(), self.rest.last), self.may_lose_writes, now)
     }
 
     fn pursue(&mut self, env: &mut Env, tag: u64) {
@@ -104,7 +118,10 @@ impl Part {
             None => self.successor.filter(|_| waited > HOLDER_SEARCH),
         };
         if let Some((to, span)) = chosen {
-            env.cx.send(&to, ToElection::Recover { span });
+            match self.may_lose_writes {
+                true => env.cx.send(&to, ToElection::Recover { span }),
+                false => env.cx.send(&to, ToElection::RecoverIntact { span }),
+            }
         }
     }
 
@@ -132,12 +149,16 @@ impl Part {
         }
         let same_epoch = self.holders.iter().filter(|(.., other)| other.roster.epoch == roster.epoch);
         let is_newest = self.holders.iter().all(|(.., other)| other.roster.epoch <= roster.epoch);
-        let has_quorum = same_epoch.map(|(_, vote, _)| *vote).collect::<Votes>().is_quorum(roster.size());
-        if is_newest && has_quorum && self.filled_epoch == roster.epoch {
+        let votes: Votes = same_epoch.map(|(_, vote, _)| *vote).collect();
+        let has_records = is_newest && self.filled_epoch == roster.epoch;
+        if has_records && votes.is_intact_majority(roster.size()) {
+            self.intact_at = env.cx.now;
+        }
+        if has_records && votes.is_quorum(roster.size()) {
             if route.span.last >= self.rest.last {
                 return true;
             }
-            *self = Part::new(Span::new(route.span.last.next(), self.rest.last), env.cx.now);
+            *self = self.after(route.span, env.cx.now);
             self.pursue(env, tag);
         }
         false

@@ -1,0 +1,138 @@
+//! A recovery of intact ranges alone loses nothing, whatever happens after the operator has looked.
+
+use ringkeep_core::{Failure, Id, Request, Response, Span};
+use ringkeep_sim::{Checked, Cut, MS, Ring, Rows, SECOND, Settings, is};
+
+/// A ring, and a key that is on machines 1 to 3.
+fn ring_and_key() -> Checked<(Ring, String)> {
+    let mut ring = Ring::formed(1, Settings::default(), 0..6)?;
+    let key = ring.keys_of(1).next().unwrap();
+    assert!(ring.put(1, &key)?.is_ok());
+    ring.clear_away()?;
+    Ok((ring, key))
+}
+
+fn wipe(ring: &mut Ring, m: usize) {
+    ring.world.replace_disk(m, Rows::new());
+    ring.world.start(m);
+    ring.world.offer_seed(m, 0);
+}
+
+/// Machines 1 and 2 acknowledge a write, and the power fails. Only machines 2 and 3 keep their disks.
+fn one_copy_of_the_last_write() -> Checked<(Ring, String)> {
+    let (mut ring, key) = ring_and_key()?;
+    ring.world.crash(3);
+    assert!(ring.put(1, &key)?.is_ok());
+    (1..3).for_each(|m| ring.world.crash(m));
+    (2..4).for_each(|m| ring.world.start(m));
+    wipe(&mut ring, 1);
+    ring.run_for(10 * SECOND)?;
+    assert!(ring.range_at(3, &key).unwrap().stall.unwrap().has_every_write);
+    Ok((ring, key))
+}
+
+fn order(key: &str) -> Request {
+    Request::RecoverIntact(Span::point(Id::of_key(key.as_bytes())))
+}
+
+/// Asks again after each deadline, as a node's driver does.
+fn recover(ring: &mut Ring, key: &str) -> Checked<Response> {
+    for _ in 0..3 {
+        if let Ok(response) = ring.ask(0, order(key))? {
+            return Ok(response);
+        }
+    }
+    panic!("the recovery neither ends nor is refused");
+}
+
+#[test]
+fn a_member_that_goes_at_any_moment_of_it_takes_no_write_with_it() -> Checked {
+    // The roll call lasts from 1.2 s to 4.2 s.
+    for delay in [0, 1000, 2000, 4150].into_iter().chain((4200..4260).step_by(4)) {
+        let (mut ring, key) = one_copy_of_the_last_write()?;
+        let tag = ring.begin(0, order(&key));
+        ring.run_for(delay * MS)?;
+        ring.world.crash(2);
+        ring.wait_for(&[tag])?;
+        let response = recover(&mut ring, &key)?;
+        assert!(delay > 4200 || response == Response::NotIntact);
+        ring.get(0, &key)?.ok();
+        ring.world.start(2);
+        ring.run_for(10 * SECOND)?;
+        assert_eq!(recover(&mut ring, &key)?, Response::Recovered);
+        ring.version(0, &key)?;
+        assert!(ring.ask(0, Request::Recover(Span::ALL))?.is_ok());
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_member_that_is_emptied_after_it_answered_the_roll_call_does_not_count() -> Checked {
+    let (mut ring, key) = one_copy_of_the_last_write()?;
+    ring.world.snare([2], is!(Member(Prepare { .. } | Survey { .. })));
+    let tag = ring.begin(0, order(&key));
+    ring.await_snared(2)?;
+    wipe(&mut ring, 2);
+    assert_ne!(ring.wait_for(&[tag])?, [Ok(Response::Recovered)]);
+    assert_eq!(recover(&mut ring, &key)?, Response::NotIntact);
+    assert_eq!(ring.get(0, &key)?, Err(Failure::Unavailable));
+    Ok(())
+}
+
+/// Machine 2 misses a write, and the seal that gives machine 3's seat to a newcomer. Then the other two go.
+#[test]
+fn an_intact_majority_in_which_nobody_has_the_records_is_refused() -> Checked {
+    let (mut ring, key) = ring_and_key()?;
+    let newcomer = ring.join_at(ring.world.machines[3].id().previous(), 6);
+    let start = ring.world.machines[0].id().next();
+    ring.world.snare([2], is!(Member(Accept(_))));
+    ring.world.snare([2, newcomer], is!(Member(Sweep(it)) if it.order.span.first == start));
+    assert!(ring.delete(1, &key)?.is_ok());
+    ring.wait(|ring| ring.range_at(newcomer, &key).is_some())?;
+    [1, 2, 3].into_iter().for_each(|m| ring.world.crash(m));
+    ring.world.lift_snares();
+    ring.world.start(2);
+    ring.run_for(10 * SECOND)?;
+    for m in [2, newcomer] {
+        let stall = ring.range_at(m, &key).unwrap().stall.unwrap();
+        assert!(stall.has_every_write && stall.lacks_records);
+    }
+    assert_eq!(recover(&mut ring, &key)?, Response::NotIntact);
+    assert_eq!(ring.get(0, &key)?, Err(Failure::Unavailable));
+    ring.finish()
+}
+
+/// The power fails as machine 1 seals its range, and its disk is lost. Only machine 2 has the seal.
+#[test]
+fn it_finishes_a_change_of_members_that_the_power_cut_interrupted() -> Checked {
+    let (mut ring, key) = ring_and_key()?;
+    let start = ring.world.machines[0].id().next();
+    ring.world.snare([2, 3], is!(Member(Sweep(it)) if it.order.span.first == start && it.seal.is_some()));
+    ring.world.crash(3);
+    ring.world.start(3);
+    let seal = ring.await_snared(2)?;
+    ring.world.crash(1);
+    ring.world.deliver(seal);
+    ring.run_for(50 * MS)?;
+    (2..4).for_each(|m| ring.world.crash(m));
+    (2..4).for_each(|m| ring.world.start(m));
+    wipe(&mut ring, 1);
+    ring.run_for(10 * SECOND)?;
+    assert_eq!(recover(&mut ring, &key)?, Response::Recovered);
+    ring.version(0, &key)?;
+    assert!(ring.ask(0, Request::Recover(Span::ALL))?.is_ok());
+    ring.finish()
+}
+
+/// The members that it would have gone on with are cut off, and the range's successor holds nothing.
+#[test]
+fn it_starts_no_range_empty() -> Checked {
+    let (mut ring, key) = one_copy_of_the_last_write()?;
+    ring.world.cuts = vec![Cut::Apart(vec![1, 2, 3])];
+    ring.run_for(10 * SECOND)?;
+    assert_eq!(recover(&mut ring, &key)?, Response::NotIntact);
+    assert_eq!(ring.get(0, &key)?, Err(Failure::Unavailable));
+    ring.refuse_until_recovered()?;
+    ring.finish()
+}
