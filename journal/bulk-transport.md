@@ -29,8 +29,7 @@ The three builds below share one core. Ten real nodes ran with delay and 0.5% lo
 
 More connections cure the loss, and make the queue worse. Flows won on both counts.
 
-Not built: QUIC with BBR. A first contact had cost it 1,630 µs, 87 KB and a round trip ([the transport](transport.md)), each connection
-would learn the uplink anew, and BBR's window allows a queue of a whole round trip. Choosing BBR for the TCP socket depends on the host's modules.
+QUIC was argued against here, and later [built and tried](transport-trial.md).
 
 One copy then ran beside a household's CUBIC upload, through a `tbf` queue of 2 s with no other delay:
 
@@ -51,7 +50,7 @@ One copy then ran beside a household's CUBIC upload, through a `tbf` queue of 2 
 
 ## Wrong guesses
 
-These figures are from the model network in `flow/tests.rs`.
+These figures are from the model network in `flow/tests`.
 
 - **Whose queue is it?** First, any calm path cleared the uplink. But chunks take turns, so the calm path was simply the previous one: p99
   waits were 187 ms at 1 Mbit/s. Requiring two peers to agree gave 137. Now another path must have been calm at a much higher rate, or be calm
