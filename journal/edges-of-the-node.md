@@ -42,6 +42,11 @@ would list every socket for each connection. A socket that its program has close
 inode counts as nobody. The Arm build then refused to start under `qemu-user`, which has no `sock_diag`, so there the node reads
 `/proc/net/tcp` after all. Missed because every test ran as one user.
 
+That rule refused `printf 'SET k v\r\n' >/dev/tcp/...` where nobody saw it. A closed socket stays whole until its end is acknowledged, which the receiver delays
+by about 40 ms. Newer kernels show its true user meanwhile, and older ones show root for everybody. So the node closes a socket of another user's
+at its start, and trusts such answers only if that one is right. Turning quick acknowledgements off on the listener made the time no longer. After it the kernel
+has forgotten the user, and taking "nobody" for the owner would let any account write.
+
 ## Backups and totals
 
 | fault | rule now | why it was missed |

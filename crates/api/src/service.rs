@@ -104,7 +104,9 @@ impl Service {
         request: &Request,
         deadline: Deadline,
     ) -> Result<Option<SemaphorePermit<'_>>, Failure> {
-        if self.node.is_too_busy_for(&deadline) {
+        let is_for_records =
+            matches!(request, Request::Get { .. } | Request::Write(_) | Request::Scan { .. });
+        if is_for_records && self.node.is_too_busy_for(&deadline) {
             return Err(Failure::Overloaded);
         }
         let &Request::Scan { limit, keys_only, .. } = request else { return Ok(None) };

@@ -2,7 +2,10 @@
 //!
 //! Sent one by one, each would wake that thread, which would write a few bytes to a client and sleep again.
 
-use ringkeep_core::Answer;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use ringkeep_core::{Answer, Response};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::trim;
@@ -10,25 +13,45 @@ use crate::trim;
 pub type Parcel = Vec<(oneshot::Sender<Answer>, Answer)>;
 
 /// It holds no more than the answers to requests that the node has taken.
-pub struct Courier(mpsc::UnboundedSender<Parcel>);
+pub struct Courier {
+    parcels: mpsc::UnboundedSender<Parcel>,
+    value_len: Arc<AtomicUsize>,
+}
+
+fn value_len(parcel: &Parcel) -> usize {
+    let len = |(_, answer): &(_, Answer)| match answer {
+        Ok(Response::Value(Some(record))) => record.value.len(),
+        _ => 0,
+    };
+    parcel.iter().map(len).sum()
+}
 
 impl Courier {
     /// Delivers on the current runtime.
     pub fn spawn() -> Courier {
         let (sender, mut parcels) = mpsc::unbounded_channel::<Parcel>();
+        let courier = Courier { parcels: sender, value_len: Arc::default() };
+        let held = Arc::clone(&courier.value_len);
         tokio::spawn(async move {
             while let Some(parcel) = parcels.recv().await {
+                held.fetch_sub(value_len(&parcel), Ordering::Relaxed);
                 parcel.into_iter().for_each(|(reply, answer)| drop(reply.send(answer)));
                 trim::now_and_then();
             }
         });
-        Courier(sender)
+        courier
+    }
+
+    /// The bytes of the records that it holds.
+    pub fn value_len(&self) -> usize {
+        self.value_len.load(Ordering::Relaxed)
     }
 
     pub fn send(&self, parcel: Parcel) {
         if !parcel.is_empty() {
+            self.value_len.fetch_add(value_len(&parcel), Ordering::Relaxed);
             // Without their runtime, no callers are left.
-            let _ = self.0.send(parcel);
+            let _ = self.parcels.send(parcel);
         }
     }
 }

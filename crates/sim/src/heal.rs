@@ -10,6 +10,8 @@ use crate::{Checked, Fate, MS, Machine, Micros, Noise, Ring, SECOND, Violation};
 /// From promises 7 and 8.
 const HEAL: Micros = 30 * SECOND;
 const SHUTDOWN_WAIT: Micros = 180 * SECOND;
+/// More than a key and the start of a value.
+const WRITE_OVERHEAD: usize = 100;
 const LOOK_EVERY: Micros = 500 * MS;
 /// How long an operator waits before doing what the promises leave to one.
 const PATIENCE: Micros = 15 * SECOND;
@@ -137,17 +139,16 @@ impl Ring {
             self.run_for(LOOK_EVERY)?;
         }
         for writes in [false, true] {
-            let keys = 0..self.clients.key_count();
-            let tags: Vec<u64> = keys.clone().map(|key| self.touch(key, writes)).collect::<Checked<_>>()?;
-            for ((key, mut tag), mut answer) in keys.zip(tags.clone()).zip(self.wait_for(&tags)?) {
-                if answer == Err(Failure::Overloaded)
-                    && self.world.settings.tuning.admission_window < tags.len()
-                {
-                    // Too many at once for this seed's low caps, which must not refuse it alone.
-                    tag = self.touch(key, writes)?;
-                    answer = self.wait_for(&[tag])?.remove(0);
+            // Writes come all at once, unless that would pass this seed's cap on the bytes that a node holds.
+            let cap = self.world.settings.tuning.entry_held_len_max;
+            let burst =
+                if writes { cap / (self.clients.value_len_max + WRITE_OVERHEAD) + 1 } else { usize::MAX };
+            for keys in Vec::from_iter(0..self.clients.key_count()).chunks(burst) {
+                let tags: Vec<u64> =
+                    keys.iter().map(|key| self.touch(*key, writes)).collect::<Checked<_>>()?;
+                for (tag, answer) in tags.iter().zip(self.wait_for(&tags)?) {
+                    demand!(answer.is_ok(), "promise 9: a healed ring fails a request", "#{tag}: {answer:?}");
                 }
-                demand!(answer.is_ok(), "promise 9: a healed ring fails a request", "#{tag}: {answer:?}");
             }
         }
         self.clients.check_histories(&self.world)

@@ -44,6 +44,7 @@ pub(crate) fn draw(rng: &mut fastrand::Rng, is_strict: bool, has_whole_table: bo
         tuning.link_generation_len = pick(rng, &[8, 1024]);
         if rng.bool() {
             (tuning.admission_window, tuning.entry_held_len_max) = (2, 100_000);
+            tuning.entry_awaited_len_max = 100_000;
         }
         tuning.hub_askers_max = pick(rng, &[1, 4096]);
         tuning.hot_share_parts = pick(rng, &[500, 2_000, 2]);

@@ -20,7 +20,11 @@ const TIMEOUT_UNMEASURED: Duration = ms(400);
 const LEAST_PERIOD: Duration = ms(400);
 /// A node that measures so many round trips in a period is busy, and may be what keeps a queue standing.
 const BUSY_SAMPLES: u32 = 100;
-const LEAST_PERIOD_BUSY: Duration = secs(2);
+const LEAST_PERIOD_BUSY: Duration = secs(1);
+/// A round trip of up to so many of a strained node's rounds may be all queue, however long that goes on.
+const ROUNDS_A_TRIP: u32 = 16;
+/// With rounds this long, a request is far likelier to be late than cut off.
+const HEAVY_STRAIN: Duration = ms(10);
 
 /// A smoothed round trip and its variation, as TCP keeps them, in microseconds.
 #[derive(Clone, Copy)]
@@ -205,6 +209,12 @@ impl Links {
         self.get(id).unanswered.is_some_and(|at| now - at < UNRESPONSIVE_LIFE)
     }
 
+    /// Whether a node that has not replied is most likely only waiting for a processor, as this one does.
+    pub fn seems_only_slow(&self, id: Id, now: Time) -> bool {
+        self.strain >= HEAVY_STRAIN
+            && self.get(id).heard_directly.is_some_and(|at| now - at < REPLY_DETOUR_LIFE)
+    }
+
     /// When any message last came from a node, directly or by relay.
     pub fn last_heard(&self, id: Id) -> Option<Time> {
         self.get(id).heard
@@ -218,8 +228,11 @@ impl Links {
         Estimate::update(&mut link.estimate, sample);
         // The reply has just been heard.
         let (now, mut least) = (link.heard.unwrap_or_default(), link.least);
-        let period = self.least_period(now);
-        if least.is_some() || period == LEAST_PERIOD || !self.is_on_one_network() {
+        let (period, is_explained) = (self.least_period(now), took <= ROUNDS_A_TRIP * self.strain);
+        if let Some(least) = least.as_mut().filter(|_| is_explained) {
+            least.since = now;
+        }
+        if least.is_some() || period == LEAST_PERIOD && !is_explained || !self.is_on_one_network() {
             Estimate::update(&mut self.unloaded, Least::update(&mut least, sample, now, period));
             self.touch(id).least = least;
         }
@@ -232,11 +245,7 @@ impl Links {
         if self.samples.0 >= BUSY_SAMPLES {
             self.busy_until = now + LEAST_PERIOD_BUSY;
         }
-        match () {
-            _ if !self.strain.is_zero() => Duration::MAX,
-            _ if now < self.busy_until => LEAST_PERIOD_BUSY,
-            _ => LEAST_PERIOD,
-        }
+        if now < self.busy_until { LEAST_PERIOD_BUSY } else { LEAST_PERIOD }
     }
 
     /// For a request that may have been sent again. The reply is taken for the first copy's, within reason,
@@ -265,6 +274,12 @@ impl Links {
 
     pub fn is_on_one_network(&self) -> bool {
         self.unloaded.is_some_and(|all| Duration::from_micros(all.mean.into()) < self.tuning.near)
+    }
+
+    /// Whether round trips have lately been longer than their paths by so much.
+    pub fn has_queues_of(&self, wait: Duration) -> bool {
+        self.overall
+            .is_some_and(|all| Duration::from_micros(all.mean.into()) > self.usual_round_trip() + wait)
     }
 
     /// With no queue on the way.
@@ -366,8 +381,8 @@ mod tests {
 
     #[test]
     fn a_queue_is_not_distance_but_a_new_path_is() {
-        assert!(stays_near(ms(5), ms(1), secs(300)) && stays_near(Duration::ZERO, ms(1), secs(3)));
-        assert!(!stays_near(Duration::ZERO, ms(1), secs(5)) && !stays_near(Duration::ZERO, ms(50), secs(1)));
+        assert!(stays_near(ms(5), ms(1), secs(300)) && stays_near(Duration::ZERO, ms(1), ms(1900)));
+        assert!(!stays_near(ms(1), ms(1), secs(3)) && !stays_near(Duration::ZERO, ms(50), secs(1)));
     }
 
     #[test]

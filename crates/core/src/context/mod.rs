@@ -7,7 +7,6 @@ pub(crate) mod config;
 pub(crate) mod links;
 pub(crate) mod pace;
 pub(crate) mod parcels;
-mod resends;
 pub(crate) mod routes;
 pub(crate) mod uplink;
 
@@ -21,7 +20,6 @@ use self::backlog::Backlog;
 use self::budget::Budget;
 use self::pace::RealTime;
 use self::parcels::Parcels;
-use self::resends::Resends;
 use crate::context::config::Config;
 use crate::context::links::Links;
 use crate::context::pace::Pace;
@@ -52,7 +50,8 @@ pub(crate) struct Context {
     pub outbox: Outbox,
     pub budget: Budget,
     pub parcels: Parcels,
-    pub resends: Resends,
+    /// The bytes of values in answers that the driver has yet to pass on.
+    pub undelivered_len: usize,
     pub uplink: uplink::Uplink,
     /// The earliest time for which a role has asked to be woken.
     pub alarm: Time,
@@ -82,7 +81,7 @@ impl Context {
             outbox: FxHashMap::default(),
             budget: Budget::default(),
             parcels: Parcels::default(),
-            resends: Resends::default(),
+            undelivered_len: 0,
             uplink: uplink::Uplink::default(),
             alarm: now,
             wall_clock: Default::default(),

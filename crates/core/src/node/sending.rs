@@ -27,6 +27,11 @@ impl Node {
         self.cx.budget.set_strain(round);
     }
 
+    /// The bytes of values in answers that the driver has yet to pass on. Gets of long ones wait while they are many.
+    pub fn set_undelivered(&mut self, len: usize) {
+        self.cx.undelivered_len = len;
+    }
+
     /// For a driver that would refuse requests before they have cost it anything.
     pub fn waiting_line(&self) -> Line {
         self.entry.line(self.cx.pace.real_now())

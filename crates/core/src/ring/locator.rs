@@ -172,6 +172,7 @@ impl Locator {
             } else if landmarks.is_empty()
                 && peers.len() > cx.config.replicas.into()
                 && view.chord.is_member()
+                && !has_queues(cx)
             {
                 landmarks = cx.rng.choose_multiple(others(), LANDMARKS);
             }
@@ -246,7 +247,7 @@ impl Locator {
                 let least = measured().map(|(_, round_trip)| round_trip).min_by(f32::total_cmp)?;
                 let farther =
                     measured().filter(|(_, round_trip)| *round_trip > least + ONE_NETWORK_MS).count();
-                let is_spread = 5 * farther > measured().count();
+                let is_spread = 5 * farther > measured().count() && !has_queues(cx);
                 is_spread.then(|| Position {
                     height: (least / 2.0) as u16,
                     remoteness: least as u16,
@@ -264,7 +265,12 @@ fn has_position(peer: &Peer) -> bool {
 
 /// A first position that is a little off is better than none.
 fn is_too_busy(cx: &Context) -> bool {
-    if cx.me.position().is_some() { cx.pace.is_slowed() } else { cx.pace.is_swamped() }
+    if cx.me.position().is_some() { cx.pace.is_slowed() || has_queues(cx) } else { cx.pace.is_swamped() }
+}
+
+/// They would make one network seem spread out, or a position seem wrong.
+fn has_queues(cx: &Context) -> bool {
+    cx.links.has_queues_of(Duration::from_secs_f32(ONE_NETWORK_MS / 1000.0))
 }
 
 /// Whether the round trips that are known anyway call for a survey.

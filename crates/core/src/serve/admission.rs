@@ -6,6 +6,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
+use rustc_hash::{FxHashMap, FxHashSet};
+
 use crate::context::pace::RealTime;
 use crate::serve::Env;
 use crate::types::{Change, Failure, Request, Ticket, Write, ms};
@@ -77,6 +80,17 @@ pub(super) struct Admission {
     next_ticket: u64,
     /// How often the window's fixed part has been halved, as requests were slow.
     halvings: u32,
+    /// Across an internet, the one write of each key that counts against the window.
+    counted_writes: FxHashMap<Ticket, Bytes>,
+    written_keys: FxHashSet<Bytes>,
+    /// What has begun outside the window.
+    passed: FxHashSet<Ticket>,
+    /// Whether the queue has had to wait since it was last empty.
+    is_blocked: bool,
+    /// Each key's latest get that joined a blocked queue and is still there, and its deadline.
+    leaders: FxHashMap<Bytes, (Ticket, RealTime)>,
+    /// The gets that came before a leader began, and so can share its answer.
+    followers: FxHashMap<Ticket, Vec<Ticket>>,
 }
 
 pub(super) enum Decision {
@@ -92,6 +106,10 @@ pub(super) struct Queued {
 }
 
 impl Queued {
+    fn wanted_key(&self) -> Option<&Bytes> {
+        if let Request::Get { key } = &self.request { Some(key) } else { None }
+    }
+
     fn begin_by(&self) -> RealTime {
         self.arrived + (self.deadline - self.arrived) / WAIT_PARTS
     }
@@ -113,10 +131,32 @@ impl Admission {
         Line { len: self.queue.len() as u32, gap_nanos: gap.as_nanos().try_into().unwrap_or(u32::MAX) }
     }
 
+    /// A few requests neither wait nor count: an operator's, and further writes of a key, which its owner combines.
+    /// A hot key's would otherwise fill the window.
+    pub fn lets_pass(&mut self, env: &Env, queued: &Queued) -> bool {
+        let may_pass = match &queued.request {
+            Request::Write(write) => self.written_keys.contains(&write.key),
+            Request::Get { .. } | Request::Scan { .. } => false,
+            _ => true,
+        };
+        may_pass
+            && self.passed.len() < env.cx.config.tuning.admission_window
+            && self.passed.insert(queued.ticket)
+    }
+
+    /// A hot key takes one place in the queue, however many get it.
     pub fn enqueue(&mut self, queued: Queued) -> Result<(), Failure> {
+        let key = queued.wanted_key().filter(|_| self.is_blocked);
+        if let Some(&(leader, deadline)) = key.and_then(|key| self.leaders.get(key))
+            && deadline <= queued.deadline
+        {
+            self.followers.entry(leader).or_default().push(queued.ticket);
+            return Ok(());
+        }
         if self.line(queued.arrived).is_too_long(queued.deadline - queued.arrived) {
             return Err(Failure::Overloaded);
         }
+        self.leaders.extend(key.map(|key| (key.clone(), (queued.ticket, queued.deadline))));
         self.held_len += value_len(&queued.request);
         self.queue.push_back(queued);
         Ok(())
@@ -124,22 +164,31 @@ impl Admission {
 
     fn pop(&mut self, decision: Decision) -> Option<(Decision, Queued)> {
         let queued = self.queue.pop_front()?;
-        self.held_len -= value_len(&queued.request);
+        self.note_gone(&queued);
         Some((decision, queued))
+    }
+
+    fn note_gone(&mut self, queued: &Queued) {
+        self.held_len -= value_len(&queued.request);
+        self.is_blocked &= !self.queue.is_empty();
+        if let Some(key) = queued.wanted_key().filter(|_| !self.leaders.is_empty()) {
+            self.leaders.remove(key);
+        }
+    }
+
+    pub fn take_followers(&mut self, leader: Ticket) -> Vec<Ticket> {
+        self.followers.remove(&leader).unwrap_or_default()
     }
 
     /// Drops the requests that have waited too long, wherever they are in the queue.
     pub fn expire(&mut self, env: &mut Env) -> Vec<Ticket> {
-        let mut expired = Vec::new();
-        self.queue.retain(|queued| {
-            let is_late = env.cx.has_passed(queued.begin_by());
-            if is_late {
-                self.held_len -= value_len(&queued.request);
-                expired.push(queued.ticket);
-            }
-            !is_late
-        });
-        expired
+        let mut is_late = |queued: &Queued| env.cx.has_passed(queued.begin_by());
+        if !self.queue.iter().any(&mut is_late) {
+            return Vec::new();
+        }
+        let late: VecDeque<Queued>;
+        (late, self.queue) = self.queue.drain(..).partition(is_late);
+        late.iter().inspect(|queued| self.note_gone(queued)).map(|queued| queued.ticket).collect()
     }
 
     fn begin_period(&mut self, env: &Env) {
@@ -156,16 +205,13 @@ impl Admission {
 
     fn window(&self, env: &Env) -> usize {
         let finished = self.previous.finished.max(self.current.finished) as u128;
-        let earned = finished * (self.period - PERIOD_SLACK).as_micros() / self.period.as_micros();
+        let earned =
+            finished * self.period.saturating_sub(PERIOD_SLACK).as_micros() / self.period.as_micros().max(1);
         env.cx.config.tuning.admission_window.div_ceil(1 << self.halvings) + earned as usize
     }
 
-    pub fn peek(&self) -> Option<&Request> {
-        self.queue.front().map(|queued| &queued.request)
-    }
-
-    /// Decides the oldest request, if it can be. One that `is_free` is not counted against the window.
-    pub fn poll(&mut self, env: &mut Env, is_free: bool) -> Option<(Decision, Queued)> {
+    /// Decides the oldest request, if it can be.
+    pub fn poll(&mut self, env: &mut Env) -> Option<(Decision, Queued)> {
         let (first, now) = (self.queue.front()?, env.cx.pace.real_now());
         let (ticket, begin_by, len) = (first.ticket, first.begin_by(), value_len(&first.request));
         if now >= self.period_ends {
@@ -173,9 +219,6 @@ impl Admission {
         }
         if now >= begin_by {
             return self.pop(Decision::Refuse(Failure::Overloaded));
-        } else if is_free {
-            self.current.started += 1;
-            return self.pop(Decision::Start);
         }
         let uplink_wait = env.cx.budget.wait(Class::Request);
         let in_flight = self.previous.in_flight + self.current.in_flight;
@@ -186,6 +229,11 @@ impl Admission {
         } else if in_flight < self.window(env) {
             if !env.cx.links.is_on_one_network() {
                 env.cx.budget.expect(REQUEST_LEN + len.min(UNPACED_LEN_MAX));
+                if let Request::Write(Write { key, .. }) = &self.queue[0].request
+                    && self.written_keys.insert(key.clone())
+                {
+                    self.counted_writes.insert(ticket, key.clone());
+                }
             }
             self.current.in_flight += 1;
             self.current.started += 1;
@@ -193,10 +241,15 @@ impl Admission {
             return self.pop(Decision::Start);
         }
         env.cx.has_passed(self.period_ends.min(begin_by));
+        self.is_blocked = true;
         None
     }
 
     pub fn note_finished(&mut self, ticket: Ticket, is_served: bool) {
+        if self.passed.remove(&ticket) {
+            return;
+        }
+        self.counted_writes.remove(&ticket).inspect(|key| _ = self.written_keys.remove(key));
         self.current.finished += usize::from(is_served);
         if ticket.0 >= self.current.first_ticket {
             self.current.in_flight -= 1;
@@ -240,7 +293,7 @@ mod tests {
                     Queued { ticket, request: Request::Inspect(None), arrived, deadline: arrived + DEADLINE };
                 tally.refused_at_once += usize::from(admission.enqueue(queued).is_err());
             }
-            while let Some((decision, queued)) = admission.poll(&mut bench.env(), false) {
+            while let Some((decision, queued)) = admission.poll(&mut bench.env()) {
                 match decision {
                     Decision::Start => ring.push_back(queued),
                     Decision::Refuse(_) => tally.refused_later += 1,
@@ -259,6 +312,26 @@ mod tests {
         let tally = offer(|_| 5, 5_000);
         assert_eq!((tally.served, tally.refused_later), (15_000, 0));
         assert!(tally.longest < DEADLINE / 2, "{:?}", tally.longest);
+    }
+
+    #[test]
+    fn a_get_shares_the_answer_of_one_that_waits_but_never_of_one_that_has_begun() {
+        let (mut bench, mut admission) = (Bench::new(), Admission::default());
+        bench.cx.config.tuning.admission_window = 1;
+        let arrived = bench.cx.pace.real_now();
+        let mut get = |admission: &mut Admission, ticket, time| {
+            let (request, deadline) = (Request::Get { key: "k".into() }, arrived + secs(time));
+            admission.enqueue(Queued { ticket: Ticket(ticket), request, arrived, deadline }).unwrap();
+            std::iter::from_fn(|| admission.poll(&mut bench.env())).count()
+        };
+        // The fifth must be answered sooner than the third.
+        let begun =
+            [(1, 4), (2, 4), (3, 4), (4, 4), (5, 3)].map(|(ticket, time)| get(&mut admission, ticket, time));
+        assert_eq!(begun, [1, 0, 0, 0, 0]);
+        assert_eq!([1, 3].map(|leader| admission.take_followers(Ticket(leader))), [vec![], vec![Ticket(4)]]);
+        admission.current.finished = 100;
+        assert_eq!((get(&mut admission, 6, 4), get(&mut admission, 7, 4)), (3, 1));
+        assert_eq!(admission.take_followers(Ticket(5)), [Ticket(6)]);
     }
 
     #[test]

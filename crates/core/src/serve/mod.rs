@@ -111,7 +111,15 @@ impl Entry {
         }
         let arrived = env.cx.pace.real_now();
         let deadline = arrived + (time_left - DEADLINE_MARGIN.min(time_left / 4));
-        self.admission.enqueue(Queued { ticket, request, arrived, deadline })?;
+        let queued = Queued { ticket, request, arrived, deadline };
+        if matches!(&queued.request, Request::Get { key } if self.rounds.is_pacing(env, key)) {
+            // It costs the ring nothing, and must not take the place of a request for another key.
+            self.start(env, queued, false);
+        } else if self.admission.lets_pass(env, &queued) {
+            self.start(env, queued, true);
+        } else {
+            self.admission.enqueue(queued)?;
+        }
         env.cx.has_passed(deadline);
         self.clients += 1;
         Ok(())
@@ -125,11 +133,9 @@ impl Entry {
     fn admit(&mut self, env: &mut Env) -> bool {
         let mut has_decided = false;
         loop {
-            // Such a get must not take the place of a request for another key.
-            let is_free = matches!(self.admission.peek(), Some(Request::Get { key }) if self.rounds.is_pacing(env, key));
-            match self.admission.poll(env, is_free) {
+            match self.admission.poll(env) {
                 None => return has_decided,
-                Some((Decision::Start, queued)) => self.start(env, queued, !is_free),
+                Some((Decision::Start, queued)) => self.start(env, queued, true),
                 Some((Decision::Refuse(failure), queued)) => self.deliver(env, queued.ticket, Err(failure)),
             }
             has_decided = true;
@@ -183,7 +189,7 @@ impl Entry {
     fn follow_progress(&mut self, env: &mut Env) -> bool {
         let mut has_followed = false;
         loop {
-            if let Some((tag, progress)) = self.gets.poll() {
+            if let Some((tag, progress)) = self.gets.poll(env) {
                 self.follow_get(env, tag, progress);
             } else if let Some(progress) = self.forwards.poll() {
                 self.follow_forward(env, progress);
@@ -262,6 +268,9 @@ impl Entry {
     }
 
     fn deliver(&mut self, env: &mut Env, ticket: Ticket, answer: Answer) {
+        for follower in self.admission.take_followers(ticket) {
+            self.deliver(env, follower, answer.clone());
+        }
         self.clients -= 1;
         env.cx.events.push_back(Event::Answer(ticket, answer));
     }

@@ -117,6 +117,10 @@ pub(super) fn send_by_relay(
     to: &Contact,
     message: impl Into<Message>,
 ) {
+    // A relayed message starts a detour, which doubles all that two nodes exchange.
+    if env.cx.links.seems_only_slow(to.id(), env.cx.now) {
+        return;
+    }
     let me = env.cx.me.id();
     let relays: Vec<Contact> = relays.filter(|relay| ![me, to.id()].contains(&relay.id())).collect();
     if let Some(relay) = env.cx.rng.choice(relays).filter(|_| to.id() != me) {

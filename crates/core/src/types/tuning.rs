@@ -36,6 +36,8 @@ pub struct Tuning {
     pub entry_cache_budget: usize,
     /// The most bytes that an entry node's writes may hold, queued or in flight.
     pub entry_held_len_max: usize,
+    /// The most bytes of records that its gets may have asked for, or brought and not yet passed on.
+    pub entry_awaited_len_max: usize,
     /// How many requests an entry node has in flight before it has seen what the ring can take.
     pub admission_window: usize,
 
@@ -87,6 +89,7 @@ impl Default for Tuning {
             batch_gets_min: 2,
             entry_cache_budget: 256 << 10,
             entry_held_len_max: 64 << 20,
+            entry_awaited_len_max: 24 << 20,
             admission_window: 256,
 
             session_generation_len: 1 << 15,

@@ -211,8 +211,8 @@ impl Gets {
     }
 
     /// The caller finishes a get that is done.
-    pub fn poll(&mut self) -> Option<(u64, Progress)> {
-        self.reads.poll().or_else(|| self.answered.pop_front())
+    pub fn poll(&mut self, env: &mut Env) -> Option<(u64, Progress)> {
+        self.reads.poll(env).or_else(|| self.answered.pop_front())
     }
 
     pub fn next_timer(&self) -> Time {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::digs::Digs;
 use super::evidence::{Evidence, Finding};
+use super::room::RECORD_LEN_MAX;
 use crate::context::links::backoff;
 use crate::serve::agenda::Timed;
 use crate::serve::grants::Turn;
@@ -28,6 +29,8 @@ pub(super) enum State {
     Locating,
     /// The nearest members have been asked, and each that is late is replaced. Nearly every get ends here.
     Asking(Fanout),
+    /// The answer is proven, and is longer than the get has room for.
+    AwaitingRoom,
     /// The answer is proven, and a member that has it has been asked for its bytes.
     Fetching { fetches: u8 },
     /// Everyone is asked again at each timeout.
@@ -39,6 +42,8 @@ pub(in crate::serve) enum Step {
     Waiting,
     /// The members disagree in a way that only a write by the owner will settle. The get goes on meanwhile.
     NeedsOwner,
+    /// It sends nothing more until [`Get::take_room`].
+    NeedsRoom(usize),
     Done(Option<Record>),
 }
 
@@ -46,17 +51,18 @@ pub(super) struct Get {
     /// What each of its reads says.
     pub read: Read,
     pub(super) state: State,
+    /// The longest record that it may ask for, unless it is short.
+    pub(super) room: usize,
     timeout_at: Time,
     /// When more members may have to be asked, well before the timeout.
     hedge_at: Time,
     search: Search,
     evidence: Evidence,
-    /// The members that were asked for the record. The first sends it however long it is.
+    /// The members that were asked for the record. The first sends it if there is room.
     sources: Vec<Id>,
     /// The members that were asked again for lagging.
     prompted: Vec<Id>,
     asked_at: Time,
-    is_late: bool,
     retries: u32,
     has_asked_owner: bool,
 }
@@ -69,10 +75,11 @@ impl Timed for Get {
 
 impl Get {
     /// `cached` is a record that the key has had. If it still does, no member need send it.
-    pub fn begin(env: &mut Env, read: Read, cached: Option<Record>) -> Get {
+    pub fn begin(env: &mut Env, read: Read, cached: Option<Record>, room: usize) -> Get {
         let mut get = Get {
             read,
             state: State::Locating,
+            room,
             timeout_at: env.cx.now + RETRY_MAX,
             hedge_at: Time::NEVER,
             search: Search::default(),
@@ -80,7 +87,6 @@ impl Get {
             sources: Vec::new(),
             prompted: Vec::new(),
             asked_at: env.cx.now,
-            is_late: false,
             retries: 0,
             has_asked_owner: false,
         };
@@ -125,7 +131,8 @@ impl Get {
             let turn = if member.is_unasked() { Turn::First } else { Turn::Again };
             if is_chosen(index, &member) && env.grants.take(self.read.id, member.id(), turn, env.cx.now) {
                 let len_max = match self.sources.iter().position(|source| *source == member.id()) {
-                    Some(0) => u32::MAX,
+                    Some(0) if self.room >= RECORD_LEN_MAX => u32::MAX,
+                    Some(0) => env.cx.config.tuning.short_record_max.max(self.room as u32),
                     None if matches!(self.state, State::Asking(_))
                         && member.is_unasked()
                         && self.evidence.is_unanimous() =>
@@ -292,6 +299,12 @@ impl Get {
         let fetches = if let State::Fetching { fetches } = self.state { fetches } else { 0 };
         let len = if let Content::Present { len, .. } = content { len } else { 0 };
         let is_short = len <= env.cx.config.tuning.short_record_max;
+        if self.state == State::AwaitingRoom {
+            return Step::Waiting;
+        } else if !is_short && len as usize > self.room {
+            (self.state, self.timeout_at) = (State::AwaitingRoom, Time::NEVER);
+            return Step::NeedsRoom(len as usize);
+        }
         // If one source has left the record out, so will the others but the first.
         if fetches == 0 && self.evidence.holders(content).any(|holder| self.sources.contains(&holder.id())) {
             self.sources.truncate(1);
@@ -316,6 +329,23 @@ impl Get {
         Step::Waiting
     }
 
+    pub fn take_room(&mut self, env: &mut Env, len: usize) -> Step {
+        self.room += len;
+        if self.state != State::AwaitingRoom {
+            return Step::Waiting;
+        }
+        self.state = State::Fetching { fetches: 0 };
+        match self.evidence.finding() {
+            Finding::Lacking(content) => {
+                // What the first sources were asked for was too short.
+                self.sources.clear();
+                self.fetch(env, content)
+            }
+            Finding::Proven(record) => Step::Done(record),
+            Finding::Unproven => self.retry(env, true),
+        }
+    }
+
     /// A get that is `covered` has an earlier one of its key to dig for it, and a later one whose reports it hears.
     pub fn handle_timer(&mut self, env: &mut Env, is_covered: bool, digs: &mut Digs) -> Step {
         if env.cx.now < self.timeout_at {
@@ -323,7 +353,6 @@ impl Get {
             return Step::Waiting;
         }
         self.hedge_at = Time::NEVER;
-        env.cx.resends.late_requests += u64::from(!std::mem::replace(&mut self.is_late, true));
         if is_covered {
             (self.state, self.retries) = (State::Retrying, self.retries + 1);
             self.start_timeout(env);

@@ -3,6 +3,7 @@
 mod digs;
 mod evidence;
 mod get;
+mod room;
 #[cfg(test)]
 mod tests;
 
@@ -10,6 +11,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use self::digs::Digs;
 use self::get::{Get, Step};
+use self::room::Room;
 use super::Env;
 use super::agenda::Agenda;
 use crate::types::{Id, Neighbourhood, Record, Sender, Time};
@@ -28,6 +30,7 @@ pub(super) struct Reads {
     gets: Agenda<Get>,
     /// Left empty on one network, where a get is over before the next could help it.
     by_key: BTreeSet<(Id, u64)>,
+    room: Room,
     progress: VecDeque<(u64, Progress)>,
     digs: Digs,
 }
@@ -35,13 +38,15 @@ pub(super) struct Reads {
 impl Reads {
     /// Each read of the get is like `read`, which has its tag and key.
     pub fn begin(&mut self, env: &mut Env, read: Read, cached: Option<Record>) {
+        // A get that is begun again must give back the room that it had.
+        self.cancel(read.tag);
         let latest =
             self.earlier(read.id, read.tag).next_back().and_then(|tag| self.gets.get(tag)?.last_record());
         let cached = latest.cloned().or(cached);
         if !env.cx.links.is_on_one_network() {
             self.by_key.insert((read.id, read.tag));
         }
-        self.gets.insert(read.tag, Get::begin(env, read, cached));
+        self.gets.insert(read.tag, Get::begin(env, read, cached, self.room.lend_on_a_guess(env.cx)));
     }
 
     /// A key's gets with lower tags. The caller gives tags in the order in which their readers came.
@@ -52,6 +57,7 @@ impl Reads {
     pub fn cancel(&mut self, tag: u64) {
         if let Some(get) = self.gets.remove(tag) {
             self.by_key.remove(&(get.read.id, tag));
+            self.room.take_back(get.room);
         }
     }
 
@@ -102,7 +108,9 @@ impl Reads {
         let progress = match step {
             None | Some(Step::Waiting) => return,
             Some(Step::NeedsOwner) => Progress::NeedsOwner,
+            Some(Step::NeedsRoom(len)) => return self.room.ask(tag, len),
             Some(Step::Done(record)) => {
+                self.room.note_brought(record.as_ref().map_or(0, Record::len));
                 self.cancel(tag);
                 self.digs.note_success();
                 Progress::Done(record)
@@ -111,7 +119,15 @@ impl Reads {
         self.progress.push_back((tag, progress));
     }
 
-    pub fn poll(&mut self) -> Option<(u64, Progress)> {
+    pub fn poll(&mut self, env: &mut Env) -> Option<(u64, Progress)> {
+        while self.progress.is_empty()
+            && let Some((tag, len)) = self.room.lend_next(env.cx)
+        {
+            match self.gets.get(tag) {
+                Some(_) => self.step(tag, |get| get.take_room(env, len)),
+                None => self.room.take_back(len),
+            }
+        }
         self.progress.pop_front()
     }
 

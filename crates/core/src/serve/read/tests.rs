@@ -2,6 +2,7 @@
 
 use super::digs::Digs;
 use super::get::{Get, State, Step};
+use super::room::RECORD_LEN_MAX;
 use super::{Progress, Reads};
 use crate::serve::agenda::Timed;
 use crate::serve::bench::{Bench, TAG, key, node, record, report};
@@ -14,7 +15,7 @@ fn read(tag: u64) -> Read {
 
 fn begin(cached: Option<Record>) -> (Bench, Get) {
     let mut bench = Bench::new();
-    let get = Get::begin(&mut bench.env(), read(TAG), cached);
+    let get = Get::begin(&mut bench.env(), read(TAG), cached, RECORD_LEN_MAX);
     (bench, get)
 }
 
@@ -148,7 +149,7 @@ fn a_member_is_asked_no_more_often_than_it_grants_and_the_others_stand_in() {
             let grant = Some(Grant { gap_ms: if seat == 0 { 200 } else { 20 }, direct: 0 });
             gets.handle_report(&mut bench.env(), &node(seat), Report { tag, grant, ..report(seat, 1) });
         }
-        assert_eq!(gets.poll(), Some((tag, Progress::Done(Some(record(1))))));
+        assert_eq!(gets.poll(&mut bench.env()), Some((tag, Progress::Done(Some(record(1))))));
     }
     assert!((2..=15).contains(&asked[0]) && asked[1] == 100, "{asked:?}");
 }
@@ -169,7 +170,7 @@ fn begin_with_distances() -> (Bench, Get) {
     for (seat, round_trip) in (0..).zip([20, 30, 50, 100, 150, 200, 300]) {
         bench.cx.links.note_round_trip(node(seat).id(), ms(round_trip));
     }
-    let get = Get::begin(&mut bench.env(), read(TAG), None);
+    let get = Get::begin(&mut bench.env(), read(TAG), None, RECORD_LEN_MAX);
     assert_eq!(reads(&mut bench), [(0, true), (1, false), (2, false), (3, false), (4, false)]);
     (bench, get)
 }
@@ -206,7 +207,7 @@ fn a_get_counts_a_later_gets_reports_and_never_an_earlier_ones() {
         }
         let answer = |tag| (tag, Progress::Done(Some(record(1))));
         assert_eq!(
-            std::iter::from_fn(|| gets.poll()).collect::<Vec<_>>(),
+            std::iter::from_fn(|| gets.poll(&mut bench.env())).collect::<Vec<_>>(),
             done.into_iter().map(answer).collect::<Vec<_>>()
         );
     }
@@ -223,4 +224,31 @@ fn a_get_without_a_quorum_turns_to_relays_ever_more_seldom() {
         relayed_at.extend(has_relayed.then_some((bench.cx.now - Time(0)).as_secs()));
     }
     assert!((1..=2).contains(&relayed_at.iter().filter(|second| **second >= 3).count()), "{relayed_at:?}");
+}
+
+#[test]
+fn long_records_are_asked_for_no_faster_than_the_driver_passes_them_on() {
+    let (mut bench, mut gets, mut done) = (Bench::new(), Reads::default(), 0);
+    let long = Record { value: vec![0; 1 << 20].into(), ..record(1) };
+    let content = Content::Present { version: long.version, len: long.len() as u32 };
+    for tag in 0..100 {
+        gets.begin(&mut bench.env(), Read::of_route(tag, Id(tag.into()), false), None);
+    }
+    for round in 0..30 {
+        let is_driver_stuck = round < 10;
+        bench.cx.undelivered_len = if is_driver_stuck { done << 20 } else { 0 };
+        let mut sent = 0;
+        for (seat, message) in bench.sent() {
+            let Message::Member(ToMember::Read(read)) = message else { continue };
+            let mut report = Report { tag: read.tag, ..report(seat, 1) };
+            report.state.iter_mut().for_each(|state| state.content = content);
+            report.record = Some(long.clone()).filter(|long| long.len() <= read.len_max as usize);
+            sent += usize::from(report.record.is_some());
+            gets.handle_report(&mut bench.env(), &node(seat), report);
+        }
+        bench.go_to(Time(0) + ms(round + 1));
+        done += std::iter::from_fn(|| gets.poll(&mut bench.env())).count();
+        assert!(sent <= 24 && (!is_driver_stuck || done <= 48), "round {round}: {sent} sent, {done} done");
+    }
+    assert_eq!(done, 100);
 }

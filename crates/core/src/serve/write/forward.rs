@@ -73,7 +73,6 @@ pub(super) struct Forward {
     canvasses: u32,
     /// How often an owner has been too busy.
     deferrals: u32,
-    is_late: bool,
 }
 
 impl Timed for Forward {
@@ -100,7 +99,6 @@ impl Forward {
             tries: 0,
             canvasses: 0,
             deferrals: 0,
-            is_late: false,
         };
         let step = match forward.can_arrive_in_time(env) {
             true => forward.seek(env, tag),
@@ -269,8 +267,6 @@ impl Forward {
                 let wait = env.cx.jitter(backoff(ms(wait_ms.into()), self.deferrals * u32::from(is_write)));
                 let wait = wait.max(ms(wait_ms.into()));
                 (self.wake_at, self.deferrals) = (env.cx.now + wait, self.deferrals + 1);
-                // Waiting for its turn is no sign of congestion.
-                self.is_late = true;
                 let is_hopeless = env.cx.pace.real_now() + wait + 2 * env.cx.links.write_timeout(from.id())
                     >= self.deadline;
                 if is_hopeless { Step::Done(Err(Failure::Overloaded)) } else { Step::Waiting }
@@ -373,7 +369,6 @@ impl Forward {
             self.wake_at = timeout_at;
             return Step::Waiting;
         }
-        env.cx.resends.late_requests += u64::from(!std::mem::replace(&mut self.is_late, true));
         if !env.cx.has_room_or_defers(Class::Request, &mut self.wake_at) {
             return Step::Waiting;
         }

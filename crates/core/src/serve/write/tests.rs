@@ -87,7 +87,6 @@ fn the_same_attempt_goes_again_at_once_and_then_at_each_timeout() {
         case.forwards.handle_timer(&mut case.bench.env());
         let next = case.submit().unwrap();
         assert_eq!((next.serial, next.owner, next.postmark), (first.serial, first.owner, first.postmark));
-        assert_eq!(case.bench.cx.resends.late_requests, u64::from(!is_spare));
     }
 }
 
