@@ -22,6 +22,9 @@ A write carries the first two. The owner counts the time that is left from the s
 write that either estimate calls late. The refusal has a reading of its clock, so an entry node that still has time tries again by the
 third. A clock that is ahead thus costs one round trip. `crates/sim/tests/deadlines.rs` has a case for each estimate.
 
+A wait inside a node comes off the time that is left too: for the uplink, for a long value's pieces, and for the owner's disk. The last was missed at first,
+so an owner whose wall clock was behind began a write 20 s late, once a stalled read had ended.
+
 One case is left: a write that is held up in the network itself, to an owner whose wall clock is behind by as much. An owner
 of `720acaf` ignores the deadline.
 

@@ -25,6 +25,8 @@ pub struct Machine {
     pub fate: Fate,
     /// No sync ends before this.
     pub stalled_until: Micros,
+    /// No fetch of a cold record ends before this.
+    pub reads_stalled_until: Micros,
     /// Added to every sync.
     pub sync_extra: Micros,
     pub line: Line,
@@ -50,6 +52,7 @@ impl Machine {
             disk: Disk::default(),
             fate: Fate::Present,
             stalled_until: 0,
+            reads_stalled_until: 0,
             sync_extra: 0,
             line: Line::Good,
             line_free_at: [0; 2],

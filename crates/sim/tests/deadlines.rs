@@ -40,3 +40,23 @@ fn a_woken_owner_begins_no_abandoned_write_however_wrong_its_wall_clock() -> Che
     }
     Ok(())
 }
+
+#[test]
+fn a_write_that_waited_for_its_owners_disk_is_not_begun_however_wrong_its_wall_clock() -> Checked {
+    let mut abandoned = 0;
+    for seed in 0..32 {
+        let settings =
+            Settings { replicas: 1, cold_reads: true, wall_clock_error: 600 * SECOND, ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..4)?;
+        let key = ring.keys_of(1).nth(seed as usize % 4).unwrap();
+        ring.world.machines[1].reads_stalled_until = ring.world.now + 30 * SECOND;
+        if ring.put(0, &key)?.is_err() {
+            ring.run_for(35 * SECOND)?;
+            assert_eq!(ring.version(0, &key)?, None, "seed {seed}");
+            abandoned += 1;
+        }
+        ring.finish()?;
+    }
+    assert!(abandoned > 4);
+    Ok(())
+}

@@ -3,6 +3,7 @@
 use super::Replica;
 use super::disk::Disk;
 use crate::context::Context;
+use crate::context::pace::RealTime;
 use crate::ring::Overlay;
 use crate::types::{Fetch, Sender, Span, codec};
 use crate::wire::{Command, Contents, Message, Sweep, ToMember, ToOwner, ToTransfer};
@@ -20,6 +21,7 @@ struct Waiting {
     from: Sender,
     message: Message,
     len: usize,
+    since: RealTime,
     /// Its fetch, or `None` if it waits for room for one.
     awaits: Option<Span>,
 }
@@ -41,7 +43,8 @@ impl Cold {
         {
             let len = codec::encoded_len(&message);
             self.len += len;
-            self.waiting.push(Waiting { from: *from, message, len, awaits: disk.fetches().awaited });
+            let since = cx.backlog.oldest_arrival(cx.pace.real_now());
+            self.waiting.push(Waiting { from: *from, message, len, since, awaits: disk.fetches().awaited });
         }
         None
     }
@@ -50,9 +53,10 @@ impl Cold {
 impl Replica {
     pub fn handle_fetched(&mut self, cx: &mut Context, ring: &mut Overlay, fetch: Fetch) {
         self.holdings.disk.fetches().note_done(fetch);
-        for waiting in std::mem::take(&mut self.cold.waiting) {
+        for mut waiting in std::mem::take(&mut self.cold.waiting) {
             if waiting.awaits.map_or(self.holdings.disk.fetches().has_room(), |span| span == fetch.span) {
                 self.cold.len -= waiting.len;
+                waiting.message.age(cx.pace.real_now() - waiting.since);
                 self.handle_message(cx, ring, &waiting.from, waiting.message);
             } else {
                 self.cold.waiting.push(waiting);

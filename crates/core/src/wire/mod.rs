@@ -9,6 +9,8 @@ pub mod ring;
 mod tests;
 mod transfer;
 
+use std::time::Duration;
+
 use minicbor::{Decode, Decoder, Encode};
 
 pub use self::kind::*;
@@ -64,6 +66,21 @@ pub enum Message {
 }
 
 impl Message {
+    /// Takes a wait in this node off the time that a write has left. Returns false if that leaves it none.
+    pub(crate) fn age(&mut self, wait: Duration) -> bool {
+        let submit = match self {
+            Message::Owner(ToOwner::Submit(submit)) => submit,
+            Message::Parcel(ToParcels::Cover { letter, .. }) => match &mut **letter {
+                Letter::Submit(submit) => submit,
+                Letter::Accept(_) => return true,
+            },
+            _ => return true,
+        };
+        let Some(Expiry::Estimated { left_ms, .. }) = &mut submit.expiry else { return true };
+        *left_ms = left_ms.saturating_sub(wait.as_millis().try_into().unwrap_or(u32::MAX));
+        *left_ms > 0
+    }
+
     /// The mark of the owner that sent it.
     pub(crate) fn mark(&self) -> Option<Mark> {
         match self {

@@ -236,7 +236,7 @@ impl World {
         let machine = &mut self.machines[m];
         let Some(process) = &mut machine.process else { return };
         while let Some(fetch) = process.node.poll_fetch() {
-            let at = self.now + self.rng.u64(..=self.settings.sync);
+            let at = self.now.max(machine.reads_stalled_until) + self.rng.u64(..=self.settings.sync);
             self.queue.push(at, Happening::FetchEnd(m, process.boot, fetch.into()));
         }
         let Some(batch) = process.node.poll_batch() else { return };

@@ -191,7 +191,7 @@ impl Budget {
     }
 
     /// Counts a message as sent, unless it must wait.
-    fn pass(&mut self, message: &mut Message, len: usize, is_bulk: bool, crosses_uplink: bool) -> bool {
+    fn pass(&mut self, message: &Message, len: usize, is_bulk: bool, crosses_uplink: bool) -> bool {
         let kind = if is_bulk && message.kind() != Kind::News { Kind::Copy } else { message.kind() };
         if crosses_uplink && (is_bulk || len > DATAGRAMS_LEN_MAX) {
             self.unsent_len += len as u64;
@@ -225,12 +225,9 @@ impl Budget {
             && let Some(kind) = self.next_kind()
             && let Some(Waiting { to, mut message, len, since }) = self.queues[kind as usize].pop()
         {
-            if let Some(Expiry::Estimated { left_ms, .. }) = expiry_of(&mut message) {
-                let Some(left) = left_ms.checked_sub((self.now - since).as_millis() as u32) else {
-                    self.spending.shed[kind as usize] += len as u64;
-                    continue;
-                };
-                *left_ms = left;
+            if !message.age(self.now - since) {
+                self.spending.shed[kind as usize] += len as u64;
+                continue;
             }
             self.served = self.queues[kind as usize].served;
             self.queues[kind as usize].served += weight(kind) * len as u64;
@@ -261,9 +258,9 @@ impl Budget {
     }
 }
 
-fn expiry_of(message: &mut Message) -> Option<&mut Expiry> {
+fn expiry_of(message: &Message) -> Option<Expiry> {
     match message {
-        Message::Owner(ToOwner::Submit(submit)) => submit.expiry.as_mut(),
+        Message::Owner(ToOwner::Submit(submit)) => submit.expiry,
         _ => None,
     }
 }
