@@ -56,8 +56,9 @@ A node also ignored such word from anyone that its old disk didn't know as a fel
 That mend hid the other. With it, the story of the ended roster passed under the old rule too, as the wiped node had met the restored one again and gave it away.
 Taking the clause out showed that, and the story now keeps them apart.
 
-Not built: forgetting earlier boots once a node is seated again everywhere. It would stop a second old disk, long healed, from adopting an ended roster as intact.
-That disk must have gone back across the whole life of the roster with no fellow noticing, and the price is a lost vote for newcomers after a power cut.
+An old disk that has long been healed could still adopt an ended roster as intact, if it had gone back across that roster's whole life with no fellow noticing.
+That was left at first as too unlikely, until [a story](trying-to-lose-a-write.md) brought a deleted key back with it. A node now forgets its earlier boots ten minutes
+after it starts, once it is seated again everywhere. The wait keeps a newcomer's vote after a power cut.
 
 ## What the checkers found
 

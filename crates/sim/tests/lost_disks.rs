@@ -345,3 +345,49 @@ fn a_seal_puts_a_recovery_at_risk_only_if_its_roster_could_have_gone_on_without_
     }
     Ok(())
 }
+
+/// One member goes back to before it held anything, when nobody is left who knew it, and so loses its fence unseen.
+/// An hour later machine 1 goes back too, and returns with machine 2, which has been off all along.
+#[test]
+fn an_old_disk_that_has_long_been_healed_does_not_help_the_next_to_revive_a_roster() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
+    let places: Vec<Id> = (0..20).map(|n| Id(ring.world.machines[1].id().0 + n)).collect();
+    let early = ring.world.add(places[15], 3);
+    ring.world.start(early);
+    ring.run_for(SECOND)?;
+    let first_day = ring.world.machines[early].disk.copy();
+    ring.world.offer_seed(early, 0);
+    ring.settle()?;
+    let key = ring.keys_of(1).next().unwrap();
+    assert!(ring.put(1, &key)?.is_ok());
+    ring.world.crash(2);
+    let backup = ring.world.machines[1].disk.copy();
+    ring.run_for(40 * SECOND)?;
+    let mut newcomers = Vec::new();
+    for (n, gone) in [None, None, None, Some(early), Some(1), Some(0)].into_iter().enumerate() {
+        gone.into_iter().for_each(|m| ring.world.crash(m));
+        ring.run_for(20 * SECOND)?;
+        newcomers.push(ring.join_at(places[1 + n], 10 + n));
+        ring.run_for(20 * SECOND)?;
+    }
+    for (n, gone) in newcomers.into_iter().enumerate() {
+        ring.join_at(places[7 + n], 20 + n);
+        ring.run_for(20 * SECOND)?;
+        ring.world.destroy(gone);
+        ring.run_for(20 * SECOND)?;
+    }
+    let entry = *ring.running().last().unwrap();
+    assert!(ring.delete(entry, &key)?.is_ok());
+    ring.world.replace_disk(early, first_day);
+    ring.world.start(early);
+    ring.world.offer_seed(early, entry);
+    ring.run_for(3_600 * SECOND)?;
+    ring.world.replace_disk(1, backup);
+    ring.world.cuts = vec![Cut::Apart(vec![1, 2, early])];
+    (1..3).for_each(|m| ring.world.start(m));
+    ring.run_for(5 * SECOND)?;
+    let answer = ring.get(2, &key)?;
+    ring.finish()?;
+    assert_eq!(answer, Err(Failure::Unavailable));
+    Ok(())
+}

@@ -58,6 +58,13 @@ impl History {
         rows.put(Table::Meta, Meta::Life.row(), &self.life);
     }
 
+    pub(super) fn forget_earlier_runs(&mut self, rows: &mut Rows) {
+        if self.life.boots.len() > 1 {
+            self.life.boots.drain(..self.life.boots.len() - 1);
+            rows.put(Table::Meta, Meta::Life.row(), &self.life);
+        }
+    }
+
     pub(super) fn count_batch(&self, rows: &mut Rows) {
         rows.put(Table::Meta, Meta::Batches.row(), &(self.batches_synced + 1));
     }

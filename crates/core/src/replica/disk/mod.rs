@@ -349,4 +349,9 @@ impl Disk {
         self.history.start_anew(&mut self.rows, me.boot, new_life);
         self.slots.update(Span::ALL, |holding| holding.unmask(me));
     }
+
+    /// From now on it is blank in any roster, new to it, that seats an earlier run.
+    pub fn forget_earlier_runs(&mut self) {
+        self.history.forget_earlier_runs(&mut self.rows);
+    }
 }

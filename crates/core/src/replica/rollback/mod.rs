@@ -35,6 +35,8 @@ const INQUIRY_RESEND: Duration = ms(250);
 const ANSWERS_MIN: usize = 3;
 /// It takes this many to vouch for a node whose wall clock has leapt, as one peer's own clock may have stood still.
 const VOUCHERS_MIN: usize = 2;
+/// By then a node that is seated again everywhere has heard of every live roster that names an earlier run of it.
+const HEALED_AFTER: Duration = secs(600);
 const DEFERRED_MAX: usize = 256;
 
 pub(super) struct Rollback {
@@ -105,16 +107,19 @@ fn is_behind(reading: Reading, least: Reading) -> bool {
     least.seconds > reading.seconds.saturating_add(LAG_MAX_S)
 }
 
+fn has_restarted(env: &Env) -> bool {
+    (env.disk.slots.held(Span::ALL))
+        .any(|(_, holding)| holding.vote(&env.cx.me).is_some_and(|vote| !vote.fresh))
+}
+
 impl Rollback {
     pub fn new(env: &mut Env) -> Rollback {
         let saved: Vec<(Id, Farthest)> = env.disk.meta(Meta::Fellows).unwrap_or_default();
-        let has_restarted = (env.disk.slots.held(Span::ALL))
-            .any(|(_, holding)| holding.vote(&env.cx.me).is_some_and(|vote| !vote.fresh));
         let mut rollback = Rollback {
             fellows: saved.into_iter().map(|(id, farthest)| (id, Fellow::remembered(farthest))).collect(),
             former: FormerFellows::load(env.disk),
             started: env.cx.pace.real_now(),
-            inquiry: has_restarted.then(|| Inquiry::new(env.cx.now)),
+            inquiry: has_restarted(env).then(|| Inquiry::new(env.cx.now)),
             has_news: false,
             save_at: env.cx.now,
             follow_at: env.cx.now,
@@ -123,7 +128,7 @@ impl Rollback {
         rollback
     }
 
-    pub fn follow_rosters(&mut self, env: &Env) {
+    pub fn follow_rosters(&mut self, env: &mut Env) {
         if env.cx.now < self.follow_at {
             return;
         }
@@ -136,6 +141,10 @@ impl Rollback {
             self.fellows.entry(seat.id()).or_insert_with(recall);
         }
         self.former.keep(known);
+        // This disk may be old, and have lost a fence. It must not count as intact beside the next old one.
+        if env.cx.pace.real_now() - self.started > HEALED_AFTER && !has_restarted(env) {
+            env.disk.forget_earlier_runs();
+        }
     }
 
     fn recollection(&self, of: Id, now: RealTime) -> Option<Recollection> {
