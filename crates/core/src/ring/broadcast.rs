@@ -289,7 +289,9 @@ impl Broadcast {
             return;
         }
         let to = to.clone();
-        spread.must = attempt + 1 >= count.min(REFUSALS + 1);
+        // Where this node is short of time too, the next pick is likely to be, and each refusal is a message more.
+        let refusals = if env.cx.pace.is_slowed() { 0 } else { REFUSALS };
+        spread.must = attempt + 1 >= count.min(refusals + 1);
         if env.cx.is_me(&to) {
             return self.carry_on(env, &spread);
         }

@@ -162,9 +162,12 @@ impl Detector {
 
     /// Keeps a node's death on record, and looks for signs that it is back.
     pub fn look_for_return(&mut self, cx: &mut Context, view: &mut View, id: Id) {
+        // A region's loss leaves every node missing several, and their return would be news to all.
+        let is_one_of_many =
+            view.is_ring_large(cx) && (view.weather.is_in_outage() || view.weather.is_cut_off);
         let Some(death) = view.members.deaths.get_mut(&id) else { return };
         death.until = cx.now + DEATH_LIFE;
-        if !self.may_ping(id, death.pings_ignored, cx.now) {
+        if !self.may_ping(id, if is_one_of_many { u8::MAX } else { death.pings_ignored }, cx.now) {
             return;
         }
         death.pings = (death.pings + 1) % PINGS_PER_REPROBE;

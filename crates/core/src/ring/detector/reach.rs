@@ -13,7 +13,7 @@ use crate::types::{Id, Time, ms, secs};
 const LEAD_TO_BE_SURE: i32 = 8;
 const LEAD_WHEN_CUT_OFF: i32 = -12;
 const SAMPLES: usize = 16;
-const SAMPLES_WHEN_CUT_OFF: usize = 4;
+const SAMPLES_WHEN_CUT_OFF: usize = 3;
 const ROUND_MIN: Duration = ms(500);
 const SURE_TIME: Duration = secs(1);
 /// After so long the rest of the ring is taken to be lost for good. Waiting spares news, whose cost grows with the ring.
@@ -101,7 +101,8 @@ impl Reach {
             true => (SAMPLES_WHEN_CUT_OFF, TICK),
             false => (SAMPLES, ROUND_MIN),
         };
-        poll.due = cx.now + least_gap.max(cx.links.stranger_timeout() + lag);
+        // In real time: on a slowed clock, a region's nodes would come back one by one, each with its own broadcast.
+        poll.due = cx.pace.paced(cx.pace.real_now() + least_gap.max(cx.links.stranger_timeout() + lag));
         for _ in 0..count {
             match view.table.random(&mut cx.rng).filter(|peer| !cx.is_me(peer)) {
                 Some(peer) => {
