@@ -88,7 +88,7 @@ impl Detector {
                 self.isolate(cx, view);
             }
         }
-        is_alone || cx.now - since > 4 * LONG_PATIENCE
+        is_alone || (is_long && view.is_stranger(cx, peer.id())) || cx.now - since > 4 * LONG_PATIENCE
     }
 
     pub(super) fn ask_witnesses(
@@ -109,10 +109,9 @@ impl Detector {
             return;
         }
         let mut witnesses = Vec::new();
-        if view.is_ring_large(cx)
-            && !view.weather.is_cut_off
-            && (trial.rounds <= 2 || 2 * elsewhere >= WITNESSES)
-        {
+        // A node that all miss at once ignores most strangers, so only its neighbours' word counts.
+        let will_do = trial.rounds <= 2 || 2 * elsewhere >= WITNESSES || view.is_stranger(cx, peer.id());
+        if view.is_ring_large(cx) && !view.weather.is_cut_off && will_do {
             witnesses = self.usual_witnesses(cx, view, peer);
         }
         if witnesses.len() < WITNESSES {
