@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ringkeep_core::{
     Boot, Contact, Counters, Failure, Id, Located, Lost, NodeKey, Peer, PeerInfo, RangePhase, RangeStatus,
-    Request, Response, Status, placement,
+    Request, Response, Stall, Status, placement,
 };
 use ringkeep_json::{Check, FindingKind, RecoveryRisk};
 use ringkeep_node::{Command, Handle};
@@ -212,6 +212,20 @@ async fn lost_ranges_name_their_survivors_and_whom_they_wait_for() {
             [RecoveryRisk::AllRecords, RecoveryRisk::AcknowledgedWrites][survivors]
         );
         assert_eq!((check.ok, check.unreachable.len()), (false, dead.len()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_intact_majority_is_safe_to_recover_only_if_some_copy_has_the_records() {
+    for (hollow, risk) in [(2, RecoveryRisk::NoneUnlessRestored), (3, RecoveryRisk::AcknowledgedWrites)] {
+        let mut ring = settled_ring(30, 30, 3);
+        let end = tenth(&mut ring).ranges.iter().find(|range| range.owning).unwrap().end;
+        let copies = ring.values_mut().flat_map(|status| &mut status.ranges).filter(|range| range.end == end);
+        for (n, range) in copies.enumerate() {
+            let stall = Stall { has_every_write: true, lacks_records: n < hollow, ..Stall::default() };
+            (range.phase, range.settled, range.stall) = (RangePhase::NoQuorum, false, Some(stall));
+        }
+        assert_eq!(check_while(ring, |_, _| ()).await.no_quorum[0].recovery_risk, risk);
     }
 }
 
