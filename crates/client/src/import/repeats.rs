@@ -1,27 +1,33 @@
 //! Finds the keys that are on several lines of an input of any length.
 //!
 //! Keys are dealt into piles by their hash, and full piles go to a temporary file. At the end each pile is
-//! sorted on its own, so memory holds one pile.
+//! counted on its own. Those of its keys that don't fit in memory are dealt again, by another hash.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use bytes::{Buf, BufMut};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const PILES: usize = 256;
 const PILE_BYTES_MAX: usize = 32 << 10;
+const MEMORY_MAX: usize = 32 << 20;
+/// What a key costs in a map beyond its own bytes, with the map's slack.
+const ENTRY_BYTES: usize = 128;
 const EXAMPLES_MAX: usize = 10;
 
 #[derive(Clone, Default)]
 struct Pile {
     fresh: Vec<u8>,
-    spilled: Vec<Range<u64>>,
+    /// The place of the latest spill. Each spill ends with the place of the one before it, so memory holds no list.
+    spilled: Range<u64>,
 }
 
 pub struct Repeats {
+    seed: u64,
     piles: Vec<Pile>,
     file: Option<File>,
     file_len: u64,
@@ -46,11 +52,15 @@ pub struct Example {
 
 impl Repeats {
     pub fn new() -> Repeats {
-        Repeats { piles: vec![Pile::default(); PILES], file: None, file_len: 0 }
+        Repeats::with_seed(0)
+    }
+
+    fn with_seed(seed: u64) -> Repeats {
+        Repeats { seed, piles: vec![Pile::default(); PILES], file: None, file_len: 0 }
     }
 
     pub fn add(&mut self, line: u64, key: &[u8], value_hash: u64) -> io::Result<()> {
-        let pile = &mut self.piles[xxh3_64(key) as usize % PILES];
+        let pile = &mut self.piles[xxh3_64_with_seed(key, self.seed) as usize % PILES];
         pile.fresh.put_u64(line);
         pile.fresh.put_u64(value_hash);
         pile.fresh.put_u16(key.len() as u16);
@@ -60,10 +70,12 @@ impl Repeats {
                 Some(file) => file,
                 none => none.insert(tempfile::tempfile()?),
             };
+            pile.fresh.put_u64(pile.spilled.start);
+            pile.fresh.put_u64(pile.spilled.end);
             file.write_all(&pile.fresh)?;
             let start = self.file_len;
             self.file_len += pile.fresh.len() as u64;
-            pile.spilled.push(start..self.file_len);
+            pile.spilled = start..self.file_len;
             pile.fresh.clear();
         }
         Ok(())
@@ -71,35 +83,82 @@ impl Repeats {
 
     pub fn find(self) -> io::Result<Found> {
         let mut found = Found::default();
-        for Pile { fresh: mut bytes, spilled } in self.piles {
-            for (place, file) in spilled.into_iter().zip(self.file.iter().cycle()) {
-                let start = bytes.len();
-                bytes.resize(start + (place.end - place.start) as usize, 0);
-                file.read_exact_at(&mut bytes[start..], place.start)?;
+        self.find_within(MEMORY_MAX, &mut found)?;
+        Ok(found)
+    }
+
+    fn find_within(&self, memory_max: usize, found: &mut Found) -> io::Result<()> {
+        for pile in &self.piles {
+            if let Some(overflow) = self.count(pile, memory_max, found)? {
+                overflow.find_within(memory_max, found)?;
             }
-            let (mut rest, mut records) = (&bytes[..], Vec::new());
+        }
+        Ok(())
+    }
+
+    /// Counts the repeats of as many keys as fit, and returns the records of the others.
+    fn count(&self, pile: &Pile, memory_max: usize, found: &mut Found) -> io::Result<Option<Repeats>> {
+        let mut last_of_key = HashMap::<Box<[u8]>, (u64, u64)>::new();
+        let (mut memory, mut replaced, mut overflow) = (0, 0, None);
+        self.each_record(pile, |line, key, value_hash| {
+            if let Some(last) = last_of_key.get_mut(key) {
+                *last = (line, value_hash).max(*last);
+                replaced += 1;
+            } else if memory < memory_max {
+                memory += key.len() + ENTRY_BYTES;
+                last_of_key.insert(key.into(), (line, value_hash));
+            } else {
+                overflow
+                    .get_or_insert_with(|| Repeats::with_seed(self.seed + 1))
+                    .add(line, key, value_hash)?;
+            }
+            Ok(())
+        })?;
+        found.replaced += replaced;
+        if replaced > 0 {
+            self.each_record(pile, |line, key, value_hash| {
+                if let Some(&(last_line, _)) =
+                    last_of_key.get(key).filter(|(_, last_hash)| *last_hash != value_hash)
+                {
+                    found.note_lost(line, last_line, key);
+                }
+                Ok(())
+            })?;
+        }
+        Ok(overflow)
+    }
+
+    fn each_record(
+        &self,
+        pile: &Pile,
+        mut take: impl FnMut(u64, &[u8], u64) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (mut bytes, mut next) = (pile.fresh.clone(), pile.spilled.clone());
+        loop {
+            let mut rest = &bytes[..];
             while !rest.is_empty() {
                 let (line, value_hash, key_len) = (rest.get_u64(), rest.get_u64(), rest.get_u16());
                 let key;
                 (key, rest) = rest.split_at(key_len.into());
-                records.push((key, line, value_hash));
+                take(line, key, value_hash)?;
             }
-            records.sort_unstable();
-            for of_one_key in records.chunk_by(|a, b| a.0 == b.0) {
-                let [earlier @ .., (key, last_line, last_hash)] = of_one_key else { continue };
-                found.replaced += earlier.len() as u64;
-                for &(_, line, _) in earlier.iter().filter(|(.., hash)| hash != last_hash) {
-                    found.lost += 1;
-                    let at = found.examples.partition_point(|example| example.line < line);
-                    if at < EXAMPLES_MAX {
-                        let example = Example { line, replaced_by_line: *last_line, key: key.to_vec() };
-                        found.examples.insert(at, example);
-                        found.examples.truncate(EXAMPLES_MAX);
-                    }
-                }
-            }
+            let Some(file) = self.file.as_ref().filter(|_| !next.is_empty()) else { return Ok(()) };
+            bytes.resize((next.end - next.start) as usize, 0);
+            file.read_exact_at(&mut bytes, next.start)?;
+            let mut link = &bytes.split_off(bytes.len() - size_of::<Range<u64>>())[..];
+            next = link.get_u64()..link.get_u64();
         }
-        Ok(found)
+    }
+}
+
+impl Found {
+    fn note_lost(&mut self, line: u64, replaced_by_line: u64, key: &[u8]) {
+        self.lost += 1;
+        let at = self.examples.partition_point(|example| example.line < line);
+        if at < EXAMPLES_MAX {
+            self.examples.insert(at, Example { line, replaced_by_line, key: key.to_vec() });
+            self.examples.truncate(EXAMPLES_MAX);
+        }
     }
 }
 
@@ -118,5 +177,40 @@ mod tests {
         repeats.add(500_001, b"key7", 2).unwrap();
         let example = Example { line: 7, replaced_by_line: 500_001, key: b"key7".into() };
         assert_eq!(repeats.find().unwrap(), Found { replaced: 2, lost: 1, examples: vec![example] });
+    }
+
+    #[test]
+    fn keys_that_overflow_the_memory_are_counted_all_the_same() {
+        let mut repeats = Repeats::new();
+        // Stretches of a file are read side by side, so later lines may come first.
+        for line in (0..150_000_u64).rev() {
+            repeats.add(line, format!("key{}", line % 50_000).as_bytes(), line / 50_000 % 2).unwrap();
+        }
+        let memory_max = 20 * ENTRY_BYTES;
+        assert!(repeats.count(&repeats.piles[0], memory_max, &mut Found::default()).unwrap().is_some());
+        let mut found = Found::default();
+        repeats.find_within(memory_max, &mut found).unwrap();
+        let example = |n: u64| Example {
+            line: 50_000 + n,
+            replaced_by_line: 100_000 + n,
+            key: format!("key{n}").into(),
+        };
+        assert_eq!(
+            found,
+            Found { replaced: 100_000, lost: 50_000, examples: (0..10).map(example).collect() }
+        );
+    }
+
+    #[test]
+    fn one_key_on_every_line_takes_the_memory_of_one() {
+        let mut repeats = Repeats::new();
+        for line in 0..100_000_u64 {
+            repeats.add(line, b"same", line).unwrap();
+        }
+        let mut found = Found::default();
+        for pile in &repeats.piles {
+            assert!(repeats.count(pile, 1, &mut found).unwrap().is_none());
+        }
+        assert_eq!((found.replaced, found.lost), (99_999, 99_999));
     }
 }
