@@ -21,7 +21,7 @@ import {
 } from "./dom.js";
 import { check, sumUp, trace } from "./probes.js";
 import { drawRing, idBeside, idUnder } from "./ring.js";
-import { addReading, currentRate, drawTraffic, requestRate } from "./traffic.js";
+import { addReading, currentRate, drawTraffic, recentRate, requestRate } from "./traffic.js";
 
 /** Under the second for which a node that has left still says so. */
 const REFRESH_MS = 800;
@@ -96,7 +96,7 @@ function showNode(status) {
   const settled = ranges.filter(({ phase }) => phase === "settled").length;
   const [copyCap, copyRate] = [
     process.upload_cap_bytes_per_second,
-    currentRate("ringkeep_copy_sent_bytes_total"),
+    recentRate("ringkeep_copy_sent_bytes_total"),
   ];
   const holdings = {
     "Records here": count(ranges.reduce((sum, { keys }) => sum + keys, 0)),

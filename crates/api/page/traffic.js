@@ -3,6 +3,7 @@
 import { cell, count, duration, html, numberCell, show, svg } from "./dom.js";
 
 const HISTORY_SECONDS = 60;
+const RECENT_SECONDS = 10;
 const CHART = { width: 600, top: 18, bottom: 106 };
 const OPERATIONS = [
   { op: "get", label: "Gets", tone: "good" },
@@ -39,6 +40,16 @@ export function addReading(text) {
 /** @param {string} series */
 export const currentRate = (series) =>
   rate(series, readings[Math.max(readings.length - 2, 0)], readings[readings.length - 1]);
+
+/**
+ * For what comes in lumps, such as the chunks of a copy.
+ * @param {string} series
+ */
+export function recentRate(series) {
+  const latest = readings[readings.length - 1];
+  const first = readings.find((reading) => timeOf(reading) >= timeOf(latest) - RECENT_SECONDS);
+  return rate(series, first ?? latest, latest);
+}
 
 export const requestRate = () => OPERATIONS.reduce((sum, { op }) => sum + currentRate(total(op)), 0);
 

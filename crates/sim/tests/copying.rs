@@ -52,6 +52,22 @@ fn a_newcomer_gets_its_own_range_first_and_from_every_member() -> Checked {
 }
 
 #[test]
+fn a_sender_counts_what_it_sends_once_deflated_as_its_cap_does() -> Checked {
+    const KEY_LEN: usize = 1_000;
+    let mut ring = Ring::formed(1, Settings { copy_rate: Some(100_000), ..Settings::default() }, 0..NODES)?;
+    let tags: Vec<u64> = (0..500).map(|n| ring.begin_write(0, &format!("{n:.<KEY_LEN$}"), true)).collect();
+    ring.wait_for(&tags)?;
+    let sent_by_all = |ring: &mut Ring| (0..NODES).map(|m| counters(ring, m).copied_bytes_sent).sum::<u64>();
+    let before = sent_by_all(&mut ring);
+    let newcomer = join_before_machine_1(&mut ring);
+    ring.run_for(30 * SECOND)?;
+    let (sent, received) =
+        (sent_by_all(&mut ring) - before, counters(&mut ring, newcomer).copied_bytes_received);
+    assert!(sent > 0 && 2 * sent < received, "{sent} sent, and {received} received");
+    ring.finish()
+}
+
+#[test]
 fn a_copy_goes_on_from_where_it_was_when_both_ends_have_restarted() -> Checked {
     let mut ring = slow_ring()?;
     let newcomer = join_before_machine_1(&mut ring);

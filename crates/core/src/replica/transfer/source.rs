@@ -97,11 +97,11 @@ fn send_chunk(env: &mut Env, to: &Contact, Pull { tag, have, .. }: Pull, (span, 
     let mut stale: BTreeSet<u32> = have.into_iter().collect();
     let lacking: Vec<Record> =
         own.into_iter().filter(|(print, _)| !stale.remove(print)).map(|(_, record)| record).collect();
-    env.cx.counters.copied_bytes_sent += lacking.iter().map(Record::len).sum::<usize>() as u64;
     // With no cap and one network, the processor is slower than the link.
     let may_deflate = env.cx.config.copy_rate.is_some() || !env.cx.links.is_near(to.id());
     let (records, is_deflated) = packing::pack(&lacking, may_deflate);
     let len = records.len();
+    env.cx.counters.copied_bytes_sent += len as u64;
     env.pacer.charge(env.cx, len);
     if len > CHUNK_LEN_MAX {
         env.cx.send(to, ToTransfer::Coming { tag, len: len as u32 });
