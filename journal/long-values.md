@@ -26,7 +26,7 @@ Star and chain were both run on the same transport, with 48 nodes on real links 
 | Star (`4be1695` with `piece_len` above 1 MiB) | 444, 1,045 ms | 4.0 s, never | 6 of 60 | 272, 378 ms (calm: 247, 350) |
 | Chain | 359, 600 ms | 1.45, 2.52 s | 0 | 251, 331 ms (calm: 247, 326) |
 
-The star stays in the code for nodes of `720acaf`, and for rings on one network.
+The star stays in the code for rings on one network.
 
 ## The design
 

@@ -33,8 +33,8 @@ fn line_advice(fault: LineFault, port: u16) -> String {
             "peers answer over TCP, but UDP is blocked; allow UDP port {port} both ways in the firewalls, or ask the provider to"
         ),
         LineFault::UdpThrottled { bytes_a_second } => format!(
-            "UDP is throttled to about {} kbit/s on this node's line, while TCP is faster; turn off the router's UDP flood \
-             limit, or ask the provider",
+            "UDP is throttled on this node's line: a test got about {} kbit/s through, while TCP is faster; turn off the \
+             router's UDP flood limit, or ask the provider",
             kbit_s(bytes_a_second)
         ),
         LineFault::Slow { bytes_a_second } => format!(
