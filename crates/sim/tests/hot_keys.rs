@@ -1,5 +1,6 @@
 //! Keys with too many readers for their members.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
@@ -14,6 +15,27 @@ fn a_node_that_has_never_read_a_hot_key_goes_through_its_hub_from_the_first() ->
     let asked_at = ring.world.now;
     assert_eq!(ring.version(newcomer, "k0")?, written);
     assert!(ring.world.now - asked_at < 200 * MS);
+    assert!(ring.world.lift_snares().is_empty());
+    Ok(())
+}
+
+#[test]
+fn a_node_that_joins_after_the_word_costs_the_members_one_round_and_then_goes_by_a_hub() -> Checked {
+    let (mut ring, _, written) = ring_with_a_hot_key()?;
+    let newcomer = ring.join_at(ring.world.machines[5].id().next(), 71);
+    for entry in (0..70).cycle().take(2_000) {
+        ring.begin_get(entry, "k0");
+        ring.run_for(5 * MS)?;
+    }
+    let reports = Arc::new(AtomicUsize::new(0));
+    let (counted, is_report) = (reports.clone(), is!(Entry(Report(_))));
+    // It holds back every report after the first round's.
+    ring.world.screen([newcomer], move |message| is_report(message) && counted.fetch_add(1, Relaxed) >= 7);
+    for _ in 0..3 {
+        let asked_at = ring.world.now;
+        assert_eq!(ring.version(newcomer, "k0")?, written);
+        assert!(ring.world.now - asked_at < 200 * MS);
+    }
     assert!(ring.world.lift_snares().is_empty());
     Ok(())
 }

@@ -16,7 +16,7 @@ pub use self::fit::{Sample, better_position, fit_position};
 pub use self::interim::interim;
 use self::set::Set;
 use self::zones::Zones;
-pub use self::zones::{REGION_MS, provider_network};
+pub use self::zones::{ONE_PLACE_MS, REGION_MS, provider_network};
 use crate::types::{Peer, Position};
 
 /// A range's replicas come from so many hosts at most, clockwise from its end.
@@ -87,7 +87,7 @@ fn choose(candidates: &[&Peer], count: usize) -> Set {
 fn positions_if_apart(candidates: &[&Peer]) -> SmallVec<[Position; HOSTS_MAX]> {
     let Some(first) = candidates.iter().find_map(|peer| peer.position()) else { return SmallVec::new() };
     let positions = candidates.iter().map(|peer| peer.position().unwrap_or(first));
-    let is_apart = positions.clone().any(|position| position.distance_ms(first) >= zones::ONE_PLACE_MS);
+    let is_apart = positions.clone().any(|position| position.distance_ms(first) >= ONE_PLACE_MS);
     positions.filter(|_| is_apart).collect()
 }
 

@@ -9,7 +9,7 @@ use super::set::Set;
 use crate::types::{Peer, Position, majority};
 
 /// Nodes with less between them are in one place.
-pub(super) const ONE_PLACE_MS: u32 = 25;
+pub const ONE_PLACE_MS: u32 = 25;
 
 /// The radius of what `check` calls a region.
 pub const REGION_MS: u32 = 45;

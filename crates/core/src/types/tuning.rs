@@ -19,7 +19,7 @@ pub struct Tuning {
     pub hubs_per_key: usize,
     /// The most gets that a hub has in hand for other nodes.
     pub hub_askers_max: usize,
-    /// Reads in a second, of all keys, that would have a member meet 2,700 strangers in half a minute. With its
+    /// Reads in a second, of all keys, that would have a member meet 2,100 strangers in half a minute. With its
     /// own requests, that fills a home router's table.
     pub crowd_reads: u16,
     /// A crowd takes a ring with more nodes than that table has room for.
@@ -81,9 +81,9 @@ impl Default for Tuning {
             hub_ring_min: 64,
             hubs_per_key: 32,
             hub_askers_max: 4096,
-            crowd_reads: 90,
+            crowd_reads: 70,
             crowded_ring_min: 4000,
-            hot_key_reads: 20,
+            hot_key_reads: 12,
             hot_share_parts: 2,
             short_record_max: 1100,
             batch_gets_min: 2,

@@ -70,7 +70,7 @@ pub(super) enum Treatment {
 #[derive(Default)]
 pub(super) struct Heat {
     keys: FxHashMap<Id, Key>,
-    /// Reads that may each come from another address.
+    /// Reads of keys that are not hot, which may each come from another address.
     strangers: Rate,
     hot_keys: usize,
     hot_len: Rate,
@@ -89,8 +89,9 @@ impl Heat {
         let (now, tuning) = (cx.now, &cx.config.tuning);
         self.tidy(now);
         let share = self.share(cx, read.id);
-        let is_crowded = self.strangers.add(now, read.readers.is_none().into()) > tuning.crowd_reads.into();
         let key = self.keys.entry(read.id).or_default();
+        let crowd = self.strangers.add(now, (read.readers.is_none() && !key.is_hot).into());
+        let is_crowded = crowd > tuning.crowd_reads.into();
         let gets = key.gets.add(now, read.readers.unwrap_or(1).into());
         if read.readers.is_some() && key.is_hot {
             key.paced.insert(from);
@@ -115,8 +116,8 @@ impl Heat {
             (1, true) => Treatment::Refuse,
             _ => Treatment::Ignore,
         };
-        // A router has room for half a crowd of strangers, or for the same quarter of a crowded ring again and again.
-        let strangers = f32::from(tuning.crowd_reads) / 2.0 / self.hot_keys.max(1) as f32 / gets;
+        // A router has room for most of a crowd of strangers, or for the same quarter of a crowded ring again and again.
+        let strangers = (0.8 * f32::from(tuning.crowd_reads) - crowd) / self.hot_keys.max(1) as f32 / gets;
         let regulars = tuning.crowded_ring_min as f32 / 4.0 / ring_size as f32;
         let for_router = if ring_size < tuning.crowded_ring_min { 1.0 } else { strangers.max(regulars) };
         (treatment, Some(key.grant(share, for_router.min(share / 2.0 / direct_len))))
@@ -276,8 +277,8 @@ mod tests {
         };
         assert_eq!(grant_after(20_000, 0, &[50]), None);
         assert_eq!(grant_after(1_000, 3, &[50]), None);
-        assert!(grant_after(20_000, 3, &[50, 15]).is_some());
-        assert_eq!(grant_after(20_000, 3, &[50, 5]), None);
+        assert!(grant_after(20_000, 3, &[50, 8]).is_some());
+        assert_eq!(grant_after(20_000, 3, &[50, 3]), None);
         assert!((10..=14).contains(&grant_after(20_000, 0, &[3_000]).unwrap().direct));
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use crate::placement::ONE_PLACE_MS;
 use crate::serve::Env;
 use crate::serve::search::likely_members;
 use crate::types::{Id, Peer, Recent, Time, majority, ms, secs};
@@ -16,6 +17,8 @@ use crate::types::{Id, Peer, Recent, Time, majority, ms, secs};
 const SPREAD_MS: u64 = 16;
 const BUSY_LIFE: Duration = secs(60);
 const BUSY_MAX: usize = 128;
+/// A place that has none of a key's hubs takes the first that it has of so many times as many.
+const WIDENING: usize = 4;
 /// How many nodes after each ID may stand in for its hub.
 const STAND_INS_MAX: usize = 16;
 
@@ -55,7 +58,15 @@ impl Choice {
         // By positions, since a measured round trip has a hub's queue in it, and only one hub has been measured.
         let trip =
             |hub: &Peer| env.cx.me.round_trip_to(hub).unwrap_or_else(|| env.cx.links.stranger_timeout());
-        (0..count as u64).filter_map(hub).min_by_key(|hub| trip(hub) + spread(hub))
+        let mut is_served = false;
+        let is_needed = |(index, hub): &(usize, &Peer)| {
+            let is_needed = *index < count || !is_served;
+            let places = env.cx.me.position().zip(hub.position());
+            is_served |= places.is_none_or(|(own, other)| own.distance_ms(other) < ONE_PLACE_MS);
+            is_needed
+        };
+        let hubs = (0..(WIDENING * count) as u64).filter_map(hub).enumerate().take_while(is_needed);
+        hubs.map(|(_, hub)| hub).min_by_key(|hub| trip(hub) + spread(hub))
     }
 }
 
