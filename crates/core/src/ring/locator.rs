@@ -64,8 +64,8 @@ pub(super) struct Locator {
     /// The part of the gap that this node waits, so that nodes that start together don't publish together.
     phase: f32,
     surveys: u32,
-    /// How many nodes had a position at the last review, and for how many reviews that has been so.
-    stalled: (usize, usize),
+    /// The first node that this one waited for at the last review, and for how many reviews that has been so.
+    stalled: (Option<Id>, usize),
     /// How many landmarks the position rests on, if this run measured it with too few.
     provisional: Option<usize>,
     /// The successor that a newcomer will ask once it has its position.
@@ -79,7 +79,7 @@ impl Locator {
             reviewed_at: cx.now,
             phase: cx.rng.f32(),
             surveys: 0,
-            stalled: (0, 0),
+            stalled: (None, 0),
             provisional: None,
             joining_at: None,
         }
@@ -159,14 +159,13 @@ impl Locator {
         if cx.me.position().is_none() && landmarks.len() < LANDMARKS {
             // One that doesn't know the others yet could take itself for the first.
             let last_needed = if landmarks.is_empty() { u8::MAX } else { shard_of(cx.me.id()) };
-            if (0..=last_needed).any(|shard| view.table.is_filling(shard)) {
-                return Vec::new();
-            }
-            let is_waiting = |peer: &&Peer| peer.position().is_none();
-            let ahead = others().take_while(|peer| peer.id() < view.me.id()).filter(is_waiting).count();
-            // One that can't measure must not hold the rest up for ever.
+            let is_filling = (0..=last_needed).any(|shard| view.table.is_filling(shard));
+            let waiting = others().take_while(|peer| peer.id() < view.me.id()).filter(|it| !has_position(it));
+            let (first, ahead) =
+                (waiting.clone().next().map(|it| it.id()), waiting.count() + usize::from(is_filling));
+            // One that can't measure must not hold the rest up for ever, nor each of them anew.
             let (had, reviews) = self.stalled;
-            self.stalled = (landmarks.len(), if had > 0 && had == landmarks.len() { reviews + 1 } else { 0 });
+            self.stalled = (first, if !landmarks.is_empty() && had == first { reviews + 1 } else { 0 });
             if ahead > landmarks.len().saturating_sub(ONE_BY_ONE) + self.stalled.1 / STALLED_REVIEWS {
                 landmarks.clear();
             } else if landmarks.is_empty()
