@@ -153,6 +153,9 @@ fn the_replacement_of_a_dead_member_votes_before_it_has_the_records() -> Checked
     let key = ring.keys_of(1).next().unwrap();
     ring.world.destroy(3);
     ring.wait(|ring| ring.range_at(4, &key).is_some_and(|range| range.phase == RangePhase::Copying))?;
+    // Machine 2's own range would lose its quorum, if it had yet to replace the dead member too.
+    let own_key = ring.keys_of(2).next().unwrap();
+    ring.wait(|ring| ring.range_at(0, &own_key).is_some())?;
     ring.world.crash(2);
     assert!(ring.put(0, &key)?.is_ok());
     ring.version(0, &key)?;
