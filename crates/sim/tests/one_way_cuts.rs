@@ -76,3 +76,27 @@ fn an_owner_that_is_heard_and_hears_nobody_is_replaced_as_soon_as_a_dead_one() -
     assert!(ring.waits(&tags)?.longest() < WAIT_MAX);
     ring.finish()
 }
+
+#[test]
+fn half_of_a_ring_serves_the_ranges_that_it_has_a_quorum_of_though_the_rest_cannot_hear_it() -> Checked {
+    for (seed, latency) in [(1, Latency::Flat(200)), (2, Latency::Wan), (3, Latency::Wan)] {
+        let (mut ring, mute) = (ring_of(seed, latency, 8)?, [0, 1, 2, 3]);
+        let keys: Vec<String> = (0..200).map(|n| format!("k{n}")).collect();
+        let all = Stream { put_percent: 30, ..Stream::of_puts(&ring.running(), &keys, 10 * MS) };
+        ring.stream(&all, 2 * SECOND)?;
+        let (served, rest) = all.targets.into_iter().partition(|(entry, key)| {
+            mute.iter().all(|&m| ring.range_at(m, key).is_some()) == mute.contains(entry)
+        });
+        let [served, rest] = [served, rest].map(|targets| Stream { targets, ..all });
+        ring.world.cuts = vec![Cut::Mute(mute.into())];
+        let mut tags = Vec::new();
+        for _ in 0..400 {
+            tags.extend(ring.stream(&served, 10 * MS)?);
+            ring.stream(&rest, 10 * MS)?;
+        }
+        // In the first three seconds, a write to an owner that has gone deaf may end in doubt.
+        let longest = ring.waits(&tags[150..])?.longest();
+        assert!(longest < WAIT_MAX, "seed {seed}: {longest} µs");
+    }
+    Ok(())
+}

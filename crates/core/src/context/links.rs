@@ -164,24 +164,13 @@ impl Links {
         link.heard.is_some_and(|at| now - at < age_max).then_some(link.boot)
     }
 
-    /// Replies to a relayed message go back the same way. If the sender can be heard directly too, the
-    /// detour is brief and a rest follows it, or two nodes would keep each other's alive for ever.
+    /// Replies to a relayed message go back the same way. If the sender can be heard directly too, the detour is brief.
     pub fn note_relayed(&mut self, from: &Sender, via: Contact, now: Time) {
         let id = from.id();
-        let direct_silence = self.note_heard(from, now).heard_directly.map(|at| now - at);
-        if self.vouchings.peek(&id).is_some_and(|vouching| now < vouching.works_until) {
-            return;
-        }
-        let is_heard_directly = direct_silence.is_some_and(|silence| silence < DETOUR_LIFE);
-        // Replies sent during a rest are lost if the direct path is in fact cut.
-        let is_direct_path_busy = direct_silence.is_some_and(|silence| silence < REPLY_DETOUR_LIFE);
-        let rest =
-            if is_direct_path_busy { (2 * self.timeout(id)).min(REPLY_DETOUR_LIFE) } else { Duration::ZERO };
-        let has_rested = self.detours.get(&id).is_none_or(|(_, until)| now >= *until + rest);
-        if !is_heard_directly {
-            self.set_detour(id, via, now);
-        } else if has_rested && self.detours.len() < self.tuning.link_generation_len {
-            self.detours.insert(id, (via, now + REPLY_DETOUR_LIFE));
+        let is_heard_directly =
+            self.note_heard(from, now).heard_directly.is_some_and(|at| now - at < DETOUR_LIFE);
+        if self.vouchings.peek(&id).is_none_or(|vouching| now >= vouching.works_until) {
+            self.add_detour(id, via, now, if is_heard_directly { REPLY_DETOUR_LIFE } else { DETOUR_LIFE });
         }
     }
 
@@ -345,11 +334,19 @@ impl Links {
 
     /// For a while, messages to `id` also go through `via`.
     pub fn set_detour(&mut self, id: Id, via: Contact, now: Time) {
+        self.add_detour(id, via, now, DETOUR_LIFE);
+    }
+
+    fn add_detour(&mut self, id: Id, via: Contact, now: Time, life: Duration) {
         if self.detours.len() >= self.tuning.link_generation_len {
             self.detours.retain(|_, (_, until)| *until > now);
         }
+        // A node that reaches this one may itself be out of its reach.
+        let is_in_reach = |via: &Contact| self.detour(via.id(), now).is_none();
+        let via = self.detour(id, now).filter(|old| is_in_reach(old) && !is_in_reach(&via)).unwrap_or(via);
         if self.detours.len() < self.tuning.link_generation_len && via.id() != id {
-            self.detours.insert(id, (via, now + DETOUR_LIFE));
+            let (_, until) = *self.detours.entry(id).or_insert((via, now));
+            self.detours.insert(id, (via, until.max(now + life)));
         }
     }
 
