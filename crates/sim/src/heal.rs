@@ -5,7 +5,7 @@ use ringkeep_core::{Failure, Id, Intake, Peer, Request, Response, Span, is_excus
 use crate::audit::{Audit, covers};
 use crate::violation::demand;
 use crate::world::{Ledger, trace};
-use crate::{Checked, Fate, MS, Machine, Micros, Noise, Ring, SECOND, Violation};
+use crate::{Checked, Fate, Line, MS, Machine, Micros, Noise, Ring, SECOND, Violation};
 
 /// From promises 7 and 8.
 const HEAL: Micros = 30 * SECOND;
@@ -28,7 +28,7 @@ impl Ring {
         (self.world.tripwire, self.world.tripped) = (None, None);
         for m in self.present() {
             let machine = &mut self.world.machines[m];
-            (machine.stalled_until, machine.sync_extra) = (0, 0);
+            (machine.stalled_until, machine.sync_extra, machine.line) = (0, 0, Line::Good);
             machine.disk.set_damaged(false);
             self.world.set_clock_rate(m, 100);
             self.world.resume(m);

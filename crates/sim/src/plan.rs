@@ -26,6 +26,8 @@ pub enum FaultKind {
     OneWayCut,
     /// A few pairs can't talk, though others reach both
     PairCut,
+    /// A node's line gets a long queue, loses much, or is throttled
+    BadLine,
     /// A node freezes, and later wakes with its inputs waiting
     Pause,
     /// A node or a host gets a processor only a few times a second

@@ -32,6 +32,11 @@ impl Waits {
 }
 
 impl Ring {
+    /// From now on, puts are padded to up to so many bytes.
+    pub fn pad_values(&mut self, len_max: usize) {
+        self.clients.value_len_max = len_max;
+    }
+
     /// Sends requests for so long, and returns their tags.
     pub fn stream(&mut self, stream: &Stream, time: Micros) -> Checked<Vec<u64>> {
         let mut tags = Vec::new();

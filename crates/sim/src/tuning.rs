@@ -52,6 +52,9 @@ pub(crate) fn draw(rng: &mut fastrand::Rng, is_strict: bool, has_whole_table: bo
         tuning.disk_backlog_max = pick(rng, &[300, 2_000, 32 << 20]);
         tuning.withheld_max = pick(rng, &[8, 1 << 15]);
     }
+    if rng.bool() {
+        tuning.unfit_after = Duration::from_secs(pick(rng, &[1, 5]));
+    }
     tuning.batch_gets_min = pick(rng, &[1, 1, 2, usize::MAX]);
     tuning
 }

@@ -17,7 +17,7 @@ pub use self::interim::interim;
 use self::set::Set;
 use self::zones::Zones;
 pub use self::zones::{ONE_PLACE_MS, REGION_MS, provider_network};
-use crate::types::{Peer, Position};
+use crate::types::{Features, Fitness, Peer, Position};
 
 /// A range's replicas come from so many hosts at most, clockwise from its end.
 pub const HOSTS_MAX: usize = 16;
@@ -26,6 +26,8 @@ pub const HOSTS_MAX: usize = 16;
 const COST_PER_PLACE: u32 = 4;
 /// So that not even the slowest line outweighs a region.
 const REMOTENESS_MAX: u16 = 600;
+/// More than crowding a region, and less than crowding a labelled zone.
+const UNFIT_COST: u32 = 20_000;
 
 type Candidates<'a> = SmallVec<[&'a Peer; HOSTS_MAX]>;
 
@@ -59,13 +61,27 @@ pub fn replicas<'a>(
     choose(&candidates, count).iter().map(|index| candidates[index].clone()).collect()
 }
 
+/// Which of a range's holders, in ring order, should order its writes: the first, unless its line is slow.
+pub fn orderer(holders: &[Peer]) -> Option<&Peer> {
+    let stand_in = || holders.iter().find(|peer| can_stand_in(peer));
+    holders
+        .first()
+        .map(|first| if first.fitness() == Fitness::Good { first } else { stand_in().unwrap_or(first) })
+}
+
+/// An owner of release 0.2.0 would hand the range straight back.
+pub(crate) fn can_stand_in(peer: &Peer) -> bool {
+    peer.fitness() == Fitness::Good && peer.supports(Features::SPARES_SLOW_LINES)
+}
+
 /// Gives each seat in turn to the candidate that costs least, given those that are seated.
 fn choose(candidates: &[&Peer], count: usize) -> Set {
     let positions = positions_if_apart(candidates);
     let zones = Zones::new(candidates, &positions, count);
     let own_cost = |index: usize| {
         let remoteness = positions.get(index).map_or(0, |position| position.remoteness.min(REMOTENESS_MAX));
-        u32::from(remoteness) + COST_PER_PLACE * index as u32
+        let line = if candidates[index].fitness() == Fitness::Unfit { UNFIT_COST } else { 0 };
+        u32::from(remoteness) + COST_PER_PLACE * index as u32 + line
     };
     let mut waiting: SmallVec<[usize; HOSTS_MAX]> = (1..candidates.len()).collect();
     waiting.sort_by_key(|index| own_cost(*index));

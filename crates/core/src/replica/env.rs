@@ -4,6 +4,7 @@ use crate::context::Context;
 use crate::context::routes::Routes;
 use crate::replica::archive::Archive;
 use crate::replica::disk::{Barrier, Disk};
+use crate::replica::line::LineJudge;
 use crate::replica::marks::Marks;
 use crate::replica::transfer::pacer::Pacer;
 use crate::ring::Overlay;
@@ -18,6 +19,7 @@ pub(crate) struct Holdings {
     /// The routes that holders have announced to this node.
     pub announced: Routes,
     pacer: Pacer,
+    line: LineJudge,
     /// Replies that show state which is not yet synced.
     withheld: Vec<(Barrier, Contact, Message)>,
 }
@@ -30,6 +32,7 @@ pub(crate) struct Env<'a> {
     pub marks: &'a mut Marks,
     pub announced: &'a mut Routes,
     pub pacer: &'a mut Pacer,
+    pub line: &'a mut LineJudge,
     withheld: &'a mut Vec<(Barrier, Contact, Message)>,
 }
 
@@ -42,13 +45,14 @@ impl Holdings {
             marks: Marks::default(),
             announced: Routes::default(),
             pacer: Pacer::default(),
+            line: LineJudge::default(),
             withheld: Vec::new(),
         }
     }
 
     pub fn env<'a>(&'a mut self, cx: &'a mut Context, ring: &'a mut Overlay) -> Env<'a> {
-        let Holdings { disk, archive, marks, announced, pacer, withheld } = self;
-        Env { cx, ring, disk, archive, marks, announced, pacer, withheld }
+        let Holdings { disk, archive, marks, announced, pacer, line, withheld } = self;
+        Env { cx, ring, disk, archive, marks, announced, pacer, line, withheld }
     }
 
     pub fn known_route(&self, cx: &Context, id: Id) -> Option<Route> {

@@ -9,6 +9,7 @@ mod election;
 mod env;
 pub(crate) mod founding;
 pub(crate) mod leave;
+mod line;
 mod marks;
 mod member;
 mod owner;
@@ -81,6 +82,9 @@ impl Replica {
                 env.send_synced(env.disk.run_barrier(), &from.contact, ToOwner::Volunteer(env.cx.me.clone()));
             }
             Message::Member(message) => {
+                if matches!(message, ToMember::Accept(_)) {
+                    env.line.note_write(env.cx.now);
+                }
                 if let ToMember::Installed { roster, .. } = &message
                     && roster.seat_of(env.cx.me.id()).is_some()
                 {
@@ -128,6 +132,7 @@ impl Replica {
             return;
         }
         self.rollback.follow_rosters(env);
+        env.line.review(env.cx, env.ring, &env.disk.slots);
         self.owner.handle_timer(env);
         self.election.handle_timer(env);
         self.transfer.handle_timer(env);

@@ -49,7 +49,7 @@ use self::signal::Signal;
 pub use self::table::Directory;
 use self::view::View;
 use crate::context::Context;
-use crate::types::{Contact, Id, Intake, Peer, Sender, Time};
+use crate::types::{Contact, Fitness, Id, Intake, Peer, Sender, Time};
 use crate::wire::ring::{News, OverlayMessage};
 
 /// One node's part in the ring. Questions go to its [`View`].
@@ -155,6 +155,10 @@ impl Overlay {
     /// Changes this node's record, raises its incarnation even if nothing else differs, and spreads it.
     pub fn republish(&mut self, cx: &mut Context, addr: SocketAddr, intake: Intake) {
         self.step(cx, |_, env| Identity::revise(env, |me| (me.contact.addr, me.intake) = (addr, intake)));
+    }
+
+    pub fn publish_fitness(&mut self, cx: &mut Context, fitness: Fitness) {
+        self.step(cx, |_, env| Identity::revise(env, |me| me.set_fitness(fitness)));
     }
 
     /// Tells the ring that this node is gone. From here on it acts as a gateway.

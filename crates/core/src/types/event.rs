@@ -1,6 +1,6 @@
 //! What a node tells its driver.
 
-use crate::types::{Answer, Contact, Id, Lineage, Span, StoreError, Ticket};
+use crate::types::{Answer, Contact, Fitness, Id, Lineage, Span, StoreError, Ticket};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -38,6 +38,8 @@ pub enum Notice {
          writes; this node catches up before it votes again", .0.addr
     )]
     OldDisk(Contact),
+    #[error("{0}")]
+    Fitness(Fitness),
     /// A sample of those that took over a second, with where the time went.
     #[error("{0}")]
     SlowRequest(String),

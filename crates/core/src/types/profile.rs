@@ -18,10 +18,16 @@ impl Features {
     pub const HOT_WORD: Features = Features(1 << 13);
     /// It reads news in brief.
     pub const BRIEF_NEWS: Features = Features(1 << 12);
+    /// As an owner, it leaves a successor with a slow line in peace.
+    pub const SPARES_SLOW_LINES: Features = Features(1 << 16);
 
     /// All that this version has.
-    pub const CURRENT: Features =
-        Features::all_of(&[Features::BRIEF_NEWS, Features::SINCE_0_2, Features::HOT_WORD]);
+    pub const CURRENT: Features = Features::all_of(&[
+        Features::BRIEF_NEWS,
+        Features::SINCE_0_2,
+        Features::HOT_WORD,
+        Features::SPARES_SLOW_LINES,
+    ]);
 
     pub const fn all_of(list: &[Features]) -> Features {
         match list {

@@ -60,6 +60,8 @@ pub struct Tuning {
     pub gentle_copy_slowdown: usize,
     /// The loss of fewer nodes is no outage, however small the ring.
     pub outage_nodes_min: usize,
+    /// A node whose line has been slow for so long gives up its seats.
+    pub unfit_after: Duration,
 
     /// A bucket of the digest index splits above this many records.
     pub bucket_records_max: u64,
@@ -103,6 +105,7 @@ impl Default for Tuning {
             sweeps_in_flight_max: 32,
             gentle_copy_slowdown: 8,
             outage_nodes_min: 8,
+            unfit_after: Duration::from_secs(300),
 
             bucket_records_max: 128,
             disk_cache_budget: 16 << 20,
@@ -130,6 +133,8 @@ pub enum Mode {
     ParcelPulled,
     OwnerFull,
     WithheldFull,
+    SlowLine,
+    UnfitLine,
 }
 
 impl Mode {
@@ -149,6 +154,8 @@ impl Mode {
         Mode::ParcelPulled,
         Mode::OwnerFull,
         Mode::WithheldFull,
+        Mode::SlowLine,
+        Mode::UnfitLine,
     ];
 }
 

@@ -13,7 +13,7 @@ pub(crate) use self::members::draw_place;
 use crate::queue::Queue;
 use crate::world::trace;
 use crate::{
-    Checked, Cut, Fate, FaultKind, MS, Micros, Plan, Ring, SECOND, Snared, World, log_uniform, pick,
+    Checked, Cut, Fate, FaultKind, Line, MS, Micros, Plan, Ring, SECOND, Snared, World, log_uniform, pick,
 };
 
 /// As in the real driver.
@@ -24,6 +24,7 @@ pub(crate) type Replay<'a> = &'a dyn Fn(u64) -> World;
 
 enum Undo {
     Cut(Cut),
+    BadLine(usize),
     Snares,
     Snared(Vec<Snared>),
     /// With when it began.
@@ -114,6 +115,7 @@ impl<'a> Faults<'a> {
                 trace!(world, "HEALED {cut:?}");
                 world.cuts.retain(|other| *other != cut);
             }
+            Undo::BadLine(m) => world.set_line(m, Line::Good),
             Undo::Snares => {
                 let messages = world.lift_snares();
                 self.later(Undo::Snared(messages));
@@ -154,6 +156,7 @@ impl<'a> Faults<'a> {
         world.totals.faults += 1;
         match kind {
             FaultKind::Cut | FaultKind::OneWayCut | FaultKind::PairCut => self.cut(kind, m),
+            FaultKind::BadLine => self.spoil_line(m),
             FaultKind::Snare => self.snare(m),
             FaultKind::Pause => {
                 world.pause(m);

@@ -8,7 +8,7 @@ use ringkeep_core::wire::ToOwner;
 
 use super::{Faults, Undo};
 use crate::world::trace;
-use crate::{Cut, FaultKind, pick};
+use crate::{Cut, FaultKind, Line, MS, SECOND, log_uniform, pick};
 
 impl Faults<'_> {
     pub(super) fn cut(&mut self, kind: FaultKind, m: usize) {
@@ -32,6 +32,20 @@ impl Faults<'_> {
             }
         };
         cuts.into_iter().for_each(|cut| self.add_cut(cut));
+    }
+
+    /// A verdict on a line takes ten seconds, so this lasts longer than other faults.
+    pub(super) fn spoil_line(&mut self, m: usize) {
+        let world = &mut self.ring.world;
+        let rng = &mut world.rng;
+        let lines = [
+            Line::Bloated(log_uniform(rng, 300 * MS, 4 * SECOND)),
+            Line::Lossy(pick(rng, &[0.1, 0.3, 0.5])),
+            Line::Throttled(log_uniform(rng, 1_000, 32_000)),
+        ];
+        let (line, end) = (pick(rng, &lines), world.now + rng.u64(SECOND..40 * SECOND));
+        world.set_line(m, line);
+        self.undos.push(end, Undo::BadLine(m));
     }
 
     pub(super) fn snare(&mut self, m: usize) {

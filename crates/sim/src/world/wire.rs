@@ -8,7 +8,7 @@ use crate::line::Way;
 use crate::machine::Input;
 use crate::network::serial_of;
 use crate::uplink::{DATAGRAM_OVERHEAD, GROUP_LEN, Lane, PAYLOAD_MAX, Shape};
-use crate::{Machine, Micros, seconds};
+use crate::{Line, Machine, Micros, seconds};
 
 pub(crate) struct Flight {
     source: usize,
@@ -100,6 +100,11 @@ impl World {
         } else {
             self.outbound.push((at, flight));
         }
+    }
+
+    pub fn set_line(&mut self, m: usize, line: Line) {
+        trace!(self, "{:?} LINE {line:?}", self.machines[m].id());
+        self.machines[m].line = line;
     }
 
     fn pass_line(&mut self, m: usize, way: Way, at: Micros, flight: &Flight) -> Option<Micros> {

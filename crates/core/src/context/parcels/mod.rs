@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 use super::Context;
 use super::links::backoff;
 use super::pace::RealTime;
-use crate::types::{Contact, Id, Mode, NodeKey, Peer, Sender, Time, secs};
+use crate::types::{Contact, Fitness, Id, Mode, NodeKey, Peer, Sender, Time, secs};
 use crate::wire::{Chains, Expiry, Label, Letter, Message, PIECES_MAX, Submit, ToParcels};
 
 /// A value of up to this many pieces is light. It goes down as many chains as come to that, which is quicker, and
@@ -94,7 +94,10 @@ impl Parcel {
             cx.parcels.0.entry(label).or_insert_with(|| Held::new(Contents::Whole(self.value.clone())));
         (held.contents, held.used_at) = (Contents::Whole(self.value.clone()), cx.now);
         let mut nodes = vec![me];
-        for peer in recipients {
+        // A slow line would hold up all that come after it in a chain.
+        let (good, slow): (Vec<_>, Vec<_>) =
+            recipients.iter().partition(|peer| peer.fitness() == Fitness::Good);
+        for peer in good.into_iter().chain(slow) {
             if peer.contact.key != me.key && held.reach(peer.contact.key) {
                 nodes.push(peer.contact);
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::rules::{Electorate, Votes};
-use crate::types::{Peer, Sender, Span, Stall, Time, Vote, kept, ms, secs};
+use crate::types::{Fitness, Peer, Sender, Span, Stall, Time, Vote, kept, ms, secs};
 use crate::wire::{Order, Route, ToElection};
 
 /// How often the owner is asked before it counts as silent. A quorum must find it so, which makes up for losses.
@@ -195,7 +195,8 @@ impl Doubt {
         let is_rival = |(seat, peer): &(u8, &Peer)| {
             env.ring.dead_since(peer.id()).is_none() && (present.has(*seat) || peer.id() != owner)
         };
-        let is_ill_suited = self.is_hollow || env.cx.me.intake.is_closed();
+        let is_ill_suited =
+            self.is_hollow || env.cx.me.intake.is_closed() || env.cx.me.fitness() != Fitness::Good;
         earlier.filter(is_rival).count() as u32 + if is_ill_suited { u32::from(roster.size()) } else { 0 }
     }
 }

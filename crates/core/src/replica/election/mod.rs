@@ -18,7 +18,7 @@ use crate::rules::{Electorate, Holding, Slot};
 use crate::types::{
     Contact, Id, Neighbourhood, Notice, Peer, Roster, RosterInfo, Sender, Span, Stall, Time, kept, ms, secs,
 };
-use crate::wire::{Order, Refusal, Reply, Route, ToElection, ToMember, ToOwner};
+use crate::wire::{Lag, Order, Refusal, Reply, Route, ToElection, ToMember, ToOwner};
 
 const SILENCE_MAX: Duration = BEAT_INTERVAL.saturating_mul(2);
 const ANNOUNCE_INTERVAL: Duration = secs(1);
@@ -103,7 +103,14 @@ impl Election {
 
     pub fn handle(&mut self, env: &mut Env, owner: &mut Owner, from: &Sender, message: ToElection) {
         match message {
-            ToElection::Beat { order, settled, knows, is_adrift, .. } => {
+            ToElection::Beat { order, settled, knows, is_adrift, lag, lags, .. } => {
+                env.line.note_figure(env.cx, from.id(), lags);
+                if let Some(lag) = lag {
+                    env.line.note_lag(env.cx, from.id(), order.tag, lag);
+                }
+                if lag == Some(Lag::Late) {
+                    owner.look_into_lag(env);
+                }
                 let Some(vote) = member::admit(env, &from.contact, order.span, order.ballot) else {
                     return;
                 };
@@ -116,7 +123,7 @@ impl Election {
                 env.send_synced(
                     env.disk.slots_barrier().max(env.disk.run_barrier()),
                     &from.contact,
-                    order.answer(Reply::Alive { vote, peer }),
+                    order.answer(Reply::Alive { vote, peer, lags: env.line.figure }),
                 );
             }
             ToElection::Probe { order, roster, canvass } => {

@@ -188,7 +188,10 @@ impl Owner {
             _ => {}
         }
         match reply {
-            Reply::Alive { vote, peer } => claim.handle_alive(env, from, tag, vote, peer),
+            Reply::Alive { vote, peer, lags } => {
+                env.line.note_figure(env.cx, from.id(), lags);
+                claim.handle_alive(env, from, tag, vote, peer)
+            }
             Reply::Promised { vote, seal_states, .. } => {
                 let first = claim.span.first;
                 if let Some(parts) = claim.handle_promise((from.boot, tag), vote, seal_states) {
@@ -286,6 +289,13 @@ impl Owner {
     pub fn note_pause(&mut self) {
         self.claims.values_mut().for_each(|claim| claim.beat.note_pause());
         self.stirred.extend(self.claims.keys());
+    }
+
+    /// Another owner has found this node late. Its own rounds will soon show whether it is, or everyone.
+    pub fn look_into_lag(&mut self, env: &mut Env) {
+        for claim in self.claims.values_mut().filter(|claim| claim.is_round_complete()) {
+            claim.beat.look_into_lag(env);
+        }
     }
 
     pub fn tidy(&mut self, env: &mut Env) {

@@ -17,10 +17,13 @@ use super::candidates::Candidates;
 use super::claim::{Claim, Follower};
 use super::requests::Requests;
 use super::state::phase::{Handover, Phase};
+use crate::placement::can_stand_in;
 use crate::replica::env::Env;
-use crate::types::{Id, Notice, Peer, kept, secs};
+use crate::types::{Fitness, Id, Notice, Peer, kept, secs};
 use crate::wire::ToElection;
 
+/// For the writes that are in flight when a handover begins.
+const DRAIN_TIME_MAX: Duration = secs(3);
 /// Before a member that has not taken over is asked again.
 const OFFER_GAP: Duration = secs(3);
 
@@ -51,7 +54,7 @@ impl Claim {
             // The survey goes out with the request for promises, and so costs no round trip of its own.
             let goes_on = self.pursue_promises(env) && self.pursue_catch_up(env);
             return if goes_on { Fate::GoesOn } else { Fate::GivenUp };
-        } else if !self.pursue_catch_up(env) {
+        } else if !self.pursue_catch_up(env) || self.must_step_down(env) {
             return Fate::GivenUp;
         } else if self.catch_up.is_done()
             && let Some(successors) = self.act(env, common)
@@ -92,6 +95,21 @@ impl Claim {
         None
     }
 
+    /// A line can be too bad for a handover. The members then elect another owner, as if this one had died.
+    fn must_step_down(&mut self, env: &mut Env) -> bool {
+        let could_stand_in =
+            |it: &Follower| can_stand_in(&it.peer) && env.ring.dead_since(it.peer.id()).is_none();
+        if env.cx.me.fitness() == Fitness::Good
+            || !self.roster.serving
+            || !self.followers.iter().any(could_stand_in)
+        {
+            self.bearings.step_down_at = None;
+            return false;
+        }
+        let at = *self.bearings.step_down_at.get_or_insert(env.cx.now + DRAIN_TIME_MAX);
+        matches!(self.phase, Phase::Leading) && env.cx.is_due(at)
+    }
+
     fn resign(&mut self, env: &mut Env) {
         let others = self.followers.iter().map(|follower| follower.peer.clone());
         let heirs: Vec<Peer> =
@@ -110,7 +128,7 @@ impl Claim {
             return false;
         }
         let (heir, patience) = (heir.peer.contact, heir.patience(env));
-        let give_up_at = env.cx.wake_after(patience);
+        let give_up_at = env.cx.wake_after(DRAIN_TIME_MAX.max(patience));
         self.enter(Phase::HandingOver(Handover { heir, resend_at: None, patience, give_up_at }));
         true
     }

@@ -6,10 +6,11 @@ use super::candidates::Candidates;
 use super::claim::{Claim, Follower};
 use super::plan::{Goals, Member, Situation, Volunteer};
 use super::state::sweeps::Pulling;
+use crate::placement;
 use crate::replica::env::Env;
 use crate::rules::succession::{self, count_hosts};
 use crate::types::{
-    Id, Intake, Neighbourhood, Peer, Roster, RosterInfo, hosts_min, is_excused, kept, majority, secs,
+    Fitness, Id, Intake, Neighbourhood, Peer, Roster, RosterInfo, hosts_min, is_excused, kept, majority, secs,
 };
 use crate::wire::Priority;
 
@@ -29,6 +30,16 @@ fn is_expected_back(env: &Env, peer: &Peer) -> bool {
 /// Whether so many members could lose two more, and still serve.
 fn can_wait(sound: usize, seats: usize) -> bool {
     sound >= majority(seats) + 2
+}
+
+/// Those that this node would rather see order the writes, the best first.
+fn heirs(me: &Peer, due: &[Peer]) -> Vec<Peer> {
+    let is_wanted = due.iter().any(|peer| peer.id() == me.id());
+    let will_do = |peer: &&Peer| !is_wanted || me.fitness() != Fitness::Good && placement::can_stand_in(peer);
+    let mut heirs: Vec<Peer> =
+        placement::orderer(due).into_iter().chain(due.iter().filter(will_do)).cloned().collect();
+    heirs.sort_by_key(|heir| heir.fitness() != Fitness::Good);
+    heirs
 }
 
 impl Follower {
@@ -150,12 +161,9 @@ impl Claim {
         let is_pending = |(member, follower): (&Member, &Follower)| {
             follower.is_missing(env) && !member.is_awaited && (!member.is_broken || can_replace)
         };
-        let may_offer = env.cx.me.intake.is_closed() || !members.iter().zip(&self.followers).any(is_pending);
-        let is_wanted = due.iter().any(|peer| env.cx.is_me(peer));
-        if self.roster.serving
-            && may_offer
-            && self.offer_to(env, &due[..if is_wanted { 1 } else { due.len() }])
-        {
+        let is_eager = env.cx.me.intake.is_closed() || env.cx.me.fitness() != Fitness::Good;
+        let may_offer = is_eager || !members.iter().zip(&self.followers).any(is_pending);
+        if self.roster.serving && may_offer && self.offer_to(env, &heirs(&env.cx.me, &due)) {
             return;
         }
         if !self.has_written(self.votes_of(|follower| follower.is_ready(env))) {
@@ -175,7 +183,11 @@ impl Claim {
         };
         match next_seats {
             Some(seats) => self.seal_with(env, seats, anchor, serving),
-            None => self.bearings.is_at_rest = is_whole && self.roster.serving && env.cx.is_me(&due[0]),
+            None => {
+                self.bearings.is_at_rest = is_whole
+                    && self.roster.serving
+                    && placement::orderer(&due).is_some_and(|it| env.cx.is_me(it))
+            }
         }
     }
 

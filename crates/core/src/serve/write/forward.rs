@@ -14,7 +14,8 @@ use crate::serve::agenda::Timed;
 use crate::serve::search::Search;
 use crate::serve::{Env, paths};
 use crate::types::{
-    Answer, Change, Failure, Id, Neighbourhood, Response, Sender, Time, Vote, Write, Written, kept, ms,
+    Answer, Change, Failure, Fitness, Id, Neighbourhood, Response, Sender, Time, Vote, Write, Written, kept,
+    ms,
 };
 use crate::wire::{Class, Command, Letter, Message, Outcome, Read, Report, Submit};
 
@@ -325,6 +326,7 @@ impl Forward {
         self.search.add_found(env, found);
         // The successor has just answered in person, and is most likely the owner.
         if let Some(successor) = found.as_ref().and_then(|around| around.successors.first())
+            && successor.fitness() == Fitness::Good
             && let State::Seeking { refuser: None, .. } = self.state
             && env.likely_route(self.id).is_none()
         {

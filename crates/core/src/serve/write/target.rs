@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::placement;
 use crate::serve::Env;
 use crate::serve::search::likely_members;
 use crate::types::{Ballot, Boot, Contact, Id, Peer, Sender, ms, secs};
@@ -33,7 +34,7 @@ impl Target {
     pub fn likely_owner(env: &Env, key: Id) -> Option<Target> {
         match env.likely_route(key) {
             Some(route) => Some(Target::owner_of(env, &route)),
-            None => likely_members(env, &env.ring.guess(env.cx, key)?).first().map(Target::of),
+            None => placement::orderer(&likely_members(env, &env.ring.guess(env.cx, key)?)).map(Target::of),
         }
     }
 

@@ -19,7 +19,7 @@ pub struct Handover {
     pub heir: Contact,
     /// `None` until the heir has been asked.
     pub resend_at: Option<Time>,
-    /// For the writes in flight, and then again for the heir.
+    /// How long the heir has, once it is asked.
     pub patience: Duration,
     pub give_up_at: Time,
 }

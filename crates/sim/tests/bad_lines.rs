@@ -1,0 +1,123 @@
+//! One member's line turns slow, lossy or throttled, and the node stays alive.
+
+use ringkeep_core::{Fitness, Mode};
+use ringkeep_sim::{Checked, Cut, Latency, Line, MS, Micros, Ring, SECOND, Settings, Stream};
+
+const NODES: usize = 12;
+
+/// Machine 0's line is the one that goes bad. The others put to its keys.
+fn ring_and_puts(seed: u64) -> Checked<(Ring, Stream)> {
+    let (latency, uplink_mbit_s) = (Latency::Wan, Some(10.0));
+    let settings =
+        Settings { replicas: 7, table_capacity: 100, latency, uplink_mbit_s, ..Settings::default() };
+    let mut ring = Ring::formed(seed, settings, 0..NODES)?;
+    ring.run_for(60 * SECOND)?;
+    ring.settle()?;
+    ring.world.noise.loss = 0.005;
+    let (entries, keys): (Vec<usize>, Vec<String>) =
+        ((1..NODES).collect(), ring.keys_of(0).take(200).collect());
+    Ok((ring, Stream::of_puts(&entries, &keys, 100 * MS)))
+}
+
+fn verdict(ring: &mut Ring) -> Fitness {
+    ring.world.machines[0].status().unwrap().me.fitness()
+}
+
+#[test]
+fn writes_go_round_an_owner_behind_a_long_queue_within_fifteen_seconds() -> Checked {
+    for seed in 0..3 {
+        let (mut ring, puts) = ring_and_puts(seed)?;
+        ring.world.set_line(0, Line::Bloated(2 * SECOND));
+        ring.stream(&puts, 15 * SECOND)?;
+        let tags = ring.stream(&puts, 30 * SECOND)?;
+        let waits = ring.waits(&tags)?;
+        assert!(waits.percentile(99) < SECOND && waits.longest() < 4 * SECOND, "seed {seed}");
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lossy_or_throttled_line_is_spared_without_flapping_and_takes_its_work_back_when_it_is_well() -> Checked {
+    for line in [Line::Lossy(0.3), Line::Throttled(16_000)] {
+        let (mut ring, puts) = ring_and_puts(1)?;
+        ring.pad_values(1_000);
+        ring.world.set_line(0, line);
+        ring.stream(&puts, 45 * SECOND)?;
+        let mut tags = Vec::new();
+        for _ in 0..100 {
+            tags.extend(ring.stream(&puts, SECOND)?);
+            assert_eq!(verdict(&mut ring), Fitness::Slow, "{line:?}");
+        }
+        let waits = ring.waits(&tags)?;
+        assert!(waits.percentile(99) < SECOND && waits.longest() < 4 * SECOND, "{line:?}");
+        ring.stop_faults();
+        ring.settle()?;
+        assert_eq!(verdict(&mut ring), Fitness::Good, "{line:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_line_that_stays_slow_keeps_only_its_own_range() -> Checked {
+    let mut ring = Ring::formed(1, Settings { replicas: 7, ..Settings::default() }, 0..NODES)?;
+    ring.fill(100)?;
+    let seats = |ring: &mut Ring| ring.world.machines[0].status().unwrap().ranges.len();
+    ring.world.set_line(0, Line::Bloated(SECOND));
+    ring.run_for(280 * SECOND)?;
+    assert_eq!(seats(&mut ring), 7);
+    ring.run_for(60 * SECOND)?;
+    assert_eq!((seats(&mut ring), verdict(&mut ring)), (1, Fitness::Unfit));
+    ring.finish()
+}
+
+#[test]
+fn nobody_is_blamed_when_all_lines_are_alike() -> Checked {
+    for line in [Line::Good, Line::Bloated(400 * MS), Line::Lossy(0.15)] {
+        let (mut ring, _) = ring_and_puts(1)?;
+        (0..NODES).for_each(|m| ring.world.set_line(m, line));
+        ring.run_for(120 * SECOND)?;
+        assert!(!ring.world.totals().modes.has(Mode::SlowLine), "{line:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_pause_or_a_cut_between_two_nodes_is_no_bad_line() -> Checked {
+    let (mut ring, puts) = ring_and_puts(1)?;
+    ring.world.pause(0);
+    ring.run_for(4 * SECOND)?;
+    ring.world.resume(0);
+    ring.stream(&puts, 20 * SECOND)?;
+    ring.world.cuts.push(Cut::Pair(0, 1));
+    ring.stream(&puts, 60 * SECOND)?;
+    assert!(!ring.world.totals().modes.has(Mode::SlowLine));
+    ring.finish()
+}
+
+/// Prints how puts to the node's keys fare from 15 s after its line has gone bad.
+#[test]
+#[ignore = "prints figures"]
+fn figures() -> Checked {
+    let bloated = [300 * MS, 600 * MS, 2 * SECOND].map(|wait| (Line::Bloated(wait), 1_000));
+    let lossy = [0.1, 0.2, 0.3, 0.5].map(|share| (Line::Lossy(share), 1_000));
+    let throttled = [1_000, 40_000].map(|len_max| (Line::Throttled(16_000), len_max));
+    for (line, len_max) in [&bloated[..], &lossy, &throttled].concat() {
+        let (mut tails, mut failed, mut sent) = (Vec::new(), 0, 0);
+        for seed in 0..10 {
+            let (mut ring, mut puts) = ring_and_puts(seed)?;
+            puts.gap = if len_max > 1_000 { SECOND / 3 } else { puts.gap };
+            ring.pad_values(len_max);
+            ring.world.set_line(0, line);
+            ring.stream(&puts, 15 * SECOND)?;
+            let tags = ring.stream(&puts, 120 * SECOND)?;
+            let waits = ring.waits(&tags)?;
+            tails.push(waits.percentile(99).min(10 * SECOND) / MS);
+            (failed, sent) =
+                (failed + waits.0.iter().filter(|it| **it == Micros::MAX).count(), sent + tags.len());
+        }
+        tails.sort_unstable();
+        println!("{line:?}, values of up to {len_max} bytes: p99 {tails:?} ms, {failed} of {sent} failed");
+    }
+    Ok(())
+}
