@@ -323,6 +323,10 @@ pub fn problems(status: &core::Status) -> Vec<String> {
             2 * newer > status.successors.len(),
             "This node is out of date: most of its neighbours run a later Ringkeep. Upgrade it when you can.",
         ),
+        (
+            status.me.fitness() != core::Fitness::Good,
+            "This node has lately answered much later than its fellows, so they do part of its work. See what fills or throttles its line.",
+        ),
         (status.disk_stalled, "The disk has stopped answering. Check it."),
         (status.has_set_aside, "A recovery set some of this node's records aside. Tell the ring's operator."),
     ]
