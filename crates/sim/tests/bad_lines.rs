@@ -59,6 +59,20 @@ fn a_lossy_or_throttled_line_is_spared_without_flapping_and_takes_its_work_back_
 }
 
 #[test]
+fn writes_that_arrive_long_after_their_time_do_not_keep_a_line_on_probation() -> Checked {
+    let (mut ring, puts) = ring_and_puts(1)?;
+    ring.world.set_line(0, Line::Bloated(SECOND));
+    ring.stream(&puts, 20 * SECOND)?;
+    ring.world.noise.long_delay = 0.2;
+    ring.stream(&puts, 10 * SECOND)?;
+    assert_eq!(verdict(&mut ring), Fitness::Slow);
+    ring.stop_faults();
+    ring.run_for(20 * SECOND)?;
+    assert_eq!(verdict(&mut ring), Fitness::Good);
+    ring.finish()
+}
+
+#[test]
 fn a_line_that_stays_slow_keeps_only_its_own_range() -> Checked {
     let mut ring = Ring::formed(1, Settings { replicas: 7, ..Settings::default() }, 0..NODES)?;
     ring.fill(100)?;

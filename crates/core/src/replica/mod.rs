@@ -82,9 +82,6 @@ impl Replica {
                 env.send_synced(env.disk.run_barrier(), &from.contact, ToOwner::Volunteer(env.cx.me.clone()));
             }
             Message::Member(message) => {
-                if matches!(message, ToMember::Accept(_)) {
-                    env.line.note_write(env.cx.now);
-                }
                 if let ToMember::Installed { roster, .. } = &message
                     && roster.seat_of(env.cx.me.id()).is_some()
                 {
