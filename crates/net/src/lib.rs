@@ -11,7 +11,7 @@ mod session;
 mod transport;
 mod wire;
 
-pub use emulation::{DELAY_LINE_ENV, DelayLine, EMULATE_ENV, Emulation, Ports, RegionBy, Wan};
+pub use emulation::{BadLine, DELAY_LINE_ENV, DelayLine, EMULATE_ENV, Emulation, Ports, RegionBy, Wan};
 pub use keys::{
     Acquaintance, Authority, AuthorityId, Candidate, Decree, Identity, Invitation, InvitationId,
     KeyFileError, Notice, Refusal, RingId, Subject, Terms, Unauthorized,

@@ -1,5 +1,6 @@
 //! The scenarios. Each is a script of faults; [`Trial::conclude`] then holds its record to every promise.
 
+mod bad_lines;
 mod bare_majorities;
 mod cuts;
 mod disks;
@@ -84,6 +85,9 @@ pub const ALL: &[Scenario] = &[
     full("cut-shown-everywhere", 3, cuts::shown_everywhere, "a range loses its quorum, and every node says so").short(),
     full("cut-one-way", 5, cuts::one_way, "a node is deaf, then mute; then half the ring is").short(),
     full("cut-neighbours", 5, cuts::neighbours, "two neighbours lose each other, and nothing flaps").short(),
+    full("line-bloated", 7, bad_lines::bloated, "an owner's line gets a queue of 2 s"),
+    full("line-lossy", 7, bad_lines::lossy, "an owner's line loses a fifth, and delays the rest").short(),
+    full("line-throttled", 7, bad_lines::throttled, "an owner's line is held to 128 kbit/s"),
     full("disk-forgets-write", 3, disks::forgets_write, "an acknowledger's old disk returns; the other is cut off").short(),
     full("disk-many-blank", 7, power::many_blank_disks, "empty and damaged disks make a majority with laggards").short(),
     full("disk-old-beside-blank", 3, bare_majorities::old_beside_blank, "one acknowledger returns empty, and the other on an old disk").short(),

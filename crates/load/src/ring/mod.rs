@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rand::seq::IndexedRandom;
+pub use ringkeep_net::{BadLine, Emulation, Wan};
 use ringkeep_net::{DELAY_LINE_ENV, DelayLine, EMULATE_ENV, Ports};
-pub use ringkeep_net::{Emulation, Wan};
 
 use crate::links::{Conditions, Links};
 use crate::priority::urgently;

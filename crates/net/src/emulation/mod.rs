@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 use line::Inlet;
 pub use line::{DELAY_LINE_ENV, DelayLine, unlabel};
 use parking_lot::{Mutex, MutexGuard};
-pub use plan::{EMULATE_ENV, Emulation, Ports, RegionBy};
+pub use plan::{BadLine, EMULATE_ENV, Emulation, Ports, RegionBy};
 use ringkeep_wan::Queue;
 pub use ringkeep_wan::Wan;
 use tokio::sync::Notify;
@@ -62,13 +62,15 @@ impl State {
 
     fn one_way(&self, from: SocketAddr, to: SocketAddr) -> Duration {
         let plan = &self.plan;
-        let slow = if plan.is_slow(from) { plan.slow_ms } else { 0.0 };
+        let slow =
+            if plan.is_slow(from) { plan.slow_ms } else { 0.0 } + f64::from(plan.line_of(from).delay_ms);
         let across = |wan: &Wan| wan.one_way(plan.region_of(from), plan.region_of(to), fastrand::f64());
         Duration::from_secs_f64(slow / 1000.0) + plan.wan.as_ref().map_or(Duration::ZERO, across)
     }
 
-    fn is_lost(&self) -> bool {
-        self.plan.wan.as_ref().is_some_and(|wan| wan.loses(fastrand::f64()))
+    fn is_lost(&self, from: SocketAddr) -> bool {
+        fastrand::u8(..100) < self.plan.line_of(from).loss_percent
+            || self.plan.wan.as_ref().is_some_and(|wan| wan.loses(fastrand::f64()))
     }
 
     /// When the last of these bytes has left the node.
@@ -120,7 +122,7 @@ impl Emulator {
             return false;
         }
         let due = state.occupy_uplink(from, datagram.len(), now) + state.one_way(from, to);
-        if state.is_lost() || state.delayed.len() >= DELAYED_MAX {
+        if state.is_lost(from) || state.delayed.len() >= DELAYED_MAX {
             return false;
         }
         if due > now && !self.line.as_ref().is_some_and(|line| line.post(from, to, due - now, datagram)) {

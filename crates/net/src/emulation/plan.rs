@@ -26,8 +26,21 @@ pub struct Emulation {
     pub cut_pair_percent: f64,
     /// One-way blocks, from the first peer ports to the second.
     pub blocked: Vec<(Ports, Ports)>,
+    /// By peer port.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub bad_lines: BTreeMap<u16, BadLine>,
     /// Whether to follow changes to the file, which then take up to 100 ms.
     pub watch: bool,
+}
+
+/// What befalls all that one node sends, beyond what the network does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BadLine {
+    pub delay_ms: u16,
+    pub loss_percent: u8,
+    /// In place of its uplink, unless zero.
+    pub kbit_s: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,7 +107,14 @@ impl Emulation {
 
     /// In Mbit/s. Zero means no cap.
     pub fn uplink_of(&self, addr: SocketAddr) -> f64 {
-        self.wan.as_ref().map_or(0.0, |wan| wan.uplink(draw(3, &[addr])))
+        match self.line_of(addr).kbit_s {
+            0 => self.wan.as_ref().map_or(0.0, |wan| wan.uplink(draw(3, &[addr]))),
+            kbit_s => f64::from(kbit_s) / 1000.0,
+        }
+    }
+
+    pub fn line_of(&self, addr: SocketAddr) -> BadLine {
+        self.bad_lines.get(&addr.port()).copied().unwrap_or_default()
     }
 
     pub fn is_slow(&self, addr: SocketAddr) -> bool {

@@ -1,0 +1,60 @@
+//! One node's line turns bad, and the node stays alive.
+
+use anyhow::{Result, ensure};
+use ringkeep_load::ring::BadLine;
+use ringkeep_load::{Record, clock};
+
+use crate::audit::Service;
+use crate::survey::{id_of_key, is_within};
+use crate::trial::Trial;
+
+const SECONDS_TO_GO_ROUND: u64 = 15;
+const P99_MICROS_MAX: u32 = 1_000_000;
+
+pub fn bloated(trial: &mut Trial) -> Result<()> {
+    go_round(trial, BadLine { delay_ms: 2000, ..BadLine::default() })
+}
+
+pub fn lossy(trial: &mut Trial) -> Result<()> {
+    go_round(trial, BadLine { delay_ms: 400, loss_percent: 20, ..BadLine::default() })
+}
+
+pub fn throttled(trial: &mut Trial) -> Result<()> {
+    go_round(trial, BadLine { kbit_s: 128, ..BadLine::default() })
+}
+
+/// Writes to the node's keys, through any other node, must soon be quick again.
+fn go_round(trial: &mut Trial, line: BadLine) -> Result<()> {
+    trial.set_network(40.0, 0.0)?;
+    trial.begin(9)?;
+    let node = trial.ring_order_from_longest()?[0];
+    let ((start, end), port) = (trial.range_of(node)?, trial.spec(node).peer.port());
+    trial.expect(Service::Honest);
+    trial.fault(format!("give node {node} a {line:?}"));
+    trial.ring.emulate(|emulation| emulation.bad_lines = [(port, line)].into())?;
+    trial.run_for(SECONDS_TO_GO_ROUND);
+
+    trial.expect_available_except_through(&[node]);
+    let began = clock::now();
+    trial.run_for(trial.scaled(15, 45));
+    let measured = began..clock::now();
+    trial.fault("mend the line");
+    trial.ring.emulate(|emulation| emulation.bad_lines.clear())?;
+    trial.run_for(15);
+    trial.await_healed()?;
+    trial.run_for(5);
+    trial.stop_traffic();
+
+    let (dataset, entry) = (trial.history.dataset, trial.port(node));
+    let counts = |record: &&Record| {
+        let is_its_key = is_within(&id_of_key(&dataset.name(record.key)), &start, &end);
+        is_its_key && !record.is_get() && record.entry != entry && measured.contains(&record.sent)
+    };
+    let mut waits: Vec<u32> = trial.history.records.iter().filter(counts).map(|record| record.took).collect();
+    waits.sort_unstable();
+    ensure!(!waits.is_empty(), "nothing was written to the node's keys");
+    let p99 = waits[waits.len() * 99 / 100];
+    trial.note(format!("{} writes to its keys, p99 {} ms", waits.len(), p99 / 1000));
+    ensure!(p99 <= P99_MICROS_MAX, "writes to the node's keys have a p99 of {} ms", p99 / 1000);
+    Ok(())
+}
