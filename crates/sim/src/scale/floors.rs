@@ -24,6 +24,8 @@ struct Floors {
     /// The median and the 99th percentile.
     get_ms: [u32; 2],
     write_ms: [u32; 2],
+    /// If the member with the shortest mean wait ordered them.
+    best_ordered_write_ms: [u32; 2],
     /// Of the busiest node, against the mean.
     seats: f32,
     ids_held: f32,
@@ -88,7 +90,8 @@ fn copies(ring: &[Peer], at: usize, place: Place) -> usize {
 fn floors(wan: &Arc<Wan>, count: usize, place: Place) -> Floors {
     let mut rng = fastrand::Rng::with_seed(1);
     let ring = ring(wan, count, &mut rng);
-    let (mut gets, mut writes, mut rosters) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut gets, mut writes, mut best_writes, mut rosters) =
+        (Vec::new(), Vec::new(), Vec::new(), Vec::new());
     let mut loads = rustc_hash::FxHashMap::<_, (f32, f32)>::default();
     let trip = |from: usize, to: usize| wan.round_trip_ms[from][to] + wan.jitter_ms / 2.0;
     for first in 1..=count {
@@ -103,13 +106,18 @@ fn floors(wan: &Arc<Wan>, count: usize, place: Place) -> Floors {
             let mut waits: Vec<f64> = (0..REPLICAS).map(wait).collect();
             *waits.select_nth_unstable_by(QUORUM - 1, f64::total_cmp).1
         };
+        let write = |entry: usize, owner: usize| {
+            let onward = |seat| if seat == owner { 0.0 } else { trip(places[owner], places[seat]) };
+            (trip(entry, places[owner]) + quorum(&|seat| onward(seat) + trip(entry, places[seat]))) / 2.0
+        };
+        let mean = |owner: &usize| {
+            wan.share.iter().enumerate().map(|(entry, share)| share * write(entry, *owner)).sum::<f64>()
+        };
+        let best = (0..REPLICAS).min_by(|a, b| mean(a).total_cmp(&mean(b))).unwrap_or(0);
         for entry in std::iter::repeat_with(|| wan.region(rng.f64())).take(10) {
-            let onward = |seat| if seat == 0 { 0.0 } else { trip(places[0], places[seat]) };
             gets.push(quorum(&|seat| trip(entry, places[seat])) as u32);
-            writes.push(
-                (trip(entry, places[0]) + quorum(&|seat| onward(seat) + trip(entry, places[seat]))) as u32
-                    / 2,
-            );
+            writes.push(write(entry, 0) as u32);
+            best_writes.push(write(entry, best) as u32);
         }
         rosters.push(places);
     }
@@ -131,6 +139,7 @@ fn floors(wan: &Arc<Wan>, count: usize, place: Place) -> Floors {
     Floors {
         get_ms: percentiles(gets),
         write_ms: percentiles(writes),
+        best_ordered_write_ms: percentiles(best_writes),
         seats: most(|load| load.0),
         ids_held: most(|load| load.1),
         copies: moves.iter().sum::<usize>() as f32 / moves.len() as f32,
