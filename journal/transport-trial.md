@@ -44,6 +44,9 @@ which is flows again, on top of a library. quinn also gives a controller only ro
 
 The trial favours flows in two ways. The core's timeouts for long values grew up with them. And the controller for quinn got one round of tuning, where flows have had many.
 
+With flows and a downlink of only 10 Mbit/s, the handoff took 56.8 s with a longest wait of 0.9 s. Among 48 such nodes at the target's rate, the slowest put of 64 KiB took 0.48 and 0.57 s
+in two runs. The slowest of 1 MiB took 5.9 and 4.5 s against a target of 5, and none failed. The likely cause is chains that meet at one downlink; that was not shown.
+
 ## Mending flows
 
 These figures are from the model network in `flow/tests`, which now has PIE, CoDel and a CUBIC upload.

@@ -7,6 +7,7 @@ use ringkeep_load::{Record, clock};
 use crate::audit::Service;
 use crate::survey::{id_of_key, is_within};
 use crate::trial::Trial;
+use crate::wire::exchange;
 
 const SECONDS_TO_GO_ROUND: u64 = 15;
 const P99_MICROS_MAX: u32 = 1_000_000;
@@ -21,6 +22,22 @@ pub fn lossy(trial: &mut Trial) -> Result<()> {
 
 pub fn throttled(trial: &mut Trial) -> Result<()> {
     go_round(trial, BadLine { kbit_s: 128, ..BadLine::default() })
+}
+
+/// The line loses nothing, so it is no reason to fail a request.
+pub fn reordering(trial: &mut Trial) -> Result<()> {
+    trial.set_network(40.0, 10.0)?;
+    trial.begin(9)?;
+    let (addr, port) = (trial.spec(0).endpoint.http, trial.spec(0).peer.port());
+    let line = BadLine { late_percent: 30, late_ms: 40, ..BadLine::default() };
+    trial.note(format!("give node 0 a {line:?}"));
+    trial.ring.emulate(|emulation| emulation.bad_lines = [(port, line)].into())?;
+    for (method, len) in [("PUT", 1 << 20), ("DELETE", 0)].repeat(8) {
+        let value: Vec<u8> = rand::random_iter().take(len).collect();
+        let (status, body) = exchange(addr, method, "long", &value)?;
+        ensure!(status < 300, "{method} of a long value: {status} {body}");
+    }
+    Ok(())
 }
 
 /// Writes to the node's keys, through any other node, must soon be quick again.

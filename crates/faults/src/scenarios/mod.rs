@@ -87,6 +87,7 @@ pub const ALL: &[Scenario] = &[
     full("cut-neighbours", 5, cuts::neighbours, "two neighbours lose each other, and nothing flaps").short(),
     full("line-bloated", 7, bad_lines::bloated, "an owner's line gets a queue of 2 s"),
     full("line-lossy", 7, bad_lines::lossy, "an owner's line loses a fifth, and delays the rest").short(),
+    full("line-reordering", 7, bad_lines::reordering, "long values go through a line that delivers 30% of its packets late").short(),
     full("line-throttled", 7, bad_lines::throttled, "an owner's line is held to 128 kbit/s"),
     full("disk-forgets-write", 3, disks::forgets_write, "an acknowledger's old disk returns; the other is cut off").short(),
     full("disk-many-blank", 7, power::many_blank_disks, "empty and damaged disks make a majority with laggards").short(),

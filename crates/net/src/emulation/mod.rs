@@ -62,8 +62,10 @@ impl State {
 
     fn one_way(&self, from: SocketAddr, to: SocketAddr) -> Duration {
         let plan = &self.plan;
+        let line = plan.line_of(from);
+        let late = if fastrand::u8(..100) < line.late_percent { line.late_ms } else { 0 };
         let slow =
-            if plan.is_slow(from) { plan.slow_ms } else { 0.0 } + f64::from(plan.line_of(from).delay_ms);
+            if plan.is_slow(from) { plan.slow_ms } else { 0.0 } + f64::from(line.delay_ms) + f64::from(late);
         let across = |wan: &Wan| wan.one_way(plan.region_of(from), plan.region_of(to), fastrand::f64());
         Duration::from_secs_f64(slow / 1000.0) + plan.wan.as_ref().map_or(Duration::ZERO, across)
     }

@@ -41,6 +41,9 @@ pub struct BadLine {
     pub loss_percent: u8,
     /// In place of its uplink, unless zero.
     pub kbit_s: u32,
+    /// The share that are overtaken, as they come `late_ms` later.
+    pub late_percent: u8,
+    pub late_ms: u16,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
