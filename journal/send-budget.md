@@ -41,6 +41,9 @@ Wrong guesses on the way:
 - **A ping that a later one passes is lost.** While a queue drains, pings sent far apart arrive together. Its late answer went on to the ring as if it were the ring's.
 - **Any queue is a reason to slow down.** A stall of the processor, or the household's upload, looks just like a line that has shrunk to what the node is sending. A quiet
   node would be held to its own 9 KB/s. So a node that sends under 32 KB/s never cuts.
+- **A limit is worth keeping for a minute.** One seed in 15,000 then refused a burst of long puts just after a throttle had ended. A quiet node learns nothing new, so it now forgets.
+- **A quiet node need hardly ping.** Pings are 2.6% of a loaded node's messages, so I tried one every 5 s while it sends a trickle. Its neighbours' usual round trips were then stale
+  when a flood came, the queue passed for distance, and a line of 0.5 Mbit/s stayed at 516 ms. Not kept.
 
 At first heartbeats and ballots shared one queue that never yielded. One seed in 5,000 then never mended its ring: ranges with no quorum filled a slow line with probes, and
 the node's pongs waited behind them until it was held dead. What is urgent can flood too, so now every kind takes turns. With strict priority, a member that is always full would also pass on no news. Deadline order shares a full line

@@ -17,6 +17,8 @@ const HEADROOM: f64 = 3.0;
 /// In this much time at full use, the rate grows to twice the limit that was found, and ever faster after that.
 const REGROWTH: f64 = 3.0;
 const LIMIT_LIFE: Duration = secs(60);
+/// A node that sends too little to ping for this long would never find out that its line has mended.
+const QUIET: Duration = secs(1);
 const QUEUE_MAX: Duration = ms(50);
 /// How many rounds a ping may lose, at both ends, where processors are short.
 const ROUNDS_A_PING: u32 = 8;
@@ -108,7 +110,8 @@ impl Default for Gauge {
 impl Gauge {
     /// By time alone, as a node that has nobody to ping gets no samples.
     pub fn forget_old_limit(&mut self, now: Time) {
-        if self.limit.take_if(|limit| now - limit.found_at > LIMIT_LIFE).is_some() {
+        let is_quiet = now - self.last_ping.0 > QUIET;
+        if self.limit.take_if(|limit| now - limit.found_at > LIMIT_LIFE || is_quiet).is_some() {
             self.rate = self.rate.max(RATE_FIRST);
         }
     }

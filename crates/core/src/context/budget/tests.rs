@@ -196,3 +196,12 @@ fn a_write_that_waits_here_has_less_time_left_and_is_not_sent_without_any() {
     budget.spend(&mut outbox, true);
     assert_eq!(outbox[&(to, false)], [submit(900)]);
 }
+
+#[test]
+fn a_node_that_falls_quiet_forgets_its_limit() {
+    let mut line = Line::new(0.5, ms(500));
+    line.offer(1e6, secs(10));
+    assert!(line.budget.rate() < 100_000);
+    line.offer(5_000.0, secs(3));
+    assert_eq!(line.budget.rate(), gauge::RATE_FIRST as u64);
+}
