@@ -59,6 +59,18 @@ fn a_lossy_or_throttled_line_is_spared_without_flapping_and_takes_its_work_back_
 }
 
 #[test]
+fn a_line_that_loses_a_tenth_fails_no_write() -> Checked {
+    for seed in 3..9 {
+        let (mut ring, puts) = ring_and_puts(seed)?;
+        ring.pad_values(1_000);
+        ring.world.set_line(0, Line::Lossy(0.1));
+        let tags = ring.stream(&puts, 60 * SECOND)?;
+        assert!(ring.waits(&tags)?.longest() < 4 * SECOND, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
 fn writes_that_arrive_long_after_their_time_do_not_keep_a_line_on_probation() -> Checked {
     let (mut ring, puts) = ring_and_puts(1)?;
     ring.world.set_line(0, Line::Bloated(SECOND));

@@ -13,7 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::context::Context;
 use crate::replica::disk::Slots;
 use crate::ring::Overlay;
-use crate::types::{Fitness, Id, Mode, Notice, Span, Time, secs};
+use crate::types::{Fitness, Id, Mode, Notice, Peer, Span, Time, ms, secs};
 use crate::wire::Lag;
 
 /// Two or three rounds of beats, and many more while they lag.
@@ -30,6 +30,9 @@ const FEW_FELLOWS: u32 = 3;
 const SPREAD_MIN: Duration = secs(3);
 /// Figures are in this many parts of a lag.
 const PARTS: u32 = 16;
+/// Bytes a second, and half of the slowest line that is expected to do an owner's work.
+const CHOKED_RATE: u64 = 64_000;
+const CHOKE_GAP: Duration = ms(500);
 /// A whole round of beats.
 const PROBATION_WHEN_IDLE: Duration = secs(6);
 const PROBATION_MIN: Duration = secs(300);
@@ -68,6 +71,7 @@ pub(crate) struct LineJudge {
     changed_at: Option<Time>,
     troubled_at: Time,
     written_at: Time,
+    choked_at: Time,
     /// A line may be well only because it is spared. So while writes come it waits, and twice as long after a relapse.
     probation: Duration,
 }
@@ -84,6 +88,15 @@ impl LineJudge {
             self.lags.truncate(LAGS_MAX - 1);
             let weight = if lag == Lag::Late { LATE_WEIGHT } else { 1 };
             self.lags.push_front(Sample { fellow, tag, at: cx.now, weight });
+        }
+    }
+
+    /// The uplink has no room for a write. Heartbeats go ahead of writes, and may show nothing of that.
+    pub fn note_refusal(&mut self, cx: &mut Context, members: &[Peer]) {
+        if cx.budget.rate() < CHOKED_RATE && cx.now - self.choked_at >= CHOKE_GAP {
+            self.choked_at = cx.now;
+            let [tag, _for_repeats] = [(); 2].map(|()| cx.next_serial());
+            members.iter().for_each(|member| self.note_lag(cx, member.id(), tag, Lag::Late));
         }
     }
 

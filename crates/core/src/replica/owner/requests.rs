@@ -118,6 +118,9 @@ impl Requests {
         };
         if let Some(wait) = self.busy_for(env) {
             env.cx.modes.note(Mode::OwnerFull);
+            if env.cx.budget.wait(Class::Write) > UPLINK_WAIT_MAX {
+                env.line.note_refusal(env.cx, &claim.roster.seats);
+            }
             let (Client { sender, serial }, wait_ms) = (job.client, wait.as_millis() as u32);
             // Release 0.2.0 ignores this for a write, and sends it again. That copy is refused outright.
             self.sessions.finish(sender.boot, serial, &Outcome::Refused(None));
