@@ -75,7 +75,7 @@ ringkeep-sim scale --nodes 3200 --hosts 32 --cores 2 --records 3200 --rate 100 -
 | Also one that is too small for how close the successors lie (dropped) | 47 s |
 
 The hosts are still over 90% busy for about 35 s. The first 20 s go to broadcasts and their acknowledgements, and tables shrink at first,
-probably by false deaths. A short record for a node that has only come back would be the next thing to try.
+probably by false deaths. A short record for a node that has only come back [came next](cheap-absence.md).
 
 ## Splitting the overlay
 

@@ -101,8 +101,7 @@ impl Reach {
             true => (SAMPLES_WHEN_CUT_OFF, TICK),
             false => (SAMPLES, ROUND_MIN),
         };
-        // In real time: on a slowed clock, a region's nodes would come back one by one, each with its own broadcast.
-        poll.due = cx.pace.paced(cx.pace.real_now() + least_gap.max(cx.links.stranger_timeout() + lag));
+        poll.due = cx.now + least_gap.max(cx.links.stranger_timeout() + lag);
         for _ in 0..count {
             match view.table.random(&mut cx.rng).filter(|peer| !cx.is_me(peer)) {
                 Some(peer) => {

@@ -181,7 +181,6 @@ impl Net {
     pub fn with(&mut self, index: usize, act: impl FnOnce(&mut Overlay, &mut Context)) {
         let node = &mut self.nodes[index];
         node.cx.now = self.now;
-        node.cx.pace.advance(self.now);
         act(&mut node.overlay, &mut node.cx);
         while let Some(event) = node.overlay.poll_event() {
             match event {
