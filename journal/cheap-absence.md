@@ -67,6 +67,8 @@ first and drop nothing for the second.
   table, it sent news to them for ever, and delivered it at the healing. Live nodes left the tables.
 - **A cut-off node that ignored deaths** stayed cut off after the rest of its side had given up and moved on, and its stale table spread.
   Only its own verdicts are held back now.
+- **Neighbours by the length of a node's own list.** One node took itself for the neighbour of a busy one that took it for a stranger, got no answer, and
+  announced its death. Both now go by the ring's mean gap, and a node answers twice as far as it judges.
 - **An old fault.** When a head's helper was dead, the retry went to the head itself, which had seen the news. A whole sixteenth then missed a datagram's worth.
 
 ## Failures that cost more than successes
@@ -76,7 +78,7 @@ first and drop nothing for the second.
 | Look up one hot key | 1,300 to 1,600 bytes from its owner for each | Under 130 with headers, if the asker's table was right |
 | Meet a dead end | Up to 25 tries in 5 s | 7 |
 | Look up more than the uplink carries | No bound. Each late hop went on five times and started a probe, and rings of eight with no table never recovered from 4 s of it. | A window that follows the uplink's rate; shared answers; no probe of a node that has just answered |
-| Miss one node | Each pinged it every 125 to 400 ms, then had four more do so, and any could announce its death | Pings thin out, only its successors witness, and strangers get an eighth of its uplink. With 2,000 asking for 10 s it sends 119 KB/s, and nobody takes it for dead. |
+| Miss one node | Each pinged it every 125 to 400 ms, then had four more do so, and any could announce its death | Pings thin out, only its successors witness, and strangers get an eighth of its uplink. With 2,000 asking for 10 s it sends about 150 KB/s, and nobody takes it for dead. |
 | Miss a region | Each pinged every dead member of its rosters every 700 ms | Every 5.6 s |
 | Pull from, or spread through, a node whose uplink is full | It queued the answers | It ignores pulls and declines to forward |
 

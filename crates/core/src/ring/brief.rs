@@ -60,8 +60,7 @@ impl Brief {
 
 /// Shortens news that this node has yet to take in, so that its own table stands for everyone's.
 pub(super) fn shorten(view: &View, news: &News) -> News {
-    let is_told_early =
-        |peer: &Peer| view.chord.is_close(peer.id()) && view.table.get(peer.id()) == Some(peer);
+    let is_told_early = |peer: &Peer| view.is_neighbour(peer.id()) && view.table.get(peer.id()) == Some(peer);
     let brief = Brief::of(news);
     match news {
         News::Alive(peer) if is_told_early(peer) => news.clone(),

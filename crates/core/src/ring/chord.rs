@@ -17,7 +17,6 @@ use crate::wire::ring::{OverlayMessage, Stabilize, State};
 
 /// So many successors are listed without gaps.
 pub(super) const UNBROKEN: usize = 8;
-const CLOSE_LISTS: u128 = 3;
 const PREDECESSOR_SILENCE: Duration = ms(1100);
 /// How long a lone node that has reason to expect a ring holds back from claiming the whole of it.
 pub(super) const SETTLING: Duration = secs(1);
@@ -126,15 +125,6 @@ impl Chord {
     pub fn is_next_to(&self, id: Id) -> bool {
         let is_candidate = self.candidate.as_ref().is_some_and(|(asked, ..)| asked.id() == id);
         self.successors.is_empty() || self.is_successor(id) || self.is_predecessor(id) || is_candidate
-    }
-
-    /// Whether a node is within a few successor lists of this one, either way round.
-    pub fn is_close(&self, id: Id) -> bool {
-        let Some(last) = self.successors.last().filter(|_| self.successors.len() >= UNBROKEN) else {
-            return true;
-        };
-        self.me.distance_to(id).min(id.distance_to(self.me)) / CLOSE_LISTS <= self.me.distance_to(last.id())
-            || self.range_start().is_some_and(|start| id == start || id.is_within(start, self.me))
     }
 
     pub fn next_timer(&self) -> Time {

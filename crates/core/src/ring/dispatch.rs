@@ -58,7 +58,8 @@ impl Parts {
             env.detector.correct(env.cx, env.view, from);
         }
         match message {
-            M::Ping(_) if env.view.is_stranger(env.cx, from.id()) && !self.may_answer_stranger(env.cx) => {}
+            M::Ping(_)
+                if !env.view.may_be_judged_by(env.cx, from.id()) && !self.may_answer_stranger(env.cx) => {}
             M::Compare(_) | M::Pull(_) | M::Explain(_) if env.is_uplink_full() => {}
             M::Ping(echo) => send_pong(env, from, echo),
             M::Pong(echo, peer, role) => self.handle_pong(env, from, echo, &peer, role),

@@ -146,15 +146,17 @@ fn an_owner_that_all_look_up_sends_little_to_those_that_knew_the_answer() {
 
 #[test]
 fn a_node_that_all_miss_at_once_sends_little_and_is_not_taken_for_dead() {
-    let mut net = large_ring(11);
-    let (busy, before) = (net.peer(0), net.nodes[0].bytes_sent);
-    for _ in 0..50 {
-        (1..NODES).for_each(|index| net.with(index, |overlay, cx| overlay.suspect(cx, &busy)));
-        net.run(ms(200));
+    for seed in 11..14 {
+        let mut net = large_ring(seed);
+        let (busy, before) = (net.peer(0), net.nodes[0].bytes_sent);
+        for _ in 0..50 {
+            (1..NODES).for_each(|index| net.with(index, |overlay, cx| overlay.suspect(cx, &busy)));
+            net.run(ms(200));
+        }
+        let rate = (net.nodes[0].bytes_sent - before) / 10;
+        // An eighth for strangers, as much again by their detours, and some for its neighbours.
+        println!("{rate} bytes a second");
+        assert!((rate as u64) < net.nodes[0].cx.budget.rate() / 3);
+        assert_eq!((net.losses(), net.peer(0)), (0, busy));
     }
-    let rate = (net.nodes[0].bytes_sent - before) / 10;
-    // An eighth for strangers, as much again by their detours, and some for its neighbours.
-    println!("{rate} bytes a second");
-    assert!((rate as u64) < net.nodes[0].cx.budget.rate() / 3);
-    assert_eq!((net.losses(), net.peer(0)), (0, busy));
 }

@@ -14,6 +14,9 @@ use crate::context::Context;
 use crate::types::{Id, Peer, Sender, Time};
 use crate::wire::ring::{OverlayMessage, State};
 
+/// A node's neighbours are those within about so many places of it, either way round.
+const NEIGHBOUR_PLACES: u128 = 48;
+
 pub(crate) struct View {
     /// The same as the context's, for the calls that have no context.
     pub(super) me: Peer,
@@ -71,7 +74,26 @@ impl View {
 
     /// Whether a node's life is for its neighbours to judge, and not for this one.
     pub(super) fn is_stranger(&self, cx: &Context, id: Id) -> bool {
-        self.is_ring_large(cx) && !self.chord.is_close(id)
+        self.is_ring_large(cx) && !self.is_neighbour(id)
+    }
+
+    pub(super) fn is_neighbour(&self, id: Id) -> bool {
+        self.is_within_places(id, NEIGHBOUR_PLACES)
+    }
+
+    /// Whether that node may take itself for this one's neighbour, by a table that differs.
+    pub(super) fn may_be_judged_by(&self, cx: &Context, id: Id) -> bool {
+        !self.is_ring_large(cx) || self.is_within_places(id, 2 * NEIGHBOUR_PLACES)
+    }
+
+    /// By the mean gap between nodes, on which two nodes agree. Or with no live node between the two.
+    fn is_within_places(&self, id: Id, places: u128) -> bool {
+        let (me, size) = (self.me.id(), self.table.len().max(self.weather.size()).max(1));
+        let is_in_gap_before = self.chord.range_start().is_some_and(|start| id.is_within(start, me));
+        me.distance_to(id).min(id.distance_to(me)) / places <= u128::MAX / size as u128
+            || self.chord.is_next_to(id)
+            || self.chord.is_closer(id)
+            || is_in_gap_before
     }
 
     /// For an answer from a peer that came at random, unlike the successor.
