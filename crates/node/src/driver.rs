@@ -126,6 +126,11 @@ impl<'a> Driver<'a> {
             }
             let began = self.now();
             first.into_iter().for_each(|incoming| self.handle_incoming(began, incoming));
+            while let Ok(event) = self.around.disk.events.try_recv() {
+                if let Break(stop) = self.handle_disk(event) {
+                    return stop;
+                }
+            }
             let inputs = self.drain_inputs();
             self.core.set_strain(self.strain.note_round(began, inputs > 0));
             // Whatever is sent after this check answers what came before it, so at worst it is a late packet.

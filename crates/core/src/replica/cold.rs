@@ -1,11 +1,15 @@
 //! Messages that wait for records which are not in memory. To the protocol, they are only late.
 
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+
 use super::Replica;
 use super::disk::Disk;
 use crate::context::Context;
 use crate::context::pace::RealTime;
 use crate::ring::Overlay;
-use crate::types::{Fetch, Sender, Span, codec};
+use crate::types::{Fetch, Id, Sender, codec};
 use crate::wire::{Command, Contents, Message, Sweep, ToMember, ToOwner, ToTransfer};
 
 const WAITING_MAX: usize = 1024;
@@ -13,7 +17,11 @@ const WAITING_LEN_MAX: usize = 8 << 20;
 
 #[derive(Default)]
 pub(super) struct Cold {
-    waiting: Vec<Waiting>,
+    /// By the first ID of the fetch that they wait for.
+    for_fetch: FxHashMap<Id, Vec<Waiting>>,
+    /// Those for whose fetch there was no room.
+    for_room: VecDeque<Waiting>,
+    count: usize,
     len: usize,
 }
 
@@ -22,8 +30,6 @@ struct Waiting {
     message: Message,
     len: usize,
     since: RealTime,
-    /// Its fetch, or `None` if it waits for room for one.
-    awaits: Option<Span>,
 }
 
 impl Cold {
@@ -38,13 +44,16 @@ impl Cold {
         if warm_up(disk, &message).is_some() {
             return Some(message);
         }
-        if self.waiting.len() < WAITING_MAX && self.len < WAITING_LEN_MAX
-            || from.contact.key == cx.me.contact.key
-        {
+        if self.count < WAITING_MAX && self.len < WAITING_LEN_MAX || from.contact.key == cx.me.contact.key {
             let len = codec::encoded_len(&message);
             self.len += len;
             let since = cx.backlog.oldest_arrival(cx.pace.real_now());
-            self.waiting.push(Waiting { from: *from, message, len, since, awaits: disk.fetches().awaited });
+            self.count += 1;
+            let waiting = Waiting { from: *from, message, len, since };
+            match disk.fetches().awaited {
+                Some(span) => self.for_fetch.entry(span.first).or_default().push(waiting),
+                None => self.for_room.push_back(waiting),
+            }
         }
         None
     }
@@ -53,14 +62,14 @@ impl Cold {
 impl Replica {
     pub fn handle_fetched(&mut self, cx: &mut Context, ring: &mut Overlay, fetch: Fetch) {
         self.holdings.disk.fetches().note_done(fetch);
-        for mut waiting in std::mem::take(&mut self.cold.waiting) {
-            if waiting.awaits.map_or(self.holdings.disk.fetches().has_room(), |span| span == fetch.span) {
-                self.cold.len -= waiting.len;
-                waiting.message.age(cx.pace.real_now() - waiting.since);
-                self.handle_message(cx, ring, &waiting.from, waiting.message);
-            } else {
-                self.cold.waiting.push(waiting);
-            }
+        let mut due = self.cold.for_fetch.remove(&fetch.span.first).unwrap_or_default().into_iter();
+        while let Some(mut waiting) = due
+            .next()
+            .or_else(|| self.cold.for_room.pop_front_if(|_| self.holdings.disk.fetches().has_room()))
+        {
+            (self.cold.count, self.cold.len) = (self.cold.count - 1, self.cold.len - waiting.len);
+            waiting.message.age(cx.pace.real_now() - waiting.since);
+            self.handle_message(cx, ring, &waiting.from, waiting.message);
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The store, with one thread that syncs batches and one that looks after it.
 
 mod engine;
+mod fetcher;
 mod filling;
 mod format1;
 mod meter;
@@ -21,6 +22,7 @@ use ringkeep_store::{Reader, Store, Writer};
 use tokio::sync::mpsc;
 
 pub use engine::{Engine, commit, to_core};
+use fetcher::Fetcher;
 use meter::Meter;
 pub use meter::reserve_in;
 pub use opening::{
@@ -34,6 +36,7 @@ use crate::trim;
 
 /// Writes wait for the upkeep once the journal has this many percent of its limits.
 const JOURNAL_FILL_MAX: u64 = 200;
+const EVENTS_MAX: usize = 128;
 const ROOM_POLL: Duration = Duration::from_millis(2);
 
 type Result<T> = std::result::Result<T, ringkeep_store::Error>;
@@ -51,15 +54,14 @@ pub struct Disk {
     pub events: mpsc::Receiver<DiskEvent>,
     batches: std_mpsc::SyncSender<Batch>,
     threads: [JoinHandle<()>; 2],
-    engine: Engine,
-    report: mpsc::Sender<DiskEvent>,
+    fetcher: Fetcher,
     gauges: Arc<Gauges>,
 }
 
 impl Disk {
     pub fn start(store: Store, data: Pinned, cap: u64) -> io::Result<Disk> {
         let Store { reader, writer, keeper } = store;
-        let (report, events) = mpsc::channel(4);
+        let (report, events) = mpsc::channel(EVENTS_MAX);
         let (batches, queued) = std_mpsc::sync_channel(1);
         let (nudge, nudges) = std_mpsc::sync_channel(1);
         let gauges = Arc::<Gauges>::default();
@@ -74,7 +76,7 @@ impl Disk {
             spawn("sync").spawn(move || syncer.run(queued))?,
             spawn("upkeep").spawn(move || upkeep.run(&nudges, &upkeep_report))?,
         ];
-        Ok(Disk { events, batches, threads, engine, report, gauges })
+        Ok(Disk { events, batches, threads, fetcher: Fetcher::new(engine, report), gauges })
     }
 
     pub fn note_record_bytes(&self, bytes: u64) {
@@ -88,12 +90,7 @@ impl Disk {
     }
 
     pub fn fetch(&self, fetch: Fetch) {
-        let (engine, report) = (self.engine.clone(), self.report.clone());
-        tokio::task::spawn_blocking(move || {
-            let fetched = engine.fetch(fetch).map_err(to_core);
-            let _ =
-                report.blocking_send(fetched.map_or_else(DiskEvent::Fault, |()| DiskEvent::Fetched(fetch)));
-        });
+        self.fetcher.fetch(fetch);
     }
 
     /// Blocks until the disk has answered all that was asked of it.

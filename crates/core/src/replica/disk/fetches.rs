@@ -1,14 +1,16 @@
 //! The records that the driver is reading on other threads, as the store didn't have them in memory.
 
-use crate::types::{Fetch, Span};
+use std::collections::{BTreeSet, VecDeque};
+
+use crate::types::{Fetch, Id, Span};
 
 /// How many fetches the driver is given at once.
-const UNDER_WAY_MAX: usize = 16;
+const UNDER_WAY_MAX: usize = 128;
 
 #[derive(Default)]
 pub(crate) struct Fetches {
-    untaken: Vec<Fetch>,
-    under_way: Vec<Span>,
+    untaken: VecDeque<Fetch>,
+    under_way: BTreeSet<(Id, Id)>,
     /// The fetch that the latest cold read waits for, unless there was no room for one.
     pub awaited: Option<Span>,
 }
@@ -20,23 +22,23 @@ impl Fetches {
 
     /// Whether a read of the span is known to be cold.
     pub(super) fn wait_if_under_way(&mut self, span: Span) -> bool {
-        self.awaited = Some(span).filter(|span| self.under_way.contains(span));
+        self.awaited = Some(span).filter(|span| self.under_way.contains(&(span.first, span.last)));
         self.awaited.is_some()
     }
 
     pub(super) fn begin(&mut self, fetch: Fetch) {
         if self.has_room() {
-            self.under_way.push(fetch.span);
-            self.untaken.push(fetch);
+            self.under_way.insert((fetch.span.first, fetch.span.last));
+            self.untaken.push_back(fetch);
             self.awaited = Some(fetch.span);
         }
     }
 
     pub fn take(&mut self) -> Option<Fetch> {
-        self.untaken.pop()
+        self.untaken.pop_front()
     }
 
     pub fn note_done(&mut self, fetch: Fetch) {
-        self.under_way.retain(|span| *span != fetch.span);
+        self.under_way.remove(&(fetch.span.first, fetch.span.last));
     }
 }
