@@ -30,7 +30,7 @@ With those mended, 0.2.0's read path gives this at 20,000 nodes (`--keys 5000000
 | **Ping neighbours behind the traffic** | Chosen. 0.2.0 answers pings, it costs an ordinary node 1% more bytes (10,825 to 10,919 a second, simulated), and it is core code, so the simulator runs it. |
 
 On a modelled line with ten times its rate on offer (`context/budget/tests.rs`), from 5 s on, at 0.5 to 3 Mbit/s with 0.5 or 2 s of buffer:
-92 to 94% of the line is used, its queue peaks at 110 to 160 ms, and no vital message is lost. On a line that only drops (10 ms of buffer), 55% is used and 9% of vital messages are lost.
+92 to 94% of the line is used, its queue peaks at 110 to 160 ms, and no vital message is lost. On a line that only drops (10 ms of buffer), 88% is used and 3% of vital messages are lost.
 
 Wrong guesses on the way:
 
@@ -41,6 +41,8 @@ Wrong guesses on the way:
 - **A ping that a later one passes is lost.** While a queue drains, pings sent far apart arrive together. Its late answer went on to the ring as if it were the ring's.
 - **Any queue is a reason to slow down.** A stall of the processor, or the household's upload, looks just like a line that has shrunk to what the node is sending. A quiet
   node would be held to its own 9 KB/s. So a node that sends under 32 KB/s never cuts.
+- **15% of pings lost means a full line.** An owner whose line lost 6 to 10% at random passed that by chance, fell to the floor, and refused 441 of 12,000 puts. At 40% it
+  refuses none, and a line that only drops is still found, since what was lost before a cut no longer counts after it.
 - **A limit is worth keeping for a minute.** One seed in 15,000 then refused a burst of long puts just after a throttle had ended. A quiet node learns nothing new, so it now forgets.
 - **A quiet node need hardly ping.** Pings are 2.6% of a loaded node's messages, so I tried one every 5 s while it sends a trickle. Its neighbours' usual round trips were then stale
   when a flood came, the queue passed for distance, and a line of 0.5 Mbit/s stayed at 516 ms. Not kept.

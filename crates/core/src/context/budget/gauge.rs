@@ -23,7 +23,7 @@ const QUEUE_MAX: Duration = ms(50);
 /// How many rounds a ping may lose, at both ends, where processors are short.
 const ROUNDS_A_PING: u32 = 8;
 /// Of pings. It is the only sign of a line that drops what it can't carry, and keeps no queue.
-const LOSS_MAX: f64 = 0.15;
+const LOSS_MAX: f64 = 0.4;
 const PING_GAP: Duration = ms(25);
 const BYTES_PER_PING: u64 = 16_000;
 /// While messages wait, pings take this part of the rate at most.
