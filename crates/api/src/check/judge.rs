@@ -1,36 +1,17 @@
 //! Compares what the nodes said with what the ring calls for.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
 use rangemap::RangeInclusiveSet;
+use ringkeep_core::rules::succession::count_hosts;
 use ringkeep_core::{Id, Intake, Peer, RangePhase, RangeStatus, Span, placement};
 use ringkeep_json::{
     self as json, Check, Finding, FindingKind, InvitationUse, LostRange, RecoveryRisk, RingId, Survivor,
 };
 
+use super::copies::{self, Bounds, Replica, newest};
 use super::survival::worst_losses;
 use super::walk::{Seen, Walk};
-
-/// The IDs after the first, up to and including the second.
-type Bounds = (Id, Id);
-
-#[derive(Clone, Copy)]
-struct Replica<'a> {
-    holder: &'a Seen,
-    range: &'a RangeStatus,
-}
-
-impl<'a> Replica<'a> {
-    fn node(&self) -> &'a Peer {
-        &self.holder.status.me
-    }
-
-    fn digests(&self) -> impl Iterator<Item = u128> {
-        let bounds = (self.range.start, self.range.end);
-        let earlier = self.holder.earlier_digests.iter().filter(move |(seen, _)| *seen == bounds);
-        earlier.map(|(_, digest)| *digest).chain([self.range.digest])
-    }
-}
 
 /// The nodes that should hold a range now.
 struct Holders {
@@ -49,7 +30,7 @@ impl Holders {
             Intake::Full => replicas.iter().any(|copy| copy.node().id() == peer.id()),
             Intake::Closed | Intake::Spent => false,
         };
-        let newest = replicas.iter().map(|copy| copy.range).max_by_key(|range| range.epoch);
+        let newest = newest(replicas);
         let is_member =
             |peer: &Peer| newest.iter().flat_map(|range| &range.members).any(|it| it.id() == peer.id());
         let best = placement::replicas(clockwise.clone(), count, is_eligible);
@@ -80,16 +61,6 @@ struct Judge<'a> {
     lost: RangeInclusiveSet<Id>,
 }
 
-/// By the rule of [`ringkeep_core::PeerInfo::shares_host`], without comparing every pair.
-pub(crate) fn count_hosts<'a>(nodes: impl Iterator<Item = &'a Peer>) -> u64 {
-    let (mut labels, mut machines, mut addresses) = (HashSet::new(), HashSet::new(), HashSet::new());
-    let is_new = |node: &&'a Peer| match node.machine {
-        Some(machine) => machines.insert(machine) & addresses.insert(node.contact.addr.ip()),
-        None => labels.insert(&node.host),
-    };
-    nodes.filter(is_new).count() as u64
-}
-
 fn count_invitations(walk: &Walk) -> Vec<InvitationUse> {
     let mut uses: BTreeMap<Option<&String>, u64> = BTreeMap::new();
     let gateway = Some(&walk.own_id).filter(|id| !walk.named.contains_key(id));
@@ -101,20 +72,13 @@ fn count_invitations(walk: &Walk) -> Vec<InvitationUse> {
 
 pub(super) fn judge(walk: &Walk) -> Check {
     let ring: Vec<&Peer> = walk.seen.values().map(|seen| &seen.status.me).collect();
-    let mut held: BTreeMap<Bounds, Vec<Replica>> = BTreeMap::new();
-    for holder in walk.seen.values() {
-        for range in &holder.status.ranges {
-            held.entry((range.start, range.end)).or_default().push(Replica { holder, range });
-        }
-    }
+    let mut held = copies::by_range(walk);
     let mut silent: Vec<_> = walk.named.values().filter(|peer| !walk.seen.contains_key(&peer.id())).collect();
     silent.sort_by_key(|peer| peer.id());
-    let newest =
-        held.values().filter_map(|copies| copies.iter().map(|copy| copy.range).max_by_key(|it| it.epoch));
-    let rosters: Vec<&[Peer]> = newest.map(|range| &range.members[..]).collect();
+    let rosters: Vec<&[Peer]> = held.values().filter_map(|it| Some(&newest(it)?.members[..])).collect();
     let check = Check {
         nodes: ring.len() as u64,
-        hosts: count_hosts(ring.iter().copied()),
+        hosts: count_hosts(ring.iter().copied()) as u64,
         replicas: walk.seen.values().map(|seen| seen.status.replicas).max().unwrap_or(0),
         unreachable: json::Peer::list(silent),
         revoked: json::Peer::list(walk.revoked.iter().filter_map(|id| walk.named.get(id))),

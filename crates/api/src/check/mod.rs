@@ -1,5 +1,6 @@
 //! Checks the whole ring: `walk` asks every node for its state, and `judge` says what is wrong with it.
 
+mod copies;
 mod judge;
 mod summary;
 mod survival;
@@ -17,7 +18,6 @@ use ringkeep_node::Handle;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 
-pub(crate) use judge::count_hosts;
 use judge::judge;
 use summary::{list_invitees, summarize};
 use walk::Walk;

@@ -3,9 +3,10 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use ringkeep_core::{Id, Intake, Lost, RangePhase, RangeStatus, Status, majority};
+use ringkeep_core::{Id, Intake, Lost, RangePhase, RangeStatus, Status};
 use ringkeep_json::{self as json, Attention, Check, Invitees, LostNode, Ring, RingId, Writer};
 
+use super::copies::{self, Voters, newest};
 use super::walk::Walk;
 
 const LISTED_MAX: usize = 100;
@@ -80,20 +81,18 @@ fn list_lost(ring: &mut Ring, walk: &Walk) {
 
 /// Goes by who answered the walk, which shows a lost quorum before the members themselves have given up.
 fn count_ranges(ring: &mut Ring, walk: &Walk) {
-    let mut copies: BTreeMap<(Id, Id), Vec<&RangeStatus>> = BTreeMap::new();
-    let held = walk.seen.values().flat_map(|seen| &seen.status.ranges);
-    for range in held.filter(|range| range.phase != RangePhase::HandingOver) {
-        copies.entry((range.start, range.end)).or_default().push(range);
-    }
-    for copies in copies.values() {
-        let Some(newest) = copies.iter().max_by_key(|copy| copy.epoch) else { continue };
-        let answering = newest.members.iter().filter(|member| walk.seen.contains_key(&member.id())).count();
-        let (size, is_copying) =
-            (newest.members.len(), copies.iter().any(|it| it.phase == RangePhase::Copying));
+    for mut copies in copies::by_range(walk).into_values() {
+        copies.retain(|copy| copy.range.phase != RangePhase::HandingOver);
+        let Some(RangeStatus { members, .. }) = newest(&copies) else { continue };
+        let voters = Voters::new(members, |id| Some(&walk.seen.get(&id)?.status.me));
+        let is_in = |phase| copies.iter().any(|copy| copy.range.phase == phase);
+        let lacks_voter = voters.ids().count() < members.len();
+        let has_quorum = voters.are_quorum() && !is_in(RangePhase::NoQuorum);
+        let is_needed = |voter| !voters.are_quorum_without(|id| id == voter);
         ring.ranges += 1;
-        ring.ranges_short_of_copies += u64::from(answering < size || is_copying);
-        ring.ranges_at_risk += u64::from(answering < size && answering == majority(size));
-        ring.ranges_without_quorum += u64::from(answering < majority(size));
+        ring.ranges_short_of_copies += u64::from(lacks_voter || is_in(RangePhase::Copying));
+        ring.ranges_at_risk += u64::from(lacks_voter && has_quorum && voters.ids().any(is_needed));
+        ring.ranges_without_quorum += u64::from(!has_quorum);
     }
 }
 

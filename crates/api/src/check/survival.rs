@@ -1,10 +1,12 @@
 //! What a ring would survive: for each kind of failure domain, the one whose loss would cost the most.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use ringkeep_core::placement::{REGION_MS, provider_network};
-use ringkeep_core::{Id, Peer, Position, majority};
+use ringkeep_core::{Id, Peer, Position};
 use ringkeep_json::{Domain, Loss};
+
+use super::copies::Voters;
 
 /// The nodes of one failure domain, by their places in the ring.
 type Group = (String, Vec<usize>);
@@ -13,21 +15,17 @@ type Group = (String, Vec<usize>);
 pub(super) fn worst_losses(ring: &[&Peer], rosters: &[&[Peer]]) -> Vec<Loss> {
     let places: HashMap<Id, usize> = ring.iter().enumerate().map(|(at, peer)| (peer.id(), at)).collect();
     let mut seats = vec![Vec::new(); ring.len()];
-    let mut spare = Vec::new();
-    for members in rosters {
-        let present: Vec<usize> =
-            members.iter().filter_map(|member| places.get(&member.id()).copied()).collect();
-        // One that has no quorum now is a problem of its own.
-        if let Some(count) = present.len().checked_sub(majority(members.len())) {
-            present.into_iter().for_each(|at| seats[at].push(spare.len()));
-            spare.push(count);
-        }
+    let voters = rosters.iter().map(|members| Voters::new(members, |id| Some(ring[*places.get(&id)?])));
+    // One that has no quorum now is a problem of its own.
+    let ranges: Vec<Voters> = voters.filter(Voters::are_quorum).collect();
+    for (range, voters) in ranges.iter().enumerate() {
+        voters.ids().for_each(|id| seats[places[&id]].push(range));
     }
     let loss = |domain, (name, nodes): Group| {
-        let mut lost = HashMap::<usize, usize>::new();
-        nodes.iter().flat_map(|at| &seats[*at]).for_each(|range| *lost.entry(*range).or_default() += 1);
-        let ranges_without_quorum =
-            lost.iter().filter(|(range, count)| **count > spare[**range]).count() as u64;
+        let lost: HashSet<Id> = nodes.iter().map(|at| ring[*at].id()).collect();
+        let touched: HashSet<usize> = nodes.iter().flat_map(|at| &seats[*at]).copied().collect();
+        let stops = |range: &usize| !ranges[*range].are_quorum_without(|id| lost.contains(&id));
+        let ranges_without_quorum = touched.into_iter().filter(stops).count() as u64;
         Loss { domain, name, nodes: nodes.len() as u64, ranges_without_quorum }
     };
     let provider =

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ringkeep_core::{
     Boot, Contact, Counters, Failure, Id, Located, Lost, NodeKey, Peer, PeerInfo, RangePhase, RangeStatus,
-    Request, Response, Stall, Status, placement,
+    Request, Response, Stall, Status, excused, placement,
 };
 use ringkeep_json::{Check, FindingKind, RecoveryRisk};
 use ringkeep_node::{Command, Handle};
@@ -137,6 +137,40 @@ async fn the_summary_lists_the_lost_nodes_that_are_not_back() {
     let summary = &walk_while(ring, |_, _| ()).await.ring;
     assert_eq!(summary.lost.iter().map(|it| it.node.id.0).collect::<Vec<_>>(), [gone.peer.id()]);
     assert_eq!(summary.lost_nodes, 40);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_summary_counts_votes_as_the_members_do() {
+    // Each member of the one range is fresh, restarted, dead, or excused: `x` if it answers, and `X` if not.
+    // Then come the ranges that are short, at risk and stopped, and those that the worst host's loss would stop.
+    for (members, expected) in [
+        ("fff", [0, 0, 0, 0]),
+        ("ffd", [1, 1, 0, 1]),
+        ("frd", [1, 0, 1, 0]),
+        ("ffr", [0, 0, 0, 1]),
+        ("frX", [1, 1, 0, 1]),
+        ("ffx", [1, 1, 0, 1]),
+        ("fdx", [1, 0, 1, 0]),
+        ("ffffd", [1, 0, 0, 0]),
+        ("ffrrd", [1, 1, 0, 1]),
+    ] {
+        let mut ring = settled_ring(members.len(), members.len(), members.len() as u8);
+        let mut range = ring.values().next().unwrap().ranges[0].clone();
+        range.start = range.end;
+        for (seat, state) in range.members.iter_mut().zip(members.chars()) {
+            match state {
+                'r' => *seat = Peer::new(PeerInfo { boot: Boot(2), ..PeerInfo::clone(seat) }),
+                'x' | 'X' => *seat = excused(seat),
+                _ => {}
+            }
+            ring.retain(|id, _| *id != seat.id() || !"dX".contains(state));
+        }
+        ring.values_mut().for_each(|status| status.ranges = vec![range.clone()]);
+        let it = &walk_while(ring, |_, _| ()).await.ring;
+        let worst = it.worst_losses[0].ranges_without_quorum;
+        let counts = [it.ranges_short_of_copies, it.ranges_at_risk, it.ranges_without_quorum, worst];
+        assert_eq!(counts, expected, "{members}");
+    }
 }
 
 async fn kinds_after(damage: impl FnOnce(&mut Ring)) -> Vec<FindingKind> {

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::time::Duration;
 
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
-use ringkeep_core::{Failure, Id, Located, Lost, Peer, Request, Status};
+use ringkeep_core::{Failure, Id, Located, Lost, Peer, PeerInfo, Request, Status};
 use ringkeep_node::Handle;
 use tokio::time::timeout;
 
@@ -127,7 +127,11 @@ impl Walk {
         let id = peer.id();
         match self.named.get(&id) {
             Some(known) if known.contact == peer.contact || known.incarnation >= peer.incarnation => {
-                *peer = known.clone();
+                // A seat's boot shows whether its member has restarted, or is excused.
+                *peer = match peer.boot {
+                    boot if boot == known.boot => known.clone(),
+                    boot => Peer::new(PeerInfo { boot, ..PeerInfo::clone(known) }),
+                };
             }
             _ => {
                 self.named.insert(id, peer.clone());

@@ -8,6 +8,7 @@ use axum::http::{StatusCode, Uri, header};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use bytes::Bytes;
+use ringkeep_core::rules::succession::count_hosts;
 use ringkeep_core::{self as core, Failure, Id, Located, Request, Span};
 use ringkeep_json::{
     Check, Invitees, Location, Order, Outage, Peer, Peers, Process, Recover, Ring, RingId, Status,
@@ -21,7 +22,6 @@ use super::openapi::KeyParam;
 use super::refusal::Refusal;
 use super::refusal::parse_json;
 use super::{Due, Shared};
-use crate::check::count_hosts;
 use crate::service::{Service, expect};
 
 /// Well within Prometheus's default timeout. A longer walk shows in a later scrape.
@@ -176,7 +176,7 @@ async fn described(service: &Service) -> Result<Status, Refusal> {
     responses((status = 200, description = "With a full peer table, the whole ring.", body = Peers)))]
 pub(super) async fn peers(State(service): Shared) -> Json<Peers> {
     let peers = service.node.known_peers().await;
-    Json(Peers { hosts: count_hosts(peers.iter()), peers: Peer::list(&peers) })
+    Json(Peers { hosts: count_hosts(peers.iter()) as u64, peers: Peer::list(&peers) })
 }
 
 /// Describe another node

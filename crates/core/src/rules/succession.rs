@@ -1,5 +1,8 @@
 //! Which roster may follow which. An owner checks this before it seals, as a seal can't be undone.
 
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+
 use crate::types::{Id, Peer, RosterInfo, hosts_min, kept, majority};
 
 /// Why a roster may not follow another.
@@ -21,19 +24,41 @@ pub enum Breach {
 
 /// How many of these nodes can fail apart from one another.
 pub fn count_hosts<'a>(nodes: impl IntoIterator<Item = &'a Peer>) -> usize {
-    let mut hosts: Vec<&Peer> = Vec::new();
-    for node in nodes {
-        if !hosts.iter().any(|other| other.shares_host(node)) {
-            hosts.push(node);
-        }
+    first_of_each_host(nodes).count()
+}
+
+/// Each node that [shares a host](crate::PeerInfo::shares_host) with none that was given out before it. A whole
+/// ring is counted too, so this doesn't compare every pair.
+fn first_of_each_host<'a>(nodes: impl IntoIterator<Item = &'a Peer>) -> impl Iterator<Item = &'a Peer> {
+    #[derive(PartialEq, Eq, PartialOrd, Ord)]
+    enum Trait<'a> {
+        Machine(u64),
+        Address(IpAddr),
+        Label { label: &'a str, has_machine: bool },
     }
-    hosts.len()
+    let mut taken = BTreeSet::new();
+    nodes.into_iter().filter(move |node| {
+        let label = |has_machine| Trait::Label { label: &node.host, has_machine };
+        let own =
+            node.machine.map(|machine| [Trait::Machine(machine), Trait::Address(node.contact.addr.ip())]);
+        let is_shared = taken.contains(&label(false))
+            || match &own {
+                Some(own) => own.iter().any(|it| taken.contains(it)),
+                None => taken.contains(&label(true)),
+            };
+        if !is_shared {
+            taken.extend(own.into_iter().flatten().chain([label(node.machine.is_some())]));
+        }
+        !is_shared
+    })
 }
 
 /// Rule 19: with three replicas or more, a range takes writes only while its members are on three hosts. One
 /// failure could otherwise take every disk that acknowledged a write.
 pub fn may_write<'a>(members: impl IntoIterator<Item = &'a Peer>, replicas: u8) -> bool {
-    replicas < 3 || count_hosts(members) >= hosts_min(replicas) || !kept("writes-need-three-hosts")
+    replicas < 3
+        || first_of_each_host(members).nth(hosts_min(replicas) - 1).is_some()
+        || !kept("writes-need-three-hosts")
 }
 
 /// `has_records` says which members of `old` have every record. A recovery is outside this rule.
@@ -70,7 +95,26 @@ pub fn check(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::types::test_peer;
+    use crate::types::{PeerInfo, test_peer};
+
+    #[test]
+    fn hosts_are_counted_as_by_comparing_every_pair() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..10_000 {
+            let node = |key| {
+                let mut node = PeerInfo::clone(&test_peer(key, &random.u8(..4).to_string()));
+                node.contact.addr.set_ip([192, 0, 2, random.u8(..4)].into());
+                Peer::new(PeerInfo { machine: random.u64(..5).checked_sub(1), ..node })
+            };
+            let (nodes, mut hosts) = (Vec::from_iter((0..6).map(node)), Vec::<&Peer>::new());
+            for node in &nodes {
+                if !hosts.iter().any(|other| other.shares_host(node)) {
+                    hosts.push(node);
+                }
+            }
+            assert_eq!((count_hosts(&nodes), may_write(&nodes, 7)), (hosts.len(), hosts.len() >= 3));
+        }
+    }
 
     /// Each letter is a node, on the host of that letter in lower case.
     fn roster(epoch: u64, nodes: &str) -> RosterInfo {
