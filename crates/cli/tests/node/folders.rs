@@ -17,6 +17,17 @@ fn keys_are_private_and_never_overwritten() {
 }
 
 #[test]
+fn using_an_authority_key_that_others_can_read_gets_a_warning() {
+    let place = Place::founded(1);
+    for (mode, is_warned) in [(0o600, false), (0o644, true)] {
+        fs::set_permissions(place.path("node0/authority.key"), fs::Permissions::from_mode(mode)).unwrap();
+        let output = place.run("invite --data node0 --out invite");
+        assert!(output.status.success());
+        assert_eq!(String::from_utf8_lossy(&output.stderr).contains("chmod 600"), is_warned);
+    }
+}
+
+#[test]
 fn root_leaves_nothing_of_its_own_in_another_accounts_folder() {
     let place = Place::new();
     fs::create_dir(place.path("node0")).unwrap();

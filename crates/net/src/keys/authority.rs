@@ -34,7 +34,7 @@ impl Authority {
     }
 
     pub fn load(path: &Path) -> Result<Authority, KeyFileError> {
-        file::load(KIND, path)
+        file::load(KIND, path).inspect(|_| file::warn_if_exposed(KIND, path))
     }
 
     pub fn save(&self, path: &Path) -> Result<(), KeyFileError> {

@@ -88,6 +88,15 @@ pub fn save(kind: &'static str, path: &Path, content: &impl Serialize) -> Result
     write().map_err(|cause| KeyFileError::Write { kind, path: path.into(), cause })
 }
 
+pub fn warn_if_exposed(kind: &str, path: &Path) {
+    if File::open(path).and_then(|file| is_exposed(&file)).unwrap_or(false) {
+        tracing::warn!(
+            "the {kind} {path:?} is readable by other users of this machine. Run `chmod 600` on it, or keep it on a \
+             file system that has permissions"
+        );
+    }
+}
+
 /// FAT, exFAT and many network shares give every file the mode that they were mounted with.
 fn is_exposed(file: &File) -> io::Result<bool> {
     Ok(file.metadata()?.permissions().mode() & 0o044 != 0)
