@@ -296,6 +296,10 @@ fn describe_stalls(status: &core::Status) -> Option<String> {
     ))
 }
 
+/// The problem of a node that knows no better reason.
+pub const NOT_READY: &str =
+    "This node takes no requests yet. If that lasts, see that it can reach its peers.";
+
 /// What needs a person, as far as the protocol's state shows.
 pub fn problems(status: &core::Status) -> Vec<String> {
     let newer = status.successors.iter().filter(|peer| peer.release() > status.me.release()).count();
@@ -310,10 +314,7 @@ pub fn problems(status: &core::Status) -> Vec<String> {
         open_hosts.len() < hosts_needed && status.successors.iter().any(|peer| peer.intake.is_closed());
     [
         (founding, "The ring takes no writes until it has three hosts. Add nodes on other hosts."),
-        (
-            !status.ready && !founding && !status.leaving,
-            "This node takes no requests yet. If that lasts, see that it can reach its peers.",
-        ),
+        (!status.ready && !founding && !status.leaving, NOT_READY),
         (stalls.is_some(), stalls.as_deref().unwrap_or_default()),
         (
             status.leaving && !status.ranges.is_empty() && is_stuck,

@@ -17,6 +17,8 @@ pub struct Report {
     /// Changes whenever the protocol starts afresh, as after a disk fault.
     pub boot: Boot,
     pub gateway: bool,
+    /// It was revoked, or a seed has refused it. `problems` says which.
+    pub is_turned_away: bool,
     /// The size of the data folder.
     pub disk_bytes: u64,
     pub disk_free_bytes: u64,
@@ -86,6 +88,7 @@ pub(crate) enum Topic {
     Space,
     Traffic,
     Revoked,
+    Refused,
     Release,
     Name,
     Reachability,
@@ -150,6 +153,7 @@ impl Board {
     pub fn report(&self) -> Report {
         let posted = self.lock();
         let mut report = Report { uptime: self.started.elapsed(), ..posted.0.clone() };
+        report.is_turned_away = [Topic::Revoked, Topic::Refused].iter().any(|it| posted.1.contains_key(it));
         if self.is_stuck() {
             report.problems.push("the node is stuck, most likely on a disk that does not answer".into());
         }

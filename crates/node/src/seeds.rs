@@ -149,7 +149,7 @@ pub async fn keep_offering(
                         let _ = findings.send(Finding::Seed(contact)).await;
                     }
                     Err(Miss::Refused(refusal)) if !board.is_ready() => {
-                        board.raise(Topic::Seeds, Error::Refused { seed, refusal }.to_string());
+                        board.raise(Topic::Refused, Error::Refused { seed, refusal }.to_string());
                     }
                     Err(_) => {}
                 }
@@ -158,7 +158,7 @@ pub async fn keep_offering(
         let (offered_at, patience) = (Instant::now(), 0.75 + fastrand::f64() / 2.0);
         backoff.wait().await;
         while board.is_ready() && offered_at.elapsed() < revisit_interval(&board).mul_f64(patience) {
-            board.clear(Topic::Seeds);
+            board.clear(Topic::Refused);
             sleep(RETRY_MAX).await;
         }
     }

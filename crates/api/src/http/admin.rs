@@ -122,6 +122,9 @@ fn describe(service: &Service, status: &core::Status, report: &Report) -> Status
     // The node's own ranges say more.
     let is_told = status.ranges.iter().any(|range| range.phase == core::RangePhase::NoQuorum);
     let news = outage.filter(|outage| *outage == Outage::CutOff || !is_told);
+    // Its network is not at fault then.
+    let news = news.filter(|_| !report.is_turned_away);
+    described.problems.retain(|problem| !report.is_turned_away || problem != ringkeep_json::NOT_READY);
     described.problems.splice(..0, news.map(|outage| outage.problem().into()));
     described.problems.splice(..0, report.problems.iter().cloned());
     described.process = Some(Process {
