@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ringkeep_core::{Failure, Filter, Id, KEY_LEN_MAX, Page, Request, Span};
+use ringkeep_core::{Failure, Filter, Id, KEY_LEN_MAX, Page, Record, Request, Span};
 use ringkeep_node::Deadline;
 use tokio::time::Instant;
 
@@ -68,12 +68,13 @@ impl Scan {
 
     async fn page(&self, service: &Service, deadline: Deadline) -> Result<Reply, Failure> {
         let (started, mut keys) = (Instant::now(), Vec::new());
-        let mut from = self.from;
+        let (mut from, mut passed_over) = (self.from, 0);
         let pattern = self.pattern.clone().unwrap_or_default();
         let plain_len = pattern.iter().take_while(|byte| !br"*?[\".contains(byte)).count();
         let filter = Filter { prefix: pattern.slice(..plain_len), ..Filter::default() };
         let cursor = loop {
-            let limit = self.count.saturating_sub(keys.len()) + 1;
+            // Owners filter only by the start of a pattern, so pages grow while the rest of it rejects their keys.
+            let limit = self.count.saturating_sub(keys.len()).max(3 * passed_over).min(COUNT_MAX) + 1;
             let scan = Request::Scan {
                 span: Span::new(from, Id::MAX),
                 limit: limit as u32,
@@ -81,21 +82,27 @@ impl Scan {
                 filter: filter.clone(),
             };
             let page: Page = service.call(scan, deadline).await?;
-            keys.extend(page.records.into_iter().map(|record| record.key));
-            let Some(next) = page.next else { break 0 };
+            for Record { key, .. } in page.records {
+                match self.pattern.as_ref().is_none_or(|pattern| glob_matches(pattern, &key)) {
+                    true => keys.push(key),
+                    false => passed_over += 1,
+                }
+            }
+            let surplus = keys.get(self.count).map(|key| Id::of_key(key));
+            let Some(next) = surplus.filter(|id| cursor_of(*id) > cursor_of(self.from)).or(page.next) else {
+                break 0;
+            };
             // A page may end among the IDs that the old cursor stands for, and the cursor must move.
             if cursor_of(next) > cursor_of(self.from)
                 && (keys.len() > self.count || started.elapsed() > EFFORT)
             {
                 // The next call lists these.
-                while keys.pop_if(|key| cursor_of(Id::of_key(key)) == cursor_of(next)).is_some() {}
+                while keys.pop_if(|key| cursor_of(Id::of_key(key)) >= cursor_of(next)).is_some() {}
                 break cursor_of(next);
             }
             from = next;
         };
-        keys.retain(|key| {
-            self.wants_strings && self.pattern.as_ref().is_none_or(|pattern| glob_matches(pattern, key))
-        });
+        keys.retain(|_| self.wants_strings);
         let keys = keys.into_iter().map(Reply::Bulk).collect();
         Ok(Reply::Array(vec![Reply::text(cursor.to_string()), Reply::Array(keys)]))
     }
