@@ -92,3 +92,19 @@ the longest page that it could be, and the same test peaks at 75 MiB, with all 8
 
 A row of totals or units, or a rounded key, may be a record all the same: `total,123` is a fair counter. Skipping it would lose data with exit 0,
 so it is stored and named.
+
+## Why a long import slows
+
+Ten million records of 100 bytes went into three nodes with R = 3, at `59a5455`. The machine was too busy for rates to mean anything, so these are
+the three nodes' processor seconds and file traffic for each million. One run.
+
+| million | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| protocol threads, s | 48 | 47 | 49 | 48 | 57 | 46 | 50 | 58 | 62 | 58 |
+| upkeep threads, s | 7 | 10 | 13 | 12 | 18 | 14 | 13 | 24 | 13 | 15 |
+| read, GB | 3.0 | 3.7 | 5.1 | 3.9 | 8.0 | 2.8 | 2.4 | 9.2 | 6.9 | 5.3 |
+| written, GB | 2.7 | 3.3 | 3.9 | 3.2 | 5.4 | 3.7 | 3.2 | 7.2 | 3.2 | 3.9 |
+
+The command (6 to 7 s), the ports (7) and the syncing threads (9 to 11) stay level, so the cause is in the nodes' stores and protocol threads. The cost doesn't climb steadily.
+It peaks, by up to a third in all, where the bytes written show a large merge, and the protocol thread is dearest where reads are most.
+Which of its reads those are was not established, and nothing was changed.

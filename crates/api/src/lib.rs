@@ -11,6 +11,7 @@ mod local_user;
 mod lookout;
 mod memory;
 mod metrics;
+mod pages;
 mod readiness;
 pub mod resp;
 mod sequencer;

@@ -98,6 +98,11 @@ impl Service {
         expect(answer)
     }
 
+    /// Whether a listing may read ahead, and keep no other waiting.
+    pub fn has_pages_to_spare(&self) -> bool {
+        self.page_room.available_permits() > PAGES_LEN_MAX / 2
+    }
+
     /// A page's length is known only once it is in memory, so it waits for room for the most that it could be.
     async fn room_for(
         &self,

@@ -8,7 +8,8 @@ use std::time::Duration;
 use common::{Ports, exchange, start};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use ringkeep_json::BatchReply;
+use ringkeep_core::Id;
+use ringkeep_json::{BatchReply, Listing};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
@@ -130,6 +131,83 @@ async fn only_so_many_long_pages_are_asked_for_at_once() {
     assert!(listings.next().await.unwrap().starts_with("HTTP/1.1 503"));
     assert_eq!(ports.archive.lock().unwrap().stuck.len(), 32);
     assert!(http(&ports, "PUT /v1/keys/k", "v").await.starts_with("HTTP/1.1 201"));
+}
+
+async fn list(ports: &Ports, query: &str) -> Listing {
+    let reply = http(ports, &format!("GET /v1/keys?{query}"), "").await;
+    serde_json::from_str(reply.split_once("\r\n\r\n").unwrap().1).expect(&reply)
+}
+
+#[tokio::test]
+async fn a_listing_fills_its_pages_from_many_ranges() {
+    let ports = start(&[]);
+    let mut keys: Vec<String> = (0..3000).map(|number| format!("{}/{number}", number % 250)).collect();
+    keys.sort_by_key(|key| Id::of_key(key.as_bytes()));
+    keys.iter().for_each(|key| _ = ports.archive.lock().unwrap().put(key.clone(), "v".repeat(200)));
+    for (prefix, limit, values) in [("7/", 1000, true), ("7/", 5, false), ("1", 999, true), ("", 300, false)]
+    {
+        let (mut cursor, mut listed, mut pages) = (Some(Id::MIN), Vec::new(), 0);
+        while let Some(first) = cursor {
+            let page =
+                list(&ports, &format!("prefix={prefix}&limit={limit}&values={values}&cursor={first}")).await;
+            assert!(page.records.len() <= limit);
+            listed.extend(page.records.into_iter().map(|record| record.key.0));
+            (cursor, pages) = (page.next.map(|next| next.0), pages + 1);
+        }
+        assert!(listed.iter().eq(keys.iter().filter(|key| key.starts_with(prefix))), "{prefix} by {limit}");
+        assert!(pages == 1 || (prefix, limit) != ("7/", 1000), "12 keys took {pages} pages");
+    }
+}
+
+#[tokio::test]
+async fn a_listing_stops_short_of_a_range_that_fails() {
+    let (ports, lost) = (start(&[]), Id(1 << 127));
+    let keys = (0..200).map(|number| format!("k{number}"));
+    keys.clone().for_each(|key| _ = ports.archive.lock().unwrap().put(key, ""));
+    ports.archive.lock().unwrap().unlistable = Some(lost);
+    let page = list(&ports, "prefix=k").await;
+    let next = page.next.unwrap().0;
+    assert!(Id::MIN < next && next <= lost);
+    assert_eq!(page.records.len(), keys.filter(|key| Id::of_key(key.as_bytes()) < next).count());
+    assert!(http(&ports, &format!("GET /v1/keys?cursor={lost}"), "").await.starts_with("HTTP/1.1 503"));
+}
+
+#[tokio::test]
+async fn a_listing_is_compressed_only_for_a_client_that_accepts_it() {
+    let ports = start(&[]);
+    ports.archive.lock().unwrap().put("k", "text ".repeat(1000));
+    for (codings, is_packed) in
+        [("gzip, ZSTD;q=0.5", true), ("zstd", true), ("gzip", false), ("zstd; q=0", false)]
+    {
+        let mut stream = TcpStream::connect(ports.http).await.unwrap();
+        let request = format!("GET /v1/keys?values=true HTTP/1.0\r\nAccept-Encoding: {codings}\r\n\r\n");
+        stream.write_all(request.as_bytes()).await.unwrap();
+        let mut reply = Vec::new();
+        stream.read_to_end(&mut reply).await.unwrap();
+        let (head, body) = reply.split_at(reply.windows(4).position(|it| it == b"\r\n\r\n").unwrap() + 4);
+        assert_eq!(String::from_utf8_lossy(head).contains("content-encoding: zstd"), is_packed, "{codings}");
+        let body = if is_packed { zstd::decode_all(body).unwrap() } else { body.to_vec() };
+        let listing: Listing = serde_json::from_slice(&body).unwrap();
+        assert_eq!(listing.records[0].value.as_ref().unwrap().0, "text ".repeat(1000));
+    }
+}
+
+#[tokio::test]
+async fn scan_goes_on_past_the_keys_that_its_pattern_rejects() {
+    let ports = start(&[]);
+    (0..3000).for_each(|number| _ = ports.archive.lock().unwrap().put(format!("key{number}"), ""));
+    let (mut cursor, mut listed, mut calls) = ("0".to_owned(), Vec::new(), 0);
+    while calls == 0 || cursor != "0" {
+        let reply = exchange(ports.resp, format!("SCAN {cursor} MATCH *77\r\n")).await;
+        let keys =
+            Vec::from_iter(reply.lines().filter_map(|line| line.strip_prefix("key")?.parse::<u32>().ok()));
+        assert!(keys.len() <= 10);
+        listed.extend(keys);
+        (cursor, calls) = (reply.lines().nth(2).unwrap().to_owned(), calls + 1);
+    }
+    listed.sort();
+    assert!(listed.into_iter().eq((77..3000).step_by(100)));
+    assert!(calls < 30, "30 keys among 3,000 took {calls} calls");
 }
 
 #[tokio::test]

@@ -1,15 +1,18 @@
 //! Listing records, a page at a time.
 
+use axum::Extension;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
-use axum::{Extension, Json};
+use axum::http::HeaderMap;
+use axum::response::Response;
 use bytes::Bytes;
-use ringkeep_core::{FINGERPRINT_LEN, FINGERPRINTS_MAX, Filter, Id, KEY_LEN_MAX, Page, Request, Span};
+use ringkeep_core::{FINGERPRINT_LEN, FINGERPRINTS_MAX, Filter, Id, KEY_LEN_MAX, Span};
 use ringkeep_json::{Blob, LIST_LIMIT_MAX, LeftOut, ListQuery, ListRequest, Listing, Record, RingId};
 use ringkeep_node::Deadline;
 
 use super::refusal::{Refusal, parse_json};
-use super::{Due, Shared};
+use super::{Due, Shared, packing};
+use crate::pages;
 use crate::service::Service;
 
 const LIMIT_DEFAULT: u32 = 1000;
@@ -23,15 +26,17 @@ const LIMIT_DEFAULT: u32 = 1000;
 pub(super) async fn list(
     State(service): Shared,
     Extension(deadline): Due,
+    headers: HeaderMap,
     query: Result<Query<ListQuery>, QueryRejection>,
-) -> Result<Json<Listing>, Refusal> {
+) -> Result<Response, Refusal> {
     let Query(ListQuery { cursor, last, limit, values, prefix }) = query?;
     let prefix = prefix.unwrap_or_default();
     if prefix.contains(char::REPLACEMENT_CHARACTER) {
         return Err(Refusal::bad_request("`prefix` is not UTF-8; send it to POST /v1/list"));
     }
     let prefix = Blob(prefix.into());
-    page(&service, ListRequest { cursor, last, limit, values, prefix, known: None }, deadline).await
+    let request = ListRequest { cursor, last, limit, values, prefix, known: None };
+    Ok(packing::json(&headers, &page(&service, request, deadline).await?))
 }
 
 /// List records, but for those that the client has
@@ -42,12 +47,13 @@ pub(super) async fn list(
 pub(super) async fn list_unknown(
     State(service): Shared,
     Extension(deadline): Due,
+    headers: HeaderMap,
     body: Bytes,
-) -> Result<Json<Listing>, Refusal> {
-    page(&service, parse_json(&body)?, deadline).await
+) -> Result<Response, Refusal> {
+    Ok(packing::json(&headers, &page(&service, parse_json(&body)?, deadline).await?))
 }
 
-async fn page(service: &Service, request: ListRequest, deadline: Deadline) -> Result<Json<Listing>, Refusal> {
+async fn page(service: &Service, request: ListRequest, deadline: Deadline) -> Result<Listing, Refusal> {
     let ListRequest { cursor, last, limit, values, prefix: Blob(prefix), known } = request;
     let (first, last) = (cursor.map_or(Id::MIN, |id| id.0), last.map_or(Id::MAX, |id| id.0));
     if first > last {
@@ -66,15 +72,18 @@ async fn page(service: &Service, request: ListRequest, deadline: Deadline) -> Re
         let rule = format!("`known` is at most {FINGERPRINTS_MAX} fingerprints of {FINGERPRINT_LEN} bytes");
         return Err(Refusal::bad_request(rule));
     }
-    let keys_only = !values;
-    let scan =
-        Request::Scan { span: Span::new(first, last), limit, keys_only, filter: Filter { prefix, known } };
-    let page: Page = service.call(scan, deadline).await?;
+    let (span, filter) = (Span::new(first, last), Filter { prefix, known });
+    let query = pages::Query { span, limit, keys_only: !values, filter };
+    // What was left out is told of one owner's page, and such clients read many spans at once themselves.
+    let page = match is_comparing {
+        true => query.scan(service, span, deadline).await?,
+        false => query.gather(service, deadline).await?,
+    };
     let records = page.records.into_iter().map(|record| Record {
         key: Blob(record.key),
         value: values.then_some(Blob(record.value)),
         version: record.version.to_string(),
     });
     let left_out = page.left_out.filter(|_| is_comparing).map(LeftOut::from);
-    Ok(Json(Listing { records: records.collect(), next: page.next.map(RingId), left_out }))
+    Ok(Listing { records: records.collect(), next: page.next.map(RingId), left_out })
 }

@@ -7,6 +7,7 @@ mod guard;
 mod keys;
 mod listing;
 mod openapi;
+mod packing;
 mod refusal;
 mod site;
 

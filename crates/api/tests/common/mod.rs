@@ -29,6 +29,8 @@ pub struct Archive {
     records: BTreeMap<Id, Record>,
     serial: u64,
     pub calls: usize,
+    /// A scan that would cover this ID fails.
+    pub unlistable: Option<Id>,
     /// Calls for the keys that start with `stuck`, which are never answered.
     pub stuck: Vec<oneshot::Sender<Answer>>,
 }
@@ -54,6 +56,9 @@ impl Archive {
                 // Like a real range, each sixteenth of the ring ends among the IDs of one SCAN cursor.
                 let range_end = Id((span.first.0.wrapping_add(1 << 60) | u128::MAX >> 4) - (1 << 60));
                 let end = if range_end < span.first { span.last } else { range_end.min(span.last) };
+                if self.unlistable.is_some_and(|id| (span.first..=end).contains(&id)) {
+                    return Err(Failure::Unavailable);
+                }
                 let records: Vec<_> = self.records.range(span.first..=end).take(limit as usize).collect();
                 let covered =
                     if records.len() == limit as usize { *records[records.len() - 1].0 } else { end };

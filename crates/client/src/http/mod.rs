@@ -4,6 +4,7 @@ mod liveness;
 mod transport;
 
 use std::error::Error;
+use std::io::{self, Read};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,14 +13,16 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, ETAG, HeaderName, HeaderValue};
+use hyper::header::{
+    ACCEPT_ENCODING, AUTHORIZATION, CONTENT_ENCODING, CONTENT_TYPE, ETAG, HeaderName, HeaderValue,
+};
 use hyper::{Method, Uri};
 use ringkeep_json::{Problem, Status};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use liveness::{Liveness, SILENCE_MAX};
-use transport::Transport;
+use transport::{Transport, is_loopback};
 
 const TIMEOUT_SECONDS: u32 = 30;
 const REPLY_LEN_MAX: usize = 256 << 20;
@@ -255,6 +258,10 @@ impl Client {
             .map_err(|error| HttpError::Foreign { node: node(), what: error.to_string() })?;
         message.headers_mut().extend(request.header.clone());
         message.headers_mut().extend(self.authorization.clone().map(|token| (AUTHORIZATION, token)));
+        // On one machine, compressing costs more time than it saves.
+        if !is_loopback(message.uri()) {
+            message.headers_mut().insert(ACCEPT_ENCODING, HeaderValue::from_static("zstd"));
+        }
 
         let exchange = async {
             let response = to.transport.send(message).await.map_err(|error| match root_cause(&error) {
@@ -271,6 +278,12 @@ impl Client {
         let (head, body) = timed.map_err(|_| silent(format!("{} s passed", wait.as_secs())))??;
 
         to.liveness.note_answer();
+        let body = match head.headers.get(CONTENT_ENCODING) {
+            Some(coding) if coding == "zstd" => {
+                unpack(&body, REPLY_LEN_MAX).map_err(|error| silent(error.to_string()))?
+            }
+            _ => body,
+        };
         if head.status.is_success() {
             let etag = head.headers.get(ETAG).and_then(|etag| etag.to_str().ok());
             return Ok(Reply { node: node(), version: etag.map(|etag| etag.trim_matches('"').into()), body });
@@ -282,6 +295,12 @@ impl Client {
             Err(_) => HttpError::Foreign { node: node(), what: format!("HTTP {}", head.status) },
         })
     }
+}
+
+fn unpack(packed: &[u8], len_max: usize) -> io::Result<Bytes> {
+    let mut plain = Vec::new();
+    zstd::Decoder::with_buffer(packed)?.take(len_max as u64 + 1).read_to_end(&mut plain)?;
+    (plain.len() <= len_max).then(|| plain.into()).ok_or_else(|| io::Error::other("its reply is too long"))
 }
 
 fn is_not_http(error: &dyn Error) -> bool {
@@ -319,4 +338,11 @@ fn node_url(text: &str) -> Result<Uri, &'static str> {
             url.authority().is_some_and(|at| !at.as_str().contains('@') && !has_bad_port(at.as_str()))
         })
         .ok_or("give a URL such as http://127.0.0.1:7400")
+}
+
+#[test]
+fn a_compressed_reply_must_be_whole_and_within_the_limit() {
+    let packed = zstd::bulk::compress(&[7; 5000], 1).unwrap();
+    assert_eq!(unpack(&packed, 5000).unwrap(), [7; 5000][..]);
+    assert!(unpack(&packed, 4999).is_err() && unpack(&packed[..packed.len() - 1], 5000).is_err());
 }

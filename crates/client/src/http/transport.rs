@@ -79,7 +79,7 @@ fn pool() -> Builder {
     pool
 }
 
-fn is_loopback(node: &Uri) -> bool {
+pub fn is_loopback(node: &Uri) -> bool {
     let host = node.host().unwrap_or_default().trim_matches(['[', ']']);
     host.eq_ignore_ascii_case("localhost") || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
