@@ -83,7 +83,7 @@ reads had no guard either, and a file system with no `RWF_NOWAIT` had none at al
 
 Seeds run every other boot with half of its reads cold. A waiting message used to be tried again whenever any fetch ended, and now only when its own has.
 On overlayfs, where every record is fetched, three nodes at first served 6,400 requests a second, against over 120,000 on ext4, and a join after that load had not
-settled in 40 s. The driver took one fetch's end in a round. With 128 under way, threads that keep working and all ends taken at once, they served about 30,000 (on a busier machine), and the join took 2 s.
+settled in 40 s. The driver took one fetch's end in a round. With 128 under way, threads that keep working and all ends taken at once, they served 48,000 to 58,000, and the join took 2 s.
 `RWF_NOWAIT` may itself start a read ahead, which can wait for a file system's own index. That is left.
 
 Gets of unwritten keys waited since each write is followed by a sweep, which raises the floor of every key in the range. A member now reports such

@@ -198,9 +198,13 @@ impl Links {
         self.get(id).unanswered.is_some_and(|at| now - at < UNRESPONSIVE_LIFE)
     }
 
+    pub fn is_heavily_strained(&self) -> bool {
+        self.strain >= HEAVY_STRAIN
+    }
+
     /// Whether a node that has not replied is most likely only waiting for a processor, as this one does.
     pub fn seems_only_slow(&self, id: Id, now: Time) -> bool {
-        self.strain >= HEAVY_STRAIN
+        self.is_heavily_strained()
             && self.get(id).heard_directly.is_some_and(|at| now - at < REPLY_DETOUR_LIFE)
     }
 

@@ -207,7 +207,10 @@ impl Admission {
         let finished = self.previous.finished.max(self.current.finished) as u128;
         let earned =
             finished * self.period.saturating_sub(PERIOD_SLACK).as_micros() / self.period.as_micros().max(1);
-        env.cx.config.tuning.admission_window.div_ceil(1 << self.halvings) + earned as usize
+        // By the time that slow answers had halved it, a first flood would be seconds deep.
+        let is_swamped = env.cx.links.is_heavily_strained() && !env.cx.links.is_on_one_network();
+        let halvings = if is_swamped { HALVINGS_MAX } else { self.halvings };
+        env.cx.config.tuning.admission_window.div_ceil(1 << halvings) + earned as usize
     }
 
     /// Decides the oldest request, if it can be.
