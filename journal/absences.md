@@ -9,7 +9,7 @@ Figures are simulated, at R = 7, unless they say otherwise.
 | A reboot of two minutes | The node was replaced after 6 s, and copied back. | All that it held | 0.3% |
 
 On real processes with an emulated network, none of 28,467 calls failed under joins and leaves, and a dead owner lost its seats in 7.4 to 8.0 s with
-joins, against 7.4 to 8.2 s without.
+joins, against 7.4 to 8.2 s without. The scenario `reboot` holds a real node to 1%.
 
 A wrong guess: holding the handover only during the grace made it 13 to 14 s. It has to wait for the whole repair.
 

@@ -35,6 +35,7 @@ pub struct Range {
     pub end: Id,
     pub keys: u64,
     pub tombstones: u64,
+    pub bytes: u64,
     pub digest: String,
     pub settled: bool,
     pub phase: String,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use crate::audit::Service;
 use crate::trial::{HEALING, Trial};
@@ -87,5 +87,25 @@ pub fn kill_all(trial: &mut Trial) -> Result<()> {
         trial.await_healed()?;
         trial.run_for(2);
     }
+    Ok(())
+}
+
+/// A few keys are written while the node is away.
+pub fn reboot(trial: &mut Trial) -> Result<()> {
+    trial.begin(10)?;
+    trial.stop_traffic();
+    trial.await_in_step()?;
+    let node = trial.ring_order_from_longest()?[0];
+    let held: u64 = trial.status(node)?.ranges.iter().map(|range| range.bytes).sum();
+    trial.stop(node)?;
+    let before = trial.counters()?.copied_bytes_received;
+    trial.run_for(trial.scaled(20, 120));
+    trial.put_all(&trial.members(), &[0, 1, 2])?;
+    trial.start(node)?;
+    trial.await_healed()?;
+    trial.await_in_step()?;
+    let copied = trial.counters()?.copied_bytes_received - before;
+    trial.note(format!("{copied} bytes were copied, and the node holds {held}"));
+    ensure!(100 * copied <= held, "{copied} bytes were copied for a node that held {held}");
     Ok(())
 }

@@ -73,6 +73,7 @@ pub const ALL: &[Scenario] = &[
     full("host-destroyed", 3, membership::host_destroyed, "a host that runs most of the nodes is lost").short(),
     full("replace-all", 3, membership::replace_all, "every original node is replaced in turn"),
     full("leave-together", 3, membership::leave_together, "all of a range's replicas leave at once").short(),
+    full("reboot", 7, membership::reboot, "a node shuts down for two minutes, and is sent only what it missed"),
     full("rolling-restart", 7, membership::rolling_restart, "every node is stopped and started in turn").short(),
     full("kill-all", 5, membership::kill_all, "every node is killed at once and started again").short(),
     full("owner-paused", 3, time::owner_paused, "an owner is replaced, then wakes to queued requests").short(),
