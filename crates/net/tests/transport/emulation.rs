@@ -46,7 +46,8 @@ async fn peers_need_no_tcp_and_lose_nothing_on_a_lossy_network() {
         node.deliver(&ring.founder, &packet(len)).await;
         ring.founder.deliver(&node, &packet(len)).await;
     }
-    let copy = packet(300_000);
+    // Longer than what a fast link is given in one turn.
+    let copy = packet(600_000);
     node.send(Transmit { to: ring.founder.contact(), packet: copy.clone(), bulk: true });
     assert!(node.uplink().copies.unsent_bytes > 200_000);
     tokio::select! {
