@@ -62,6 +62,9 @@ that were served, and slow, could halve that. Each figure is one flood of 15 s.
 
 Only the last was kept. The others were a few lines each, and are not in the history.
 
+It has a price. Offered 4,500 a second, the ring serves 2,500 to 3,100, where it served 3,100 to 3,700 without this and 0.2.0 serves 4,200. The likely
+reason is that a wider window shares more datagrams and syncs. Letting the fixed part grow back slowly while answers are prompt has not been tried.
+
 ## A hot key
 
 In the `hot-key` scenario 750 to 2,900 requests for other keys were refused. The hot key's gets cost nothing once they began, but they stood in the line, so
