@@ -105,6 +105,13 @@ the three nodes' processor seconds and file traffic for each million. One run.
 | read, GB | 3.0 | 3.7 | 5.1 | 3.9 | 8.0 | 2.8 | 2.4 | 9.2 | 6.9 | 5.3 |
 | written, GB | 2.7 | 3.3 | 3.9 | 3.2 | 5.4 | 3.7 | 3.2 | 7.2 | 3.2 | 3.9 |
 
-The command (6 to 7 s), the ports (7) and the syncing threads (9 to 11) stay level, so the cause is in the nodes' stores and protocol threads. The cost doesn't climb steadily.
-It peaks, by up to a third in all, where the bytes written show a large merge, and the protocol thread is dearest where reads are most.
-Which of its reads those are was not established, and nothing was changed.
+The command (6 to 7 s), the ports (7) and the syncing threads (9 to 11) stay level. The rest peaks, by up to a third in all. A call-graph profile of one node's
+protocol thread at ten million (763 samples) and its count of bytes read gave three causes.
+
+| cause | evidence | what was done |
+| --- | --- | --- |
+| Each measuring of the disk added up every bucket of the digest index | 6% of the protocol thread, and in proportion to the store | A running total. The import was not run again, so the gain is that share of the profile. |
+| Large merges | Upkeep and the bytes written double in the fifth and eighth million | Nothing: this is the price of few runs. |
+| Buckets split in waves, and a split reads its bucket from every run | The protocol thread read 7.4 GB. Hashed keys fill all buckets together, near 2.1, 4.2 and 8.4 million, which is about where reads peak. That is inferred, not traced. | Nothing. Varying the threshold would spread the waves, and save no work. |
+
+Asking each run's filter whether a key exists takes another 9%, and grows with the count of runs.

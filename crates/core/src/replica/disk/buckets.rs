@@ -13,6 +13,8 @@ pub(super) struct Buckets {
     /// What the next batch writes or (`None`) removes.
     changed: BTreeMap<Id, Option<Summary>>,
     records_max: u64,
+    /// Of all the buckets. The driver asks whenever it has written some more, and adding them up grows with the store.
+    total: Summary,
 }
 
 /// The ID after `low`, up to `high`, with the most trailing zeros. Nodes with like records pick the same.
@@ -23,10 +25,12 @@ fn roundest_between(low: Id, high: Id) -> Id {
 
 impl Buckets {
     pub fn load(rows: &mut Rows, records_max: u64) -> Buckets {
-        let mut index = Buckets { buckets: rows.load(Table::Buckets), changed: BTreeMap::new(), records_max };
+        let (changed, total) = Default::default();
+        let mut index = Buckets { buckets: rows.load(Table::Buckets), changed, records_max, total };
         if index.buckets.is_empty() {
             index.rebuild(rows);
         }
+        index.total = index.rough_summary(Span::ALL);
         index
     }
 
@@ -68,6 +72,7 @@ impl Buckets {
         let (&first, summary) =
             self.buckets.range_mut(..=id).next_back().expect("the buckets cover the ring");
         let after = summary.minus(summary_of(old)).plus(summary_of(new));
+        self.total = self.total.minus(*summary).plus(after);
         if after != std::mem::replace(summary, after) {
             self.changed.insert(first, Some(after));
         }
@@ -123,7 +128,8 @@ impl Buckets {
     }
 
     pub fn total(&self) -> Summary {
-        self.buckets.values().copied().fold(Summary::default(), Summary::plus)
+        debug_assert_eq!(self.total, self.rough_summary(Span::ALL));
+        self.total
     }
 
     /// Skips leading buckets with no records. Scanning them is slow where many were just deleted.
