@@ -85,7 +85,7 @@ first and drop nothing for the second.
 ## Large losses
 
 At 2,000 nodes, with two thirds lost for good, lookups by fingers are right at 30 s, and tables after about 240 s, of which 200 are the wait for the
-rest to return. When all 2,000 restart at once, tables are right after 47 s.
+rest to return. When all 2,000 restart at once, tables are right after 47 s. The test of that restart has since been cut to 500 nodes, as its work grows with the square of the size.
 
 ## Hosts that are short of processor time
 

@@ -1,5 +1,7 @@
 # Overload
 
+This design was later replaced by [admitting by deadline](admitting-by-deadline.md) and [the send budget](send-budget.md).
+
 ## The problem
 
 Every timer in the protocol resends, and the shortest is 25 ms. The fault suite offered five times a ring's capacity.

@@ -113,5 +113,5 @@ The first model of sessions charged 200 bytes for each address not met in 30 s. 
 which no run lasts, so the cost of openings is worked out from the rate at which a node meets addresses.
 
 With 200 nodes on `wan.json` for 60 s, real processes sent 17,570 bytes a second at the median and 18,952 on average, and the simulator
-counted 17,455 and 17,408 (`4ef1d2b`, one run each). The real ring was young and still moving ranges. At that size no session is
+counted 17,455 and 17,408 (one run each). The real ring was young and still moving ranges. At that size no session is
 opened, so that part of the model is untested. Writes' p99 was 352 ms against 338, and gets' 298 against 229, which is not explained.

@@ -35,7 +35,7 @@ Three gets with a spare, 0.4 writes and 1 KB of upkeep come to 9.2 KB/s for the 
 All are simulated, one run each, with `ringkeep-sim scale --nodes 20000 --records 100000 --churn none` for 4 or 5 s, and with
 the old transport's 200-byte introductions. `d417470` switches the options by environment variables.
 
-| | cold gets, `wan.json` | `cities.json` | median bytes a second |
+| | cold gets, `wan.json` | [measured cities](placement.md) | median bytes a second |
 | --- | --- | --- | --- |
 | All seven (`K_ALL=1`) | 131, 247 ms | 142, 316 | 19,400 |
 | A quorum and a spare | 130, 247 | 143, 324 | 11,600 |
@@ -80,4 +80,4 @@ This was reasoned, and not built.
 
 Over 30 s at 20,000 nodes, the median node now meets 895 addresses, and the worst 3,769, where the target is 3,000. We took the worst for a member whose keys
 are each too cool for hubs. But calling keys hot from 68 reads a second in all gave 3,740, and from 72 in all and 8 of one key 3,721, so the thresholds
-were left. On `cities.json` five nodes were over 3,000, of which one was a hub. The cause was not found.
+were left. On measured cities five nodes were over 3,000, of which one was a hub. The cause was not found.

@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 
 use super::{Loss, LostRange, Peer};
 
-/// Space, rates and writers leave out the nodes of release 0.1.0, which don't report them.
+/// A walk of the whole ring, summed up.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Ring {
     /// Whether every range has a quorum.
