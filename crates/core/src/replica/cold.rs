@@ -77,9 +77,9 @@ impl Replica {
 /// Reads what a message will need. Its handler drops it, as if it were lost, if anything is cold after all.
 fn warm_up(disk: &mut Disk, message: &Message) -> Option<()> {
     match message {
-        Message::Member(ToMember::Read(read)) => disk.cell(read.id).map(drop),
-        Message::Member(ToMember::Accept(accept)) => disk.cell(accept.id).map(drop),
-        Message::Member(ToMember::Fetch { order, .. }) => disk.cell(order.span.first).map(drop),
+        Message::Member(ToMember::Read(read)) => disk.warm_cell(read.id),
+        Message::Member(ToMember::Accept(accept)) => disk.warm_cell(accept.id),
+        Message::Member(ToMember::Fetch { order, .. }) => disk.warm_cell(order.span.first),
         Message::Member(ToMember::Sweep(Sweep { order, contents, .. })) => match contents {
             Contents::Digest(_) => disk.summary(order.span).map(drop),
             Contents::Records { .. } => disk.records(order.span).map(drop),
@@ -90,12 +90,12 @@ fn warm_up(disk: &mut Disk, message: &Message) -> Option<()> {
         }
         // A page is read when its turn has come.
         Message::Owner(ToOwner::Submit(submit)) if !matches!(submit.command, Command::Scan { .. }) => {
-            disk.cell(submit.command.id()).map(drop)
+            disk.warm_cell(submit.command.id())
         }
         Message::Owner(ToOwner::GetMany { ids, .. }) => {
             let mut awaited = None;
             for id in ids.iter().take(u8::MAX.into()) {
-                if disk.cell(*id).is_none() {
+                if disk.warm_cell(*id).is_none() {
                     awaited = Some(disk.fetches().awaited?);
                 }
             }

@@ -22,6 +22,11 @@ impl<K: Hash + Eq, V> Recent<K, V> {
         self.newer.get(key).or_else(|| self.older.get(key))
     }
 
+    /// Whether a key will outlast the next ageing.
+    pub fn is_fresh(&self, key: &K) -> bool {
+        self.newer.contains_key(key)
+    }
+
     /// The newer generation first.
     pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
         self.newer.iter().chain(&self.older)

@@ -145,6 +145,11 @@ impl Disk {
         Some(stored.map_or_else(Cell::default, |(stamp, record)| Cell { stamp, record: Some(record) }))
     }
 
+    /// As [`Disk::cell`], for a caller that will read it later.
+    pub fn warm_cell(&mut self, id: Id) -> Option<()> {
+        if self.cache.is_fresh(&id) { Some(()) } else { self.cell(id).map(drop) }
+    }
+
     /// Stores a record or a tombstone. `old` is the record that the key has now.
     pub fn put_cell(&mut self, id: Id, old: Option<&Record>, cell: Cell) {
         match cell.record {
