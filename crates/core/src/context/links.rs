@@ -25,8 +25,6 @@ const LEAST_PERIOD_BUSY: Duration = secs(1);
 const ROUNDS_A_TRIP: u32 = 16;
 /// With rounds this long, a request is far likelier to be late than cut off.
 const HEAVY_STRAIN: Duration = ms(10);
-/// The queues of busy processors come to this much while a ring still keeps up.
-const STRAINED_WAIT_MAX: Duration = ms(150);
 
 /// A smoothed round trip and its variation, as TCP keeps them, in microseconds.
 #[derive(Clone, Copy)]
@@ -271,11 +269,6 @@ impl Links {
         self.unloaded.is_some_and(|all| Duration::from_micros(all.mean.into()) < self.tuning.near)
     }
 
-    /// Whether a wait is too long for one network, even with this node's processor as busy as it is.
-    pub fn is_long_for_one_network(&self, wait: Duration) -> bool {
-        wait > if self.strain.is_zero() { self.tuning.near } else { STRAINED_WAIT_MAX }
-    }
-
     /// Whether round trips have lately been longer than their paths by so much.
     pub fn has_queues_of(&self, wait: Duration) -> bool {
         self.overall
@@ -373,15 +366,6 @@ impl Links {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_busy_processor_explains_a_wait_but_not_any_wait() {
-        let mut links = Links::new(&Tuning::default());
-        let judge = |links: &Links| [1, 50, 500].map(|wait| links.is_long_for_one_network(ms(wait)));
-        assert_eq!(judge(&links), [false, true, true]);
-        links.strain = Duration::from_micros(500);
-        assert_eq!(judge(&links), [false, false, true]);
-    }
 
     /// Whether a node that was on one network still thinks so, after round trips of 50 ms for so long.
     fn stays_near(strain: Duration, gap: Duration, time: Duration) -> bool {

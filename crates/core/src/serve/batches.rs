@@ -73,7 +73,7 @@ impl Batches {
     /// hot key would fill a line that is slower than it seemed.
     fn is_swamped_by(&self, env: &Env, id: Id) -> bool {
         self.sent.iter().next().is_some_and(|(_, oldest)| {
-            env.cx.links.is_long_for_one_network(env.cx.now - oldest.sent_at)
+            env.cx.now - oldest.sent_at > env.cx.config.tuning.near
                 && 2 * oldest.gets.iter().flatten().filter(|get| get.id == id).count()
                     > oldest.gets.len().max(2)
         })

@@ -49,7 +49,7 @@ impl Round {
 
     /// On one network a round is over before another could share it, unless a line is slower than it seemed.
     fn is_worth_sharing(&self, env: &Env) -> bool {
-        !env.cx.links.is_on_one_network() || env.cx.links.is_long_for_one_network(env.cx.now - self.begin_at)
+        !env.cx.links.is_on_one_network() || env.cx.now - self.begin_at > env.cx.config.tuning.near
     }
 
     pub fn last_deadline(&self) -> RealTime {
