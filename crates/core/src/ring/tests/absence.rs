@@ -71,10 +71,19 @@ fn tables_recover_when_two_thirds_are_lost_for_good() {
 
 #[test]
 fn tables_are_rebuilt_when_every_node_restarts_at_once() {
-    // Every table learns every record, so the work grows with the square of the size.
-    let mut net = Net::settled(6, UNCAPPED, NODES / 4);
+    restart_all(NODES / 4);
+}
+
+#[test]
+#[ignore = "takes minutes: every table learns every record"]
+fn tables_are_rebuilt_when_every_node_of_a_large_ring_restarts_at_once() {
+    restart_all(NODES);
+}
+
+fn restart_all(nodes: usize) {
+    let mut net = Net::settled(6, UNCAPPED, nodes);
     net.run(secs(3));
-    for index in 0..NODES / 4 {
+    for index in 0..nodes {
         net.rerun(index, index);
         net.nodes[index].cx.config.tuning.large_ring_min = NODES / 8;
     }
