@@ -43,6 +43,8 @@ Wrong guesses on the way:
   node would be held to its own 9 KB/s. So a node that sends under 32 KB/s never cuts.
 - **15% of pings lost means a full line.** An owner whose line lost 6 to 10% at random passed that by chance, fell to the floor, and refused 441 of 12,000 puts. At 40% it
   refuses none, and a line that only drops is still found, since what was lost before a cut no longer counts after it.
+- **A neighbour that is cut off counts for nothing**, as it answers no later ping. It does once the cut ends, and all that it had missed then counted as this line's loss. Healthy
+  nodes cut their rate and refused requests, which a check from outside found. At most three losses in a row count now.
 - **A limit is worth keeping for a minute.** One seed in 15,000 then refused a burst of long puts just after a throttle had ended. A quiet node learns nothing new, so it now forgets.
 - **A quiet node need hardly ping.** Pings are 2.6% of a loaded node's messages, so I tried one every 5 s while it sends a trickle. Its neighbours' usual round trips were then stale
   when a flood came, the queue passed for distance, and a line of 0.5 Mbit/s stayed at 516 ms. Not kept.

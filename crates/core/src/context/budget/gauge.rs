@@ -24,6 +24,7 @@ const QUEUE_MAX: Duration = ms(50);
 const ROUNDS_A_PING: u32 = 8;
 /// Of pings. It is the only sign of a line that drops what it can't carry, and keeps no queue.
 const LOSS_MAX: f64 = 0.4;
+const LOSSES_IN_A_ROW_MAX: usize = 3;
 const PING_GAP: Duration = ms(25);
 const BYTES_PER_PING: u64 = 16_000;
 /// While messages wait, pings take this part of the rate at most.
@@ -160,12 +161,12 @@ impl Gauge {
         }
         self.unanswered = 0;
         let cut_at = self.limit.as_ref().map_or(Time(0), |limit| limit.found_at);
-        // A neighbour that is dead or cut off answers no later ping, and so counts for nothing.
-        for lost in self.pings.iter_mut().filter(|it| it.to == from && it.sent_at + SPAN_MIN < ping.sent_at) {
-            if std::mem::replace(&mut lost.sent_at, Time::NEVER) >= cut_at {
-                self.loss += (1.0 - self.loss) / 16.0;
-            }
-        }
+        // A neighbour that is dead answers no later ping, and so counts for nothing. One that was cut off counts for little.
+        let earlier =
+            self.pings.iter_mut().filter(|it| it.to == from && it.sent_at + SPAN_MIN < ping.sent_at);
+        let lost =
+            earlier.map(|it| std::mem::replace(&mut it.sent_at, Time::NEVER)).filter(|at| *at >= cut_at);
+        (0..lost.count().min(LOSSES_IN_A_ROW_MAX)).for_each(|_| self.loss += (1.0 - self.loss) / 16.0);
         self.loss -= self.loss / 16.0;
         let took = now - ping.sent_at;
         let queue = took - self.base(now, from, took);

@@ -14,6 +14,8 @@ struct Line {
     buffer: Duration,
     free_at: Time,
     pongs: BTreeMap<Time, (Id, u32)>,
+    /// A neighbour that hears no ping.
+    deaf: u8,
     rng: fastrand::Rng,
 }
 
@@ -36,6 +38,7 @@ impl Line {
             buffer,
             free_at,
             pongs,
+            deaf: 0,
             rng: fastrand::Rng::with_seed(1),
         }
     }
@@ -83,7 +86,7 @@ impl Line {
                 let (nth, echo) = (self.rng.u8(1..=3), self.rng.u32(..));
                 self.budget.note_ping(Id(nth.into()), echo);
                 let back = ms(40 * u64::from(nth)) + Duration::from_micros(self.rng.u64(..10_000));
-                let left = self.carry(75);
+                let left = self.carry(75).filter(|_| nth != self.deaf);
                 self.pongs.extend(left.map(|left| (left + back, (Id(nth.into()), echo))));
             }
             tally.longest_queue = tally.longest_queue.max(self.free_at - self.now);
@@ -204,4 +207,16 @@ fn a_node_that_falls_quiet_forgets_its_limit() {
     assert!(line.budget.rate() < 100_000);
     line.offer(5_000.0, secs(3));
     assert_eq!(line.budget.rate(), gauge::RATE_FIRST as u64);
+}
+
+#[test]
+fn a_neighbour_that_was_deaf_for_a_while_is_no_sign_of_a_full_line() {
+    let mut line = Line::new(10.0, ms(500));
+    for deaf in [0, 1, 0, 2, 0] {
+        line.deaf = deaf;
+        for _ in 0..50 {
+            line.offer(100_000.0, ms(200));
+            assert!(line.budget.rate() >= gauge::RATE_FIRST as u64);
+        }
+    }
 }
