@@ -9,7 +9,7 @@ use crate::ring::OverlayEvent;
 use crate::serve::{Entry, Env, LocalReplica};
 use crate::types::{Contact, Fetch, Id, Lineage, Notice, Sender, Time, secs};
 use crate::wire::ring::OverlayMessage;
-use crate::wire::{Message, Packet, Route, ToEntry};
+use crate::wire::{Class, Message, Packet, Route, ToEntry};
 
 const COMPLAINT_INTERVAL: Duration = secs(2);
 
@@ -87,7 +87,12 @@ impl Node {
         if let Ok(Message::DirectPathFails) = message {
             return cx.links.set_detour(origin.id(), via, cx.now);
         }
-        match cx.links.judge_path(origin.id(), cx.now) {
+        // A crowd that relays because this node's line is full must not fill it further.
+        match cx
+            .links
+            .judge_path(origin.id(), cx.now)
+            .filter(|works| !works || cx.budget.has_room(Class::Request))
+        {
             Some(true) => cx.send_direct(&origin.contact, Message::DirectPathWorks),
             Some(false) => cx.send_via(&via, &origin.contact, Message::DirectPathFails),
             None => {}

@@ -72,6 +72,7 @@ pub(super) struct Forward {
     /// The timeouts in this state.
     tries: u32,
     canvasses: u32,
+    began: Time,
     /// How often an owner has been too busy.
     deferrals: u32,
 }
@@ -99,6 +100,7 @@ impl Forward {
             search: Search::default(),
             tries: 0,
             canvasses: 0,
+            began: env.cx.now,
             deferrals: 0,
         };
         let step = match forward.can_arrive_in_time(env) {
@@ -112,6 +114,12 @@ impl Forward {
     fn can_arrive_in_time(&self, env: &Env) -> bool {
         let (len, left) = (self.command.len(), self.deadline - env.cx.pace.real_now());
         Parcel::is_light(env.cx, len) || env.cx.uplink.wait_for(len) < left.mul_f32(UPLINK_SHARE_OF_DEADLINE)
+    }
+
+    /// When to try again. Once a failover would have ended, the waits grow, or the writes that pile up for a busy key
+    /// would keep its owner from ever catching up.
+    fn after(&self, env: &Env, wait: Duration) -> Time {
+        env.cx.now + wait.max((env.cx.now - self.began).saturating_sub(2 * RETRY_MAX) * 2 / 3)
     }
 
     fn is_write(&self) -> bool {
@@ -143,7 +151,7 @@ impl Forward {
         let step = self.choose_owner(env);
         if step == Step::Waiting {
             self.canvass(env, tag, self.tries > 0);
-            self.wake_at = env.cx.now + backoff(self.search.timeout(env), self.tries / 16).min(RETRY_MAX);
+            self.wake_at = self.after(env, backoff(self.search.timeout(env), self.tries / 16).min(RETRY_MAX));
             if let Some(owner) = Target::likely_owner(env, self.id).filter(|_| self.tries > 0) {
                 let read = Read::of_route(tag, self.id, false);
                 paths::send_by_relay(env, self.search.answered(), &owner.contact, read);
@@ -232,7 +240,8 @@ impl Forward {
             None => env.cx.budget.transfer_time(self.command.len()) * u32::from(env.cx.config.replicas),
         };
         let timeout = env.cx.links.write_timeout(owner.id());
-        self.wake_at = env.cx.now + backoff(timeout, self.tries / 3).min(RETRY_MAX.max(timeout)) + transfer;
+        self.wake_at =
+            self.after(env, backoff(timeout, self.tries / 3).min(RETRY_MAX.max(timeout))) + transfer;
     }
 
     /// A quorum of receipts is as good as the owner's word, and comes half a round trip sooner.
