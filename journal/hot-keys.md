@@ -6,7 +6,125 @@ At Zipf 0.99 the hottest key takes 2,400 gets a second, and at Zipf 1.2 about 11
 servers, with 10 Mbit/s uplinks. Every one of 20,000 nodes asks for it only once in a few seconds, so combining at the
 entry node saves nothing, and those seven meet the whole ring in half a minute. Leases and stale answers are ruled out.
 
-## What was built first
+[The docs](../docs/hot-keys.md) describe today's design. [The end of this entry](#the-design-of-020) has the one before it.
+
+Figures are simulated unless they say otherwise, and of one seed each: a few milliseconds mean nothing. Unless a row has other flags, it is from
+`ringkeep-sim scale --nodes 20000 --keys 5000000 --records 50000 --ramp 3 --warm-up 6 --seconds 4`. Waits are p50 / p99 of all gets, and KB/s is the busiest node's.
+
+## What the traces of 20,000 real nodes taught
+
+- **Hubs queued for an equal share that nobody had granted.** 128 hubs served all keys, and each assumed that a key's members had 10 Mbit/s. The busier ones overran their share.
+- **Every fallback led to the members.** A reader whose hub was slow went to them itself, then through relays, then with lookups. Each step cost them more: a read of 120 bytes
+  drew 750 from a sealed member. Three keys stayed down for as long as the load lasted.
+- Each guard that 0.2.0 added cured one run. None let a member say what it could take, which was the missing fact.
+
+So the design has one rule: **the member says how much, and nobody's failure sends them more.**
+
+## The two designs
+
+Both have granted rates, far readers going direct, and the same get. They differ in whether the hubs' IDs follow from the key. `cf31897` has the shared ones.
+"Five" is a map that neither was tuned to: five regions with shares of 3 to 40%, 1% loss, 20 ms of jitter and 6 Mbit/s. It ran with `--keys 20000`, so its top key has about 9% of the gets.
+
+| | 0.2.0's hubs, with the send budget (`2413d3f`) | 128 shared hubs | 32 for each key (`9b2e803`) | and more for places without one (`59a5455`) |
+| --- | --- | --- | --- | --- |
+| `wan.json`, `catalog` | 135 / 350; 690 KB/s | 133 / 294; 775 | 133 / 297; 383 | 135 / 294; 428 |
+| `flash` | 163 / 660; 907 | 157 / 305; 1,087 | 148 / 334; 628 | 151 / 301; 618 |
+| `contended` | 139 / 429; 968 | 137 / 344; 1,027 | 136 / 327; 1,042 | 139 / 323; 1,124 |
+| `homes.json`, `catalog` | 135 / 616; 845 | 134 / 297; 632 | 134 / 307; 377 | 136 / 297; 404 |
+| `flash` | | 160 / 330; 1,241 | 151 / 364; 569 | 154 / 317; 690 |
+| Measured cities, `catalog` | 153 / 424; 758 | 150 / 350; 1,191 | 150 / 357; 404 | 152 / 382; 405 |
+| Five | | 204 / 531; 703 | 190 / 432; 615 | 201 / 454; 582 |
+
+Cold keys have 128 / 246 on the first two maps, 138 / 313 on the cities, and 156 / 337 on five. The first column's `wan.json` rows ran for 6 s after 7.
+
+We expected hubs for each key to win everywhere. They lost on `flash`, as a region with 4% of the nodes has none of 32 hubs one time in four, and nearly always has one of 128.
+Shared hubs lose where lines are tight, since 128 split what the members grant, and they double the busiest node's bytes. So hubs are each key's own, and a reader with none nearby looks
+through 96 more IDs for the first that is. The last column also gives direct readers fewer of a router's addresses, [which is what the cities and five paid for](#how-many-go-direct).
+
+With 16 and 64 hubs for each key, `catalog` had a p99 of 301 and 296, and 396 and 732 KB/s where 32 had 619.
+
+## What each part gains by itself
+
+| part | without | with |
+| --- | --- | --- |
+| Grants, with the new hubs: `--nodes 2000 --uplink 2 --workload flash --rate 20000 --seconds 15 --seed 5`, failed or over 1 s | 21.7%, and rising | 0.09%; 0.03% at `59a5455` |
+| Far readers go direct: p99 | 325 | 298 |
+| Members keep versions, and send a changed record unasked; direct readers are ranked better: p99 of `contended` | 487 | 328 |
+| A member sends a hub each version once, though its rounds overlap: the busiest node | 619 KB/s | 383 |
+| Rounds are shared on one network too once they are slow: the fault suite's `hot-key`, real processes | 0 of 2 passed | 4 of 6 |
+| And a late batch of one key sends its next gets to those rounds | 4 of 6 | 8 of 8 |
+| A get asks the owner at once when newcomers and the dead leave no spare: p99 with four members stopped, real processes | 1,292 and 1,235 ms | 562 |
+
+Proofs were 82% of a simulated cut's processor time. A get now drops a report that it already has, and tries no proof short of a quorum.
+
+## How many go direct
+
+The detour costs one more pair of home lines, about 40 ms. A tenth of `wan.json` is 240 ms from most quorums, so through a hub it waits about 290, and a p99 of 265 needs it all to go direct, with Oceania.
+That is about 3,000 addresses for a member of a top key, before its own 900. So **the targets of 265 ms and 3,000 addresses can't both be met this way**, and we kept the routers' limit.
+
+| who may go direct | `wan.json` | cities | the most addresses in 30 s (`--warm-up 12 --seconds 30 --seed 1`) |
+| --- | --- | --- | --- |
+| 1,000 nodes, or 45 strangers a second; hot from 90 reads a second | 297 | 357 | 4,184; over 3,400 at a dozen more |
+| The same with 2,000 nodes | | 335 | |
+| **1,000 nodes, or what other keys leave of 56 strangers a second; hot from 70** | 296 | 382 | 3,771; the next 3,049 |
+| The same with 2,000 nodes | 294 | 356 | 4,349; over 3,000 at a dozen more |
+
+The worst node is a member of the third hottest key; we did not find why it meets so many more than its fellows. With 4,000 nodes allowed, p99 was still 295, as the members' lines then set the limit.
+
+A reader first ranked itself among its key's 32 hubs. That sample is too small: twice as many went direct as had been granted. It now takes 255 nodes.
+
+## Spreading the word
+
+We weighed three ways, and built the last.
+
+- **The ring's news.** 0.2.0 drops a whole message that has a kind of news it doesn't know, and newcomers would need a list.
+- **Gossip on reads and reports.** It costs no datagrams, but can't tell when to stop: a key that has cooled keeps being called hot by those who heard late.
+- **A tree, started by one in 256 of the readers that had to learn it from a member.** It keeps no state and needs no acknowledgement, since whoever it misses starts the next.
+  When 20,000 nodes start cold, each hears up to 20 words a second for ten seconds, and about one a second after half a minute.
+
+Its price is that a node which joins later reads each hot key from its members once. In 0.2.0 its hub told it.
+
+## When 20,000 nodes take a fallback at once
+
+[The docs](../docs/hot-keys.md#when-gets-fail) have the bounds. For a key of 3,500 gets a second whose members stall, by calculation:
+
+| | 0.2.0 | now |
+| --- | --- | --- |
+| Nodes that ask its members | All, after eight tries at a hub | Its hubs, and the twentieth that may go direct |
+| Gets that each hub retries | Every round under way | Two |
+| A sealed member's reply | 750 bytes | About 100 |
+| Relays and lookups | One retry in 16, of every reader | Each node's successes, and two a second |
+
+With `--nodes 4100 --rate 20000 --warm-up 3 --seconds 14 --cut-region eu-west` at `9b2e803`, on `wan.json` and `homes.json` alike, the rest served this much from 10 s on:
+
+| workload | seeds | served | p99 of gets |
+| --- | --- | --- | --- |
+| `flash`, whose top key has the full ring's 3,300 gets a second | 1 to 5 | 99.993 to 100% | 313 to 334 ms |
+| `catalog` and `contended` | 7, 8 | 99.96 to 100% | 306 to 352 |
+| The same | 6 | **99.88 to 99.89%** | 315 to 372 |
+
+In seed 6, four fifths of the failed gets were of cold keys, at the same rate on both maps. We take that for ranges whose quorum was in the region, but did not trace it.
+@STRIKES@
+## Keys that are also written
+
+The old design had three ways to read, by how often a key changed. Now there is one. A log of each slow get showed nearly always the same story: the proven version was that of the member which completed the quorum,
+and the bytes had come from the nearest, read 100 ms earlier. By the second trip the holder had moved on. So members keep their last versions for readers that name one, and send a record that has just changed without being asked.
+
+`contended` still misses 300 ms. When members differ, a proof needs the median of all seven, and the farthest is 290 to 320 ms from a twentieth of the readers.
+
+## With 0.2.0
+
+80 real processes on emulated `wan.json`, with 1,500 gets a second of one key and then 60 of a 64 KiB value. With a fifth of the nodes old, and with four fifths, no get failed and the history was linearizable.
+The machine was too busy for the waits to mean much.
+
+## What it cost
+
+We set out to write less code, and did not. The files of hubs, rounds, gets and heat went from 1,439 lines and 37 constants to 1,679 and 34, tests aside. Enlisting, hailing, dismissal, three standings and three ways to read went.
+Grants, far readers, kept versions and the bound on retries came.
+
+## The design of 0.2.0
+
+### What was built first
 
 - **Stamps instead of values.** A get names the version that its entry node last saw, and members leave the bytes out.
 - **Hubs.** Members tell readers that a key is hot. Readers then ask a nearby hub, which makes one round of reads for all
@@ -18,7 +136,7 @@ entry node saves nothing, and those seven meet the whole ring in half a minute. 
 We had meant to combine along the finger tree. By our estimate, not by measurement, its 6.7 hops to random regions would cost
 about 450 ms one way, against about 30 ms there and back to a nearby hub, so it was not built.
 
-## What went wrong, in order
+### What went wrong, in order
 
 All figures are simulated, on `wan.json` with uplinks capped.
 
@@ -43,7 +161,7 @@ All figures are simulated, on `wan.json` with uplinks capped.
    Our first try checked that on arrival, and failed: clients send in bursts, and a whole burst arrived between two rounds.
    It is now checked as each leaves the queue.
 
-## Who met too many addresses
+### Who met too many addresses
 
 At 20,000 nodes under `catalog`, 178 nodes met over 4,000 addresses in 30 s. We had blamed the choice of hubs by distance. Listing the
 worst nodes with the keys that they held, and tracing a hub, showed two other causes.
@@ -67,7 +185,7 @@ A key is also hot sooner at a member that is busy: above 20 reads a second, once
 Gets are slower because more of them take the detour. Before, most nodes had yet to learn of most hot keys when the run ended. `contended`
 went from 139 / 452 ms to 154 / 434, and `flash` from 163 / 412 to 168 / 409; those "before" figures are older runs. Cold keys stayed at 296.
 
-## A crowd that never left
+### A crowd that never left
 
 On 20,000 real processes at `110071a`, the ring came through a two-minute cut, and then 3.7% of gets kept failing until the load ended 110 s later.
 Processors were 60% busy, `check` passed, and cold keys were at 304 ms. So it was a few hot keys. We did not record which nodes were full.
@@ -86,7 +204,7 @@ The wrong guess was that reads were the load. A lookup's answer names nine nodes
 4,400 real processes would not stay stuck even with the old code, so the cure was tried at full size. There the last failure came about 20 s after the healing.
 That run had 200 machines where the first had 163, and other IDs, so it supports the cure without proving it.
 
-## Where the 100 ms went
+### Where the 100 ms went
 
 With [placement by distance](placement.md), cold gets had a p99 of 247 ms and all gets 324. These runs are simulated, one each, of 3 to 5 s, with
 `ringkeep-sim scale --nodes 20000 --records 100000 --churn none`. `d417470` switches the options by environment variables. Other changes
@@ -116,7 +234,7 @@ A hub whose answers take over half of a home uplink answers no hails, and sends 
 [the crowd that never left](#a-crowd-that-never-left), 724 gets failed without that, and p99 was still 0.9 s after 21 s. With it none
 failed, and p99 was 335 ms from 12 s after the healing. Other changes came in the same commit.
 
-## Keys that are also written
+### Keys that are also written
 
 Under `contended` the top key changes about 33 times a second by calculation, so its members seldom agree. A proof then needs the median of all seven reports, or
 later reports from the nearest, and the bytes of that very version.
