@@ -69,7 +69,9 @@ impl Requests {
         if let Command::Write(_) = submit.command
             && let Arrival::Again(answer) = self.sessions.arrive(env, from.boot, &submit)
         {
-            env.cx.send(&from.contact, ToEntry::Outcome { serial, outcome: answer? });
+            // The first answer may still be in the queue. Answering every copy would keep it so long that all are sent again.
+            let outcome = answer.filter(|_| env.cx.budget.wait(Class::Write) < UPLINK_WAIT_MAX / 2)?;
+            env.cx.send(&from.contact, ToEntry::Outcome { serial, outcome });
             return None;
         }
         let (client, command) = (Client { sender: *from, serial }, submit.command);
@@ -91,7 +93,9 @@ impl Requests {
     }
 
     fn refuse(&mut self, env: &mut Env, client: Client, id: Id) {
-        self.answer(env, client, Outcome::Refused(env.known_route(id)));
+        // The route is most of the reply, and the other members can tell it too.
+        let route = env.known_route(id).filter(|_| env.cx.budget.has_room(Class::Request));
+        self.answer(env, client, Outcome::Refused(route));
     }
 
     /// When to come back, if a write that began now would wait long for the uplink, the disk or memory.

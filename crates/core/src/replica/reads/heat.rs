@@ -111,7 +111,9 @@ impl Heat {
             return (if gets > READS_MIN { answer } else { Treatment::Answer }, None);
         }
         let treatment = match (debt as u32, read.may_be_shed) {
-            (0, _) | (1..=2, false) => answer,
+            (0, _) | (1, false) => answer,
+            // Writers that ask for the route come after hubs, or the writes of a key could take its gets down.
+            (2, false) if read.assumed != 0 || read.readers.is_some() => answer,
             (_, false) if cx.budget.wait(Class::Request) < QUEUE_MAX => answer,
             (1, true) => Treatment::Refuse,
             _ => Treatment::Ignore,
