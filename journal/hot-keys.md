@@ -57,6 +57,8 @@ With 16 and 64 hubs for each key, `catalog` had a p99 of 301 and 296, and 396 an
 
 Proofs were 82% of a simulated cut's processor time. A get now drops a report that it already has, and tries no proof short of a quorum.
 
+Three seeds of 30 s at `59a5455` or just after (`--warm-up 12`) gave 136 / 291 to 296 ms, 0.0003 to 0.0011% failed or over 1 s, 387 to 427 KB/s and 3,298 to 3,771 addresses at the worst node.
+
 ## How many go direct
 
 The detour costs one more pair of home lines, about 40 ms. A tenth of `wan.json` is 240 ms from most quorums, so through a hub it waits about 290, and a p99 of 265 needs it all to go direct, with Oceania.
@@ -104,7 +106,27 @@ With `--nodes 4100 --rate 20000 --warm-up 3 --seconds 14 --cut-region eu-west` a
 | The same | 6 | **99.88 to 99.89%** | 315 to 372 |
 
 In seed 6, four fifths of the failed gets were of cold keys, at the same rate on both maps. We take that for ranges whose quorum was in the region, but did not trace it.
-@STRIKES@
+
+At 20,000 nodes and the full rate (`59a5455`, `--warm-up 3 --seconds 12 --hottest KIND`), the top key's owner, or it and two more members, died, left or were displaced, under `flash` and `contended`, on both maps.
+Of 31 runs over three seeds, 27 served everything from 10 s on, with a p99 of gets of 293 to 601 ms. The other four were all `contended` on `homes.json`, and served 99.65 to 99.94%.
+
+## What still collapses
+
+In those, it is the top key's 250 writes a second that fail. We traced one (`--seed 1 --hottest die --hottest-members 3 --seconds 24`). The key's new owner had a slow line, 1 Mbit/s by what got through, so its answers were late. Every open write was
+then sent again twice a second, with a relay and a canvass: it heard 1,900 writes, 1,400 relayed copies and 3,600 canvasses a second. The pile does not clear until the load ends.
+
+| change | failed writes, of about 6,000 of that key | gets: over 1 s; failed |
+| --- | --- | --- |
+| None | 5,313 | 22,370; 0 |
+| Writes are retried ever more seldom, and a full line vouches for no paths | 4,839 | 21,006; 0 |
+| And a choked owner hands over ([bad lines](../docs/bad-lines.md)), with other changes of that hour | 3,743 | 57,039; 227 |
+| That, with no route in a refusal and no answer to copies while the uplink is full | 2,287 | 64,730; 8 |
+| Instead, members answer hubs before writers that ask for the route | 3,856 | 50,419; 11 |
+| Both, as it is now | 2,358 | 68,579; 18 |
+
+All are kept, and none cures it. After the handover, writers still guess the slow node from their tables, and each must be refused and then learn the route from members that are already full. We think that
+a hot key's writers should be told its owner as its readers are told its heat, or go through its hubs. Neither was built.
+
 ## Keys that are also written
 
 The old design had three ways to read, by how often a key changed. Now there is one. A log of each slow get showed nearly always the same story: the proven version was that of the member which completed the quorum,
