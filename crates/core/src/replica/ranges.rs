@@ -84,8 +84,9 @@ fn continues((roster, range): &(Roster, RangeStatus), (next_roster, next): &(Ros
 
 fn extend(range: &mut RangeStatus, next: RangeStatus) {
     range.end = next.end;
-    range.keys += next.keys;
-    range.bytes += next.bytes;
+    // After a failed read the index is wrong, for the moment until the node stops.
+    range.keys = range.keys.saturating_add(next.keys);
+    range.bytes = range.bytes.saturating_add(next.bytes);
     range.tombstones += next.tombstones;
     range.digest = range.digest.wrapping_add(next.digest);
     range.settled &= next.settled;
