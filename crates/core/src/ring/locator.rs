@@ -221,6 +221,10 @@ impl Locator {
         if let Some((position, landmarks)) =
             self.survey.take().and_then(|survey| self.conclude(env.cx, &survey))
         {
+            if env.cx.me.position().is_none() {
+                // A first position may be rough, and surveys that came to nothing must not put off its review.
+                self.surveys = 1;
+            }
             self.provisional = Some(landmarks).filter(|count| *count < LANDMARKS / 3);
             Identity::revise(env, |me| me.set_position(position));
         }
