@@ -45,6 +45,8 @@ Wrong guesses on the way:
   refuses none, and a line that only drops is still found, since what was lost before a cut no longer counts after it.
 - **A neighbour that is cut off counts for nothing**, as it answers no later ping. It does once the cut ends, and all that it had missed then counted as this line's loss. Healthy
   nodes cut their rate and refused requests, which a check from outside found. At most three losses in a row count now.
+- **A write waits for all that is more urgent.** It takes turns with them. An owner on 0.5 Mbit/s that was moving eight ranges refused writes for a queue of ballots that they
+  would have passed (one seed in 155,000).
 - **A limit is worth keeping for a minute.** One seed in 15,000 then refused a burst of long puts just after a throttle had ended. A quiet node learns nothing new, so it now forgets.
 - **A quiet node need hardly ping.** Pings are 2.6% of a loaded node's messages, so I tried one every 5 s while it sends a trickle. Its neighbours' usual round trips were then stale
   when a flood came, the queue passed for distance, and a line of 0.5 Mbit/s stayed at 516 ms. Not kept.

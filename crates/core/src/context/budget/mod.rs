@@ -7,6 +7,7 @@ mod gauge;
 mod tests;
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use self::gauge::Gauge;
@@ -92,8 +93,13 @@ impl Budget {
 
     /// How long a message of that class would wait here now.
     pub fn wait(&self, class: Class) -> Duration {
-        let ahead = kinds().filter(|kind| kind.class() as usize <= class as usize);
-        let len: usize = ahead.map(|kind| self.queues[kind as usize].len).sum();
+        let held = |classes: RangeInclusive<usize>| -> usize {
+            let ahead = kinds().filter(|kind| classes.contains(&(kind.class() as usize)));
+            ahead.map(|kind| self.queues[kind as usize].len).sum()
+        };
+        let (vital, rest) = (held(0..=0), held(1..=class as usize));
+        // Vital messages take turns with the rest, so a flood of them at most doubles the wait.
+        let len = rest + if class == Class::Vital { vital } else { vital.min(rest) };
         self.time_for(self.overdraft() + (len + self.expected_len) as f64)
     }
 

@@ -162,6 +162,7 @@ fn a_flood_of_ballots_holds_back_no_heartbeat_and_starves_no_request() {
         budget.spend(&mut Outbox::from_iter([((to, false), messages)]), true);
         assert!(budget.queues[Kind::Heartbeat as usize].messages.len() < 4);
     }
+    assert!(budget.wait(Class::Vital) > ms(500) && budget.wait(Class::Write) < ms(10));
     let shed = budget.spending().shed;
     assert!(shed[Kind::Ballot as usize] > 0 && shed[Kind::Request as usize] == 0);
 }
