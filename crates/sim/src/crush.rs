@@ -47,7 +47,8 @@ impl Ring {
         self.clients.excused_until = self.world.now;
         self.crowd(USUAL, 5 * SECOND)
             .map_err(|v| Violation { kind: format!("after a crush, {}", v.kind), ..v })?;
-        self.read_back()
+        // All the keys at once would be a second crush.
+        self.read_back_in_bursts(USUAL as usize)
     }
 
     /// Requests whose answers are not kept. Half read the hottest key, and the rest read or delete absent ones.
