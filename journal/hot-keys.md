@@ -232,7 +232,7 @@ With [placement by distance](placement.md), cold gets had a p99 of 247 ms and al
 `ringkeep-sim scale --nodes 20000 --records 100000 --churn none`. `d417470` switches the options by environment variables. Other changes
 landed between the runs, so a few ms mean nothing.
 
-| `catalog` | hubs | p99, `wan.json` | `cities.json` | busiest uplink |
+| `catalog` | hubs | p99, `wan.json` | [measured cities](placement.md) | busiest uplink |
 | --- | --- | --- | --- | --- |
 | The first to answer of 16 at random; rounds an eighth of a timeout apart | 64 | 324 ms | | 522 KB/s |
 | The 16 nearest by position; rounds 26 ms apart | 64 | 293 | | 448 |
