@@ -73,6 +73,10 @@ asking replaced waiting.
 - **A lookup's result was lost** (`aae472e`) when the write that wanted it changed its serial. The write then
   looked again, which was only half a cure: see seed 419883 above.
 - **A stopped node looked ready for an instant** (`7ba1cc2`), and took a request that it could not finish.
+- **A scan's page was neither sent nor refused** (seed 8400761524 at `1ffa8c0`). A page waits for a heartbeat under the ballot
+  that it was read under. When a new roster came first, nothing could release it, and for 2 s it made the owner ignore the scan's
+  copies as repeats. Frequent retries had hidden that; once they thinned out (`f87c207`), a run of leaves used up the deadline.
+  A claim that is replaced now refuses the pages that its successors can't confirm, and the refusal names the new roster.
 
 ## Copies of a node
 

@@ -320,6 +320,7 @@ impl Owner {
                 Fate::GoesOn => {}
                 Fate::Replaced(successors) => {
                     self.claims.remove(&first);
+                    self.requests.refuse_orphaned_pages(env, span, &successors);
                     successors.into_iter().for_each(|claim| self.insert(claim));
                 }
                 Fate::GivenUp => {

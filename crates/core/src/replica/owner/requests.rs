@@ -48,6 +48,12 @@ struct Snapshot {
     give_up_at: Time,
 }
 
+impl Snapshot {
+    fn belongs_to(&self, claim: &Claim) -> bool {
+        self.ballot == claim.ballot && claim.span.covers(self.span)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Requests {
     pub sessions: Sessions,
@@ -243,8 +249,16 @@ impl Requests {
 
     pub fn note_deposed(&mut self, env: &mut Env, span: Span) {
         self.proposals.note_deposed(env, span);
-        let void: Vec<_> =
-            self.snapshots.extract_if(.., |snapshot| snapshot.span.overlap(span).is_some()).collect();
+        self.refuse_orphaned_pages(env, span, &[]);
+    }
+
+    /// A claim has ended. A page that none of its successors can confirm is refused, so that it is asked for anew.
+    pub fn refuse_orphaned_pages(&mut self, env: &mut Env, span: Span, successors: &[Claim]) {
+        let is_orphaned = |snapshot: &mut Snapshot| {
+            snapshot.span.overlap(span).is_some()
+                && !successors.iter().any(|claim| snapshot.belongs_to(claim))
+        };
+        let void: Vec<_> = self.snapshots.extract_if(.., is_orphaned).collect();
         void.into_iter().for_each(|snapshot| self.refuse(env, snapshot.client, snapshot.span.first));
     }
 
@@ -306,7 +320,7 @@ impl Requests {
     pub fn release_snapshots(&mut self, env: &mut Env, claim: &mut Claim) {
         let mut index = 0;
         while let Some(snapshot) = self.snapshots.get(index) {
-            let is_mine = snapshot.ballot == claim.ballot && claim.span.covers(snapshot.span);
+            let is_mine = snapshot.belongs_to(claim);
             let saw_unchosen = || self.proposals.has_unchosen(snapshot.span, snapshot.seq);
             if is_mine && owners_copy_stands(snapshot.seq, claim.beat.confirmed, saw_unchosen) {
                 let Snapshot { client, page, is_announced, .. } = self.snapshots.swap_remove(index);

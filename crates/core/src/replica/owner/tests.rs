@@ -211,3 +211,25 @@ fn a_write_from_a_read_only_node_is_refused_and_never_proposed() {
         assert_eq!((is_proposed, is_refused), (!is_read_only, is_read_only));
     }
 }
+
+#[test]
+fn a_page_that_a_new_roster_overtakes_is_refused_at_once_with_that_roster() {
+    use crate::wire::{Command, Outcome, Submit, ToEntry};
+
+    let mut case = Case::leading();
+    let command = Command::Scan { span: Span::ALL, limit: 1, keys_only: false, filter: Default::default() };
+    let owner = (case.bench.cx.me.boot, case.bench.cx.me.incarnation);
+    let submit = Submit { serial: 1, open_from: 1, owner, command, postmark: None, expiry: None };
+    case.hear(ToOwner::Submit(submit));
+    assert!(case.owner.requests.has_snapshots());
+
+    case.owner.claims.get_mut(&Id::MIN).unwrap().seal_into(&case.bench.env(), roster(2));
+    case.wait(ms(1));
+    case.sent.retain(|message| matches!(message, Message::Member(ToMember::Sweep(_))));
+    case.answer(None);
+    assert!(case.sent.iter().any(|message| matches!(
+        message,
+        Message::Entry(ToEntry::Outcome { serial: 1, outcome: Outcome::Refused(Some(route)) })
+            if route.roster == roster(2)
+    )));
+}
