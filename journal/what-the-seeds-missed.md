@@ -65,6 +65,16 @@ At `4722845`, 8 of seeds 9,100,000,000 to 9,100,199,999 failed, none with a wron
 | 1 | The only member of three with the first state was blank, and the former member that had it was wiped too | Open. The range has a quorum and no records, so it stays stuck. |
 | 1 | Two nodes of a ring of three restarted 3 s after it formed, before they had stored the third's address, and it had taken them for departed | A short list of remembered peers is filled from the rosters |
 
+## A dead node's last answer
+
+Seed 8400590713 at `1ffa8c0` failed with "a leave never ends". A destroyed node's `Pong` reached an owner 8.3 s late by the owner's
+clock. It counted as proof of life, and the detector then left the node alone for twice that round trip, 16.5 s. A member that is
+silent but not dead keeps its seat, and beside it the leaver's seat could not be swapped without losing a majority of full copies.
+
+The rest is now at most 5.6 s, as between pings of a dead node that still sends. Only answers later than 2.8 s are affected, and their
+cost under overload was not measured. The seed's trace is the same up to the end of that rest, 11 s after the faults stop. The verdict
+then comes at 49.6 s where it came at 59.6 s, and the leave ends at 54.6 s.
+
 ## Asking peers about a leap of the wall clock
 
 A wall clock that leaps ahead may only have been set, or the machine may have been restored from a snapshot.

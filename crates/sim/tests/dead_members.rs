@@ -1,5 +1,6 @@
 //! A member that is long dead, where no other host can take its seat.
 
+use ringkeep_core::wire::ring::{News, OverlayMessage};
 use ringkeep_core::{Failure, Request, Span, Table, is_excused};
 use ringkeep_sim::{Checked, Cut, MS, Ring, Rows, SECOND, Settings, is};
 
@@ -112,5 +113,28 @@ fn two_of_three_that_an_operator_tells_to_go_on_serve_without_a_third_host() -> 
     serve_every_key(&mut ring, 0)?;
     reboot(&mut ring, &[0])?;
     serve_every_key(&mut ring, 1)?;
+    ring.finish()
+}
+
+/// The first late answer undoes the verdict, and the second ends the next probe.
+#[test]
+fn late_answers_put_off_a_second_verdict_only_briefly() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
+    ring.world.snare([0], is!(Overlay(OverlayMessage::Pong(..))));
+    // Machine 0 misses its successor, and pings it.
+    ring.world.screen([0], is!(Overlay(OverlayMessage::Steady(..) | OverlayMessage::State(..))));
+    ring.run_for(SECOND)?;
+    let mut answers = ring.world.lift_snares();
+    answers.retain(|it| is!(Overlay(OverlayMessage::Pong(..)))(it.message()));
+    ring.world.crash(1);
+    ring.run_for(7500 * MS)?;
+    ring.world.deliver(answers.clone());
+    ring.run_for(1500 * MS)?;
+    ring.world.deliver(answers);
+    let answered_at = ring.world.now;
+    ring.world.snare([2], is!(Overlay(OverlayMessage::Tell(News::Dead { .. }))));
+    ring.await_snared(2)?;
+    let delay = ring.world.now - answered_at;
+    assert!(delay < 14 * SECOND, "the verdict took {delay} microseconds");
     ring.finish()
 }

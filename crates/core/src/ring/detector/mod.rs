@@ -31,6 +31,8 @@ const PING_GAP_MIN: Duration = ms(125);
 const PING_GAP_MAX: Duration = ms(400);
 /// After an answer, or between pings of a dead node.
 const REST: Duration = ms(700);
+/// A node that rests can't be found dead, and a very late answer may have been its last.
+const REST_MAX: Duration = REST.saturating_mul(8);
 /// One in so many pings of a dead node is a whole probe, in case only the direct path is still cut.
 const PINGS_PER_REPROBE: u8 = 8;
 const PROBES_MAX: usize = 512;
@@ -199,7 +201,7 @@ impl Detector {
         }
         if let Some(probe) = self.running.remove(&id) {
             // A node that was slow to answer will be so again.
-            self.resting.insert(id, cx.now + REST.max(2 * (cx.now - asked)));
+            self.resting.insert(id, cx.now + (2 * (cx.now - asked)).clamp(REST, REST_MAX));
             let record = view.record(id).unwrap_or(&probe.peer);
             for (asker, echo) in &probe.askers {
                 cx.send(asker, OverlayMessage::Report(*echo, id, Some(record.clone())));
