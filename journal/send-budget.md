@@ -81,3 +81,9 @@ before it touches the disk. 0.2.0 ignores that word for a write and sends it aga
 
 At first a `Submit` was charged but never queued, since it carries the time that its client has left. A gateway under a bulk import then flooded its modem with them, and lost the ring.
 It waits now like all else, and that time is lowered as it leaves.
+
+## Refusals that cut a claim to pieces
+
+Seed 8400682652 stayed slow after its crush had ended. A member that had promised a newer ballot refused each write by naming that one key, so the owner gave up its claim a key at a time.
+The claim ended in about 20 pieces, each with heartbeats of its own, and those alone filled a slow line. A refusal now names all that the member's slot shares with the claim.
+The seed runs as before up to the crush, and then recovers. No story covers this yet.

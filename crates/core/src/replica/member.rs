@@ -49,6 +49,12 @@ pub(crate) fn check(env: &mut Env, from: &Contact, span: Span, ballot: Ballot) -
     votes.into_iter().min_by_key(|vote| (!vote.blank, vote.fresh, vote.has_excused)).filter(|_| !is_refused)
 }
 
+/// As [`check`], for one key. A refusal names all that shares the key's slot, or each would cut the owner's claim in two.
+fn check_key(env: &mut Env, from: &Contact, id: Id, order: Order) -> Option<Vote> {
+    let shared = env.disk.slots.holding(id).and_then(|(slot_span, _)| slot_span.overlap(order.span));
+    check(env, from, shared.filter(|span| span.contains(id)).unwrap_or(Span::point(id)), order.ballot)
+}
+
 /// As [`check`], and promises to take nothing lower.
 pub(crate) fn admit(env: &mut Env, from: &Contact, span: Span, ballot: Ballot) -> Option<Vote> {
     let vote = check(env, from, span, ballot)?;
@@ -96,7 +102,7 @@ pub(crate) fn store_cell(
     id: Id,
     record: Option<Record>,
 ) -> Option<(Vote, u8)> {
-    let vote = check(env, from, Span::point(id), order.ballot)?;
+    let vote = check_key(env, from, id, order)?;
     let (slot_span, holding) = env.disk.slots.holding(id)?;
     let holding = holding.clone();
     if holding.seal_state.ballot < order.ballot {
@@ -195,7 +201,7 @@ fn fetch(env: &mut Env, from: &Contact, order: Order, nonce: u64, have: Option<V
     let id = order.span.first;
     let Some(cell) = env.disk.cell(id) else { return };
     let (vote, (stamp, content)) = if witnessed(env, Span::point(id), nonce).is_empty() {
-        let Some(vote) = check(env, from, Span::point(id), order.ballot) else { return };
+        let Some(vote) = check_key(env, from, id, order) else { return };
         let Some((slot_span, holding)) = env.disk.slots.holding(id) else { return };
         let state = holding.state_of(&cell);
         // The span of a fetch runs from its key to the end of the claim, so one promise serves many keys.
