@@ -141,6 +141,7 @@ pub async fn keep_offering(
 ) {
     let mut backoff = Backoff::new();
     loop {
+        let mut is_revoked = false;
         if !std::mem::take(&mut has_just_met) {
             let mut greetings = greet_all(&transport, &seeds);
             while let Some(Ok((seed, greeting))) = greetings.join_next().await {
@@ -148,8 +149,11 @@ pub async fn keep_offering(
                     Ok(contact) => {
                         let _ = findings.send(Finding::Seed(contact)).await;
                     }
-                    Err(Miss::Refused(refusal)) if !board.is_ready() => {
-                        board.raise(Topic::Refused, Error::Refused { seed, refusal }.to_string());
+                    Err(Miss::Refused(refusal)) => {
+                        is_revoked |= matches!(refusal, Refusal::NodeRevoked | Refusal::InvitationRevoked);
+                        if !board.is_ready() {
+                            board.raise(Topic::Refused, Error::Refused { seed, refusal }.to_string());
+                        }
                     }
                     Err(_) => {}
                 }
@@ -158,7 +162,10 @@ pub async fn keep_offering(
         let (offered_at, patience) = (Instant::now(), 0.75 + fastrand::f64() / 2.0);
         backoff.wait().await;
         while board.is_ready() && offered_at.elapsed() < revisit_interval(&board).mul_f64(patience) {
-            board.clear(Topic::Refused);
+            // A revoked node can seem ready for a while, from the peers that it remembers.
+            if !is_revoked {
+                board.clear(Topic::Refused);
+            }
             sleep(RETRY_MAX).await;
         }
     }
