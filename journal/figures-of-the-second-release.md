@@ -47,3 +47,26 @@ HTTP is no faster. Taking single keys past the router cut that thread's own code
 
 Seeds 9,200,000,000 to 9,200,199,999 ran at `f28846f`. None gave a wrong answer or lost a write. Three did not heal, and have not been diagnosed: 9200023052 and 9200082623
 (promise 8, each after two recoveries) and 9200097289 (promise 7, a node that is not ready).
+
+## The simulated figures
+
+[The simulator](../docs/simulator.md#large-rings) runs the real protocol with capped uplinks, and starts with positions learned. Work takes no time in it. These are single runs of
+`ringkeep-sim scale`, at 20,000 nodes and the full rate under `steady` churn unless a row says otherwise. Every history was linearizable.
+
+| measure | target | simulated | flags |
+| --- | --- | --- | --- |
+| Gets on `wan.json`; cold keys alone | 140 / 290 | 131 / 288; 128 / 245 | `--nodes 20000 --records 200000 --ramp 10 --warm-up 5` |
+| Writes | 190 / 370 | 185 / 349 | the same |
+| Failed or over 1 s | 0.002% | 0.0003% | the same |
+| Bytes that a node sends a second, copying aside: median, mean | 10,000, 11,000 | 8,400, 10,700 | the same |
+| Addresses that a node meets in 30 s: median, worst | 1,000, 3,000 | 897, **3,687** | the same |
+| On measured round trips between 208 cities: gets; writes | 140 / 325; 200 / 440 | **146 / 336**; **204** / 422 | with `--network FILE` |
+| `contended` and `flash`: p99 of gets; of writes | 330; 370 | **365**; 350 | `--records 100000 --ramp 3 --warm-up 5 --seconds 5 --workload W` |
+| Failed or over 1 s under `rough` churn | 0.03% | 0.010% | `--nodes 5000 --records 50000 --rate 3000 --seconds 120 --warm-up 5 --churn rough` |
+| 20 owners die, three seeds: the longest get | 400 ms | **463 to 664** | `--nodes 1000 --seconds 12 --warm-up 8 --kill 20 --churn none` |
+| Their writes resume: median; worst | 1.2 s; 2 s | 1.07 to 1.17; 1.4 to 1.6 | the same |
+| Flat 80 ms round trips, after 5% die: p99 of gets; of writes | 86; 130 | 85; 129 to **131** | `--nodes 1000 --flat 80000 --seconds 12 --warm-up 6 --churn none --kill 50` |
+| 2,000 joins in a minute: failed; p99 of gets; routes right after | 0; 400; 30 s | 0; 296; 2 s | `--nodes 18000 --storm 2000 --records 100000 --warm-up 3 --seconds 60 --rate 17000 --churn none` |
+| Served from the rest while each region in turn is cut off | 99.9% | 99.93 to 100% | `--nodes 2000 --records 10000 --warm-up 2 --seconds 22 --rate 2500 --cut-region NAME` |
+| The same for two clusters of nearby cities | 99.9% | 99.92 and 99.995% | with `--network FILE` |
+| Bytes that an idle node sends a second | 1,000 | 958 | `--nodes 20000 --records 20000 --warm-up 5 --workload idle` |
