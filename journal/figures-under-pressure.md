@@ -27,7 +27,7 @@ Its waits were seconds for every kind of request, and the other 29 had the first
 | --- | --- |
 | A cut of eu-west serves 97.5% with seed 0, and 99.8% with seed 2. It may be a hot key whose quorum lies in the region. | The cut's row in [scale](../docs/scale.md#simulated) |
 | Under `rough` churn, `0217d273..02299bf4` is still owned by its owner's successor at the end. The p99 of gets stays near 602 ms, which looks like one timeout. | That row |
-| With three of seven members stopped and still being copied to, the p99 of gets is 600 to 800 ms. | 20 real nodes on the emulated internet, with copies capped at 0.25 Mbit/s |
+| With three of seven members stopped and still being copied to, the p99 of gets is 560 to 800 ms. It was over 700 in 2 of 9 runs at `8c1246a`, and 4 of 5 at `f1f4c4b`. | 20 real nodes on the emulated internet, with copies capped at 0.25 Mbit/s |
 | One repair in six took 58 s for 120 MB, where the others took 32 to 39 s for 150 to 190. | 10 real nodes, with delay and loss beneath the kernel |
 
 ## Campaigns
@@ -46,3 +46,9 @@ Each used seeds that had never run. None gave a wrong answer.
 | 8500615329 | At 17.7 s `cfd6cd41` seals a roster without its successor `d1460f60`, and has not seated it again 32 s after the last fault. The two stabilize with each other to the end. |
 
 Both also fail at `8c1246a`, so the last three mends did not cause them.
+
+## A revoked node that blamed its network
+
+`a_replacement_key_governs_the_ring_and_the_retired_one_does_not` failed once: the log said that the node was revoked, and `status` did not. The only code that withdraws that
+problem does so while the node is ready, and a restarted gateway was routing by the peers that it remembered. A revocation now stays until a round of greetings meets none.
+This is from reading the code, as 40 more runs without the change all passed.
