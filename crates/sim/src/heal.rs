@@ -50,11 +50,15 @@ impl Ring {
         self.world.start(m);
     }
 
+    fn heal_time(&self) -> Micros {
+        HEAL - self.margin
+    }
+
     /// Demands promises 7 and 8 in their time, counted from now.
     pub fn settle(&mut self) -> Checked {
         let began = self.world.now;
-        self.insist(began + HEAL, Ring::check_routing)?;
-        let deadline = began.max(self.end_of_waits()) + HEAL + self.copying_time();
+        self.insist(began + self.heal_time(), Ring::check_routing)?;
+        let deadline = began.max(self.end_of_waits()) + self.heal_time() + self.copying_time();
         self.insist(deadline, |ring| Ok(ring.audit().check_replicas()))?;
         self.insist_on_best_places(deadline)
     }
@@ -63,8 +67,8 @@ impl Ring {
     fn insist_on_best_places(&mut self, deadline: Micros) -> Checked {
         loop {
             let verdict = self.audit().check_placement();
-            let due =
-                (self.repositioned_at + HEAL + self.copying_time()).clamp(deadline, deadline + CLEAR_AWAY);
+            let due = (self.repositioned_at + self.heal_time() + self.copying_time())
+                .clamp(deadline, deadline + CLEAR_AWAY);
             if verdict.is_ok() || self.world.now >= due {
                 return verdict;
             }
@@ -97,15 +101,15 @@ impl Ring {
             self.world.totals.introductions += 1;
             began = self.world.now;
         }
-        self.insist(began + HEAL, Ring::check_routing)?;
+        self.insist(began + self.heal_time(), Ring::check_routing)?;
         let placed = |ring: &mut Ring| Ok(ring.audit().check_replicas());
         // Slow survivors may install a roster that has no quorum only after the first look.
-        for look in [began + PATIENCE, began + 2 * PATIENCE] {
+        for look in [began + PATIENCE, began + self.heal_time()] {
             if self.wait_until(look, placed)?.is_err() && self.recover_lost_ranges()? {
                 began = self.world.now;
             }
         }
-        let deadline = began.max(self.end_of_waits()) + HEAL + self.copying_time();
+        let deadline = began.max(self.end_of_waits()) + self.heal_time() + self.copying_time();
         self.insist(deadline, placed)?;
         self.world.totals.healing += self.world.now - began;
         if self.world.machines.iter().any(|machine| machine.clock.has_been_wrong) {

@@ -21,6 +21,8 @@ pub struct Ring {
     /// Each machine's position at the latest audit, and when one was last found to have changed.
     pub(crate) positions: FxHashMap<usize, Option<Position>>,
     pub(crate) repositioned_at: Micros,
+    /// So much of the promised time to heal must be left over.
+    pub(crate) margin: Micros,
     awaited: FxHashMap<u64, Option<Answer>>,
     next_burst: Micros,
     ticks: u64,
@@ -37,6 +39,7 @@ impl Ring {
             hosts: 0,
             positions: FxHashMap::default(),
             repositioned_at: 0,
+            margin: 0,
             awaited: FxHashMap::default(),
             next_burst: 0,
             ticks: 0,

@@ -16,6 +16,8 @@ const WATCHED_KEYS: usize = 16;
 pub struct Options {
     /// A seed draws its mix from these.
     pub faults: Vec<FaultKind>,
+    /// So much of the promised time to heal must be left over. It shows the near misses, which are far more common.
+    pub margin: Micros,
     pub trace_from: Option<Micros>,
     /// Whether a failure comes with the state of every node.
     pub describes: bool,
@@ -25,7 +27,13 @@ pub struct Options {
 
 impl Default for Options {
     fn default() -> Options {
-        Options { faults: FaultKind::all().to_vec(), trace_from: None, describes: false, dumps: false }
+        Options {
+            faults: FaultKind::all().to_vec(),
+            margin: 0,
+            trace_from: None,
+            describes: false,
+            dumps: false,
+        }
     }
 }
 
@@ -96,7 +104,8 @@ thread_local! {
 /// The same seed and the same kinds of fault give the same run.
 pub fn run(seed: u64, options: &Options) -> Outcome {
     let mut rng = fastrand::Rng::with_seed(seed);
-    let story = Story { plan: Plan::draw(&mut rng, &options.faults), seed: rng.u64(..) };
+    let story =
+        Story { plan: Plan::draw(&mut rng, &options.faults), seed: rng.u64(..), margin: options.margin };
     let mut ring = story.new_ring();
     ring.world.trace_from = options.trace_from.unwrap_or(Micros::MAX);
     let finished = panic::catch_unwind(AssertUnwindSafe(|| {
@@ -120,6 +129,7 @@ pub fn run(seed: u64, options: &Options) -> Outcome {
 struct Story {
     plan: Plan,
     seed: u64,
+    margin: Micros,
 }
 
 impl Story {
@@ -130,6 +140,7 @@ impl Story {
     fn tell(&self, ring: &mut Ring) -> Checked {
         let may_be_strangers = self.form_and_suffer(ring, None)?;
         ring.stop_faults();
+        ring.margin = self.margin;
         ring.workload = None;
         ring.settle_with_operator(may_be_strangers)?;
         ring.read_back()?;
