@@ -5,6 +5,7 @@ mod args;
 mod arrival;
 mod check;
 mod credentials;
+mod expected;
 mod http;
 mod listener;
 mod local_user;

@@ -11,7 +11,6 @@ use ringkeep_core::{Answer, Change, Failure, Kind, RangePhase, Request, Spending
 use ringkeep_node::Report;
 
 use crate::check::Findings;
-use crate::sequencer::Action;
 
 const WAIT_BUCKETS: [f64; 16] =
     [0.0005, 0.001, 0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 1.0, 2.5, 5.0, 10.0];
@@ -48,14 +47,7 @@ impl Operation {
         }
     }
 
-    pub fn of_action(action: &Action) -> Operation {
-        match action {
-            Action::Get(_) => Operation::Get,
-            Action::Write(write) => Operation::of_write(write),
-        }
-    }
-
-    fn of_write(write: &Write) -> Operation {
+    pub fn of_write(write: &Write) -> Operation {
         if write.change == Change::Delete { Operation::Delete } else { Operation::Put }
     }
 }

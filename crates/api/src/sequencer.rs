@@ -42,6 +42,13 @@ impl Action {
         }
     }
 
+    fn operation(&self) -> Operation {
+        match self {
+            Action::Get(_) => Operation::Get,
+            Action::Write(write) => Operation::of_write(write),
+        }
+    }
+
     fn is_get(&self) -> bool {
         matches!(self, Action::Get(_))
     }
@@ -129,7 +136,7 @@ impl Sequencer {
         self.unanswered += 1;
         if self.service.node.is_too_busy_for(&deadline) {
             let refusal = Err(Failure::Overloaded);
-            self.service.metrics.record(Operation::of_action(&action), &refusal, deadline.arrived.elapsed());
+            self.service.metrics.record(action.operation(), &refusal, deadline.arrived.elapsed());
             return self.answers.push_back((tag, refusal));
         }
         let steps = &mut self.lanes.entry(action.key().clone()).or_default().steps;
@@ -224,7 +231,7 @@ impl Sequencer {
             } else if !step.action.is_get() {
                 lane.last_read = None;
             }
-            let (operation, wait) = (Operation::of_action(&step.action), step.deadline.arrived.elapsed());
+            let (operation, wait) = (step.action.operation(), step.deadline.arrived.elapsed());
             let copies = std::iter::repeat_n(answer, step.tags.len());
             for (place, (&tag, mut answer)) in step.tags.iter().zip(copies).enumerate() {
                 if let Ok(Response::Written(written)) = &mut answer {

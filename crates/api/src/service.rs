@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ringkeep_core::{
-    Answer, Change, Condition, Failure, KEY_LEN_MAX, Located, PAGE_LEN_MAX, Page, Record, Request, Response,
-    Status, VALUE_LEN_MAX, Write, Written,
+    Answer, Change, Condition, Failure, KEY_LEN_MAX, PAGE_LEN_MAX, Request, Response, VALUE_LEN_MAX, Write,
+    Written,
 };
 use ringkeep_node::{Deadline, Handle, Moment};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -14,6 +14,7 @@ use tokio::time::timeout;
 
 use crate::check::Checker;
 use crate::credentials::Current;
+use crate::expected::{Expected, expect};
 use crate::lookout::Lookout;
 use crate::memory::Pool;
 use crate::metrics::{Metrics, Operation};
@@ -120,31 +121,6 @@ impl Service {
         let room = timeout(deadline.begin_by.left(), self.page_room.acquire_many(len as u32)).await;
         room.ok().and_then(Result::ok).map(Some).ok_or(Failure::Overloaded)
     }
-}
-
-/// What one kind of request is answered with.
-pub(crate) trait Expected: Sized {
-    fn take(response: Response) -> Option<Self>;
-}
-
-macro_rules! expected {
-    ($($variant:ident => $type:ty),*) => {$(
-        impl Expected for $type {
-            fn take(response: Response) -> Option<Self> {
-                match response {
-                    Response::$variant(inner) => Some(inner),
-                    _ => None,
-                }
-            }
-        }
-    )*};
-}
-
-expected!(Value => Option<Record>, Written => Written, Page => Page, Located => Located, Status => Box<Status>);
-
-/// An answer of the wrong kind tells nothing about what happened.
-pub(crate) fn expect<T: Expected>(answer: Answer) -> Result<T, Failure> {
-    T::take(answer?).ok_or(Failure::OutcomeUnknown)
 }
 
 pub(crate) fn check_key(key: &[u8]) -> Result<(), Failure> {

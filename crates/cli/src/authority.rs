@@ -5,49 +5,13 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use ringkeep_client::{Client, ConnectOptions, Request};
-use ringkeep_json::{Blob, Order};
-use ringkeep_net::{Authority, Decree, Notice};
+use ringkeep_net::{Authority, Decree};
 use ringkeep_node::Folder;
 
 use crate::process::say;
 use crate::retire;
 use crate::ring::{load_authority, replicas_parser};
-
-#[derive(Debug, clap::Args)]
-pub struct SignerArgs {
-    /// The folder that holds the authority key
-    #[arg(long, env = "RINGKEEP_DATA", value_name = "DIR")]
-    pub data: PathBuf,
-    #[command(flatten)]
-    connect: ConnectOptions,
-}
-
-/// An authority key, and a node through which its decrees reach the ring. The key never leaves this process.
-pub struct Signer {
-    pub authority: Authority,
-    pub client: Client,
-}
-
-impl Signer {
-    pub fn new(args: &SignerArgs) -> anyhow::Result<Signer> {
-        Ok(Signer { authority: load_authority(&args.data)?, client: Client::new(&args.connect)? })
-    }
-
-    pub async fn notices(&self) -> anyhow::Result<Vec<Notice>> {
-        Ok(self.client.send(&Request::get("/v1/notices")).await?.json()?)
-    }
-
-    pub async fn decree(&self, decree: Decree) -> anyhow::Result<()> {
-        self.announce(&self.authority.sign_decree(decree)).await
-    }
-
-    pub async fn announce(&self, notice: &Notice) -> anyhow::Result<()> {
-        let notice = serde_json::to_vec(notice)?;
-        self.client.send(&Request::post("/v1/announce", &Order { order: Blob(notice.into()) })).await?;
-        Ok(())
-    }
-}
+use crate::signer::{Signer, SignerArgs};
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Example:\n  ringkeep raise-replicas 9 --data ./founder && ringkeep check --wait 600")]

@@ -14,6 +14,7 @@ mod retire;
 mod revoke;
 mod ring;
 mod set_aside;
+mod signer;
 
 use std::io::{self, Write};
 use std::path::Path;

@@ -6,8 +6,8 @@ use ringkeep_core::Release;
 use ringkeep_json::Ring;
 use ringkeep_net::Decree;
 
-use crate::authority::{Signer, SignerArgs};
 use crate::process::say;
+use crate::signer::{Signer, SignerArgs};
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Example:

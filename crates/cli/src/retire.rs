@@ -8,9 +8,9 @@ use anyhow::ensure;
 use ringkeep_client::walk;
 use ringkeep_net::{AuthorityId, Decree, Notice};
 
-use crate::authority::{Signer, SignerArgs};
 use crate::process::say;
 use crate::revoke::invitation_id;
+use crate::signer::{Signer, SignerArgs};
 
 #[derive(Debug, clap::Args)]
 pub struct Args {

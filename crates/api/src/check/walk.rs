@@ -11,7 +11,7 @@ use ringkeep_core::{Failure, Id, Located, Lost, Peer, PeerInfo, Request, Status}
 use ringkeep_node::Handle;
 use tokio::time::timeout;
 
-use crate::service::expect;
+use crate::expected::expect;
 
 const CALLS_MAX: usize = 256;
 const CALL_WAIT: Duration = Duration::from_secs(3);

@@ -17,12 +17,13 @@ use ringkeep_node::{Deadline, Report};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
+use super::described::KeyParam;
 use super::keys::key_of;
-use super::openapi::KeyParam;
 use super::refusal::Refusal;
 use super::refusal::parse_json;
 use super::{Due, Shared};
-use crate::service::{Service, expect};
+use crate::expected::expect;
+use crate::service::Service;
 
 /// Well within Prometheus's default timeout. A longer walk shows in a later scrape.
 const SCRAPE_WALK_WAIT: Duration = Duration::from_secs(5);

@@ -19,8 +19,9 @@ use super::keys::{put_status, valid_key};
 use super::refusal::Refusal;
 use super::refusal::parse_json;
 use super::{Due, Shared};
+use crate::expected::expect;
 use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer};
-use crate::service::{Service, expect, write};
+use crate::service::{Service, write};
 
 const REPLY_VALUE_BYTES_MAX: usize = 16 << 20;
 /// A batch waits for room for this part of the deadline at most.

@@ -11,7 +11,7 @@ use ringkeep_core::{Change, Condition, Record, Request, Version, Written};
 use ringkeep_node::Deadline;
 
 use super::conditions::Preconditions;
-use super::openapi::{ConditionParams, KeyParam, ValueBytes};
+use super::described::{ConditionParams, KeyParam, ValueBytes};
 use super::refusal::Refusal;
 use crate::service::{Service, check_key, write};
 

@@ -1,10 +1,14 @@
 //! The OpenAPI description, put together from the handlers and the types that they use.
 
+use std::sync::LazyLock;
+
+use axum::http::header;
+use axum::response::IntoResponse;
 use ringkeep_json::Problem;
+use utoipa::OpenApi;
 use utoipa::openapi::path::Operation;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, RefOr, Response};
-use utoipa::{IntoParams, OpenApi, ToSchema};
 
 use super::{admin, batch, keys, listing, refusal, site};
 
@@ -24,33 +28,6 @@ use super::{admin, batch, keys, listing, refusal, site};
 )]
 struct Description;
 
-/// Generated clients take a body with no schema for no body at all.
-#[derive(ToSchema)]
-#[schema(value_type = String, format = Binary, description = "Any bytes.")]
-#[expect(dead_code, reason = "only described")]
-pub(super) struct ValueBytes(Vec<u8>);
-
-#[derive(IntoParams)]
-#[into_params(parameter_in = Path)]
-#[expect(dead_code, reason = "only described; the key need not be UTF-8")]
-pub(super) struct KeyParam {
-    /// 1 to 1,024 bytes, percent-encoded. It may hold slashes.
-    #[param(min_length = 1)]
-    key: String,
-}
-
-#[derive(IntoParams)]
-#[into_params(parameter_in = Header, rename_all = "kebab-case")]
-#[expect(dead_code, reason = "only described")]
-pub(super) struct ConditionParams {
-    /// `*`, or a list of ETags of which the record must have one.
-    #[param(nullable = false)]
-    if_match: Option<String>,
-    /// `*`, or a list of ETags of which the record must have none.
-    #[param(nullable = false)]
-    if_none_match: Option<String>,
-}
-
 const COMMON_ERRORS: [(&str, &str); 9] = [
     ("400", "The request is malformed."),
     ("401", "The token is missing or wrong."),
@@ -63,7 +40,12 @@ const COMMON_ERRORS: [(&str, &str); 9] = [
     ("504", "The outcome is unknown: the write may or may not take effect."),
 ];
 
-pub(super) fn describe() -> utoipa::openapi::OpenApi {
+pub(super) async fn description() -> impl IntoResponse {
+    static JSON: LazyLock<String> = LazyLock::new(|| describe().to_json().expect("it has only string keys"));
+    ([(header::CONTENT_TYPE, "application/json")], JSON.as_str())
+}
+
+fn describe() -> utoipa::openapi::OpenApi {
     let mut api = Description::openapi();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     api.components.get_or_insert_default().add_security_scheme("token", bearer);

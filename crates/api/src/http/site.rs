@@ -1,6 +1,6 @@
-//! What needs no token: the probes, the status page's files and the API's description.
+//! What needs no token: the probes and the status page's files.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::rejection::QueryRejection;
@@ -10,16 +10,13 @@ use axum::routing::get;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
+use super::Shared;
 use super::refusal::Refusal;
-use super::{Shared, openapi};
 use crate::service::Service;
 
 const PAGE_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
     connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
     require-trusted-types-for 'script'";
-
-static DESCRIPTION: LazyLock<String> =
-    LazyLock::new(|| openapi::describe().to_json().expect("it has only string keys"));
 
 macro_rules! asset {
     ($path:expr, $file:expr, $type:expr) => {
@@ -48,10 +45,7 @@ pub(super) fn is_public(path: &str) -> bool {
 }
 
 pub(super) fn routes() -> Router<Arc<Service>> {
-    let probes = Router::new().route("/healthz", get(healthz)).route("/readyz", get(readyz)).route(
-        "/openapi.json",
-        get(async || ([(header::CONTENT_TYPE, "application/json")], DESCRIPTION.as_str())),
-    );
+    let probes = Router::new().route("/healthz", get(healthz)).route("/readyz", get(readyz));
     ASSETS.iter().fold(probes, |router, &(path, media_type, text)| {
         let headers = [(header::CONTENT_TYPE, media_type), (header::CONTENT_SECURITY_POLICY, PAGE_POLICY)];
         router.route(path, get((headers, text)))

@@ -1,25 +1,15 @@
-//! The commands, and what those that touch keys ask of the ring.
+//! The table of commands, and who may run which.
 
 use bytes::Bytes;
-use ringkeep_core::{Change, Condition, Write};
-use smallvec::{SmallVec, smallvec};
+use ringkeep_core::{Change, Condition, Failure};
 
-use super::reply::{Reply, SYNTAX_ERROR, Shape, quote};
+use super::keys::{delete_if_equal, delete_on_condition, deletes, gets, one, put, set};
+use super::parser::Parsed;
+use super::plan::{NO_EXPIRY, Plan, Planned, unsupported, wrong_arity};
+use super::reply::{OK, Reply, Shape, quote};
 use super::scan::Scan;
 use super::session::Session;
 use crate::access::Right;
-use crate::sequencer::Action;
-use crate::service::{check_key, write};
-
-pub(super) enum Plan {
-    Reply(Reply),
-    Keys(Shape, SmallVec<[Action; 1]>),
-    Scan(Scan),
-    /// Sends the reply, and then closes the connection.
-    Quit(Reply),
-}
-
-type Planned = Result<Plan, Reply>;
 
 enum Handler {
     /// Its first argument is a key.
@@ -29,11 +19,11 @@ enum Handler {
     Other(fn(&mut Session, &[Bytes]) -> Planned),
 }
 
-pub(super) struct Command {
-    pub name: &'static str,
+struct Command {
+    name: &'static str,
     /// As Redis counts it: the name is included, and a negative number is a minimum.
     arity: i64,
-    pub needs: Right,
+    needs: Right,
     handler: Handler,
 }
 
@@ -41,7 +31,7 @@ const fn command(name: &'static str, arity: i64, needs: Right, handler: Handler)
     Command { name, arity, needs, handler }
 }
 
-pub(super) static COMMANDS: &[Command] = {
+static COMMANDS: &[Command] = {
     use Handler::{Key, Keys, Other};
     use Right::{None, Read, Write};
     &[
@@ -70,7 +60,7 @@ pub(super) static COMMANDS: &[Command] = {
         command("hello", -1, None, Other(Session::hello)),
         command("select", 2, Read, Other(Session::select)),
         command("client", -2, Read, Other(Session::client)),
-        command("command", -1, Read, Other(Session::command)),
+        command("command", -1, Read, Other(describe_commands)),
         command("config", -2, Read, Other(Session::config)),
         command("info", -1, Read, Other(Session::info)),
         command("reset", 1, None, Other(Session::reset)),
@@ -79,11 +69,11 @@ pub(super) static COMMANDS: &[Command] = {
 };
 
 impl Command {
-    pub fn find(name: &[u8]) -> Option<&'static Command> {
+    fn find(name: &[u8]) -> Option<&'static Command> {
         COMMANDS.iter().find(|command| name.eq_ignore_ascii_case(command.name.as_bytes()))
     }
 
-    pub fn plan(&self, session: &mut Session, args: &[Bytes]) -> Planned {
+    fn plan(&self, session: &mut Session, args: &[Bytes]) -> Planned {
         let count = args.len() as i64 + 1;
         if count != self.arity && !(self.arity < 0 && count >= -self.arity) {
             return Err(wrong_arity(self.name));
@@ -95,7 +85,7 @@ impl Command {
     }
 
     /// Its entry in the reply to `COMMAND`.
-    pub fn describe(&self) -> Reply {
+    fn describe(&self) -> Reply {
         let (first_key, last_key) = match self.handler {
             Handler::Key(_) => (1, 1),
             Handler::Keys(_) => (1, -1),
@@ -115,12 +105,63 @@ impl Command {
     }
 }
 
-pub(super) fn wrong_arity(name: &str) -> Reply {
-    Reply::error(format!("ERR wrong number of arguments for '{name}' command"))
+pub(super) fn plan(session: &mut Session, parsed: Parsed<'_>) -> Plan {
+    session.follow_credentials();
+    match parsed {
+        Parsed::Command(words) => dispatch(session, &words[0], &words[1..]).unwrap_or_else(Plan::Reply),
+        Parsed::ArgumentTooLong => Plan::Reply(Failure::ValueLength.into()),
+        Parsed::CommandTooLong => Plan::Reply(Reply::error("ERR the command is too long; split it up")),
+    }
+}
+
+fn dispatch(session: &mut Session, name: &[u8], args: &[Bytes]) -> Planned {
+    let is = |word: &str| name.eq_ignore_ascii_case(word.as_bytes());
+    // A web page can make a browser send HTTP here, with commands in its body.
+    if is("post") || is("host:") {
+        session.service.metrics.denied.inc();
+        return Ok(Plan::Quit(Reply::error("ERR this port speaks the Redis protocol, not HTTP")));
+    }
+    let command = Command::find(name);
+    if command.map_or(Right::Read, |command| command.needs) > session.right {
+        session.service.metrics.denied.inc();
+        return Err(Reply::error(match session.right {
+            Right::None => "NOAUTH Authentication required.".to_owned(),
+            _ => format!("NOPERM {}", session.credentials.tokens.why_read_only()),
+        }));
+    }
+    if is("exec") || is("discard") {
+        return match (std::mem::take(&mut session.in_refused_transaction), is("exec")) {
+            (true, true) => {
+                Err(Reply::error("EXECABORT Transaction discarded because MULTI is not supported."))
+            }
+            (true, false) => Ok(Plan::Reply(OK)),
+            (false, true) => Err(Reply::error("ERR EXEC without MULTI")),
+            (false, false) => Err(Reply::error("ERR DISCARD without MULTI")),
+        };
+    }
+    if session.in_refused_transaction && !is("quit") && !is("reset") {
+        return Err(Reply::error("ERR not run, because MULTI is not supported; send DISCARD"));
+    }
+    session.in_refused_transaction = is("multi");
+    command.ok_or_else(|| refuse(name))?.plan(session, args)
+}
+
+fn describe_commands(_: &mut Session, args: &[Bytes]) -> Planned {
+    let subcommand = args.first().map_or(b"info".to_vec(), |word| word.to_ascii_lowercase());
+    Ok(Plan::Reply(match (&subcommand[..], args.get(1..).unwrap_or_default()) {
+        (b"info", []) => Reply::Array(COMMANDS.iter().map(Command::describe).collect()),
+        (b"info", names) if names.len() <= COMMANDS.len() => Reply::Array(
+            names.iter().map(|name| Command::find(name).map_or(Reply::Null, Command::describe)).collect(),
+        ),
+        (b"list", []) => Reply::Array(COMMANDS.iter().map(|command| Reply::text(command.name)).collect()),
+        (b"count", []) => Reply::Integer(COMMANDS.len() as i64),
+        // Refused DOCS, redis-cli uses the help that it was built with.
+        _ => unsupported(&subcommand, "COMMAND takes INFO, LIST and COUNT"),
+    }))
 }
 
 /// The reply to a command that is not in [`COMMANDS`].
-pub(super) fn refuse(name: &[u8]) -> Reply {
+fn refuse(name: &[u8]) -> Reply {
     let reason = match &name.to_ascii_lowercase()[..] {
         b"mset" | b"msetnx" | b"rename" | b"renamenx" | b"copy" => {
             "nothing is atomic across keys; pipeline a command for each key"
@@ -144,81 +185,4 @@ pub(super) fn refuse(name: &[u8]) -> Reply {
         }
     };
     unsupported(name, reason)
-}
-
-const NO_EXPIRY: &str = "records never expire";
-
-pub(super) fn unsupported(name: &[u8], reason: &str) -> Reply {
-    Reply::error(format!("ERR {} is not supported: {reason}", quote(name)))
-}
-
-/// Copies an argument, so that whoever keeps it doesn't pin the connection's whole buffer.
-fn detach(arg: &[u8]) -> Bytes {
-    Bytes::copy_from_slice(arg)
-}
-
-fn put(args: &[Bytes]) -> Change {
-    Change::Put(detach(&args[1]))
-}
-
-fn each_key(shape: Shape, keys: &[Bytes], action: impl Fn(Bytes) -> Action) -> Planned {
-    keys.iter().try_for_each(|key| check_key(key))?;
-    Ok(Plan::Keys(shape, keys.iter().map(|key| action(detach(key))).collect()))
-}
-
-fn gets(shape: Shape, keys: &[Bytes]) -> Planned {
-    each_key(shape, keys, Action::Get)
-}
-
-fn deletes(keys: &[Bytes]) -> Planned {
-    each_key(Shape::CountDeleted, keys, |key| Action::Write(write(key, Change::Delete, Vec::new())))
-}
-
-fn delete_if_equal(args: &[Bytes]) -> Planned {
-    one(Shape::CountApplied, args, Change::Delete, Some(Condition::ValueIs(detach(&args[1]))))
-}
-
-fn delete_on_condition(args: &[Bytes]) -> Planned {
-    match args {
-        [_] => deletes(args),
-        [key, option, value] => match &option.to_ascii_lowercase()[..] {
-            b"ifeq" => delete_if_equal(&[key.clone(), value.clone()]),
-            b"ifne" | b"ifdeq" | b"ifdne" => Err(unsupported(option, "use IFEQ")),
-            _ => Err(SYNTAX_ERROR),
-        },
-        _ => Err(wrong_arity("delex")),
-    }
-}
-
-fn one(shape: Shape, args: &[Bytes], change: Change, condition: Option<Condition>) -> Planned {
-    check_key(&args[0])?;
-    let write = write(detach(&args[0]), change, Vec::from_iter(condition));
-    Ok(Plan::Keys(
-        shape,
-        smallvec![Action::Write(Write { wants_previous: shape == Shape::Previous, ..write })],
-    ))
-}
-
-fn set(args: &[Bytes]) -> Planned {
-    let (mut shape, mut condition) = (Shape::OkIfApplied, None);
-    let mut options = args[2..].iter();
-    while let Some(option) = options.next() {
-        let wanted = match &option.to_ascii_lowercase()[..] {
-            b"nx" => Condition::Absent,
-            b"xx" => Condition::Present,
-            b"ifeq" => Condition::ValueIs(detach(options.next().ok_or(SYNTAX_ERROR)?)),
-            b"get" => {
-                shape = Shape::Previous;
-                continue;
-            }
-            b"keepttl" => continue,
-            b"ex" | b"px" | b"exat" | b"pxat" => return Err(unsupported(option, NO_EXPIRY)),
-            b"ifne" | b"ifdeq" | b"ifdne" => return Err(unsupported(option, "use IFEQ")),
-            _ => return Err(SYNTAX_ERROR),
-        };
-        if *condition.get_or_insert_with(|| wanted.clone()) != wanted {
-            return Err(SYNTAX_ERROR);
-        }
-    }
-    one(shape, args, put(args), condition)
 }

@@ -15,10 +15,11 @@ use ringkeep_node::Moment;
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::time::{Sleep, sleep};
 
-use super::commands::Plan;
+use super::commands;
 use super::output::Output;
 use super::parser::Parser;
 use super::pipeline::Pipeline;
+use super::plan::Plan;
 use super::reply::Reply;
 use super::session::Session;
 use crate::access::Right;
@@ -204,7 +205,7 @@ impl Connection {
         while *commands_left > 0 && !self.closing && self.pipeline.has_room() {
             match self.parser.parse(&mut self.input) {
                 Ok(Some(parsed)) => {
-                    let plan = self.session.plan(parsed);
+                    let plan = commands::plan(&mut self.session, parsed);
                     self.push(plan, read_arrived.min(now - self.waited));
                 }
                 Ok(None) => {

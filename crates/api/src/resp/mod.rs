@@ -1,11 +1,13 @@
-//! The Redis-protocol port. Bytes pass through `parser`, `session` and `pipeline`, driven by `connection`.
+//! The Redis-protocol port. Bytes pass through `parser`, `commands` and `pipeline`, driven by `connection`.
 
 mod commands;
 mod connection;
 mod glob;
+mod keys;
 mod output;
 mod parser;
 mod pipeline;
+mod plan;
 mod reply;
 mod scan;
 mod session;

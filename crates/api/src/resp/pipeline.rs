@@ -10,8 +10,8 @@ use futures_util::future::BoxFuture;
 use ringkeep_core::{Change, Condition, Failure, Request, VALUE_LEN_MAX};
 use ringkeep_node::Moment;
 
-use super::commands::Plan;
 use super::output::Output;
+use super::plan::Plan;
 use super::reply::{Dialect, Gathering, Reply, Shape};
 use crate::memory::{Lease, Pool};
 use crate::sequencer::{Action, BOOKKEEPING_BYTES, Sequencer};

@@ -6,7 +6,7 @@ use bytes::{BufMut, Bytes, BytesMut};
 use ringkeep_core::{Answer, Failure, Record, Written};
 
 use super::output::{Output, SHARED_MIN};
-use crate::service::expect;
+use crate::expected::expect;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Dialect {

@@ -4,11 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 
 use bytes::Bytes;
-use ringkeep_core::Failure;
 
-use super::commands::{COMMANDS, Command, Plan, refuse, unsupported, wrong_arity};
 use super::glob::glob_matches;
-use super::parser::{Parsed, parse_number};
+use super::parser::parse_number;
+use super::plan::{Plan, Planned, unsupported, wrong_arity};
 use super::reply::{Dialect, OK, Reply, SYNTAX_ERROR, quote};
 use crate::access::Right;
 use crate::credentials::Credentials;
@@ -26,20 +25,18 @@ const SETTINGS: [(&str, &str); 5] = [
     ("maxmemory-policy", "noeviction"),
 ];
 
-type Planned = Result<Plan, Reply>;
-
 pub(super) struct Session {
-    service: Arc<Service>,
+    pub service: Arc<Service>,
     pub dialect: Dialect,
     pub right: Right,
     /// What `right` was judged by, and from. A token that is withdrawn ends the rights of those who logged in with it.
-    credentials: Arc<Credentials>,
+    pub credentials: Arc<Credentials>,
     token: Option<Vec<u8>>,
     is_owner: bool,
     id: i64,
     name: Option<Bytes>,
     /// Clients send a transaction whole, without waiting to hear that `MULTI` was refused.
-    in_refused_transaction: bool,
+    pub in_refused_transaction: bool,
 }
 
 impl Session {
@@ -59,49 +56,12 @@ impl Session {
         }
     }
 
-    pub fn plan(&mut self, parsed: Parsed<'_>) -> Plan {
+    pub fn follow_credentials(&mut self) {
         let current = self.service.credentials.get();
         if !Arc::ptr_eq(&current, &self.credentials) {
             self.credentials = Arc::clone(&current);
             self.right = current.tokens.right_of(self.token.as_deref(), self.is_owner);
         }
-        match parsed {
-            Parsed::Command(words) => self.dispatch(&words[0], &words[1..]).unwrap_or_else(Plan::Reply),
-            Parsed::ArgumentTooLong => Plan::Reply(Failure::ValueLength.into()),
-            Parsed::CommandTooLong => Plan::Reply(Reply::error("ERR the command is too long; split it up")),
-        }
-    }
-
-    fn dispatch(&mut self, name: &[u8], args: &[Bytes]) -> Planned {
-        let is = |word: &str| name.eq_ignore_ascii_case(word.as_bytes());
-        // A web page can make a browser send HTTP here, with commands in its body.
-        if is("post") || is("host:") {
-            self.service.metrics.denied.inc();
-            return Ok(Plan::Quit(Reply::error("ERR this port speaks the Redis protocol, not HTTP")));
-        }
-        let command = Command::find(name);
-        if command.map_or(Right::Read, |command| command.needs) > self.right {
-            self.service.metrics.denied.inc();
-            return Err(Reply::error(match self.right {
-                Right::None => "NOAUTH Authentication required.".to_owned(),
-                _ => format!("NOPERM {}", self.credentials.tokens.why_read_only()),
-            }));
-        }
-        if is("exec") || is("discard") {
-            return match (std::mem::take(&mut self.in_refused_transaction), is("exec")) {
-                (true, true) => {
-                    Err(Reply::error("EXECABORT Transaction discarded because MULTI is not supported."))
-                }
-                (true, false) => Ok(Plan::Reply(OK)),
-                (false, true) => Err(Reply::error("ERR EXEC without MULTI")),
-                (false, false) => Err(Reply::error("ERR DISCARD without MULTI")),
-            };
-        }
-        if self.in_refused_transaction && !is("quit") && !is("reset") {
-            return Err(Reply::error("ERR not run, because MULTI is not supported; send DISCARD"));
-        }
-        self.in_refused_transaction = is("multi");
-        command.ok_or_else(|| refuse(name))?.plan(self, args)
     }
 
     pub fn ping(&mut self, args: &[Bytes]) -> Planned {
@@ -193,20 +153,6 @@ impl Session {
                 &args[0],
                 "CLIENT takes SETNAME <name>, GETNAME, SETINFO <attribute> <value> and ID",
             ),
-        }))
-    }
-
-    pub fn command(&mut self, args: &[Bytes]) -> Planned {
-        let subcommand = args.first().map_or(b"info".to_vec(), |word| word.to_ascii_lowercase());
-        Ok(Plan::Reply(match (&subcommand[..], args.get(1..).unwrap_or_default()) {
-            (b"info", []) => Reply::Array(COMMANDS.iter().map(Command::describe).collect()),
-            (b"info", names) if names.len() <= COMMANDS.len() => Reply::Array(
-                names.iter().map(|name| Command::find(name).map_or(Reply::Null, Command::describe)).collect(),
-            ),
-            (b"list", []) => Reply::Array(COMMANDS.iter().map(|command| Reply::text(command.name)).collect()),
-            (b"count", []) => Reply::Integer(COMMANDS.len() as i64),
-            // Refused DOCS, redis-cli uses the help that it was built with.
-            _ => unsupported(&subcommand, "COMMAND takes INFO, LIST and COUNT"),
         }))
     }
 

@@ -5,8 +5,8 @@ use ringkeep_core::{Id, Span};
 use ringkeep_json::{Invitees, Peer};
 use ringkeep_net::{Decree, InvitationId, Notice, Subject};
 
-use crate::authority::Signer;
 use crate::process::say;
+use crate::signer::Signer;
 
 const NAMED_MAX: usize = 10;
 

@@ -13,9 +13,9 @@ use ringkeep_json::{Location, RingId, Status};
 use ringkeep_net::{Decree, Invitation, InvitationId, Subject};
 use tokio::time::{sleep, timeout};
 
-use crate::authority::{Signer, SignerArgs};
 use crate::issued;
 use crate::process::say;
+use crate::signer::{Signer, SignerArgs};
 use census::Census;
 
 const POLL: Duration = Duration::from_millis(500);

@@ -1,0 +1,30 @@
+//! Parts of requests that the OpenAPI description names, and handlers read by hand.
+
+use utoipa::{IntoParams, ToSchema};
+
+/// Generated clients take a body with no schema for no body at all.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary, description = "Any bytes.")]
+#[expect(dead_code, reason = "only described")]
+pub(super) struct ValueBytes(Vec<u8>);
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Path)]
+#[expect(dead_code, reason = "only described; the key need not be UTF-8")]
+pub(super) struct KeyParam {
+    /// 1 to 1,024 bytes, percent-encoded. It may hold slashes.
+    #[param(min_length = 1)]
+    key: String,
+}
+
+#[derive(IntoParams)]
+#[into_params(parameter_in = Header, rename_all = "kebab-case")]
+#[expect(dead_code, reason = "only described")]
+pub(super) struct ConditionParams {
+    /// `*`, or a list of ETags of which the record must have one.
+    #[param(nullable = false)]
+    if_match: Option<String>,
+    /// `*`, or a list of ETags of which the record must have none.
+    #[param(nullable = false)]
+    if_none_match: Option<String>,
+}

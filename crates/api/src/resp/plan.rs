@@ -1,0 +1,27 @@
+//! What a command comes to, and the refusals that commands share.
+
+use smallvec::SmallVec;
+
+use super::reply::{Reply, Shape, quote};
+use super::scan::Scan;
+use crate::sequencer::Action;
+
+pub(super) enum Plan {
+    Reply(Reply),
+    Keys(Shape, SmallVec<[Action; 1]>),
+    Scan(Scan),
+    /// Sends the reply, and then closes the connection.
+    Quit(Reply),
+}
+
+pub(super) type Planned = Result<Plan, Reply>;
+
+pub(super) fn wrong_arity(name: &str) -> Reply {
+    Reply::error(format!("ERR wrong number of arguments for '{name}' command"))
+}
+
+pub(super) const NO_EXPIRY: &str = "records never expire";
+
+pub(super) fn unsupported(name: &[u8], reason: &str) -> Reply {
+    Reply::error(format!("ERR {} is not supported: {reason}", quote(name)))
+}
