@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Args, Parser};
-use ringkeep_sim::{FaultKind, Options, SECOND, campaign};
+use ringkeep_sim::{Checked, FaultKind, Options, SECOND, campaign};
 
 /// A campaign of this many seeds, with every kind of fault, must reach every mode.
 const BROAD_SEEDS_MIN: u64 = 1_000;
@@ -52,6 +52,14 @@ enum Command {
     },
     /// Measure a large ring under load and churn, and print JSON
     Scale(ringkeep_sim::scale::Options),
+    /// Put large rings at the full rate through the loss of a hot key's members and a region's cut
+    Matrix {
+        /// The first seed, and the one after the last
+        #[arg(long, value_name = "A..B", value_parser = parse_seeds, default_value = "0..10")]
+        seeds: Range<u64>,
+        #[command(flatten)]
+        matrix: ringkeep_sim::scale::Matrix,
+    },
 }
 
 /// A seed replays only with the same mix.
@@ -89,6 +97,10 @@ fn all_cores() -> NonZeroUsize {
     std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN)
 }
 
+fn verdict(has_passed: Checked<bool>) -> bool {
+    has_passed.inspect_err(|violation| eprintln!("FAILED {violation}")).unwrap_or(false)
+}
+
 fn main() -> ExitCode {
     // A trace is often piped into `head`.
     sigpipe::reset();
@@ -119,16 +131,11 @@ fn main() -> ExitCode {
             }
             summary.failures.is_empty() && unreached.is_empty()
         }
-        Command::Scale(options) => match ringkeep_sim::scale::measure(&options) {
-            Ok(report) => {
-                println!("{}", serde_json::to_string_pretty(&report).expect("a report is plain data"));
-                report.faults.is_empty()
-            }
-            Err(violation) => {
-                eprintln!("FAILED {violation}");
-                false
-            }
-        },
+        Command::Scale(options) => verdict(ringkeep_sim::scale::measure(&options).map(|report| {
+            println!("{}", serde_json::to_string_pretty(&report).expect("a report is plain data"));
+            report.faults.is_empty()
+        })),
+        Command::Matrix { seeds, matrix } => verdict(matrix.run(seeds)),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -1,6 +1,6 @@
 //! Nodes that come and go in a large ring.
 
-use ringkeep_core::{Contact, Id};
+use ringkeep_core::{Contact, Id, Status};
 use ringkeep_history::{Action, Key};
 use serde::Serialize;
 
@@ -12,6 +12,7 @@ use crate::queue::Queue;
 use crate::{Checked, MS, Micros, SECOND};
 
 const SEED_RETRY: Micros = 5 * SECOND;
+const THROTTLED_MBIT_S: f64 = 1.0;
 const PROBED_RANGES_MAX: usize = 50;
 const PROBING: Micros = 8 * SECOND;
 const PROBE_EVERY: Micros = 50 * MS;
@@ -141,11 +142,13 @@ impl Churner {
         fleet.world(place).offer_contact(place.machine, seed);
     }
 
-    fn strike(&mut self, fleet: &mut Fleet, strike: Strike, count: usize) {
+    pub fn strike(&mut self, fleet: &mut Fleet, strike: Strike, count: usize) {
         let (audit, hottest) = (fleet.audit(), Id::of_key(fleet.dataset.name(0).as_bytes()));
-        let range = audit.ranges().find(|range| range.owning && covers(range, hottest));
+        let range = audit.ranges().filter(|range| covers(range, hottest)).max_by_key(|range| range.epoch);
         let mut members: Vec<Id> = range.iter().flat_map(|it| &it.members).map(|peer| peer.id()).collect();
-        members.sort_by_key(|id| id.0.wrapping_sub(hottest.0));
+        let owns = |status: &Status| status.ranges.iter().any(|range| range.owning && covers(range, hottest));
+        let owner = audit.nodes.iter().find(|(_, status)| owns(status)).map(|(_, status)| status.me.id());
+        members.sort_by_key(|id| (Some(*id) != owner, id.0.wrapping_sub(hottest.0)));
         for (nth, id) in (1..).zip(members).take(count) {
             let Some(&place) = fleet.places.iter().find(|place| fleet.machine(**place).id() == id) else {
                 continue;
@@ -153,6 +156,10 @@ impl Churner {
             match strike {
                 Strike::Die => fleet.world(place).destroy(place.machine),
                 Strike::Leave => fleet.world(place).leave(place.machine),
+                Strike::Throttled => {
+                    let uplink = &mut fleet.world(place).machines[place.machine].uplink;
+                    uplink.iter_mut().for_each(|uplink| uplink.mbit_s = THROTTLED_MBIT_S);
+                }
                 Strike::Displaced => {
                     let seed = random_contact(fleet);
                     self.join(fleet, Id(hottest.0.wrapping_add(nth << 80)), seed);

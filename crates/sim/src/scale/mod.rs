@@ -1,16 +1,19 @@
 //! Thousands of nodes on a modelled internet, measured as their clients and their volunteers would see them.
 
+mod blame;
 mod churn;
 mod fleet;
 #[cfg(test)]
 mod floors;
+mod matrix;
+mod ordeal;
 mod positions;
 mod progress;
 mod report;
 mod shard;
 mod start;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use clap::{Args, ValueEnum, value_parser};
@@ -20,6 +23,8 @@ use serde::Serialize;
 
 use self::churn::Churner;
 use self::fleet::Fleet;
+pub use self::matrix::Matrix;
+use self::ordeal::Trial;
 pub use self::report::Report;
 use self::report::{Hops, Recovery, Window};
 use crate::network::REGIONS_MAX;
@@ -78,10 +83,14 @@ pub struct Options {
     #[arg(long, default_value_t = 0)]
     pub kill: u32,
     /// What befalls the hottest key's members as the measured time begins
-    #[arg(long, value_enum, conflicts_with_all = ["cut", "cut_region"])]
+    #[arg(long, value_enum, group = "strikes", conflicts_with_all = ["cut", "cut_region"])]
     pub hottest: Option<Strike>,
-    /// How many of them, from its owner on
-    #[arg(long, requires = "hottest", default_value_t = 1, value_parser = value_parser!(u8).range(1..=7))]
+    /// Faults that follow one another, 20 s apart. The run fails if the ring is slow to get over one
+    #[arg(long, value_enum, value_delimiter = ',', value_name = "FAULTS", group = "strikes")]
+    #[arg(conflicts_with_all = ["seconds", "cut", "cut_for"])]
+    pub ordeal: Vec<Trial>,
+    /// How many of the hottest key's members are struck, from its owner on
+    #[arg(long, requires = "strikes", default_value_t = 1, value_parser = value_parser!(u8).range(1..=7))]
     pub hottest_members: u8,
     /// Join this many nodes through one seed, spread over the measured time
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(..=1_000_000))]
@@ -120,14 +129,6 @@ impl Options {
         Some(seconds.min(self.seconds) * SECOND)
     }
 
-    fn read_network(&self) -> Checked<Arc<Wan>> {
-        let wan = self.network.as_ref().map_or_else(|| Ok(Wan::assumed()), Wan::read);
-        let mut wan = wan.map_err(|error| Violation::new("--network is unusable", error.to_string()))?;
-        self.uplink.into_iter().for_each(|mbit_s| wan.set_uplink(mbit_s as f64));
-        demand!(wan.share.len() <= REGIONS_MAX, "--network is unusable", "it has over {REGIONS_MAX} regions");
-        Ok(Arc::new(wan))
-    }
-
     fn cut_regions(&self, wan: &Wan) -> Checked<Vec<usize>> {
         let number = |name: &String| {
             wan.region_named(name).ok_or_else(|| {
@@ -139,6 +140,13 @@ impl Options {
         };
         self.cut_region.iter().map(number).collect()
     }
+}
+
+fn read_network(path: Option<&Path>) -> Checked<Wan> {
+    let wan = path.map_or_else(|| Ok(Wan::assumed()), Wan::read);
+    let wan = wan.map_err(|error| Violation::new("--network is unusable", error.to_string()))?;
+    demand!(wan.share.len() <= REGIONS_MAX, "--network is unusable", "it has over {REGIONS_MAX} regions");
+    Ok(wan)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
@@ -171,6 +179,8 @@ pub enum Strike {
     Leave,
     /// New nodes join just after the key
     Displaced,
+    /// Their uplinks fall to 1 Mbit/s
+    Throttled,
 }
 
 /// The result depends on the options alone, and not on the number of threads.
@@ -178,9 +188,14 @@ pub fn measure(options: &Options) -> Checked<Report> {
     demand!(options.kill < options.nodes / 2, "--kill is too large", "it must be under half of --nodes");
     let is_minority = options.cut == 0 || options.hosts.is_some_and(|hosts| options.cut <= hosts / 2);
     demand!(is_minority, "--cut is too large", "it must be at most half of --hosts");
-    let wan = options.read_network()?;
-    let cut_regions = options.cut_regions(&wan)?;
-    let mut fleet = start::converged(options, &wan);
+    let is_ordeal = !options.ordeal.is_empty();
+    let seconds = if is_ordeal { ordeal::length(options) / SECOND } else { options.seconds };
+    let options = &Options { seconds, ..options.clone() };
+    let mut wan = read_network(options.network.as_deref())?;
+    options.uplink.into_iter().for_each(|mbit_s| wan.set_uplink(mbit_s as f64));
+    let mut cut_regions = options.cut_regions(&wan)?;
+    cut_regions.retain(|_| !is_ordeal);
+    let mut fleet = start::converged(options, &Arc::new(wan));
     fleet.run_for(3 * SECOND)?;
     let (began, length) = (fleet.now() + (options.ramp + options.warm_up) * SECOND, options.seconds * SECOND);
     let mut churner = Churner::new(options, &mut fleet, began, cut_regions);
@@ -192,11 +207,15 @@ pub fn measure(options: &Options) -> Checked<Report> {
     fleet.set_load(options, 1.0);
     churner.run_until(&mut fleet, began)?;
     let before = fleet.totals();
-    let mut windows = Vec::new();
+    let (mut windows, mut stages) = (Vec::new(), Vec::new());
     while fleet.now() < began + length {
         let window = Window::open(&mut fleet);
-        let until = (fleet.now() + WINDOW).min(began + length);
-        churner.run_until(&mut fleet, until)?;
+        if is_ordeal {
+            stages = ordeal::run(options, &mut fleet, &mut churner)?;
+        } else {
+            let until = (fleet.now() + WINDOW).min(began + length);
+            churner.run_until(&mut fleet, until)?;
+        }
         windows.push(window.close(&mut fleet));
     }
     let roster_changes = fleet.totals().roster_changes - before.roster_changes;
@@ -209,7 +228,8 @@ pub fn measure(options: &Options) -> Checked<Report> {
     let recovery = mend(&mut fleet)?;
     let hops = count_hops(&mut fleet)?;
     let history = fleet.finish()?;
-    let mut report = Report::new(options, &history, began, &windows, churner.kill.as_ref(), news_bytes);
+    let kill = churner.kill.as_ref();
+    let mut report = Report::new(options, &history, began, &windows, &stages, kill, news_bytes);
     report.conclude(&history, roster_changes, churner.counts, recovery, hops);
     Ok(report)
 }

@@ -9,6 +9,7 @@ use serde::Serialize;
 use super::Options;
 use super::churn::{Counts, Kill};
 use super::fleet::Fleet;
+use super::ordeal::{self, Ended, Stage};
 use super::shard::{CUT_OFF, PROBE};
 use crate::{MS, Micros, SECOND, Settings, seconds};
 
@@ -16,7 +17,7 @@ use crate::{MS, Micros, SECOND, Settings, seconds};
 const HOT_KEYS: u64 = 1_000;
 const TIMELINE_ROWS_MAX: u64 = 30;
 /// How long a ring has to get over a cut.
-const CUT_GRACE: Micros = 10 * SECOND;
+pub(super) const CUT_GRACE: Micros = 10 * SECOND;
 /// And over its end.
 const HEALING: Micros = 45 * SECOND;
 
@@ -33,6 +34,8 @@ pub struct Report {
     /// The gets among those.
     pub gets_during_cut: Option<Waits>,
     pub after_cut: Option<AfterCut>,
+    /// Those of an ordeal.
+    pub stages: Vec<Stage>,
     /// Requests whose entry node was killed. They are in no other figure.
     pub entry_killed: usize,
     pub after_kill: Option<AfterKill>,
@@ -129,7 +132,7 @@ fn millis(time: Micros) -> f64 {
 }
 
 impl Waits {
-    fn of(records: &[&Record], test: impl Fn(&Record) -> bool) -> Waits {
+    pub(super) fn of(records: &[&Record], test: impl Fn(&Record) -> bool) -> Waits {
         let wait = |record: &&Record| record.failure().map_or(millis(record.wait()), |_| f64::INFINITY);
         let waits: Vec<f64> = records.iter().filter(|record| test(record)).map(wait).collect();
         let failed = waits.iter().filter(|wait| wait.is_infinite()).count();
@@ -137,7 +140,7 @@ impl Waits {
         Waits { count: waits.len(), failed, over_1_s, ms: Spread::of(waits.into_iter()) }
     }
 
-    fn failed_or_over_1_s_percent(&self) -> f64 {
+    pub(super) fn failed_or_over_1_s_percent(&self) -> f64 {
         100.0 * (self.failed + self.over_1_s) as f64 / self.count.max(1) as f64
     }
 }
@@ -183,6 +186,7 @@ impl Report {
         history: &History,
         began: Micros,
         windows: &[Window],
+        stages: &[Ended],
         kill: Option<&Kill>,
         news_bytes: u64,
     ) -> Report {
@@ -197,7 +201,8 @@ impl Report {
         let deadline = Settings::default().deadline.as_micros() as Micros;
         let cut = began + CUT_GRACE
             ..options.cut_length().map_or(Micros::MAX, |length| (began + length).saturating_sub(deadline));
-        let is_cut = options.cut > 0 || !options.cut_region.is_empty() || options.hottest.is_some();
+        let is_cut = stages.is_empty()
+            && (options.cut > 0 || !options.cut_region.is_empty() || options.hottest.is_some());
         let during_cut = Waits::of(&load, |record| is_cut && cut.contains(&record.sent));
         let after_cut = |length: Micros| {
             let (healed, later) = (began + length, began + length + HEALING);
@@ -230,6 +235,7 @@ impl Report {
                 .then(|| 100.0 * (during_cut.count - during_cut.failed) as f64 / during_cut.count as f64),
             gets_during_cut: is_cut.then(|| Waits::of(&gets, |get| cut.contains(&get.sent))),
             after_cut: options.cut_length().filter(|_| is_cut).map(after_cut),
+            stages: ordeal::judge(stages, &load),
             entry_killed: killed.len(),
             after_kill: kill.map(|kill| AfterKill::new(kill, &gets, &writes, &probes)),
             bytes_sent_per_s: per_node(0),
@@ -256,6 +262,9 @@ impl Report {
         let verdict = ringkeep_history::check(history, Duration::ZERO);
         self.faults.extend((!verdict.passed()).then(|| format!("promise 1: {verdict}")));
         self.faults.extend(recovery.fault.take());
+        for stage in &self.stages {
+            self.faults.extend(stage.misses.iter().map(|miss| format!("{:?}: {miss}", stage.trial)));
+        }
         if hops.wrong > 0 || hops.right == 0 || hops.mean > hops.log2_nodes {
             self.faults.push("promise 7: lookups by fingers are wrong or too long".into());
         }

@@ -4,6 +4,7 @@ use ringkeep_core::{Answer, Change, Failure, Request, Response, Write};
 use ringkeep_history::{Action, Dataset, Generator, Intent, Key, Outcome, Record};
 use slab::Slab;
 
+use crate::network::serial_of;
 use crate::{Checked, Micros, SECOND, World};
 
 /// Marks the records of probes, which stay out of the workload's figures.
@@ -86,7 +87,7 @@ impl Shard {
         let World { rng, machines, .. } = &mut self.world;
         let mut draws = std::iter::repeat_with(|| rng.usize(..machines.len())).take(100);
         let machine = draws.find(|&m| machines[m].is_ready()).unwrap_or(0);
-        let is_cut_off = self.world.is_cut_off(self.world.machines[machine].contact.addr);
+        let addr = self.world.machines[machine].contact.addr;
         let record = Record {
             key,
             action,
@@ -94,8 +95,8 @@ impl Shard {
             sent: self.world.now,
             late: 0,
             took: 0,
-            entry: 0,
-            generator: if is_cut_off { CUT_OFF } else { generator },
+            entry: serial_of(addr) as u16,
+            generator: if self.world.is_cut_off(addr) { CUT_OFF } else { generator },
             entry_killed: false,
         };
         let name = self.dataset.name(key);
