@@ -62,6 +62,25 @@ stamps passed for agreement, though they prove nothing together.
 The target of 400 ms is missed. What remains is a dead member and a loss together, and gets that meet the seal, which takes a
 second round trip. Asking all seven would cure only the first.
 
+## Newcomers without their copies
+
+A newcomer reports the epoch's first stamp, and the members that have been swept a later one, so its report can't show that anything was chosen. With three newcomers a get
+needed all four others, and each lost packet cost a timeout. With a dead member besides, it needed the owner to write the key again: a round trip to find that out, one to the owner and one from there to a quorum.
+
+| option | verdict |
+| --- | --- |
+| The entry node asks the owner as soon as reports show that none is to spare | Was built first. The three trips stay, and real processes had a p99 of 560 to 800 ms. |
+| A member says that a record has not changed since the epoch began, which proves it chosen | One trip, but a new rule of safety, and no help for absent keys. Not built. |
+| **The owner writes the key again when it is read, and newcomers report again when they take it** | A trip and a half, once for each key, and no rule changes. The entry node knows nothing of it. |
+
+Simulated p99 of gets on `wan.json`, over the six seeds of `gets_stay_quick_while_members_stop_faster_than_they_are_copied`:
+
+| members stopped | the entry node asks | the owner writes |
+| --- | --- | --- |
+| 2 | 311 to 430 ms | 297 to 431 |
+| 3 | 491 to 651 | 298 to 411 |
+| 4 | 575 to 808 | 270 to 383 |
+
 ## Why not leases
 
 The nearest member is about 35 ms away, and a quorum 130. A member with a lease could answer alone.

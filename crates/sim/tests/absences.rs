@@ -135,3 +135,29 @@ fn a_range_that_could_not_lose_two_more_does_not_wait() -> Checked {
     assert!(!has_seat(&mut ring, id));
     ring.finish()
 }
+
+/// Newcomers vote before they have their copies, but a get can count them only for keys that they have been sent.
+#[test]
+fn gets_stay_quick_while_members_stop_faster_than_they_are_copied() -> Checked {
+    for seed in 0..6 {
+        let settings =
+            Settings { replicas: 7, table_capacity: 100, latency: Latency::Wan, ..Settings::default() };
+        let mut ring = Ring::formed(seed, Settings { copy_rate: Some(20), ..settings }, 0..20)?;
+        ring.run_for(40 * SECOND)?;
+        ring.settle()?;
+        let keys: Vec<String> = ring.keys_of(0).take(1_000).collect();
+        let tags: Vec<u64> = keys[..900].iter().map(|key| ring.begin_write(0, key, true)).collect();
+        ring.wait_for(&tags)?;
+        ring.world.noise.loss = 0.005;
+        let fellows: Vec<usize> = (1..20).filter(|&m| ring.range_at(m, &keys[0]).is_some()).collect();
+        for (stopped, &fellow) in (1..=4).zip(&fellows) {
+            shut_down(&mut ring, fellow)?;
+            ring.run_for(10 * SECOND)?;
+            let gets = Stream { put_percent: 0, ..Stream::of_puts(&ring.running(), &keys, 20 * MS) };
+            let tags = ring.stream(&gets, 10 * SECOND)?;
+            let p99 = ring.waits(&tags)?.percentile(99);
+            assert!(p99 < 500 * MS, "seed {seed}, {stopped} stopped: {p99} µs");
+        }
+    }
+    Ok(())
+}

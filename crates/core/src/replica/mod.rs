@@ -76,6 +76,7 @@ impl Replica {
                     self.election.share_doubt(env, Span::point(read.id));
                 }
                 self.reads.read(env, &from.contact, read);
+                self.owner.note_read(env, read.id);
             }
             Message::Member(ToMember::Invite) => {
                 self.offers.note_invite(from.id(), env.cx.me.intake, env.cx.now);
@@ -86,6 +87,9 @@ impl Replica {
                     && roster.seat_of(env.cx.me.id()).is_some()
                 {
                     self.offers.note_installed(from.id());
+                }
+                if let ToMember::Accept(accept) = &message {
+                    self.reads.note_write(accept.id);
                 }
                 member::handle(env, &from.contact, message);
             }

@@ -16,6 +16,7 @@ mod pages;
 mod phase;
 mod plan;
 mod proposals;
+mod refresh;
 mod requests;
 mod seal;
 mod sessions;

@@ -10,7 +10,7 @@ use self::versions::Versions;
 use crate::replica::disk::Barrier;
 use crate::replica::env::Env;
 use crate::replica::member::record_unless_had;
-use crate::types::{Contact, Mode, Roster, fingerprint};
+use crate::types::{Contact, Id, Mode, Roster, fingerprint};
 use crate::wire::{Read, Report, ToEntry};
 
 #[derive(Default)]
@@ -21,11 +21,15 @@ pub(super) struct Reads {
 }
 
 impl Reads {
-    /// Answers again the reads that came while their spans were changing hands. Returns whether there were any.
+    /// Answers again the reads that came while their spans were changing hands, or before their keys. Returns whether there were any.
     pub fn reread(&mut self, env: &mut Env) -> bool {
         let due = self.rereads.take_due(&env.disk.slots, env.cx.now);
         due.iter().for_each(|(reader, request)| self.read(env, reader, *request));
         !due.is_empty()
+    }
+
+    pub fn note_write(&mut self, id: Id) {
+        self.rereads.note_write(id);
     }
 
     pub fn read(&mut self, env: &mut Env, from: &Contact, read: Read) {
@@ -66,7 +70,7 @@ impl Reads {
         report.record.take_if(|record| Some(record.version) == read.have || record.len() > len_max as usize);
         if is_metered {
             self.heat.charge(env.cx, &read, &report);
-            self.rereads.note(&env.disk.slots, from, read, env.cx.now);
+            self.rereads.note(&env.disk.slots, from, (read, &report), env.cx.now);
         }
         env.send_synced(barrier, from, ToEntry::Report(report));
     }

@@ -160,21 +160,6 @@ impl Evidence {
             .map(|it| self.reporters[it])
     }
 
-    /// Whether no member is left to spare, without those that are `gone` and the newcomers that still wait for their
-    /// copies. A write of the key reaches those at once.
-    pub fn lacks_copies(&self, gone: usize) -> bool {
-        let Some(full) = self.states.iter().find(|state| state.content != Content::Unknown) else {
-            return false;
-        };
-        let is_hollow = |state: &&KeyState| {
-            state.content == Content::Unknown
-                && state.stamp < full.stamp
-                && state.stamp.ballot.epoch == full.stamp.ballot.epoch
-        };
-        let (hollow, size) = (self.states.iter().filter(is_hollow).count(), usize::from(full.size));
-        hollow > 0 && gone > 0 && hollow + gone + majority(size) >= size
-    }
-
     /// Whether there are reports enough for a proof, so that only their disagreement stands in its way.
     pub fn is_contested(&self) -> bool {
         self.states.first().is_some_and(|state| self.heard >= majority(state.size.into()))

@@ -270,16 +270,6 @@ impl Get {
                 }
             }
         }
-        let is_gone = |member: &&Candidate| {
-            let is_off = env.ring.dead_since(member.id()).is_some();
-            !member.has_answered && (is_off || env.cx.links.is_unresponsive(member.id(), env.cx.now))
-        };
-        if !self.has_asked_owner
-            && self.evidence.lacks_copies(self.search.nodes.iter().filter(is_gone).count())
-        {
-            self.has_asked_owner = true;
-            return Step::NeedsOwner;
-        }
         let is_expected =
             |member: &Candidate| member.is_awaited && !env.cx.links.is_unresponsive(member.id(), env.cx.now);
         if self.search.nodes.iter().any(is_expected) {

@@ -84,23 +84,6 @@ fn a_disagreement_that_outlasts_two_retries_goes_to_the_owner_once() {
 }
 
 #[test]
-fn a_get_goes_to_the_owner_at_once_if_newcomers_and_the_dead_leave_no_spare() {
-    for (is_one_dead, step) in [(false, Step::Waiting), (true, Step::NeedsOwner)] {
-        let (mut bench, mut get) = begin(Some(record(1)));
-        if is_one_dead {
-            bench.cx.links.note_unanswered(node(6).id(), Time(0));
-        }
-        hear(&mut bench, &mut get, &[0], 1);
-        let steps = [1, 2, 3].map(|seat| {
-            let mut hollow = report(seat, 0);
-            hollow.state.as_mut().unwrap().content = Content::Unknown;
-            get.handle_report(&mut bench.env(), &node(seat), hollow)
-        });
-        assert_eq!(steps, [Step::Waiting, step, Step::Waiting]);
-    }
-}
-
-#[test]
 fn a_node_whose_gets_all_fail_soon_stops_relaying_them() {
     let (mut bench, mut gets) = (Bench::new(), Reads::default());
     for tag in 0..500 {
