@@ -52,6 +52,21 @@ four and six dimensions fitted about equally well.
 on clocks: a replica that is paused, or whose clock runs slow, serves a value that a write has replaced. Every write would also wait for
 all lease holders, or for a lease to end, which in a ring that loses 5% of its nodes an hour moves the tail from gets to writes.
 
+### A fourth radius
+
+A simulated cut of eu-west served 97.5% with one seed. The fifth hottest key had four seats there, though four of its candidates were in eu-east. Less their heights, those
+two regions are 20 ms apart, and so were one zone at every radius. Once that zone had to have four seats, nothing preferred two and two to four and none.
+
+| radii below 25 ms | ranges of 100,000 on `wan.json` that some region takes with it |
+| --- | --- |
+| None | 69 |
+| 12 | 25 |
+| **16** | 21 |
+| 10 and 17; 8, 13 and 19 | 21; 18 |
+
+Waits, load and copies stayed the same, on `cities` too, since a narrower zone counts only where a wider one is crowded already. All 21 that are left are in us-east, with no candidates
+but there and in Europe. Its positions scatter by 20 ms, which passes for two places. Round trips with the heights in them would tell those apart, but would take two slow lines in one town for far apart.
+
 ## Positions
 
 Vivaldi's nodes follow each other's moving coordinates, so its space drifts and a published position goes stale. Here a node is fitted

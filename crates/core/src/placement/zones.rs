@@ -17,9 +17,9 @@ pub const REGION_MS: u32 = 45;
 // The cost of each seat too many in a zone, against milliseconds of one member's remoteness.
 const LABEL_COST: u32 = 100_000;
 const PROVIDER_COST: u32 = 4_000;
-/// The world has no sharp regions, so every candidate is the centre of three: about a country, half a continent
-/// and a whole one. Where the wider can't be kept from a quorum, the narrower still is.
-const REGIONS: [(u32, u32); 3] = [(ONE_PLACE_MS, 4_000), (REGION_MS, 800), (70, 240)];
+/// The world has no sharp regions, so every candidate is the centre of four: about a country, a few of them, half a
+/// continent and a whole one. Where the wider can't be kept from a quorum, the narrower still is.
+const REGIONS: [(u32, u32); 4] = [(16, 4_000), (ONE_PLACE_MS, 4_000), (REGION_MS, 800), (70, 240)];
 
 /// The block that a public address is from, with its length in bits. Providers are given blocks of about this size.
 pub fn provider_network(address: IpAddr) -> Option<(IpAddr, u8)> {
