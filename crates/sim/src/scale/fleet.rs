@@ -135,6 +135,14 @@ impl Fleet {
         }
     }
 
+    /// Ends the delays and the deaf pairs of rough churn.
+    pub fn mend_lines(&mut self) {
+        for Shard { world, .. } in &mut self.shards {
+            world.noise.deaf_pairs = 0.0;
+            world.machines.iter_mut().flat_map(|machine| &mut machine.uplink).for_each(|it| it.delay = 0);
+        }
+    }
+
     /// A `share` of the rate that the options ask for.
     pub fn set_load(&mut self, options: &Options, share: f64) {
         let workload = match options.workload {

@@ -225,6 +225,7 @@ pub fn measure(options: &Options) -> Checked<Report> {
         fleet.drain()?;
         fleet.set_cut(0, &[]);
     }
+    fleet.mend_lines();
     let recovery = mend(&mut fleet)?;
     let hops = count_hops(&mut fleet)?;
     let history = fleet.finish()?;
