@@ -1,6 +1,6 @@
 //! Compares what the nodes say, and what their disks hold, with what the ring calls for.
 
-use ringkeep_core::{Id, Peer, RangePhase, RangeStatus, Status, Table, placement};
+use ringkeep_core::{Id, Peer, RangePhase, RangeStatus, Span, Status, Table, placement};
 
 use crate::violation::demand;
 use crate::{Checked, Fate, Violation, World};
@@ -96,9 +96,11 @@ impl Audit {
         (self.nth(place + self.nodes.len() - 1).me.id(), self.nth(place).me.id())
     }
 
-    /// Promise 8 in its own words, which leave open which of the next hosts have a range.
-    pub fn check_replicas(&self) -> Checked {
-        self.check_holders(|first| {
+    /// Promise 8 in its own words, which leave open which of the next hosts have a range. Pieces that end in
+    /// `waiting` need only be on their owner.
+    pub fn check_replicas(&self, waiting: &[Span]) -> Checked {
+        let is_due = |range: &RangeStatus| !waiting.iter().any(|span| span.contains(range.end));
+        self.check_holders(is_due, |first| {
             let ((start, end), owner) = (self.bounds(first), self.nth(first));
             let near = placement::distinct_hosts(self.clockwise(first), 3 * self.replicas, |_| true);
             let mut pieces: Vec<_> = owner.ranges.iter().filter(|it| it.end.is_within(start, end)).collect();
@@ -109,6 +111,7 @@ impl Audit {
                 "promise 8: a range is not on its owner",
                 "{start:?}..{end:?}"
             );
+            pieces.retain(|piece| is_due(piece));
             for piece in &pieces {
                 let (members, near) = (ids(&piece.members), ids(&near));
                 demand!(
@@ -125,11 +128,15 @@ impl Audit {
     /// The same, with each range in one piece and on the best of those hosts.
     pub fn check_placement(&self) -> Checked {
         let best = |first| ids(&placement::replicas(self.clockwise(first), self.replicas, |_| true));
-        self.check_holders(|first| Ok(vec![(self.bounds(first), best(first))]))
+        self.check_holders(|_| true, |first| Ok(vec![(self.bounds(first), best(first))]))
     }
 
-    /// `pieces_of` says who must hold each piece of a node's range.
-    fn check_holders(&self, pieces_of: impl Fn(usize) -> Checked<Vec<(Bounds, Vec<Id>)>>) -> Checked {
+    /// `pieces_of` says who must hold each piece of a node's range that `is_due`.
+    fn check_holders(
+        &self,
+        is_due: impl Fn(&RangeStatus) -> bool,
+        pieces_of: impl Fn(usize) -> Checked<Vec<(Bounds, Vec<Id>)>>,
+    ) -> Checked {
         let count = self.nodes.len();
         let mut copies = vec![0; count];
         if let Some((_, status)) = self.nodes.iter().find(|(_, status)| status.leaving) {
@@ -152,7 +159,7 @@ impl Audit {
             }
         }
         for ((_, status), copies) in self.nodes.iter().zip(copies) {
-            let (id, held) = (status.me.id(), status.ranges.len());
+            let (id, held) = (status.me.id(), status.ranges.iter().filter(|it| is_due(it)).count());
             demand!(
                 held == copies,
                 "promise 8: a node holds a range too many",

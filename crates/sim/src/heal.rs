@@ -1,15 +1,14 @@
 //! The end of a story: faults stop, and the ring must mend itself in time and still hold every key.
 
-use ringkeep_core::{Failure, Id, Intake, Peer, Request, Response, Span, is_excused, majority};
+use ringkeep_core::{Failure, Id, Intake, Request, Response, Span};
 
 use crate::audit::{Audit, covers};
 use crate::violation::demand;
 use crate::world::{Ledger, trace};
-use crate::{Checked, Fate, Line, MS, Machine, Micros, Noise, Ring, SECOND, Violation};
+use crate::{Checked, Line, MS, Machine, Micros, Noise, Ring, SECOND, Violation};
 
 /// From promises 7 and 8.
 const HEAL: Micros = 30 * SECOND;
-const SHUTDOWN_WAIT: Micros = 180 * SECOND;
 /// More than a key and the start of a value.
 const WRITE_OVERHEAD: usize = 100;
 const LOOK_EVERY: Micros = 500 * MS;
@@ -58,8 +57,20 @@ impl Ring {
     pub fn settle(&mut self) -> Checked {
         let began = self.world.now;
         self.insist(began + self.heal_time(), Ring::check_routing)?;
-        let deadline = began.max(self.end_of_waits()) + self.heal_time() + self.copying_time();
-        self.insist(deadline, |ring| Ok(ring.audit().check_replicas()))?;
+        let deadline = began + self.heal_time() + self.copying_time();
+        self.insist(deadline, Ring::check_replicas)?;
+        self.insist_on_the_rest(deadline)
+    }
+
+    /// Promise 8, but for the ranges that may be waiting for a node that shut down.
+    fn check_replicas(&mut self) -> Checked<Checked> {
+        Ok(self.audit().check_replicas(&self.world.waiting_spans()))
+    }
+
+    /// Those ranges too, once the wait is over, and then the best places.
+    fn insist_on_the_rest(&mut self, deadline: Micros) -> Checked {
+        let deadline = deadline.max(self.world.end_of_waits() + self.heal_time() + self.copying_time());
+        self.insist(deadline, |ring| Ok(ring.audit().check_replicas(&[])))?;
         self.insist_on_best_places(deadline)
     }
 
@@ -74,13 +85,6 @@ impl Ring {
             }
             self.run_until(due.min(self.world.now + LOOK_EVERY))?;
         }
-    }
-
-    /// Until when ranges of seven may wait for a node that shut down, and will never be back.
-    fn end_of_waits(&self) -> Micros {
-        let gone = self.world.machines.iter().filter(|machine| machine.fate == Fate::Destroyed);
-        let shut_down_at = gone.filter_map(|machine| machine.shut_down_at).max();
-        shut_down_at.filter(|_| self.world.settings.replicas >= 7).map_or(0, |at| at + SHUTDOWN_WAIT)
     }
 
     fn audit(&mut self) -> Audit {
@@ -102,23 +106,22 @@ impl Ring {
             began = self.world.now;
         }
         self.insist(began + self.heal_time(), Ring::check_routing)?;
-        let placed = |ring: &mut Ring| Ok(ring.audit().check_replicas());
         // Slow survivors may install a roster that has no quorum only after the first look.
         for look in [began + PATIENCE, began + self.heal_time()] {
-            if self.wait_until(look, placed)?.is_err() && self.recover_lost_ranges()? {
+            if self.wait_until(look, Ring::check_replicas)?.is_err() && self.recover_lost_ranges()? {
                 began = self.world.now;
             }
         }
-        let deadline = began.max(self.end_of_waits()) + self.heal_time() + self.copying_time();
-        self.insist(deadline, placed)?;
+        let deadline = began + self.heal_time() + self.copying_time();
+        self.insist(deadline, Ring::check_replicas)?;
         self.world.totals.healing += self.world.now - began;
-        if self.world.machines.iter().any(|machine| machine.clock.has_been_wrong) {
+        if self.world.has_had_wrong_clocks() {
             // A node whose clock ran slow has lost time, and starts a new run when its fellows next tell it so.
             self.run_until(stopped_at + PULSES_GO_ROUND)?;
             self.insist(deadline, Ring::check_routing)?;
-            self.insist(deadline, placed)?;
+            self.insist(deadline, Ring::check_replicas)?;
         }
-        self.insist_on_best_places(deadline)
+        self.insist_on_the_rest(deadline)
     }
 
     /// The seed has no twin, since one of a pair is about to stop.
@@ -242,10 +245,8 @@ impl Ring {
         for (place, &end) in bounds.iter().enumerate() {
             // A roster that only lost disks have seen installed can be installed again by the one before it.
             let held = audit.ranges().filter(|range| covers(range, end)).max_by_key(|range| range.epoch);
-            let newest =
-                self.world.newest_roster(end).and_then(|roster| self.lost_quorum(&audit, &roster.seats));
-            let Some(lossy) =
-                held.map_or(Some(true), |range| self.lost_quorum(&audit, &range.members)).max(newest)
+            let newest = self.world.newest_roster(end).and_then(|roster| self.lost_quorum(&roster.seats));
+            let Some(lossy) = held.map_or(Some(true), |range| self.lost_quorum(&range.members)).max(newest)
             else {
                 continue;
             };
@@ -265,28 +266,5 @@ impl Ring {
         }
         self.world.totals.recoveries += u64::from(recovered);
         Ok(recovered)
-    }
-
-    /// If lost disks may have left the roster with no quorum, whether acknowledged writes may be gone too.
-    fn lost_quorum(&self, audit: &Audit, seats: &[Peer]) -> Option<bool> {
-        let (mut left, mut intact, mut fresh) = (0, 0, 0);
-        for seat in seats {
-            let machines = self.world.select(|machine| machine.id() == seat.id());
-            if machines.iter().any(|&m| self.world.machines[m].fate == Fate::Destroyed) {
-                continue;
-            }
-            // A node whose copy has run further passes for one with an old disk.
-            let remembers =
-                matches!(machines[..], [m] if self.world.machines[m].boots_on_disk.contains(&seat.boot));
-            left += 1;
-            intact += usize::from(remembers || audit.is_fresh(seat));
-            fresh += usize::from(audit.is_fresh(seat));
-        }
-        let majority = majority(seats.len());
-        let voters = seats.iter().filter(|seat| !is_excused(seat)).count();
-        let has_quorum = fresh >= majority
-            || intact >= majority && intact + majority >= voters + 2
-            || seats.len() <= 2 && left == seats.len() && intact > 0;
-        (!has_quorum).then_some(intact < majority || self.world.has_had_old_disks)
     }
 }

@@ -3,6 +3,7 @@
 //! [`World`] is the machinery: machines, disks, clocks and a network. [`Ring`] adds clients and the checks
 //! of Ringkeep's promises, and is what a script drives. [`run`] draws a whole story from one seed.
 
+mod absence;
 mod audit;
 pub mod campaign;
 mod clients;

@@ -33,7 +33,9 @@ pub struct Machine {
     pub(crate) line_free_at: [Micros; 2],
     pub(crate) uplink: Option<Uplink>,
     pub(crate) starts: u64,
-    /// When it last began to shut down.
+    /// Every boot that it has had.
+    pub(crate) runs: Vec<Boot>,
+    /// When its latest run began to shut down.
     pub(crate) shut_down_at: Option<Micros>,
     /// The runs since its disk was last replaced, or found to be old.
     pub(crate) boots_on_disk: Vec<Boot>,
@@ -58,6 +60,7 @@ impl Machine {
             line_free_at: [0; 2],
             uplink: None,
             starts: 0,
+            runs: Vec::new(),
             shut_down_at: None,
             disk_before_quarantine: None,
             boots_on_disk: Vec::new(),
@@ -128,6 +131,8 @@ pub(crate) struct Process {
     pub open: FxHashMap<Ticket, (u64, Time)>,
     /// By value. No pause excuses these.
     pub put_deadlines: FxHashMap<Bytes, Time>,
+    /// Whether it has heard from a copy of its folder since it last flushed.
+    pub hears_copy: bool,
     /// Set if this run has gone back to a snapshot.
     pub reverted: Option<Clocks>,
 }

@@ -3,6 +3,7 @@
 use ringkeep_core::{Answer, Config, Id, Position, Request};
 use rustc_hash::FxHashMap;
 
+use crate::absence::Absences;
 use crate::clients::{Clients, Workload};
 use crate::violation::demand;
 use crate::{Checked, Fate, MS, Machine, Micros, Rows, SECOND, Settings, World, pick};
@@ -23,6 +24,7 @@ pub struct Ring {
     pub(crate) repositioned_at: Micros,
     /// So much of the promised time to heal must be left over.
     pub(crate) margin: Micros,
+    pub(crate) absences: Absences,
     awaited: FxHashMap<u64, Option<Answer>>,
     next_burst: Micros,
     ticks: u64,
@@ -40,6 +42,7 @@ impl Ring {
             positions: FxHashMap::default(),
             repositioned_at: 0,
             margin: 0,
+            absences: Absences::default(),
             awaited: FxHashMap::default(),
             next_burst: 0,
             ticks: 0,
@@ -119,6 +122,7 @@ impl Ring {
 
     fn tick(&mut self) -> Checked {
         self.ticks += 1;
+        self.note_absences(TICK);
         if self.ticks.is_multiple_of(SEED_RETRY_TICKS) {
             // Whoever starts a node tries another seed if the first doesn't answer.
             for m in self.world.select(|m| m.is_running() && !m.is_ready() && !m.is_leaving()) {

@@ -147,8 +147,10 @@ impl World {
     }
 
     pub(super) fn apply(&mut self, m: usize, input: Input) {
+        let is_from_copy = matches!(&input, Input::Packet(from, _) if self.is_copy(from, m));
         let machine = &mut self.machines[m];
         let Some(process) = &mut machine.process else { return };
+        process.hears_copy |= is_from_copy;
         let (now, node) = (machine.clock.read(self.now), &mut process.node);
         if let Some(uplink) = &machine.uplink {
             node.set_uplink(uplink.reading(self.now, self.settings.copy_rate));
@@ -182,11 +184,17 @@ impl World {
         }
     }
 
+    /// Whether a sender has a machine's key, and ran on another.
+    fn is_copy(&self, from: &Sender, m: usize) -> bool {
+        from.contact.key == self.machines[m].contact.key && !self.machines[m].runs.contains(&from.boot)
+    }
+
     pub(super) fn flush(&mut self, m: usize) {
         let machine = &mut self.machines[m];
         let Some(process) = machine.process.as_mut().filter(|p| p.paused.is_none()) else { return };
         process.node.flush(machine.clock.read(self.now));
         let from = Sender::new(machine.contact, process.boot);
+        let hears_copy = std::mem::take(&mut process.hears_copy);
         for mut transmit in process.node.poll_transmits() {
             if !self.filter_for_quarantine(m, &mut transmit.packet) {
                 continue;
@@ -203,7 +211,7 @@ impl World {
             }
         }
         if let Some(reason) = stop {
-            return self.take_stop(m, reason);
+            return self.take_stop(m, reason, hears_copy);
         }
         self.give_disk_work(m);
         self.set_timer(m);
@@ -301,20 +309,19 @@ impl World {
         }
     }
 
-    fn take_stop(&mut self, m: usize, stop: Stop) {
+    fn take_stop(&mut self, m: usize, stop: Stop, hears_copy: bool) {
         let id = self.machines[m].id();
         trace!(self, "{id:?} STOP {stop}");
-        // The ruling of a copy that has since been destroyed may still arrive.
-        let was_copied =
-            self.machines.iter().any(|it| it.fate == Fate::Destroyed && it.id() == self.machines[m].id());
-        let has_twin = self.has_twin(m) || was_copied;
-        let has_wrong_clocks = self.machines.iter().any(|machine| machine.clock.has_been_wrong);
+        // The ruling of a copy that has since been destroyed may still arrive. One that gave way rules nothing.
+        let has_lost_copy = self.machines.iter().any(|it| it.fate == Fate::Destroyed && it.id() == id);
+        let is_overruled = hears_copy && (self.has_twin(m) || has_lost_copy);
+        let has_wrong_clocks = self.has_had_wrong_clocks();
         let machine = &mut self.machines[m];
         let process = machine.process.as_ref().expect("only a running node stops");
         match stop {
             Stop::Left if process.leaving => machine.fate = Fate::Left,
             Stop::ShutDown if process.shutting_down => {}
-            Stop::Duplicate(_) if has_twin => machine.fate = Fate::Duplicate,
+            Stop::Duplicate(_) if is_overruled => machine.fate = Fate::Duplicate,
             Stop::Disk(_) if machine.disk.has_failed() => {
                 self.crash(m);
                 self.replace_disk(m, self.machines[m].disk.salvage());

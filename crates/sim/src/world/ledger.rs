@@ -2,7 +2,7 @@
 
 use rangemap::RangeInclusiveMap;
 use ringkeep_core::rules::Holding;
-use ringkeep_core::{Batch, Id, Roster, Row, Span, Table, hosts_min, is_excused};
+use ringkeep_core::{Batch, Id, Peer, Roster, Row, Span, Table, hosts_min};
 
 use super::World;
 use crate::Plight;
@@ -34,6 +34,10 @@ impl Ledger {
         self.newest.iter().map(|(range, _)| *range.end())
     }
 
+    pub fn spans(&self) -> impl Iterator<Item = (Span, &Roster)> {
+        self.newest.iter().map(|(range, roster)| (range.into(), roster))
+    }
+
     pub fn newest(&self) -> impl Iterator<Item = &Roster> {
         self.newest.iter().map(|(_, roster)| roster)
     }
@@ -49,7 +53,7 @@ impl World {
         {
             self.check_copies_kept(span, &roster);
             self.ledger.iter_mut().for_each(|ledger| ledger.enter(span, &roster));
-            if roster.seats.iter().any(is_excused) {
+            if roster.seats.iter().any(|seat| self.is_voteless(seat)) {
                 self.totals.plights.note(Plight::SeatExcused);
             }
             if roster.serving && roster.seats.len() < hosts_min(self.first_replicas) {
@@ -79,6 +83,12 @@ impl World {
 
     pub(crate) fn newest_roster(&self, id: Id) -> Option<&Roster> {
         self.ledger.as_ref()?.newest.get(&id)
+    }
+
+    pub(crate) fn last_voting_seat(&self, node: Id) -> Option<&Peer> {
+        let installed = self.ledger.iter().flat_map(|ledger| ledger.installed.iter().rev());
+        let mut seats = installed.flat_map(|(_, roster)| &roster.seats);
+        seats.find(|seat| seat.id() == node && !self.is_voteless(seat))
     }
 
     /// The rosters that an ID has had from an epoch on, the newest first.

@@ -194,6 +194,10 @@ impl World {
         self.select(|other| other.id() == self.machines[m].id() && other.fate == Fate::Present).len() > 1
     }
 
+    pub(crate) fn has_had_wrong_clocks(&self) -> bool {
+        self.machines.iter().any(|machine| machine.clock.has_been_wrong)
+    }
+
     pub(crate) fn is_cut_off(&self, addr: SocketAddr) -> bool {
         serial_of(addr) % self.shards < self.shards_cut_off || self.regions_cut_off.contains(&region_of(addr))
     }
@@ -252,6 +256,7 @@ impl World {
     pub fn found(&mut self, m: usize) -> Rows {
         let config = self.config(m);
         let rows = Node::found(&config);
+        self.machines[m].runs.push(config.me.boot);
         self.enter_rosters(&rows);
         self.machines[m].disk.apply(&rows);
         let first_day = self.machines[m].disk.copy();
@@ -273,6 +278,8 @@ impl World {
         trace!(self, "{:?} START machine {m} on {host} at {} {boot:?}", contact.key, contact.addr);
         let machine = &mut self.machines[m];
         machine.starts += 1;
+        machine.runs.push(boot);
+        machine.shut_down_at = None;
         machine.boots_on_disk.push(boot);
         // Its peers may act on what an earlier run's clock showed.
         let has_been_wrong = machine.clock.has_been_wrong;
@@ -294,6 +301,7 @@ impl World {
                     flush_due: false,
                     timer_at: Micros::MAX,
                     spins: 0,
+                    hears_copy: false,
                     reverted: None,
                     put_deadlines: FxHashMap::default(),
                     open: FxHashMap::default(),

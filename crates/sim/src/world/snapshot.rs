@@ -51,7 +51,7 @@ impl World {
         let has_been_wrong = machine.clock.has_been_wrong;
         machine.clock = Clock::starting_at(self.now, reading);
         machine.clock.has_been_wrong = has_been_wrong;
-        (machine.disk, machine.process) = (old.disk, Some(process));
+        (machine.disk, machine.process, machine.shut_down_at) = (old.disk, Some(process), old.shut_down_at);
         machine.disk_before_quarantine = (clocks == Clocks::GoBackInQuarantine).then(|| machine.disk.copy());
         if clocks == Clocks::WallLeaps {
             self.leap_wall_clock(m, 0);
@@ -59,7 +59,7 @@ impl World {
         self.resume(m);
     }
 
-    fn is_in_quarantine(&self, m: usize) -> bool {
+    pub(super) fn is_in_quarantine(&self, m: usize) -> bool {
         self.machines[m].process.as_ref().is_some_and(|it| it.reverted == Some(Clocks::GoBackInQuarantine))
     }
 

@@ -64,6 +64,11 @@ impl World {
         self.snares.push(Snare { to: to.into_iter().collect(), catches: Box::new(catches), unfired: None });
     }
 
+    /// Whether some of what a machine sends or is sent may be held back.
+    pub(crate) fn is_hidden(&self, m: usize) -> bool {
+        !self.snares.is_empty() || self.is_in_quarantine(m)
+    }
+
     /// Removes every snare, and returns what they hold.
     pub fn lift_snares(&mut self) -> Vec<Snared> {
         if let Some(place) = std::mem::take(&mut self.snares).iter().find_map(|snare| snare.unfired) {

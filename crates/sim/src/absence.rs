@@ -1,0 +1,129 @@
+//! What the promises' limits make of members that are away, by the simulator's own record of who was.
+
+use ringkeep_core::{Peer, Roster, Span, majority};
+
+use crate::world::Ledger;
+use crate::{Fate, Line, Machine, Micros, Ring, SECOND, World};
+
+/// From the promises' limits.
+const SHUTDOWN_WAIT: Micros = 180 * SECOND;
+const LONG_DEAD: Micros = 30 * SECOND;
+/// No peer can tell a member that has been out of touch for this long from one that will soon be long dead.
+const AS_IF_DEAD: Micros = 19 * SECOND;
+
+#[derive(Default)]
+pub(crate) struct Absences {
+    /// How long each machine has been out of touch, in all.
+    lengths: Vec<Micros>,
+    /// The one machine that is down while nothing else is wrong, and since when.
+    only: Option<(usize, Micros)>,
+    /// Rosters that had a member dead for that long while the rest could serve, each with that member.
+    long_dead: Vec<(Roster, usize)>,
+}
+
+impl World {
+    fn is_in_touch(&self, m: usize) -> bool {
+        let (machine, mut others) = (&self.machines[m], 0..self.machines.len());
+        let is_cut = |other| self.cuts.iter().any(|cut| cut.blocks(m, other) || cut.blocks(other, m));
+        let is_well = machine.is_running() && !machine.is_paused() && machine.stalled_until <= self.now;
+        is_well && machine.line == Line::Good && !self.is_hidden(m) && !others.any(is_cut)
+    }
+
+    fn machines_of(&self, seat: &Peer) -> impl Iterator<Item = &Machine> {
+        self.machines.iter().filter(|machine| machine.id() == seat.id())
+    }
+
+    /// Whether the run that a seat names is still going.
+    fn is_fresh(&self, seat: &Peer) -> bool {
+        self.machines_of(seat).flat_map(|machine| &machine.process).any(|process| process.boot == seat.boot)
+    }
+
+    /// Whether a seat names a run that there never was, and so can have no vote.
+    pub(crate) fn is_voteless(&self, seat: &Peer) -> bool {
+        self.machines_of(seat).all(|machine| !machine.runs.contains(&seat.boot))
+    }
+
+    /// Until when a node that shut down, and has not run since, may be waited for.
+    fn end_of_wait(&self, machine: &Machine) -> Option<Micros> {
+        machine.shut_down_at.map(|at| at + SHUTDOWN_WAIT).filter(|end| *end > self.now)
+    }
+
+    /// Until when any node may be.
+    pub(crate) fn end_of_waits(&self) -> Micros {
+        let replicas = usize::from(self.settings.replicas);
+        let ends = self.machines.iter().filter_map(|machine| self.end_of_wait(machine));
+        ends.max().filter(|_| can_lose_two(replicas - 1, replicas)).unwrap_or(0)
+    }
+
+    /// The spans that seat such a node, and could lose two more members and still serve.
+    pub(crate) fn waiting_spans(&self) -> Vec<Span> {
+        let is_awaited = |seat: &Peer| self.machines_of(seat).any(|it| self.end_of_wait(it).is_some());
+        let waits = |(_, roster): &(Span, &Roster)| {
+            let sound = roster.seats.iter().filter(|seat| self.is_fresh(seat)).count();
+            roster.seats.iter().any(is_awaited) && can_lose_two(sound, roster.seats.len())
+        };
+        self.ledger.iter().flat_map(Ledger::spans).filter(waits).map(|(span, _)| span).collect()
+    }
+}
+
+fn can_lose_two(sound: usize, seats: usize) -> bool {
+    sound >= majority(seats) + 2
+}
+
+impl Ring {
+    pub(crate) fn note_absences(&mut self, elapsed: Micros) {
+        let (world, absences) = (&self.world, &mut self.absences);
+        let away: Vec<usize> = (0..world.machines.len()).filter(|&m| !world.is_in_touch(m)).collect();
+        absences.lengths.resize(world.machines.len(), 0);
+        away.iter().for_each(|&m| absences.lengths[m] += elapsed);
+        let is_calm = !world.has_had_wrong_clocks();
+        match (&away[..], absences.only) {
+            (&[m], Some((dead, since))) if m == dead && !world.machines[m].is_running() => {
+                if is_calm && (since + LONG_DEAD..since + LONG_DEAD + elapsed).contains(&world.now) {
+                    let serves = |roster: &&Roster| {
+                        let fresh = roster.seats.iter().filter(|seat| world.is_fresh(seat)).count();
+                        roster.serving && fresh >= majority(roster.seats.len())
+                    };
+                    let rosters = world.ledger.iter().flat_map(Ledger::newest).filter(serves);
+                    absences.long_dead.extend(rosters.map(|roster| (roster.clone(), m)));
+                }
+            }
+            (&[m], _) => absences.only = Some((m, world.now)),
+            _ => absences.only = None,
+        }
+    }
+
+    /// If lost disks may have left a roster with no quorum, whether acknowledged writes may be gone too.
+    ///
+    /// A member that lost its vote without having been away counts as if it had kept it, and one that kept it
+    /// though it was long dead holds nobody back.
+    pub(crate) fn lost_quorum(&self, seats: &[Peer]) -> Option<bool> {
+        let world = &self.world;
+        let (mut voters, mut left, mut intact, mut fresh) = (0, 0, 0, 0);
+        for seat in seats {
+            let machines = world.select(|machine| machine.id() == seat.id());
+            let is_voteless = world.is_voteless(seat);
+            let was_away = |&m: &usize| self.absences.lengths.get(m).is_some_and(|it| *it >= AS_IF_DEAD);
+            if is_voteless && (machines.iter().any(was_away) || world.has_had_wrong_clocks()) {
+                continue;
+            }
+            let was_long_dead = |(roster, m): &(Roster, usize)| roster.seats == seats && machines.contains(m);
+            voters += usize::from(!self.absences.long_dead.iter().any(was_long_dead));
+            if machines.iter().any(|&m| world.machines[m].fate == Fate::Destroyed) {
+                continue;
+            }
+            let seat = if is_voteless { world.last_voting_seat(seat.id()).unwrap_or(seat) } else { seat };
+            // A node whose copy has run further passes for one with an old disk.
+            let remembers =
+                matches!(machines[..], [m] if world.machines[m].boots_on_disk.contains(&seat.boot));
+            left += 1;
+            intact += usize::from(remembers || world.is_fresh(seat));
+            fresh += usize::from(world.is_fresh(seat));
+        }
+        let majority = majority(seats.len());
+        let has_quorum = fresh >= majority
+            || intact >= majority && intact + majority >= voters + 2
+            || seats.len() <= 2 && left == seats.len() && intact > 0;
+        (!has_quorum).then_some(intact < majority || world.has_had_old_disks)
+    }
+}
