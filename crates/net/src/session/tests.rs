@@ -447,6 +447,27 @@ fn only_the_node_behind_a_narrow_link_blames_its_own() {
 }
 
 #[test]
+fn three_lost_records_only_earn_a_peer_one_sounding() {
+    let (a, b) = warm_pair(&Ring::new());
+    let mut nodes = [a, b].map(|node| (node, flow::Receiver::default()));
+    let (contacts, mut long) = ([nodes[0].0.me, nodes[1].0.me], 0);
+    for now in (10..200).step_by(10) {
+        if now < 40 {
+            nodes[0].0.sealed(contacts[1], &[7; 1100], now);
+        }
+        for (from, to, now) in [(0, 1, now), (1, 0, now + 8)] {
+            let heartbeat = nodes[from].0.sealed(contacts[to], b"", now).remove(0);
+            exchange(&mut nodes, [(from, to, heartbeat)], now, |_, len| {
+                long += usize::from(len > NARROW_LEN_MAX);
+                true
+            });
+        }
+        assert_eq!(nodes[0].0.prepare(&contacts[1], DATAGRAM_LEN_MAX, now + 8), Some(ROOM_MAX));
+    }
+    assert_eq!(long, 6);
+}
+
+#[test]
 fn a_full_queue_that_favours_short_datagrams_raises_no_alarm() {
     let (mut room, mut last) = (0, 0);
     let blames = blames(3000, |to, len, now| {

@@ -25,7 +25,9 @@ async fn datagrams_fragments_and_flows_are_delayed_and_capped() {
     let (ring, node, _folder) =
         emulated_pair(&Emulation { wan: flat(100.0, 8.0), ..Emulation::default() }).await;
     // Half a round trip, and a microsecond a byte.
-    for (len, least_ms, datagrams) in [(10, 50, 1..2), (3000, 53, 4..5), (300_000, 350, 255..300)] {
+    for (len, least_ms, datagrams) in
+        [(10, 50, 1..2), (3000, 53, 4..5), (5000, 55, 6..9), (300_000, 350, 255..300)]
+    {
         let (start, before) = (Instant::now(), node.traffic().datagrams_sent);
         node.deliver(&ring.founder, &packet(len)).await;
         assert!(start.elapsed() >= Duration::from_millis(least_ms), "{len} bytes took {:?}", start.elapsed());

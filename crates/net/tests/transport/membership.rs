@@ -41,10 +41,12 @@ async fn outsiders_are_refused_by_name_and_are_not_heard() {
     let expires = Some(SystemTime::now() + Duration::from_secs(3600));
     assert_eq!(admission(&ring, &ring.authority.invite(Terms { expires, ..FOR_EVER })).await, None);
 
-    foreign.founder.tell(ring.founder.contact(), &packet(10));
-    foreign.founder.tell(ring.founder.contact(), &packet(100_000));
-    let got = run_until(&[&ring.founder], || ring.founder.traffic().rejected >= 2).await;
-    assert_eq!(got, [[]]);
+    // A datagram, fragments and a stream.
+    for len in [10, 3000, 100_000] {
+        let (foreign, due) = (Ring::found(), ring.founder.traffic().rejected + 1);
+        foreign.founder.tell(ring.founder.contact(), &packet(len));
+        assert_eq!(run_until(&[&ring.founder], || ring.founder.traffic().rejected >= due).await, [[]]);
+    }
 }
 
 #[tokio::test]
