@@ -389,3 +389,26 @@ fn a_hub_does_not_answer_from_a_read_that_began_before_the_question() -> Checked
     assert!(ring.world.totals().modes.has(Mode::HubAnswer));
     Ok(())
 }
+
+/// Each piece of a claim has heartbeats of its own, and enough of them fill a slow line.
+#[test]
+fn one_refused_write_ends_a_whole_claim() -> Checked {
+    let (mut ring, key, _) = ring_and_key(1, 4)?;
+    ring.world.snare([2], is!(Member(Accept(_))));
+    ring.begin_write(1, &key, true);
+    let write = ring.await_snared(2)?;
+    isolate(&mut ring, &[1]);
+    ring.begin_write(0, &key, true);
+    ring.wait(|ring| ring.range_at(2, &key).unwrap().owning)?;
+    ring.world.cuts = vec![Cut::Mute(vec![1])];
+    ring.world.snare([1], |_| true);
+    ring.world.deliver(write);
+    ring.run_for(50 * MS)?;
+    let mut refusals = ring.world.lift_snares();
+    refusals.retain(|it| is!(Owner(Refused { .. }))(it.message()));
+    let owns = |ring: &mut Ring| ring.world.machines[1].status().unwrap().ranges.iter().any(|it| it.owning);
+    assert!(owns(&mut ring) && refusals.len() == 1);
+    ring.world.deliver(refusals);
+    assert!(!owns(&mut ring));
+    ring.finish()
+}

@@ -8,7 +8,7 @@ use crate::replica::env::Env;
 use crate::rules::{self, Cell, Holding, Slot};
 use crate::types::{Ballot, Contact, Id, Notice, Record, Roster, Span, Stamp, Version, Vote, kept};
 use crate::wire::{
-    Accept, Content, Contents, Order, Reply, SealState, Surveyed, Sweep, ToEntry, ToMember, ToOwner,
+    Accept, Content, Contents, Order, Refusal, Reply, SealState, Surveyed, Sweep, ToEntry, ToMember, ToOwner,
 };
 
 /// How many full buckets of records are set aside in one step.
@@ -40,8 +40,7 @@ pub(crate) fn check(env: &mut Env, from: &Contact, span: Span, ballot: Ballot) -
             Ok(holding) => votes.extend(holding.vote(&env.cx.me)),
             Err(reason) => {
                 is_refused = true;
-                let refusal = ToOwner::Refused { span: part, epoch: ballot.epoch, reason };
-                env.send_synced(env.disk.slots_barrier(), from, refusal);
+                refuse(env, from, part, ballot, reason);
             }
         }
     }
@@ -49,10 +48,24 @@ pub(crate) fn check(env: &mut Env, from: &Contact, span: Span, ballot: Ballot) -
     votes.into_iter().min_by_key(|vote| (!vote.blank, vote.fresh, vote.has_excused)).filter(|_| !is_refused)
 }
 
-/// As [`check`], for one key. A refusal names all that shares the key's slot, or each would cut the owner's claim in two.
-fn check_key(env: &mut Env, from: &Contact, id: Id, order: Order) -> Option<Vote> {
-    let shared = env.disk.slots.holding(id).and_then(|(slot_span, _)| slot_span.overlap(order.span));
-    check(env, from, shared.filter(|span| span.contains(id)).unwrap_or(Span::point(id)), order.ballot)
+fn refuse(env: &mut Env, from: &Contact, span: Span, ballot: Ballot, reason: Refusal) {
+    env.send_synced(env.disk.slots_barrier(), from, ToOwner::Refused { span, epoch: ballot.epoch, reason });
+}
+
+/// As [`check`], for one key of an order. Also gives its holding, and all of the order's span that shares it.
+/// A refusal names all of that, or each would cut the owner's claim in two.
+fn check_key(env: &mut Env, from: &Contact, id: Id, order: Order) -> Option<(Vote, Span, Holding)> {
+    let (slot_span, slot) = env.disk.slots.get(id).unzip();
+    let shared = slot_span.and_then(|span| span.overlap(order.span)).filter(|span| span.contains(id));
+    let shared = shared.unwrap_or(Span::point(id));
+    match rules::check(slot, order.ballot) {
+        Ok(holding) => Some((holding.vote(&env.cx.me)?, shared, holding.clone())),
+        Err(reason) => {
+            let is_whole = kept("a-refusal-names-the-whole-slot");
+            refuse(env, from, if is_whole { shared } else { Span::point(id) }, order.ballot, reason);
+            None
+        }
+    }
 }
 
 /// As [`check`], and promises to take nothing lower.
@@ -102,11 +115,9 @@ pub(crate) fn store_cell(
     id: Id,
     record: Option<Record>,
 ) -> Option<(Vote, u8)> {
-    let vote = check_key(env, from, id, order)?;
-    let (slot_span, holding) = env.disk.slots.holding(id)?;
-    let holding = holding.clone();
+    let (vote, shared, holding) = check_key(env, from, id, order)?;
     if holding.seal_state.ballot < order.ballot {
-        let found_unsealed = slot_span.overlap(order.span).filter(|span| span.contains(id))?;
+        let found_unsealed = order.span.contains(id).then_some(shared)?;
         env.disk.slots.update(found_unsealed, |holding| holding.note_write(order.ballot));
     }
     let old = env.disk.cell(id)?;
@@ -201,11 +212,10 @@ fn fetch(env: &mut Env, from: &Contact, order: Order, nonce: u64, have: Option<V
     let id = order.span.first;
     let Some(cell) = env.disk.cell(id) else { return };
     let (vote, (stamp, content)) = if witnessed(env, Span::point(id), nonce).is_empty() {
-        let Some(vote) = check_key(env, from, id, order) else { return };
-        let Some((slot_span, holding)) = env.disk.slots.holding(id) else { return };
+        let Some((vote, shared, holding)) = check_key(env, from, id, order) else { return };
         let state = holding.state_of(&cell);
         // The span of a fetch runs from its key to the end of the claim, so one promise serves many keys.
-        promise(env, Span::new(id, slot_span.last.min(order.span.last)), order.ballot);
+        promise(env, shared, order.ballot);
         (Some(vote), state)
     } else {
         (None, (Stamp::first(order.ballot.epoch), cell.content()))

@@ -35,9 +35,13 @@ impl Slots {
         }
     }
 
+    pub fn get(&self, id: Id) -> Option<(Span, &Slot)> {
+        self.map.get_key_value(&id).map(|(range, slot)| (range.into(), slot))
+    }
+
     pub fn holding(&self, id: Id) -> Option<(Span, &Holding)> {
-        match self.map.get_key_value(&id)? {
-            (range, Slot::Held(holding)) => Some((range.into(), holding)),
+        match self.get(id)? {
+            (span, Slot::Held(holding)) => Some((span, holding)),
             (_, Slot::Fence(_)) => None,
         }
     }
