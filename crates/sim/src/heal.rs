@@ -53,10 +53,15 @@ impl Ring {
         HEAL - self.margin
     }
 
+    /// Demands promise 7 in its time, counted from now.
+    pub fn find_one_ring(&mut self) -> Checked {
+        self.insist(self.world.now + self.heal_time(), Ring::check_routing)
+    }
+
     /// Demands promises 7 and 8 in their time, counted from now.
     pub fn settle(&mut self) -> Checked {
         let began = self.world.now;
-        self.insist(began + self.heal_time(), Ring::check_routing)?;
+        self.find_one_ring()?;
         let deadline = began + self.heal_time() + self.copying_time();
         self.insist(deadline, Ring::check_replicas)?;
         self.insist_on_the_rest(deadline)

@@ -6,6 +6,8 @@ pub enum Plight {
     SeveralBlank,
     /// So many had them that some roster may have had no intact majority.
     MostBlank,
+    /// Every host that held a range had a blank or an old disk, or was gone.
+    EveryHolderHarmed,
     /// One had an old disk while another had an empty or damaged one.
     OldBesideBlank,
     /// With it, so many were blank or gone that some roster may have had only a bare majority that looked intact.
@@ -21,9 +23,10 @@ pub enum Plight {
 }
 
 impl Plight {
-    pub const ALL: [Plight; 9] = [
+    pub const ALL: [Plight; 10] = [
         Plight::SeveralBlank,
         Plight::MostBlank,
+        Plight::EveryHolderHarmed,
         Plight::OldBesideBlank,
         Plight::OldInBareMajority,
         Plight::SeatExcused,

@@ -99,6 +99,15 @@ impl Ring {
     /// Stops faults, and demands that some ranges then refuse gets and puts until an operator recovers them.
     /// The recovery may lose nothing.
     pub fn refuse_until_recovered(&mut self) -> Checked {
+        self.refuse_until(Request::Recover)
+    }
+
+    /// The same, with a recovery that goes ahead only on an intact majority.
+    pub fn refuse_until_recovered_intact(&mut self) -> Checked {
+        self.refuse_until(Request::RecoverIntact)
+    }
+
+    fn refuse_until(&mut self, recovery: fn(Span) -> Request) -> Checked {
         self.stop_faults();
         self.run_for(30 * SECOND)?;
         let audit = Audit::take(&mut self.world);
@@ -112,9 +121,9 @@ impl Ring {
         demand!(is_refused, "promise 5: a bare majority serves", "{key}: {get:?}, {put:?}");
         let arcs: BTreeSet<(Id, Id)> = stuck.iter().map(|range| (range.start, range.end)).collect();
         let spans = arcs.into_iter().flat_map(|(start, end)| Span::of_arc(start, end));
-        let tags: Vec<u64> = spans.map(|span| self.begin(entry, Request::Recover(span))).collect();
+        let tags: Vec<u64> = spans.map(|span| self.begin(entry, recovery(span))).collect();
         let answers = self.wait_for(&tags)?;
-        demand!(answers.iter().all(Result::is_ok), "a recovery fails", "{answers:?}");
+        demand!(answers.iter().all(|it| *it == Ok(Response::Recovered)), "a recovery fails", "{answers:?}");
         Ok(())
     }
 

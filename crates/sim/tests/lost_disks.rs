@@ -1,6 +1,6 @@
 //! Members that come back with an empty, a damaged or an old disk.
 
-use ringkeep_core::{Failure, Id, RangePhase, Request, Span};
+use ringkeep_core::{Failure, Id, RangePhase, Request, Response, Span};
 use ringkeep_sim::{Checked, Cut, MS, Plight, Ring, Rows, SECOND, Settings, is};
 
 /// A ring, and a key that is on machines 1 to `replicas`, written once.
@@ -393,4 +393,97 @@ fn an_old_disk_that_has_long_been_healed_does_not_help_the_next_to_revive_a_rost
     ring.finish()?;
     assert_eq!(answer, Err(Failure::Unavailable));
     Ok(())
+}
+
+/// The last holder goes back to before it held anything, or loses its disk like the rest.
+#[test]
+fn nodes_that_all_hold_nothing_form_one_ring_that_refuses_until_it_is_recovered() -> Checked {
+    for (seed, loss) in (0..12).zip([None, Some(Loss::Emptied), Some(Loss::Damaged)].into_iter().cycle()) {
+        let mut ring = Ring::formed(seed, Settings::default(), 0..4)?;
+        let last = ring.world.add(Id(1), 4);
+        ring.world.start(last);
+        ring.run_for(SECOND)?;
+        let first_day = ring.world.machines[last].disk.copy();
+        ring.settle()?;
+        ring.fill(20)?;
+        (0..=last).for_each(|m| lose_disk(&mut ring, m, loss.unwrap_or(Loss::Emptied)));
+        if loss.is_none() {
+            ring.world.replace_disk(last, first_day);
+        }
+        start(&mut ring, 0..=last);
+        ring.find_one_ring()?;
+        for m in 0..=last {
+            assert_eq!(ring.get(m, "k0")?, Err(Failure::Unavailable));
+            assert!(ring.put(m, "k1")?.is_err());
+        }
+        assert_eq!(ring.ask(0, Request::RecoverIntact(Span::ALL))?, Ok(Response::NotIntact));
+        ring.allow_loss();
+        assert!(ring.ask(0, Request::Recover(Span::ALL))?.is_ok());
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_ring_that_emptied_nodes_start_while_the_rest_are_off_joins_theirs_and_loses_nothing() -> Checked {
+    let (mut ring, key) = ring_and_key(1, 7, 9)?;
+    (0..9).for_each(|m| ring.world.crash(m));
+    (0..2).for_each(|m| lose_disk(&mut ring, m, Loss::Emptied));
+    start(&mut ring, 0..2);
+    ring.find_one_ring()?;
+    assert_eq!(ring.get(0, &key)?, Err(Failure::Unavailable));
+    ring.finish()
+}
+
+/// Its peers then take the right disk for an old one, which costs the range its last intact majority.
+#[test]
+fn an_old_disk_that_outruns_the_right_one_gives_no_wrong_answer() -> Checked {
+    for is_outrun in [false, true] {
+        let (mut ring, key) = ring_and_key(1, 3, 3)?;
+        let (blank, old, laggard) = (0, 1, 2);
+        ring.world.cuts = vec![Cut::Apart(vec![laggard])];
+        let before = ring.world.machines[old].disk.copy();
+        assert!(ring.put(old, &key)?.is_ok());
+        let (written, after) = (ring.version(old, &key)?, ring.world.machines[old].disk.copy());
+        ring.world.replace_disk(old, before);
+        lose_disk(&mut ring, blank, Loss::Emptied);
+        ring.world.cuts.clear();
+        // Each run syncs a batch at least.
+        for _ in 0..if is_outrun { 30 } else { 0 } {
+            ring.world.start(old);
+            ring.run_for(100 * MS)?;
+            ring.world.crash(old);
+        }
+        start(&mut ring, [blank, old].into_iter().filter(|_| is_outrun));
+        assert_eq!(ring.get(laggard, &key)?, Err(Failure::Unavailable));
+        ring.world.replace_disk(old, after);
+        start(&mut ring, [blank, old]);
+        ring.run_for(20 * SECOND)?;
+        assert_eq!(ring.world.totals().plights.has(Plight::OldDiskFoundOut), is_outrun);
+        assert_eq!(ring.get(laggard, &key)?, Err(Failure::Unavailable));
+        let verdict = if is_outrun { Response::NotIntact } else { Response::Recovered };
+        assert_eq!(ring.ask(laggard, Request::RecoverIntact(Span::ALL))?, Ok(verdict));
+        assert!(ring.ask(laggard, Request::Recover(Span::ALL))?.is_ok());
+        ring.settle()?;
+        assert_eq!(ring.version(laggard, &key)?, written);
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+/// Among three seats that leaves a bare majority, one of it restarted.
+#[test]
+fn a_restart_beside_an_emptied_disk_is_refused_and_then_recovered_whole_after_a_late_blank_vote() -> Checked {
+    let (mut ring, _) = ring_and_key(1, 3, 4)?;
+    lose_disk(&mut ring, 2, Loss::Emptied);
+    ring.world.snare([1], is!(Owner(Reply { reply: Alive { vote, .. }, .. }) if vote.blank));
+    start(&mut ring, [2]);
+    let late = ring.await_snared(1)?;
+    ring.settle()?;
+    ring.world.deliver(late);
+    ring.world.crash(2);
+    lose_disk(&mut ring, 3, Loss::Emptied);
+    start(&mut ring, [2, 3]);
+    ring.refuse_until_recovered_intact()?;
+    ring.finish()
 }

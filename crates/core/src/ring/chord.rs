@@ -76,6 +76,13 @@ impl Chord {
         self.has_joined && !self.is_gateway
     }
 
+    /// As a node that holds ranges does when it starts.
+    pub fn start_ring(&mut self) {
+        if !self.has_joined && !self.is_gateway {
+            (self.has_joined, self.is_changed) = (true, true);
+        }
+    }
+
     /// The nodes that this one routes by. Some come twice.
     pub fn contacts(&self) -> impl Iterator<Item = &Peer> {
         self.near.iter().chain(&self.predecessor).chain(self.fingers.iter())

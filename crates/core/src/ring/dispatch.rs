@@ -121,9 +121,7 @@ impl Parts {
         {
             env.view.chord.consider(env.cx, &member);
         }
-        if role != Role::Joining {
-            self.merge.handle_answer(env, from);
-        }
+        self.merge.handle_answer(env, from, role);
     }
 
     fn handle_stabilize(&mut self, env: &mut Env, from: &Sender, asked: &Stabilize) {

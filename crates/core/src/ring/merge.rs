@@ -12,7 +12,7 @@ use super::lookup::{Lookups, Purpose};
 use super::signal::Signal;
 use crate::context::Context;
 use crate::types::{Contact, Id, Neighbourhood, Peer, Sender, Time, secs};
-use crate::wire::ring::OverlayMessage;
+use crate::wire::ring::{OverlayMessage, Role};
 
 const SEEDS_MAX: usize = 12;
 /// Each seed is pinged once in so many ticks.
@@ -25,6 +25,8 @@ const MEET_FANOUT: usize = 3;
 const MEET_GAP: Duration = secs(5);
 const CHECK_GAP_MIN: Duration = secs(1);
 const CHECK_GAP_MAX: Duration = secs(300);
+/// Seeds that have had no ring for this long may have lost it with their disks, and wait for this node in turn.
+const RINGLESS_TIME_MAX: Duration = secs(10);
 const REMEMBERED_SUCCESSORS: usize = 4;
 const REMEMBER_GAP: Duration = secs(3);
 
@@ -38,6 +40,8 @@ pub(super) struct Merge {
     check_at: Time,
     check_gap: Duration,
     meet_after: Time,
+    /// Since when every seed that has answered has had no ring.
+    ringless_since: Option<Time>,
     remembered: Vec<Contact>,
     remember_after: Time,
     pub to_remember: Option<Vec<Contact>>,
@@ -96,9 +100,14 @@ impl Merge {
         }
     }
 
-    pub fn handle_answer(&self, env: &mut Env, from: &Sender) {
-        if let Some(seed) = self.seeds.iter().find(|seed| seed.key == from.contact.key) {
-            env.raise(Signal::Met(Contact { addr: from.contact.addr, ..*seed }));
+    /// A ring gives no right to answer, so one that is started too soon only refuses until it has merged.
+    pub fn handle_answer(&mut self, env: &mut Env, from: &Sender, role: Role) {
+        let Some(&seed) = self.seeds.iter().find(|seed| seed.key == from.contact.key) else { return };
+        if role != Role::Joining {
+            self.ringless_since.take_if(|_| role == Role::Member);
+            env.raise(Signal::Met(Contact { addr: from.contact.addr, ..seed }));
+        } else if env.cx.now - *self.ringless_since.get_or_insert(env.cx.now) > RINGLESS_TIME_MAX {
+            env.view.chord.start_ring();
         }
     }
 

@@ -50,12 +50,6 @@ impl Harm {
     }
 }
 
-/// The hosts that hold a range. Only such a node starts a ring, so one must stay unharmed.
-fn holders(world: &World) -> BTreeSet<usize> {
-    let holders = world.machines.iter().filter(|it| it.is_staying() && !it.disk.holdings().is_empty());
-    holders.map(|it| it.host).collect()
-}
-
 impl Limits {
     /// Forgets past harm once every roster is settled and seats only running nodes as they are now. Returns the
     /// size of the smallest roster.
@@ -99,7 +93,10 @@ impl Limits {
         if !(self.formed && change(&mut harm, world.machines[m].host, seats) && harm.is_survivable()) {
             return false;
         }
+        let holders = world.machines.iter().filter(|it| it.is_staying() && !it.disk.holdings().is_empty());
+        let holders: BTreeSet<usize> = holders.map(|it| it.host).collect();
         let plights = [
+            (Plight::EveryHolderHarmed, holders.is_subset(&harm.hosts())),
             (Plight::SeveralBlank, harm.blank.len() > 1),
             (Plight::MostBlank, harm.blank.len() >= majority(seats)),
             (Plight::OldInBareMajority, !harm.old.is_empty() && harm.count() >= majority(seats)),
@@ -111,22 +108,19 @@ impl Limits {
     }
 
     pub fn admit_old_disk(&mut self, world: &mut World, m: usize) -> bool {
-        let holders = holders(world);
         world.first_replicas >= 3
             && self.admit(world, m, |harm, host, _| {
                 harm.old.insert(host);
-                !holders.is_subset(&harm.hosts())
+                true
             })
     }
 
     /// However many there are, no answer may be wrong. Past a minority, ranges may need an operator.
     pub fn admit_blank_disk(&mut self, world: &mut World, m: usize, past_minority: bool) -> bool {
-        let holders = holders(world);
         world.first_replicas >= 3
             && self.admit(world, m, |harm, host, seats| {
                 harm.blank.insert(host);
-                (past_minority || 2 * (&harm.blank | &harm.destroyed).len() < seats)
-                    && !holders.is_subset(&harm.hosts())
+                past_minority || 2 * (&harm.blank | &harm.destroyed).len() < seats
             })
     }
 

@@ -190,6 +190,28 @@ fn a_member_that_gets_its_own_disk_back_is_no_longer_counted_as_blank() -> Check
     ring.finish()
 }
 
+/// Among three seats it is then one of a bare majority, and has restarted.
+#[test]
+fn a_member_that_gets_its_own_disk_back_counts_as_intact_in_a_recovery() -> Checked {
+    let mut ring = Ring::formed(1, Settings { copy_rate: Some(2_000), ..Settings::default() }, 0..4)?;
+    ring.fill(600)?;
+    ring.clear_away()?;
+    ring.world.crash(2);
+    let own = ring.world.machines[2].disk.copy();
+    ring.world.replace_disk(2, Rows::new());
+    ring.world.start(2);
+    ring.world.offer_seed(2, 0);
+    ring.run_for(2 * SECOND)?;
+    ring.world.replace_disk(2, own);
+    ring.world.replace_disk(3, Rows::new());
+    for m in [2, 3] {
+        ring.world.start(m);
+        ring.world.offer_seed(m, 0);
+    }
+    ring.refuse_until_recovered_intact()?;
+    ring.finish()
+}
+
 #[test]
 fn a_gateway_does_not_keep_a_lone_member_from_starting_the_ring() -> Checked {
     let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
