@@ -1,6 +1,6 @@
 //! Every range must come to rest on its rightful holders.
 
-use ringkeep_core::Intake;
+use ringkeep_core::{Id, Intake};
 use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, is};
 
 #[test]
@@ -65,4 +65,23 @@ fn salvaged_records_are_cleared_away_even_if_the_first_seat_comes_late() -> Chec
     ring.join_at(ring.world.machines[3].id().previous(), 6);
     ring.run_for(40 * SECOND)?;
     ring.finish()
+}
+
+#[test]
+fn a_range_does_not_wait_for_the_reboot_of_a_node_that_joins_have_put_out_of_its_reach() -> Checked {
+    for seed in 0..4 {
+        let settings = Settings { replicas: 7, zones: 2, table_capacity: 8, ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..19)?;
+        ring.run_for(20 * SECOND)?;
+        // The later joins crowd it out of machine 2's table, which then never shows that it is back.
+        for host in (20..36).step_by(2) {
+            ring.join_at(Id(ring.world.machines[2].id().0 + ((host as u128) << 116)), host);
+            ring.run_for(500 * MS)?;
+            if host == 20 {
+                ring.world.shut_down(0);
+            }
+        }
+        ring.finish()?;
+    }
+    Ok(())
 }

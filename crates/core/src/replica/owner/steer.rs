@@ -139,7 +139,10 @@ impl Claim {
         self.bearings.is_at_rest = false;
 
         let is_placed = situation.is_seated_as(&due);
-        if best != due && self.awaits_candidate(env, around) {
+        if best != due
+            && let Some(all) = self.with_rebooting_candidates(env, around)
+            && situation.goals(self.span.first, &all, is_available).best != best
+        {
             self.bearings.best.1 = env.cx.now;
         }
         let is_steady = self.bearings.is_steady(&best, &around.successors, env.cx.now);
@@ -191,12 +194,14 @@ impl Claim {
         }
     }
 
-    /// Whether the best place has changed for the want of a node that is only rebooting, and holds no seat here.
-    fn awaits_candidate(&self, env: &Env, around: &Neighbourhood) -> bool {
+    /// The candidates as they will be again, if some are only rebooting. The return of one that would change nothing
+    /// may never be heard of, so it must not be waited for.
+    fn with_rebooting_candidates(&self, env: &Env, around: &Neighbourhood) -> Option<Vec<Peer>> {
         let is_away = |old: &&Peer| around.successors.iter().all(|new| new.id() != old.id());
+        let away = self.bearings.candidates.iter().filter(is_away).filter(|it| is_expected_back(env, it));
         let replicas = usize::from(env.cx.config.replicas);
-        can_wait(replicas - 1, replicas)
-            && self.bearings.candidates.iter().filter(is_away).any(|it| is_expected_back(env, it))
+        (can_wait(replicas - 1, replicas) && away.clone().next().is_some())
+            .then(|| around.successors.iter().chain(away).cloned().collect())
     }
 
     /// A founder's first seal also founds the archive, so it waits until there are hosts enough.
