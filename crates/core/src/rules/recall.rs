@@ -33,6 +33,10 @@ impl<T> Recall<T> {
         has_quorum && (self.newest.is_some() || electorate.may_lose_writes())
     }
 
+    pub fn has_state(&self) -> bool {
+        self.newest.is_some()
+    }
+
     pub fn into_newest(self) -> Option<(Stamp, Content, T)> {
         self.newest
     }

@@ -1,7 +1,7 @@
 //! A recovery must find every survivor, and end by its deadline.
 
 use ringkeep_core::{Id, RangePhase, Request, Span, Table, Tuning};
-use ringkeep_sim::{Checked, Cut, Ring, SECOND, Settings};
+use ringkeep_sim::{Checked, Cut, Ring, SECOND, Settings, is};
 
 #[test]
 fn records_that_a_recovery_passed_over_are_all_set_aside_a_few_at_a_time() -> Checked {
@@ -76,4 +76,24 @@ fn a_roll_call_does_not_count_a_member_that_answered_before_it_began() -> Checke
     ring.world.destroy(5);
     assert!(ring.ask(0, Request::Recover(Span::point(Id::of_key(key.as_bytes()))))?.is_ok());
     Ok(())
+}
+
+/// Machine 2 misses a write, and the seal that gives machine 3's seat to a newcomer. Then the owner is destroyed.
+#[test]
+fn a_recovery_whose_survivors_are_all_hollow_reads_from_a_former_member() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..6)?;
+    let keys: Vec<String> = ring.keys_of(1).take(20).collect();
+    let start = ring.world.machines[0].id().next();
+    let newcomer = ring.join_at(ring.world.machines[3].id().previous(), 6);
+    ring.world.snare([2, newcomer], is!(Member(Sweep(it)) if it.order.span.first == start));
+    ring.world.snare([2], is!(Member(Accept(_))));
+    let tags: Vec<u64> = keys.iter().map(|key| ring.begin_write(1, key, true)).collect();
+    assert!(ring.wait_for(&tags)?.iter().all(Result::is_ok));
+    ring.wait(|ring| ring.range_at(newcomer, &keys[0]).is_some())?;
+    ring.world.destroy(1);
+    ring.world.crash(2);
+    ring.world.crash(newcomer);
+    ring.world.lift_snares();
+    ring.refuse_until_recovered()?;
+    ring.finish()
 }

@@ -20,6 +20,9 @@ use crate::wire::{Content, Contents, Surveyed, Sweep, ToMember};
 const STALL_MAX: Duration = secs(10);
 /// By then, two seconds on or more, any witness has announced itself.
 const SOURCELESS_TRIES: u32 = 5;
+/// A recovery waits so long for a witness to announce itself and answer, before it does without the records.
+const WITNESS_WAIT: Duration = ms(2500);
+const WITNESS_POLL: Duration = ms(300);
 
 /// Whether each key of a span is fully held by one of the members or witnesses that replied.
 fn is_covered<'a>(span: Span, replies: impl Iterator<Item = &'a Surveyed>) -> bool {
@@ -54,9 +57,12 @@ impl Claim {
                 tries: 0,
             });
         }
+        let seeks_witnesses = self.electorate.may_lose_writes() && env.cx.now - catch_up.began < WITNESS_WAIT;
         for survey in &mut catch_up.surveys {
             if env.cx.is_due(survey.resend_at) {
-                survey.resend_at = env.cx.wake_after(backoff(timeout + ms(20), survey.tries));
+                let wait =
+                    if seeks_witnesses { WITNESS_POLL } else { backoff(timeout + ms(20), survey.tries) };
+                survey.resend_at = env.cx.wake_after(wait);
                 survey.tries += 1;
                 let message =
                     ToMember::Survey { order: self.order(survey.span, survey.tag), nonce, list: survey.list };
@@ -87,10 +93,21 @@ impl Claim {
         (!self.is_recovery() && votes.is_quorum(self.roster.size())).then_some(votes)
     }
 
-    fn suffices<'a>(&self, span: Span, replies: impl Iterator<Item = &'a Surveyed> + Clone) -> bool {
+    /// Even a recovery that may lose writes does without only the records that nobody turns out to hold.
+    fn suffices<'a>(
+        &self,
+        now: Time,
+        span: Span,
+        replies: impl Iterator<Item = &'a Surveyed> + Clone,
+    ) -> bool {
         let votes = replies.clone().filter_map(|reply| reply.vote).collect();
+        let makes_do = self.electorate.may_lose_writes() && now - self.catch_up.began >= WITNESS_WAIT;
+        let mut held = self.catch_up.held.overlapping(span.range()).filter_map(|it| span.overlap(it.into()));
         self.electorate.has_read(votes, self.roster.size())
-            && (self.electorate.may_lose_writes() || is_covered(span, replies))
+            && match makes_do {
+                true => held.all(|part| is_covered(part, replies.clone())),
+                false => is_covered(span, replies),
+            }
     }
 
     pub fn handle_surveyed(&mut self, env: &mut Env, tag: u64, mut reply: Surveyed) {
@@ -100,6 +117,7 @@ impl Claim {
             let summary = self.catch_up.surveys[index].own;
             reply = Surveyed { vote: reply.vote, summary, full: Vec::new(), listing: Vec::new() };
         }
+        self.catch_up.held.extend(reply.full.iter().map(|part| part.range()));
         let replies = &mut self.catch_up.surveys[index].replies;
         replies.retain(|earlier| *earlier != reply);
         replies.push(reply);
@@ -108,9 +126,12 @@ impl Claim {
             return;
         }
         let survey = &self.catch_up.surveys[index];
-        let agrees =
-            self.suffices(survey.span, survey.replies.iter().filter(|reply| reply.summary == survey.own));
-        if !agrees && !self.suffices(survey.span, survey.replies.iter()) {
+        let agrees = self.suffices(
+            env.cx.now,
+            survey.span,
+            survey.replies.iter().filter(|reply| reply.summary == survey.own),
+        );
+        if !agrees && !self.suffices(env.cx.now, survey.span, survey.replies.iter()) {
             return;
         }
         let disputed =
@@ -166,7 +187,8 @@ impl Claim {
         let is_asked = |fetch: &&mut Fetch| fetch.tag == tag || !kept("a-fetch-counts-only-its-own-replies");
         let Some(fetch) = self.catch_up.fetches.get_mut(&id).filter(is_asked) else { return };
         fetch.recall.add(&self.electorate, vote, state);
-        if !fetch.recall.is_complete(&self.electorate, self.roster.size()) {
+        let awaits_holder = !fetch.recall.has_state() && self.catch_up.held.contains(&id);
+        if awaits_holder || !fetch.recall.is_complete(&self.electorate, self.roster.size()) {
             return;
         }
         let Some(own) = env.disk.cell(id) else { return };

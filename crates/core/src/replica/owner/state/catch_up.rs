@@ -17,6 +17,9 @@ pub struct CatchUp {
     pub surveys: Vec<Survey>,
     pub fetches: BTreeMap<Id, Fetch>,
     pub progress_at: Time,
+    pub began: Time,
+    /// The keys that some member or witness has said that it holds in full.
+    pub held: RangeInclusiveSet<Id>,
 }
 
 #[derive(Clone, Debug)]
@@ -41,7 +44,7 @@ pub struct Fetch {
 
 impl CatchUp {
     pub fn of(span: Span, now: Time) -> CatchUp {
-        CatchUp { unsurveyed: [(span, false)].into(), progress_at: now, ..CatchUp::default() }
+        CatchUp { unsurveyed: [(span, false)].into(), progress_at: now, began: now, ..CatchUp::default() }
     }
 
     pub fn done(span: Span) -> CatchUp {
