@@ -27,6 +27,7 @@ const RATE_PER_LOOKUP: u64 = 8000;
 const WINDOW_MIN: usize = 2;
 /// A node that has answered this lately is busy if it misses a hop, and a probe would only add to its work.
 const ANSWER_LIFE: Duration = secs(2);
+const RECENT_MAX: usize = 8;
 const HOPS_MAX: u32 = 128;
 /// How many next hops one node tries for one query.
 const TRIES_MAX: usize = 5;
@@ -48,7 +49,7 @@ pub(super) enum Purpose {
 struct Lookup {
     purpose: Purpose,
     target: Id,
-    /// What the table says. It is mostly right, and the owner then need not send it.
+    /// What the table says, or else the last lookup. It is mostly right, and the owner then need not send it.
     expected: Option<Neighbourhood>,
     attempts: u32,
     retry_at: Time,
@@ -77,6 +78,8 @@ pub(super) struct Lookups {
     own: FxHashMap<u32, Lookup>,
     queue: VecDeque<Queued>,
     hops: FxHashMap<u32, Hop>,
+    /// The latest answers that the table lacks, newest first. Spelling them out each time would swamp a hot key's owner.
+    recent: VecDeque<Neighbourhood>,
     /// A detour or a late acknowledgement doubles a query, and copies must not double again at each hop.
     pub seen: Seen,
 }
@@ -84,6 +87,10 @@ pub(super) struct Lookups {
 fn hash_of(found: &Neighbourhood) -> u32 {
     found.successors.iter().map(record_hash).fold((found.predecessor.0 >> 64) as u64, u64::wrapping_add)
         as u32
+}
+
+fn covers(found: &Neighbourhood, id: Id) -> bool {
+    id.is_within(found.predecessor, found.successors[0].id())
 }
 
 impl Lookups {
@@ -138,7 +145,7 @@ impl Lookups {
 
     fn share(&mut self, env: &mut Env, found: &Neighbourhood, hops: u32) {
         self.queue.retain(|&Queued { tag, by_fingers, target, .. }| {
-            let is_answered = !by_fingers && target.is_within(found.predecessor, found.successors[0].id());
+            let is_answered = !by_fingers && covers(found, target);
             if is_answered {
                 env.view.signals.report(OverlayEvent::Found { tag, result: Some(found.clone()), hops });
             }
@@ -153,8 +160,9 @@ impl Lookups {
 
     fn begin(&mut self, env: &mut Env, purpose: Purpose, target: Id, owner: Option<Contact>, deadline: Time) {
         let serial = env.cx.next_serial() as u32;
+        let recent = || self.recent.iter().find(|found| covers(found, target)).cloned();
         let expected = matches!(purpose, Purpose::Caller { .. } | Purpose::Place(_))
-            .then(|| env.view.guess(env.cx, target))
+            .then(|| env.view.guess(env.cx, target).or_else(recent))
             .flatten();
         let lookup = Lookup { purpose, target, expected, attempts: 0, retry_at: env.cx.now, deadline };
         self.own.insert(serial, lookup);
@@ -334,8 +342,13 @@ impl Lookups {
             env.view.signals.wake_at(lookup.retry_at);
             return;
         };
-        let purpose = lookup.purpose;
+        let (purpose, target) = (lookup.purpose, lookup.target);
         self.own.remove(&serial);
+        if matches!(purpose, Purpose::Caller { .. }) && env.view.guess(env.cx, target).is_none() {
+            self.recent.retain(|old| !covers(old, target));
+            self.recent.truncate(RECENT_MAX - 1);
+            self.recent.push_front(found.clone());
+        }
         self.finish(env, purpose, Some(found), hops);
     }
 

@@ -1,7 +1,7 @@
 //! A write must not go to an owner that has gone.
 
 use ringkeep_core::{Id, Request, Span};
-use ringkeep_sim::{Checked, Cut, Fate, Latency, MS, Micros, Ring, SECOND, Settings};
+use ringkeep_sim::{Checked, Cut, Fate, Latency, MS, Micros, Ring, SECOND, Settings, is};
 
 const SLEEPER: usize = 0;
 const LEAVER: usize = 13;
@@ -111,4 +111,17 @@ fn a_detour_ends_once_the_direct_path_works_again() -> Checked {
     let mended = packets_for_puts(&mut ring)?;
     assert!(mended < usual * 9 / 8, "{usual} packets before the cut, and {mended} after");
     Ok(())
+}
+
+/// Each answer that is spelled out is a whole successor list, and a hot key's owner is asked by everyone.
+#[test]
+fn a_node_with_no_table_is_told_a_keys_neighbourhood_only_once() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..20)?;
+    let key = ring.keys_of(13).next().unwrap();
+    ring.run_for(10 * SECOND)?;
+    ring.version(0, &key)?;
+    ring.run_for(10 * SECOND)?;
+    ring.world.screen([0], is!(Overlay(ringkeep_core::wire::ring::OverlayMessage::Found { .. })));
+    ring.version(0, &key)?;
+    ring.finish()
 }
