@@ -42,7 +42,7 @@ impl Ring {
         if statuses.flat_map(|status| status.spending.shed).any(|bytes| bytes > 0) {
             self.world.totals.plights.note(Plight::UplinkFull);
         }
-        self.crowd(USUAL, RECOVERY)?;
+        self.crowd(USUAL, RECOVERY - self.margin)?;
         self.forbid_failures(true);
         self.clients.excused_until = self.world.now;
         self.crowd(USUAL, 5 * SECOND)
