@@ -74,11 +74,14 @@ struct Mix {
     /// Leave out these kinds of fault
     #[arg(long, value_delimiter = ',', value_name = "KINDS", hide_possible_values = true)]
     without: Vec<FaultKind>,
+    /// Also fail the seeds that heal with less than this to spare
+    #[arg(long, value_name = "SECONDS", default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=15))]
+    margin: u64,
 }
 
 impl Mix {
     fn options(&self) -> Options {
-        let mut options = Options::default();
+        let mut options = Options { margin: self.margin * SECOND, ..Options::default() };
         options.faults.retain(|kind| {
             !self.calm
                 && (self.faults.is_empty() || self.faults.contains(kind))
