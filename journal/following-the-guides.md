@@ -4,6 +4,15 @@ A model that had written none of Ringkeep followed the three guides from the doc
 namespaces with nine links cut, Chromium at 360 and 1,200 pixels, and a Debian 12 `chroot` in which `unattended-upgrade` took 0.2.0 to a
 later package from a signed repository. No systemd and no container engine ran, so the unit's sandbox and the restart after an upgrade were not tried.
 
+## Under a running systemd
+
+Its author then ran the volunteer's guide in a Debian 12 that booted under QEMU, beside four other nodes. The package of 0.2.0 was installed, and that of `7209048` over it with no terminal.
+The service moved to the new binary by itself, and kept its cap. Inside the unit's sandbox, root could write and `nobody` could not, a stop of 4 s was no restart, and the data moved under `/home`.
+A Podman container read its invitation. Both came back after a reboot, and both left. All 501 records were there after a second reboot, with the container idle.
+
+The first try seemed to show an upgrade that did not restart the node. That was the image's own `policy-rc.d`, left by an unfinished `debootstrap`.
+One who leaves and skips the guide's `systemctl disable` gets a unit that fails every 10 s after the next boot, since the node refuses its old folder. We left that.
+
 ## "Sending copies: 4.8 of 2 Mbit/s"
 
 With two members killed, the page showed 2.3 to 4.8 against a cap of 2 for about 15 s. The first guess was that the cap leaked. In fact the counter
