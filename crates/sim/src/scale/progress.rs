@@ -2,14 +2,15 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::mem::take;
 
-use super::shard::Shard;
+use super::shard::{CUT_OFF, Shard};
 use crate::world::Census;
-use crate::{MS, Machine, Micros, SECOND};
+use crate::{MS, Micros, SECOND};
 
-const KINDS_SHOWN: usize = 12;
+const KINDS_SHOWN: usize = 24;
 
-/// One shard's second.
+/// One shard's second, on one side of a cut.
 #[derive(Default)]
 struct Tally {
     census: Census,
@@ -31,37 +32,44 @@ pub(super) struct Progress {
 }
 
 impl Progress {
-    /// Shows the shards that are not cut off, and then the one that waits longest for a processor.
+    /// Shows each side of a cut, and then the host that waits longest for a processor.
     pub fn show(&mut self, shards: &mut [Shard]) {
         let second = shards[0].world.now / SECOND;
         if std::mem::replace(&mut self.second, second) == second {
             return;
         }
-        let tallies: Vec<Tally> = shards.iter_mut().map(|shard| self.tally(shard)).collect();
-        let reachable =
-            tallies.iter().zip(shards).filter(|(_, shard)| shard.world.shard >= shard.world.shards_cut_off);
-        eprintln!("{second} s: {}", describe(&reachable.map(|(tally, _)| tally).collect::<Vec<_>>()));
-        if let Some(worst) = tallies.iter().max_by_key(|tally| tally.wait).filter(|it| it.wait > 100 * MS) {
+        let tallies: Vec<[Tally; 2]> = shards.iter_mut().map(|shard| self.tally(shard)).collect();
+        for (side, label) in ["", ", cut off"].into_iter().enumerate() {
+            let present: Vec<&Tally> = tallies.iter().map(|it| &it[side]).filter(|it| it.nodes > 0).collect();
+            if !present.is_empty() {
+                eprintln!("{second} s{label}: {}", describe(&present));
+            }
+        }
+        let worst = tallies.iter().flatten().max_by_key(|tally| (tally.wait, tally.nodes));
+        if let Some(worst) = worst.filter(|it| it.wait > 100 * MS) {
             eprintln!("{second} s, the worst host: {}", describe(&[worst]));
         }
     }
 
-    fn tally(&mut self, Shard { world, records, .. }: &mut Shard) -> Tally {
+    fn tally(&mut self, Shard { world, records, .. }: &mut Shard) -> [Tally; 2] {
         let new = &records[self.counted.insert(world.shard, records.len()).unwrap_or(0)..];
-        Tally {
-            census: world.census.replace(Census::default()).unwrap_or_default(),
-            nodes: world.machines.iter().filter(|machine| machine.is_running()).count(),
-            known_peers: world
-                .machines
-                .iter_mut()
-                .find_map(Machine::status)
-                .map_or(0, |it| it.known_peers as usize),
-            answered: new.len(),
-            failed: new.iter().filter(|record| record.failure().is_some()).count(),
-            slow: new.iter().filter(|record| record.failure().is_none() && record.wait() > SECOND).count(),
-            busy: world.processors.as_mut().map_or(0, |processors| std::mem::take(&mut processors.busy)),
-            wait: world.processors.as_ref().map_or(0, |processors| processors.wait),
+        let (busy, wait) = world.processors.as_mut().map_or((0, 0), |it| (take(&mut it.busy), it.wait));
+        let sides = world.census.replace(Default::default()).unwrap_or_default();
+        let mut sides = sides.map(|census| Tally { census, busy, wait, ..Tally::default() });
+        for m in 0..world.machines.len() {
+            let side = &mut sides[usize::from(world.is_cut_off(world.machines[m].contact.addr))];
+            side.nodes += usize::from(world.machines[m].is_running());
+            if side.known_peers == 0 {
+                side.known_peers = world.machines[m].status().map_or(0, |it| it.known_peers as usize);
+            }
         }
+        for record in new {
+            let side = &mut sides[usize::from(record.generator == CUT_OFF)];
+            side.answered += 1;
+            side.failed += usize::from(record.failure().is_some());
+            side.slow += usize::from(record.failure().is_none() && record.wait() > SECOND);
+        }
+        sides
     }
 }
 

@@ -1,4 +1,4 @@
-//! A sample of the messages that arrive, by the name of their kind.
+//! A sample of the messages that are sent, by the name of their kind.
 
 use std::collections::BTreeMap;
 

@@ -133,7 +133,8 @@ pub struct World {
     /// Nor can the machines in these regions.
     pub(crate) regions_cut_off: Vec<usize>,
     pub(crate) processors: Option<Processors>,
-    pub(crate) census: Option<Census>,
+    /// Of the nodes that are not cut off, and of those that are.
+    pub(crate) census: Option<[Census; 2]>,
     /// Packets for the other worlds, and when they arrive.
     pub(crate) outbound: Vec<(Micros, Flight)>,
     pub(crate) snared: Vec<Snared>,

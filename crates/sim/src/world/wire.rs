@@ -92,6 +92,8 @@ impl World {
 
     fn schedule(&mut self, flight: Flight) {
         self.totals.packets += 1;
+        let is_cut_off = self.census.is_some() && self.is_cut_off(flight.from.contact.addr);
+        self.census.iter_mut().for_each(|sides| sides[usize::from(is_cut_off)].count(&flight.packet));
         let Some(left) = self.pass_line(flight.source, Way::Out, flight.sent, &flight) else { return };
         let one_way = self.settings.one_way(&mut self.rng, flight.from.contact.addr, flight.to.addr);
         let at = left + one_way + self.noise.hold(&mut self.rng, one_way);
@@ -147,9 +149,6 @@ impl World {
             flight.flow.into_iter().for_each(|shape| uplink.acknowledge(shape));
         }
         if self.pass_snares(m, flight.from, &mut flight.packet) {
-            if let Some(census) = &mut self.census {
-                census.count(&flight.packet);
-            }
             self.trace_flight(&flight, "");
             self.give(m, Input::Packet(flight.from, flight.packet));
         }
