@@ -1,6 +1,10 @@
 //! Processors that a host's nodes share and wait for. Without them, all work takes no time.
 
 use std::collections::VecDeque;
+use std::time::Duration;
+
+use ringkeep_core::StrainMeter;
+use rustc_hash::FxHashMap;
 
 use super::World;
 use super::drive::Happening;
@@ -15,8 +19,11 @@ const BACKLOG_MAX: usize = 512;
 
 /// The cores of a world that is one host. Nodes take turns, and a turn handles all that has waited.
 pub(crate) struct Processors {
-    /// In hundredths of an average core.
+    cores: u64,
+    /// Of them all, in hundredths of an average core.
     speed: u64,
+    /// By machine, with all the time that it has run or waited, which a real driver reads from its kernel.
+    strains: FxHashMap<usize, (StrainMeter, Micros)>,
     /// In the order of their turns, with when each began to wait.
     waiting: VecDeque<(usize, Micros)>,
     is_busy: bool,
@@ -30,6 +37,8 @@ impl Processors {
     /// Hosts differ, so that some are overloaded while others have time to pester them.
     pub fn new(cores: u64, rng: &mut fastrand::Rng) -> Processors {
         Processors {
+            cores,
+            strains: FxHashMap::default(),
             speed: cores * rng.u64(75..=125),
             waiting: VecDeque::new(),
             is_busy: false,
@@ -68,6 +77,9 @@ impl World {
         if let Some(process) = &mut self.machines[m].process {
             process.excuse_lateness(now);
             inputs = std::mem::take(&mut process.backlog);
+            let (meter, busy) = processors.strains.entry(m).or_default();
+            *busy += processors.wait;
+            process.node.set_strain(meter.note_round(now, inputs.len() > 1, || Duration::from_micros(*busy)));
         }
         let received = inputs.iter().filter(|input| matches!(input, Input::Packet(..))).count() as u64;
         // As the real driver does, it looks at the clock last.
@@ -75,7 +87,10 @@ impl World {
         inputs.into_iter().for_each(|input| self.apply(m, input));
         self.flush(m);
         let takes = (WAKEUP + DATAGRAM * (received + self.totals.packets - sent_before)) * 100 / speed;
-        self.processors.iter_mut().for_each(|processors| processors.busy += takes);
+        if let Some(processors) = &mut self.processors {
+            processors.busy += takes;
+            processors.strains.entry(m).or_default().1 += takes * processors.cores;
+        }
         self.queue.push(self.now + takes, Happening::Turn);
     }
 }
