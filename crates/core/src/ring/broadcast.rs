@@ -198,7 +198,8 @@ impl Broadcast {
                 News::Dead { id, .. } => env.view.table.remove(*id, env.cx.now),
                 News::Brief(_) => {}
             }
-            self.enqueue(env, 0, [news]);
+            // From the smaller side of a cut most picks are silent. Its nodes announce themselves once it heals.
+            self.enqueue(env, 0, (!env.view.weather.is_cut_off).then_some(news));
         }
     }
 

@@ -29,7 +29,7 @@ use self::batches::{Batches, Wanted};
 pub(crate) use self::env::{Env, LocalReplica};
 pub(crate) use self::grants::Grants;
 use self::hot::{Asker, Gets};
-use self::rounds::{Reader, Rounds};
+use self::rounds::{Reader, Round, Rounds};
 use self::write::Forwards;
 use crate::context::pace::RealTime;
 use crate::types::{
@@ -212,6 +212,13 @@ impl Entry {
                     Command::Get(round.id),
                     round.last_deadline(),
                 );
+            }
+            read::Progress::OutOfReach => {
+                self.gets.cancel(tag);
+                let Some(Round { id, readers, .. }) = self.rounds.remove(tag) else { return };
+                for (reader, _) in readers {
+                    self.answer_reader(env, reader, id, Err(Failure::Unavailable));
+                }
             }
             read::Progress::Done(record) => self.finish_round(env, tag, record),
         }

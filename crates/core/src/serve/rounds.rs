@@ -162,7 +162,7 @@ impl Rounds {
         finished
     }
 
-    fn remove(&mut self, tag: u64) -> Option<Round> {
+    pub fn remove(&mut self, tag: u64) -> Option<Round> {
         let round = self.rounds.remove(tag)?;
         if let Entry::Occupied(mut key) = self.of_key.entry(round.id) {
             key.get_mut().retain(|other| *other != tag);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::placement;
 use crate::serve::Env;
 use crate::serve::paths::Path;
-use crate::types::{Contact, Id, Neighbourhood, Peer, Sender, Time, fingerprint, secs};
+use crate::types::{Contact, Id, Neighbourhood, Peer, Sender, Time, fingerprint, majority, secs};
 use crate::wire::{Read, Route};
 
 /// More nodes than this are never asked for one key, whatever they say of each other.
@@ -53,6 +53,8 @@ pub(super) struct Search {
     pub nodes: Vec<Candidate>,
     /// The fingerprint of the latest likely roster.
     pub assumed: u32,
+    /// Its size.
+    members: usize,
     /// The tag of the lookup under way.
     pub lookup: Option<u64>,
     /// When the request first dug, and when it next may.
@@ -66,6 +68,7 @@ pub(super) fn likely_members(env: &Env, around: &Neighbourhood) -> Vec<Peer> {
 impl Search {
     pub fn add(&mut self, env: &Env, members: &[Peer]) {
         self.assumed = fingerprint(members.iter().map(|member| member.id()));
+        self.members = members.len();
         self.nodes.reserve(members.len().saturating_sub(self.nodes.len()));
         members.iter().for_each(|member| self.add_one(env, member.contact, member));
     }
@@ -85,6 +88,7 @@ impl Search {
 
     pub fn add_route(&mut self, env: &Env, route: &Route) {
         self.assumed = fingerprint(route.roster.seats.iter().map(|seat| seat.id()));
+        self.members = route.roster.seats.len();
         route
             .roster
             .seats
@@ -111,6 +115,14 @@ impl Search {
             return false;
         }
         true
+    }
+
+    /// Whether a request that has timed out so often should be refused. On the smaller side of a cut nearly every
+    /// key is beyond it, so only one that lacks a single answer gets a second try.
+    pub fn is_out_of_reach(&self, env: &Env, timeouts: u32) -> bool {
+        env.ring.weather().is_cut_off()
+            && timeouts > 0
+            && self.answered().count() + usize::from(timeouts == 1) < majority(self.members)
     }
 
     /// Whether to try lookups and relays now. They cost the ring far more than a read, and what they haven't

@@ -117,6 +117,14 @@ impl Doubt {
         now - self.began > STUCK_AFTER && !self.votes(now, false).is_quorum(self.route.roster.size())
     }
 
+    /// Whether its quorum is on the larger side of a cut, as that of nearly every span then is.
+    fn is_beyond_cut(&self, env: &Env) -> bool {
+        env.ring.weather().is_cut_off()
+            && self.probes > CANVASSES_UNTIL_SUSPECT
+            && self.recover_at.is_none()
+            && !self.votes(env.cx.now, false).is_quorum(self.route.roster.size())
+    }
+
     /// The members that don't answer, and what is wrong with the rest.
     pub fn explain(&self, now: Time) -> (Vec<Peer>, Stall) {
         let (present, roster) = (self.votes(now, false), &self.route.roster);
@@ -146,7 +154,12 @@ impl Doubt {
             let probe = ToElection::Probe { order, roster: roster.clone(), canvass: self.is_vacant };
             let wait = if self.is_vacant {
                 self.canvass(env, &probe);
-                backoff(ms(40) + env.cx.links.stranger_timeout() / 2, self.probes / 3).min(secs(1))
+                match self.is_beyond_cut(env) {
+                    true => env.cx.jitter(OPINION_LIFE * 3 / 4),
+                    false => {
+                        backoff(ms(40) + env.cx.links.stranger_timeout() / 2, self.probes / 3).min(secs(1))
+                    }
+                }
             } else {
                 env.cx.send(&owner.contact, probe);
                 let is_last = self.probes + 1 == OWNER_PROBES;
@@ -183,7 +196,9 @@ impl Doubt {
             if opinion.is_none() && self.probes > CANVASSES_UNTIL_SUSPECT {
                 env.ring.suspect(env.cx, &member);
             }
-            env.cx.send(&env.latest_contact(seat), probe.clone());
+            if !self.is_beyond_cut(env) || env.ring.dead_since(seat.id()).is_none() {
+                env.cx.send(&env.latest_contact(seat), probe.clone());
+            }
         }
     }
 

@@ -265,8 +265,8 @@ impl Election {
     /// Spans that have moved on are announced to their new members, who may need them or retire them.
     /// Those, and spans that are stuck, are also announced to the ring successor, where requests arrive.
     fn announce(&mut self, env: &mut Env) {
-        let mut unsettled: Vec<Span> =
-            self.doubts.iter().filter(|doubt| doubt.is_stuck(env.cx.now)).map(Doubt::span).collect();
+        let is_stuck = |doubt: &&Doubt| doubt.is_stuck(env.cx.now) && !env.ring.weather().is_cut_off();
+        let mut unsettled: Vec<Span> = self.doubts.iter().filter(is_stuck).map(Doubt::span).collect();
         for (span, holding) in env.disk.slots.pieces(Span::ALL) {
             if let Some(newer) = &holding.superseded {
                 for seat in &newer.seats {

@@ -299,6 +299,13 @@ impl Detector {
                 false
             }
             Some(Trial { reached: Some(_), .. }) => true,
+            // Nearly everyone is silent there, and only the ring's own links are worth witnesses.
+            Some(_) if view.weather.is_cut_off && !view.chord.is_next_to(id) && !is_sending => {
+                if cx.now >= judge_at {
+                    view.hold_dead(cx, id, probe.peer.incarnation, Evidence::Unwitnessed);
+                }
+                cx.now < judge_at
+            }
             Some(trial) => {
                 if probe.pings > 0 {
                     self.reach.is_sure(cx, view, probe.since);
@@ -316,7 +323,8 @@ impl Detector {
             let gap = gap.min(PING_GAP_MAX.max(timeout / 2));
             let gap = if is_sending && probe.pings > 2 { gap.max(REST) } else { gap };
             // The whole ring may be missing this node at once. Its neighbours ping it for all.
-            let least_gap = if view.is_stranger(cx, id) { backoff(gap, probe.pings) } else { gap } / 2;
+            let is_remote = view.is_stranger(cx, id) || view.weather.is_cut_off && !view.chord.is_next_to(id);
+            let least_gap = if is_remote { backoff(gap, probe.pings) } else { gap } / 2;
             if probe.pinged_at.is_none_or(|at| cx.now - at >= least_gap) {
                 view.chord.echoes.ping(cx, &probe.peer.contact);
                 (probe.pings, probe.pinged_at) = (probe.pings + 1, Some(cx.now));

@@ -97,7 +97,8 @@ impl Reach {
         poll.lead = LEAD_WHEN_CUT_OFF.max(poll.lead - silences as i32);
         poll.was_behind |= poll.lead < 0;
         view.weather.is_cut_off |= poll.lead == LEAD_WHEN_CUT_OFF;
-        let (count, least_gap) = match view.weather.is_cut_off && silences > 0 {
+        let is_hopeless = poll.lead < LEAD_WHEN_CUT_OFF + SAMPLES_WHEN_CUT_OFF as i32;
+        let (count, least_gap) = match view.weather.is_cut_off && is_hopeless && silences > 0 {
             true => (SAMPLES_WHEN_CUT_OFF, TICK),
             false => (SAMPLES, ROUND_MIN),
         };

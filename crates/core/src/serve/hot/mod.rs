@@ -195,6 +195,9 @@ impl Gets {
         match step {
             Step::Waiting => {}
             Step::LeaveMembers => self.reads.cancel(tag),
+            Step::HubsFail { has_any_replied: true } if env.ring.weather().is_cut_off() => {
+                self.answered.push_back((tag, Progress::OutOfReach));
+            }
             // If the fault lies with the members, every reader in the ring comes to this at once.
             Step::HubsFail { has_any_replied } => {
                 if !has_any_replied

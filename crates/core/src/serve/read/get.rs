@@ -44,6 +44,7 @@ pub(in crate::serve) enum Step {
     NeedsOwner,
     /// It sends nothing more until [`Get::take_room`].
     NeedsRoom(usize),
+    OutOfReach,
     Done(Option<Record>),
 }
 
@@ -343,7 +344,9 @@ impl Get {
             return Step::Waiting;
         }
         self.hedge_at = Time::NEVER;
-        if is_covered {
+        if self.search.is_out_of_reach(env, self.retries + 1) {
+            return Step::OutOfReach;
+        } else if is_covered {
             (self.state, self.retries) = (State::Retrying, self.retries + 1);
             self.start_timeout(env);
             return Step::Waiting;

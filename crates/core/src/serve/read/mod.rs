@@ -21,6 +21,8 @@ use crate::wire::{Read, Report};
 #[derive(Debug, PartialEq)]
 pub(super) enum Progress {
     NeedsOwner,
+    /// Its members are beyond a cut.
+    OutOfReach,
     Done(Option<Record>),
 }
 
@@ -108,6 +110,10 @@ impl Reads {
         let progress = match step {
             None | Some(Step::Waiting) => return,
             Some(Step::NeedsOwner) => Progress::NeedsOwner,
+            Some(Step::OutOfReach) => {
+                self.cancel(tag);
+                Progress::OutOfReach
+            }
             Some(Step::NeedsRoom(len)) => return self.room.ask(tag, len),
             Some(Step::Done(record)) => {
                 self.room.note_brought(record.as_ref().map_or(0, Record::len));

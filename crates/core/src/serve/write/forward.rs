@@ -384,6 +384,9 @@ impl Forward {
             return Step::Waiting;
         }
         match &mut self.state {
+            State::Seeking { .. } if self.search.is_out_of_reach(env, self.tries) => {
+                Step::Done(Err(self.failure(env)))
+            }
             State::Seeking { refuser, .. } => {
                 *refuser = refuser.filter(|_| self.tries == 0);
                 self.seek(env, serials.own)
