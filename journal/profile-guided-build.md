@@ -29,3 +29,9 @@ kind that trains the build, with other keys and another ring. The highest rates 
 - The load tool kills its nodes, so they write no profile at exit. Counters that live in the file (`%c`) survive, but `llvm-profdata` called every such file truncated.
   The profiles of values are only ever written at exit, so they are turned off.
 - With thin link-time optimization and a profile, rustc 1.95 crashed in LLVM's code emitter. The `dist` profile, which packages use, builds.
+
+## The emulator stays in the package
+
+It is 560 lines that no volunteer uses, so we meant to leave it out. But the profile's heaviest part is trained on the emulated internet, by the very binary that is packaged.
+A profile names functions by their shape, so one that was trained with the emulator would not fit a datagram's path that was built without it. `RINGKEEP_EMULATE` is also a released name,
+and runs on many machines use the static binary. Unset, it costs a datagram one branch each way.
