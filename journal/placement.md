@@ -65,7 +65,10 @@ two regions are 20 ms apart, and so were one zone at every radius. Once that zon
 | 10 and 17; 8, 13 and 19 | 21; 18 |
 
 Waits, load and copies stayed the same, on `cities` too, since a narrower zone counts only where a wider one is crowded already. All 21 that are left are in us-east, with no candidates
-but there and in Europe. Its positions scatter by 20 ms, which passes for two places. Round trips with the heights in them would tell those apart, but would take two slow lines in one town for far apart.
+but there and in Europe. Its positions scatter by 20 ms, as fits trade height for distance, and that passes for two places. The choice even seeks those out.
+
+We first left that, and the next seed met it. A whole round trip, heights and all, tells the two apart. It would take two slow lines in one town for far apart, so it is one more kind of zone and replaces none.
+Of 120,000 ranges in twelve rings, some region took 85 at first, 32 with the fourth radius, 13, 12 and 21 with round trips of 38, 41 and 44 ms in its place, and 8 with both.
 
 ## Positions
 

@@ -20,6 +20,8 @@ const PROVIDER_COST: u32 = 4_000;
 /// The world has no sharp regions, so every candidate is the centre of four: about a country, a few of them, half a
 /// continent and a whole one. Where the wider can't be kept from a quorum, the narrower still is.
 const REGIONS: [(u32, u32); 4] = [(16, 4_000), (ONE_PLACE_MS, 4_000), (REGION_MS, 800), (70, 240)];
+/// A fit may trade height for distance, which scatters one place. So short a round trip leaves no doubt.
+const NEIGHBOURS: (u32, u32) = (40, 8_000);
 
 /// The block that a public address is from, with its length in bits. Providers are given blocks of about this size.
 pub fn provider_network(address: IpAddr) -> Option<(IpAddr, u8)> {
@@ -41,7 +43,7 @@ pub(super) struct Zones {
     /// The most seats that a roster can lose.
     seats_max: usize,
     /// For each kind of zone: the cost, and the zones that have more candidates than that.
-    kinds: SmallVec<[(u32, SmallVec<[Set; HOSTS_MAX]>); 2 + REGIONS.len()]>,
+    kinds: SmallVec<[(u32, SmallVec<[Set; HOSTS_MAX]>); 3 + REGIONS.len()]>,
 }
 
 impl Zones {
@@ -62,6 +64,14 @@ impl Zones {
                 |row: &[u32; HOSTS_MAX]| Set::of(positions.len(), |other| row[other] < radius * radius);
             zones.add(cost, squares[..positions.len()].iter().map(around));
         }
+        let (round_trip, cost) = NEIGHBOURS;
+        let neighbours = |(row, centre): (&[u32; HOSTS_MAX], &Position)| {
+            let reach = round_trip.saturating_sub(centre.height.into());
+            Set::of(positions.len(), |other| {
+                row[other] < reach.saturating_sub(positions[other].height.into()).pow(2)
+            })
+        };
+        zones.add(cost, squares.iter().zip(positions).map(neighbours));
         zones
     }
 
