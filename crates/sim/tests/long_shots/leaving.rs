@@ -275,3 +275,21 @@ fn a_starved_node_whose_offer_of_a_seat_was_never_taken_up_leaves_in_time() -> C
     assert!(!ring.world.lift_snares().is_empty());
     ring.finish()
 }
+
+#[test]
+fn a_leaver_asks_the_ranges_before_it_all_at_once() -> Checked {
+    let latency = Latency::Flat(200 * MS);
+    let mut ring = Ring::formed(
+        1,
+        Settings { replicas: 7, table_capacity: 100, latency, ..Settings::default() },
+        0..20,
+    )?;
+    ring.run_for(20 * SECOND)?;
+    ring.world.leave(0);
+    ring.wait(|ring| ring.world.machines[0].status().unwrap().ranges.is_empty())?;
+    let unseated_at = ring.world.now;
+    ring.wait(|ring| !ring.world.machines[0].is_running())?;
+    // It lingers for 4 s. One range after another would take as long again.
+    assert!(ring.world.now - unseated_at < 6 * SECOND, "{} µs", ring.world.now - unseated_at);
+    ring.finish()
+}

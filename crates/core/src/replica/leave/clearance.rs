@@ -1,7 +1,7 @@
 //! Making sure that no roster names a node which is about to leave.
 //!
 //! A node can't list its own seats: its disk may be old or empty, and a seal may name it behind a cut. So it
-//! walks back along the ring, and asks each range that could have chosen it. Only a quorum that has not been
+//! walks back along the ring, and asks each range that could have chosen it, without waiting for the last. Only a quorum that has not been
 //! sealed can say that a roster is the present one. A range that is out of reach holds the leave back.
 
 use std::time::Duration;
@@ -15,12 +15,19 @@ use crate::types::{Id, Intake, Neighbourhood, Notice, Peer, Sender, Time, Vote, 
 use crate::wire::{Read, Report, Route, ToMember};
 
 const ASKED_MAX: usize = 128;
+const WALKS_MAX: usize = 32;
 const RETRY_MAX: Duration = secs(1);
 /// After this long on one range, the log says why the leave waits.
 const NOTICE_AFTER: Duration = secs(10);
 
-pub(crate) struct Clearance {
-    /// The ID being asked about. All after it, up to this node's own, are clear.
+/// The parts of the ring that have yet to show that they don't name this node.
+pub(crate) struct Clearance(Vec<Walk>);
+
+/// One arc, which is asked about a roster at a time, from its end back.
+struct Walk {
+    /// The arc begins after this.
+    start: Id,
+    /// The ID being asked about. The rest of the arc, after it, is clear.
     at: Id,
     tag: u64,
     /// The nodes that could hold `at`.
@@ -41,11 +48,45 @@ struct Asked {
 
 impl Clearance {
     pub fn begin(env: &mut Env) -> Clearance {
-        Clearance::at(env, env.cx.me.id(), None)
+        Clearance(vec![Walk::begin(env, env.cx.me.id(), env.cx.me.id(), None)])
     }
 
-    fn at(env: &mut Env, at: Id, around: Option<Neighbourhood>) -> Clearance {
-        let mut clearance = Clearance {
+    /// Sends what is due, and returns whether all is clear.
+    pub fn pursue(&mut self, env: &mut Env) -> bool {
+        self.0.iter_mut().for_each(|walk| walk.pursue(env));
+        self.regroup(env);
+        self.0.is_empty()
+    }
+
+    pub fn handle_found(&mut self, env: &mut Env, tag: u64, found: &Option<Neighbourhood>) {
+        if let Some(walk) = self.0.iter_mut().find(|walk| walk.tag == tag) {
+            walk.handle_found(env, found);
+            self.regroup(env);
+        }
+    }
+
+    pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: &Report) {
+        if let Some(walk) = self.0.iter_mut().find(|walk| walk.tag == report.tag) {
+            walk.handle_report(env, from, report);
+            self.regroup(env);
+        }
+    }
+
+    /// Gives each node's range a walk of its own, as soon as it is known where the range begins.
+    fn regroup(&mut self, env: &mut Env) {
+        self.0.retain(|walk| !walk.is_done);
+        while self.0.len() < WALKS_MAX
+            && let Some(rest) = self.0.iter_mut().find_map(|walk| walk.split_off(env))
+        {
+            self.0.push(rest);
+        }
+    }
+}
+
+impl Walk {
+    fn begin(env: &mut Env, start: Id, at: Id, around: Option<Neighbourhood>) -> Walk {
+        let mut walk = Walk {
+            start,
             at,
             tag: env.cx.next_serial(),
             around: around.filter(|around| at.is_within(around.predecessor, around.successors[0].id())),
@@ -57,16 +98,25 @@ impl Clearance {
             is_done: false,
         };
         // A guess saves a lookup, but only a lookup may end the walk.
-        let guess = env.ring.guess(env.cx, at).filter(|guess| !clearance.is_too_far(env, guess));
-        clearance.around = clearance.around.or(guess);
-        clearance.pursue(env);
-        clearance
+        let guess = env.ring.guess(env.cx, at).filter(|guess| !walk.is_too_far(env, guess));
+        walk.around = walk.around.or(guess);
+        walk.pursue(env);
+        walk
     }
 
-    /// Sends what is due, and returns whether the walk has ended.
-    pub fn pursue(&mut self, env: &mut Env) -> bool {
-        if self.is_done || !env.cx.is_due(self.retry_at) {
-            return self.is_done;
+    fn has_yet_to_reach(&self, id: Id) -> bool {
+        id != self.at && id.is_within(self.start, self.at)
+    }
+
+    fn split_off(&mut self, env: &mut Env) -> Option<Walk> {
+        let before =
+            self.around.as_ref().map(|around| around.predecessor).filter(|id| self.has_yet_to_reach(*id))?;
+        Some(Walk::begin(env, std::mem::replace(&mut self.start, before), before, None))
+    }
+
+    fn pursue(&mut self, env: &mut Env) {
+        if !env.cx.is_due(self.retry_at) {
+            return;
         }
         let timeout = backoff(2 * env.cx.links.stranger_timeout(), self.rounds);
         self.retry_at = env.cx.wake_after(timeout.min(RETRY_MAX));
@@ -88,7 +138,6 @@ impl Clearance {
             self.notice_at = Time::NEVER;
             env.cx.notify(Notice::LeaveWaits(self.at));
         }
-        false
     }
 
     fn send_read(&self, env: &mut Env, to: &Peer) {
@@ -113,10 +162,7 @@ impl Clearance {
         self.ask(env, &successors.unwrap_or_default());
     }
 
-    pub fn handle_found(&mut self, env: &mut Env, tag: u64, found: &Option<Neighbourhood>) {
-        if tag != self.tag || self.is_done {
-            return;
-        }
+    fn handle_found(&mut self, env: &mut Env, found: &Option<Neighbourhood>) {
         self.is_looking_up = false;
         let Some(around) = found.as_ref().filter(|around| !around.successors.is_empty()) else { return };
         if self.is_too_far(env, around) {
@@ -134,10 +180,9 @@ impl Clearance {
         placement::distinct_hosts(&around.successors, hosts_max + 1, comes_first).len() > hosts_max
     }
 
-    pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: &Report) {
-        let is_awaited = report.tag == self.tag && !self.is_done;
+    fn handle_report(&mut self, env: &mut Env, from: &Sender, report: &Report) {
         let is_sound = |route: &&Route| route.roster.is_well_formed() && route.span.contains(self.at);
-        let Some(route) = report.route.as_ref().filter(is_sound).filter(|_| is_awaited) else { return };
+        let Some(route) = report.route.as_ref().filter(is_sound) else { return };
         let roster = &route.roster;
         if roster.seat_of(env.cx.me.id()).is_some() {
             // Its members may have lost this node's address, so it takes the seat without being told.
@@ -160,12 +205,10 @@ impl Clearance {
     }
 
     fn step_back(&mut self, env: &mut Env, to: Id) {
-        let me = env.cx.me.id();
-        let has_gone_round = to.distance_to(me) <= self.at.distance_to(me);
-        if has_gone_round {
-            self.finish(env);
+        if self.has_yet_to_reach(to) {
+            *self = Walk::begin(env, self.start, to, self.around.take());
         } else {
-            *self = Clearance::at(env, to, self.around.take());
+            self.finish(env);
         }
     }
 
