@@ -40,6 +40,8 @@ const BATCH_BYTES: usize = 1000;
 /// A head fans out as many parts of a batch as half of its uplink carries, up to this. The rest wait for the next
 /// batch if they are for the whole ring, and go to other nodes of its sixteenth if they are for that.
 const OWN_PARTS_MAX: usize = 3;
+/// Nodes that are back are in no hurry, as their ranges wait their turns. This passes on about 400 a second.
+const REUNION_PARTS_MAX: usize = 2;
 const BATCHED_MAX: usize = 1 << 14;
 const DELIVERIES_MAX: usize = 1 << 12;
 const GUESTS_MAX: usize = 32;
@@ -228,14 +230,23 @@ impl Broadcast {
         } else if digits == 0 && env.detector.is_polling() && batch.iter().any(is_verdict) {
             return env.view.signals.wake_at(*at);
         }
+        let is_paced = env.view.is_ring_large(env.cx) && env.view.weather.is_reuniting();
+        if is_paced {
+            batch.sort_by_key(|news| !is_verdict(news));
+        }
         let (mut parts, mut own_parts) = (parts(std::mem::take(batch), digits, false), usize::MAX);
         if env.view.is_ring_large(env.cx) {
             env.cx.modes.note(Mode::LargeRing);
             let bytes = env.cx.budget.rate() as f32 * gap.as_secs_f32() / 2.0;
             own_parts = (bytes as usize / (FANOUT * BATCH_BYTES)).clamp(1, OWN_PARTS_MAX);
         }
-        if digits == 0 && parts.len() > own_parts {
-            batch.extend(parts.drain(own_parts..).flat_map(|part| part.news.to_vec()));
+        let parts_max = match digits {
+            0 => own_parts,
+            _ if is_paced => REUNION_PARTS_MAX,
+            _ => usize::MAX,
+        };
+        if parts.len() > parts_max {
+            batch.extend(parts.drain(parts_max..).flat_map(|part| part.news.to_vec()));
             env.view.signals.wake_at(*at);
         }
         for (part, spread) in parts.into_iter().enumerate() {

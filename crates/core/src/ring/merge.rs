@@ -51,7 +51,12 @@ pub(super) struct Merge {
 pub(super) fn locate(env: &mut Env, lookups: &mut Lookups, through: Contact) {
     let purpose = Purpose::Place(through);
     let is_busy = lookups.has(purpose) || lookups.places_sought() >= PLACES_SOUGHT_MAX;
-    if !is_busy && through.key != env.cx.me.contact.key {
+    // After an outage, every node has seeds that are back. One that the table lists is of this ring.
+    let is_known = env.view.is_ring_large(env.cx)
+        && (env.view.weather.had_outage_lately() || env.view.weather.is_reuniting())
+        && env.view.chord.successor().is_some()
+        && env.view.table.get(through.id()).or(env.view.table.absent.get(through.id()).map(|it| &it.peer)).is_some();
+    if !is_busy && !is_known && through.key != env.cx.me.contact.key {
         lookups.start(env, purpose, env.cx.me.id().next(), None);
     }
 }

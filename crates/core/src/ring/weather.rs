@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::types::{Time, Tuning, ms, secs};
+use crate::types::{Id, Time, Tuning, ms, secs};
 
 /// So much news in a tick or two is a storm.
 const STORM: usize = 8;
@@ -15,6 +15,9 @@ const OUTAGE_SHARE: usize = 16;
 const REUNION_SHARE: usize = 128;
 const REUNION_MIN: Duration = secs(10);
 const REUNION_PER_NODE: Duration = ms(1);
+/// Ranges take their turns from once to three times this long after a reunion began.
+const TURN_PER_NODE: Duration = ms(4);
+const TURN_MAX: Duration = secs(6);
 
 #[derive(Default)]
 pub(crate) struct Weather {
@@ -29,6 +32,7 @@ pub(crate) struct Weather {
     aftermath_until: Time,
     /// Absent nodes that have come back lately.
     returns: usize,
+    reunion_began: Time,
     reunion_until: Time,
     /// On the smaller side of a cut in a large ring. The table is then kept as it was, for the day that it heals.
     pub(super) is_cut_off: bool,
@@ -60,6 +64,9 @@ impl Weather {
     }
 
     pub(super) fn begin_reunion(&mut self) {
+        if !self.is_reuniting() {
+            self.reunion_began = self.now;
+        }
         self.reunion_until = self.now + REUNION_MIN + REUNION_PER_NODE * self.size() as u32;
     }
 
@@ -86,6 +93,14 @@ impl Weather {
     /// So many nodes are gone, as with a region or a provider, that they are likely to come back together.
     pub fn is_in_outage(&self) -> bool {
         self.is_in_outage
+    }
+
+    /// When a sound range may move, whose place last changed at that time. A region's return moves nearly every range,
+    /// and is as much work as several seconds of requests. A range may see it begin before the table does.
+    pub fn turn_of(&self, range: Id, changed: Time) -> Option<Time> {
+        let least = TURN_MAX.min(TURN_PER_NODE * self.size() as u32);
+        let turn = self.reunion_began + least + least * u32::from(range.0 as u8) / 128;
+        self.had_outage_lately().then_some(turn.max(changed + least / 3))
     }
 
     /// Whether one is under way, or nodes that have just come back may yet take their seats again.

@@ -10,7 +10,7 @@ use crate::placement;
 use crate::replica::env::Env;
 use crate::rules::succession::{self, count_hosts};
 use crate::types::{
-    Fitness, Id, Intake, Neighbourhood, Peer, Roster, RosterInfo, hosts_min, is_excused, kept, majority, secs,
+    Fitness, Id, Intake, Neighbourhood, Peer, Roster, RosterInfo, Time, hosts_min, is_excused, kept, majority, secs,
 };
 use crate::wire::Priority;
 
@@ -115,6 +115,17 @@ impl Claim {
         }
     }
 
+    /// After an outage, a range that lacks nothing waits its turn, and then goes straight to its best place.
+    fn turn_to_move(&self, env: &Env, members: &[Member]) -> Option<Time> {
+        let is_sound = |Member { peer, is_ready, .. }: &Member| {
+            *is_ready && peer.intake == Intake::Open && peer.fitness() == Fitness::Good
+        };
+        let lacks_nothing = members.len() == usize::from(env.cx.config.replicas)
+            && members.iter().all(is_sound)
+            && !self.has_stale_seat(env, 0);
+        env.ring.weather().turn_of(self.span.last, self.bearings.best.1).filter(|_| lacks_nothing)
+    }
+
     /// Takes the next step, if any, toward the roster and the owner that the ring calls for.
     pub fn steer(
         &mut self,
@@ -146,7 +157,11 @@ impl Claim {
             self.bearings.best.1 = env.cx.now;
         }
         let is_steady = self.bearings.is_steady(&best, &around.successors, env.cx.now);
-        let is_at_leisure = is_placed && is_steady && best != due;
+        let turn = self.turn_to_move(env, &members).filter(|_| !situation.is_seated_as(&best));
+        if turn.is_some_and(|at| !env.cx.is_due(at)) {
+            return;
+        }
+        let is_at_leisure = (is_placed || turn.is_some()) && is_steady && best != due;
         let wanted = if is_at_leisure { &best } else { &due };
         let recruit = |peer: &Peer| {
             let priority = match is_at_leisure {

@@ -249,7 +249,15 @@ impl Get {
     /// A member sends its roster when the get assumed other members.
     fn follow_route(&mut self, env: &mut Env, from: &Sender, route: &Route, is_stateless: bool) {
         self.search.add_route(env, route);
-        self.ask_the_rest(env);
+        match self.state {
+            // After an outage nearly every guess is a little off, so only the nearest of the true members are added.
+            State::Asking(fanout) if !env.cx.links.is_on_one_network() => {
+                let is_seated = |id| route.roster.seat_of(id).is_some();
+                self.search.nodes.sort_by_key(|it| (!is_seated(it.id()), it.path.rank(it.id(), self.read.id)));
+                self.ask(env, |rank, member| rank < fanout.asked && member.is_unasked());
+            }
+            _ => self.ask_the_rest(env),
+        }
         if is_stateless && route.roster.seat_of(from.id()).is_some() {
             // That is how 0.2.0 says that it is sealed.
             self.evidence.note_seal(route.roster.epoch);
