@@ -55,7 +55,12 @@ pub(super) fn locate(env: &mut Env, lookups: &mut Lookups, through: Contact) {
     let is_known = env.view.is_ring_large(env.cx)
         && (env.view.weather.had_outage_lately() || env.view.weather.is_reuniting())
         && env.view.chord.successor().is_some()
-        && env.view.table.get(through.id()).or(env.view.table.absent.get(through.id()).map(|it| &it.peer)).is_some();
+        && env
+            .view
+            .table
+            .get(through.id())
+            .or(env.view.table.absent.get(through.id()).map(|it| &it.peer))
+            .is_some();
     if !is_busy && !is_known && through.key != env.cx.me.contact.key {
         lookups.start(env, purpose, env.cx.me.id().next(), None);
     }

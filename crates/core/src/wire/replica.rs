@@ -199,6 +199,13 @@ pub struct Report {
 }
 
 impl Report {
+    /// Whether its sender is no member, as opposed to one that can't report now.
+    pub(crate) fn is_from_outsider(&self, sender: Id) -> bool {
+        self.state.is_none()
+            && !(self.is_hot || self.is_blank || self.sealed.is_some())
+            && self.route.as_ref().is_none_or(|route| route.roster.seat_of(sender).is_none())
+    }
+
     /// One with nothing in it, which is how a busy member refuses.
     pub(crate) fn empty(tag: u64, grant: Option<Grant>) -> Report {
         let (state, record, route, void_proof, is_blank, sealed) = Default::default();

@@ -10,7 +10,8 @@ use crate::placement;
 use crate::replica::env::Env;
 use crate::rules::succession::{self, count_hosts};
 use crate::types::{
-    Fitness, Id, Intake, Neighbourhood, Peer, Roster, RosterInfo, Time, hosts_min, is_excused, kept, majority, secs,
+    Fitness, Id, Intake, Neighbourhood, Peer, Roster, RosterInfo, Time, hosts_min, is_excused, kept,
+    majority, secs,
 };
 use crate::wire::Priority;
 

@@ -205,7 +205,12 @@ impl Get {
     pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: Report) -> Step {
         self.search.note_answer(env, from);
         report.sealed.iter().for_each(|epoch| self.evidence.note_seal(*epoch));
-        self.evidence.add(from.contact, report.state, report.record);
+        if report.is_from_outsider(from.id()) {
+            // The next nearest takes its place.
+            self.search.nodes.sort_by_key(|member| member.id() == from.id());
+        } else {
+            self.evidence.add(from.contact, report.state, report.record);
+        }
         let step = match self.evidence.finding() {
             Finding::Proven(record) => {
                 self.end(env);
@@ -253,7 +258,9 @@ impl Get {
             // After an outage nearly every guess is a little off, so only the nearest of the true members are added.
             State::Asking(fanout) if !env.cx.links.is_on_one_network() => {
                 let is_seated = |id| route.roster.seat_of(id).is_some();
-                self.search.nodes.sort_by_key(|it| (!is_seated(it.id()), it.path.rank(it.id(), self.read.id)));
+                self.search
+                    .nodes
+                    .sort_by_key(|it| (!is_seated(it.id()), it.path.rank(it.id(), self.read.id)));
                 self.ask(env, |rank, member| rank < fanout.asked && member.is_unasked());
             }
             _ => self.ask_the_rest(env),
