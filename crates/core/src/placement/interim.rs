@@ -3,11 +3,11 @@
 //! A choice by zones and distances changes with much that takes nothing from a range: an upgrade, a new position,
 //! the restart of a node that isn't even a member. Only a missing copy or a wrong owner is worth a copy at full speed.
 
-use super::{HOSTS_MAX, distinct_hosts, window};
+use super::{HOSTS_MAX, distinct_hosts, positions_if_apart, window};
 use crate::types::Peer;
 
 /// The holders that a range needs now, in ring order: its rightful owner, the members that may stay, and
-/// `rightful` holders for the seats that are left. Plain ring order has no interim.
+/// `rightful` holders for the seats that are left. Nodes that are all in one place go to ring order at once.
 pub fn interim<'a>(
     clockwise: impl IntoIterator<Item = &'a Peer>,
     is_eligible: impl Fn(&Peer) -> bool,
@@ -18,7 +18,8 @@ pub fn interim<'a>(
         return rightful.to_vec();
     }
     let hosts = distinct_hosts(clockwise, HOSTS_MAX, is_eligible);
-    if hosts.starts_with(rightful) {
+    // A choice by positions may come out as ring order too, and is then no more urgent than any other.
+    if hosts.starts_with(rightful) && positions_if_apart(&hosts.iter().collect::<Vec<_>>()).is_empty() {
         return rightful.to_vec();
     }
     let mut places: Vec<usize> = (0..hosts.len()).collect();

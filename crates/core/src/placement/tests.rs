@@ -54,6 +54,14 @@ fn a_ring_on_one_network_is_placed_in_ring_order() {
 }
 
 #[test]
+fn a_full_range_is_not_hurried_to_a_better_place_that_happens_to_be_ring_order() {
+    let ring = ring("abcd", by_region);
+    let (best, members) = (replicas(&ring, 3, |_| true), [0, 1, 3].map(|place| ring[place].clone()));
+    assert_eq!(best, ring[..3]);
+    assert_eq!(interim(&ring, |_| true, &best, |peer| members.contains(peer)), members);
+}
+
+#[test]
 fn no_region_label_or_provider_holds_a_quorum() {
     for edit in [by_region, by_label, by_provider] {
         assert_eq!(seats(&ring("aaaaabbbbbc", edit), 7), [0, 1, 2, 5, 6, 7, 10]);
