@@ -16,6 +16,8 @@ pub struct Queue {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Uplink {
     pub values: Queue,
+    /// No queues have agreed on the values' rate, so the line may soon prove much faster.
+    pub is_rate_in_doubt: bool,
     /// Their rate is within the upload cap.
     pub copies: Queue,
     /// The peers that have yet to acknowledge a value.

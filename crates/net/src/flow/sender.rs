@@ -340,6 +340,11 @@ impl Sender {
         (link.min(cap) * PIECE_LEN as f64) as u64
     }
 
+    /// Whether the values' rate is a guess, or less than the line has been found to carry.
+    pub fn is_rate_in_doubt(&self, now: Seconds) -> bool {
+        self.findings.confirmed(now).is_none_or(|rate| rate > MUCH_MORE * self.value_rate(now))
+    }
+
     /// The bytes that have yet to leave, for peers that answer.
     pub fn unsent(&self, lane: Lane) -> u64 {
         let messages = self.paths.iter().filter(|path| path.probes == 0).flat_map(|path| &path.messages);

@@ -33,7 +33,8 @@ impl Flows {
         let queue =
             |lane| Queue { rate: self.sender.rate(lane, now), unsent_bytes: self.sender.unsent(lane) };
         let receivers = self.sender.receivers_of_values().map(Contact::id).collect();
-        Uplink { values: queue(Lane::Requests), copies: queue(Lane::Bulk), receivers }
+        let is_rate_in_doubt = self.sender.is_rate_in_doubt(now);
+        Uplink { values: queue(Lane::Requests), is_rate_in_doubt, copies: queue(Lane::Bulk), receivers }
     }
 }
 
@@ -81,7 +82,8 @@ impl Shared {
         state.run.is_open =
             sender.rate(Lane::Requests, now) > RUNS_FROM_RATE && now > sender.probed_at + RUNS_PAUSE;
         for _ in 0..PIECES_A_TURN {
-            match state.flows.sender.next(now, &mut piece) {
+            // With one reading for all, a wait for the processor would pass for a queue on the line.
+            match state.flows.sender.next(self.seconds(), &mut piece) {
                 Next::Piece(to) => self.seal(state, to, frame::PIECE, &piece),
                 Next::Wait(until) => {
                     wake_at = until;

@@ -27,9 +27,14 @@ const SPARED_WRITES_MAX: usize = 32;
 const SHORT_LEN_MAX: usize = 3000;
 /// The rest is for the members to get the value and sync it.
 const UPLINK_SHARE_OF_DEADLINE: f32 = 0.7;
+/// A long put waits this part of its time for a rate that is in doubt to grow, and looks again so often.
+const HOLD_PARTS: u32 = 4;
+const HOLD_STEP: Duration = ms(50);
 
 #[derive(Debug)]
 pub(super) enum State {
+    /// Nothing has been sent, as the uplink seems too slow. At this time it is refused.
+    Held(RealTime),
     /// No attempt is open, so giving up means "not applied".
     Seeking {
         /// The node that refused the last attempt. It is not asked again before the next timeout.
@@ -85,7 +90,7 @@ impl Timed for Forward {
 
 impl Forward {
     pub fn begin(env: &mut Env, tag: u64, command: Command, deadline: RealTime) -> (Forward, Step) {
-        let id = command.id();
+        let (id, now) = (command.id(), env.cx.pace.real_now());
         let parcel = match &command {
             Command::Write(Write { change: Change::Put(value), .. }) => Parcel::new(env.cx, id, value),
             _ => None,
@@ -95,7 +100,7 @@ impl Forward {
             command,
             parcel,
             deadline,
-            state: State::Seeking { refuser: None, vouched: None },
+            state: State::Held(now + (deadline - now) / HOLD_PARTS),
             wake_at: Time::NEVER,
             search: Search::default(),
             tries: 0,
@@ -103,11 +108,18 @@ impl Forward {
             began: env.cx.now,
             deferrals: 0,
         };
-        let step = match forward.can_arrive_in_time(env) {
-            true => forward.seek(env, tag),
-            false => Step::Done(Err(Failure::Overloaded)),
-        };
+        let step = forward.set_out(env, tag);
         (forward, step)
+    }
+
+    fn set_out(&mut self, env: &mut Env, tag: u64) -> Step {
+        if self.can_arrive_in_time(env) {
+            (self.state, self.began) = (State::Seeking { refuser: None, vouched: None }, env.cx.now);
+            return self.seek(env, tag);
+        }
+        self.wake_at = env.cx.now + HOLD_STEP;
+        let may_wait = matches!(self.state, State::Held(until) if env.cx.pace.real_now() < until);
+        if may_wait && env.cx.uplink.is_rate_in_doubt { Step::Waiting } else { Step::Done(Err(Failure::Overloaded)) }
     }
 
     /// A long value that would still be on the uplink at its deadline could only end in doubt.
@@ -362,7 +374,7 @@ impl Forward {
                 true => self.start_over(env, report.tag, Some(*from)),
                 false => Step::Waiting,
             },
-            State::ReadingBack(_) => Step::Waiting,
+            State::Held(_) | State::ReadingBack(_) => Step::Waiting,
         }
     }
 
@@ -384,6 +396,7 @@ impl Forward {
             return Step::Waiting;
         }
         match &mut self.state {
+            State::Held(_) => self.set_out(env, serials.own),
             State::Seeking { .. } if self.search.is_out_of_reach(env, self.tries) => {
                 Step::Done(Err(self.failure(env)))
             }

@@ -105,6 +105,29 @@ fn a_put_that_cannot_leave_in_time_is_refused_at_once_and_never_sent() {
 }
 
 #[test]
+fn a_put_waits_a_while_for_a_rate_that_is_in_doubt() {
+    for is_faster in [true, false] {
+        let mut case = Case::begin(Change::Delete, true);
+        case.forwards = Forwards::default();
+        case.bench.sent();
+        (case.bench.cx.uplink.values.rate, case.bench.cx.uplink.is_rate_in_doubt) = (100_000, true);
+        let change = Change::Put(vec![0; 1 << 20].into());
+        let write = Write { key: KEY.into(), change, conditions: Vec::new(), wants_previous: false };
+        case.forwards.begin(&mut case.bench.env(), (), Command::Write(write), RealTime::default() + secs(10));
+        while case.forwards.next_timer() < Time(0) + ms(2500) {
+            case.bench.go_to(case.forwards.next_timer());
+            case.forwards.handle_timer(&mut case.bench.env());
+        }
+        assert_eq!((case.forwards.poll(), case.bench.sent()), (None, Vec::new()));
+        case.bench.cx.uplink.values.rate *= if is_faster { 10 } else { 1 };
+        case.bench.go_to(case.forwards.next_timer());
+        case.forwards.handle_timer(&mut case.bench.env());
+        assert_eq!(case.forwards.poll(), failed(Failure::Overloaded).filter(|_| !is_faster));
+        assert_eq!(case.bench.sent().is_empty(), !is_faster);
+    }
+}
+
+#[test]
 fn a_busy_owner_is_asked_ever_less_often_and_the_write_ends_as_not_applied() {
     let (mut case, mut submit) = Case::put();
     let mut gaps = Vec::new();
