@@ -5,6 +5,7 @@ use ringkeep_sim::{Checked, Cut, MS, Ring, SECOND, Settings};
 
 const NODES: usize = 9;
 const KEYS: usize = 2_700;
+const SLOW_RATE: u64 = 600;
 
 fn counters(ring: &mut Ring, m: usize) -> Counters {
     ring.world.machines[m].status().unwrap().counters
@@ -12,9 +13,16 @@ fn counters(ring: &mut Ring, m: usize) -> Counters {
 
 /// A copy of one range from one sender would take about a quarter of a minute.
 fn slow_ring() -> Checked<Ring> {
-    let mut ring =
-        Ring::formed(1, Settings { replicas: 7, copy_rate: Some(600), ..Settings::default() }, 0..NODES)?;
-    ring.fill(KEYS)?;
+    slow_ring_with(KEYS)
+}
+
+fn slow_ring_with(keys: usize) -> Checked<Ring> {
+    let mut ring = Ring::formed(
+        1,
+        Settings { replicas: 7, copy_rate: Some(SLOW_RATE), ..Settings::default() },
+        0..NODES,
+    )?;
+    ring.fill(keys)?;
     ring.run_for(10 * SECOND)?;
     Ok(ring)
 }
@@ -95,6 +103,27 @@ fn a_range_that_has_lost_a_copy_goes_before_a_newcomers_own() -> Checked {
     run_until(&mut ring, |ring| held_of_range(ring, newcomer, 8) == held_of_range(ring, 8, 8))?;
     assert!(held_of_range(&ring, newcomer, 1) < held_of_range(&ring, 1, 1));
     ring.finish()
+}
+
+/// How much longer a repair takes than its bytes need at the senders' caps.
+fn time_lost_in_a_repair(victim: usize) -> Checked<u64> {
+    let mut ring = slow_ring_with(2 * KEYS)?;
+    let survivors = || (0..NODES).filter(|m| *m != victim);
+    let sent = |ring: &mut Ring| survivors().map(|m| counters(ring, m).copied_bytes_sent).sum::<u64>();
+    let (began, before) = (ring.world.now, sent(&mut ring));
+    ring.world.destroy(victim);
+    let held = |ring: &Ring, m: usize| ring.world.machines[m].disk.ids(Table::Records).len();
+    run_until(&mut ring, |ring| survivors().map(|m| held(ring, m)).sum::<usize>() >= 7 * 2 * KEYS)?;
+    let sending = (sent(&mut ring) - before) * SECOND / (NODES as u64 - 1) / SLOW_RATE;
+    Ok(ring.world.now - began - sending)
+}
+
+#[test]
+fn senders_stay_busy_until_the_last_copy_of_a_repair_has_had_its_turn() -> Checked {
+    let lost = [0, 3, 5, 7].into_iter().map(time_lost_in_a_repair).collect::<Checked<Vec<_>>>()?;
+    // The dead member keeps its seats for 6 s.
+    assert!(lost.iter().sum::<u64>() / 4 < 8_300 * MS, "{lost:?}");
+    Ok(())
 }
 
 /// The bytes of records that all machines have been sent since they started.

@@ -12,7 +12,7 @@ pub enum ToTransfer {
     #[n(0)] Fill(#[n(0)] Box<Fill>),
     /// Asks a source which of these chunks it has with another digest.
     #[n(1)] Compare { #[n(0)] tag: u64, #[n(1)] chunks: Vec<(Span, u64)> },
-    /// The chunks that are alike, by their places in the question.
+    /// The chunks that are alike, by their places in the question. With none, it also hands a pull back.
     #[n(2)] Compared { #[n(0)] tag: u64, #[n(1)] alike: Vec<u8> },
     #[n(3)] Pull(#[n(0)] Pull),
     /// Goes ahead of a long chunk, so that the puller waits for it and asks nobody else.

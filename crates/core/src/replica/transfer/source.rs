@@ -11,7 +11,7 @@ use crate::rules::Slot;
 use crate::types::{BUCKET_LEN_MAX, Contact, Record, Span, Time, ms, secs};
 use crate::wire::{Chunk, Pull, ToTransfer};
 
-/// A pull that has waited this long is dropped, as its sender is about to ask elsewhere.
+/// A pull that has waited this long is handed back, as another source may have more time.
 pub(super) const QUEUE_LIFE: Duration = secs(2);
 /// So many pulls may wait for the disk at once.
 const READ_AHEAD: usize = 4;
@@ -56,7 +56,11 @@ impl Source {
     }
 
     pub fn pursue(&mut self, env: &mut Env) {
-        self.queue.retain(|(.., since)| env.cx.now - *since < QUEUE_LIFE);
+        let now = env.cx.now;
+        for (to, pull, _) in self.queue.extract_if(.., |(.., since)| now - *since >= QUEUE_LIFE) {
+            // Silence would be taken for a slow line, and the copy would crawl when its turn came.
+            env.cx.send(&to, ToTransfer::Compared { tag: pull.tag, alike: Vec::new() });
+        }
         while !self.queue.is_empty() && env.pacer.permits(env.cx, Lead::Copy) {
             let is_backed_up = env.cx.uplink.copy_backlog() > BACKLOG_MAX;
             if is_backed_up {

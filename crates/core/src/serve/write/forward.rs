@@ -119,7 +119,11 @@ impl Forward {
         }
         self.wake_at = env.cx.now + HOLD_STEP;
         let may_wait = matches!(self.state, State::Held(until) if env.cx.pace.real_now() < until);
-        if may_wait && env.cx.uplink.is_rate_in_doubt { Step::Waiting } else { Step::Done(Err(Failure::Overloaded)) }
+        if may_wait && env.cx.uplink.is_rate_in_doubt {
+            Step::Waiting
+        } else {
+            Step::Done(Err(Failure::Overloaded))
+        }
     }
 
     /// A long value that would still be on the uplink at its deadline could only end in doubt.
