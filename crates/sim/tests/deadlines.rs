@@ -1,7 +1,7 @@
 //! No write is begun after its deadline, wherever it was held up.
 
 use ringkeep_core::Failure;
-use ringkeep_sim::{Checked, Ring, SECOND, Settings, Violation, is};
+use ringkeep_sim::{Checked, Cut, Ring, SECOND, Settings, Violation, is};
 
 /// Lets a put through machine 0 run out of time between `hold` and `release`. Machine 1 owns its key.
 fn abandon_a_put(mut ring: Ring, hold: impl Fn(&mut Ring), release: impl Fn(&mut Ring)) -> Checked {
@@ -20,14 +20,15 @@ fn abandon_a_put(mut ring: Ring, hold: impl Fn(&mut Ring), release: impl Fn(&mut
     ring.finish()
 }
 
+fn deliver_snared(ring: &mut Ring) {
+    let held = ring.world.lift_snares();
+    ring.world.deliver(held);
+}
+
 #[test]
 fn a_write_that_was_held_up_on_the_way_is_not_begun() -> Checked {
-    let release = |ring: &mut Ring| {
-        let held = ring.world.lift_snares();
-        ring.world.deliver(held);
-    };
     let ring = Ring::formed(1, Settings::default(), 0..4)?;
-    abandon_a_put(ring, |ring| ring.world.snare([1], is!(Owner(Submit(_)))), release)
+    abandon_a_put(ring, |ring| ring.world.snare([1], is!(Owner(Submit(_)))), deliver_snared)
 }
 
 #[test]
@@ -44,10 +45,14 @@ fn a_woken_owner_begins_no_abandoned_write_however_wrong_its_wall_clock() -> Che
 #[test]
 fn a_write_that_waited_for_its_owners_disk_is_not_begun_however_wrong_its_wall_clock() -> Checked {
     let mut abandoned = 0;
-    for seed in 0..32 {
+    for seed in 0..48 {
         let settings =
             Settings { replicas: 1, cold_reads: true, wall_clock_error: 600 * SECOND, ..Settings::default() };
         let mut ring = Ring::formed(seed, settings, 0..4)?;
+        if seed >= 32 {
+            // Behind by about as long as the stall, so that it hides it.
+            [(0, 25 * SECOND), (1, 0)].into_iter().for_each(|(m, ahead)| ring.world.set_wall_clock(m, ahead));
+        }
         let key = ring.keys_of(1).nth(seed as usize % 4).unwrap();
         ring.world.machines[1].reads_stalled_until = ring.world.now + 30 * SECOND;
         if ring.put(0, &key)?.is_err() {
@@ -59,4 +64,44 @@ fn a_write_that_waited_for_its_owners_disk_is_not_begun_however_wrong_its_wall_c
     }
     assert!(abandoned > 4);
     Ok(())
+}
+
+/// With one replica nobody takes the range over. Machine 1's wall clock is ten minutes behind the others'.
+fn ring_with_a_slow_owner() -> Checked<Ring> {
+    let mut ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..4)?;
+    [0, 2, 3].into_iter().for_each(|m| ring.world.set_wall_clock(m, 600 * SECOND));
+    Ok(ring)
+}
+
+#[test]
+fn a_write_that_was_held_up_on_the_way_is_not_begun_by_an_owner_whose_wall_clock_is_far_behind() -> Checked {
+    abandon_a_put(
+        ring_with_a_slow_owner()?,
+        |ring| ring.world.snare([1], is!(Owner(Submit(_)))),
+        deliver_snared,
+    )
+}
+
+/// The owner's wall clock is behind by just as long as the relay sleeps, so the write looks new by that clock.
+#[test]
+fn a_write_that_waited_at_a_paused_relay_is_not_begun() -> Checked {
+    let mut ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..3)?;
+    ring.world.cuts = vec![Cut::Pair(0, 1)];
+    ring.run_for(10 * SECOND)?;
+    let hold = |ring: &mut Ring| {
+        ring.world.set_wall_clock(0, 15 * SECOND);
+        ring.world.pause(2);
+    };
+    abandon_a_put(ring, hold, |ring| ring.world.resume(2))
+}
+
+/// By a wall clock that is behind by about as long as the write waits, nothing seems amiss.
+#[test]
+fn a_write_is_not_begun_after_a_pause_that_its_owners_wall_clock_hides() -> Checked {
+    let ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..4)?;
+    let pause = |ring: &mut Ring| {
+        ring.world.set_wall_clock(0, 15 * SECOND);
+        ring.world.pause(1);
+    };
+    abandon_a_put(ring, pause, |ring| ring.world.resume(1))
 }

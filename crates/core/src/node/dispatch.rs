@@ -30,7 +30,11 @@ impl Node {
         for message in packet.messages {
             match message {
                 Message::Relay { to, message } if to.key != self.cx.me.contact.key => {
-                    self.cx.send_direct(&to, Message::Relayed { from, message });
+                    let (mut relayed, now) = (Message::Relayed { from, message }, self.cx.pace.real_now());
+                    let wait = now - self.cx.backlog.oldest_arrival(now);
+                    if wait.is_zero() || relayed.age(wait) {
+                        self.cx.send_direct(&to, relayed);
+                    }
                 }
                 Message::Relay { message, .. } => {
                     minicbor::decode(&message).into_iter().for_each(|it| self.handle_message(&from, it))

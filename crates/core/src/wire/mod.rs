@@ -18,7 +18,7 @@ pub use self::parcel::*;
 pub use self::pulse::*;
 pub use self::replica::*;
 pub use self::transfer::*;
-use crate::types::{Contact, Lineage, Mark, Sender, Writer};
+use crate::types::{Contact, Lineage, Mark, Sender, Writer, codec};
 use crate::wire::ring::OverlayMessage;
 
 /// Room for this much a message spares most packets from being copied as they grow.
@@ -65,6 +65,18 @@ pub enum Message {
     Parcel(#[n(0)] ToParcels),
 }
 
+/// Anything but a write keeps its bytes, which may have fields that this release does not know.
+fn age_relayed(bytes: &mut Vec<u8>, wait: Duration) -> bool {
+    let Ok(mut message @ (Message::Owner(ToOwner::Submit(_)) | Message::Parcel(ToParcels::Cover { .. }))) =
+        minicbor::decode(bytes)
+    else {
+        return true;
+    };
+    let has_time = message.age(wait);
+    *bytes = codec::encode(&message);
+    has_time
+}
+
 impl Message {
     /// Takes a wait in this node off the time that a write has left. Returns false if that leaves it none.
     pub(crate) fn age(&mut self, wait: Duration) -> bool {
@@ -74,6 +86,9 @@ impl Message {
                 Letter::Submit(submit) => submit,
                 Letter::Accept(_) => return true,
             },
+            Message::Relay { message, .. } | Message::Relayed { message, .. } => {
+                return age_relayed(message, wait);
+            }
             _ => return true,
         };
         let Some(Expiry::Estimated { left_ms, .. }) = &mut submit.expiry else { return true };

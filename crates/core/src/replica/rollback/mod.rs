@@ -58,7 +58,8 @@ struct Inquiry {
     /// Set if the node's own wall clock has leapt. Only answers that repeat it count, and they must show that their
     /// senders' clocks are where this node's memory puts them.
     leap_nonce: Option<u32>,
-    deferred: Vec<(Sender, Message)>,
+    /// Each with when it arrived.
+    deferred: Vec<(Sender, Message, RealTime)>,
     ask_at: Time,
     end_at: Time,
 }
@@ -274,10 +275,10 @@ impl Rollback {
     }
 
     /// Gives a message back, unless it must wait for an inquiry.
-    pub fn defer(&mut self, from: &Sender, message: Message) -> Option<Message> {
+    pub fn defer(&mut self, cx: &Context, from: &Sender, message: Message) -> Option<Message> {
         let Some(inquiry) = &mut self.inquiry else { return Some(message) };
         if inquiry.deferred.len() < DEFERRED_MAX {
-            inquiry.deferred.push((*from, message));
+            inquiry.deferred.push((*from, message, cx.backlog.oldest_arrival(cx.pace.real_now())));
         }
         None
     }
@@ -292,7 +293,11 @@ impl Rollback {
                 false => 2 * inquiry.accusers.len() <= inquiry.answered.len(),
             };
             if is_cleared {
-                return Some(inquiry.deferred);
+                let age = |(from, mut message, since): (Sender, Message, RealTime)| {
+                    message.age(env.cx.pace.real_now() - since);
+                    (from, message)
+                };
+                return Some(inquiry.deferred.into_iter().map(age).collect());
             }
             self.end_run(env);
             return None;
