@@ -287,6 +287,11 @@ fn members_that_got_a_write_in_a_repeated_seal_do_not_disown_it() -> Checked {
     ring.world.snare([1], is!(Owner(Volunteer(_))));
     let offer = ring.await_snared(1)?;
     ring.world.screen([1], is!(Owner(Volunteer(_))));
+    // An owner seals a newcomer in only just after a round of heartbeats.
+    ring.world.snare([7], is!(Election(Beat { order, .. }) if order.span.first == start));
+    let beat = ring.await_snared(7)?;
+    ring.world.deliver(beat);
+    ring.world.screen([1], is!(Owner(Volunteer(_))));
     begin_a_put_that_reaches_only(&mut ring, &key, 2)?;
     ring.world.deliver(offer);
     ring.run_for(30 * MS)?;

@@ -1,5 +1,6 @@
 //! Paths that are cut one way, or between some nodes only, while a quorum is still in reach.
 
+use ringkeep_core::{Failure, is_excused};
 use ringkeep_sim::{Checked, Cut, Latency, MS, Micros, Ring, SECOND, Settings, Stream};
 
 const ENTRY: usize = 0;
@@ -99,4 +100,57 @@ fn half_of_a_ring_serves_the_ranges_that_it_has_a_quorum_of_though_the_rest_cann
         assert!(longest < WAIT_MAX, "seed {seed}: {longest} µs");
     }
     Ok(())
+}
+
+fn random_half(ring: &mut Ring) -> Vec<usize> {
+    let mut machines = ring.running();
+    ring.world.rng.shuffle(&mut machines);
+    machines.split_off(machines.len() / 2)
+}
+
+/// Whether most seats of a key's newest roster have a vote, and are on one side of a cut with the entry node.
+fn has_quorum_in_reach(ring: &mut Ring, key: &str, entry: usize, side: &[usize]) -> bool {
+    let ranges = ring.running().into_iter().filter_map(|m| ring.range_at(m, key));
+    let seats = ranges.max_by_key(|range| range.epoch).unwrap().members;
+    let voters = seats.iter().filter(|seat| !is_excused(seat));
+    let voters = voters.flat_map(|seat| ring.world.select(|it| it.id() == seat.id()));
+    2 * voters.filter(|m| side.contains(m) == side.contains(&entry)).count() > seats.len()
+}
+
+/// The second cut brings newcomers in reach of owners that have just lost their quorums.
+#[test]
+fn a_one_way_cut_straight_after_a_partition_leaves_every_quorum_serving() -> Checked {
+    for seed in 0..16 {
+        let nodes = [10, 14][seed / 2 % 2];
+        let mut ring = ring_of(seed as u64, [Latency::Flat(200), Latency::Wan][seed / 8], nodes)?;
+        ring.fill(40)?;
+        ring.world.cuts = vec![Cut::Apart(random_half(&mut ring))];
+        ring.run_for(21 * SECOND)?;
+        let side = random_half(&mut ring);
+        ring.world.cuts = vec![[Cut::Mute, Cut::Deaf][seed % 2](side.clone())];
+        ring.run_for(15 * SECOND)?;
+        let mut tags = Vec::new();
+        for (entry, key) in (0..40).map(|n| (n % nodes, format!("k{n}"))) {
+            if has_quorum_in_reach(&mut ring, &key, entry, &side) {
+                tags.extend([ring.begin_get(entry, &key), ring.begin_write(entry, &key, true)]);
+            }
+        }
+        assert_eq!(ring.wait_for(&tags)?.into_iter().find_map(Result::err), None, "seed {seed}");
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+/// Three of seven are dropped during the partition. The next cut has four hosts on one side, but only two replicas.
+#[test]
+fn a_cut_through_the_middle_of_a_shrunken_roster_is_refused_until_it_ends() -> Checked {
+    let mut ring = ring_of(1, Latency::Flat(200), 7)?;
+    ring.fill(20)?;
+    ring.world.cuts = vec![Cut::Apart(vec![4, 5, 6])];
+    ring.run_for(21 * SECOND)?;
+    ring.world.cuts = vec![Cut::Mute(vec![2, 3, 4])];
+    ring.run_for(15 * SECOND)?;
+    assert_eq!(ring.range_at(0, "k0").unwrap().members.len(), 4);
+    assert_eq!([ring.get(0, "k0")?, ring.get(2, "k0")?], [const { Err(Failure::Unavailable) }; 2]);
+    ring.finish()
 }

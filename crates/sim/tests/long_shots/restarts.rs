@@ -201,7 +201,9 @@ fn a_member_that_gets_its_own_disk_back_counts_as_intact_in_a_recovery() -> Chec
     ring.world.replace_disk(2, Rows::new());
     ring.world.start(2);
     ring.world.offer_seed(2, 0);
+    ring.world.screen([2], is!(Member(Sweep(_))));
     ring.run_for(2 * SECOND)?;
+    ring.world.lift_snares();
     ring.world.replace_disk(2, own);
     ring.world.replace_disk(3, Rows::new());
     for m in [2, 3] {

@@ -21,6 +21,9 @@ const GRACE: Duration = secs(6);
 /// one other, if it was only cut off. Afterwards the others can restart without it.
 const VOTE_GRACE: Duration = secs(20);
 
+/// How long a round of heartbeats shows that a quorum is in reach, beyond the time that it takes.
+const QUORUM_WORD_LIFE: Duration = Duration::from_millis(200);
+
 /// How long a member that has shut down keeps its seat, if the range can spare it. A reboot then costs no copy.
 const SHUTDOWN_GRACE: Duration = secs(170);
 
@@ -200,7 +203,10 @@ impl Claim {
             true => situation.next_seats(wanted, &volunteers).or_else(|| is_outdated.then(same_seats)),
             false => Some(same_seats()),
         };
+        let is_newcomer = |seat: &Peer| self.roster.seat_of(seat.id()).is_none();
+        let can_wait = members.iter().all(|member| !member.is_broken);
         match next_seats {
+            Some(seats) if can_wait && seats.iter().any(is_newcomer) && !self.has_just_heard_quorum(env) => {}
             Some(seats) => self.seal_with(env, seats, anchor, serving),
             None => {
                 self.bearings.is_at_rest = is_whole
@@ -218,6 +224,16 @@ impl Claim {
         let replicas = usize::from(env.cx.config.replicas);
         (can_wait(replicas - 1, replicas) && away.clone().next().is_some())
             .then(|| around.successors.iter().chain(away).cloned().collect())
+    }
+
+    /// If not, it asks. Members that hear a seal and are not heard finish it by themselves, and may have no quorum in
+    /// the next roster, while the rest never learn of it. Such a cut may be just what has brought a newcomer in reach.
+    fn has_just_heard_quorum(&mut self, env: &Env) -> bool {
+        let is_recent = env.cx.now - self.beat.started < QUORUM_WORD_LIFE + 2 * self.timeout(env);
+        if !is_recent {
+            self.beat.hurry();
+        }
+        is_recent && self.beat.is_confirmed() || !kept("a-quorum-is-heard-before-a-swap")
     }
 
     /// A founder's first seal also founds the archive, so it waits until there are hosts enough.
