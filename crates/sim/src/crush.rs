@@ -47,8 +47,7 @@ impl Ring {
         self.clients.excused_until = self.world.now;
         self.crowd(USUAL, 5 * SECOND)
             .map_err(|v| Violation { kind: format!("after a crush, {}", v.kind), ..v })?;
-        // All the keys at once would be a second crush.
-        self.read_back_in_bursts(USUAL as usize)
+        self.read_back()
     }
 
     /// Requests whose answers are not kept. Half read the hottest key, and the rest read or delete absent ones.

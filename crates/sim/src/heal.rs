@@ -139,10 +139,6 @@ impl Ring {
 
     /// Stops the clients, reads and writes every key, and judges every history.
     pub fn read_back(&mut self) -> Checked {
-        self.read_back_in_bursts(usize::MAX)
-    }
-
-    pub(crate) fn read_back_in_bursts(&mut self, burst_max: usize) -> Checked {
         self.workload = None;
         let give_up = self.world.now + HEAL;
         while self.clients.open > 0 {
@@ -159,7 +155,7 @@ impl Ring {
             let cap = self.world.settings.tuning.entry_held_len_max;
             let burst =
                 if writes { cap / (self.clients.value_len_max + WRITE_OVERHEAD) + 1 } else { usize::MAX };
-            for keys in Vec::from_iter(0..self.clients.key_count()).chunks(burst.min(burst_max)) {
+            for keys in Vec::from_iter(0..self.clients.key_count()).chunks(burst) {
                 let tags: Vec<u64> =
                     keys.iter().map(|key| self.touch(*key, writes)).collect::<Checked<_>>()?;
                 for (tag, answer) in tags.iter().zip(self.wait_for(&tags)?) {
