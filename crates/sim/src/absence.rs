@@ -1,6 +1,6 @@
 //! What the promises' limits make of members that are away, by the simulator's own record of who was.
 
-use ringkeep_core::{Peer, Roster, Span, majority};
+use ringkeep_core::{Id, Peer, Roster, Span, majority};
 
 use crate::world::Ledger;
 use crate::{Fate, Line, Machine, Micros, Ring, SECOND, World};
@@ -91,6 +91,18 @@ impl Ring {
             (&[m], _) => absences.only = Some((m, world.now)),
             _ => absences.only = None,
         }
+    }
+
+    /// Whether a span's records were lost on their way to its newest roster, with a majority of the one before.
+    pub(crate) fn lost_first_state(&self, id: Id) -> bool {
+        let mut rosters = self.world.rosters_since(id, 0);
+        let (Some(newest), Some(last)) = (rosters.next(), rosters.next()) else { return false };
+        let present = self.world.machines.iter().filter(|machine| machine.fate == Fate::Present);
+        let is_kept = present.flat_map(|machine| machine.disk.holdings()).any(|(span, held)| {
+            let is_filled = held.roster.epoch == newest.epoch && !held.hollow;
+            span.contains(id) && (is_filled || held.is_sealed_into(newest.nonce))
+        });
+        !is_kept && self.lost_quorum(&last.seats) == Some(true)
     }
 
     /// If lost disks may have left a roster with no quorum, whether acknowledged writes may be gone too.

@@ -252,7 +252,7 @@ impl Ring {
                 continue;
             };
             for span in Span::of_arc(bounds[(place + bounds.len() - 1) % bounds.len()], end) {
-                if lossy {
+                if lossy || self.lost_first_state(end) {
                     self.clients.forfeit(span);
                 }
                 let entry = self.random_entry()?;
