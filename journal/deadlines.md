@@ -25,8 +25,21 @@ third. A clock that is ahead thus costs one round trip. `crates/sim/tests/deadli
 A wait inside a node comes off the time that is left too: for the uplink, for a long value's pieces, and for the owner's disk. The last was missed at first,
 so an owner whose wall clock was behind began a write 20 s late, once a stalled read had ended.
 
-One case is left: a write that is held up in the network itself, to an owner whose wall clock is behind by as much. An owner
-of `720acaf` ignores the deadline.
+## Waits that a wrong clock hid
+
+Three more waits kept a write's time whole. Each matters only if the owner's wall clock is behind.
+
+| wait | mend |
+| --- | --- |
+| For the uplink, inside a relay's envelope, at either hop; or in a paused relay's socket | The envelope is opened, and the wait comes off. Only writes are encoded again. |
+| At a restarted owner that is asking its peers about its disk, for up to 1 s | The wait comes off. |
+| In the network | The two estimates give the time of sending. A write that seems to have arrived more than a deadline before that is answered with the owner's clock. |
+
+The last was first tried with a margin of 1 s. An entry node that was deaf, with a clock 3 s ahead, then could not write at all, and every such pair of nodes
+paid a round trip. With a whole deadline, clocks that agree to 10 s cost nothing either way.
+
+One case is left: the network holds a write up for about as long as the owner's clock is behind, so that the two errors cancel. No single message can
+show that. A reading of the owner's clock before every write would, at a round trip each.
 
 ## A suspend
 

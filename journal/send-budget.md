@@ -86,4 +86,6 @@ It waits now like all else, and that time is lowered as it leaves.
 
 Seed 8400682652 stayed slow after its crush had ended. A member that had promised a newer ballot refused each write by naming that one key, so the owner gave up its claim a key at a time.
 The claim ended in about 20 pieces, each with heartbeats of its own, and those alone filled a slow line. A refusal now names all that the member's slot shares with the claim.
-The seed runs as before up to the crush, and then recovers. No story covers this yet.
+The seed runs as before up to the crush, and then recovers. `one_refused_write_ends_a_whole_claim` is its story.
+
+For a while a crushed ring was read back four keys at a time, on the guess that fifty at once were a second overload. With all at once, none of over 2,200 crushed seeds failed.

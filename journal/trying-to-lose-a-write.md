@@ -42,9 +42,8 @@ The late write first seemed safe. The story sent six writes, and the later ones 
 
 ## What is left
 
-- A write's wait for the uplink is not counted if it goes by relay, nor the second for which a restarted node holds messages back. Like a delay in the network,
-  that matters only to an owner whose wall clock is behind.
 - A machine that is frozen while its node is also stopped looks like a stop. Only the wall clock or peers then give a restore away.
 - Under load, the send budget can part a pulse from the request that it was to precede. That widens the stated limit on a node that is put back with both clocks.
-- If an old disk is found out beside an excused seat, the range waits for an operator though the excused member is back with its own disk. At least 8 of the 150 timings ended so.
+- If a disk is emptied or found to be old beside an excused seat, the range waits for an operator though the excused member is back with its own disk. At least 8 of the 150 timings
+  ended so. [The rules that would end the wait](limits-that-stay.md) are unsafe, or need more than a roster holds.
 - Two disks that go back within ten minutes of each other count as old at one time.
