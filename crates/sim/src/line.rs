@@ -1,5 +1,6 @@
 //! A home line that has gone bad, and not dead.
 
+use crate::uplink::{DATAGRAM_OVERHEAD, Lane, Shape};
 use crate::{MS, Micros, SECOND};
 
 /// What a throttled line holds. It drops the rest.
@@ -15,6 +16,8 @@ pub enum Line {
     Lossy(f32),
     /// It carries so many bytes a second, each way.
     Throttled(u64),
+    /// Of what the machine sends, this share is lost, and the rest waits this long.
+    Faint(f32, Micros),
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -29,13 +32,21 @@ impl Line {
         self,
         (way, free_at): (Way, &mut [Micros; 2]),
         at: Micros,
-        len: impl FnOnce() -> usize,
+        len: impl Fn() -> usize,
         rng: &mut fastrand::Rng,
     ) -> Option<Micros> {
+        // A packet is lost with any of its datagrams, but a flow makes good most of its losses.
+        let datagrams = || {
+            Some(Shape::of(len() - DATAGRAM_OVERHEAD, false))
+                .filter(|it| it.lane == Lane::Datagram)
+                .map_or(1, |it| it.datagrams)
+        };
+        let mut survives = |share: f32| rng.f32() < (1.0 - share).powi(datagrams() as i32);
         match self {
             Line::Bloated(wait) if way == Way::Out => Some(at + wait),
-            Line::Good | Line::Bloated(_) => Some(at),
-            Line::Lossy(share) => (rng.f32() >= share).then_some(at),
+            Line::Faint(share, wait) if way == Way::Out => survives(share).then_some(at + wait),
+            Line::Good | Line::Bloated(_) | Line::Faint(..) => Some(at),
+            Line::Lossy(share) => survives(share).then_some(at),
             Line::Throttled(rate) => {
                 let free_at = &mut free_at[way as usize];
                 (*free_at <= at + BUFFER).then(|| {

@@ -113,6 +113,7 @@ impl Node {
             | Message::Election(_)
             | Message::Owner(_)
             | Message::Transfer(_)
+            | Message::Sounding(_)
             | Message::Pulse(_) => self.replica.handle_message(&mut self.cx, &mut self.ring, from, message),
             Message::Parcel(message) => {
                 for (sender, letter) in parcels::handle(&mut self.cx, from, message) {

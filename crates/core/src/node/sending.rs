@@ -7,7 +7,7 @@ use crate::context::budget::NEIGHBOURS;
 use crate::context::uplink::Uplink;
 use crate::replica::leave::Departure;
 use crate::serve::Line;
-use crate::types::{Contact, Peer, Stop};
+use crate::types::{Contact, Fitness, Peer, Stop};
 use crate::wire::ring::{Echo, OverlayMessage};
 use crate::wire::{Message, Packet, Transmit};
 
@@ -62,7 +62,12 @@ impl Node {
         let rank = |peer: &Peer| {
             let timeout = links.timeout_for(peer);
             let has_detour = links.detour(peer.id(), self.cx.now).is_some();
-            (has_detour || self.cx.budget.is_ignored_by(peer.id(), timeout), timeout)
+            (
+                has_detour
+                    || peer.fitness() != Fitness::Good
+                    || self.cx.budget.is_ignored_by(peer.id(), timeout),
+                timeout,
+            )
         };
         neighbours.sort_by_cached_key(rank);
         self.pings = self.pings.wrapping_add(1);

@@ -17,7 +17,7 @@ pub use self::interim::interim;
 use self::set::Set;
 use self::zones::Zones;
 pub use self::zones::{ONE_PLACE_MS, REGION_MS, provider_network};
-use crate::types::{Features, Fitness, Peer, Position};
+use crate::types::{Ballot, Features, Fitness, Peer, Position, Roster};
 
 /// A range's replicas come from so many hosts at most, clockwise from its end.
 pub const HOSTS_MAX: usize = 16;
@@ -67,6 +67,12 @@ pub fn orderer(holders: &[Peer]) -> Option<&Peer> {
     holders
         .first()
         .map(|first| if first.fitness() == Fitness::Good { first } else { stand_in().unwrap_or(first) })
+}
+
+/// The member that a roster's owner is to make way for, if the `latest` records show it slow.
+pub(crate) fn stand_in(roster: &Roster, ballot: Ballot, latest: impl Fn(&Peer) -> Peer) -> Option<Peer> {
+    let is_slow = latest(roster.owner(ballot).0).fitness() != Fitness::Good;
+    roster.seats.iter().filter(|_| is_slow).map(latest).find(can_stand_in)
 }
 
 /// An owner of release 0.2.0 would hand the range straight back.

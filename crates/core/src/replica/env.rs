@@ -8,6 +8,7 @@ use crate::replica::line::LineJudge;
 use crate::replica::marks::Marks;
 use crate::replica::transfer::pacer::Pacer;
 use crate::ring::Overlay;
+use crate::rules::Holding;
 use crate::types::{Contact, Id, Mode, Peer, Span, kept};
 use crate::wire::{Message, Route};
 
@@ -100,6 +101,16 @@ impl Env<'_> {
             self.withheld.push((barrier, *to, message.into()));
         } else {
             self.cx.modes.note(Mode::WithheldFull);
+        }
+    }
+
+    /// An entry node has waited long for a key's owner, and may have meant this node, even if it has been replaced.
+    pub fn note_complaint(&mut self, id: Id) {
+        let is_meant = |held: &Holding| {
+            held.roster.anchor == self.cx.me.id() || self.cx.is_me(held.roster.owner(held.promised).0)
+        };
+        if self.disk.slots.holding(id).is_some_and(|(_, held)| is_meant(held)) {
+            self.line.note_setback(self.cx);
         }
     }
 

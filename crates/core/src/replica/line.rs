@@ -1,190 +1,284 @@
 //! Whether this node's line is so much worse than its fellows' that it should be spared work.
 //!
-//! A heartbeat that is lost or answered late is a *lag*, and counts against both ends. Each node tells its fellows, in
-//! beats and their answers, how often it lags. One that does so far more often than they do publishes that verdict, so
-//! that entry nodes know too.
+//! At a sign of trouble, the node tries its line with the likeness of a write: it sends ballast to its successors, and
+//! half must return it in time. If it keeps failing that *trial* while most of them pass theirs, it publishes the
+//! verdict, so that entry nodes know too. Trials need no load, so a line can't seem well only because it is spared.
 
-use std::cmp::Reverse;
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
 
 use crate::context::Context;
-use crate::replica::disk::Slots;
+use crate::placement;
 use crate::ring::Overlay;
-use crate::types::{Fitness, Id, Mode, Notice, Peer, Span, Time, ms, secs};
-use crate::wire::Lag;
+use crate::types::{Features, Fitness, Id, Mode, Notice, Peer, Sender, Time, ms, secs};
+use crate::wire::Sounding;
 
-/// Two or three rounds of beats, and many more while they lag.
-const WINDOW: Duration = secs(10);
-const LAGS_MAX: usize = 1024;
-/// A node must lag so many times as often as its fellows, and so many times more, that chance condemns nobody.
-const RATIO_MIN: u32 = 3;
-const EXCESS_MIN: u32 = 10;
-/// Any line loses a packet now and then, so a late answer counts for more.
-const LATE_WEIGHT: u32 = 4;
-/// With more fellows than this, the worst are left out of a verdict too.
-const FEW_FELLOWS: u32 = 3;
-/// The lags of a pause or a cut all come at once, when it ends. And the fellows' figures take a while to arrive.
-const SPREAD_MIN: Duration = secs(3);
-/// Figures are in this many parts of a lag.
-const PARTS: u32 = 16;
-/// Bytes a second, and half of the slowest line that is expected to do an owner's work.
-const CHOKED_RATE: u64 = 64_000;
-const CHOKE_GAP: Duration = ms(500);
-/// A whole round of beats.
-const PROBATION_WHEN_IDLE: Duration = secs(6);
+const FELLOWS: usize = 6;
+/// Three datagrams. A line of 128 kbit/s can't carry enough of them in time, either way, and one of 1 Mbit/s does.
+static BALLAST: [u8; 3300] = [0; 3300];
+/// No distance explains a longer wait for a quorum.
+pub(crate) const QUORUM_TIME_MAX: Duration = ms(500);
+/// Bytes a second. An uplink that is full at a higher rate has too much work, and is not slow.
+const CHOKED_RATE: u64 = 250_000;
+/// What half of a trial's ballast and one echo take at that rate.
+const SWIFT_WAIT_MAX: Duration = ms(4 * 3300 * 1000 / CHOKED_RATE);
+/// A failed trial earns up to so many demerits, by how few echoes came. Twice as many in a row make a verdict, and as
+/// many passes undo it.
+const STREAK: i32 = 3;
+/// Between the trials of a streak, and between questions.
+const GAP: Duration = ms(250);
+/// After a pass or two, which a lossy line has by luck.
+const SHORT_REST: Duration = secs(1);
+/// After a failure that led nowhere. Also how long a trial speaks for a line, and fellows have to answer.
+const REST: Duration = secs(5);
+/// With fewer between two trials, the node is idle.
+const BUSY_WRITES: u32 = 3;
 const PROBATION_MIN: Duration = secs(300);
 const PROBATION_MAX: Duration = secs(3600);
 
-struct Sample {
-    fellow: Id,
-    /// That of the round.
-    tag: u64,
-    at: Time,
-    weight: u32,
-}
-
-/// The lags with one fellow.
-struct Edge {
-    weight: u32,
-    newest: Time,
-    is_lasting: bool,
-}
-
-#[derive(PartialEq)]
-enum Standing {
-    Good,
-    /// Enough to keep a verdict while writes come, and not to reach one.
-    Doubtful,
-    Bad,
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Idle,
+    Due(Time),
+    Trial {
+        tag: u64,
+        began: Time,
+        awaited: Vec<Peer>,
+        /// What each echo so far has taken beyond the usual round trip.
+        waits: Vec<Duration>,
+    },
+    /// A first trial has failed, and the fellows are asked about theirs.
+    Inquiry {
+        ask_at: Time,
+        give_up_at: Time,
+        well: FxHashMap<Id, Duration>,
+    },
 }
 
 #[derive(Default)]
 pub(crate) struct LineJudge {
-    /// Newest first.
-    lags: VecDeque<Sample>,
-    /// This node's lags for each fellow, if any. The worst quarter are left out, as they may be the ones at fault.
-    pub figure: Option<u16>,
-    fellows_figures: FxHashMap<Id, (u16, Time)>,
-    changed_at: Option<Time>,
-    troubled_at: Time,
-    written_at: Time,
-    choked_at: Time,
-    /// A line may be well only because it is spared. So while writes come it waits, and twice as long after a relapse.
+    stage: Stage,
+    /// The trials passed in a row, or if negative, the demerits.
+    streak: i32,
+    /// When the last trial ended, and how long it took.
+    last: (Time, Duration),
+    is_swift: bool,
+    /// No sign of trouble starts a trial before this.
+    rest_until: Time,
+    /// Twice what the well fellows took, since nobody is slow whose fellows are nearly so.
+    allowance: Duration,
+    set_back_at: Option<Time>,
+    choked_at: Option<Time>,
+    /// Those stored since the last long rest began.
+    writes: u32,
+    /// When the line was found slow, or has since passed a streak.
+    bad_since: Time,
+    /// A line that fails only under load, or now and then, waits so long while writes come. Each relapse doubles it.
     probation: Duration,
+    probation_until: Time,
+    returned_at: Option<Time>,
+}
+
+fn fellows(cx: &Context, ring: &Overlay) -> Vec<Peer> {
+    let is_able = |peer: &Peer| peer.supports(Features::SPARES_SLOW_LINES) && !peer.shares_host(&cx.me);
+    placement::distinct_hosts(&ring.successors(), FELLOWS, is_able)
 }
 
 impl LineJudge {
-    pub fn note_write(&mut self, now: Time) {
-        self.written_at = now;
+    pub fn note_write(&mut self) {
+        self.writes = self.writes.saturating_add(1);
     }
 
-    pub fn note_lag(&mut self, cx: &Context, fellow: Id, tag: u64, lag: Lag) {
-        // A round's repeats have the next tag.
-        let is_new = self.lags.iter().all(|lag| lag.fellow != fellow || lag.tag.abs_diff(tag) > 1);
-        if is_new && fellow != cx.me.id() {
-            self.lags.truncate(LAGS_MAX - 1);
-            let weight = if lag == Lag::Late { LATE_WEIGHT } else { 1 };
-            self.lags.push_front(Sample { fellow, tag, at: cx.now, weight });
+    /// Some work of this node's is late. A machine that is short of processor time is late for that.
+    pub fn suspect(&mut self, cx: &mut Context) {
+        let may_try = cx.now >= self.rest_until && cx.config.replicas > 1 && !cx.pace.is_slowed();
+        if matches!(self.stage, Stage::Idle) && may_try {
+            self.stage = Stage::Due(cx.wake_after(Duration::ZERO));
         }
     }
 
-    /// The uplink has no room for a write. Heartbeats go ahead of writes, and may show nothing of that.
-    pub fn note_refusal(&mut self, cx: &mut Context, members: &[Peer]) {
-        if cx.budget.rate() < CHOKED_RATE && cx.now - self.choked_at >= CHOKE_GAP {
-            self.choked_at = cx.now;
-            let [tag, _for_repeats] = [(); 2].map(|()| cx.next_serial());
-            members.iter().for_each(|member| self.note_lag(cx, member.id(), tag, Lag::Late));
+    /// A write has had to be sent again, to this node or by it. Once may be a lost packet.
+    pub fn note_setback(&mut self, cx: &mut Context) {
+        match self.set_back_at.map(|at| cx.now - at).filter(|age| *age < REST) {
+            Some(age) if age >= GAP => self.suspect(cx),
+            Some(_) => {}
+            None => self.set_back_at = Some(cx.now),
         }
     }
 
-    pub fn note_figure(&mut self, cx: &Context, fellow: Id, figure: Option<u16>) {
-        if let Some(figure) = figure.filter(|_| fellow != cx.me.id()) {
-            self.fellows_figures.insert(fellow, (figure, cx.now));
+    /// The uplink has no room for a write. Ballast goes ahead of writes, and would show nothing of that.
+    pub fn note_refusal(&mut self, cx: &mut Context) {
+        if cx.budget.rate() < CHOKED_RATE {
+            self.choked_at = Some(cx.now);
+            if self.streak > 0 {
+                self.rest_until = cx.now;
+            }
+            self.suspect(cx);
         }
     }
 
-    /// Works out this node's figure, and how it stands against its fellows'.
-    fn weigh(&mut self, fellows: u32) -> Standing {
-        let mut edges: FxHashMap<Id, Edge> = FxHashMap::default();
-        for lag in &self.lags {
-            let edge =
-                edges.entry(lag.fellow).or_insert(Edge { weight: 0, newest: lag.at, is_lasting: false });
-            (edge.weight, edge.is_lasting) = (edge.weight + lag.weight, edge.newest - lag.at >= SPREAD_MIN);
-        }
-        let mut edges: Vec<Edge> = edges.into_values().collect();
-        edges.sort_by_key(|edge| Reverse((edge.weight, edge.is_lasting)));
-        let worst = fellows.div_ceil(4) as usize;
-        let sum = |skipped| edges.iter().skip(skipped).map(|edge| edge.weight).sum::<u32>();
-        self.figure = Some((PARTS * sum(worst) / fellows.max(1)) as u16).filter(|figure| *figure > 0);
+    fn was_choked_within(&self, now: Time, age: Duration) -> bool {
+        self.choked_at.is_some_and(|at| now - at < age)
+    }
 
-        let figures = || self.fellows_figures.values().map(|(figure, _)| u32::from(*figure));
-        let (usual, troubled) =
-            (figures().sum::<u32>() / PARTS, figures().filter(|it| 2 * it >= PARTS).count());
-        let excused = if fellows > FEW_FELLOWS { worst } else { 0 };
-        let is_lasting = edges.iter().filter(|edge| edge.is_lasting).count() > excused.min(1);
-        let excess_min = EXCESS_MIN.min(LATE_WEIGHT + 2 * fellows);
-        if is_lasting
-            && sum(excused) >= RATIO_MIN * usual + excess_min
-            && 4 * troubled <= edges.len().max(fellows as usize)
-        {
-            Standing::Bad
-        } else if sum(0) > usual + fellows.max(LATE_WEIGHT) {
-            Standing::Doubtful
-        } else {
-            Standing::Good
+    /// Whether this node should take no range that another can keep.
+    pub fn is_in_doubt(&self, cx: &Context) -> bool {
+        cx.me.fitness() != Fitness::Good || self.streak < 0 || self.was_choked_within(cx.now, REST)
+    }
+
+    pub fn handle(&mut self, cx: &mut Context, ring: &mut Overlay, from: &Sender, message: Sounding) {
+        let is_choked = self.was_choked_within(cx.now, REST);
+        match (message, &mut self.stage) {
+            (Sounding::Call { tag, ballast }, _) => {
+                cx.send_direct(&from.contact, Sounding::Echo { tag, ballast })
+            }
+            (Sounding::Echo { tag: echoed, .. }, Stage::Trial { tag, began, awaited, waits })
+                if echoed == *tag =>
+            {
+                let usual =
+                    awaited.extract_if(.., |it| it.id() == from.id()).map(|it| cx.links.round_trip(&it));
+                waits.extend(
+                    usual.map(|usual| (cx.now - *began).saturating_sub(usual.unwrap_or(Duration::MAX))),
+                );
+            }
+            (Sounding::AreYouWell, _) if cx.me.fitness() == Fitness::Good => {
+                let (ended, took) = self.last;
+                if self.streak > 0 && cx.now - ended < REST {
+                    cx.send(
+                        &from.contact,
+                        Sounding::Well { took_ms: took.as_millis() as u16, is_swift: self.is_swift },
+                    );
+                } else {
+                    self.suspect(cx);
+                }
+            }
+            (Sounding::Well { took_ms, is_swift }, Stage::Inquiry { well, give_up_at, .. })
+                if is_swift || !is_choked =>
+            {
+                // On a line that is full, few answers get through.
+                well.insert(from.id(), ms(took_ms.into()));
+                *give_up_at = cx.now + REST;
+            }
+            _ => {}
+        }
+        self.advance(cx, ring);
+    }
+
+    pub fn advance(&mut self, cx: &mut Context, ring: &mut Overlay) {
+        let is_choked = self.was_choked_within(cx.now, GAP);
+        match &mut self.stage {
+            Stage::Due(at) if cx.is_due(*at) => self.begin_trial(cx, ring, is_choked),
+            Stage::Idle | Stage::Due(_) => {}
+            Stage::Trial { began, awaited, waits, .. } => {
+                let is_late = cx.is_due(*began + QUORUM_TIME_MAX.max(self.allowance));
+                // To come back it takes more than half, so that a line at the limit does not flap.
+                let margin = usize::from(cx.me.fitness() != Fitness::Good);
+                if is_choked || is_late || waits.len() >= awaited.len() + margin {
+                    self.is_swift = waits.iter().sum::<Duration>() < SWIFT_WAIT_MAX * waits.len() as u32;
+                    self.last = (cx.now, cx.now - *began);
+                    let needed = (waits.len() + awaited.len()).div_ceil(2);
+                    let missed = (STREAK as usize * needed.saturating_sub(waits.len())).div_ceil(needed);
+                    let demerits =
+                        if is_choked { STREAK - 1 } else { i32::from(is_late) * missed.max(1) as i32 };
+                    self.judge(cx, ring, demerits);
+                }
+            }
+            Stage::Inquiry { ask_at, give_up_at, well } => {
+                let fellows = fellows(cx, ring);
+                let mut times: Vec<Duration> =
+                    fellows.iter().filter_map(|it| well.get(&it.id())).copied().collect();
+                times.sort_unstable();
+                if let Some(took) = times.get(fellows.len() / 2) {
+                    // The trouble may have been a cut, which these answers show to be over.
+                    (self.allowance, self.stage) = (2 * *took, Stage::Due(cx.wake_after(Duration::ZERO)));
+                } else if cx.now >= *give_up_at {
+                    (self.stage, self.streak, self.rest_until) = (Stage::Idle, 0, cx.now + REST);
+                } else if cx.is_due(*ask_at) {
+                    *ask_at = cx.wake_after(GAP);
+                    for fellow in fellows.iter().filter(|it| !well.contains_key(&it.id())) {
+                        cx.send(&fellow.contact, Sounding::AreYouWell);
+                    }
+                }
+            }
         }
     }
 
-    pub fn review(&mut self, cx: &mut Context, ring: &mut Overlay, slots: &Slots) {
-        let (now, line) = (cx.now, cx.me.fitness());
-        self.lags.retain(|lag| now - lag.at < WINDOW);
-        self.fellows_figures.retain(|_, (_, at)| now - *at < WINDOW);
-        if self.lags.is_empty() && line == Fitness::Good {
-            self.figure = None;
+    fn begin_trial(&mut self, cx: &mut Context, ring: &mut Overlay, is_choked: bool) {
+        let (tag, awaited) = (cx.next_serial(), fellows(cx, ring));
+        if awaited.is_empty() {
+            // A line may be so bad that all seem dead.
+            let is_good = cx.me.fitness() == Fitness::Good;
+            self.stage = if is_good { Stage::Idle } else { Stage::Due(cx.wake_after(REST)) };
+            self.streak = 0;
             return;
         }
-        let fellows = count_fellows(cx, slots);
-        let standing = self.weigh(fellows);
-        let is_busy = now - self.written_at < WINDOW || fellows == 0;
-        let is_troubled = standing == Standing::Bad || standing == Standing::Doubtful && is_busy;
-        if let Some(newest) = self.lags.front().filter(|_| is_troubled) {
-            self.troubled_at = newest.at;
+        for fellow in awaited.iter().filter(|_| !is_choked) {
+            cx.send_direct(&fellow.contact, Sounding::Call { tag, ballast: Bytes::from_static(&BALLAST) });
         }
-        let is_bad = standing == Standing::Bad && now - self.troubled_at < SPREAD_MIN;
-        let is_on_probation =
-            now - self.troubled_at < if is_busy { self.probation } else { PROBATION_WHEN_IDLE };
-        let lasted = self.changed_at.map_or(Duration::MAX, |at| now - at);
-        let next = match line {
-            // A machine that is short of processor time lags for that, and the ring needs no more news from it.
-            Fitness::Good if is_bad && !cx.pace.is_slowed() => {
-                let doubled = if lasted < self.probation { 2 * self.probation } else { Duration::ZERO };
-                self.probation = doubled.clamp(PROBATION_MIN, PROBATION_MAX);
+        self.stage = Stage::Trial { tag, began: cx.now, awaited, waits: Vec::new() };
+        self.advance(cx, ring);
+    }
+
+    fn judge(&mut self, cx: &mut Context, ring: &mut Overlay, demerits: i32) {
+        let (now, before, is_first) = (cx.now, cx.me.fitness(), self.streak >= 0);
+        self.streak = if demerits == 0 { self.streak.max(0) + 1 } else { self.streak.min(0) - demerits };
+        let verdict = self.verdict(cx);
+        self.stage = match (verdict, self.streak) {
+            (Fitness::Good, passes @ 0..) => {
+                let rest = if passes < STREAK { SHORT_REST } else { REST };
+                (self.rest_until, self.allowance) = (now + rest, Duration::ZERO);
+                Stage::Idle
+            }
+            (Fitness::Good, _) if is_first => Stage::Inquiry {
+                ask_at: cx.wake_after(Duration::ZERO),
+                give_up_at: now + REST,
+                well: FxHashMap::default(),
+            },
+            (Fitness::Good, _) => Stage::Due(cx.wake_after(GAP.saturating_sub(self.last.1))),
+            (_, passes) => {
+                Stage::Due(cx.wake_after(if (1..2 * STREAK).contains(&passes) { GAP } else { REST }))
+            }
+        };
+        if verdict != before {
+            cx.notify(Notice::Fitness(verdict));
+            ring.publish_fitness(cx, verdict);
+        }
+    }
+
+    fn verdict(&mut self, cx: &mut Context) -> Fitness {
+        let now = cx.now;
+        if self.streak >= STREAK {
+            self.bad_since = now;
+        }
+        let is_on_probation = now < self.probation_until && self.writes >= BUSY_WRITES;
+        if !(1..2 * STREAK).contains(&self.streak) {
+            self.writes = 0;
+        }
+        match cx.me.fitness() {
+            Fitness::Good if self.streak <= -2 * STREAK => {
+                let is_relapse = self.returned_at.is_some_and(|at| now - at < self.probation);
+                self.probation =
+                    (2 * self.probation * u32::from(is_relapse)).clamp(PROBATION_MIN, PROBATION_MAX);
+                let may_seem_well = is_relapse || self.was_choked_within(now, REST);
+                (self.bad_since, self.probation_until) =
+                    (now, now + self.probation * u32::from(may_seem_well));
                 cx.modes.note(Mode::SlowLine);
                 Fitness::Slow
             }
-            Fitness::Slow if is_bad && lasted >= cx.config.tuning.unfit_after => {
+            Fitness::Good => Fitness::Good,
+            _ if self.streak >= 2 * STREAK && is_on_probation => Fitness::Slow,
+            _ if self.streak >= 2 * STREAK => {
+                self.returned_at = Some(now);
+                Fitness::Good
+            }
+            Fitness::Slow if self.streak < 0 && now - self.bad_since >= cx.config.tuning.unfit_after => {
                 cx.modes.note(Mode::UnfitLine);
                 Fitness::Unfit
             }
-            Fitness::Slow | Fitness::Unfit if !is_on_probation => Fitness::Good,
-            _ => return,
-        };
-        self.changed_at = Some(now);
-        cx.notify(Notice::Fitness(next));
-        ring.publish_fitness(cx, next);
+            unchanged => unchanged,
+        }
     }
-}
-
-/// The nodes that this one trades beats with.
-fn count_fellows(cx: &Context, slots: &Slots) -> u32 {
-    let mut fellows = FxHashSet::default();
-    for (_, held) in slots.held(Span::ALL).filter(|(_, held)| held.superseded.is_none()) {
-        let owner = held.roster.owner(held.promised).0;
-        let ends = if cx.is_me(owner) { &held.roster.seats[..] } else { std::slice::from_ref(owner) };
-        fellows.extend(ends.iter().filter(|end| !cx.is_me(end)).map(|end| end.id()));
-    }
-    fellows.len() as u32
 }

@@ -123,7 +123,7 @@ pub(crate) fn store_cell(
     let old = env.disk.cell(id)?;
     if holding.takes(order.stamp(), old.stamp) {
         env.disk.put_cell(id, old.record.as_ref(), Cell { stamp: order.stamp(), record });
-        env.line.note_write(env.cx.now);
+        env.line.note_write();
     }
     let is_overtaken = order.stamp() < old.stamp.max(holding.floor);
     (!is_overtaken || kept("an-overtaken-write-is-acknowledged")).then_some((vote, holding.roster.size()))

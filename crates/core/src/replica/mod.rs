@@ -74,6 +74,7 @@ impl Replica {
             Message::Member(ToMember::Read(read)) => {
                 if read.owner_silent {
                     self.election.share_doubt(env, Span::point(read.id));
+                    env.note_complaint(read.id);
                 }
                 self.reads.read(env, &from.contact, read);
                 self.owner.note_read(env, read.id);
@@ -94,6 +95,7 @@ impl Replica {
                 member::handle(env, &from.contact, message);
             }
             Message::Election(message) => self.election.handle(env, &mut self.owner, from, message),
+            Message::Sounding(message) => env.line.handle(env.cx, env.ring, from, message),
             Message::Transfer(message) => self.transfer.handle(env, from, message),
             Message::Owner(message) => self.owner.handle(env, from, message),
             _ => {}
@@ -133,7 +135,7 @@ impl Replica {
             return;
         }
         self.rollback.follow_rosters(env);
-        env.line.review(env.cx, env.ring, &env.disk.slots);
+        env.line.advance(env.cx, env.ring);
         self.owner.handle_timer(env);
         self.election.handle_timer(env);
         self.transfer.handle_timer(env);

@@ -17,7 +17,7 @@ use super::signal::TICK;
 use super::table::Table;
 use super::view::View;
 use crate::context::Context;
-use crate::types::{Contact, Features, Id, Mode, Peer, Sender, Span, Time, codec, ms, shard_of};
+use crate::types::{Contact, Features, Fitness, Id, Mode, Peer, Sender, Span, Time, codec, ms, shard_of};
 use crate::wire::ring::{Brief, News, OverlayMessage, Spread};
 
 const FANOUT: usize = 16;
@@ -136,7 +136,8 @@ fn is_verdict(news: &News) -> bool {
 
 fn may_gather(cx: &Context, view: &View) -> bool {
     let is_head = |attempt| head(view, cx.me.id(), attempt).is_none_or(|head| cx.is_me(head));
-    !view.is_ring_large(cx) || (0..ATTEMPTS).any(is_head)
+    // A slow line would lose much of a fan-out, and all wait for the news that it is slow.
+    if view.is_ring_large(cx) { (0..ATTEMPTS).any(is_head) } else { cx.me.fitness() == Fitness::Good }
 }
 
 fn knows(view: &View, span: Span) -> bool {

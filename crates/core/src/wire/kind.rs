@@ -33,7 +33,10 @@ impl Kind {
 impl Message {
     pub fn kind(&self) -> Kind {
         match self {
-            Message::Pulse(_) | Message::DirectPathWorks | Message::DirectPathFails => Kind::Heartbeat,
+            Message::Pulse(_)
+            | Message::Sounding(_)
+            | Message::DirectPathWorks
+            | Message::DirectPathFails => Kind::Heartbeat,
             Message::Overlay(
                 Overlay::Ping(..)
                 | Overlay::Pong(..)
@@ -56,7 +59,7 @@ impl Message {
             | Message::Entry(ToEntry::Outcome { .. } | ToEntry::Receipt { .. })
             | Message::Parcel(_) => Kind::Write,
             Message::Member(ToMember::Read(_))
-            | Message::Owner(ToOwner::Submit(_) | ToOwner::GetMany { .. })
+            | Message::Owner(ToOwner::Submit(_) | ToOwner::Withdraw(_) | ToOwner::GetMany { .. })
             | Message::Entry(ToEntry::Ask { .. }) => Kind::Request,
             Message::Entry(_) => Kind::Reply,
             Message::Transfer(ToTransfer::Fill(_))

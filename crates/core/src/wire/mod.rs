@@ -5,6 +5,7 @@ mod parcel;
 mod pulse;
 mod replica;
 pub mod ring;
+mod sounding;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -17,6 +18,7 @@ pub use self::kind::*;
 pub use self::parcel::*;
 pub use self::pulse::*;
 pub use self::replica::*;
+pub use self::sounding::*;
 pub use self::transfer::*;
 use crate::types::{Contact, Lineage, Mark, Sender, Writer, codec};
 use crate::wire::ring::OverlayMessage;
@@ -63,6 +65,8 @@ pub enum Message {
     Pulse(#[n(0)] Pulse),
     #[n(11)]
     Parcel(#[n(0)] ToParcels),
+    #[n(20)]
+    Sounding(#[n(0)] Sounding),
 }
 
 /// Anything but a write keeps its bytes, which may have fields that this release does not know.
@@ -124,6 +128,7 @@ message_from!(
     Election(ToElection),
     Owner(ToOwner),
     Entry(ToEntry),
+    Sounding(Sounding),
     Transfer(ToTransfer)
 );
 

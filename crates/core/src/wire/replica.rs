@@ -39,10 +39,6 @@ pub enum ToElection {
         #[n(3)] mark: Option<Mark>,
         /// The owner has long heard no quorum, so this is no sign that it works.
         #[cbor(n(4), default, skip_if = "crate::types::codec::is_false")] is_adrift: bool,
-        /// What went wrong in the last round between these two.
-        #[n(5)] lag: Option<Lag>,
-        /// How often the sender has lately lagged with each of its fellows.
-        #[n(6)] lags: Option<u16>,
     },
     /// Asks whether anyone owns a span. An owner answers with a beat. Only a `canvass` spreads the doubt.
     #[n(1)] Probe { #[n(0)] order: Order, #[n(1)] roster: Roster, #[n(2)] canvass: bool },
@@ -68,6 +64,8 @@ pub enum ToOwner {
     #[n(4)] Volunteer(#[n(0)] Peer),
     /// Gets of keys in one range, which share a check with a quorum.
     #[n(12)] GetMany { #[n(0)] batch: u64, #[n(1)] ids: Vec<Id> },
+    /// Asks for a write to be refused, if its long value is still on the way. The command only names the key.
+    #[n(20)] Withdraw(#[n(0)] Submit),
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -106,16 +104,6 @@ pub enum Told {
     #[n(1)] Value(#[n(0)] Option<Record>),
     /// The asker holds that version, or was sent it in [`ToEntry::Taken`].
     #[n(2)] Version(#[n(0)] Version),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
-#[cbor(index_only)]
-#[rustfmt::skip]
-pub enum Lag {
-    /// A beat or its answer was lost, and a repeat got through.
-    #[n(0)] Lost,
-    /// The answer was late or never came.
-    #[n(1)] Late,
 }
 
 /// What an owner's request is about, under which ballot, and how replies name it.
@@ -353,7 +341,7 @@ pub enum Contents {
 #[rustfmt::skip]
 pub enum Reply {
     /// To a beat. `peer` is there if the owner's record of the member is out of date.
-    #[n(0)] Alive { #[n(0)] vote: Vote, #[n(1)] peer: Option<Peer>, #[n(2)] lags: Option<u16> },
+    #[n(0)] Alive { #[n(0)] vote: Vote, #[n(1)] peer: Option<Peer> },
     #[n(1)] Promised {
         #[n(0)] vote: Vote,
         #[n(1)] seal_states: Vec<(Span, SealState)>,

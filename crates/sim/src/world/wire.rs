@@ -109,6 +109,11 @@ impl World {
         self.machines[m].line = line;
     }
 
+    pub fn set_uplink(&mut self, m: usize, mbit_s: f64) {
+        trace!(self, "{:?} UPLINK {mbit_s} Mbit/s", self.machines[m].id());
+        self.machines[m].uplink.get_or_insert_default().mbit_s = mbit_s;
+    }
+
     fn pass_line(&mut self, m: usize, way: Way, at: Micros, flight: &Flight) -> Option<Micros> {
         let Machine { line, line_free_at, .. } = &mut self.machines[m];
         let len = || flight.packet.encoded_len() + DATAGRAM_OVERHEAD;

@@ -18,7 +18,7 @@ use crate::rules::{Electorate, Holding, Slot};
 use crate::types::{
     Contact, Id, Neighbourhood, Notice, Peer, Roster, RosterInfo, Sender, Span, Stall, Time, kept, ms, secs,
 };
-use crate::wire::{Lag, Order, Refusal, Reply, Route, ToElection, ToMember, ToOwner};
+use crate::wire::{Order, Refusal, Reply, Route, ToElection, ToMember, ToOwner};
 
 const SILENCE_MAX: Duration = BEAT_INTERVAL.saturating_mul(2);
 const ANNOUNCE_INTERVAL: Duration = secs(1);
@@ -103,14 +103,7 @@ impl Election {
 
     pub fn handle(&mut self, env: &mut Env, owner: &mut Owner, from: &Sender, message: ToElection) {
         match message {
-            ToElection::Beat { order, settled, knows, is_adrift, lag, lags, .. } => {
-                env.line.note_figure(env.cx, from.id(), lags);
-                if let Some(lag) = lag {
-                    env.line.note_lag(env.cx, from.id(), order.tag, lag);
-                }
-                if lag == Some(Lag::Late) {
-                    owner.look_into_lag(env);
-                }
+            ToElection::Beat { order, settled, knows, is_adrift, .. } => {
                 let Some(vote) = member::admit(env, &from.contact, order.span, order.ballot) else {
                     return;
                 };
@@ -123,7 +116,7 @@ impl Election {
                 env.send_synced(
                     env.disk.slots_barrier().max(env.disk.run_barrier()),
                     &from.contact,
-                    order.answer(Reply::Alive { vote, peer, lags: env.line.figure }),
+                    order.answer(Reply::Alive { vote, peer }),
                 );
             }
             ToElection::Probe { order, roster, canvass } => {
@@ -156,7 +149,9 @@ impl Election {
                 }
                 owner.handle_announcement(env, &from.contact, route.span, held_epoch);
             }
-            ToElection::Handover { span, ballot } if env.cx.me.intake.is_closed() || owner.is_resigning => {
+            ToElection::Handover { span, ballot }
+                if env.cx.me.intake.is_closed() || owner.is_resigning || env.line.is_in_doubt(env.cx) =>
+            {
                 let refusal = ToOwner::Refused { span, epoch: ballot.epoch, reason: Refusal::Unwilling };
                 env.cx.send(&from.contact, refusal);
             }

@@ -112,6 +112,9 @@ impl Owner {
             for (part, slot) in env.disk.slots.parts(claim.span) {
                 let is_kept = matches!(slot, Some(crate::rules::Slot::Held(held)) if held.route(part).ballot == claim.ballot);
                 lost.extend((!is_kept).then_some(part));
+                if !is_kept && claim.takes_requests() {
+                    env.line.suspect(env.cx);
+                }
             }
         }
         lost.into_iter().for_each(|span| self.relinquish(env, span));
@@ -140,6 +143,7 @@ impl Owner {
                     }
                 }
             }
+            ToOwner::Withdraw(submit) => self.requests.withdraw(env, from, submit),
             ToOwner::Accepted { seq, vote } => {
                 let Some(id) = self.requests.handle_accepted(env, from, seq, vote) else { return };
                 self.checks.stir();
@@ -189,10 +193,7 @@ impl Owner {
             _ => {}
         }
         match reply {
-            Reply::Alive { vote, peer, lags } => {
-                env.line.note_figure(env.cx, from.id(), lags);
-                claim.handle_alive(env, from, tag, vote, peer)
-            }
+            Reply::Alive { vote, peer } => claim.handle_alive(env, from, tag, vote, peer),
             Reply::Promised { vote, seal_states, .. } => {
                 let first = claim.span.first;
                 if let Some(parts) = claim.handle_promise((from.boot, tag), vote, seal_states) {
@@ -290,13 +291,6 @@ impl Owner {
     pub fn note_pause(&mut self) {
         self.claims.values_mut().for_each(|claim| claim.beat.note_pause());
         self.stirred.extend(self.claims.keys());
-    }
-
-    /// Another owner has found this node late. Its own rounds will soon show whether it is, or everyone.
-    pub fn look_into_lag(&mut self, env: &mut Env) {
-        for claim in self.claims.values_mut().filter(|claim| claim.is_round_complete()) {
-            claim.beat.look_into_lag(env);
-        }
     }
 
     pub fn tidy(&mut self, env: &mut Env) {

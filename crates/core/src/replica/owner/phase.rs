@@ -17,13 +17,17 @@ use super::candidates::Candidates;
 use super::claim::{Claim, Follower};
 use super::requests::Requests;
 use super::state::phase::{Handover, Phase};
+use super::state::sweeps::Pulling;
 use crate::placement::can_stand_in;
 use crate::replica::env::Env;
-use crate::types::{Fitness, Id, Notice, Peer, kept, secs};
+use crate::types::{Fitness, Id, Notice, Peer, kept, ms, secs};
 use crate::wire::ToElection;
 
 /// For the writes that are in flight when a handover begins.
 const DRAIN_TIME_MAX: Duration = secs(3);
+/// On a slow line some may never end, and all later writes wait for them.
+const SLOW_DRAIN_TIME_MAX: Duration = secs(1);
+const ASK_GAP_MAX: Duration = ms(250);
 /// Before a member that has not taken over is asked again.
 const OFFER_GAP: Duration = secs(3);
 
@@ -49,23 +53,26 @@ impl Claim {
     }
 
     /// Does all that can be done for a claim now.
-    pub fn advance(&mut self, env: &mut Env, common: Common) -> Fate {
+    pub fn advance(&mut self, env: &mut Env, mut common: Common) -> Fate {
         if matches!(self.phase, Phase::Preparing(_)) {
             // The survey goes out with the request for promises, and so costs no round trip of its own.
             let goes_on = self.pursue_promises(env) && self.pursue_catch_up(env);
             return if goes_on { Fate::GoesOn } else { Fate::GivenUp };
-        } else if !self.pursue_catch_up(env) || self.must_step_down(env) {
+        } else if !self.pursue_catch_up(env) {
             return Fate::GivenUp;
-        } else if self.catch_up.is_done()
-            && let Some(successors) = self.act(env, common)
+        }
+        self.make_way_if_slow(env);
+        if self.catch_up.is_done()
+            && let Some(successors) = self.act(env, &mut common)
         {
             return Fate::Replaced(successors);
         }
+        self.pursue_handover(env, common.requests);
         if self.keep_beating(env) { Fate::GoesOn } else { Fate::GivenUp }
     }
 
     /// For an owner whose copy is the newest. Returns the claims that replace this one, if any do.
-    fn act(&mut self, env: &mut Env, common: Common) -> Option<Vec<Claim>> {
+    fn act(&mut self, env: &mut Env, common: &mut Common) -> Option<Vec<Claim>> {
         env.marks.note_owned(self.span);
         self.publish_void_proof(env);
         match self.phase {
@@ -90,24 +97,39 @@ impl Claim {
             }
             return Some(self.install(env).into_iter().collect());
         }
-        self.pursue_handover(env, common.requests);
         common.requests.release_snapshots(env, self);
         None
     }
 
-    /// A line can be too bad for a handover. The members then elect another owner, as if this one had died.
-    fn must_step_down(&mut self, env: &mut Env) -> bool {
-        let could_stand_in =
-            |it: &Follower| can_stand_in(&it.peer) && env.ring.dead_since(it.peer.id()).is_none();
-        if env.cx.me.fitness() == Fitness::Good
-            || !self.roster.serving
-            || !self.followers.iter().any(could_stand_in)
-        {
-            self.bearings.step_down_at = None;
-            return false;
+    /// Over a slow line, no heir may ever be seen to be in step. So any will do that is not known to lack the records.
+    fn make_way_if_slow(&mut self, env: &mut Env) {
+        if env.cx.me.fitness() == Fitness::Good || !self.takes_requests() || !self.roster.serving {
+            return;
         }
-        let at = *self.bearings.step_down_at.get_or_insert(env.cx.now + DRAIN_TIME_MAX);
-        matches!(self.phase, Phase::Leading) && env.cx.is_due(at)
+        let will_do = |it: &&Follower| {
+            let is_whole = !it.is_blank && it.sweeps.pulling != Pulling::UnderWay;
+            let is_there = !it.peer.intake.is_closed() && env.ring.dead_since(it.peer.id()).is_none();
+            can_stand_in(&it.peer)
+                && !env.cx.is_me(&it.peer)
+                && is_whole
+                && is_there
+                && env.cx.now >= it.offer_at
+        };
+        if let Some(heir) = self.followers.iter().find(will_do) {
+            let (heir, resend_at) = (heir.peer.contact, env.cx.wake_after(SLOW_DRAIN_TIME_MAX));
+            let give_up_at = env.cx.wake_after(SLOW_DRAIN_TIME_MAX + DRAIN_TIME_MAX);
+            self.enter(Phase::HandingOver(Handover {
+                heir,
+                resend_at: None,
+                patience: DRAIN_TIME_MAX,
+                give_up_at,
+                drain_until: resend_at,
+            }));
+        }
+    }
+
+    pub fn is_making_way(&self, env: &Env) -> bool {
+        env.cx.me.fitness() != Fitness::Good && matches!(self.phase, Phase::HandingOver(_))
     }
 
     fn resign(&mut self, env: &mut Env) {
@@ -129,20 +151,33 @@ impl Claim {
         }
         let (heir, patience) = (heir.peer.contact, heir.patience(env));
         let give_up_at = env.cx.wake_after(DRAIN_TIME_MAX.max(patience));
-        self.enter(Phase::HandingOver(Handover { heir, resend_at: None, patience, give_up_at }));
+        self.enter(Phase::HandingOver(Handover {
+            heir,
+            resend_at: None,
+            patience,
+            give_up_at,
+            drain_until: give_up_at,
+        }));
         true
     }
 
     /// The heir is asked only once no write is in flight, so that its claim leaves none in doubt.
     fn pursue_handover(&mut self, env: &mut Env, requests: &Requests) {
-        let Phase::HandingOver(Handover { heir, resend_at, patience, give_up_at }) = &mut self.phase else {
+        let Phase::HandingOver(Handover { heir, resend_at, patience, give_up_at, drain_until }) =
+            &mut self.phase
+        else {
             return;
         };
         if env.cx.is_due(*give_up_at) {
             let heir = heir.id();
             self.call_off_handover(env, heir);
-        } else if !requests.has_writes_in_flight(self.span) && resend_at.is_none_or(|at| env.cx.is_due(at)) {
-            if resend_at.replace(env.cx.wake_after(env.cx.links.timeout(heir.id()))).is_none() {
+        } else if (!requests.has_writes_in_flight(self.span) || env.cx.is_due(*drain_until))
+            && resend_at.is_none_or(|at| env.cx.is_due(at))
+        {
+            if resend_at
+                .replace(env.cx.wake_after(env.cx.links.timeout(heir.id()).min(ASK_GAP_MAX)))
+                .is_none()
+            {
                 *give_up_at = env.cx.wake_after(*patience);
             }
             env.cx.send(heir, ToElection::Handover { span: self.span, ballot: self.ballot });

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::claim::Claim;
 use crate::context::links::backoff;
@@ -69,13 +70,13 @@ pub(super) struct Trouble {
 
 impl Proposal {
     fn send(&mut self, env: &mut Env) {
-        let mut timeout = env.cx.links.stranger_timeout() / 2;
-        let (mut whole_copies, mut covered) = (0, Vec::<Peer>::new());
+        let (mut whole_copies, mut covered, mut timeouts) =
+            (0, Vec::<Peer>::new(), SmallVec::<[_; 8]>::new());
         for (_, seat) in (0..).zip(&self.roster.seats).filter(|(seat, _)| !self.votes.has(*seat)) {
             if env.cx.is_me(seat) {
                 continue;
             }
-            timeout = timeout.max(env.cx.links.timeout(seat.id()));
+            timeouts.push(env.cx.links.timeout(seat.id()));
             let (member, accept) = (env.latest(seat), Letter::Accept(self.accept.clone().into()));
             env.cx.send(&env.latest_contact(seat), Parcel::wrap(self.parcel.as_ref(), accept));
             match self.parcel.is_some() {
@@ -86,7 +87,12 @@ impl Proposal {
         let whole_len = whole_copies * (self.len - OVERHEAD);
         let spreading = self.parcel.as_ref().map_or(Duration::ZERO, |parcel| parcel.spread(env.cx, &covered));
         let transfer = spreading + env.cx.budget.transfer_time(whole_len) + env.cx.budget.wait(Class::Write);
-        self.resend_at = env.cx.wake_after(backoff(timeout, self.tries) + transfer);
+        // Until it is chosen, a write waits for no member that a quorum can do without.
+        timeouts.sort_unstable();
+        let spare = if self.is_chosen() { 0 } else { self.roster.seats.len().saturating_sub(3) / 2 };
+        let timeout = timeouts.iter().rev().nth(spare).copied().unwrap_or_default();
+        let timeout = timeout.max(env.cx.links.stranger_timeout() / 2);
+        self.resend_at = env.cx.wake_after(backoff(timeout, self.tries / 2) + transfer);
         self.tries += 1;
     }
 
@@ -168,7 +174,8 @@ impl Proposals {
     pub fn handle_accepted(&mut self, env: &mut Env, from: &Sender, seq: u64, vote: Vote) -> Option<Id> {
         let proposal =
             self.by_seq.get_mut(&seq).filter(|write| write.roster.seat_of(from.id()) == Some(vote.seat))?;
-        if !proposal.votes.has(vote.seat) && proposal.len < 4 * OVERHEAD {
+        // After a resend, a loss would pass for a long round trip, and put off the next resend.
+        if !proposal.votes.has(vote.seat) && proposal.tries == 1 && proposal.len < 4 * OVERHEAD {
             env.cx.note_reply(from, proposal.sent_at);
         }
         proposal.votes.add(vote);
@@ -229,6 +236,9 @@ impl Proposals {
             }
             if write.is_chosen() && (write.tries >= TRIES_FOR_ALL || now - write.sent_at > CHOSEN_TIME_MAX) {
                 write.give_up_at = now;
+            }
+            if !write.is_chosen() && write.tries > 0 {
+                env.line.note_setback(env.cx);
             }
             let is_given_up = now >= write.give_up_at;
             if !write.is_chosen() && (is_given_up || write.tries > 1) {

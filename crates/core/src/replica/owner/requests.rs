@@ -12,13 +12,14 @@ use super::proposals::{Client, OVERHEAD, Proposals, Trouble};
 use super::sessions::{Arrival, Sessions};
 use super::sweeps::PASS_AFTER_WRITE;
 use crate::context::pace::RealTime;
+use crate::placement;
 use crate::replica::env::Env;
 use crate::rules::proof::owners_copy_stands;
 use crate::types::{
     Ballot, Change, Filter, Id, Mode, PAGE_LEN_MAX, Page, Postmark, Record, Sender, Span, Time, Version,
     Vote, Write, Written, codec, kept, ms, secs,
 };
-use crate::wire::{Accept, Class, Command, Expiry, Outcome, ReceiptOrder, Submit, ToEntry};
+use crate::wire::{Accept, Class, Command, Expiry, Outcome, ReceiptOrder, Route, Submit, ToEntry};
 
 /// A request that has waited this long is refused, while that can still be said.
 const WAIT_MAX: Duration = secs(2);
@@ -75,9 +76,7 @@ impl Requests {
         if let Command::Write(_) = submit.command
             && let Arrival::Again(answer) = self.sessions.arrive(env, from.boot, &submit)
         {
-            // The first answer may still be in the queue. Answering every copy would keep it so long that all are sent again.
-            let outcome = answer.filter(|_| env.cx.budget.wait(Class::Write) < UPLINK_WAIT_MAX / 2)?;
-            env.cx.send(&from.contact, ToEntry::Outcome { serial, outcome });
+            env.cx.send(&from.contact, ToEntry::Outcome { serial, outcome: answer? });
             return None;
         }
         let (client, command) = (Client { sender: *from, serial }, submit.command);
@@ -93,8 +92,18 @@ impl Requests {
         })
     }
 
+    /// Refuses a write for good, unless it has arrived already.
+    pub fn withdraw(&mut self, env: &mut Env, from: &Sender, submit: Submit) {
+        let (client, id) = (Client { sender: *from, serial: submit.serial }, submit.command.id());
+        match self.sessions.arrive(env, from.boot, &submit) {
+            Arrival::First => self.refuse(env, client, id),
+            Arrival::Again(Some(outcome)) => self.answer(env, client, outcome),
+            Arrival::Again(None) => {}
+        }
+    }
+
     fn answer(&mut self, env: &mut Env, client: Client, outcome: Outcome) {
-        self.sessions.finish(client.sender.boot, client.serial, &outcome);
+        self.sessions.finish(client.sender.boot, client.serial, &outcome, env.cx.now);
         env.cx.send(&client.sender.contact, ToEntry::Outcome { serial: client.serial, outcome });
     }
 
@@ -122,18 +131,24 @@ impl Requests {
             }
             return true;
         }
-        let Some(claim) = claim.filter(|claim| claim.roster.serving && env.cx.now < job.refuse_at) else {
+        let may_wait = env.cx.now < job.refuse_at;
+        if claim.is_none() && may_wait && is_due_to_stand_in(env, job.id) && self.busy_for(env).is_none() {
+            self.hold(env, job);
+            return true;
+        }
+        let Some(claim) = claim.filter(|claim| claim.roster.serving && may_wait && !claim.is_making_way(env))
+        else {
             self.refuse(env, job.client, job.id);
             return true;
         };
         if let Some(wait) = self.busy_for(env) {
             env.cx.modes.note(Mode::OwnerFull);
             if env.cx.budget.wait(Class::Write) > UPLINK_WAIT_MAX {
-                env.line.note_refusal(env.cx, &claim.roster.seats);
+                env.line.note_refusal(env.cx);
             }
             let (Client { sender, serial }, wait_ms) = (job.client, wait.as_millis() as u32);
             // Release 0.2.0 ignores this for a write, and sends it again. That copy is refused outright.
-            self.sessions.finish(sender.boot, serial, &Outcome::Refused(None));
+            self.sessions.finish(sender.boot, serial, &Outcome::Refused(None), env.cx.now);
             env.cx.send(&sender.contact, ToEntry::Outcome { serial, outcome: Outcome::Later { wait_ms } });
             return true;
         }
@@ -175,12 +190,16 @@ impl Requests {
                 if is_open && !claim.catch_up.knows(job.id) {
                     claim.catch_up.want(env, job.id);
                 }
-                self.held_len += job.len;
-                env.cx.is_due(job.refuse_at);
-                self.waiting.entry(job.id).or_default().push(job);
+                self.hold(env, job);
             }
         }
         false
+    }
+
+    fn hold(&mut self, env: &mut Env, job: Job) {
+        self.held_len += job.len;
+        env.cx.is_due(job.refuse_at);
+        self.waiting.entry(job.id).or_default().push(job);
     }
 
     /// The jobs that wait in a span, to be dispatched again.
@@ -345,6 +364,12 @@ impl Requests {
     pub fn is_idle(&self) -> bool {
         self.waiting.is_empty() && !self.has_writes_in_flight(Span::ALL)
     }
+}
+
+/// Whether a key's owner is slow, and about to hand over to this node.
+fn is_due_to_stand_in(env: &Env, id: Id) -> bool {
+    let stand_in = |route: Route| placement::stand_in(&route.roster, route.ballot, |seat| env.latest(seat));
+    env.known_route(id).and_then(stand_in).is_some_and(|heir| env.cx.is_me(&heir))
 }
 
 /// A key's next tip, and what the client is told.

@@ -5,15 +5,15 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 
 use crate::replica::env::Env;
-use crate::types::{Boot, Mode, kept};
-use crate::wire::{Outcome, Submit};
+use crate::types::{Boot, Mode, Time, kept};
+use crate::wire::{Class, Outcome, Submit};
 
 /// One sender's recent writes. Those below `open_from` are over, and are dropped unanswered.
 #[derive(Default)]
 struct Window {
     open_from: u64,
-    /// `None` while the write is under way.
-    seen: BTreeMap<u64, Option<Outcome>>,
+    /// The answer, and when it was last sent. `None` while the write is under way.
+    seen: BTreeMap<u64, Option<(Outcome, Time)>>,
     is_idle: bool,
 }
 
@@ -29,7 +29,7 @@ pub(super) struct Sessions {
 
 pub(super) enum Arrival {
     First,
-    /// With the answer to repeat, if there is one yet.
+    /// With the answer to repeat, if there is one to send.
     Again(Option<Outcome>),
 }
 
@@ -51,8 +51,16 @@ impl Sessions {
         if submit.serial < window.open_from && kept("requests-below-the-window-are-dropped") {
             return Arrival::Again(None);
         }
-        match window.seen.get(&submit.serial) {
-            Some(answer) if kept("repeated-requests-are-dropped") => Arrival::Again(answer.clone()),
+        match window.seen.get_mut(&submit.serial) {
+            Some(answer) if kept("repeated-requests-are-dropped") => {
+                // The last may still be in the queue. Answering every copy would keep it so long that all are sent again.
+                let (now, wait) = (env.cx.now, env.cx.budget.wait(Class::Write));
+                let answer = answer.as_mut().filter(|(_, sent_at)| now - *sent_at >= 4 * wait);
+                Arrival::Again(answer.map(|(outcome, sent_at)| {
+                    *sent_at = now;
+                    outcome.clone()
+                }))
+            }
             _ => {
                 window.seen.insert(submit.serial, None);
                 Arrival::First
@@ -65,10 +73,10 @@ impl Sessions {
         self.incarnation_closed
     }
 
-    pub fn finish(&mut self, sender: Boot, serial: u64, outcome: &Outcome) {
+    pub fn finish(&mut self, sender: Boot, serial: u64, outcome: &Outcome, now: Time) {
         let window = self.newer.get_mut(&sender).or_else(|| self.older.get_mut(&sender));
         if let Some(answer) = window.and_then(|window| window.seen.get_mut(&serial)) {
-            *answer = Some(outcome.clone());
+            *answer = Some((outcome.clone(), now));
         }
     }
 

@@ -67,7 +67,7 @@ impl Case {
                 Some(Message::Owner(message)) => self.owner.handle(env, &me, message),
                 Some(Message::Election(ToElection::Beat { order, .. })) => {
                     let vote = Vote::fresh(0);
-                    self.owner.handle(env, &me, order.answer(Reply::Alive { vote, peer: None, lags: None }));
+                    self.owner.handle(env, &me, order.answer(Reply::Alive { vote, peer: None }));
                 }
                 Some(_) => {}
                 None if self.owner.advance_stirred(env) => {}
@@ -100,7 +100,7 @@ impl Case {
                 }
                 Message::Member(ToMember::Sweep(sweep)) => (sweep.order, Reply::Swept(vote)),
                 Message::Election(ToElection::Beat { order, .. }) => {
-                    (order, Reply::Alive { vote, peer: None, lags: None })
+                    (order, Reply::Alive { vote, peer: None })
                 }
                 _ => continue,
             };

@@ -6,7 +6,7 @@ use super::target::Target;
 use crate::context::pace::RealTime;
 use crate::rules::Votes;
 use crate::serve::{Env, paths};
-use crate::types::{Mark, Postmark, Sender, Time, ms, secs};
+use crate::types::{Features, Mark, Postmark, Sender, Time, ms, secs};
 use crate::wire::{Expiry, Report};
 
 const OWNER_SILENCE_MAX: Duration = secs(3);
@@ -21,7 +21,7 @@ pub(super) struct Attempt {
     pub receipts: Votes,
     /// The deadline on the owner's own clock, if the owner has given a reading of it.
     owners_deadline: Option<u64>,
-    sent_at: Time,
+    pub sent_at: Time,
     pub resent_at: Time,
     /// The first timeout, while the spare copy has yet to go.
     pub timeout_after_spare: Option<Time>,
@@ -69,6 +69,11 @@ impl Attempt {
     /// When the owner was last heard from, or else when the attempt began.
     pub fn heard_at(&self, env: &Env) -> Time {
         env.cx.links.heard_at(self.owner.id(), self.owner.boot).unwrap_or_default().max(self.sent_at)
+    }
+
+    /// Whether another has taken the owner's place, and it can be asked to refuse the write.
+    pub fn may_be_withdrawn(&self) -> bool {
+        self.overtaken_at.is_some() && self.owner.peer.supports(Features::SPARES_SLOW_LINES)
     }
 
     /// Whether the members follow another owner, and this one has been silent for several timeouts.

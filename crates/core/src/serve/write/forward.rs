@@ -17,7 +17,7 @@ use crate::types::{
     Answer, Change, Failure, Fitness, Id, Neighbourhood, Response, Sender, Time, Vote, Write, Written, kept,
     ms,
 };
-use crate::wire::{Class, Command, Letter, Message, Outcome, Read, Report, Submit};
+use crate::wire::{Class, Command, Letter, Message, Outcome, Read, Report, Submit, ToOwner};
 
 const RETRY_MAX: Duration = ms(500);
 /// A write's way to its owner is the one hop with no spare, so a short one goes twice, this far apart.
@@ -135,7 +135,11 @@ impl Forward {
     /// When to try again. Once a failover would have ended, the waits grow, or the writes that pile up for a busy key
     /// would keep its owner from ever catching up.
     fn after(&self, env: &Env, wait: Duration) -> Time {
-        env.cx.now + wait.max((env.cx.now - self.began).saturating_sub(2 * RETRY_MAX) * 2 / 3)
+        let began = match &self.state {
+            State::Sent(attempt) => attempt.sent_at,
+            _ => self.began,
+        };
+        env.cx.now + wait.max((env.cx.now - began).saturating_sub(2 * RETRY_MAX) / 3)
     }
 
     fn is_write(&self) -> bool {
@@ -152,7 +156,9 @@ impl Forward {
 
     fn choose_owner(&self, env: &Env) -> Step {
         let State::Seeking { refuser, vouched } = &self.state else { return Step::Waiting };
-        let owner = Target::likely_owner(env, self.id).filter(|owner| Some(owner.id()) != *refuser);
+        let is_untried = |target: &Target| Some(target.id()) != *refuser;
+        let stand_in = Target::stand_in(env, self.id).filter(|it| is_untried(it) && it.seems_alive(env));
+        let owner = stand_in.or_else(|| Target::likely_owner(env, self.id).filter(is_untried));
         match (owner, vouched) {
             (Some(mut owner), Some(run)) if owner.is(run) => {
                 owner.follow(run);
@@ -218,7 +224,7 @@ impl Forward {
     }
 
     fn compose(&self, env: &Env, attempt: &Attempt, serials: Serials) -> Message {
-        let submit = Submit {
+        let mut submit = Submit {
             serial: serials.own,
             open_from: serials.open_from,
             owner: (attempt.owner.boot, attempt.owner.peer.incarnation),
@@ -226,6 +232,11 @@ impl Forward {
             postmark: Some(attempt.postmark),
             expiry: self.is_write().then(|| attempt.expiry(env, self.deadline)),
         };
+        // A slow line may never carry the value, and so its node never refuse it.
+        if self.parcel.is_some() && self.tries > 0 && attempt.may_be_withdrawn() {
+            submit.command = Command::Get(self.id);
+            return ToOwner::Withdraw(submit).into();
+        }
         Parcel::wrap(self.parcel.as_ref(), Letter::Submit(submit))
     }
 

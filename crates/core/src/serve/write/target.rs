@@ -38,6 +38,12 @@ impl Target {
         }
     }
 
+    /// The member that is to take over, if the likely owner is slow.
+    pub fn stand_in(env: &Env, key: Id) -> Option<Target> {
+        let route = env.likely_route(key)?;
+        placement::stand_in(&route.roster, route.ballot, |seat| env.latest(seat)).as_ref().map(Target::of)
+    }
+
     fn owner_of(env: &Env, route: &Route) -> Target {
         let (seat, boot) = route.roster.owner(route.ballot);
         let latest = env.latest(seat);

@@ -17,8 +17,6 @@ pub struct Bearings {
     pub neighbourhood: Option<(Neighbourhood, Time)>,
     /// Keeps two nodes that disagree about the ring from passing a claim back and forth at full speed.
     pub handover_at: Time,
-    /// When an owner with a slow line stops trying to hand over.
-    pub step_down_at: Option<Time>,
     /// The roster is the one that is due, in step, and this node its rightful owner.
     pub is_at_rest: bool,
     /// Keeps two views of the ring from splitting and merging a claim at full speed.
@@ -39,7 +37,6 @@ impl Bearings {
             lookup_at: now,
             neighbourhood: None,
             handover_at: now + ms(100),
-            step_down_at: None,
             is_at_rest: false,
             merge_at: now,
             steer_at: now + ms(5),

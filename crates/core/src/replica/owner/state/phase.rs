@@ -17,6 +17,8 @@ pub enum Phase {
 #[derive(Clone, Debug)]
 pub struct Handover {
     pub heir: Contact,
+    /// When the heir is asked, even if writes are still in flight.
+    pub drain_until: Time,
     /// `None` until the heir has been asked.
     pub resend_at: Option<Time>,
     /// How long the heir has, once it is asked.
