@@ -94,7 +94,7 @@ async fn serve(args: Args, interruption: impl Future<Output = ()>, hang_ups: Sig
 
     let (stop, stopped) = watch::channel(false);
     let (end, ended) = oneshot::channel();
-    let ring = move || end.send(process::block_on(async { Ok(runner.run(stopped).await?) }));
+    let ring = move || end.send(runner.run(stopped).map_err(anyhow::Error::from));
     std::thread::Builder::new().name("ring".into()).spawn(ring)?;
     let (close_ports, ports_closed) = oneshot::channel::<()>();
     tokio::spawn(reload_on(hang_ups, server.reloader()));

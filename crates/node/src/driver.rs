@@ -1,8 +1,10 @@
 //! Runs one boot of the protocol: feeds it packets, requests, syncs and time, and carries out what it asks.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::pin::pin;
+use std::task::{Context, Poll};
 use std::time::{Duration, UNIX_EPOCH};
 
 use ringkeep_core::{
@@ -13,7 +15,6 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::spawn_blocking;
 
-use crate::alarm::Alarm;
 use crate::allowance::{self, Allowance};
 use crate::courier::Courier;
 use crate::folder::{Folder, State};
@@ -24,14 +25,13 @@ use crate::report::Topic;
 use crate::rest::Rest;
 use crate::schedule::Strain;
 use crate::seeds::Finding;
+use crate::sleeper::Sleeper;
 use crate::storage::{Disk, DiskEvent, Engine, IntakePolicy, Space};
 use crate::trim;
 
 /// The most that one round takes in, so that answers and timers keep flowing under a flood.
 const MESSAGES_A_ROUND: usize = 1024;
 const COMMANDS_A_ROUND: usize = 512;
-/// After a round this busy, the transport's streams get a turn.
-const BUSY_ROUND: usize = 32;
 const STATUS_INTERVAL: Duration = Duration::from_secs(10);
 const STRANGER_MEMORY: Duration = Duration::from_secs(600);
 const SHUT_DOWN_WAIT: Duration = Duration::from_secs(3);
@@ -56,7 +56,8 @@ pub struct Driver<'a> {
     around: Surroundings<'a>,
     origin: Moment,
     lost_time: Detector,
-    alarm: Alarm,
+    sleeper: Sleeper,
+    alarm_at: Time,
     rest: Rest,
     strain: Strain,
     /// The least time from the start of this round to the next.
@@ -79,13 +80,14 @@ impl<'a> Driver<'a> {
         let failed = |error: std::io::Error| StoreError::Failed(error.to_string());
         Ok(Driver {
             core: Node::new(config, Box::new(engine), Time(0))?,
+            sleeper: Sleeper::new(around.transport.socket()).map_err(failed)?,
             around,
             origin: Moment::now(),
             lost_time: Detector::new().map_err(failed)?,
             rest: Rest::default(),
             strain: Strain::of_this_thread(),
             round_time: Duration::ZERO,
-            alarm: Alarm::new().map_err(failed)?,
+            alarm_at: Time(0),
             replies: FxHashMap::default(),
             intake,
             counted_bytes: 0,
@@ -99,62 +101,54 @@ impl<'a> Driver<'a> {
 
     /// Each round takes in all that is waiting and then flushes once. A lone request thus goes out at once,
     /// and under load requests share packets and syncs.
-    pub async fn run(
+    ///
+    /// It blocks, so the transport's own tasks need another thread.
+    pub fn run(
         mut self,
         mut findings: mpsc::Receiver<Finding>,
         mut stop: watch::Receiver<bool>,
-    ) -> Stop {
+    ) -> ControlFlow<Stop, Infallible> {
         self.read_wall_clock();
-        self.alarm.set(Duration::ZERO);
-        let mut alarm_at = Time(0);
-        let mut stopped = pin!(stop.wait_for(|stop| *stop));
+        let waker = self.sleeper.waker();
+        let (cx, mut stopped) = (&mut Context::from_waker(&waker), pin!(stop.wait_for(|stop| *stop)));
         loop {
-            let mut first = None;
-            tokio::select! {
-                biased;
-                _ = &mut stopped, if self.stop_by == Time::NEVER => self.shut_down(),
-                Some(finding) = findings.recv() => self.handle_finding(finding),
-                Some(event) = self.around.disk.events.recv() => if let Break(stop) = self.handle_disk(event) {
-                    return stop;
-                },
-                incoming = self.around.transport.recv() => first = Some(incoming),
-                () = self.around.inbox.wait() => {}
-                () = self.alarm.ring() => {}
-            }
-            if let Break(stop) = self.check_for_lost_time() {
-                return stop;
-            }
+            let is_called = self.sleeper.sleep();
+            self.check_for_lost_time()?;
             let began = self.now();
-            first.into_iter().for_each(|incoming| self.handle_incoming(began, incoming));
-            while let Ok(event) = self.around.disk.events.try_recv() {
-                if let Break(stop) = self.handle_disk(event) {
-                    return stop;
+            if is_called {
+                if self.stop_by == Time::NEVER && stopped.as_mut().poll(cx).is_ready() {
+                    self.shut_down();
+                }
+                while let Poll::Ready(Some(finding)) = findings.poll_recv(cx) {
+                    self.handle_finding(finding);
+                }
+                while let Poll::Ready(Some(event)) = self.around.disk.events.poll_recv(cx) {
+                    self.handle_disk(event)?;
                 }
             }
-            let inputs = self.drain_inputs();
-            self.core.set_strain(self.strain.note_round(began, inputs > 0));
+            // Peers come first: their packets finish requests, and clients only start more.
+            let inputs = self.take_packets(cx) + if is_called { self.take_commands(cx) } else { 0 };
+            self.core.set_strain(self.strain.note_round(began, inputs > 1));
             // Whatever is sent after this check answers what came before it, so at worst it is a late packet.
-            if let Break(stop) = self.check_for_lost_time() {
-                return stop;
+            self.check_for_lost_time()?;
+            let flushed = self.flush();
+            if flushed == Break(Stop::Left) {
+                self.around.inbox.update_report(|report| report.last_status = Some(self.core.status()));
             }
-            if let Break(stop) = self.flush() {
-                if stop == Stop::Left {
-                    self.around.inbox.update_report(|report| report.last_status = Some(self.core.status()));
-                }
-                return stop;
-            }
+            flushed?;
             let now = self.now();
-            let wake = self.core.next_timer().min(self.stop_by).min(now + SLEEP_MAX);
-            // An alarm that rings a little early is set again then. Under load that spares moving it in every round.
-            if wake < alarm_at || alarm_at <= now || wake > alarm_at + EARLY_MAX {
-                alarm_at = wake.max(now);
-                self.alarm.set(alarm_at - now);
-                self.around.inbox.board.expect_driver(Some(alarm_at - now));
-            }
+            self.set_alarm(now);
             std::thread::sleep(self.round_time.saturating_sub(now - began));
-            if inputs >= BUSY_ROUND {
-                tokio::task::yield_now().await;
-            }
+        }
+    }
+
+    fn set_alarm(&mut self, now: Time) {
+        let wake = self.core.next_timer().min(self.stop_by).min(now + SLEEP_MAX);
+        // An alarm that rings a little early is set again then. Under load that spares moving it in every round.
+        if wake < self.alarm_at || self.alarm_at <= now || wake > self.alarm_at + EARLY_MAX {
+            self.alarm_at = wake.max(now);
+            self.sleeper.set_alarm(self.alarm_at - now);
+            self.around.inbox.board.expect_driver(Some(self.alarm_at - now));
         }
     }
 
@@ -177,24 +171,32 @@ impl<'a> Driver<'a> {
         Time(0) + self.origin.elapsed()
     }
 
-    /// Peers come first: their packets finish requests, and clients only start more.
-    fn drain_inputs(&mut self) -> usize {
-        let (transport, mut count) = (self.around.transport, 0);
-        while count < MESSAGES_A_ROUND
-            && let Some(incoming) = transport.try_recv()
-        {
-            count +=
+    /// Returns how many it took.
+    fn take_packets(&mut self, cx: &mut Context) -> usize {
+        let (mut packets, mut messages) = (0, 0);
+        while let Some(incoming) = self.around.transport.try_recv_or_wake(cx.waker()) {
+            packets += 1;
+            messages +=
                 if let Incoming::Packet(_, packet) = &incoming { packet.messages.len().max(1) } else { 1 };
             // With a time from before a stall, a peer's clock would seem to be ahead of this one.
             self.handle_incoming(self.now(), incoming);
+            if messages >= MESSAGES_A_ROUND {
+                cx.waker().wake_by_ref();
+                break;
+            }
         }
+        packets
+    }
+
+    /// Returns how many it took.
+    fn take_commands(&mut self, cx: &mut Context) -> usize {
         let now = self.now();
-        for _ in 0..COMMANDS_A_ROUND {
-            let Some(command) = self.around.inbox.take() else { break };
+        for count in 0..COMMANDS_A_ROUND {
+            let Poll::Ready(command) = self.around.inbox.poll_take(cx) else { return count };
             self.handle_command(now, command);
-            count += 1;
         }
-        count
+        cx.waker().wake_by_ref();
+        COMMANDS_A_ROUND
     }
 
     fn flush(&mut self) -> ControlFlow<Stop> {

@@ -9,7 +9,7 @@ use ringkeep_core::{Answer, CannotLeave, Failure, Line, Peer, Request, Response,
 use ringkeep_net::{Acquaintance, Notice};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
+use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use crate::moment::Moment;
 use crate::report::{Board, Report};
@@ -79,41 +79,29 @@ pub struct Handle {
 pub struct Inbox {
     pub commands: mpsc::Receiver<Command>,
     pub(crate) board: Arc<Board>,
-    /// The head of the queue, once it has been waited for.
-    first: Option<Command>,
-    held_until: Option<Instant>,
+    /// Commands stay in the queue until it ends.
+    hold: Option<Pin<Box<Sleep>>>,
 }
 
 impl Inbox {
     /// Leaves commands in the queue, for the next run to serve by their deadlines, until [`Inbox::release`].
     pub(crate) fn hold(&mut self, at_most: Duration) {
-        self.held_until = Some(Instant::now() + at_most);
+        self.hold = Some(Box::pin(sleep(at_most)));
     }
 
     pub(crate) fn release(&mut self) {
-        self.held_until = None;
-    }
-
-    /// Waits until [`Inbox::take`] has a command.
-    pub(crate) async fn wait(&mut self) {
-        if let Some(until) = self.held_until {
-            sleep_until(until).await;
-            self.release();
-        }
-        if self.first.is_none() {
-            self.first = self.commands.recv().await;
-        }
-        if self.first.is_none() {
-            std::future::pending().await
+        if let Some(hold) = self.hold.as_mut().filter(|hold| !hold.is_elapsed()) {
+            hold.as_mut().reset(Instant::now());
         }
     }
 
-    pub(crate) fn take(&mut self) -> Option<Command> {
-        if self.held_until.is_some() {
-            None
-        } else {
-            self.first.take().or_else(|| self.commands.try_recv().ok())
+    /// Once every handle has gone, it is pending for ever.
+    pub(crate) fn poll_take(&mut self, cx: &mut Context) -> Poll<Command> {
+        if let Some(hold) = &mut self.hold {
+            ready!(hold.as_mut().poll(cx));
+            self.hold = None;
         }
+        ready!(self.commands.poll_recv(cx)).map_or(Poll::Pending, Poll::Ready)
     }
 
     pub fn set_ready(&self, ready: bool) {
@@ -160,7 +148,7 @@ impl Handle {
         let board = Arc::new(Board::new());
         (
             Handle { commands: sender, board: Arc::clone(&board), deadline },
-            Inbox { commands, board, first: None, held_until: None },
+            Inbox { commands, board, hold: None },
         )
     }
 

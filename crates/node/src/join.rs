@@ -44,12 +44,13 @@ impl Life {
         let mut candidates: Vec<_> = (0..self.args.id_choices).map(|_| Candidate::new()).collect();
         let ids: Vec<_> = candidates.iter().map(|candidate| candidate.key().id()).collect();
         let ((ring, mut inbox), (stop, stopped)) = (Handle::new(PATIENCE), watch::channel(false));
-        let choosing = async {
+        let choosing = tokio::spawn(async move {
             let best = survey(&ring, &ids).await;
             stop.send_replace(true);
             best
-        };
-        let ((_, disk), best) = tokio::join!(self.boot(link, false, &mut inbox, stopped), choosing);
+        });
+        let (_, disk) = self.boot(link, false, &mut inbox, stopped).await;
+        let best = choosing.await.expect("the survey panicked");
         let _ = spawn_blocking(|| disk.map(Disk::close)).await;
         candidates.swap_remove(best.unwrap_or(0))
     }

@@ -4,7 +4,6 @@
 //! another, each with a new boot, for as long as they end in disk faults. Client ports reach whichever is
 //! running through a [`Handle`].
 
-mod alarm;
 mod allowance;
 mod args;
 mod courier;
@@ -25,6 +24,7 @@ mod rest;
 mod runner;
 mod schedule;
 mod seeds;
+mod sleeper;
 mod storage;
 mod trim;
 

@@ -1,6 +1,7 @@
 //! The steps of a node's life: binding a transport, booting the protocol on it, and mending the store.
 
 use std::net::SocketAddr;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use ringkeep_core::{
 };
 use ringkeep_net::{Identity, Transport, TransportConfig};
 use tokio::sync::{mpsc, watch};
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::{JoinSet, block_in_place, spawn_blocking};
 use tokio::time::sleep;
 
 use crate::allowance::Allowance;
@@ -122,6 +123,7 @@ impl Life {
     }
 
     /// Runs the protocol once, and frees the port. The disk comes back still open, since closing it may hang.
+    /// It blocks its task meanwhile.
     pub async fn boot(
         &mut self,
         link: Link,
@@ -152,7 +154,10 @@ impl Life {
                     disk: &mut disk,
                 };
                 let ended = match Driver::new(config, engine, around) {
-                    Ok(driver) => driver.run(findings, stop).await,
+                    Ok(driver) => {
+                        let ControlFlow::Break(stop) = block_in_place(|| driver.run(findings, stop));
+                        stop
+                    }
                     Err(fault) => Stop::Disk(fault),
                 };
                 inbox.board.expect_driver(None);
@@ -343,7 +348,7 @@ pub async fn while_down<T>(
         tokio::select! {
             done = &mut work => return Some(done),
             _ = stop.wait_for(|stop| *stop) => return None,
-            () = inbox.wait() => inbox.take().into_iter().for_each(|command| command.refuse(failure)),
+            command = std::future::poll_fn(|cx| inbox.poll_take(cx)) => command.refuse(failure),
         }
     }
 }

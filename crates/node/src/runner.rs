@@ -17,6 +17,7 @@ use crate::handle::{Command, Handle, Inbox};
 use crate::life::{DEADLINE_MARGIN, Life, while_down};
 use crate::seeds::Backoff;
 use crate::storage::IntakePolicy;
+use crate::trim;
 
 /// After a boot this long, the next fault is a new one.
 const HEALTHY_BOOT: Duration = Duration::from_secs(60);
@@ -78,14 +79,22 @@ impl Runner {
         ))
     }
 
-    /// Runs until the node has left, or `stop` turns true. It reads the disk as it goes, so it should have a
-    /// thread to itself.
-    pub async fn run(mut self, stop: watch::Receiver<bool>) -> Result<(), Error> {
+    /// Runs the protocol on this thread until the node has left, or `stop` turns true. Another serves its streams.
+    pub fn run(self, stop: watch::Receiver<bool>) -> Result<(), Error> {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(1).thread_name("streams").on_thread_park(trim::now_and_then);
+        let runtime = builder.enable_all().build().map_err(Error::at(&self.life.args.data))?;
+        let ended = runtime.block_on(self.live_and_end(stop));
+        // Not a drop, which would wait for a hung disk or name lookup.
+        runtime.shutdown_background();
+        ended
+    }
+
+    async fn live_and_end(mut self, stop: watch::Receiver<bool>) -> Result<(), Error> {
         let ended = self.live(stop).await;
         self.inbox.set_ready(false);
         self.inbox.commands.close();
-        self.inbox.release();
-        while let Some(command) = self.inbox.take() {
+        while let Ok(command) = self.inbox.commands.try_recv() {
             command.refuse(Failure::Stopping);
         }
         self.life.mapping.remove().await;

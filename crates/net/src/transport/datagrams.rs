@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 
 use ringkeep_core::{Contact, Packet, Sender, Transmit, codec};
 
@@ -114,7 +114,7 @@ impl Shared {
             if let Some(incoming) = state.inbox.pop() {
                 return Poll::Ready(incoming);
             }
-            let Poll::Ready(Ok(mut readiness)) = self.sockets.udp.socket.poll_read_ready(cx) else {
+            let Poll::Ready(Ok(mut readiness)) = self.sockets.udp.watched().poll_read_ready(cx) else {
                 state.inbox.waker = Some(cx.waker().clone());
                 return Poll::Pending;
             };
@@ -125,24 +125,25 @@ impl Shared {
             if is_drained {
                 readiness.clear_ready();
             }
-            state.is_drained = is_drained && !state.inbox.is_empty();
         }
         cx.waker().wake_by_ref();
         Poll::Pending
     }
 
-    pub fn try_recv(self: &Arc<Self>) -> Option<Incoming> {
+    pub fn try_recv(self: &Arc<Self>, waker: Option<&Waker>) -> Option<Incoming> {
         let state = &mut *self.state.lock();
         state.inbox.waker = None;
         for _ in 0..BATCHES_A_TURN {
-            if !state.inbox.is_empty()
-                || std::mem::take(&mut state.is_drained)
-                || self.read_batch(state).is_err()
-            {
+            if !state.inbox.is_empty() || state.is_drained || self.read_batch(state).is_err() {
                 break;
             }
+            state.is_drained = waker.is_some() && !state.batch.is_full();
         }
-        state.inbox.pop()
+        let incoming = state.inbox.pop();
+        if incoming.is_none() {
+            (state.inbox.waker, state.is_drained) = (waker.cloned(), false);
+        }
+        incoming
     }
 
     pub fn read_batch(self: &Arc<Self>, state: &mut State) -> io::Result<()> {

@@ -23,9 +23,10 @@ mod udp;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 
 use address::{AddressVotes, scope};
 use flows::Flows;
@@ -137,7 +138,7 @@ struct State {
     notices_due: Tick,
     tidy_due: Tick,
     batch: udp::Batch,
-    /// Whether a wait for the socket has just ended with it empty.
+    /// Whether the last read left the socket empty, which spares the next.
     is_drained: bool,
     run: udp::Run,
 }
@@ -272,7 +273,17 @@ impl Transport {
 
     /// Reads straight from the socket.
     pub fn try_recv(&self) -> Option<Incoming> {
-        self.shared.try_recv()
+        self.shared.try_recv(None)
+    }
+
+    /// After `None`, the caller waits for `waker`, or for the [socket](Transport::socket) to be readable.
+    pub fn try_recv_or_wake(&self, waker: &Waker) -> Option<Incoming> {
+        self.shared.try_recv(Some(waker))
+    }
+
+    /// Where datagrams arrive.
+    pub fn socket(&self) -> BorrowedFd<'_> {
+        self.shared.sockets.udp.socket.as_fd()
     }
 
     /// Learns a seed's key, and has it admit this node if it is new. Needs no `recv`.

@@ -94,12 +94,9 @@ impl Shared {
 
     /// Stands in for a caller that is not receiving yet. Packets wait in the inbox.
     async fn read_datagrams(self: &Arc<Self>) {
+        let Ok(socket) = self.sockets.udp.watch() else { return };
         loop {
-            let read = self
-                .sockets
-                .udp
-                .socket
-                .async_io(Interest::READABLE, |_| self.read_batch(&mut self.state.lock()));
+            let read = socket.async_io(Interest::READABLE, |_| self.read_batch(&mut self.state.lock()));
             if let Err(error) = read.await {
                 tracing::debug!(%error, "can't read a datagram");
             }

@@ -2,6 +2,7 @@
 
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
+use std::sync::OnceLock;
 use std::time::{Duration, UNIX_EPOCH};
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
@@ -16,8 +17,9 @@ const BUFFER_LEN: usize = 1 << 16;
 const RUN_BYTES_MAX: usize = 60_000;
 
 pub struct Udp {
-    /// Watched for reading alone: being told after every send that it is writable would double the wakeups.
-    pub socket: AsyncFd<UdpSocket>,
+    /// The runtime watches it only for a caller that waits there, or each datagram would wake two threads.
+    watched: OnceLock<AsyncFd<UdpSocket>>,
+    pub socket: UdpSocket,
     state: UdpSocketState,
     is_ipv6: bool,
 }
@@ -79,9 +81,17 @@ impl Udp {
         // QUIC forbids fragments. Here they are better than a loss, on a link of under 1,280 bytes.
         #[cfg(target_os = "linux")]
         rustix::net::sockopt::set_ip_mtu_discover(&socket, rustix::net::sockopt::Ipv4PathMtuDiscovery::WANT)?;
-        #[expect(deprecated, reason = "it is sound for a socket that owns its descriptor")]
-        let socket = AsyncFd::with_interest(socket, Interest::READABLE)?;
-        Ok(Udp { socket, state, is_ipv6 })
+        Ok(Udp { watched: OnceLock::new(), socket, state, is_ipv6 })
+    }
+
+    /// For reading alone: being told after every send that it is writable would double the wakeups.
+    #[expect(deprecated, reason = "it is sound for a socket that owns its descriptor")]
+    pub fn watch(&self) -> io::Result<AsyncFd<UdpSocket>> {
+        AsyncFd::with_interest(self.socket.try_clone()?, Interest::READABLE)
+    }
+
+    pub fn watched(&self) -> &AsyncFd<UdpSocket> {
+        self.watched.get_or_init(|| self.watch().expect("the process has a descriptor to spare"))
     }
 
     pub fn read(&self, batch: &mut Batch) -> io::Result<()> {
@@ -91,7 +101,7 @@ impl Udp {
         let mut buffers = batch.buffers.chunks_mut(BUFFER_LEN).map(IoSliceMut::new);
         let mut buffers: [_; BATCH_LEN] = std::array::from_fn(|_| buffers.next().expect("one for each"));
         batch.len = 0;
-        batch.len = self.state.recv(self.socket.get_ref().into(), &mut buffers, &mut batch.metas)?;
+        batch.len = self.state.recv((&self.socket).into(), &mut buffers, &mut batch.metas)?;
         Ok(())
     }
 
@@ -104,7 +114,7 @@ impl Udp {
         let send = |src_ip| {
             let transmit =
                 Transmit { destination: to, ecn: None, contents, segment_size: Some(stride), src_ip };
-            self.state.try_send(self.socket.get_ref().into(), &transmit)
+            self.state.try_send((&self.socket).into(), &transmit)
         };
         // The machine may have lost that address.
         send(from.map(for_socket)).or_else(|error| if from.is_some() { send(None) } else { Err(error) })
