@@ -31,7 +31,7 @@ const HANDSHAKE_WAIT: Duration = Duration::from_secs(10);
 const IDLE_MIN: Duration = Duration::from_secs(1);
 /// When memory is short, how long a client may take to finish a large request or to take a large reply.
 const HOARDING_MIN: Duration = Duration::from_millis(500);
-const HOARDER_SEARCH_INTERVAL: Duration = Duration::from_millis(100);
+const SEARCH_INTERVAL: Duration = Duration::from_millis(100);
 const LINGER: Duration = Duration::from_secs(2);
 const FLUSH_WAIT: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
@@ -113,11 +113,11 @@ impl Listener {
             Err(error) => return tracing::error!("a client port failed; restart the node: {error}"),
         };
         let (announce_stop, stopping) = watch::channel(());
-        let (mut tasks, mut open) = (JoinSet::new(), Open::new());
+        let (mut tasks, mut open, mut search_at) = (JoinSet::new(), Open::new(), Instant::now());
         let mut backlog = Backlog::new(self.pulse.clone());
         let next_strain = || async {
             self.pool.strained().await;
-            sleep(HOARDER_SEARCH_INTERVAL).await;
+            sleep(SEARCH_INTERVAL).await;
         };
         let (mut stop, mut strain) = (pin!(stop), pin!(next_strain()));
         loop {
@@ -143,13 +143,13 @@ impl Listener {
             let Ok((stream, from)) = accepted else {
                 // Most likely the process is out of file descriptors.
                 self.metrics.shed.inc();
-                close_idlest(&mut open);
+                close_idlest(&mut open, &mut search_at);
                 sleep(ACCEPT_RETRY).await;
                 continue;
             };
             if open.len() >= self.clients_max {
                 self.metrics.shed.inc();
-                if close_idlest(&mut open).is_none() {
+                if close_idlest(&mut open, &mut search_at).is_none() {
                     continue;
                 }
             }
@@ -175,12 +175,15 @@ impl Listener {
     }
 }
 
-fn close_idlest(open: &mut Open) -> Option<()> {
-    let now = Instant::now();
+/// A search looks at every connection, so one that finds none is not repeated before `search_at`.
+fn close_idlest(open: &mut Open, search_at: &mut Instant) -> Option<()> {
+    let now = Some(Instant::now()).filter(|now| now >= search_at)?;
     let idle = open.iter().map(|(id, connection)| (connection.activity.get(), *id));
-    let (_, id) =
-        idle.filter(|(state, _)| state.idle_since().is_some_and(|since| now - since >= IDLE_MIN)).min()?;
-    open.remove(&id).map(|connection| connection.task.abort())
+    let found = idle.filter(|(state, _)| state.idle_since().is_some_and(|since| now - since >= IDLE_MIN)).min();
+    if found.is_none() {
+        *search_at = now + SEARCH_INTERVAL;
+    }
+    open.remove(&found?.1).map(|connection| connection.task.abort())
 }
 
 /// Frees `excess` bytes from those that have longest kept memory waiting on themselves. Returns how many.
