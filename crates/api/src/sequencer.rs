@@ -13,9 +13,10 @@ use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use ringkeep_core::{Answer, Change, Failure, Request, Response, Version, Write};
-use ringkeep_node::{Call, Deadline};
+use ringkeep_node::{Call, Deadline, Moment};
 use smallvec::{SmallVec, smallvec};
-use tokio::task::coop::{Unconstrained, unconstrained};
+use tokio::task::coop::unconstrained;
+use tokio::time::{Sleep, sleep};
 
 use crate::metrics::Operation;
 use crate::service::{Service, value_bytes};
@@ -29,6 +30,8 @@ const VALUE_BYTES_FIRST_GUESS: usize = 64 << 10;
 
 /// Names a request to whoever submitted it.
 pub(crate) type Tag = (u64, u32);
+
+type Alarm = (Moment, Pin<Box<Sleep>>);
 
 pub(crate) enum Action {
     Get(Bytes),
@@ -94,6 +97,8 @@ pub(crate) struct Sequencer {
     /// Keys whose lanes may have a step to start.
     due: VecDeque<Bytes>,
     running: FuturesUnordered<Running>,
+    /// It rings no later than the first of those expires. A timer for each would cost more than its parsing.
+    alarm: Option<Alarm>,
     answers: VecDeque<(Tag, Answer)>,
     serial: u64,
     unanswered: usize,
@@ -108,6 +113,7 @@ impl Sequencer {
             lanes: HashMap::new(),
             due: VecDeque::new(),
             running: FuturesUnordered::new(),
+            alarm: None,
             answers: VecDeque::new(),
             serial: 0,
             unanswered: 0,
@@ -173,11 +179,27 @@ impl Sequencer {
             {
                 self.start(&key);
             }
-            let Some((key, serial, answer)) = ready!(self.running.poll_next_unpin(cx)) else {
-                return Poll::Ready(None);
-            };
-            self.finish(key, serial, answer);
+            // Tokio's task budget would make a large set of ready calls spin, and the socket already yields.
+            match unconstrained(self.running.next()).poll_unpin(cx) {
+                Poll::Ready(Some((key, serial, answer))) => self.finish(key, serial, answer),
+                Poll::Ready(None) => return Poll::Ready(None),
+                Poll::Pending => ready!(self.poll_expiries(cx)),
+            }
         }
+    }
+
+    fn poll_expiries(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        let (_, timer) = self.alarm.as_mut().expect("it is set while a call runs");
+        ready!(timer.poll_unpin(cx));
+        self.alarm = None;
+        let now = Moment::now();
+        for mut running in std::mem::take(&mut self.running) {
+            if running.call.expiry() <= now {
+                running.call.give_up();
+            }
+            run(&mut self.alarm, &self.running, running);
+        }
+        Poll::Ready(())
     }
 
     fn start(&mut self, key: &Bytes) {
@@ -188,11 +210,7 @@ impl Sequencer {
                 self.serial += 1;
                 (step.state, step.overlapped) = (State::Running { serial: self.serial }, place > 0);
                 let call = self.service.node.call_by(step.action.request(), step.deadline);
-                self.running.push(Running {
-                    key: key.clone(),
-                    serial: self.serial,
-                    call: unconstrained(call),
-                });
+                run(&mut self.alarm, &self.running, Running { key: key.clone(), serial: self.serial, call });
             }
             if !is_get {
                 break;
@@ -253,15 +271,22 @@ impl Sequencer {
 struct Running {
     key: Bytes,
     serial: u64,
-    /// Tokio's task budget would make a large set of ready calls spin, and the socket already yields.
-    call: Unconstrained<Call>,
+    call: Call,
+}
+
+fn run(alarm: &mut Option<Alarm>, all: &FuturesUnordered<Running>, one: Running) {
+    let expiry = one.call.expiry();
+    if alarm.as_ref().is_none_or(|(at, _)| expiry < *at) {
+        *alarm = Some((expiry, Box::pin(sleep(expiry.left()))));
+    }
+    all.push(one);
 }
 
 impl Future for Running {
     type Output = (Bytes, u64, Answer);
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
-        let answer = ready!(self.call.poll_unpin(cx));
+        let answer = ready!(self.call.poll_untimed(cx));
         Poll::Ready((std::mem::take(&mut self.key), self.serial, answer))
     }
 }

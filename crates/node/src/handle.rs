@@ -267,16 +267,32 @@ pub struct Call {
     /// What to say if the node never does.
     unanswered: Failure,
     expiry: Moment,
-    /// Set only once someone has to wait, which most calls in a pipeline never do.
+    /// Set only once someone has to wait.
     timer: Option<Pin<Box<Sleep>>>,
+}
+
+impl Call {
+    /// For a caller that keeps one timer for many calls. Nothing wakes it at the [expiry](Call::expiry).
+    pub fn poll_untimed(&mut self, cx: &mut Context<'_>) -> Poll<Answer> {
+        Pin::new(&mut self.answer).poll(cx).map(|answer| answer.unwrap_or(Err(self.unanswered)))
+    }
+
+    pub fn expiry(&self) -> Moment {
+        self.expiry
+    }
+
+    /// Ends the wait, so that the next poll is ready.
+    pub fn give_up(&mut self) {
+        self.answer.close();
+    }
 }
 
 impl Future for Call {
     type Output = Answer;
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Answer> {
-        if let Poll::Ready(answer) = Pin::new(&mut self.answer).poll(cx) {
-            return Poll::Ready(answer.unwrap_or(Err(self.unanswered)));
+        if let Poll::Ready(answer) = self.poll_untimed(cx) {
+            return Poll::Ready(answer);
         }
         let expiry = self.expiry;
         ready!(self.timer.get_or_insert_with(|| Box::pin(sleep(expiry.left()))).as_mut().poll(cx));
