@@ -179,7 +179,8 @@ impl Listener {
 fn close_idlest(open: &mut Open, search_at: &mut Instant) -> Option<()> {
     let now = Some(Instant::now()).filter(|now| now >= search_at)?;
     let idle = open.iter().map(|(id, connection)| (connection.activity.get(), *id));
-    let found = idle.filter(|(state, _)| state.idle_since().is_some_and(|since| now - since >= IDLE_MIN)).min();
+    let found =
+        idle.filter(|(state, _)| state.idle_since().is_some_and(|since| now - since >= IDLE_MIN)).min();
     if found.is_none() {
         *search_at = now + SEARCH_INTERVAL;
     }

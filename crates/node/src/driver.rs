@@ -442,7 +442,7 @@ impl<'a> Driver<'a> {
             report.traffic = traffic.into();
             report.last_status = status.or(report.last_status.take());
         });
-        self.core.set_host_condition(board.report().host_condition());
+        self.core.set_host_condition(board.host_condition());
         self.around.transport.set_directory(self.core.directory());
         if self.is_revoked {
             self.leave_as_revoked();

@@ -41,14 +41,6 @@ pub struct Report {
     pub last_status: Option<Status>,
 }
 
-impl Report {
-    pub(crate) fn host_condition(self) -> HostCondition {
-        let under_cap = self.disk_cap.map_or(u64::MAX, |cap| cap.saturating_sub(self.disk_bytes));
-        let room_bytes = under_cap.min(self.disk_free_bytes);
-        HostCondition { used_bytes: self.disk_bytes, room_bytes, problems: self.problems }
-    }
-}
-
 /// Totals between this node and its peers since the current boot.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Traffic {
@@ -151,14 +143,26 @@ impl Board {
     }
 
     pub fn report(&self) -> Report {
-        let posted = self.lock();
-        let mut report = Report { uptime: self.started.elapsed(), ..posted.0.clone() };
-        report.is_turned_away = [Topic::Revoked, Topic::Refused].iter().any(|it| posted.1.contains_key(it));
-        if self.is_stuck() {
-            report.problems.push("the node is stuck, most likely on a disk that does not answer".into());
+        let (report, problems) = &*self.lock();
+        Report {
+            uptime: self.started.elapsed(),
+            is_turned_away: [Topic::Revoked, Topic::Refused].iter().any(|it| problems.contains_key(it)),
+            problems: self.in_words(problems),
+            ..report.clone()
         }
-        report.problems.extend(posted.1.values().cloned());
-        report
+    }
+
+    pub fn host_condition(&self) -> HostCondition {
+        let (report, problems) = &*self.lock();
+        let under_cap = report.disk_cap.map_or(u64::MAX, |cap| cap.saturating_sub(report.disk_bytes));
+        let room_bytes = under_cap.min(report.disk_free_bytes);
+        HostCondition { used_bytes: report.disk_bytes, room_bytes, problems: self.in_words(problems) }
+    }
+
+    fn in_words(&self, problems: &BTreeMap<Topic, String>) -> Vec<String> {
+        let stuck =
+            self.is_stuck().then(|| "the node is stuck, most likely on a disk that does not answer".into());
+        stuck.into_iter().chain(problems.values().cloned()).collect()
     }
 
     pub fn update(&self, update: impl FnOnce(&mut Report)) {

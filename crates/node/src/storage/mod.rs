@@ -36,6 +36,9 @@ use crate::trim;
 
 /// Writes wait for the upkeep once the journal has this many percent of its limits.
 const JOURNAL_FILL_MAX: u64 = 200;
+/// The ballast is looked at once this much has been written, as a look costs a third of a short batch.
+const UNWATCHED_MAX: u64 = 64 << 10;
+const BATCH_OVERHEAD: u64 = 4 << 10;
 const EVENTS_MAX: usize = 128;
 const ROOM_POLL: Duration = Duration::from_millis(2);
 
@@ -114,9 +117,9 @@ struct Syncer {
 
 impl Syncer {
     fn run(mut self, batches: std_mpsc::Receiver<Batch>) {
-        let mut unmeasured = 0;
+        let (mut unmeasured, mut unwatched, mut ballast) = (0, 0, self.meter.reserve.ballast());
         for batch in batches {
-            let (started, ballast) = (Instant::now(), self.meter.reserve.ballast());
+            let started = Instant::now();
             while self.reader.journal_fill() >= JOURNAL_FILL_MAX && !self.report.is_closed() {
                 let _ = self.nudge.try_send(());
                 thread::sleep(ROOM_POLL);
@@ -128,9 +131,13 @@ impl Syncer {
             let _ = self.report.blocking_send(DiskEvent::Synced(started.elapsed()));
             let len = batch.values().flatten().map(|value| value.len() as u64).sum();
             self.gauges.written.fetch_add(len, Ordering::Relaxed);
-            unmeasured += len;
+            (unmeasured, unwatched) = (unmeasured + len, unwatched + len + BATCH_OVERHEAD);
+            let ballast_before = ballast;
+            if unwatched >= UNWATCHED_MAX {
+                (unwatched, ballast) = (0, self.meter.reserve.ballast());
+            }
             // The upkeep reports a disk that can't be measured.
-            if (unmeasured >= self.meter.interval() || self.meter.reserve.ballast() < ballast)
+            if (unmeasured >= self.meter.interval() || ballast < ballast_before)
                 && let Ok(space) = self.meter.measure()
             {
                 unmeasured = 0;
