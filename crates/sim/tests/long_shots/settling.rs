@@ -1,7 +1,7 @@
 //! Every range must come to rest on its rightful holders.
 
-use ringkeep_core::{Id, Intake};
-use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, is};
+use ringkeep_core::{Id, Intake, Request, Span};
+use ringkeep_sim::{Checked, Cut, Latency, Line, MS, Ring, SECOND, Settings, is};
 
 #[test]
 fn three_pieces_of_one_range_do_not_chase_each_other_from_roster_to_roster() -> Checked {
@@ -84,4 +84,36 @@ fn a_range_does_not_wait_for_the_reboot_of_a_node_that_joins_have_put_out_of_its
         ring.finish()?;
     }
     Ok(())
+}
+
+#[test]
+fn a_late_beat_does_not_unsettle_a_range() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..5)?;
+    let key = ring.keys_of(1).next().unwrap();
+    let end = ring.world.machines[1].id();
+    ring.world.snare([2], is!(Election(Beat { settled: false, order, .. }) if order.span.last == end));
+    ring.world.crash(3);
+    ring.world.start(3);
+    ring.run_for(10 * SECOND)?;
+    let late = ring.await_snared(2)?;
+    ring.world.deliver(late);
+    ring.run_for(100 * MS)?;
+    assert!(ring.range_at(2, &key).unwrap().settled);
+    ring.finish()
+}
+
+/// Each scan begins a round of beats as soon as the last has a quorum.
+#[test]
+fn a_far_member_whose_answers_are_all_to_earlier_rounds_is_not_taken_for_silent() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..5)?;
+    let key = ring.keys_of(1).next().unwrap();
+    ring.world.set_line(3, Line::Bloated(100 * MS));
+    ring.run_for(10 * SECOND)?;
+    let (span, end) = (Span::point(Id::of_key(key.as_bytes())), ring.world.now + 3 * SECOND);
+    while ring.world.now < end {
+        let scan = Request::Scan { span, limit: 1, keys_only: true, filter: Default::default() };
+        assert!(ring.ask(1, scan)?.is_ok());
+        assert!(ring.range_at(2, &key).unwrap().settled);
+    }
+    ring.finish()
 }

@@ -27,8 +27,8 @@ const LOOKUPS_MAX: usize = 256;
 pub(crate) struct Election {
     /// The latest sign of a working owner.
     heard: RangeInclusiveMap<Id, Time>,
-    /// Where the owner's latest beat said that nothing is left to do.
-    settled: RangeInclusiveSet<Id>,
+    /// Where the owner has said that nothing is left to do, and in which beat. An earlier one may yet arrive.
+    settled: RangeInclusiveMap<Id, u64>,
     doubts: Vec<Doubt>,
     bids: Bids,
     announce_at: Time,
@@ -43,7 +43,7 @@ impl Election {
     pub fn new(now: Time) -> Election {
         Election {
             heard: RangeInclusiveMap::new(),
-            settled: RangeInclusiveSet::new(),
+            settled: RangeInclusiveMap::new(),
             doubts: Vec::new(),
             bids: Bids::default(),
             announce_at: now,
@@ -65,22 +65,26 @@ impl Election {
         self.doubts.iter().find(is_stuck).map(|doubt| doubt.explain(now))
     }
 
-    fn note_heard(&mut self, span: Span, at: Time, settled: bool) {
+    fn note_heard(&mut self, span: Span, at: Time) {
         self.heard.insert(span.range(), at);
-        if settled {
-            self.settled.insert(span.range())
-        } else {
-            self.settled.remove(span.range())
-        }
         self.is_stirred |=
             self.doubts.extract_if(.., |doubt| doubt.span().overlap(span).is_some()).count() > 0;
+    }
+
+    fn note_settled(&mut self, Order { span, tag, .. }: Order, settled: bool) {
+        if settled {
+            self.settled.insert(span.range(), tag);
+        } else if self.settled.overlapping(span.range()).all(|(_, since)| *since <= tag) {
+            self.settled.remove(span.range());
+        }
     }
 
     /// A span has a new roster or a new owner, who gets a moment to make itself heard.
     pub fn follow_disk(&mut self, env: &mut Env, span: Span) {
         let wait = ms(100) + 3 * env.cx.links.stranger_timeout();
         let at = Time(env.cx.wake_after(wait).0.saturating_sub(SILENCE_MAX.as_micros() as u64));
-        self.note_heard(span, at, false);
+        self.note_heard(span, at);
+        self.settled.remove(span.range());
         self.is_stirred = true;
         if env.disk.slots.held(span).any(|(_, holding)| holding.superseded.is_some()) {
             self.announce_at = self.announce_at.min(env.cx.wake_after(wait));
@@ -109,7 +113,8 @@ impl Election {
                 };
                 self.follow_disturbances(env, owner);
                 if !is_adrift || !kept("a-deaf-owner-is-replaced") {
-                    self.note_heard(order.span, env.cx.now, settled);
+                    self.note_heard(order.span, env.cx.now);
+                    self.note_settled(order, settled);
                 }
                 let me = &env.cx.me;
                 let peer = (knows != (me.boot, me.incarnation)).then(|| me.clone());

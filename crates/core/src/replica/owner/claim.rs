@@ -294,6 +294,12 @@ impl Claim {
         )
     }
 
+    /// While rounds or rosters follow one another quickly, a far member never answers the latest beat.
+    pub fn note_answer(&mut self, env: &Env, from: &Sender) {
+        let is_in_time = |it: &&mut Follower| it.peer.boot == from.boot && !it.is_silent(env);
+        self.follower_mut(from.id()).filter(is_in_time).into_iter().for_each(|it| it.unanswered_since = None);
+    }
+
     pub fn follower_mut(&mut self, id: Id) -> Option<&mut Follower> {
         self.followers.iter_mut().find(|follower| follower.peer.id() == id)
     }

@@ -177,6 +177,9 @@ impl Owner {
 
     fn handle_reply(&mut self, env: &mut Env, from: &Sender, (at, tag): (Id, u64), reply: Reply) {
         let Some(claim) = claim_at(&mut self.claims, at) else { return };
+        if matches!(reply, Reply::Alive { .. } | Reply::Swept(_)) {
+            claim.note_answer(env, from);
+        }
         if let Reply::Alive { vote, .. } = reply
             && !claim.beat.is_latest(tag)
         {

@@ -103,10 +103,6 @@ impl Claim {
         if follower.peer.boot != from.boot {
             return self.beat.hasten(env);
         }
-        // While rosters follow one another quickly, no beat lives to be answered.
-        if matches!(reply, Reply::Swept(_)) && !follower.is_silent(env) {
-            follower.unanswered_since = None;
-        }
         let sweeps = &mut follower.sweeps;
         let is_answered = |flight: &mut Flight| (flight.span.first, flight.tag) == (at, tag);
         let Some(Flight { span, means, .. }) = sweeps.in_flight.extract_if(.., is_answered).next() else {

@@ -57,7 +57,8 @@ impl Bearings {
     /// of many while the candidates learn their positions.
     pub fn is_steady(&mut self, best: &[Peer], candidates: &[Peer], now: Time) -> bool {
         let best: Vec<Id> = best.iter().map(|peer| peer.id()).collect();
-        let positions: Vec<Position> = candidates.iter().filter_map(|peer| peer.position()).collect();
+        let staying = candidates.iter().filter(|peer| !peer.intake.is_closed());
+        let positions: Vec<Position> = staying.filter_map(|peer| peer.position()).collect();
         let best = FxBuildHasher.hash_one((best, positions));
         if best != self.best.0 {
             self.best = (best, now);
