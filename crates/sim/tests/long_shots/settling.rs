@@ -117,3 +117,16 @@ fn a_far_member_whose_answers_are_all_to_earlier_rounds_is_not_taken_for_silent(
     }
     ring.finish()
 }
+
+#[test]
+fn a_newcomer_that_was_passed_over_for_its_silence_is_seated_soon_after_it_answers() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..5)?;
+    let key = ring.keys_of(1).next().unwrap();
+    let newcomer = ring.join_at(ring.world.machines[2].id().previous(), 5);
+    ring.world.snare([newcomer], is!(Member(Invite)));
+    ring.run_for(7 * SECOND)?;
+    ring.world.lift_snares();
+    ring.run_for(4 * SECOND)?;
+    assert!(ring.range_at(newcomer, &key).is_some());
+    ring.finish()
+}

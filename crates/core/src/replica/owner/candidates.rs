@@ -5,13 +5,15 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use crate::replica::env::Env;
-use crate::types::{Id, Peer, Time, ms, secs};
+use crate::types::{Id, Intake, Peer, Time, ms, secs};
 use crate::wire::ToMember;
 
 /// How long a volunteer's word is good for.
 const VOLUNTEER_LIFE: Duration = secs(1);
 const INVITE_PATIENCE: Duration = secs(5);
-const SHUN_TIME: Duration = secs(15);
+/// A node that is passed over for its silence is asked this often, for as long as it is a candidate.
+const RETRY_GAP: Duration = secs(2);
+const MEMORY: Duration = secs(15);
 
 /// The nodes that this one has asked to take a seat.
 #[derive(Default)]
@@ -21,6 +23,12 @@ struct Candidate {
     unanswered_since: Option<Time>,
     asked_at: Time,
     answer: Option<(Peer, Time)>,
+}
+
+impl Candidate {
+    fn is_shunned(&self) -> bool {
+        self.unanswered_since.is_some_and(|since| self.asked_at - since > INVITE_PATIENCE)
+    }
 }
 
 impl Candidates {
@@ -59,14 +67,23 @@ impl Candidates {
         }
     }
 
-    pub fn is_shunned(&self, id: Id, now: Time) -> bool {
-        self.0.get(&id).is_some_and(|asked| {
-            asked.unanswered_since.is_some_and(|since| asked.asked_at - since > INVITE_PATIENCE)
-                && now - asked.asked_at < SHUN_TIME
-        })
+    pub fn is_shunned(&self, id: Id) -> bool {
+        self.0.get(&id).is_some_and(Candidate::is_shunned)
+    }
+
+    /// Only an answer ends the shunning. Each try in earnest would hold a range up for as long as the first.
+    pub fn retry_shunned(&mut self, env: &mut Env, peers: &[Peer]) {
+        for peer in peers.iter().filter(|peer| peer.intake == Intake::Open) {
+            if let Some(candidate) = self.0.get_mut(&peer.id()).filter(|it| it.is_shunned())
+                && env.cx.now - candidate.asked_at >= RETRY_GAP
+            {
+                candidate.asked_at = env.cx.now;
+                env.cx.send(&peer.contact, ToMember::Invite);
+            }
+        }
     }
 
     pub fn tidy(&mut self, now: Time) {
-        self.0.retain(|_, candidate| now - candidate.asked_at < SHUN_TIME);
+        self.0.retain(|_, candidate| now - candidate.asked_at < MEMORY);
     }
 }

@@ -142,13 +142,14 @@ impl Claim {
             return;
         }
         self.follow_news(around);
+        candidates.retry_shunned(env, &around.successors);
         let members = self.members(env);
         let situation = self.situation(env, &members);
         // These very records may have made it full, and giving up would only empty it again.
         let is_willing = |peer: &Peer| {
             peer.intake == Intake::Open || peer.intake == Intake::Full && self.fills.is_under_way(peer.id())
         };
-        let is_available = |peer: &Peer| is_willing(peer) && !candidates.is_shunned(peer.id(), env.cx.now);
+        let is_available = |peer: &Peer| is_willing(peer) && !candidates.is_shunned(peer.id());
         let Goals { due, best } = situation.goals(self.span.first, &around.successors, is_available);
         self.bearings.is_ring_short_of_hosts = due.len() < hosts_min(situation.replicas);
         self.bearings.is_at_rest = false;
