@@ -37,6 +37,8 @@ impl Detector {
                         let correction =
                             OverlayMessage::Correct { record: None, held_dead: Some(incarnation) };
                         cx.send(&known.contact, correction);
+                        // That answer may have been its last, and the news comes only once.
+                        self.start_trial(cx, view, &known, cx.now);
                     }
                     _ => view.declare_dead(cx, id, incarnation, Evidence::Witnessed),
                 }

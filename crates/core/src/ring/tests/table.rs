@@ -2,7 +2,8 @@
 
 use super::net::{Net, flat, truth};
 use super::{mean_hops, on_rings};
-use crate::types::{Id, ms, secs};
+use crate::types::{Id, Sender, ms, secs};
+use crate::wire::ring::{News, OverlayMessage};
 
 const UNCAPPED: usize = 100_000;
 
@@ -134,4 +135,26 @@ fn a_flood_of_news_reaches_every_table_and_is_not_sent_by_the_heads_alone() {
     let busiest = net.nodes.iter().map(|node| node.bytes_sent).max().expect("nodes");
     assert!(busiest < 14 * news_len, "{busiest} bytes for {news_len} of news");
     net.run_until(secs(15), |net| net.wrong_tables() == 0);
+}
+
+#[test]
+fn a_verdict_that_follows_a_last_answer_is_checked_and_not_forgotten() {
+    let mut net = Net::settled(1, UNCAPPED, 60);
+    let ring = net.ring();
+    let dead = ring[(ring.iter().position(|peer| *peer == net.peer(0)).unwrap() + 30) % 60].clone();
+    net.with(0, |overlay, cx| overlay.suspect(cx, &dead));
+    net.run(ms(200));
+    let index = (0..60).find(|index| net.peer(*index) == dead).unwrap();
+    net.nodes[index].is_up = false;
+    let news = News::Dead { id: dead.id(), incarnation: dead.incarnation, departed: false };
+    let witness = Sender::new(net.peer(1).contact, net.peer(1).boot);
+    for index in net.members() {
+        net.with(index, |overlay, cx| {
+            overlay.handle_message(cx, &witness, OverlayMessage::Tell(news.clone()))
+        });
+    }
+    let is_held_dead = |net: &Net| net.nodes[0].overlay.dead_since(dead.id()).is_some();
+    assert!(!is_held_dead(&net));
+    net.run(ms(1500));
+    assert!(is_held_dead(&net));
 }
