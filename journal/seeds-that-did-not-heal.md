@@ -28,3 +28,41 @@ It had accepted the product's own interim placement, so a range that never reach
 | **Hold promise 8 to its own words by that deadline. Demand the best holders as long after the last new position, 120 s later at most.** | Chosen. It takes nothing from the product's placement but the positions. |
 
 The clean-up limit is 120 s again, and the clock error 6 s.
+
+## One seed in 100,000
+
+Two of 201,000 seeds failed at `f1f4c4b`, so the rate seemed to be 1 in 100,000. The next 162,000 had five failures, of four more kinds. No one
+cause was left to find: there were many, each too rare to show in a campaign of that size. Each row has a story that fails without its mend.
+
+| how it showed | cause | mend |
+| --- | --- | --- |
+| A range never reached its best place | It waited 170 s for a candidate's reboot. Joins had put that node out of its reach, and out of the owner's capped table, so nothing could say that it was back. | It waits only if its best place would differ with that node. Such a node shows in the successor list when it is back. |
+| A recovery lost writes, twice | The owner was wiped just after a seal that only it and the outgoing member had taken. Both survivors were hollow, and the recovery took their word while the witness announced itself each second. | A recovery that finds records missing asks for 2.5 s, and then does without only what nobody has said that it holds. |
+| Requests failed 15 s after a crush | Nodes with no table looked a hot key up for each get. Its owner spelled out 18 records for each try, directly and by a relay, and that alone filled 0.5 Mbit/s. | An asker expects its last answer, which the owner need only confirm. |
+| A leave cost a range a copy | Each scan starts a round of beats as soon as the last has a quorum, and answers to earlier rounds were dropped. So a far member passed for silent, and being closed too, for broken. | Any answer in time counts. That replaced the same rule for sweeps. |
+| No node became ready | Every holder's disk was lost, and only a holder started a ring. | Nodes that hold nothing start one. |
+
+Wrong guesses:
+
+- The first row was put down to a slow verdict, and so was a range on the wrong owner after `scale --churn rough`. Only the second was one, and it was right.
+  That run judged promise 8 with its slow lines still on. It now ends them first.
+- Four stories for the first row passed without the mend. An owner forgets a candidate that goes while the best place is steady, so the joins have to come first.
+
+## Near misses
+
+A rate of 1 in 500,000 can't be measured in an afternoon, but a tail can. `--margin` fails the seeds that heal with little to spare. At `dad3a6c`,
+17 of 3,000 took over 18 s, 14 of 96,000 over 24 s, and one over 29 s. Twelve of the 17 were only the second look at seeds with wrong clocks.
+A slow healing was a chain of fixed waits, each reasonable alone:
+
+| wait | was | now |
+| --- | --- | --- |
+| A slow verdict outlasts the bad line, and a better place then waits 6 s more | Up to 26 s, as packets that were held for 20 s counted as new lags. About half of all near misses. | The verdict comes from [a trial](bad-lines.md). |
+| A leaver asks the ranges before it | One after another, 0.3 to 0.5 s each across the internet: up to 8 s, and anew after each late invitation | All at once, or with no table as fast as lookups find their bounds |
+| A candidate that didn't answer is passed over | 15 s, whatever it did meanwhile | It is asked every 2 s, and its answer ends that. |
+| A beat that says "not settled" arrives after a later one | 4 s, until the next | Members keep the tag of the beat that settled a range. |
+| A leaver goes off the ring | 6 s more before a better place, as its position had counted among the candidates' | Closed nodes don't count. |
+
+Left as they are, since each is bounded and safe to wait for:
+
+- A node that was starved loses about 6 s while its clock speeds up again. An open offer of a seat then holds its leave for 10 s more.
+- A roster that is 20 s late makes a former member hold a range again, and it takes 4 to 5 s to ask the range's successor.
