@@ -56,7 +56,7 @@ A slow healing was a chain of fixed waits, each reasonable alone:
 
 | wait | was | now |
 | --- | --- | --- |
-| A slow verdict outlasts the bad line, and a better place then waits 6 s more | Up to 26 s, as packets that were held for 20 s counted as new lags. About half of all near misses. | The verdict comes from [a trial](bad-lines.md). |
+| A slow verdict outlasts the bad line, and a better place then waits 6 s more | Up to 26 s, the longest with packets that were held for 20 s. About half of all near misses. | The verdict comes from [a trial](bad-lines.md). |
 | A leaver asks the ranges before it | One after another, 0.3 to 0.5 s each across the internet: up to 8 s, and anew after each late invitation | All at once, or with no table as fast as lookups find their bounds |
 | A candidate that didn't answer is passed over | 15 s, whatever it did meanwhile | It is asked every 2 s, and its answer ends that. |
 | A beat that says "not settled" arrives after a later one | 4 s, until the next | Members keep the tag of the beat that settled a range. |
