@@ -63,14 +63,18 @@ pub struct SharedRing(Arc<SharedShards>);
 #[derive(Debug)]
 struct SharedShards {
     initial: Vec<Arc<Shard>>,
-    by_sum: Mutex<FxHashMap<u64, Weak<Shard>>>,
+    /// By the sum's last byte, since in a storm of news every thread is here all the time.
+    by_sum: [Mutex<FxHashMap<u64, Weak<Shard>>>; SHARDS],
 }
 
 impl SharedRing {
     pub fn new(peers: Vec<Peer>) -> SharedRing {
         let initial = Shard::all_of(peers);
-        let by_sum = initial.iter().map(|shard| (shard.sum, Arc::downgrade(shard))).collect();
-        SharedRing(Arc::new(SharedShards { initial, by_sum: Mutex::new(by_sum) }))
+        let by_sum = std::array::from_fn(|part| {
+            let shards = initial.iter().filter(|shard| usize::from(shard.sum as u8) == part);
+            Mutex::new(shards.map(|shard| (shard.sum, Arc::downgrade(shard))).collect())
+        });
+        SharedRing(Arc::new(SharedShards { initial, by_sum }))
     }
 
     pub(crate) fn initial(&self) -> &[Arc<Shard>] {
@@ -78,7 +82,7 @@ impl SharedRing {
     }
 
     fn intern(&self, sum: u64, make: impl FnOnce() -> Shard) -> Arc<Shard> {
-        let mut by_sum = self.0.by_sum.lock().expect("nothing panics under this lock");
+        let mut by_sum = self.0.by_sum[usize::from(sum as u8)].lock().expect("nothing panics under this lock");
         by_sum.get(&sum).and_then(Weak::upgrade).unwrap_or_else(|| {
             if by_sum.len() == by_sum.capacity() {
                 by_sum.retain(|_, shard| shard.strong_count() > 0);
