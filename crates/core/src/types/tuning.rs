@@ -77,7 +77,8 @@ impl Default for Tuning {
     fn default() -> Tuning {
         Tuning {
             near: Duration::from_millis(8),
-            link_generation_len: 1024,
+            // As many as fit a hash table of 1,024.
+            link_generation_len: 896,
             large_ring_min: 1500,
 
             hub_ring_min: 64,
