@@ -20,12 +20,15 @@ impl Features {
     pub const BRIEF_NEWS: Features = Features(1 << 12);
     /// As an owner, it leaves a successor with a slow line in peace.
     pub const SPARES_SLOW_LINES: Features = Features(1 << 16);
+    /// As a member, it expects few beats from the owner of a range at rest.
+    pub const RARE_BEATS: Features = Features(1 << 20);
 
     /// All that this version has.
     pub const CURRENT: Features = Features::all_of(&[
         Features::BRIEF_NEWS,
         Features::SINCE_0_2,
         Features::HOT_WORD,
+        Features::RARE_BEATS,
         Features::SPARES_SLOW_LINES,
     ]);
 

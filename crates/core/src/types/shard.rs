@@ -82,7 +82,8 @@ impl SharedRing {
     }
 
     fn intern(&self, sum: u64, make: impl FnOnce() -> Shard) -> Arc<Shard> {
-        let mut by_sum = self.0.by_sum[usize::from(sum as u8)].lock().expect("nothing panics under this lock");
+        let mut by_sum =
+            self.0.by_sum[usize::from(sum as u8)].lock().expect("nothing panics under this lock");
         by_sum.get(&sum).and_then(Weak::upgrade).unwrap_or_else(|| {
             if by_sum.len() == by_sum.capacity() {
                 by_sum.retain(|_, shard| shard.strong_count() > 0);

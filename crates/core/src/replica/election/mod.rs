@@ -13,7 +13,7 @@ use self::bids::Bids;
 use self::doubt::{Doubt, patience};
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::replica::owner::{BEAT_INTERVAL, Owner, recovered};
+use crate::replica::owner::{BEAT_INTERVAL, Owner, beat_interval, recovered};
 use crate::rules::{Electorate, Holding, Slot};
 use crate::types::{
     Contact, Id, Neighbourhood, Notice, Peer, Roster, RosterInfo, Sender, Span, Stall, Time, kept, ms, secs,
@@ -218,14 +218,25 @@ impl Election {
             if holding.superseded.is_some() {
                 continue;
             }
-            let promised = holding.roster.owner(holding.promised).0;
+            let (promised, boot) = holding.roster.owner(holding.promised);
             let mut tended: RangeInclusiveSet<Id> =
                 owner.claimed(piece).chain(self.doubts.iter().map(Doubt::span)).map(Span::range).collect();
             if !env.cx.is_me(promised) {
                 // A beat since its death was reported shows that the report is stale.
                 let dead_since = env.ring.dead_since(promised.id());
+                // A run that has lost its disk doesn't know that it owned this.
+                let (links, now) = (&env.cx.links, env.cx.now);
+                let has_restarted =
+                    links.heard_within(promised.id(), now, SILENCE_MAX).is_some_and(|run| run != boot)
+                        && !links.has_changed_run_within(promised.id(), now, BEAT_INTERVAL);
+                let is_at_rest = !has_restarted && self.settled.gaps(&piece.range()).next().is_none();
+                let silence_max = match dead_since {
+                    Some(_) => secs(1),
+                    None => {
+                        SILENCE_MAX + (beat_interval(&holding.roster, is_at_rest) - BEAT_INTERVAL) * 5 / 4
+                    }
+                };
                 for (range, heard) in self.heard.overlapping(piece.range()) {
-                    let silence_max = if dead_since.is_some() { secs(1) } else { SILENCE_MAX };
                     if dead_since.is_none_or(|since| *heard > since) && !env.cx.is_due(*heard + silence_max) {
                         tended.insert(range.clone());
                     }

@@ -28,7 +28,7 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-pub(crate) use self::beat::BEAT_INTERVAL;
+pub(crate) use self::beat::{BEAT_INTERVAL, beat_interval};
 use self::candidates::Candidates;
 use self::checks::Checks;
 use self::claim::Claim;
