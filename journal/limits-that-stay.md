@@ -27,6 +27,9 @@ This one went. Only a holder started a ring, so after the loss of every disk the
 A ring gives no right to answer, so starting one is always safe. It does make a node seem ready, so a node waits until seeds have said, 10 s apart, that they have no ring either.
 Silent seeds start nothing.
 
+The simulator passed with that alone, because its operator offers seeds. On real processes each node started a ring of its own, as all knew only the founder, which knew nobody.
+A node with no seed now pings back whoever pings it, and joins the first that has a ring.
+
 ## An old disk that outruns the right one
 
 Peers know a disk by how many batches it has synced. If an old disk runs for long enough and the right one is then put back, it is the right one that they call old.

@@ -424,6 +424,18 @@ fn nodes_that_all_hold_nothing_form_one_ring_that_refuses_until_it_is_recovered(
     Ok(())
 }
 
+/// The founder has no seed, and is the only one that the others have.
+#[test]
+fn emptied_nodes_meet_through_a_founder_that_remembers_none_of_them() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..5)?;
+    (0..5).for_each(|m| lose_disk(&mut ring, m, Loss::Emptied));
+    start(&mut ring, 0..5);
+    // The world alone has no operator to offer other seeds.
+    ring.world.next_answer(ring.world.now + 30 * SECOND)?;
+    assert!(ring.world.machines.iter_mut().all(|it| it.status().unwrap().successors.len() == 4));
+    Ok(())
+}
+
 #[test]
 fn a_ring_that_emptied_nodes_start_while_the_rest_are_off_joins_theirs_and_loses_nothing() -> Checked {
     let (mut ring, key) = ring_and_key(1, 7, 9)?;

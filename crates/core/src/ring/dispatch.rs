@@ -61,7 +61,10 @@ impl Parts {
             M::Ping(_)
                 if !env.view.may_be_judged_by(env.cx, from.id()) && !self.may_answer_stranger(env.cx) => {}
             M::Compare(_) | M::Pull(_) | M::Explain(_) if env.is_uplink_full() => {}
-            M::Ping(echo) => send_pong(env, from, echo),
+            M::Ping(echo) => {
+                send_pong(env, from, echo);
+                self.merge.note_ping(from);
+            }
             M::Pong(echo, peer, role) => self.handle_pong(env, from, echo, &peer, role),
             M::Stabilize(asked) => self.handle_stabilize(env, from, &asked),
             M::Steady(echo) => {

@@ -42,6 +42,8 @@ pub(super) struct Merge {
     meet_after: Time,
     /// Since when every seed that has answered has had no ring.
     ringless_since: Option<Time>,
+    /// The last node to ping this one in this tick.
+    caller: Option<Contact>,
     remembered: Vec<Contact>,
     remember_after: Time,
     pub to_remember: Option<Vec<Contact>>,
@@ -110,9 +112,23 @@ impl Merge {
         }
     }
 
+    /// As a founder that has lost its store. It starts no ring, and can only join that of a node which remembers it.
+    fn knows_nobody(&self, env: &Env) -> bool {
+        self.seeds.is_empty() && !env.view.is_joined()
+    }
+
+    pub fn note_ping(&mut self, from: &Sender) {
+        self.caller = Some(from.contact);
+    }
+
     /// A ring gives no right to answer, so one that is started too soon only refuses until it has merged.
     pub fn handle_answer(&mut self, env: &mut Env, from: &Sender, role: Role) {
-        let Some(&seed) = self.seeds.iter().find(|seed| seed.key == from.contact.key) else { return };
+        let Some(&seed) = self.seeds.iter().find(|seed| seed.key == from.contact.key) else {
+            if role == Role::Member && self.knows_nobody(env) {
+                self.greet(env, from.contact);
+            }
+            return;
+        };
         if role != Role::Joining {
             self.ringless_since.take_if(|_| role == Role::Member);
             env.raise(Signal::Met(Contact { addr: from.contact.addr, ..seed }));
@@ -156,6 +172,9 @@ impl Merge {
     }
 
     pub fn tick(&mut self, env: &mut Env) {
+        if let Some(caller) = self.caller.take().filter(|_| self.knows_nobody(env)) {
+            env.view.chord.echoes.ping(env.cx, &caller);
+        }
         let count = self.seeds.len();
         self.credit += count;
         let mut pings = self.credit / SEED_CYCLE_TICKS;
