@@ -1,6 +1,6 @@
 //! Nodes that join, leave, die or shut down for a while, and what that costs the others.
 
-use ringkeep_core::{Id, RangePhase};
+use ringkeep_core::{Id, Intake, RangePhase};
 use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings, Stream};
 
 fn ring_of(seed: u64, latency: Latency, nodes: usize) -> Checked<Ring> {
@@ -160,4 +160,18 @@ fn gets_stay_quick_while_members_stop_faster_than_they_are_copied() -> Checked {
         }
     }
     Ok(())
+}
+
+/// Tests the check itself. A closed node's range is not on its owner, and has nothing to do with the one that is away.
+#[test]
+fn only_the_ranges_of_a_node_that_has_shut_down_may_be_late() -> Checked {
+    let mut ring = ring_of(1, Latency::Flat(20 * MS), 20)?;
+    shut_down(&mut ring, 0)?;
+    ring.world.destroy(0);
+    ring.world.set_intake(10, Intake::Closed);
+    ring.run_for(5 * SECOND)?;
+    let began = ring.world.now;
+    assert!(ring.settle().is_err_and(|violation| violation.kind.starts_with("promise 8")));
+    assert_eq!(ring.world.now - began, 30 * SECOND);
+    ring.finish()
 }
