@@ -275,15 +275,19 @@ impl Owner {
     }
 
     pub fn handle_timer(&mut self, env: &mut Env) {
-        for Trouble { id, ballot, is_given_up } in self.requests.pursue(env) {
-            match claim_at(&mut self.claims, id).filter(|claim| claim.ballot == ballot) {
+        for Trouble { id, ballot, sent_at, is_chosen, is_given_up } in self.requests.pursue(env) {
+            let Some(claim) = claim_at(&mut self.claims, id).filter(|it| it.ballot == ballot) else {
+                continue;
+            };
+            claim.owe_pass(sent_at);
+            match (is_chosen, is_given_up) {
+                (true, _) => {}
                 // The tip can be neither taken back nor relied on, so a new ballot must settle it.
-                Some(claim) if is_given_up => {
+                (false, true) => {
                     let span = claim.span;
                     self.relinquish(env, span);
                 }
-                Some(claim) => claim.beat.hurry(),
-                None => {}
+                (false, false) => claim.beat.hurry(),
             }
         }
         self.stirred.extend(self.claims.keys());

@@ -61,10 +61,12 @@ pub(super) struct Proposals {
     pub held_len: usize,
 }
 
-/// A proposal that has long had no quorum.
+/// A proposal that has long had no quorum, or that some member will not be sent again.
 pub(super) struct Trouble {
     pub id: Id,
     pub ballot: Ballot,
+    pub sent_at: Time,
+    pub is_chosen: bool,
     pub is_given_up: bool,
 }
 
@@ -241,10 +243,12 @@ impl Proposals {
                 env.line.note_setback(env.cx);
             }
             let is_given_up = now >= write.give_up_at;
-            if !write.is_chosen() && (is_given_up || write.tries > 1) {
+            if is_given_up || !write.is_chosen() && write.tries > 1 {
                 troubles.push(Trouble {
                     id: write.accept.id,
                     ballot: write.accept.order.ballot,
+                    sent_at: write.sent_at,
+                    is_chosen: write.is_chosen(),
                     is_given_up,
                 });
             }

@@ -10,7 +10,6 @@ use super::expiry::expires_at;
 use super::pages::{self, PagePacer, Query};
 use super::proposals::{Client, OVERHEAD, Proposals, Trouble};
 use super::sessions::{Arrival, Sessions};
-use super::sweeps::PASS_AFTER_WRITE;
 use crate::context::pace::RealTime;
 use crate::placement;
 use crate::replica::env::Env;
@@ -232,6 +231,9 @@ impl Requests {
             && !env.cx.links.is_near(entry.id());
         let receipt =
             wants_receipts.then(|| ReceiptOrder { entry, serial: client.serial, written: written.clone() });
+        if record.is_none() {
+            claim.owe_pass(env.cx.now);
+        }
         let order = claim.order(claim.span, env.cx.next_serial());
         self.proposals.add(
             env,
@@ -239,7 +241,6 @@ impl Requests {
             Accept { order, id, record, receipts: receipt.into_iter().collect(), mark },
             (client, written),
         );
-        claim.pass_at = claim.pass_at.min(env.cx.now + PASS_AFTER_WRITE);
     }
 
     fn send_outcomes(&mut self, env: &mut Env) {

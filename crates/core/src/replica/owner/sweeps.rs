@@ -17,13 +17,17 @@ use crate::wire::{Contents, Reply, Sweep, ToMember};
 
 /// How long records may take to arrive, behind others on a slow uplink.
 const RECORDS_TIMEOUT: Duration = secs(5);
-/// How soon a pass follows a write, to remove tombstones and mend what was lost on the way.
-pub(super) const PASS_AFTER_WRITE: Duration = secs(5);
+const PASS_AFTER_WRITE: Duration = secs(5);
 /// A repair leaves many floors. The next pass makes them one again.
 const PASS_AFTER_REPAIR: Duration = secs(1);
 const PASS_WHEN_IDLE: Duration = secs(300);
 
 impl Claim {
+    /// For a write that left a tombstone, or that some member may lack. Others are not worth a sync at every member.
+    pub fn owe_pass(&mut self, written_at: Time) {
+        self.pass_at = self.pass_at.min(written_at + PASS_AFTER_WRITE);
+    }
+
     /// Sweeps the whole span at every member that is not busy with an earlier pass.
     fn begin_pass(&mut self) {
         self.pass_at = Time::NEVER;
