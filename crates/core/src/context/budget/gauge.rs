@@ -30,8 +30,9 @@ const BYTES_PER_PING: u64 = 16_000;
 /// While messages wait, pings take this part of the rate at most.
 const PING_SHARE: f64 = 0.02;
 const PING_LEN: f64 = 75.0;
-/// With so many unanswered in a row, the line may be dropping them all.
+/// With so many unanswered, the line may be dropping most of what it is given. Each answer makes up for a few.
 const SILENT_PINGS: usize = 32;
+const PINGS_PER_ANSWER_MAX: usize = 3;
 const PINGS_MAX: usize = 128;
 /// Within less, jitter would spoil a rate, and pings may pass each other.
 const SPAN_MIN: Duration = ms(100);
@@ -68,6 +69,8 @@ struct Limit {
     found_at: Time,
     /// How many times running.
     cuts: i32,
+    /// The seconds of queue that there should have been just after that.
+    queue: f64,
     /// Seconds of calm since, weighted by how much of the rate was used.
     calm: f64,
 }
@@ -83,14 +86,15 @@ pub(super) struct Gauge {
     last_ping: (Time, u64),
     unanswered: usize,
     bases: Vec<Base>,
-    latest: Option<Sample>,
+    /// What the latest pings have shown, the newest first.
+    queues: Vec<Duration>,
     span_start: Option<Sample>,
     loss: f64,
 }
 
 impl Default for Gauge {
     fn default() -> Gauge {
-        let (total, limit, pings, last_ping, unanswered, bases, latest, span_start, loss) =
+        let (total, limit, pings, last_ping, unanswered, bases, queues, span_start, loss) =
             Default::default();
         Gauge {
             rate: RATE_FIRST,
@@ -101,7 +105,7 @@ impl Default for Gauge {
             last_ping,
             unanswered,
             bases,
-            latest,
+            queues,
             span_start,
             loss,
         }
@@ -141,14 +145,14 @@ impl Gauge {
             self.unanswered = 0;
             let sent = (self.total - first.total) as f64 / (now - first.sent_at).as_secs_f64();
             if sent > RATE_MIN {
-                self.cut(now, sent, 0.0);
+                self.cut(now, sent, 1.0);
             }
         }
     }
 
     /// The answers that are due would measure a pause of this node.
     pub fn forget_samples(&mut self) {
-        (self.latest, self.span_start) = (None, None);
+        (self.queues, self.span_start) = Default::default();
         self.pings.iter_mut().for_each(|ping| ping.sent_at = Time::NEVER);
     }
 
@@ -159,7 +163,7 @@ impl Gauge {
         if ping.sent_at == Time::NEVER {
             return true;
         }
-        self.unanswered = 0;
+        self.unanswered = self.unanswered.saturating_sub(PINGS_PER_ANSWER_MAX);
         let cut_at = self.limit.as_ref().map_or(Time(0), |limit| limit.found_at);
         // A neighbour that is dead answers no later ping, and so counts for nothing. One that was cut off counts for little.
         let earlier =
@@ -191,7 +195,9 @@ impl Gauge {
 
     fn judge(&mut self, now: Time, sample: Sample) {
         let Sample { ping, queue } = sample;
-        let shared_queue = self.latest.replace(sample).map_or(Duration::ZERO, |last| last.queue.min(queue));
+        self.queues.truncate(NEIGHBOURS - 1);
+        let shared_queue = self.queues.iter().copied().fold(queue, Duration::min);
+        self.queues.insert(0, queue);
         let start = *self.span_start.get_or_insert(sample);
         let span = (ping.sent_at + queue) - (start.ping.sent_at + start.queue);
         if span < SPAN_MIN || ping.sent_at <= start.ping.sent_at {
@@ -204,11 +210,18 @@ impl Gauge {
         let is_draining = delivered > 1.1 * sent;
         if shared_queue <= QUEUE_MAX + ROUNDS_A_PING * self.strain && self.loss <= LOSS_MAX {
             self.grow(delivered, span);
-        } else if sent > RATE_MIN && (!is_draining || self.limit.is_none()) {
+        } else if sent > RATE_MIN && (!is_draining || self.limit.is_none()) && !self.is_unmoved(shared_queue)
+        {
             let sent_since =
                 (self.total - ping.total) as f64 / delivered - (now - ping.sent_at).as_secs_f64();
             self.cut(now, delivered, shared_queue.as_secs_f64() + sent_since.max(0.0));
         }
+    }
+
+    /// Whether a queue has neither grown nor overflowed since the last cut. It is then draining, or is not this node's.
+    fn is_unmoved(&self, queue: Duration) -> bool {
+        let last_cut = self.limit.as_ref().filter(|limit| limit.cuts > 0 && self.loss == 0.0);
+        last_cut.is_some_and(|limit| queue.as_secs_f64() < limit.queue + QUEUE_MAX.as_secs_f64())
     }
 
     fn grow(&mut self, delivered: f64, span: Duration) {
@@ -227,7 +240,7 @@ impl Gauge {
         let cuts = self.limit.as_ref().map_or(0, |limit| limit.cuts) + 1;
         let rate = (delivered * (1.0 - self.loss)).min(self.rate);
         self.rate = (rate * (1.0 - queue).min(0.9f64.powi(cuts)).max(0.5)).max(RATE_MIN);
-        self.limit = Some(Limit { rate, found_at: now, cuts, calm: 0.0 });
-        (self.latest, self.span_start, self.loss) = (None, None, 0.0);
+        self.limit = Some(Limit { rate, found_at: now, cuts, queue, calm: 0.0 });
+        (self.queues, self.span_start, self.loss) = Default::default();
     }
 }

@@ -16,6 +16,8 @@ struct Line {
     pongs: BTreeMap<Time, (Id, u32)>,
     /// A neighbour that hears no ping.
     deaf: u8,
+    /// What each neighbour's own line adds to its answers.
+    delays: [Duration; NEIGHBOURS],
     rng: fastrand::Rng,
 }
 
@@ -39,6 +41,7 @@ impl Line {
             free_at,
             pongs,
             deaf: 0,
+            delays: Default::default(),
             rng: fastrand::Rng::with_seed(1),
         }
     }
@@ -85,7 +88,9 @@ impl Line {
             if self.budget.wants_ping() {
                 let (nth, echo) = (self.rng.u8(1..=3), self.rng.u32(..));
                 self.budget.note_ping(Id(nth.into()), echo);
-                let back = ms(40 * u64::from(nth)) + Duration::from_micros(self.rng.u64(..10_000));
+                let back = ms(40 * u64::from(nth))
+                    + self.delays[usize::from(nth) - 1]
+                    + Duration::from_micros(self.rng.u64(..10_000));
                 let left = self.carry(75).filter(|_| nth != self.deaf);
                 self.pongs.extend(left.map(|left| (left + back, (Id(nth.into()), echo))));
             }
@@ -124,6 +129,26 @@ fn a_line_that_recovers_is_used_again() {
     line.rate *= 10.0;
     line.offer(2e6, secs(8));
     assert!(line.offer(2e6, secs(5)).used > 0.8);
+}
+
+#[test]
+fn a_line_that_shrinks_to_a_tenth_soon_drops_nothing() {
+    for seed in 0..20 {
+        let mut line = Line { rng: fastrand::Rng::with_seed(seed), ..Line::new(10.0, ms(500)) };
+        line.offer(900_000.0, secs(10));
+        line.rate /= 10.0;
+        line.offer(900_000.0, secs(4));
+        assert_eq!(line.offer(900_000.0, secs(5)).vital_lost, 0, "{seed}");
+    }
+}
+
+#[test]
+fn a_delay_that_is_not_its_own_costs_a_busy_node_one_cut_at_most() {
+    let mut line = Line::new(10.0, ms(500));
+    line.offer(300_000.0, secs(10));
+    line.delays = [ms(150); NEIGHBOURS];
+    line.offer(300_000.0, secs(4));
+    assert!(line.budget.rate() > 150_000, "{}", line.budget.rate());
 }
 
 #[test]
