@@ -8,7 +8,8 @@ use crate::replica::env::Env;
 use crate::rules::{self, Cell, Holding, Slot};
 use crate::types::{Ballot, Contact, Id, Notice, Record, Roster, Span, Stamp, Version, Vote, kept};
 use crate::wire::{
-    Accept, Content, Contents, Order, Refusal, Reply, SealState, Surveyed, Sweep, ToEntry, ToMember, ToOwner,
+    Accept, Class, Content, Contents, Order, Refusal, Reply, SealState, Surveyed, Sweep, ToEntry, ToMember,
+    ToOwner,
 };
 
 /// How many full buckets of records are set aside in one step.
@@ -100,7 +101,9 @@ pub(crate) fn accept(env: &mut Env, from: &Contact, accept: Accept) {
     let Some((vote, size)) = store_cell(env, from, order, id, record) else { return };
     let barrier = env.disk.key_barrier(id);
     // An entry node of an earlier version would count a blank member's receipt.
-    for asked in receipts.into_iter().filter(|_| !vote.blank) {
+    // On a full uplink receipts would hold up the vote, and the owner would send all of it again.
+    let sends_receipts = !vote.blank && env.cx.budget.has_room(Class::Write);
+    for asked in receipts.into_iter().filter(|_| sends_receipts) {
         let receipt = ToEntry::Receipt { serial: asked.serial, size, vote, written: asked.written };
         env.send_synced(barrier, &asked.entry, receipt);
     }

@@ -156,13 +156,15 @@ pub struct Read {
     #[n(8)] pub want: Option<Version>,
     /// The asker is too far away to ask twice, so it takes a short record that has just changed, whatever `len_max`.
     #[cbor(n(9), default, skip_if = "crate::types::codec::is_false")] pub is_far: bool,
+    /// The run that a writer takes for the owner. A member that agrees leaves the route out.
+    #[n(10)] pub owner: Option<Boot>,
 }
 
 impl Read {
     /// Assuming nothing makes every member send its route.
     pub(crate) fn of_route(tag: u64, id: Id, owner_silent: bool) -> Read {
-        let (assumed, len_max, have, may_be_shed, readers, want, is_far) = Default::default();
-        Read { tag, id, assumed, len_max, owner_silent, have, may_be_shed, readers, want, is_far }
+        let (assumed, len_max, have, may_be_shed, readers, want, is_far, owner) = Default::default();
+        Read { tag, id, assumed, len_max, owner_silent, have, may_be_shed, readers, want, is_far, owner }
     }
 }
 

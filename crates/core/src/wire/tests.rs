@@ -44,6 +44,7 @@ fn a_get() {
         readers: None,
         want: None,
         is_far: false,
+        owner: None,
     };
     let content = Content::Present { version: VERSION, len: 5 };
     let state = Some(KeyState { size: 7, vote: VOTE, stamp: order().stamp(), content });

@@ -23,6 +23,8 @@ const DATAGRAMS_LEN_MAX: usize = 3_500;
 /// What may go at once after a rest: this much time's worth, and a few writes on any line.
 const BURST: Duration = ms(20);
 const BURST_LEN_MIN: f64 = 16_000.0;
+const MEMORY: Duration = ms(3000);
+const LEFT_PARTS_MAX: f64 = 4.0;
 const WAKE_GAP: Duration = ms(2);
 
 /// Its sender will have sent an older message again.
@@ -82,6 +84,8 @@ pub(crate) struct Budget {
     now: Time,
     /// The bytes of long messages that the transport still holds.
     unsent_len: u64,
+    /// Bytes a second that have lately gone in datagrams.
+    usual: f64,
     spending: Spending,
 }
 
@@ -89,6 +93,12 @@ impl Budget {
     /// The bytes a second that this node may send. It grows while it is used, until the line's limit is met.
     pub fn rate(&self) -> u64 {
         self.gauge.rate as u64
+    }
+
+    /// What all else leaves of the rate to work that now sends so many bytes a second, and at least a part.
+    pub fn left_for(&self, own: f32) -> f32 {
+        (self.gauge.rate - (self.usual - f64::from(own)).max(0.0)).max(self.gauge.rate / LEFT_PARTS_MAX)
+            as f32
     }
 
     /// How long a message of that class would wait here now.
@@ -143,6 +153,7 @@ impl Budget {
     pub fn set_time(&mut self, now: Time) {
         self.gauge.forget_old_limit(now);
         let elapsed = now - std::mem::replace(&mut self.now, now);
+        self.usual *= MEMORY.div_duration_f64(MEMORY + elapsed);
         self.backlog = (self.backlog - self.gauge.rate * elapsed.as_secs_f64()).max(0.0);
     }
 
@@ -217,6 +228,7 @@ impl Budget {
         // A modem would have dropped what is further behind.
         self.backlog = (self.backlog + len as f64).min(self.gauge.rate);
         self.gauge.total += len as u64;
+        self.usual += len as f64 / MEMORY.as_secs_f64();
     }
 
     fn hold(&mut self, to: Contact, message: Message, len: usize) {

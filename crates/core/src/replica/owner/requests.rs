@@ -108,8 +108,11 @@ impl Requests {
 
     fn refuse(&mut self, env: &mut Env, client: Client, id: Id) {
         // The route is most of the reply, and the other members can tell it too.
-        let route = env.known_route(id).filter(|_| env.cx.budget.has_room(Class::Request));
-        self.answer(env, client, Outcome::Refused(route));
+        let has_room = env.cx.budget.has_room(Class::Request);
+        if !has_room {
+            env.line.note_refusal(env.cx);
+        }
+        self.answer(env, client, Outcome::Refused(env.known_route(id).filter(|_| has_room)));
     }
 
     /// When to come back, if a write that began now would wait long for the uplink, the disk or memory.

@@ -112,6 +112,8 @@ impl Heat {
         }
         let treatment = match (debt as u32, read.may_be_shed) {
             (0, _) | (1, false) => answer,
+            // The write that waits for this costs less than its next canvass.
+            _ if read.owner == Some(cx.me.boot) => answer,
             // Writers that ask for the route come after hubs, or the writes of a key could take its gets down.
             (2, false) if read.assumed != 0 || read.readers.is_some() => answer,
             (_, false) if cx.budget.wait(Class::Request) < QUEUE_MAX => answer,
@@ -127,7 +129,8 @@ impl Heat {
 
     /// Bytes a second: what other hot keys leave, and at least an equal part.
     fn share(&self, cx: &Context, id: Id) -> f32 {
-        let all = cx.budget.rate() as f32 / cx.config.tuning.hot_share_parts as f32;
+        let hot_len = if self.hot_keys == 0 { 0.0 } else { self.hot_len.per_second };
+        let all = cx.budget.left_for(hot_len) / cx.config.tuning.hot_share_parts as f32;
         let own = self.keys.get(&id).filter(|key| key.is_hot).map_or(0.0, |key| key.len.per_second);
         let others = if self.hot_keys == 0 { 0.0 } else { (self.hot_len.per_second - own).max(0.0) };
         (all - others).max(all / self.hot_keys.max(1) as f32)

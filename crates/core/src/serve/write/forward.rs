@@ -24,6 +24,7 @@ const RETRY_MAX: Duration = ms(500);
 const SPARE_COPY_GAP: Duration = ms(2);
 /// With more under way, the client is loading in bulk, and cares more for its uplink than for one write's wait.
 const SPARED_WRITES_MAX: usize = 32;
+const CANVASSES_PER_IDLE_LOOKUP: u32 = 10;
 const SHORT_LEN_MAX: usize = 3000;
 /// The rest is for the members to get the value and sync it.
 const UPLINK_SHARE_OF_DEADLINE: f32 = 0.7;
@@ -80,6 +81,9 @@ pub(super) struct Forward {
     began: Time,
     /// How often an owner has been too busy.
     deferrals: u32,
+    /// It may then need the owner's ballot as well as its name.
+    was_refused: bool,
+    has_met_holder: bool,
 }
 
 impl Timed for Forward {
@@ -107,6 +111,8 @@ impl Forward {
             canvasses: 0,
             began: env.cx.now,
             deferrals: 0,
+            was_refused: false,
+            has_met_holder: false,
         };
         let step = forward.set_out(env, tag);
         (forward, step)
@@ -187,10 +193,19 @@ impl Forward {
     fn canvass(&mut self, env: &mut Env, tag: u64, owner_silent: bool) {
         let has_hint = self.search.recall(env, self.id);
         self.canvasses += 1;
-        if (!has_hint || self.canvasses.is_multiple_of(2)) && self.search.may_dig(env.cx.now) {
+        // A lookup seldom finds more than a holder can tell, and it goes to the node that is likeliest to be swamped.
+        let gap = if self.has_met_holder { CANVASSES_PER_IDLE_LOOKUP } else { 2 };
+        if (!has_hint && !self.has_met_holder || self.canvasses.is_multiple_of(gap))
+            && self.search.may_dig(env.cx.now)
+        {
             self.search.look_up(env, tag, self.id);
         }
-        self.search.canvass(env, Read::of_route(tag, self.id, owner_silent), |_| true);
+        let owner = match &self.state {
+            State::Sent(attempt) => Some(attempt.owner.boot),
+            _ if self.was_refused => None,
+            _ => Target::likely_owner(env, self.id).map(|owner| owner.boot),
+        };
+        self.search.canvass(env, Read { owner, ..Read::of_route(tag, self.id, owner_silent) }, |_| true);
     }
 
     fn canvass_the_rest(&mut self, env: &mut Env, tag: u64) {
@@ -333,6 +348,7 @@ impl Forward {
     fn start_over(&mut self, env: &mut Env, tag: u64, vouched: Option<Sender>) -> Step {
         let (State::Sent(attempt) | State::ReadingBack(attempt)) = &self.state else { return Step::Waiting };
         env.cx.counters.redirected_writes += 1;
+        self.was_refused = true;
         // An owner that has won its span back wants its new ballot named, and may be asked again at once.
         let has_new_ballot = Target::likely_owner(env, self.id)
             .is_some_and(|owner| owner.boot == attempt.owner.boot && owner.ballot > attempt.postmark.ballot);
@@ -374,6 +390,7 @@ impl Forward {
 
     pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: &Report) -> Step {
         self.search.note_answer(env, from);
+        self.has_met_holder |= report.state.is_some();
         if let Some(route) = report.route.as_ref().filter(|route| route.roster.is_well_formed()) {
             self.search.add_route(env, route);
             self.canvass_the_rest(env, report.tag);
