@@ -82,6 +82,9 @@ fn a_member_that_returns_has_its_vote_back_before_it_has_the_records() -> Checke
     let (started_at, ranges) =
         (ring.world.now, |ring: &mut Ring| ring.world.machines[0].status().unwrap().ranges);
     ring.wait(|ring| !ranges(ring).iter().flat_map(|range| &range.members).any(is_excused))?;
+    // A status shows a roster as soon as it is proposed, and the old one needs both others until it is chosen.
+    let held = |ring: &Ring| ring.world.machines[0].disk.holdings();
+    ring.wait(|ring| !held(ring).iter().flat_map(|(_, held)| &held.roster.seats).any(is_excused))?;
     assert!(ring.world.now - started_at <= 2500 * MS && ranges(&mut ring).iter().all(|range| !range.settled));
     assert!(ring.world.machines[2].disk.ids(Table::Records).len() < 300);
     ring.world.crash(1);
