@@ -15,10 +15,6 @@ pub enum Class {
     Background,
 }
 
-impl Class {
-    pub const ALL: [Class; 4] = [Class::Vital, Class::Write, Class::Request, Class::Background];
-}
-
 impl Kind {
     pub fn class(self) -> Class {
         match self {
