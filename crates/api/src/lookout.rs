@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures_util::future::{join_all, select_ok};
 use ringkeep_core::{Answer, Contact, Failure, Id, Request};
 use ringkeep_json::Outage;
-use ringkeep_node::{Deadline, Handle, Moment};
+use ringkeep_node::{Deadline, Handle};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -112,11 +112,6 @@ impl Lookout {
     }
 }
 
-fn within(wait: Duration) -> Deadline {
-    let arrived = Moment::now();
-    Deadline { arrived, begin_by: arrived + wait, answer_by: arrived + wait }
-}
-
 /// One random key in each of `parts` equal parts of the ring.
 fn spread_keys(parts: usize) -> Vec<Bytes> {
     let mut keys = vec![None; parts];
@@ -130,7 +125,7 @@ fn spread_keys(parts: usize) -> Vec<Bytes> {
 /// A node that is starting, stopping or busy says nothing about the ring by refusing.
 async fn unanswered(node: &Handle, keys: Vec<Bytes>) -> Vec<Bytes> {
     let read = async |key: Bytes| {
-        let answer = node.call_by(Request::Get { key: key.clone() }, within(READ_WAIT)).await;
+        let answer = node.call_by(Request::Get { key: key.clone() }, Deadline::within(READ_WAIT)).await;
         matches!(answer, Err(Failure::Unavailable)).then_some(key)
     };
     let failed = join_all(keys.into_iter().filter(|_| node.is_ready()).map(read)).await;
@@ -140,7 +135,7 @@ async fn unanswered(node: &Handle, keys: Vec<Bytes>) -> Vec<Bytes> {
 /// A node on another host that answers, and so shows that this one's network works.
 async fn find_witness(node: &Handle, last: Option<Contact>) -> Option<Contact> {
     let ask = |peer: Contact| {
-        let call = node.call_by(Request::Inspect(Some(peer)), within(PEER_WAIT));
+        let call = node.call_by(Request::Inspect(Some(peer)), Deadline::within(PEER_WAIT));
         Box::pin(async move { call.await.map(|_| peer) })
     };
     if let Some(last) = last

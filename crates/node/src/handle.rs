@@ -30,6 +30,11 @@ pub struct Deadline {
 }
 
 impl Deadline {
+    pub fn within(wait: Duration) -> Deadline {
+        let arrived = Moment::now();
+        Deadline { arrived, begin_by: arrived + wait, answer_by: arrived + wait }
+    }
+
     pub fn is_too_late(&self) -> bool {
         Moment::now() > self.begin_by
     }
@@ -155,8 +160,7 @@ impl Handle {
     /// For a request that the node itself has just made up.
     pub fn call(&self, request: Request) -> Call {
         let wait = if request == Request::Inspect(None) { LOCAL_DEADLINE } else { self.deadline };
-        let arrived = Moment::now();
-        self.call_by(request, Deadline { arrived, begin_by: arrived + wait, answer_by: arrived + wait })
+        self.call_by(request, Deadline::within(wait))
     }
 
     /// Submits the request now, not when the future is first polled, so calls reach the node in order.
