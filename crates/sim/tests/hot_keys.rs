@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
-use ringkeep_core::{Message, Tuning, Version};
+use ringkeep_core::{Message, Tuning, Version, wire};
 use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings, is};
 
 #[test]
@@ -72,6 +72,39 @@ fn a_lost_answer_costs_no_round_trip_and_a_lost_question_only_one_to_the_hub() -
     assert!(wait_despite(is!(Entry(Told { .. })))? < 200 * MS);
     assert!(wait_despite(is!(Entry(Ask { .. })))? < 320 * MS);
     assert!(wait_despite(is!(Entry(Taken { .. })))? < 320 * MS);
+    Ok(())
+}
+
+#[test]
+fn a_lost_answer_with_a_new_record_costs_only_a_trip_to_the_hub() -> Checked {
+    let (mut ring, reader, _) = ring_with_a_hot_key()?;
+    assert!(ring.put(0, "k0")?.is_ok());
+    let (written, asked_at) = (ring.version(0, "k0")?, ring.world.now);
+    ring.world.snare([reader], is!(Entry(Told { told: wire::Told::Value(_), .. })));
+    assert_eq!(ring.version(reader, "k0")?, written);
+    assert!(ring.world.now - asked_at < 280 * MS && !ring.world.lift_snares().is_empty());
+    Ok(())
+}
+
+#[test]
+fn a_member_that_a_write_overtakes_reports_again_to_a_far_reader() -> Checked {
+    let mut ring =
+        Ring::formed(1, Settings { latency: Latency::Flat(80 * MS), ..Settings::default() }, 0..4)?;
+    let key = ring.keys_of(0).next().unwrap();
+    assert!(ring.put(0, &key)?.is_ok());
+    for _ in 0..40 {
+        ring.version(3, &key)?;
+    }
+    // The owner has the write as the read comes, machine 1 gets it 20 ms later, and machine 2 is silent.
+    ring.world.screen([2], is!(Member(Read(_))));
+    ring.world.snare([1], is!(Member(Accept(_))));
+    ring.begin_write(0, &key, true);
+    let (get, asked_at) = (ring.begin_get(3, &key), ring.world.now);
+    ring.run_for(60 * MS)?;
+    let mut accepts = ring.world.lift_snares();
+    accepts.retain(|it| is!(Member(Accept(_)))(it.message()));
+    ring.world.deliver(accepts);
+    assert!(ring.wait_for(&[get])?[0].is_ok() && ring.world.now - asked_at < 120 * MS);
     Ok(())
 }
 

@@ -90,7 +90,7 @@ impl Replica {
                     self.offers.note_installed(from.id());
                 }
                 if let ToMember::Accept(accept) = &message {
-                    self.reads.note_write(accept.id);
+                    self.reads.note_write(accept.id, env.cx.now);
                 }
                 member::handle(env, &from.contact, message);
             }

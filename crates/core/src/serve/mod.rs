@@ -296,8 +296,8 @@ impl Entry {
             }
             ToEntry::Declined { batch, index } => self.batches.handle_declined(env, batch, index),
             ToEntry::Inspected { tag, status } => self.inquiries.finish(tag, Ok(Response::Status(status))),
-            ToEntry::Ask { tag, id, have, .. } => {
-                let mut asker = Asker { contact: from.contact, tag, have };
+            ToEntry::Ask { tag, id, have, want, .. } => {
+                let mut asker = Asker { contact: from.contact, tag, have, want };
                 let has_room = self.peers < env.cx.config.tuning.hub_askers_max && env.ring.is_joined();
                 if self.gets.take(env, &mut asker, self.rounds.memory(id, env.cx.now), has_room) {
                     self.peers += 1;

@@ -74,7 +74,7 @@ impl Fanout {
 
     /// On one network a retry is cheap and messages are not, so a bare quorum is asked. Across the internet a
     /// spare hides one loss, and any member is asked that may well answer before the quorum's last.
-    pub fn over(paths: &[Path]) -> Fanout {
+    pub fn over(paths: &[Path], is_far: bool) -> Fanout {
         let quorum = majority(paths.len());
         if paths.iter().all(|path| path.is_near) {
             return Fanout { asked: quorum, sources: 1, is_far: false };
@@ -85,7 +85,7 @@ impl Fanout {
         };
         let to_quorum = trips[quorum - 1];
         // A reader that is far from all the members has no time for second thoughts.
-        if trips[0] > to_quorum / 2 {
+        if is_far || trips[0] > to_quorum / 2 {
             return Fanout { asked: paths.len(), sources: 2, is_far: true };
         }
         let rivals = trips.iter().filter(|trip| **trip <= to_quorum + to_quorum / 10).count();
@@ -137,7 +137,7 @@ mod tests {
             let round_trip = (trip > 0).then_some(ms(trip));
             Path { round_trip, timeout: ms(400), is_near: trip == 1, is_unresponsive: false }
         };
-        let Fanout { asked, sources, .. } = Fanout::over(&trips.map(path));
+        let Fanout { asked, sources, .. } = Fanout::over(&trips.map(path), false);
         (asked, sources)
     }
 

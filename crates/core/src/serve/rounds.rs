@@ -12,12 +12,14 @@ use smallvec::SmallVec;
 
 use super::Env;
 use super::agenda::{Agenda, Timed};
-use super::hot::{Asker, Memory};
+use super::hot::{Asker, Memory, Standing};
 use crate::context::pace::RealTime;
 use crate::types::{Id, Recent, Record, Ticket, Time, kept, secs};
 
 /// However many readers a key has here, it gets about this many rounds in one timeout.
 const ROUNDS_PER_TIMEOUT: u32 = 16;
+/// A hub whose readers will be answered well before the remotest can spare the members most of those.
+const CENTRAL_ROUNDS_PER_TIMEOUT: u32 = 6;
 const GAP_MAX: Duration = secs(1);
 /// A record that has stood for so long will likely be found again.
 const STEADY_AFTER: Duration = secs(1);
@@ -117,9 +119,10 @@ impl Rounds {
         let Some(oldest) = begun.next().filter(|round| round.is_worth_sharing(env)) else { return granted };
         let timeout = env.cx.links.stranger_timeout();
         let overdue = (env.cx.now - oldest.begin_at).saturating_sub(timeout);
+        let is_central = oldest.peers() > 0 && Standing::of(env, id).is_central();
+        let rounds = if is_central { CENTRAL_ROUNDS_PER_TIMEOUT } else { ROUNDS_PER_TIMEOUT };
         granted.max(
-            begun.next_back().unwrap_or(oldest).begin_at
-                + (overdue / 2).clamp(timeout / ROUNDS_PER_TIMEOUT, GAP_MAX),
+            begun.next_back().unwrap_or(oldest).begin_at + (overdue / 2).clamp(timeout / rounds, GAP_MAX),
         )
     }
 

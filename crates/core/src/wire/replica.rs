@@ -78,7 +78,8 @@ pub enum ToEntry {
     #[n(3)] Inspect { #[n(0)] tag: u64 },
     #[n(4)] Inspected { #[n(0)] tag: u64, #[n(1)] status: Box<Status> },
     /// Asks a hub to get a key. `have` spares the bytes of a record that the asker holds. Release 0.2.0 needs `wants_ack` set.
-    #[n(5)] Ask { #[n(0)] tag: u64, #[n(1)] id: Id, #[n(2)] have: Option<Version>, #[n(3)] #[cbor(default)] wants_ack: bool },
+    /// `want` is a version that the hub has named, whose bytes were lost.
+    #[n(5)] Ask { #[n(0)] tag: u64, #[n(1)] id: Id, #[n(2)] have: Option<Version>, #[n(3)] #[cbor(default)] wants_ack: bool, #[n(4)] want: Option<Version> },
     /// `direct` is as in the members' [`Grant`].
     #[n(6)] Told { #[n(0)] tag: u64, #[n(1)] told: Told, #[n(2)] is_hot: bool, #[n(3)] direct: Option<u8> },
     /// How a node of 0.2.0 looks for a hub. It also sends kinds 9, 11 and 12, which are skipped.
@@ -211,6 +212,11 @@ pub struct Grant {
     #[n(0)] pub gap_ms: u16,
     /// How many of each 255 gets in the ring may come to it without a hub.
     #[n(1)] pub direct: u8,
+}
+
+impl Grant {
+    /// So many of each 255 readers count as remote. A detour leaves the others out of the tail.
+    pub(crate) const REMOTE: u8 = 76;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::crowd::Crowd;
+use super::rate::{MEMORY, Rate};
 use crate::context::Context;
-use crate::types::{Id, Time, codec, ms, secs};
+use crate::types::{Id, Time, codec, ms};
 use crate::wire::{Class, Content, Grant, KeyState, Read, Report, SHORT_MESSAGE_LEN};
 
-/// Rates are means over about this long.
-const MEMORY: Duration = secs(3);
 const KEYS_MAX: usize = 1024;
 /// How far a key may run ahead of its share before each further step of shedding.
 const DEBT_STEP: Duration = ms(200);
@@ -21,21 +21,6 @@ const QUEUE_MAX: Duration = ms(20);
 const GAP_MAX_MS: u16 = 400;
 /// A key with fewer reads in a second is not hot, however long its record.
 const READS_MIN: f32 = 3.0;
-
-/// How much of something there is in a second.
-#[derive(Clone, Copy, Default)]
-struct Rate {
-    per_second: f32,
-    at: Time,
-}
-
-impl Rate {
-    fn add(&mut self, now: Time, amount: usize) -> f32 {
-        let kept = MEMORY.div_duration_f32(MEMORY + (now - self.at));
-        (self.per_second, self.at) = (self.per_second * kept + amount as f32 / MEMORY.as_secs_f32(), now);
-        self.per_second
-    }
-}
 
 #[derive(Default)]
 struct Key {
@@ -70,29 +55,30 @@ pub(super) enum Treatment {
 #[derive(Default)]
 pub(super) struct Heat {
     keys: FxHashMap<Id, Key>,
-    /// Reads of keys that are not hot, which may each come from another address.
-    strangers: Rate,
+    crowd: Crowd,
     hot_keys: usize,
     hot_len: Rate,
     tidy_at: Time,
 }
 
 impl Heat {
-    /// Counts a read. A grant comes with the answer if its key is hot.
+    /// Counts a read, unless it `is_repeat` of one that was answered. A grant comes with the answer if its key is hot.
     pub fn admit(
         &mut self,
         cx: &Context,
         from: Id,
         read: &Read,
         ring_size: usize,
+        is_repeat: bool,
     ) -> (Treatment, Option<Grant>) {
         let (now, tuning) = (cx.now, &cx.config.tuning);
         self.tidy(now);
         let share = self.share(cx, read.id);
         let key = self.keys.entry(read.id).or_default();
-        let crowd = self.strangers.add(now, (read.readers.is_none() && !key.is_hot).into());
-        let is_crowded = crowd > tuning.crowd_reads.into();
-        let gets = key.gets.add(now, read.readers.unwrap_or(1).into());
+        let readers = if is_repeat { 0 } else { read.readers.unwrap_or(1).into() };
+        let strangers = if key.is_hot || read.readers.is_some() { 0 } else { readers };
+        self.crowd.add(now, strangers, if key.is_hot { readers } else { 0 });
+        let gets = key.gets.add(now, readers);
         if read.readers.is_some() && key.is_hot {
             key.paced.insert(from);
         }
@@ -103,14 +89,18 @@ impl Heat {
             |gets: f32| gets > tuning.hot_key_reads.into() && ring_size >= tuning.crowded_ring_min;
         let was_hot = key.is_hot;
         key.is_hot = debt > 1.0 && gets > READS_MIN
-            || is_crowded && has_crowd(gets)
+            || has_crowd(gets) && self.crowd.is_too_large(tuning)
             || was_hot && (2.0 * direct_len > share || has_crowd(2.0 * gets));
         self.hot_keys = (self.hot_keys + usize::from(key.is_hot)).saturating_sub(was_hot.into());
+        if key.is_hot && !was_hot {
+            self.crowd.note_hot(gets);
+        }
         let answer = Treatment::AnswerOften { has_room: 2.0 * direct_len < share };
         if !key.is_hot {
             return (if gets > READS_MIN { answer } else { Treatment::Answer }, None);
         }
         let treatment = match (debt as u32, read.may_be_shed) {
+            (1.., _) if is_repeat => Treatment::Ignore,
             (0, _) | (1, false) => answer,
             // The write that waits for this costs less than its next canvass.
             _ if read.owner == Some(cx.me.boot) => answer,
@@ -120,10 +110,8 @@ impl Heat {
             (1, true) => Treatment::Refuse,
             _ => Treatment::Ignore,
         };
-        // A router has room for most of a crowd of strangers, or for the same quarter of a crowded ring again and again.
-        let strangers = (0.8 * f32::from(tuning.crowd_reads) - crowd) / self.hot_keys.max(1) as f32 / gets;
-        let regulars = tuning.crowded_ring_min as f32 / 4.0 / ring_size as f32;
-        let for_router = if ring_size < tuning.crowded_ring_min { 1.0 } else { strangers.max(regulars) };
+        let for_router =
+            if ring_size < tuning.crowded_ring_min { 1.0 } else { self.crowd.direct(tuning, ring_size) };
         (treatment, Some(key.grant(share, for_router.min(share / 2.0 / direct_len))))
     }
 
@@ -208,7 +196,7 @@ mod tests {
                 ..Read::of_route(1, Id(key), false)
             };
             let (treatment, grant) =
-                self.heat.admit(&self.bench.cx, Id(hub.unwrap_or(0)), &read, self.ring_size);
+                self.heat.admit(&self.bench.cx, Id(hub.unwrap_or(0)), &read, self.ring_size, false);
             let value = vec![0; RECORD_LEN].into();
             let record =
                 Some(Record { key: "".into(), value, version: Version { boot: Boot(1), serial: 1 } })

@@ -1,6 +1,8 @@
 //! A member's answers to gets: when to answer, and how much to send. None of it bears on what is true.
 
+mod crowd;
 mod heat;
+mod rate;
 mod rereads;
 mod versions;
 
@@ -10,7 +12,7 @@ use self::versions::Versions;
 use crate::replica::disk::Barrier;
 use crate::replica::env::Env;
 use crate::replica::member::record_unless_had;
-use crate::types::{Contact, Id, Mode, Roster, fingerprint};
+use crate::types::{Contact, Id, Mode, Roster, Time, fingerprint};
 use crate::wire::{Read, Report, ToEntry};
 
 #[derive(Default)]
@@ -18,6 +20,8 @@ pub(super) struct Reads {
     heat: Heat,
     rereads: Rereads,
     versions: Versions,
+    /// Far readers' reads that a write has just overtaken.
+    overtaken: Vec<(Contact, Read)>,
 }
 
 impl Reads {
@@ -25,19 +29,29 @@ impl Reads {
     pub fn reread(&mut self, env: &mut Env) -> bool {
         let due = self.rereads.take_due(&env.disk.slots, env.cx.now);
         due.iter().for_each(|(reader, request)| self.read(env, reader, *request));
-        !due.is_empty()
+        let overtaken = std::mem::take(&mut self.overtaken);
+        overtaken.iter().for_each(|(reader, request)| self.answer(env, reader, *request, true));
+        !due.is_empty() || !overtaken.is_empty()
     }
 
-    pub fn note_write(&mut self, id: Id) {
+    pub fn note_write(&mut self, id: Id, now: Time) {
         self.rereads.note_write(id);
+        self.overtaken.extend(self.versions.note_write(id, now));
     }
 
     pub fn read(&mut self, env: &mut Env, from: &Contact, read: Read) {
+        self.answer(env, from, read, false);
+    }
+
+    fn answer(&mut self, env: &mut Env, from: &Contact, read: Read, is_repeat: bool) {
         let is_metered = !env.cx.links.is_on_one_network();
         let (treatment, grant) = match is_metered {
-            true => self.heat.admit(env.cx, from.id(), &read, env.ring.listed_peer_count()),
+            true => self.heat.admit(env.cx, from.id(), &read, env.ring.listed_peer_count(), is_repeat),
             false => (Treatment::Answer, None),
         };
+        if is_repeat && !matches!(treatment, Treatment::AnswerOften { .. }) {
+            return;
+        }
         grant.iter().for_each(|_| env.cx.modes.note(Mode::HotKey));
         let mut report = Report::empty(read.tag, grant);
         if treatment == Treatment::Ignore {
@@ -52,9 +66,9 @@ impl Reads {
         if let Treatment::AnswerOften { has_room } = treatment {
             let short_max = env.cx.config.tuning.short_record_max;
             let short = report.record.as_ref().filter(|record| record.len() <= short_max as usize);
-            // Members then differ, and the reader can't know whose version it will need.
-            let is_unsettled = short.is_some_and(|record| self.versions.note(read.id, record, env.cx.now));
-            if is_unsettled && (has_room || read.is_far) {
+            // The reader of a restless key can't know whose version it will need.
+            let noted = Read { is_far: read.is_far && !is_repeat, ..read };
+            if self.versions.note(from, noted, short, env.cx.now) && (has_room || read.is_far) {
                 len_max = short_max;
             }
             let is_due = short.is_some_and(|record| len_max > 0 && Some(record.version) != read.have);

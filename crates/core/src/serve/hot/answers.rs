@@ -1,7 +1,8 @@
 //! A hub's side of one question, sent so that a single lost packet seldom costs the asker a second read.
 //!
 //! The hub acknowledges at once, with the record that the key will most likely turn out to have. The answer
-//! then need only name a version, which is short enough to send twice.
+//! then need only name a version, which is short enough to send twice. An asker that is left with the name and
+//! without the bytes asks for them, and they come with the next acknowledgement.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,6 +23,8 @@ pub(in crate::serve) struct Asker {
     pub tag: u64,
     /// A version whose bytes it holds, or has been sent.
     pub have: Option<Version>,
+    /// One that it has been told, and whose bytes were lost.
+    pub want: Option<Version>,
 }
 
 #[derive(Default)]
@@ -29,6 +32,10 @@ pub(super) struct Answers {
     echoes: VecDeque<(Time, Contact, ToEntry)>,
     /// When the share will have carried all answers so far.
     paid_at: Time,
+}
+
+fn is_short(env: &Env, record: &Record) -> bool {
+    record.len() <= env.cx.config.tuning.short_record_max as usize
 }
 
 impl Answers {
@@ -45,32 +52,26 @@ impl Answers {
     }
 
     pub fn acknowledge(&mut self, env: &mut Env, asker: &mut Asker, memory: Memory) {
-        let is_short = |record: &Record| record.len() <= env.cx.config.tuning.short_record_max as usize;
-        let is_news = |record: &Record| Some(record.version) != asker.have && memory.is_steady;
-        let likely = memory.record.clone().filter(is_short).filter(is_news);
-        let len = memory.record.filter(|record| !is_short(record)).map(|record| record.len() as u32);
+        let len = memory.record.as_ref().filter(|it| !is_short(env, it)).map(|record| record.len() as u32);
+        let is_due = |version| version == asker.want || version != asker.have && memory.is_steady;
+        let likely = memory.record.filter(|record| len.is_none() && is_due(Some(record.version)));
         asker.have = likely.as_ref().map(|record| record.version).or(asker.have);
-        self.send(
-            env,
-            &asker.contact,
-            ToEntry::Taken { tag: asker.tag, likely: likely.clone(), len },
-            likely.as_ref(),
-        );
+        let taken = ToEntry::Taken { tag: asker.tag, likely: likely.clone(), len };
+        self.send(env, &asker.contact, taken, likely.as_ref());
     }
 
     /// `direct` is there while the key is hot.
     pub fn tell(&mut self, env: &mut Env, asker: Asker, record: Option<&Record>, direct: Option<u8>) {
-        let told = match record {
-            Some(record) if Some(record.version) == asker.have => Told::Version(record.version),
-            record => Told::Value(record.cloned()),
-        };
-        let is_short = !matches!(told, Told::Value(Some(_)));
-        let answer = ToEntry::Told { tag: asker.tag, told, is_hot: direct.is_some(), direct };
-        if is_short {
-            self.echoes.push_back((env.cx.now + ECHO_DELAY, asker.contact, answer.clone()));
+        let answer = |told| ToEntry::Told { tag: asker.tag, told, is_hot: direct.is_some(), direct };
+        let brief = record.map_or(Told::Value(None), |record| Told::Version(record.version));
+        let news = record.filter(|record| Some(record.version) != asker.have);
+        // A long record is sent again by the transport, and would be overtaken.
+        if news.is_none_or(|record| is_short(env, record)) {
+            self.echoes.push_back((env.cx.now + ECHO_DELAY, asker.contact, answer(brief.clone())));
         }
         env.cx.modes.note(Mode::HubAnswer);
-        self.send(env, &asker.contact, answer, record.filter(|_| !is_short));
+        let told = news.map_or(brief, |record| Told::Value(Some(record.clone())));
+        self.send(env, &asker.contact, answer(told), news);
     }
 
     pub fn handle_timer(&mut self, env: &mut Env) {

@@ -1,23 +1,24 @@
-//! Choosing the way to a hot key: by which hub, or past them all.
+//! Choosing the way to a hot key: by which hub.
 //!
 //! A key's hubs succeed a few IDs that follow from the key, so nodes agree on them without a word. One that is
 //! busy or silent gives way to the next node on the ring, so a key has as many as its readers need.
 
 use std::time::Duration;
 
-use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use super::Standing;
 use crate::placement::ONE_PLACE_MS;
 use crate::serve::Env;
-use crate::serve::search::likely_members;
-use crate::types::{Id, Peer, Recent, Time, majority, ms, secs};
+use crate::types::{Id, Peer, Recent, Time, ms, secs};
 
 /// Readers spread over the hubs that are within so many milliseconds of their nearest.
 const SPREAD_MS: u64 = 16;
 const BUSY_LIFE: Duration = secs(60);
 const BUSY_MAX: usize = 128;
-/// A place that has none of a key's hubs takes the first that it has of so many times as many.
+/// One hub would meet all the readers of its place.
+const NEAR_HUBS_MIN: usize = 2;
+/// A place that has too few of a key's hubs takes the first that it has of so many times as many.
 const WIDENING: usize = 4;
 /// How many nodes after each ID may stand in for its hub.
 const STAND_INS_MAX: usize = 16;
@@ -45,7 +46,7 @@ impl Choice {
 
     /// Of the key's hubs but for this node and those `tried`. A node keeps to the same one, so that each hub meets
     /// only a part of the ring.
-    pub fn nearest<'a>(&self, env: &'a Env, key: Id, tried: &[Id]) -> Option<&'a Peer> {
+    pub fn nearest<'a>(&self, env: &'a Env, key: Id, standing: &Standing, tried: &[Id]) -> Option<&'a Peer> {
         let is_fit = |hub: &&Peer| {
             !env.cx.is_me(hub)
                 && !tried.contains(&hub.id())
@@ -56,36 +57,20 @@ impl Choice {
         let hub = |index| env.ring.clockwise(Id(hash(key, index))).take(STAND_INS_MAX).find(is_fit);
         let spread = |hub: &Peer| ms(hash(hub.id(), env.cx.me.id().0 as u64) as u64 % SPREAD_MS);
         // By positions, since a measured round trip has a hub's queue in it, and only one hub has been measured.
-        let trip =
+        let to_hub =
             |hub: &Peer| env.cx.me.round_trip_to(hub).unwrap_or_else(|| env.cx.links.stranger_timeout());
-        let mut is_served = false;
+        // A remote reader looks for a hub on its way. If all did, those in the midst of the members would meet everyone.
+        let onward =
+            |hub| standing.is_remote().then(|| standing.to_quorum(hub)).flatten().unwrap_or_default();
+        let trip = |hub| to_hub(hub) + onward(hub);
+        let mut near = 0;
         let is_needed = |(index, hub): &(usize, &Peer)| {
-            let is_needed = *index < count || !is_served;
+            let is_needed = *index < count || near < NEAR_HUBS_MIN;
             let places = env.cx.me.position().zip(hub.position());
-            is_served |= places.is_none_or(|(own, other)| own.distance_ms(other) < ONE_PLACE_MS);
+            near += usize::from(places.is_none_or(|(own, other)| own.distance_ms(other) < ONE_PLACE_MS));
             is_needed
         };
         let hubs = (0..(WIDENING * count) as u64).filter_map(hub).enumerate().take_while(is_needed);
         hubs.map(|(_, hub)| hub).min_by_key(|hub| trip(hub) + spread(hub))
     }
-}
-
-/// Whether this node is among the remotest `direct` of each 255 of a key's readers, whom a detour would hurt most.
-pub(super) fn is_far(env: &Env, key: Id, direct: u8) -> bool {
-    let Some(members) = env.ring.guess(env.cx, key).map(|it| likely_members(env, &it)) else { return false };
-    let to_quorum = |reader: &Peer| {
-        let mut trips: SmallVec<[Duration; 8]> =
-            members.iter().filter_map(|it| reader.round_trip_to(it)).collect();
-        trips.sort_unstable();
-        trips.get(majority(members.len()) - 1).copied()
-    };
-    let Some(own) = to_quorum(&env.cx.me) else { return false };
-    let sample = env.ring.listed_peer_count().min(u8::MAX.into());
-    let room = sample * usize::from(direct) / usize::from(u8::MAX);
-    let farther = env
-        .ring
-        .clockwise(key)
-        .take(sample)
-        .filter(|other| (to_quorum(other), other.id()) > (Some(own), env.cx.me.id()));
-    farther.take(room).count() < room
 }

@@ -7,6 +7,7 @@
 mod answers;
 mod choice;
 mod question;
+mod standing;
 mod word;
 
 use std::collections::VecDeque;
@@ -16,6 +17,7 @@ use self::answers::Answers;
 pub(super) use self::answers::Asker;
 use self::choice::Choice;
 use self::question::{Question, Step};
+pub(super) use self::standing::Standing;
 use super::Env;
 use super::agenda::Agenda;
 use super::read::{Progress, Reads};
@@ -41,8 +43,8 @@ struct Heat {
     said_at: Time,
     /// As in the members' [`crate::wire::Grant`].
     direct: u8,
-    /// What it was before the gets that are under way.
-    direct_before: u8,
+    /// The least that the ring is thought to have been told. Only a fall below it is worth a word, so a key has few.
+    told: u8,
 }
 
 #[derive(Default)]
@@ -69,13 +71,16 @@ impl Gets {
     /// A get for `peers` goes to the members whatever the heat, or hubs could wait for each other.
     pub fn begin(&mut self, env: &mut Env, (tag, id): (u64, Id), cached: Option<Record>, peers: usize) {
         if peers > 0 || !choice::has_hubs(env, id) {
-            return self.reads.begin(env, paced(tag, id, peers), cached);
+            let is_far = peers > 0 && Standing::of(env, id).is_remote();
+            return self.reads.begin(env, Read { is_far, ..paced(tag, id, peers) }, cached);
         }
         let Some(heat) = self.hot.peek(&id) else { return self.reads.begin(env, sheddable(tag, id), cached) };
-        let question = Question::new(tag, id, cached.clone());
-        if choice::is_far(env, id, heat.direct) {
-            self.reads.begin(env, sheddable(tag, id), cached);
-            self.questions.insert(tag, question.after_members(env));
+        let standing = Standing::of(env, id);
+        let (is_direct, is_far) = (standing.is_among(heat.direct), standing.is_remote());
+        let question = Question::new(tag, id, standing, cached.clone());
+        if is_direct {
+            self.reads.begin(env, Read { is_far, ..sheddable(tag, id) }, cached);
+            self.questions.insert(tag, question.after_members(self.reads.timeout_at(tag)));
         } else {
             self.questions.insert(tag, question);
             self.wake(env, tag);
@@ -90,24 +95,32 @@ impl Gets {
     /// Ends a get that has an answer.
     pub fn finish(&mut self, env: &mut Env, tag: u64, id: Id) {
         self.cancel(tag);
-        let Some(&Heat { said_at, direct, direct_before }) = self.hot.peek(&id) else { return };
+        let Some(&Heat { said_at, direct, told }) = self.hot.peek(&id) else { return };
         if env.cx.now - said_at >= HEAT_LIFE {
-            return self.hot.remove(&id, |_| 1);
-        }
-        self.hot.touch(id, HOT_KEYS_MAX, Heat::default, |_| 1).direct_before = direct;
-        if direct < direct_before / 3 * 2 {
+            self.hot.remove(&id, |_| 1);
+        } else if direct < told - told / 4 {
+            self.note_told(id, direct);
             word::maybe_start(env, id, direct);
         }
     }
 
+    fn note_told(&mut self, id: Id, direct: u8) {
+        let heat = self.hot.touch(id, HOT_KEYS_MAX, Heat::default, |_| 1);
+        heat.told = heat.told.min(direct);
+    }
+
     /// Returns whether it is news. The gets that went to the members for want of it then get a hub to turn to.
     fn note_hot(&mut self, env: &mut Env, id: Id, direct: u8) -> bool {
-        let known = self.hot.peek(&id).map(|heat| heat.direct_before);
-        let heat = Heat { said_at: env.cx.now, direct, direct_before: known.unwrap_or(direct) };
+        let known = self.hot.peek(&id).map(|heat| heat.told);
+        let heat = Heat { said_at: env.cx.now, direct, told: known.unwrap_or(direct) };
         *self.hot.touch(id, HOT_KEYS_MAX, Heat::default, |_| 1) = heat;
         if known.is_none() {
             for Read { tag, .. } in self.reads.of_key(id).filter(|read| read.may_be_shed) {
-                self.questions.insert(tag, Question::new(tag, id, None).after_members(env));
+                self.questions.insert(
+                    tag,
+                    Question::new(tag, id, Standing::of(env, id), None)
+                        .after_members(self.reads.timeout_at(tag)),
+                );
             }
         }
         known.is_none()
@@ -139,16 +152,16 @@ impl Gets {
     pub fn handle(&mut self, env: &mut Env, from: &Sender, message: ToEntry) {
         match message {
             ToEntry::Told { tag, told, is_hot, direct } => {
-                let told = |question: &mut Question| (question.id, question.handle_told(env.cx.now, told));
-                if let Some((id, Some(record))) = self.questions.update(tag, told) {
-                    self.answered.push_back((tag, Progress::Done(record)));
-                    if is_hot {
-                        self.note_hot(env, id, direct.unwrap_or(DIRECT_UNSAID));
-                    }
+                let id = self.questions.get(tag).map(|question| question.id);
+                self.questions.update(tag, |question| question.handle_told(env, from, told));
+                if let Some(id) = id.filter(|_| is_hot) {
+                    self.note_hot(env, id, direct.unwrap_or(DIRECT_UNSAID));
                 }
+                self.answered.extend(self.questions.get(tag).and_then(Question::answer));
             }
             ToEntry::Taken { tag, likely, len } => {
                 self.questions.update(tag, |question| question.handle_taken(env, from, likely, len));
+                self.answered.extend(self.questions.get(tag).and_then(Question::answer));
             }
             ToEntry::HubFull { tag } => {
                 self.choice.note_busy(from.id(), env.cx.now);
@@ -156,7 +169,7 @@ impl Gets {
             }
             ToEntry::Hot { id, direct, span } => {
                 self.note_hot(env, id, direct);
-                self.hot.touch(id, HOT_KEYS_MAX, Heat::default, |_| 1).direct_before = direct;
+                self.note_told(id, direct);
                 word::pass_on(env, id, direct, span);
             }
             ToEntry::Hail { tag } if !self.answers.is_busy(env.cx.now) => {

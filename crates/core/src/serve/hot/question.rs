@@ -1,11 +1,13 @@
 //! A get that is put to one hub after another, until one answers.
 
+use super::Standing;
 use super::choice::Choice;
 use crate::context::links::backoff;
 use crate::serve::Env;
 use crate::serve::agenda::Timed;
 use crate::serve::paths::Path;
-use crate::types::{Id, Record, Sender, Time};
+use crate::serve::read::Progress;
+use crate::types::{Contact, Id, Record, Sender, Time, Version};
 use crate::wire::{ToEntry, Told};
 
 /// So many hubs are tried in haste, if they are silent or busy. The members may then be asked as well.
@@ -28,10 +30,13 @@ pub(super) enum Step {
 pub(super) struct Question {
     tag: u64,
     pub id: Id,
+    standing: Standing,
     /// The record whose bytes a hub need not send.
     pub cached: Option<Record>,
     /// The records that came with acknowledgements.
     offered: Vec<Record>,
+    /// The latest answer.
+    told: Option<Told>,
     tried: Vec<Id>,
     /// When the last hub was asked, until it has replied.
     asked_at: Option<Time>,
@@ -49,13 +54,15 @@ impl Timed for Question {
 
 impl Question {
     /// One that is put to a hub at once.
-    pub fn new(tag: u64, id: Id, cached: Option<Record>) -> Question {
-        let (offered, tried, asked_at, has_any_replied, ask_at) = Default::default();
+    pub fn new(tag: u64, id: Id, standing: Standing, cached: Option<Record>) -> Question {
+        let (offered, told, tried, asked_at, has_any_replied, ask_at) = Default::default();
         Question {
             tag,
             id,
+            standing,
             cached,
             offered,
+            told,
             tried,
             asked_at,
             has_any_replied,
@@ -65,8 +72,7 @@ impl Question {
     }
 
     /// One that waits for the members first.
-    pub fn after_members(self, env: &Env) -> Question {
-        let until = env.cx.now + env.cx.links.stranger_timeout();
+    pub fn after_members(self, until: Time) -> Question {
         Question { ask_at: until, members_until: until, ..self }
     }
 
@@ -86,11 +92,10 @@ impl Question {
         if let Some((silent, _)) = self.tried.last().zip(self.asked_at) {
             env.cx.links.note_unanswered(*silent, now);
         }
-        let Some(hub) = choice.nearest(env, self.id, &self.tried).cloned() else {
+        let Some(hub) = choice.nearest(env, self.id, &self.standing, &self.tried).cloned() else {
             return Step::Alone;
         };
-        let have = self.cached.as_ref().map(|record| record.version);
-        env.cx.send(&hub.contact, ToEntry::Ask { tag: self.tag, id: self.id, have, wants_ack: true });
+        self.ask(env, &hub.contact, None);
         self.tried.push(hub.id());
         let is_hasty = self.tried.len() <= HASTY_TRIES;
         self.asked_at = Some(now);
@@ -128,17 +133,29 @@ impl Question {
         }
     }
 
-    /// The record that a hub's answer stands for, or `None` if this node lacks its bytes.
-    pub fn handle_told(&mut self, now: Time, told: Told) -> Option<Option<Record>> {
-        let record = match told {
-            Told::Value(record) => return Some(record),
+    pub fn handle_told(&mut self, env: &mut Env, from: &Sender, told: Told) {
+        let is_first = self.told.replace(told).is_none();
+        if let Some(Told::Version(version)) = self.told
+            && is_first
+            && self.answer().is_none()
+        {
+            self.ask(env, &from.contact, Some(version));
+        }
+    }
+
+    /// What a hub has said, once this node has its bytes.
+    pub fn answer(&self) -> Option<(u64, Progress)> {
+        let record = match self.told.as_ref()? {
+            Told::Value(record) => record.as_ref(),
             Told::Version(version) => {
-                self.cached.iter().chain(&self.offered).find(|it| it.version == version)
+                Some(self.cached.iter().chain(&self.offered).find(|it| it.version == *version)?)
             }
         };
-        if record.is_none() && self.asked_at.is_none() {
-            self.ask_at = now;
-        }
-        record.cloned().map(Some)
+        Some((self.tag, Progress::Done(record.cloned())))
+    }
+
+    fn ask(&self, env: &mut Env, hub: &Contact, want: Option<Version>) {
+        let have = self.cached.as_ref().map(|record| record.version);
+        env.cx.send(hub, ToEntry::Ask { tag: self.tag, id: self.id, have, wants_ack: true, want });
     }
 }

@@ -54,7 +54,7 @@ pub(super) struct Get {
     pub(super) state: State,
     /// The longest record that it may ask for, unless it is short.
     pub(super) room: usize,
-    timeout_at: Time,
+    pub(super) timeout_at: Time,
     /// When more members may have to be asked, well before the timeout.
     hedge_at: Time,
     search: Search,
@@ -115,7 +115,7 @@ impl Get {
         members.sort_by_key(|member| (is_resting(member), member.path.rank(member.id(), id)));
         let paths: Vec<Path> = members.iter().map(|member| member.path).collect();
         env.cx.modes.note(if paths.iter().all(|path| path.is_near) { Mode::NearGet } else { Mode::FarGet });
-        let fanout = Fanout::over(&paths);
+        let fanout = Fanout::over(&paths, self.read.is_far);
         self.sources =
             fanout.pick_sources(paths.len(), &mut env.cx.rng).map(|rank| members[rank].id()).collect();
         self.read.is_far = fanout.is_far;

@@ -68,6 +68,11 @@ impl Reads {
         self.gets.get(tag).map(|get| get.read)
     }
 
+    /// When a get will take the members that have not answered for lost.
+    pub fn timeout_at(&self, tag: u64) -> Time {
+        self.gets.get(tag).map_or(Time::default(), |get| get.timeout_at)
+    }
+
     pub fn of_key(&self, id: Id) -> impl Iterator<Item = Read> {
         self.earlier(id, u64::MAX).filter_map(|tag| self.get(tag))
     }
