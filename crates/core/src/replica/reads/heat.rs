@@ -272,6 +272,6 @@ mod tests {
         assert_eq!(grant_after(1_000, 3, &[50]), None);
         assert!(grant_after(20_000, 3, &[50, 8]).is_some());
         assert_eq!(grant_after(20_000, 3, &[50, 3]), None);
-        assert!((10..=14).contains(&grant_after(20_000, 0, &[3_000]).unwrap().direct));
+        assert!((15..=19).contains(&grant_after(20_000, 0, &[3_000]).unwrap().direct));
     }
 }

@@ -107,8 +107,9 @@ impl Question {
         }
     }
 
+    /// A hub that has the question is most likely waiting for the members, and each further hub adds to their load.
     fn timeout_at(&self, env: &Env) -> Time {
-        env.cx.now + backoff(env.cx.links.stranger_timeout(), self.tried.len() as u32 / 2)
+        env.cx.now + backoff(env.cx.links.stranger_timeout(), self.tried.len() as u32)
     }
 
     /// Whether that is the reply that the question was waiting for.

@@ -134,12 +134,7 @@ impl Get {
                 let len_max = match self.sources.iter().position(|source| *source == member.id()) {
                     Some(0) if self.room >= RECORD_LEN_MAX => u32::MAX,
                     Some(0) => env.cx.config.tuning.short_record_max.max(self.room as u32),
-                    None if matches!(self.state, State::Asking(_))
-                        && member.is_unasked()
-                        && self.evidence.is_unanimous() =>
-                    {
-                        0
-                    }
+                    None if self.evidence.is_unanimous() => 0,
                     _ => env.cx.config.tuning.short_record_max,
                 };
                 let read = self.read(len_max);
@@ -402,7 +397,10 @@ impl Get {
         if may_dig && (is_lost || self.retries >= 3) {
             self.search.look_up(env, self.read.tag, self.read.id);
         }
-        self.sources = env.cx.rng.choice(self.evidence.reporters()).map(Contact::id).into_iter().collect();
+        // The members may be silent because their lines are full, so only one is asked for the record while they agree.
+        let source = env.cx.rng.choice(self.evidence.reporters()).map(Contact::id);
+        let source = source.or_else(|| env.cx.rng.choice(&self.search.nodes).map(Candidate::id));
+        self.sources = source.into_iter().collect();
         self.ask(env, |_, _| true);
         self.start_timeout(env);
         // One retry nearly always settles a disagreement, as its reports are all at or above the first ones.
