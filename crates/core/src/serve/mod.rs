@@ -112,7 +112,7 @@ impl Entry {
         let arrived = env.cx.pace.real_now();
         let deadline = arrived + (time_left - DEADLINE_MARGIN.min(time_left / 4));
         let queued = Queued { ticket, request, arrived, deadline };
-        if matches!(&queued.request, Request::Get { key } if self.rounds.is_pacing(env, key)) {
+        if matches!(&queued.request, Request::Get { key } if self.rounds.is_pacing(env, key, self.clients)) {
             // It costs the ring nothing, and must not take the place of a request for another key.
             self.start(env, queued, false);
         } else if self.admission.lets_pass(env, &queued) {

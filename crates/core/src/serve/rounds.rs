@@ -18,6 +18,8 @@ use crate::types::{Id, Recent, Record, Ticket, Time, kept, secs};
 
 /// However many readers a key has here, it gets about this many rounds in one timeout.
 const ROUNDS_PER_TIMEOUT: u32 = 16;
+/// A key that has one of so many parts of the open requests keeps others waiting.
+const SWAMPING_PARTS: usize = 4;
 /// A hub whose readers will be answered well before the remotest can spare the members most of those.
 const CENTRAL_ROUNDS_PER_TIMEOUT: u32 = 6;
 const GAP_MAX: Duration = secs(1);
@@ -86,10 +88,18 @@ impl Rounds {
     }
 
     /// Whether a get of a key would share rounds that are paced already, and so cost the ring nothing.
-    pub fn is_pacing(&self, env: &Env, key: &[u8]) -> bool {
+    ///
+    /// On one network a round may be late for want of a processor, and then batches are cheaper. A key that has
+    /// filled a line is told apart by its share of the node's `open` requests.
+    pub fn is_pacing(&self, env: &Env, key: &[u8], open: usize) -> bool {
+        let least = if env.cx.links.is_on_one_network() { open / SWAMPING_PARTS } else { 0 };
         // The first test spares a healthy network the key's hash.
-        self.rounds.iter().next().is_some_and(|(_, oldest)| oldest.is_worth_sharing(env))
-            && self.of_key(Id::of_key(key)).next().is_some_and(|oldest| oldest.is_worth_sharing(env))
+        if !self.rounds.iter().next().is_some_and(|(_, it)| it.is_worth_sharing(env)) {
+            return false;
+        }
+        let id = Id::of_key(key);
+        self.of_key(id).next().is_some_and(|oldest| oldest.is_worth_sharing(env))
+            && self.of_key(id).map(|round| round.readers.len()).sum::<usize>() >= least
     }
 
     fn of_key(&self, id: Id) -> impl DoubleEndedIterator<Item = &Round> {
