@@ -75,6 +75,8 @@ impl Reads {
             if is_due
                 && read.readers.is_some()
                 && read.want.is_none()
+                // The get that a repeat is for may have ended, and the record then be dropped.
+                && !is_repeat
                 && self.versions.is_repeat(read.id, from.id(), env.cx.now)
             {
                 len_max = 0;
