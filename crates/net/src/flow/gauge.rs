@@ -71,7 +71,7 @@ pub struct Gauge {
     queued_since: Option<(Sample, u32)>,
     /// One bit for each of the last pieces, set if it was lost.
     fates: u64,
-    /// Two samples, of which the older is one to two spans of `fates` ago.
+    /// Two samples, of which the older is at least half of `fates` and [`STANDING_SPAN_MIN`] ago.
     history: [Option<Sample>; 2],
     since_history: u32,
 }
@@ -97,18 +97,18 @@ impl Base {
         let delay = f64::from(raw.wrapping_sub(*self.offset.get_or_insert(raw)) as i32) / 1e6;
         if sent_at >= self.epoch_ends {
             (self.least, self.epoch_ends) = ([delay, self.least[0]], sent_at + BASE_EPOCH);
-            self.allowance *= 0.75;
+            self.allowance *= 0.9;
         }
         self.least[0] = self.least[0].min(delay);
         (delay - self.least[0].min(self.least[1]) - self.allowance).max(0.0)
     }
 
-    /// A short queue that comes back at a much lower rate is not one.
-    fn note_queue(&mut self, sample: Sample, delivered: f64) {
+    /// Amid noise, a short queue that comes back at a much lower rate is not one. Elsewhere it is someone else's.
+    fn note_queue(&mut self, sample: Sample, delivered: f64, is_noisy: bool) {
         let recent = self.short_queue.filter(|(at, _)| sample.sent.at < at + SHORT_QUEUE_MEMORY);
         let best = recent.map_or(delivered, |(_, best)| best.max(delivered));
         self.short_queue = (sample.queue < 2.0 * QUEUED).then_some((sample.sent.at, best));
-        if self.short_queue.is_some() && delivered < 0.6 * best {
+        if is_noisy && self.short_queue.is_some() && delivered < 0.6 * best {
             self.allowance = (self.allowance + CALM).min(ALLOWANCE_MAX);
         }
     }
@@ -121,6 +121,10 @@ impl Gauge {
         }
         self.fates = self.fates << 1 | u64::from(is_lost);
         self.since_history += 1;
+    }
+
+    pub fn is_losing(&self) -> bool {
+        self.fates.count_ones() >= LOSSES_MAX
     }
 
     /// How long a piece waited on its way.
@@ -137,6 +141,7 @@ impl Gauge {
         cut_at: Seconds,
         spell: Seconds,
         is_standing: bool,
+        is_noisy: bool,
     ) -> Option<Verdict> {
         let sample = Sample { sent, queue };
         if sent.at <= cut_at {
@@ -145,12 +150,14 @@ impl Gauge {
         }
         if sent.at > std::mem::replace(&mut self.last_sent_at, sent.at) + GAP_MAX {
             (self.calm_since, self.rising_since, self.queued_since) = (None, None, None);
+            self.history = [None; 2];
         }
-        if self.history[0].is_none() || self.since_history >= u64::BITS / 2 {
+        let is_spanned = |last: &Sample| sent.at >= last.sent.at + STANDING_SPAN_MIN;
+        if self.history[0].is_none_or(|last| self.since_history >= u64::BITS / 2 && is_spanned(&last)) {
             (self.history, self.since_history) = ([Some(sample), self.history[0]], 0);
         }
         let through = 1.0 - f64::from(self.fates.count_ones()) / f64::from(u64::BITS);
-        if self.fates.count_ones() >= LOSSES_MAX
+        if self.is_losing()
             && let Some(earlier) = self.history[1]
         {
             return Some(Verdict::Congested(sample.delivery_since(earlier, through)));
@@ -164,12 +171,11 @@ impl Gauge {
             && (sample.span_from(first) >= QUEUED_FOR.0 && count + 1 >= QUEUED_FOR.1)
         {
             let delivery = sample.delivery_since(self.rising_since?, 1.0);
-            self.base.note_queue(sample, delivery.on_uplink);
+            self.base.note_queue(sample, delivery.on_uplink, is_noisy);
             return Some(Verdict::Congested(delivery));
         }
         if is_standing {
-            let earlier =
-                self.history[1].or(self.history[0]).filter(|it| sent.at >= it.sent.at + STANDING_SPAN_MIN)?;
+            let earlier = self.history[1].or(self.history[0]).filter(is_spanned)?;
             return Some(Verdict::Congested(sample.delivery_since(earlier, 1.0)));
         }
         let began =

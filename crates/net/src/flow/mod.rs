@@ -10,6 +10,7 @@ mod message;
 mod pacer;
 mod path;
 mod receiver;
+mod room;
 mod sender;
 mod strain;
 #[cfg(test)]

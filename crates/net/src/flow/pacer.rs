@@ -14,10 +14,6 @@ const PROBE_DELAY: Seconds = 0.035;
 /// A queue that outlasts so many cuts says nothing of the link.
 const OWN_CUTS_MAX: u32 = 2;
 const DRAIN_MAX: Seconds = 0.5;
-/// After making room, a copy takes back this share of the link at once. Its rate then hardly grows at first, and has
-/// doubled after `REGROWTH`.
-const OWN_SHARE: f64 = 0.4;
-const REGROWTH: Seconds = 6.0;
 
 #[derive(Clone, Copy)]
 pub struct Pacer {
@@ -28,8 +24,6 @@ pub struct Pacer {
     credit: Seconds,
     pub total: f64,
     pub cut_at: Seconds,
-    /// The rate at which copies last made room for others, and when.
-    made_room: Option<(f64, Seconds)>,
     /// What got through when the queue was last of this node's own making.
     capacity: f64,
     /// The same, but lowered only when two in a row agree. Another sender to the same peer soon finishes.
@@ -46,7 +40,6 @@ impl Pacer {
             credit: CREDIT,
             total: 0.0,
             cut_at: 0.0,
-            made_room: None,
             capacity: if rate.is_finite() { rate } else { 0.0 },
             steady_capacity: RATE_GUESS,
             retreat: None,
@@ -74,28 +67,22 @@ impl Pacer {
     }
 
     /// `lag` is how long the effect of a change takes to be known.
-    pub fn grow(&mut self, delivered: f64, lag: Seconds, lane: Lane, now: Seconds) {
+    pub fn grow(&mut self, delivered: f64, lag: Seconds, lane: Lane, ceiling: f64) {
         self.end_retreat();
         self.capacity = self.capacity.max(delivered);
         let probing = delivered * (1.0 + PROBE_DELAY / lag).min(2.0);
         self.steady_capacity = self.steady_capacity.max(delivered);
         let known = if lane == Lane::Bulk { 0.8 * self.capacity } else { 0.95 * self.steady_capacity };
-        let ceiling = self.made_room.filter(|_| lane == Lane::Bulk).map_or(f64::INFINITY, |(rate, since)| {
-            rate.max(OWN_SHARE * self.steady_capacity) * ((now - since) / REGROWTH).powi(3).exp2()
-        });
         self.rate = self.rate.max(probing.max((2.0 * delivered).min(known)).min(ceiling));
     }
 
-    /// Follows a cut. Whoever else wants the link has some seconds to take the room, and then the queue is back.
-    pub fn make_room(&mut self, is_managed: bool, now: Seconds) {
-        // The drops that came with the queue have made them back off.
-        let share = if is_managed { 0.85 } else { 0.95 };
-        self.rate = (share * self.rate).max(RATE_MIN);
-        self.made_room = Some((self.rate, now));
+    pub fn slow_to(&mut self, rate: f64) {
+        self.rate = rate.max(RATE_MIN);
     }
 
-    pub fn is_retreating(&self) -> bool {
-        self.retreat.is_some()
+    /// What got through at the first cut since the last calm.
+    pub fn retreat_began_at(&self) -> Option<f64> {
+        self.retreat.map(|(_, delivered)| delivered)
     }
 
     /// Starts afresh at a higher rate.

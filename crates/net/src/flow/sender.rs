@@ -10,6 +10,7 @@ use super::gauge::{Delivery, Mark, Verdict};
 use super::layout::{Ack, PIECE_LEN};
 use super::pacer::Pacer;
 use super::path::{Path, Rank};
+use super::room::Room;
 use super::strain::Strain;
 use super::{RATE_GUESS, Seconds};
 use crate::session::DATAGRAM_LEN_MAX;
@@ -67,6 +68,7 @@ pub struct Sender {
     uplink: Pacer,
     findings: Findings,
     strain: Strain,
+    room: Room,
     /// `--max-upload`.
     cap: Pacer,
     pieces_acked: usize,
@@ -94,6 +96,7 @@ impl Sender {
             uplink: Pacer::new(RATE_GUESS),
             findings: Findings::default(),
             strain: Strain::default(),
+            room: Room::default(),
             cap: Pacer::new(cap.map_or(f64::INFINITY, |cap| cap.max(1) as f64)),
             pieces_acked: 0,
             last_piece_at: 0.0,
@@ -194,7 +197,7 @@ impl Sender {
     }
 
     /// How many more pieces a path may have in flight.
-    fn room(&self, path: &Path, lane: Lane, in_flight: usize) -> usize {
+    fn free_window(&self, path: &Path, lane: Lane, in_flight: usize) -> usize {
         let (limits, rate) = (limits(lane), path.pacer.rate.min(self.uplink.rate));
         let pipe = (2.0 * rate.max(limits.rate_min) * (path.round_trip() + HOLD_MAX)) as usize / ON_WIRE_LEN;
         let window = (limits.first_flight_on_path + path.pieces_acked).min(pipe + 4).min(WINDOW_MAX);
@@ -222,7 +225,7 @@ impl Sender {
             let lane = path.messages[at].lane;
             let capped = if lane == Lane::Bulk { self.cap.clear_at } else { 0.0 };
             let due = self.uplink.clear_at.max(path.pacer.clear_at).max(capped);
-            match self.room(path, lane, in_flight) {
+            match self.free_window(path, lane, in_flight) {
                 0 => {}
                 _ if due > now + LEAD => held = held.min(due),
                 room if best.is_none_or(|(other, ..)| rank < other) => best = Some((rank, place, at, room)),
@@ -283,17 +286,24 @@ impl Sender {
         if sent.at > cut_at {
             self.strain.note_delay(queue, now);
         }
-        let is_standing = lane == Lane::Bulk && self.strain.is_standing(now);
-        match path.gauge.judge(sent, queue, cut_at, spell, is_standing) {
+        // A value for another peer would share the cut.
+        let is_standing =
+            lane == Lane::Bulk && now > self.last_value_at + FAR_LAG && self.strain.is_standing(now);
+        match path.gauge.judge(sent, queue, cut_at, spell, is_standing, self.strain.is_noisy(RATE_GUESS)) {
             Some(Verdict::Calm(delivery)) => {
                 path.calm = Some((now, delivery.on_uplink));
-                path.pacer.grow(delivery.on_path, lag, lane, now);
+                path.pacer.grow(delivery.on_path, lag, lane, f64::INFINITY);
+                self.room.note_calm(delivery.on_uplink, now);
+                let ceiling = if lane == Lane::Bulk { self.room.ceiling(now) } else { f64::INFINITY };
                 // The next message may be for a far peer, whose news will take longer.
-                self.uplink.grow(delivery.on_uplink, lag.max(FAR_LAG), lane, now);
+                self.uplink.grow(delivery.on_uplink, lag.max(FAR_LAG), lane, ceiling);
                 self.findings.note_calm(from, delivery.on_uplink);
             }
             Some(Verdict::Congested(delivery)) => {
                 path.calm = None;
+                if path.gauge.is_losing() {
+                    self.room.note_flood(delivery.on_uplink, now);
+                }
                 let is_managed = lane == Lane::Bulk && self.strain.is_managed(now);
                 let is_own = is_managed || is_standing;
                 let is_further_on = self.findings.note_rate(from, delivery.on_uplink)
@@ -308,7 +318,9 @@ impl Sender {
                         now,
                     );
                 }
-                if !self.uplink.is_retreating() {
+                let first = self.uplink.retreat_began_at();
+                // Through a short queue, what gets through is only what was sent.
+                if first.is_none() && !is_standing {
                     self.findings.note_bottleneck(from, delivery.on_uplink, now);
                 }
                 // A radio that has stalled delivers faster than the rate, and jitter comes and goes.
@@ -317,7 +329,10 @@ impl Sender {
                 self.uplink.cut(delivery.on_uplink, queue, (sent.at, sent.on_uplink), lane, now);
                 self.strain.note_cut();
                 if is_own || is_full && lane == Lane::Bulk {
-                    self.uplink.make_room(is_managed, now);
+                    let delivered = first.unwrap_or(delivery.on_uplink);
+                    let is_noisy = self.strain.is_noisy(self.room.best);
+                    let rate = self.room.make(self.uplink.rate, delivered, is_managed, is_noisy, now);
+                    self.uplink.slow_to(rate);
                 }
             }
             None => {}

@@ -16,6 +16,9 @@ const LOSS_LAG: Seconds = 0.2;
 /// A queue is taken for managed once pieces in it are lost this many times as often as others.
 const LOSS_RATIO: f64 = 11.0;
 const CALM_PIECES_REMEMBERED: f64 = 4000.0;
+/// On a line without noise, delays lie within this and one packet's time.
+const JITTER_USUAL: Seconds = 0.0065;
+const PACKET_LEN: f64 = 1500.0;
 const MANAGED_FOR: Seconds = 15.0;
 
 #[derive(Clone, Copy)]
@@ -101,6 +104,11 @@ impl Strain {
     /// Whether over a third of the last pieces were lost.
     pub fn is_flooded(&self) -> bool {
         3 * self.fates.count_ones() > u64::BITS
+    }
+
+    /// Whether delays on a line of that rate vary too much to show a short queue.
+    pub fn is_noisy(&self, rate: f64) -> bool {
+        self.jitter.is_none_or(|jitter| jitter > JITTER_USUAL + PACKET_LEN / rate)
     }
 
     pub fn is_beyond_jitter(&self, delay: Seconds) -> bool {

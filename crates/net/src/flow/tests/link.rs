@@ -10,6 +10,39 @@ pub struct Link {
     buffer: Seconds,
     pub free_at: Seconds,
     management: Option<Management>,
+    kind: Kind,
+}
+
+/// A household's upload is flow 0, and each peer has one of the next.
+const FLOWS: usize = 8;
+
+#[derive(Clone, Copy)]
+#[expect(clippy::large_enum_variant, reason = "a test has few links")]
+enum Kind {
+    OneQueue,
+    /// RFC 8290. Flows with a backlog drain at equal rates, and were last drained at that time.
+    QueuePerFlow([FlowQueue; FLOWS], Seconds),
+    /// A bucket of tokens as deep as the buffer, and no queue.
+    Policer,
+}
+
+#[derive(Clone, Copy)]
+struct FlowQueue {
+    bytes: f64,
+    free_at: Seconds,
+    management: Management,
+}
+
+fn drain(queues: &mut [FlowQueue], mut bytes: f64) {
+    while let Some(least) = queues.iter().map(|it| it.bytes).filter(|it| *it > 0.0).reduce(f64::min) {
+        let busy = queues.iter().filter(|it| it.bytes > 0.0).count() as f64;
+        let each = least.min(bytes / busy);
+        queues.iter_mut().for_each(|it| it.bytes = (it.bytes - each).max(0.0));
+        bytes -= each * busy;
+        if each < least {
+            return;
+        }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -66,24 +99,40 @@ impl Management {
 
 impl Link {
     pub fn new(mbit: f64, buffer: Seconds) -> Link {
-        Link { rate: mbit * MBIT, buffer, free_at: 0.0, management: None }
+        Link { rate: mbit * MBIT, buffer, free_at: 0.0, management: None, kind: Kind::OneQueue }
     }
 
     pub fn managed_by(self, management: Management) -> Link {
         Link { management: Some(management), ..self }
     }
 
-    pub fn is_managed(&self) -> bool {
-        self.management.is_some()
+    pub fn with_queue_per_flow(self) -> Link {
+        let queue = FlowQueue { bytes: 0.0, free_at: 0.0, management: Management::codel() };
+        Link { kind: Kind::QueuePerFlow([queue; FLOWS], 0.0), ..self }
+    }
+
+    pub fn policed(self) -> Link {
+        Link { kind: Kind::Policer, ..self }
     }
 
     /// When the packet has left, unless it is dropped.
-    pub fn pass(&mut self, len: usize, now: Seconds) -> Option<Seconds> {
+    pub fn pass(&mut self, flow: usize, len: usize, now: Seconds) -> Option<Seconds> {
+        if let Kind::QueuePerFlow(queues, drained_at) = &mut self.kind {
+            drain(queues, (now - std::mem::replace(drained_at, now)) * self.rate);
+            let others = (0..FLOWS).filter(|other| *other != flow && queues[*other].bytes > 0.0).count();
+            let (queue, share) = (&mut queues[flow], self.rate / (1 + others) as f64);
+            let wait = queue.bytes / share;
+            return (wait < self.buffer && !queue.management.drops(wait, queue.bytes, now)).then(|| {
+                queue.bytes += len as f64;
+                queue.free_at = queue.free_at.max(now + queue.bytes / share);
+                queue.free_at
+            });
+        }
         let wait = (self.free_at - now).max(0.0);
         let is_dropped = self.management.as_mut().is_some_and(|it| it.drops(wait, wait * self.rate, now));
         (wait < self.buffer && !is_dropped).then(|| {
             self.free_at = self.free_at.max(now) + len as f64 / self.rate;
-            self.free_at
+            if matches!(self.kind, Kind::Policer) { now } else { self.free_at }
         })
     }
 }

@@ -1,11 +1,11 @@
+mod household;
 mod link;
 mod net;
 mod upload;
 
-use link::{Link, MBIT, Management};
+use link::Link;
 use net::{CHUNK, Net, STEP, contact, filler};
 use ringkeep_core::NodeKey;
-use upload::Upload;
 
 use super::*;
 use crate::wire::Lane;
@@ -114,7 +114,7 @@ fn a_slow_peer_does_not_slow_the_others() {
 /// Keeps 200 ms in the buffer, as TCP with a large window does.
 fn upload(net: &mut Net) {
     while net.uplink.free_at < net.now + 0.2 {
-        net.uplink.pass(1500, net.now);
+        net.uplink.pass(0, 1500, net.now);
     }
 }
 
@@ -268,57 +268,6 @@ fn a_value_gets_through_beside_four_copies_to_the_same_peer() {
     assert!(took.iter().all(|took| took.len() == 6 && took.iter().all(|took| *took < 5.0)), "{took:.1?}");
 }
 
-/// The share of the uplink that a household's upload gets beside a copy.
-fn share_of_an_upload(link: Link, round_trip: Seconds, peers: &[Seconds]) -> f64 {
-    let mut net = Net::new(link, 0.0, peers);
-    net.copy(8.0, |_| {});
-    net.upload = Some(Upload::new(round_trip));
-    net.copy(10.0, |_| {});
-    let before = net.upload.as_ref().unwrap().delivered;
-    net.copy(40.0, |_| {});
-    (net.upload.unwrap().delivered - before) / 40.0 / link.rate
-}
-
-fn queues(mbit: f64) -> [(&'static str, Link); 5] {
-    [
-        ("PIE", Link::new(mbit, 0.5).managed_by(Management::pie())),
-        ("CoDel", Link::new(mbit, 0.5).managed_by(Management::codel())),
-        ("20 ms", Link::new(mbit, 0.02)),
-        ("100 ms", Link::new(mbit, 0.1)),
-        ("2 s", Link::new(mbit, 2.0)),
-    ]
-}
-
-#[test]
-fn a_household_keeps_half_of_its_uplink_behind_short_deep_and_managed_queues() {
-    let mut misses = Vec::new();
-    for (name, link) in [2.0, 5.0, 20.0].into_iter().flat_map(queues) {
-        let shares = [0.02, 0.04, 0.12].map(|round_trip| {
-            [&[0.04][..], &[0.25], &[0.03, 0.1, 0.2]].map(|peers| share_of_an_upload(link, round_trip, peers))
-        });
-        let figures = format!("{} Mbit/s, {name}: {shares:.2?}", link.rate / MBIT);
-        println!("{figures}");
-        // An upload to a far server takes so long to recover from a drop that it may not keep half behind a managed
-        // queue. `docs/network.md` states that limit.
-        let held = if link.is_managed() { &shares[..2] } else { &shares[..] };
-        misses.extend(held.as_flattened().iter().any(|share| *share < 0.5).then_some(figures));
-    }
-    assert!(misses.is_empty(), "{misses:#?}");
-}
-
-#[test]
-fn a_copy_by_itself_fills_a_link_behind_any_queue() {
-    let mut misses = Vec::new();
-    for (name, link) in [2.0, 10.0].into_iter().flat_map(queues) {
-        let shares = [0.04, 0.25]
-            .map(|round_trip| Net::new(link, 0.005, &[round_trip]).copy(40.0, |_| {})[0] * MBIT / link.rate);
-        let figures = format!("{} Mbit/s, {name}: {shares:.2?}", link.rate / MBIT);
-        println!("{figures}");
-        misses.extend(shares.iter().any(|share| *share < 0.7).then_some(figures));
-    }
-    assert!(misses.is_empty(), "{misses:#?}");
-}
-
 #[test]
 fn copies_from_six_senders_fill_one_downlink() {
     let shares = [10.0, 50.0].map(|mbit| {
@@ -371,4 +320,20 @@ fn values_do_not_flood_a_throttled_line() {
     net.run(29.0);
     let (got, lost) = (net.peers[0].got.len(), net.sender.pieces_lost());
     assert!(got >= 16 && lost < 400, "{got} arrived, and {lost} pieces were lost");
+}
+
+#[test]
+fn a_burst_of_losses_is_not_measured_against_a_pause() {
+    let mut net = Net::new(Link::new(100.0, 0.1), 0.0, &[0.1]);
+    (0..8).for_each(|_| net.send(0, Lane::Requests, 1 << 20));
+    net.run(8.0);
+    net.uplink = Link::new(10.0, 0.015);
+    let slowest = (0..5).map(|_| {
+        let began = net.now;
+        net.send(0, Lane::Requests, 64 << 10);
+        net.run(5.0);
+        net.peers[0].got.last().unwrap().0 - began
+    });
+    let slowest = slowest.fold(0.0, f64::max);
+    assert!(slowest < 0.6, "{slowest}");
 }

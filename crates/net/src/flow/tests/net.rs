@@ -132,10 +132,10 @@ impl Net {
         while runs && let Next::Piece(to) = self.sender.next(self.now, &mut piece) {
             let len = piece.len() + OVERHEAD;
             let jitter = self.ordered_jitter * self.jitter_rng.f64();
-            if let Some(left) =
-                self.uplink.pass(len, self.now).and_then(|left| self.radio.pass(len, left + jitter))
-            {
-                self.post(left, to.key.0[0].into(), Packet::Piece(to.key.0[0].into(), piece.clone()));
+            let peer = usize::from(to.key.0[0]);
+            let left = self.uplink.pass(1 + peer, len, self.now);
+            if let Some(left) = left.and_then(|left| self.radio.pass(0, len, left + jitter)) {
+                self.post(left, peer, Packet::Piece(peer, piece.clone()));
             }
         }
         self.waits.push((self.uplink.free_at - self.now).max(0.0));
@@ -143,7 +143,7 @@ impl Net {
 
     fn receive(&mut self, index: usize, piece: &[u8], due: Seconds) {
         let peer = &mut self.peers[index];
-        let Some(arrived) = peer.downlink.pass(piece.len() + OVERHEAD, due) else { return };
+        let Some(arrived) = peer.downlink.pass(0, piece.len() + OVERHEAD, due) else { return };
         // Its clock is far from the sender's, and about to wrap.
         let receipt = peer.receiver.take(NodeKey([99; 32]), piece, arrived + 4290.0).unwrap();
         if let Some((_, bytes)) = receipt.message {

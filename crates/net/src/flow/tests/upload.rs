@@ -18,6 +18,7 @@ pub struct Upload {
     loss: Option<(f64, Seconds)>,
     /// For each segment: when its fate will be known, when it was sent, and whether it got through.
     flights: VecDeque<(Seconds, Seconds, bool)>,
+    last_left: Seconds,
     pub delivered: f64,
 }
 
@@ -29,6 +30,7 @@ impl Upload {
             reno_window: 10.0,
             loss: None,
             flights: VecDeque::new(),
+            last_left: 0.0,
             delivered: 0.0,
         }
     }
@@ -54,8 +56,9 @@ impl Upload {
             }
         }
         while self.flights.len() < self.window as usize {
-            let left = link.pass(SEGMENT_LEN, now);
-            self.flights.push_back((link.free_at + self.round_trip, now, left.is_some()));
+            let left = link.pass(0, SEGMENT_LEN, now);
+            self.last_left = left.unwrap_or(self.last_left.max(now));
+            self.flights.push_back((self.last_left + self.round_trip, now, left.is_some()));
         }
     }
 }
