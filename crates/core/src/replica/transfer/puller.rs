@@ -287,14 +287,14 @@ impl Puller {
             && (!self.is_gentle(env, job) || self.gentle_pace.permits(env.cx, Lead::Copy))
     }
 
-    /// The source with the most room in its window. Any source is given one request, however small its window.
+    /// The source with the most room in its window.
     fn choose_source(&mut self, env: &mut Env, job: &Job, besides: Option<Id>) -> Option<(Contact, Window)> {
         let mut best = None;
         for source in job.sources.iter().filter(|source| Some(source.id()) != besides) {
             let (id, on_order) = (source.id(), self.on_order(source.id(), job.priority));
             let window = *self.windows.entry(id).or_insert_with(|| Window::new(env.cx.links.timeout(id)));
             let rank = ((on_order + job.chunk_len) * 1024 / window.len.max(1), env.cx.rng.u8(..));
-            if (on_order == 0 || on_order < window.len) && best.is_none_or(|(_, _, other)| rank < other) {
+            if window.has_room(on_order, job.chunk_len) && best.is_none_or(|(_, _, other)| rank < other) {
                 best = Some((*source, window, rank));
             }
         }

@@ -15,6 +15,7 @@ const MAX: usize = 4 << 20;
 /// A wait at the source that is shorter than this may mean that it is sometimes idle.
 const QUEUEING_LOW: Duration = ms(450);
 const QUEUEING_HIGH: Duration = ms(850);
+const PAIR_LATENCY_MAX: Duration = ms(2000);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Window {
@@ -26,6 +27,12 @@ pub(super) struct Window {
 impl Window {
     pub fn new(round_trip: Duration) -> Window {
         Window { len: FIRST, latency: round_trip + QUEUEING_LOW }
+    }
+
+    /// Any source is given one request, and all but the slowest a second. With one, a source rests for a round trip
+    /// after each chunk, and those that share a downlink then meet there in bursts.
+    pub fn has_room(&self, on_order: usize, chunk_len: usize) -> bool {
+        on_order == 0 || on_order < self.len || on_order <= chunk_len && self.latency < PAIR_LATENCY_MAX
     }
 
     /// `on_order` is what the source owed, this chunk included.
@@ -55,6 +62,17 @@ mod tests {
             window.note_chunk(64 << 10, window.len, took, round_trip);
         }
         window.len
+    }
+
+    #[test]
+    fn all_but_the_slowest_sources_have_a_second_chunk_to_get_on_with() {
+        const CHUNK_LEN: usize = 120_000;
+        for (took, is_paired) in [(ms(1300), true), (ms(4000), false)] {
+            let mut window = Window::new(ms(100));
+            (0..50).for_each(|_| window.note_chunk(CHUNK_LEN, CHUNK_LEN, took, ms(100)));
+            let room = [0, 1, 2].map(|chunks| window.has_room(chunks * CHUNK_LEN, CHUNK_LEN));
+            assert_eq!(room, [true, is_paired, false]);
+        }
     }
 
     #[test]
