@@ -68,3 +68,21 @@ For 20,000 nodes at R = 7, 5% of them lost an hour, and independent crashes, by 
 | Four members die before one replacement votes. | 8.9 s, the slowest seen on one machine | 0.0023 |
 | Four die during a copy, so that no more can be replaced, and then three more. | 55 s for 344 MB; 300 s taken, for slow downlinks | 0.0001 |
 | All seven full copies die during a copy. | The same | under 0.000001 |
+
+## A repair that took too long
+
+Ten real nodes with `wan.json`'s delays and loss beneath the kernel lost one of theirs, 15 s after the delays began. About one repair in six missed 10 s plus 1.5 times the floor. Each node's bytes sent and
+received were printed every 2 s.
+
+- **A range was copied twice:** 243 MB were sent to repair 156. The dead member's seat went to the best place by the positions known so far. More positions came, the best place became plain ring order by chance, and ring
+  order was always due at once. That now holds only where all candidates are in one place.
+- **The last copies crawled:** 9 MB took 5 s with six senders idle. A source dropped a pull that had waited 2 s behind more urgent ones, and said nothing. The puller asked again after 4 or 5 s, with half the window. The source now
+  hands the pull back, by a message that 0.2.0 already takes that way. Simulated, the time that senders stood idle fell from 8.9 s to 7.5, of which 6 are the dead member's grace.
+
+| seconds to spare, in each run | |
+| --- | --- |
+| Before | −6, 5, 4 |
+| With the first mend | 7, 2, 2, 3, 1, 3, 5, 4 |
+| With both | 4, 7, 4, 6, 7, 5 |
+
+Copying during the grace would save 4 s more. It was not built, as a restart within those 6 s now costs no copy.

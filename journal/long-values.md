@@ -59,3 +59,13 @@ By calculation it costs about 270 bytes a second for each node. Sending the spar
 Under `rough` churn 1% of pairs can't talk. A write's relay used to be chosen among the members that had answered, and none had been asked before the
 first timeout, so the relayed copy went at the second. It now goes at the first, through the nearest member. Simulated, 1,000 nodes, 29,000 writes, one run
 each: writes over 1 s fell from 127 to 42, and all requests failed or over 1 s from 0.055% to 0.024%.
+
+## Refused on a calm network
+
+Eight puts of 1 MB at once, into a fresh ring of three on one network, now and then got a 503. The entry node was also the owner, so it had 10 to 12 MB queued, and it judged the next put by the first guess of 10 Mbit/s, or by a rate that a wait for
+the processor had just cut. A tenth of a second later the rate is 30 MB/s. A put now waits up to a quarter of its time, unless queues have agreed on the rate. The clock is also read for each piece, since with one reading for 256 a sender that was
+put off the processor took that for a queue. On two cores, with up to eight busy loops beside them, 2 of 20 rings refused a put before and none of 62 after.
+
+Under such load a receiver's socket overflows, which drops votes too, and a long write's resend comes after 3 s or more. Six of those 62 had a put of 3 to 8 s, and in one, two puts ended as unknown. A smaller window for near peers may help, and was not tried.
+
+On separate machines, the first puts of 64 KiB after a line had been capped took 1.2 s. Their burst was lost, and what got through was measured against the pause before it, which gave the lowest rate. In the model that mend takes the slowest from 1.4 s to under 0.6.
