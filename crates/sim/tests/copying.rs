@@ -49,11 +49,11 @@ fn run_until(ring: &mut Ring, is_over: impl Fn(&Ring) -> bool) -> Checked {
 
 #[test]
 fn a_newcomer_gets_its_own_range_first_and_from_every_member() -> Checked {
-    let mut ring = slow_ring()?;
+    let mut ring = slow_ring_with(2 * KEYS)?;
     let before: Vec<u64> = (0..NODES).map(|m| counters(&mut ring, m).copied_bytes_sent).collect();
     let newcomer = join_before_machine_1(&mut ring);
     run_until(&mut ring, |ring| held_of_range(ring, newcomer, 1) == held_of_range(ring, 1, 1))?;
-    assert!(held_of_range(&ring, newcomer, 0) < held_of_range(&ring, 0, 0) / 2);
+    assert!(held_of_range(&ring, newcomer, 0) < held_of_range(&ring, 0, 0) / 4);
     let sent: Vec<u64> = (1..=7).map(|m| counters(&mut ring, m).copied_bytes_sent - before[m]).collect();
     assert!(2 * sent.iter().min().unwrap() > *sent.iter().max().unwrap(), "{sent:?}");
     ring.finish()
