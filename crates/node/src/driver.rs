@@ -227,7 +227,8 @@ impl<'a> Driver<'a> {
                 Event::Stop(stop) => outcome = Break(stop),
             }
         }
-        self.round_time = self.rest.note_round(now, self.replies.len(), answers.len());
+        let queued = || self.strain.schedule.account().queued;
+        self.round_time = self.rest.note_round(now, (self.replies.len(), answers.len()), queued);
         self.around.courier.send(answers);
         self.around.inbox.board.set_line(self.core.waiting_line());
         self.around.inbox.set_ready(self.core.is_ready());

@@ -2,7 +2,8 @@
 //!
 //! A thread that wakes for each request spends more on waking than on the request, and takes all the CPU that it can
 //! get at any rate. A rest is a share of what requests wait anyway, so it fades when there is CPU to spare, and a
-//! client that waits for each answer never meets one.
+//! client that waits for each answer never meets one. The share grows while the node queues for a processor, as
+//! the scheduler would otherwise make the batches, by keeping a few requests waiting long.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -18,6 +19,11 @@ const RESTS_A_WAIT: u32 = 2;
 const REST_MAX: Duration = Duration::from_millis(8);
 /// A request passes the protocol's threads several times, and the ports' thread twice.
 const ROUNDS_A_REST: u32 = 8;
+const ROUND_MAX: Duration = Duration::from_micros(1500);
+/// Rests are stretched while the protocol's thread queues for this part of the time.
+const QUEUED_PARTS: u32 = 8;
+const STRETCH_STEP: f32 = 1.25;
+const STRETCH_MAX: f32 = 4.0;
 
 static PORTS_REST_MICROS: AtomicU64 = AtomicU64::new(0);
 
@@ -42,27 +48,38 @@ pub(crate) struct Rest {
     /// By all requests in this period.
     waited: Duration,
     answers: u32,
-    rest: Duration,
+    /// The thread's whole wait for a processor, if the last period was busy.
+    queued: Option<Duration>,
+    stretch: f32,
+    round: Duration,
 }
 
 impl Rest {
     /// Takes in how a round has ended, and says how long it should be from its start to the next one's.
-    pub fn note_round(&mut self, now: Time, open: usize, answers: usize) -> Duration {
+    pub fn note_round(
+        &mut self,
+        now: Time,
+        (open, answers): (usize, usize),
+        queued: impl FnOnce() -> Duration,
+    ) -> Duration {
         self.waited += (now - self.noted_at) * self.open;
         (self.noted_at, self.open, self.answers) = (now, open as u32, self.answers + answers as u32);
         let period = now - self.period_began;
         if period >= PERIOD {
             let is_busy =
                 self.answers >= ANSWERS_MIN && self.waited.as_micros() >= OPEN_MIN * period.as_micros();
-            let rest = if is_busy {
-                (self.waited / self.answers / RESTS_A_WAIT).min(REST_MAX)
-            } else {
-                Duration::ZERO
-            };
-            PORTS_REST_MICROS.store(rest.as_micros() as u64, Ordering::Relaxed);
-            (self.period_began, self.waited, self.answers, self.rest) = (now, Duration::ZERO, 0, rest);
+            let before = std::mem::replace(&mut self.queued, is_busy.then(queued));
+            let is_short =
+                self.queued.zip(before).is_some_and(|(now, then)| now > then + period / QUEUED_PARTS);
+            let step = if is_short { STRETCH_STEP } else { STRETCH_STEP.recip() };
+            self.stretch = (self.stretch * step).clamp(1.0, STRETCH_MAX);
+            let wait = if is_busy { self.waited / self.answers } else { Duration::ZERO };
+            let rest = wait.mul_f32(self.stretch) / RESTS_A_WAIT;
+            PORTS_REST_MICROS.store(rest.min(wait).min(REST_MAX).as_micros() as u64, Ordering::Relaxed);
+            self.round = (rest / ROUNDS_A_REST).min(ROUND_MAX);
+            (self.period_began, self.waited, self.answers) = (now, Duration::ZERO, 0);
         }
-        self.rest / ROUNDS_A_REST
+        self.round
     }
 }
 
@@ -76,16 +93,30 @@ impl Drop for Rest {
 mod tests {
     use super::*;
 
-    /// After a second in which each round takes 100 µs.
-    fn rest_with(open: usize, answers_a_round: usize) -> Duration {
+    /// After a second in which each round takes 100 µs, of which the thread queues for so many.
+    fn round_with(open: usize, answers_a_round: usize, queued: u64) -> u128 {
         let mut rest = Rest::default();
-        (1..=10_000).for_each(|round| _ = rest.note_round(Time(100 * round), open, answers_a_round));
-        rest.rest
+        for round in 1..=10_000 {
+            rest.note_round(Time(100 * round), (open, answers_a_round), || {
+                Duration::from_micros(queued * round)
+            });
+        }
+        rest.round.as_micros()
     }
 
     #[test]
     fn only_many_open_requests_bring_a_rest_and_it_is_a_share_of_their_wait() {
-        assert_eq!([rest_with(1, 1), rest_with(16, 1), rest_with(5000, 0)], [Duration::ZERO; 3]);
-        assert_eq!([rest_with(200, 5), rest_with(20_000, 5)], [Duration::from_millis(2), REST_MAX]);
+        for queued in [0, 50] {
+            assert_eq!(
+                [round_with(1, 1, queued), round_with(16, 1, queued), round_with(5000, 0, queued)],
+                [0; 3]
+            );
+        }
+        assert_eq!([round_with(200, 5, 0), round_with(20_000, 5, 0)], [250, ROUND_MAX.as_micros()]);
+    }
+
+    #[test]
+    fn a_rest_is_stretched_only_on_a_machine_that_is_short_of_processors() {
+        assert_eq!([round_with(200, 5, 10), round_with(200, 5, 50)], [250, 1000]);
     }
 }

@@ -38,7 +38,7 @@ impl Schedule {
 
 /// How long this thread's rounds take while it is short of processor time.
 pub struct Strain {
-    schedule: Schedule,
+    pub schedule: Schedule,
     meter: StrainMeter,
 }
 
