@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use ringkeep_core::{Fitness, Id};
+use ringkeep_core::{Fitness, Id, Peer};
 use ringkeep_history::{Dataset, Failure, Key, Record};
 use serde::Serialize;
 
@@ -40,27 +40,28 @@ impl Holders {
         Id::of_key(self.dataset.name(key).as_bytes())
     }
 
-    pub fn owners_region(&self, key: Key) -> Option<usize> {
-        let owner = self
-            .audit
-            .nodes
-            .iter()
-            .map(|(_, status)| status)
-            .find(|status| status.ranges.iter().any(|range| range.owning && covers(range, self.id(key))));
-        owner.map(|status| region_of(status.me.contact.addr))
+    fn seats(&self, key: Key) -> &[Peer] {
+        let id = self.id(key);
+        let newest = self.audit.ranges().filter(|range| covers(range, id)).max_by_key(|range| range.epoch);
+        newest.map_or(&[], |range| &range.members)
+    }
+
+    /// The region with most of a key's seats.
+    pub fn chief_region(&self, key: Key) -> Option<usize> {
+        let regions = || self.seats(key).iter().map(|seat| region_of(seat.contact.addr));
+        regions().min_by_key(|region| Reverse(regions().filter(|other| other == region).count()))
     }
 
     fn members(&self, key: Key) -> Vec<String> {
         let id = self.id(key);
-        let newest = self.audit.ranges().filter(|range| covers(range, id)).max_by_key(|range| range.epoch);
-        let describe = |member: &ringkeep_core::Peer| {
+        let describe = |member: &Peer| {
             let status = self.audit.find(member);
             let owns = status.is_some_and(|it| it.ranges.iter().any(|it| it.owning && covers(it, id)));
             let is_slow = status.is_some_and(|it| it.me.fitness() != Fitness::Good);
             let (slow, owner) = (if is_slow { " slow" } else { "" }, if owns { " owner" } else { "" });
             format!("{}{slow}{owner}", self.machines[&member.id()].0)
         };
-        newest.iter().flat_map(|range| &range.members).map(describe).collect()
+        self.seats(key).iter().map(describe).collect()
     }
 }
 

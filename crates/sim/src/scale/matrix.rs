@@ -19,8 +19,8 @@ pub struct Matrix {
     networks: Vec<PathBuf>,
     #[arg(long, value_enum, value_delimiter = ',', default_value = "catalog,flash,contended")]
     workloads: Vec<Mix>,
-    /// Rings of under 4,000 nodes treat hot keys differently
-    #[arg(long, default_value_t = 4_100)]
+    /// With fewer, the full rate alone fills a line of 1 Mbit/s, and a run is no cheaper
+    #[arg(long, default_value_t = 10_000)]
     nodes: u32,
 }
 
@@ -41,7 +41,7 @@ impl Matrix {
         Ok(failed == 0)
     }
 
-    /// Even seeds cut the largest region off, and odd ones that of the hottest key's owner.
+    /// Even seeds cut the largest region off, and odd ones that with most of the hottest key's members.
     fn flags(&self, seed: u64, network: &Path, workload: Mix) -> Checked<Vec<String>> {
         let wan = super::read_network(Some(network))?;
         let regions = wan.regions.iter().zip(&wan.share).filter(|_| seed.is_multiple_of(2));

@@ -85,7 +85,7 @@ pub struct Options {
     /// What befalls the hottest key's members as the measured time begins
     #[arg(long, value_enum, group = "strikes", conflicts_with_all = ["cut", "cut_region"])]
     pub hottest: Option<Strike>,
-    /// Faults that follow one another, 20 s apart. The run fails if the ring is slow to get over one
+    /// Faults that follow one another. The run fails if the ring is slow to get over one
     #[arg(long, value_enum, value_delimiter = ',', value_name = "FAULTS", group = "strikes")]
     #[arg(conflicts_with_all = ["seconds", "cut", "cut_for"])]
     pub ordeal: Vec<Trial>,

@@ -13,8 +13,6 @@ use super::report::{CUT_GRACE, Waits};
 use super::{Options, Strike};
 use crate::{Checked, Micros, SECOND};
 
-const STAGE: Micros = 20 * SECOND;
-const CALM: Micros = 5 * SECOND;
 /// What is sent later than this before the next fault belongs to no stage.
 const MARGIN: Micros = SECOND;
 /// Promise 11's.
@@ -38,7 +36,7 @@ pub enum Trial {
     Displaced,
     /// Their uplinks fall to 1 Mbit/s
     Throttled,
-    /// --cut-region is cut off, or else the region of the hottest key's owner. Its return is a stage too
+    /// --cut-region is cut off, or else the region with most of the hottest key's members. Its return is a stage too
     Cut,
     #[value(skip)]
     Return,
@@ -46,7 +44,11 @@ pub enum Trial {
 
 impl Trial {
     fn length(self) -> Micros {
-        if self == Trial::Calm { CALM } else { STAGE }
+        match self {
+            Trial::Calm => 3 * SECOND + MARGIN,
+            Trial::Cut => CUT_GRACE + 9 * SECOND + MARGIN,
+            _ => RECOVERY + 2 * SECOND + MARGIN,
+        }
     }
 }
 
@@ -78,7 +80,7 @@ pub(super) fn run(options: &Options, fleet: &mut Fleet, churner: &mut Churner) -
             Trial::Displaced => strike(Strike::Displaced),
             Trial::Throttled => strike(Strike::Throttled),
             Trial::Cut if named.is_empty() => {
-                let region = stages.last().and_then(|last| last.holders.owners_region(0));
+                let region = stages.last().and_then(|last| last.holders.chief_region(0));
                 fleet.set_cut(0, region.as_slice());
             }
             Trial::Cut => fleet.set_cut(0, &named),
