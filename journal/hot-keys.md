@@ -110,7 +110,7 @@ In seed 6, four fifths of the failed gets were of cold keys, at the same rate on
 At 20,000 nodes and the full rate (`59a5455`, `--warm-up 3 --seconds 12 --hottest KIND`), the top key's owner, or it and two more members, died, left or were displaced, under `flash` and `contended`, on both maps.
 Of 31 runs over three seeds, 27 served everything from 10 s on, with a p99 of gets of 293 to 601 ms. The other four were all `contended` on `homes.json`, and served 99.65 to 99.94%.
 
-## What still collapses
+## What collapsed then
 
 In those, it is the top key's 250 writes a second that fail. We traced one (`--seed 1 --hottest die --hottest-members 3 --seconds 24`). The key's new owner had a slow line, 1 Mbit/s by what got through, so its answers were late. Every open write was
 then sent again twice a second, with a relay and a canvass: it heard 1,900 writes, 1,400 relayed copies and 3,600 canvasses a second. The pile does not clear until the load ends.
@@ -125,7 +125,7 @@ then sent again twice a second, with a relay and a canvass: it heard 1,900 write
 | Both, as it is now | 2,358 | 68,579; 18 |
 
 All are kept, and none cures it. After the handover, writers still guess the slow node from their tables, and each must be refused and then learn the route from members that are already full. We think that
-a hot key's writers should be told its owner as its readers are told its heat, or go through its hubs. Neither was built.
+a hot key's writers should be told its owner as its readers are told its heat, or go through its hubs. Neither was built, and [the cause was another](a-busy-keys-writers.md).
 
 ## Keys that are also written
 

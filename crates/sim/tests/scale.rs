@@ -10,9 +10,13 @@ struct Command {
     options: Options,
 }
 
-fn run(arguments: &str) -> Checked<Report> {
+fn report(arguments: &str) -> Checked<Report> {
     let common = "scale --records 2000 --churn none --warm-up 1".split(' ');
-    let report = measure(&Command::parse_from(common.chain(arguments.split(' '))).options)?;
+    measure(&Command::parse_from(common.chain(arguments.split(' '))).options)
+}
+
+fn run(arguments: &str) -> Checked<Report> {
+    let report = report(arguments)?;
     assert_eq!(report.faults, [""; 0]);
     Ok(report)
 }
@@ -32,6 +36,25 @@ fn a_flash_crowd_on_slow_lines_is_served_though_the_keys_owner_and_two_members_d
     let gets = report.gets_during_cut.unwrap();
     assert_eq!((report.gets.failed, report.served_percent), (0, Some(100.0)));
     assert!(gets.over_1_s * 100 < gets.count, "{} of {}", gets.over_1_s, gets.count);
+    Ok(())
+}
+
+/// The full ring's top key alone. Its writers are too many to remember its owner from one write to the next.
+#[test]
+fn a_key_with_250_writes_a_second_gets_over_its_owners_line_shrinking() -> Checked {
+    let load = "--nodes 4100 --workload contended --rate 3900 --keys 1 --ramp 5 --seed 1";
+    let report = run(&format!("{load} --seconds 13 --hottest throttled"))?;
+    assert_eq!(report.served_percent, Some(100.0));
+    Ok(())
+}
+
+#[test]
+fn an_ordeal_passes_a_ring_that_recovers_and_names_the_key_of_one_that_does_not() -> Checked {
+    let passed = run("--nodes 60 --ordeal die,leave,displaced,cut")?;
+    assert_eq!(passed.stages.len(), 6);
+    let failed = report("--nodes 60 --ordeal die --hottest-members 4")?;
+    assert!(failed.faults.iter().any(|fault| fault.starts_with("Die: promise 11")), "{:?}", failed.faults);
+    assert!(failed.stages[1].blame.worst_keys[0].contains("key 0 "));
     Ok(())
 }
 

@@ -76,6 +76,24 @@ fn a_shortage_of_zones_costs_as_few_seats_as_it_can() {
 }
 
 #[test]
+fn a_quorum_that_must_be_in_one_place_is_split_between_its_parts() {
+    let neighbours = |letter: u8, info: &mut PeerInfo| {
+        let along = [0, 20, 100][usize::from(letter - b'a')];
+        info.set_position(Position { point: [along, 0, 0, 0], height: 10, ..Position::default() });
+    };
+    assert_eq!(seats(&ring("cccaaaaab", neighbours), 7), [0, 1, 2, 3, 4, 5, 8]);
+}
+
+#[test]
+fn two_near_places_may_hold_a_quorum_before_one_scattered_place_does() {
+    let scattered = |letter: u8, info: &mut PeerInfo| {
+        let (along, height) = [(0, 14), (20, 14), (100, 5), (126, 5)][usize::from(letter - b'a')];
+        info.set_position(Position { point: [along, 0, 0, 0], height, ..Position::default() });
+    };
+    assert_eq!(seats(&ring("cdcdabab", scattered), 7), [0, 1, 2, 4, 5, 6, 7]);
+}
+
+#[test]
 fn a_label_counts_for_more_than_a_region() {
     let both = |letter: u8, info: &mut PeerInfo| {
         by_label(letter, info);
