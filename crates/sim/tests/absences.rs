@@ -1,7 +1,7 @@
 //! Nodes that join, leave, die or shut down for a while, and what that costs the others.
 
-use ringkeep_core::{Id, Intake, RangePhase};
-use ringkeep_sim::{Checked, Latency, MS, Ring, SECOND, Settings, Stream};
+use ringkeep_core::{Failure, Id, Intake, RangePhase, Tuning};
+use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, Stream};
 
 fn ring_of(seed: u64, latency: Latency, nodes: usize) -> Checked<Ring> {
     let settings = Settings { replicas: 7, table_capacity: 100, latency, ..Settings::default() };
@@ -173,5 +173,53 @@ fn only_the_ranges_of_a_node_that_has_shut_down_may_be_late() -> Checked {
     let began = ring.world.now;
     assert!(ring.settle().is_err_and(|violation| violation.kind.starts_with("promise 8")));
     assert_eq!(ring.world.now - began, 30 * SECOND);
+    ring.finish()
+}
+
+/// A ring that takes itself for large, with a row of ten cut off. They would give the rest up after 8 s.
+fn cut_off_row(seed: u64) -> Checked<Ring> {
+    let (tuning, latency) = (Tuning { large_ring_min: 1, ..Tuning::default() }, Latency::Flat(30 * MS));
+    let settings = Settings { replicas: 7, table_capacity: 100, latency, tuning, ..Settings::default() };
+    let mut ring = Ring::formed(seed, settings, 0..80)?;
+    ring.run_for(30 * SECOND)?;
+    ring.world.cuts.push(Cut::Apart((3..13).collect()));
+    ring.run_for(4 * SECOND)?;
+    Ok(ring)
+}
+
+#[test]
+fn the_smaller_side_of_a_cut_refuses_what_is_beyond_it_at_once_and_serves_the_rest() -> Checked {
+    let mut ring = cut_off_row(0)?;
+    let cut_since = ring.world.now;
+    // With none of the members on this side, and with three.
+    for owner in [40, 79] {
+        let (key, began) = (ring.keys_of(owner).next().unwrap(), ring.world.now);
+        let tags = [ring.begin_get(5, &key), ring.begin_write(5, &key, true)];
+        assert_eq!(ring.wait_for(&tags)?, [Err(Failure::Unavailable), Err(Failure::Unavailable)]);
+        assert!(ring.world.now - began < SECOND);
+    }
+    // With four, the owner among them or not.
+    for owner in [9, 0] {
+        let key = ring.keys_of(owner).next().unwrap();
+        assert!(ring.get(7, &key)?.is_ok() && ring.put(7, &key)?.is_ok());
+    }
+    assert!(ring.world.now - cut_since < 4 * SECOND);
+    ring.finish()
+}
+
+#[test]
+fn a_ring_at_rest_sends_little_and_still_replaces_an_owner_that_comes_back_empty() -> Checked {
+    let mut ring = ring_of(0, Latency::Flat(80 * MS), 18)?;
+    let before = ring.world.totals().packets;
+    ring.run_for(120 * SECOND)?;
+    let each_second = (ring.world.totals().packets - before) as f64 / 18.0 / 120.0;
+    assert!(each_second < 4.5, "{each_second}");
+    let key = ring.keys_of(4).next().unwrap();
+    ring.world.crash(4);
+    ring.world.replace_disk(4, Default::default());
+    ring.world.start(4);
+    ring.introduce(4);
+    ring.run_for(12 * SECOND)?;
+    assert!(ring.range_at(4, &key).is_some());
     ring.finish()
 }

@@ -194,7 +194,8 @@ impl Forward {
         let has_hint = self.search.recall(env, self.id);
         self.canvasses += 1;
         // A lookup seldom finds more than a holder can tell, and it goes to the node that is likeliest to be swamped.
-        let gap = if self.has_met_holder { CANVASSES_PER_IDLE_LOOKUP } else { 2 };
+        let is_idle = self.has_met_holder || env.ring.weather().is_cut_off();
+        let gap = if is_idle { CANVASSES_PER_IDLE_LOOKUP } else { 2 };
         if (!has_hint && !self.has_met_holder || self.canvasses.is_multiple_of(gap))
             && self.search.may_dig(env.cx.now)
         {
@@ -429,7 +430,7 @@ impl Forward {
         }
         match &mut self.state {
             State::Held(_) => self.set_out(env, serials.own),
-            State::Seeking { .. } if self.search.is_out_of_reach(env, self.tries) => {
+            State::Seeking { .. } if self.search.is_out_of_reach(env, self.canvasses) => {
                 Step::Done(Err(self.failure(env)))
             }
             State::Seeking { refuser, .. } => {
