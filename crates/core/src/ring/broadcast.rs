@@ -40,8 +40,10 @@ const BATCH_BYTES: usize = 1000;
 /// A head fans out as many parts of a batch as half of its uplink carries, up to this. The rest wait for the next
 /// batch if they are for the whole ring, and go to other nodes of its sixteenth if they are for that.
 const OWN_PARTS_MAX: usize = 3;
-/// Nodes that are back are in no hurry, as their ranges wait their turns. This passes on about 400 a second.
-const REUNION_PARTS_MAX: usize = 2;
+/// After an outage a batch tells of no more live nodes than one datagram holds in brief, which is 200 a second.
+const RETURNS_PER_BATCH: usize = 80;
+/// In place of a delivery's number, where nobody awaits an acknowledgement.
+const UNNUMBERED: u32 = 0;
 const BATCHED_MAX: usize = 1 << 14;
 const DELIVERIES_MAX: usize = 1 << 12;
 const GUESTS_MAX: usize = 32;
@@ -120,7 +122,7 @@ fn tell_absent(env: &mut Env, spread: &Spread, span: Span) {
         for absence in absent.filter(|it| !it.has_departed && it.peer.supports(Features::BRIEF_NEWS)) {
             env.cx.send(
                 &absence.peer.contact,
-                OverlayMessage::Spread(0, Spread { digits: LEAF, ..spread.clone() }),
+                OverlayMessage::Spread(UNNUMBERED, Spread { digits: LEAF, ..spread.clone() }),
             );
         }
     }
@@ -231,23 +233,22 @@ impl Broadcast {
         } else if digits == 0 && env.detector.is_polling() && batch.iter().any(is_verdict) {
             return env.view.signals.wake_at(*at);
         }
-        let is_paced = env.view.is_ring_large(env.cx) && env.view.weather.is_reuniting();
-        if is_paced {
-            batch.sort_by_key(|news| !is_verdict(news));
-        }
-        let (mut parts, mut own_parts) = (parts(std::mem::take(batch), digits, false), usize::MAX);
+        let is_paced = digits == 1 && env.view.is_ring_large(env.cx) && env.view.weather.is_unsettled();
+        let mut returns = 0;
+        let due = batch.extract_if(.., |news| {
+            returns += usize::from(!is_verdict(news));
+            !is_paced || is_verdict(news) || returns <= RETURNS_PER_BATCH
+        });
+        let (mut parts, mut own_parts) = (parts(due, digits, false), usize::MAX);
         if env.view.is_ring_large(env.cx) {
             env.cx.modes.note(Mode::LargeRing);
             let bytes = env.cx.budget.rate() as f32 * gap.as_secs_f32() / 2.0;
             own_parts = (bytes as usize / (FANOUT * BATCH_BYTES)).clamp(1, OWN_PARTS_MAX);
         }
-        let parts_max = match digits {
-            0 => own_parts,
-            _ if is_paced => REUNION_PARTS_MAX,
-            _ => usize::MAX,
-        };
-        if parts.len() > parts_max {
-            batch.extend(parts.drain(parts_max..).flat_map(|part| part.news.to_vec()));
+        if digits == 0 && parts.len() > own_parts {
+            batch.extend(parts.drain(own_parts..).flat_map(|part| part.news.to_vec()));
+        }
+        if !batch.is_empty() {
             env.view.signals.wake_at(*at);
         }
         for (part, spread) in parts.into_iter().enumerate() {
@@ -274,7 +275,7 @@ impl Broadcast {
             }
             for (guest, _) in &self.guests {
                 for part in spelled_out(&env.view.table, Spread { digits: LEAF, ..spread.clone() }) {
-                    env.cx.send(guest, OverlayMessage::Spread(0, part));
+                    env.cx.send(guest, OverlayMessage::Spread(UNNUMBERED, part));
                 }
             }
             return tell_absent(env, spread, span);
@@ -357,7 +358,9 @@ impl Broadcast {
             && !env.cx.pace.is_swamped()
             && !env.is_uplink_full();
         let takes = spread.digits == LEAF || (env.view.table.is_enabled() && (spread.must || is_fit));
-        env.cx.send(&from.contact, OverlayMessage::Spreading(number, takes));
+        if number != UNNUMBERED {
+            env.cx.send(&from.contact, OverlayMessage::Spreading(number, takes));
+        }
         if takes {
             self.carry_on(env, &spread);
         }

@@ -55,7 +55,7 @@ pub(super) fn locate(env: &mut Env, lookups: &mut Lookups, through: Contact) {
     let is_busy = lookups.has(purpose) || lookups.places_sought() >= PLACES_SOUGHT_MAX;
     // After an outage, every node has seeds that are back. One that the table lists is of this ring.
     let is_known = env.view.is_ring_large(env.cx)
-        && (env.view.weather.had_outage_lately() || env.view.weather.is_reuniting())
+        && env.view.weather.is_unsettled()
         && env.view.chord.successor().is_some()
         && env
             .view

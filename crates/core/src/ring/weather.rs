@@ -81,8 +81,13 @@ impl Weather {
     }
 
     /// Many nodes have just come back, or two rings have met. That a table lacks a node then says nothing.
-    pub(super) fn is_reuniting(&self) -> bool {
+    pub fn is_reuniting(&self) -> bool {
         self.now < self.reunion_until
+    }
+
+    /// Whether many nodes may be coming back. Only those that were not cut off have seen an outage.
+    pub(super) fn is_unsettled(&self) -> bool {
+        self.had_outage_lately() || self.is_reuniting()
     }
 
     /// Whether most of a large ring is out of this node's reach.
@@ -112,6 +117,17 @@ impl Weather {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn ranges_take_turns_only_after_an_outage() {
+        let (mut weather, at) = (Weather::default(), |seconds| Time(0) + secs(seconds));
+        weather.tick(20_000, 0, at(0), &Tuning::default());
+        assert_eq!(weather.turn_of(Id(0), at(0)), None);
+        weather.tick(15_000, 0, at(100), &Tuning::default());
+        assert_eq!(weather.turn_of(Id(0), at(100)), Some(at(102)));
+        (101..110).for_each(|second| _ = weather.tick(16_000, 500, at(second), &Tuning::default()));
+        assert_eq!([0, 128].map(|id| weather.turn_of(Id(id), at(100))), [Some(at(107)), Some(at(113))]);
+    }
 
     #[test]
     fn an_outage_is_a_large_share_and_ends_when_it_has_lasted_ten_minutes() {

@@ -100,6 +100,9 @@ impl Reach {
         let is_hopeless = poll.lead < LEAD_WHEN_CUT_OFF + SAMPLES_WHEN_CUT_OFF as i32;
         let (count, least_gap) = match view.weather.is_cut_off && is_hopeless && silences > 0 {
             true => (SAMPLES_WHEN_CUT_OFF, TICK),
+            false if view.weather.is_cut_off => {
+                (SAMPLES.min((LEAD_TO_BE_SURE + 1 - poll.lead).max(1) as usize), ROUND_MIN)
+            }
             false => (SAMPLES, ROUND_MIN),
         };
         poll.due = cx.now + least_gap.max(cx.links.stranger_timeout() + lag);

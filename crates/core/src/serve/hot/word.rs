@@ -13,7 +13,8 @@ const READERS_PER_WORD: usize = 256;
 
 pub(super) fn maybe_start(env: &mut Env, id: Id, direct: u8) {
     let odds = READERS_PER_WORD.min(env.ring.listed_peer_count() / FANOUT + 1);
-    if env.cx.rng.usize(..odds) == 0 {
+    // Wrong guesses then make hundreds of keys seem hot, and each word costs every node a message.
+    if !env.ring.weather().is_reuniting() && env.cx.rng.usize(..odds) == 0 {
         pass_on(env, id, direct, Span::ALL);
     }
 }
