@@ -108,10 +108,11 @@ impl Ring {
     /// If lost disks may have left a roster with no quorum, whether acknowledged writes may be gone too.
     ///
     /// A member that lost its vote without having been away counts as if it had kept it, and one that kept it
-    /// though it was long dead holds nobody back.
+    /// though it was long dead holds nobody back, though it then stands in for nobody either.
     pub(crate) fn lost_quorum(&self, seats: &[Peer]) -> Option<bool> {
         let world = &self.world;
         let (mut voters, mut left, mut intact, mut fresh) = (0, 0, 0, 0);
+        let (mut long_dead, mut intact_long_dead) = (0, 0);
         for seat in seats {
             let machines = world.select(|machine| machine.id() == seat.id());
             let is_voteless = world.is_voteless(seat);
@@ -120,7 +121,9 @@ impl Ring {
                 continue;
             }
             let was_long_dead = |(roster, m): &(Roster, usize)| roster.seats == seats && machines.contains(m);
-            voters += usize::from(!self.absences.long_dead.iter().any(was_long_dead));
+            let was_long_dead = self.absences.long_dead.iter().any(was_long_dead);
+            voters += 1;
+            long_dead += usize::from(was_long_dead);
             if machines.iter().any(|&m| world.machines[m].fate == Fate::Destroyed) {
                 continue;
             }
@@ -129,12 +132,16 @@ impl Ring {
             let remembers =
                 matches!(machines[..], [m] if world.machines[m].boots_on_disk.contains(&seat.boot));
             left += 1;
-            intact += usize::from(remembers || world.is_fresh(seat));
+            let is_intact = remembers || world.is_fresh(seat);
+            intact += usize::from(is_intact);
+            intact_long_dead += usize::from(is_intact && was_long_dead);
             fresh += usize::from(world.is_fresh(seat));
         }
         let majority = majority(seats.len());
+        let share_two = |intact: usize, voters: usize| intact >= majority && intact + majority >= voters + 2;
         let has_quorum = fresh >= majority
-            || intact >= majority && intact + majority >= voters + 2
+            || share_two(intact, voters)
+            || share_two(intact - intact_long_dead, voters - long_dead)
             || seats.len() <= 2 && left == seats.len() && intact > 0;
         (!has_quorum).then_some(intact < majority || world.has_had_old_disks)
     }
