@@ -1,6 +1,6 @@
 //! Every range must come to rest on its rightful holders.
 
-use ringkeep_core::{Id, Intake, Request, Span};
+use ringkeep_core::{Id, Intake, Request, Span, Tuning};
 use ringkeep_sim::{Checked, Cut, Latency, Line, MS, Ring, SECOND, Settings, is};
 
 #[test]
@@ -129,4 +129,25 @@ fn a_newcomer_that_was_passed_over_for_its_silence_is_seated_soon_after_it_answe
     ring.run_for(4 * SECOND)?;
     assert!(ring.range_at(newcomer, &key).is_some());
     ring.finish()
+}
+
+#[test]
+fn a_range_that_waits_for_a_reboot_after_an_outage_is_settled_meanwhile() -> Checked {
+    for gone in 6..12 {
+        let tuning = Tuning { outage_nodes_min: 1, ..Tuning::default() };
+        let settings = Settings { replicas: 7, zones: 2, table_capacity: 100, tuning, ..Settings::default() };
+        let mut ring = Ring::formed(1, settings, 0..14)?;
+        ring.run_for(20 * SECOND)?;
+        // Newcomers of one zone give the ranges before them a better place, which is not the next hosts.
+        for host in (20..28).step_by(2) {
+            ring.join_at(Id(ring.world.machines[2].id().0 + ((host as u128) << 116)), host);
+        }
+        ring.run_for(SECOND)?;
+        ring.world.shut_down(gone);
+        ring.run_for(SECOND)?;
+        ring.world.destroy(gone);
+        ring.world.destroy(13);
+        ring.finish()?;
+    }
+    Ok(())
 }

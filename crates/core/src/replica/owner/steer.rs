@@ -155,13 +155,10 @@ impl Claim {
         self.bearings.is_at_rest = false;
 
         let is_placed = situation.is_seated_as(&due);
-        if best != due
-            && let Some(all) = self.with_rebooting_candidates(env, around)
-            && situation.goals(self.span.first, &all, is_available).best != best
-        {
-            self.bearings.best.1 = env.cx.now;
-        }
-        let is_steady = self.bearings.is_steady(&best, &around.successors, env.cx.now);
+        let differs_with = |all: Vec<Peer>| situation.goals(self.span.first, &all, is_available).best != best;
+        let awaits_reboot =
+            best != due && self.with_rebooting_candidates(env, around).is_some_and(differs_with);
+        let is_steady = !awaits_reboot && self.bearings.is_steady(&best, &around.successors, env.cx.now);
         let turn = self.turn_to_move(env, &members).filter(|_| !situation.is_seated_as(&best));
         if turn.is_some_and(|at| !env.cx.is_due(at)) {
             return;
