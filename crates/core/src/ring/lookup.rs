@@ -84,9 +84,12 @@ pub(super) struct Lookups {
     pub seen: Seen,
 }
 
+/// The order counts, since every list in a small ring has the same nodes.
 fn hash_of(found: &Neighbourhood) -> u32 {
-    found.successors.iter().map(record_hash).fold((found.predecessor.0 >> 64) as u64, u64::wrapping_add)
-        as u32
+    let records = found.successors.iter().map(record_hash);
+    let hash = records
+        .fold((found.predecessor.0 >> 64) as u64, |hash, record| hash.wrapping_mul(31).wrapping_add(record));
+    (hash ^ hash >> 32) as u32
 }
 
 fn covers(found: &Neighbourhood, id: Id) -> bool {
@@ -403,5 +406,21 @@ impl Lookups {
             self.attempt(env, serial, None);
         }
         self.start_queued(env);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::test_peer;
+
+    #[test]
+    fn an_answer_that_starts_at_another_node_is_not_confirmed() {
+        let starting_at = |first: usize| {
+            let mut successors: Vec<Peer> = (1..=5).map(|n| test_peer(n, "a")).collect();
+            successors.rotate_left(first);
+            hash_of(&Neighbourhood { predecessor: Id::MIN, successors })
+        };
+        assert!((1..5).all(|first| starting_at(first) != starting_at(0)));
     }
 }
