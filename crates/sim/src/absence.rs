@@ -38,6 +38,13 @@ impl World {
         self.machines_of(seat).flat_map(|machine| &machine.process).any(|process| process.boot == seat.boot)
     }
 
+    /// Whether a seat's disk still has what it had in that seat. A node whose copy has run further passes for one with an old disk.
+    fn remembers(&self, seat: &Peer) -> bool {
+        let machines: Vec<&Machine> = self.machines_of(seat).collect();
+        let is_on_disk = matches!(machines[..], [it] if it.fate != Fate::Destroyed && it.boots_on_disk.contains(&seat.boot));
+        is_on_disk || self.is_fresh(seat)
+    }
+
     /// Whether a seat names a run that there never was, and so can have no vote.
     pub(crate) fn is_voteless(&self, seat: &Peer) -> bool {
         self.machines_of(seat).all(|machine| !machine.runs.contains(&seat.boot))
@@ -102,7 +109,8 @@ impl Ring {
             let is_filled = held.roster.epoch == newest.epoch && !held.hollow;
             span.contains(id) && (is_filled || held.is_sealed_into(newest.nonce))
         });
-        !is_kept && self.lost_quorum(&last.seats) == Some(true)
+        let has_its_disk = |seat: &&Peer| self.world.remembers(seat);
+        !is_kept && last.seats.iter().filter(has_its_disk).count() < majority(last.seats.len())
     }
 
     /// If lost disks may have left a roster with no quorum, whether acknowledged writes may be gone too.
@@ -128,11 +136,8 @@ impl Ring {
                 continue;
             }
             let seat = if is_voteless { world.last_voting_seat(seat.id()).unwrap_or(seat) } else { seat };
-            // A node whose copy has run further passes for one with an old disk.
-            let remembers =
-                matches!(machines[..], [m] if world.machines[m].boots_on_disk.contains(&seat.boot));
             left += 1;
-            let is_intact = remembers || world.is_fresh(seat);
+            let is_intact = world.remembers(seat);
             intact += usize::from(is_intact);
             intact_long_dead += usize::from(is_intact && was_long_dead);
             fresh += usize::from(world.is_fresh(seat));
@@ -144,5 +149,30 @@ impl Ring {
             || share_two(intact - intact_long_dead, voters - long_dead)
             || seats.len() <= 2 && left == seats.len() && intact > 0;
         (!has_quorum).then_some(intact < majority || world.has_had_old_disks)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Checked, Rows, Settings, is};
+
+    /// Only machines 1 and 3 take the seal that gives machine 3's seat to a newcomer.
+    #[test]
+    fn a_first_state_is_lost_only_with_a_majority_of_the_roster_before() -> Checked {
+        let mut ring = Ring::formed(1, Settings::default(), 0..6)?;
+        let (key, start) = (ring.keys_of(1).next().unwrap(), ring.world.machines[0].id().next());
+        let newcomer = ring.join_at(ring.world.machines[3].id().previous(), 6);
+        ring.world.snare([2, newcomer], is!(Member(Sweep(it)) if it.order.span.first == start));
+        ring.wait(|ring| ring.range_at(newcomer, &key).is_some())?;
+        ring.run_for(SECOND / 10)?;
+        // As if some other node had had an old disk.
+        ring.world.has_had_old_disks = true;
+        ring.world.crash(2);
+        for (wiped, is_lost) in [(1, false), (3, true)] {
+            ring.world.replace_disk(wiped, Rows::new());
+            assert_eq!(ring.lost_first_state(start), is_lost);
+        }
+        Ok(())
     }
 }
