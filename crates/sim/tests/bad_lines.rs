@@ -147,3 +147,21 @@ fn figures() -> Checked {
     }
     Ok(())
 }
+
+#[test]
+fn an_owner_is_not_deposed_while_its_writes_wait_in_its_modem() -> Checked {
+    for seed in 0..8 {
+        let mut ring = Ring::formed(seed, Settings { replicas: 7, ..Settings::default() }, 0..7)?;
+        let keys: Vec<String> = ring.keys_of(1).take(24).collect();
+        ring.run_for(10 * SECOND)?;
+        let mut tags = Vec::new();
+        for (n, key) in (0..).zip(&keys) {
+            ring.world.set_line(1, Line::Bloated(n.min(8) * 70 * MS));
+            tags.push(ring.begin_write(4, key, false));
+            ring.run_for(15 * MS)?;
+        }
+        ring.world.set_line(1, Line::Good);
+        assert!(ring.waits(&tags)?.longest() < 10 * SECOND, "seed {seed}");
+    }
+    Ok(())
+}

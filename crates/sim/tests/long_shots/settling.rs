@@ -133,21 +133,41 @@ fn a_newcomer_that_was_passed_over_for_its_silence_is_seated_soon_after_it_answe
 
 #[test]
 fn a_range_that_waits_for_a_reboot_after_an_outage_is_settled_meanwhile() -> Checked {
-    for gone in 6..12 {
+    for seed in 0..12 {
         let tuning = Tuning { outage_nodes_min: 1, ..Tuning::default() };
-        let settings = Settings { replicas: 7, zones: 2, table_capacity: 100, tuning, ..Settings::default() };
-        let mut ring = Ring::formed(1, settings, 0..14)?;
-        ring.run_for(20 * SECOND)?;
-        // Newcomers of one zone give the ranges before them a better place, which is not the next hosts.
-        for host in (20..28).step_by(2) {
-            ring.join_at(Id(ring.world.machines[2].id().0 + ((host as u128) << 116)), host);
-        }
+        let settings = Settings {
+            replicas: 7,
+            wrong_position_percent: 30,
+            table_capacity: 100,
+            tuning,
+            ..Settings::default()
+        };
+        let mut ring = Ring::formed(seed, settings, 0..12)?;
+        ring.run_for(8 * SECOND)?;
+        ring.world.crash(6);
+        ring.world.shut_down(2);
         ring.run_for(SECOND)?;
-        ring.world.shut_down(gone);
-        ring.run_for(SECOND)?;
-        ring.world.destroy(gone);
-        ring.world.destroy(13);
+        ring.world.destroy(2);
+        ring.run_for(10 * SECOND)?;
         ring.finish()?;
     }
     Ok(())
+}
+
+#[test]
+fn a_beat_that_is_long_delayed_does_not_keep_a_former_member_waiting() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..5)?;
+    let (key, end) = (ring.keys_of(1).next().unwrap(), ring.world.machines[1].id());
+    ring.run_for(20 * SECOND)?;
+    ring.world.snare([3], is!(Election(Beat { order, .. }) if order.span.last == end));
+    let late = ring.await_snared(3)?;
+    // Machine 3 hears nothing of the roster that leaves it out.
+    ring.world.screen([3], is!(Member(Sweep(_) | Installed { .. }) | Election(Beat { .. })));
+    ring.join_at(ring.world.machines[3].id().previous(), 5);
+    ring.run_for(5 * SECOND)?;
+    ring.world.lift_snares();
+    ring.world.deliver(late);
+    ring.run_for(16 * SECOND)?;
+    assert!(ring.range_at(3, &key).is_none());
+    ring.finish()
 }

@@ -14,6 +14,9 @@ const PROBE_GAP: Duration = ms(40);
 const CANVASSES_UNTIL_SUSPECT: u32 = 4;
 /// On one network, an owner's own hiccups are longer than its round trips.
 const PATIENCE_MIN: Duration = ms(200);
+/// For an owner whose other packets keep arriving. Its answer may be behind them in a modem's queue, and so may writes
+/// that a new owner would leave in doubt.
+const PATIENCE_WHILE_HEARD: Duration = ms(800);
 /// After this long without a quorum's word, the span is reported as stuck.
 const STUCK_AFTER: Duration = secs(4);
 /// Only members that have answered this lately count as there.
@@ -145,9 +148,12 @@ impl Doubt {
     /// Sends the probes that are due. Returns an electorate once it is this node's turn to claim.
     pub fn pursue(&mut self, env: &mut Env) -> Option<Electorate> {
         let (now, roster) = (env.cx.now, self.route.roster.clone());
-        let owner = env.latest(roster.owner(self.route.ballot).0);
+        let (owner, boot) = roster.owner(self.route.ballot);
+        let owner = env.latest(owner);
         if env.cx.is_due(self.probe_at) {
-            if !self.is_vacant && self.probes >= OWNER_PROBES {
+            let is_heard = now - self.began < PATIENCE_WHILE_HEARD
+                && env.cx.links.heard_at(owner.id(), boot).is_some_and(|at| at > self.began + PROBE_GAP);
+            if !self.is_vacant && self.probes >= OWNER_PROBES && !is_heard {
                 self.turn_vacant(env);
             }
             let order = Order { span: self.span(), ballot: self.route.ballot, tag: self.tag };
@@ -162,7 +168,7 @@ impl Doubt {
                 }
             } else {
                 env.cx.send(&owner.contact, probe);
-                let is_last = self.probes + 1 == OWNER_PROBES;
+                let is_last = self.probes + 1 >= OWNER_PROBES;
                 if is_last { patience(env, &owner) - PROBE_GAP } else { PROBE_GAP }
             };
             if self.is_vacant && self.probes == 0 && !env.cx.is_me(&owner) {

@@ -16,17 +16,37 @@ use crate::replica::member;
 use crate::replica::owner::{BEAT_INTERVAL, Owner, beat_interval, recovered};
 use crate::rules::{Electorate, Holding, Slot};
 use crate::types::{
-    Contact, Id, Neighbourhood, Notice, Peer, Roster, RosterInfo, Sender, Span, Stall, Time, kept, ms, secs,
+    Contact, Id, Mark, Neighbourhood, Notice, Peer, Roster, RosterInfo, Sender, Span, Stall, Time, kept, ms,
+    secs,
 };
 use crate::wire::{Order, Refusal, Reply, Route, ToElection, ToMember, ToOwner};
 
 const SILENCE_MAX: Duration = BEAT_INTERVAL.saturating_mul(2);
 const ANNOUNCE_INTERVAL: Duration = secs(1);
+const REFUSAL_LIFE: Duration = secs(1);
 const LOOKUPS_MAX: usize = 256;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Sign {
+    at: Time,
+    /// The owner's clock then, if the sign was a beat.
+    mark: Option<Mark>,
+}
+
+impl Sign {
+    /// A beat that the network has long held shows only that the owner was at work when it was sent.
+    fn of_beat(now: Time, mark: Option<Mark>, last: Option<&Sign>) -> Sign {
+        let sent_at = last.zip(mark).and_then(|(last, mark)| {
+            Some(last.at + Duration::from_micros(mark.0.saturating_sub(last.mark?.0)).min(now - last.at))
+        });
+        let at = sent_at.filter(|at| now - *at > BEAT_INTERVAL).unwrap_or(now);
+        Sign { at, mark: mark.max(last.and_then(|last| last.mark)) }
+    }
+}
 
 pub(crate) struct Election {
     /// The latest sign of a working owner.
-    heard: RangeInclusiveMap<Id, Time>,
+    heard: RangeInclusiveMap<Id, Sign>,
     /// Where the owner has said that nothing is left to do, and in which beat. An earlier one may yet arrive.
     settled: RangeInclusiveMap<Id, u64>,
     doubts: Vec<Doubt>,
@@ -36,6 +56,7 @@ pub(crate) struct Election {
     lookups: Vec<(u64, Span)>,
     /// The newcomers that seals named at the last announcement.
     awaited: Vec<Contact>,
+    unwilling_until: Time,
     pub is_stirred: bool,
 }
 
@@ -49,6 +70,7 @@ impl Election {
             announce_at: now,
             lookups: Vec::new(),
             awaited: Vec::new(),
+            unwilling_until: now,
             is_stirred: true,
         }
     }
@@ -65,8 +87,8 @@ impl Election {
         self.doubts.iter().find(is_stuck).map(|doubt| doubt.explain(now))
     }
 
-    fn note_heard(&mut self, span: Span, at: Time) {
-        self.heard.insert(span.range(), at);
+    fn note_heard(&mut self, span: Span, sign: Sign) {
+        self.heard.insert(span.range(), sign);
         self.is_stirred |=
             self.doubts.extract_if(.., |doubt| doubt.span().overlap(span).is_some()).count() > 0;
     }
@@ -83,7 +105,7 @@ impl Election {
     pub fn follow_disk(&mut self, env: &mut Env, span: Span) {
         let wait = ms(100) + 3 * env.cx.links.stranger_timeout();
         let at = Time(env.cx.wake_after(wait).0.saturating_sub(SILENCE_MAX.as_micros() as u64));
-        self.note_heard(span, at);
+        self.note_heard(span, Sign { at, mark: None });
         self.settled.remove(span.range());
         self.is_stirred = true;
         if env.disk.slots.held(span).any(|(_, holding)| holding.superseded.is_some()) {
@@ -97,7 +119,7 @@ impl Election {
         for (piece, holding) in pieces.into_iter().filter(|(piece, _)| piece.overlap(span).is_some()) {
             let recent = patience(env, holding.roster.owner(holding.promised).0) / 2;
             let heard =
-                self.heard.overlapping(piece.range()).filter(|(_, heard)| env.cx.now - **heard > recent);
+                self.heard.overlapping(piece.range()).filter(|(_, heard)| env.cx.now - heard.at > recent);
             for stale in heard.filter_map(|(range, _)| piece.overlap(range.into())).collect::<Vec<_>>() {
                 self.heard.remove(stale.range());
                 self.is_stirred = true;
@@ -107,13 +129,16 @@ impl Election {
 
     pub fn handle(&mut self, env: &mut Env, owner: &mut Owner, from: &Sender, message: ToElection) {
         match message {
-            ToElection::Beat { order, settled, knows, is_adrift, .. } => {
+            ToElection::Beat { order, settled, knows, is_adrift, mark } => {
                 let Some(vote) = member::admit(env, &from.contact, order.span, order.ballot) else {
                     return;
                 };
                 self.follow_disturbances(env, owner);
                 if !is_adrift || !kept("a-deaf-owner-is-replaced") {
-                    self.note_heard(order.span, env.cx.now);
+                    self.note_heard(
+                        order.span,
+                        Sign::of_beat(env.cx.now, mark, self.heard.get(&order.span.first)),
+                    );
                     self.note_settled(order, settled);
                 }
                 let me = &env.cx.me;
@@ -154,9 +179,7 @@ impl Election {
                 }
                 owner.handle_announcement(env, &from.contact, route.span, held_epoch);
             }
-            ToElection::Handover { span, ballot }
-                if env.cx.me.intake.is_closed() || owner.is_resigning || env.line.is_in_doubt(env.cx) =>
-            {
+            ToElection::Handover { span, ballot } if self.is_unwilling(env, owner) => {
                 let refusal = ToOwner::Refused { span, epoch: ballot.epoch, reason: Refusal::Unwilling };
                 env.cx.send(&from.contact, refusal);
             }
@@ -170,6 +193,14 @@ impl Election {
             ToElection::Recover { span } => self.recover(env, owner, span),
             ToElection::RecoverIntact { span } => self.call_the_roll(env, owner, span, false),
         }
+    }
+
+    /// An owner that is refused goes on with its writes, so a second copy of its offer must be refused too.
+    fn is_unwilling(&mut self, env: &Env, owner: &Owner) -> bool {
+        if env.cx.me.intake.is_closed() || owner.is_resigning || env.line.is_in_doubt(env.cx) {
+            self.unwilling_until = env.cx.now + REFUSAL_LIFE;
+        }
+        env.cx.now < self.unwilling_until
     }
 
     /// Lets both roles see what has changed on the disk, before either acts on the old state.
@@ -237,7 +268,9 @@ impl Election {
                     }
                 };
                 for (range, heard) in self.heard.overlapping(piece.range()) {
-                    if dead_since.is_none_or(|since| *heard > since) && !env.cx.is_due(*heard + silence_max) {
+                    if dead_since.is_none_or(|since| heard.at > since)
+                        && !env.cx.is_due(heard.at + silence_max)
+                    {
                         tended.insert(range.clone());
                     }
                 }
