@@ -302,6 +302,12 @@ impl Links {
         measured.or_else(|| self.predict(peer))
     }
 
+    /// The lesser of what was measured and what the positions have, which a queue is slowest to move.
+    pub fn least_round_trip(&self, peer: &PeerInfo) -> Option<Duration> {
+        let measured = self.get(peer.id()).least.map(|least| Duration::from_micros(least.get().into()));
+        measured.into_iter().chain(self.predict(peer)).min()
+    }
+
     /// The shortest recent round trip to each node that has been measured.
     pub fn shortest_round_trips(&self) -> impl Iterator<Item = (Id, Duration)> {
         self.links

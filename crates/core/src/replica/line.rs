@@ -72,6 +72,8 @@ pub(crate) struct LineJudge {
     allowance: Duration,
     set_back_at: Option<Time>,
     choked_at: Option<Time>,
+    /// The last that said so, and when.
+    choked_fellow: Option<(Id, Time)>,
     /// Those stored since the last long rest began.
     writes: u32,
     /// When the line was found slow, or has since passed a streak.
@@ -79,6 +81,7 @@ pub(crate) struct LineJudge {
     /// A line that fails only under load, or now and then, waits so long while writes come. Each relapse doubles it.
     probation: Duration,
     probation_until: Time,
+    may_seem_well: bool,
     returned_at: Option<Time>,
 }
 
@@ -129,6 +132,18 @@ impl LineJudge {
         cx.me.fitness() != Fitness::Good || self.streak < 0 || self.was_choked_within(cx.now, REST)
     }
 
+    /// An owner offers its range. If the load has just choked it, it would choke a line that is not swift, so that is
+    /// slow too.
+    pub fn note_offer(&mut self, cx: &mut Context, ring: &mut Overlay, owner: Id) {
+        let has_choked = self.choked_fellow.is_some_and(|(id, at)| id == owner && cx.now - at < REST)
+            && ring.peer(owner).is_some_and(|owner| owner.fitness() != Fitness::Good);
+        if has_choked && !self.is_swift && cx.now - self.last.0 < 2 * REST && cx.me.fitness() == Fitness::Good
+        {
+            (self.choked_at, self.streak) = (Some(cx.now), -2 * STREAK);
+            self.judge(cx, ring, 1);
+        }
+    }
+
     pub fn handle(&mut self, cx: &mut Context, ring: &mut Overlay, from: &Sender, message: Sounding) {
         let is_choked = self.was_choked_within(cx.now, REST);
         match (message, &mut self.stage) {
@@ -138,15 +153,17 @@ impl LineJudge {
             (Sounding::Echo { tag: echoed, .. }, Stage::Trial { tag, began, awaited, waits })
                 if echoed == *tag =>
             {
-                let usual =
-                    awaited.extract_if(.., |it| it.id() == from.id()).map(|it| cx.links.round_trip(&it));
+                let usual = awaited
+                    .extract_if(.., |it| it.id() == from.id())
+                    .map(|it| cx.links.least_round_trip(&it));
                 waits.extend(
                     usual.map(|usual| (cx.now - *began).saturating_sub(usual.unwrap_or(Duration::MAX))),
                 );
             }
-            (Sounding::AreYouWell, _) if cx.me.fitness() == Fitness::Good => {
+            (Sounding::AreYouWell { is_choked }, _) => {
+                self.choked_fellow = is_choked.then_some((from.id(), cx.now)).or(self.choked_fellow);
                 let (ended, took) = self.last;
-                if self.streak > 0 && cx.now - ended < REST {
+                if self.streak > 0 && cx.now - ended <= REST + QUORUM_TIME_MAX {
                     cx.send(
                         &from.contact,
                         Sounding::Well { took_ms: took.as_millis() as u16, is_swift: self.is_swift },
@@ -177,7 +194,8 @@ impl LineJudge {
                 // To come back it takes more than half, so that a line at the limit does not flap.
                 let margin = usize::from(cx.me.fitness() != Fitness::Good);
                 if is_choked || is_late || waits.len() >= awaited.len() + margin {
-                    self.is_swift = waits.iter().sum::<Duration>() < SWIFT_WAIT_MAX * waits.len() as u32;
+                    self.is_swift = waits.iter().sum::<Duration>() < SWIFT_WAIT_MAX * waits.len() as u32
+                        && cx.budget.rate() >= CHOKED_RATE;
                     self.last = (cx.now, cx.now - *began);
                     let needed = (waits.len() + awaited.len()).div_ceil(2);
                     let missed = (STREAK as usize * needed.saturating_sub(waits.len())).div_ceil(needed);
@@ -199,7 +217,12 @@ impl LineJudge {
                 } else if cx.is_due(*ask_at) {
                     *ask_at = cx.wake_after(GAP);
                     for fellow in fellows.iter().filter(|it| !well.contains_key(&it.id())) {
-                        cx.send(&fellow.contact, Sounding::AreYouWell);
+                        cx.send(
+                            &fellow.contact,
+                            Sounding::AreYouWell {
+                                is_choked: self.choked_at.is_some_and(|at| cx.now - at < REST),
+                            },
+                        );
                     }
                 }
             }
@@ -253,6 +276,10 @@ impl LineJudge {
         if self.streak >= STREAK {
             self.bad_since = now;
         }
+        // Trials show the trouble even without load, so they will show its end too.
+        if self.streak < 0 && !self.may_seem_well {
+            self.probation_until = now;
+        }
         let is_on_probation = now < self.probation_until && self.writes >= BUSY_WRITES;
         if !(1..2 * STREAK).contains(&self.streak) {
             self.writes = 0;
@@ -262,9 +289,8 @@ impl LineJudge {
                 let is_relapse = self.returned_at.is_some_and(|at| now - at < self.probation);
                 self.probation =
                     (2 * self.probation * u32::from(is_relapse)).clamp(PROBATION_MIN, PROBATION_MAX);
-                let may_seem_well = is_relapse || self.was_choked_within(now, REST);
-                (self.bad_since, self.probation_until) =
-                    (now, now + self.probation * u32::from(may_seem_well));
+                self.may_seem_well = is_relapse || self.was_choked_within(now, REST);
+                (self.bad_since, self.probation_until) = (now, now + self.probation);
                 cx.modes.note(Mode::SlowLine);
                 Fitness::Slow
             }

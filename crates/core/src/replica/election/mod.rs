@@ -128,6 +128,9 @@ impl Election {
     }
 
     pub fn handle(&mut self, env: &mut Env, owner: &mut Owner, from: &Sender, message: ToElection) {
+        if let ToElection::Handover { .. } = message {
+            env.line.note_offer(env.cx, env.ring, from.id());
+        }
         match message {
             ToElection::Beat { order, settled, knows, is_adrift, mark } => {
                 let Some(vote) = member::admit(env, &from.contact, order.span, order.ballot) else {

@@ -28,6 +28,8 @@ pub(super) struct Client {
 const WRITE_TIME_MAX: Duration = secs(12);
 /// Once a write has its quorum, the other members get this many copies in all. A pass mends the rest.
 const TRIES_FOR_ALL: u32 = 3;
+const OVERDUE_MIN: Duration = Duration::from_millis(250);
+const STALLED_WRITES_MIN: usize = 3;
 const CHOSEN_TIME_MAX: Duration = secs(3);
 /// One key's writes take at most one part in this many of the uplink.
 const UPLINK_PARTS: u32 = 4;
@@ -47,6 +49,8 @@ struct Proposal {
     /// When it was, or will be, first sent.
     sent_at: Time,
     tries: u32,
+    /// Whether it was sent again after some had answered. Later answers are then likelier to be to that copy.
+    has_met_loss: bool,
     resend_at: Time,
     give_up_at: Time,
 }
@@ -59,6 +63,8 @@ pub(super) struct Proposals {
     /// For the caller to send.
     pub outcomes: Vec<(Client, Outcome)>,
     pub held_len: usize,
+    /// Whether many of the writes under way are overdue. The line may be failing, and more would only end in doubt.
+    pub is_stalled: bool,
 }
 
 /// A proposal that has long had no quorum, or that some member will not be sent again.
@@ -95,6 +101,7 @@ impl Proposal {
         let timeout = timeouts.iter().rev().nth(spare).copied().unwrap_or_default();
         let timeout = timeout.max(env.cx.links.stranger_timeout() / 2);
         self.resend_at = env.cx.wake_after(backoff(timeout, self.tries / 2) + transfer);
+        self.has_met_loss |= self.tries > 0 && timeouts.len() + 1 < self.roster.seats.len();
         self.tries += 1;
     }
 
@@ -102,6 +109,10 @@ impl Proposal {
     fn gap(&self, env: &Env) -> Duration {
         let transfer = env.cx.budget.transfer_time((self.len - OVERHEAD) * self.roster.seats.len());
         (transfer * UPLINK_PARTS).min(COMBINE_TIME_MAX) + env.cx.budget.wait(Class::Request)
+    }
+
+    fn is_short(&self) -> bool {
+        self.len < 4 * OVERHEAD
     }
 
     fn is_chosen(&self) -> bool {
@@ -133,6 +144,7 @@ impl Proposals {
             first_seq: seq,
             sent_at: now,
             tries: 0,
+            has_met_loss: false,
             resend_at: now,
             give_up_at: now + WRITE_TIME_MAX,
         };
@@ -176,8 +188,8 @@ impl Proposals {
     pub fn handle_accepted(&mut self, env: &mut Env, from: &Sender, seq: u64, vote: Vote) -> Option<Id> {
         let proposal =
             self.by_seq.get_mut(&seq).filter(|write| write.roster.seat_of(from.id()) == Some(vote.seat))?;
-        // After a resend, a loss would pass for a long round trip, and put off the next resend.
-        if !proposal.votes.has(vote.seat) && proposal.tries == 1 && proposal.len < 4 * OVERHEAD {
+        // A loss would pass for a long round trip, and put off the next resend.
+        if !proposal.votes.has(vote.seat) && !proposal.has_met_loss && proposal.is_short() {
             env.cx.note_reply(from, proposal.sent_at);
         }
         proposal.votes.add(vote);
@@ -259,6 +271,11 @@ impl Proposals {
             }
         }
         self.end(|write| now >= write.give_up_at, |_| Outcome::Lost);
+        let unchosen = || self.by_seq.values().filter(|write| !write.is_chosen() && write.is_short());
+        let overdue = unchosen().filter(|write| write.tries > 1 && now - write.sent_at > OVERDUE_MIN).count();
+        self.is_stalled = overdue >= STALLED_WRITES_MIN
+            && !env.cx.links.is_on_one_network()
+            && 4 * overdue >= unchosen().count();
         troubles
     }
 }

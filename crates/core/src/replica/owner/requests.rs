@@ -119,7 +119,8 @@ impl Requests {
     fn busy_for(&self, env: &Env) -> Option<Duration> {
         let wait = env.cx.budget.wait(Class::Write);
         let is_full = self.held_len + self.proposals.held_len >= env.cx.config.tuning.owner_held_len_max;
-        (wait > UPLINK_WAIT_MAX || is_full || env.disk.is_congested()).then_some(wait.max(UPLINK_WAIT_MAX))
+        (wait > UPLINK_WAIT_MAX || is_full || self.proposals.is_stalled || env.disk.is_congested())
+            .then_some(wait.max(UPLINK_WAIT_MAX))
     }
 
     /// Runs a job under the claim on its key, or makes it wait for that claim, or refuses it.
