@@ -16,6 +16,19 @@ fn ring(seed: u64, settings: Settings) -> Checked<(Ring, String)> {
     Ok((ring, key))
 }
 
+/// The members then have an old mark.
+#[test]
+fn a_write_is_finished_whenever_between_two_beats_an_idle_owner_dies() -> Checked {
+    for rest in 0..16 {
+        let (mut ring, key) = ring(0, Settings::default())?;
+        ring.run_for(rest * SECOND)?;
+        ring.world.destroy(OWNER);
+        ring.run_for(500 * MS)?;
+        assert!(ring.delete(ENTRY, &key)?.is_ok(), "after {rest} s");
+    }
+    Ok(())
+}
+
 #[test]
 fn puts_and_deletes_that_go_to_a_dead_owner_are_finished_by_the_next() -> Checked {
     for seed in 0..5 {

@@ -20,7 +20,7 @@ impl Features {
     pub const BRIEF_NEWS: Features = Features(1 << 12);
     /// As an owner, it leaves a successor with a slow line in peace.
     pub const SPARES_SLOW_LINES: Features = Features(1 << 16);
-    /// As a member, it expects few beats from the owner of a range at rest.
+    /// As a member, it expects few beats from the owner of a range at rest. As an owner, it bars writes for longer.
     pub const RARE_BEATS: Features = Features(1 << 20);
 
     /// All that this version has.

@@ -63,7 +63,9 @@ impl Attempt {
         }
         let Some(proof) = report.void_proof else { return false };
         self.may_be_inherited |= proof.last_writer.owner == self.owner.boot;
-        proof.voids(self.owner.boot, self.postmark)
+        // Another run's record may be of another version.
+        let profile = self.owner.peer.profile.as_ref().filter(|_| self.owner.peer.boot == self.owner.boot);
+        proof.voids(self.owner.boot, profile.map_or(Features(0), |it| it.features), self.postmark)
     }
 
     /// When the owner was last heard from, or else when the attempt began.
