@@ -57,6 +57,8 @@ impl Node {
     /// The nearest neighbours take turns, as they bring the news of a queue soonest.
     fn ping(&mut self) -> Option<(Contact, Message)> {
         let (mut neighbours, links) = (self.ring.successors(), &self.cx.links);
+        // All the successors may lie beyond a cut.
+        neighbours.extend(self.ring.predecessor().filter(|peer| !neighbours.contains(peer)));
         neighbours.retain(|peer| !self.cx.is_me(peer) && !links.is_unresponsive(peer.id(), self.cx.now));
         // A cut between two homes says nothing of this one's line.
         let rank = |peer: &Peer| {
@@ -70,8 +72,10 @@ impl Node {
             )
         };
         neighbours.sort_by_cached_key(rank);
+        let alike =
+            neighbours.iter().take(NEIGHBOURS).filter(|peer| rank(peer).0 == rank(&neighbours[0]).0).count();
         self.pings = self.pings.wrapping_add(1);
-        let to = neighbours.get(self.pings as usize % neighbours.len().clamp(1, NEIGHBOURS))?.contact;
+        let to = neighbours.get(self.pings as usize % alike.max(1))?.contact;
         let echo = self.cx.rng.u32(..);
         self.cx.budget.note_ping(to.id(), echo);
         Some((to, OverlayMessage::Ping(Echo(echo)).into()))

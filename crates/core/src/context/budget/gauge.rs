@@ -123,7 +123,9 @@ impl Gauge {
 
     pub fn wants_ping(&self, now: Time, is_full: bool) -> bool {
         let (at, total) = self.last_ping;
-        let bytes = if is_full { (PING_LEN / PING_SHARE) as u64 } else { BYTES_PER_PING };
+        // A queue takes several pings to confirm, and overflows meanwhile.
+        let is_suspect = self.queues.first().is_some_and(|queue| *queue > QUEUE_MAX);
+        let bytes = if is_full || is_suspect { (PING_LEN / PING_SHARE) as u64 } else { BYTES_PER_PING };
         now - at >= PING_GAP && self.total - total >= bytes
     }
 
