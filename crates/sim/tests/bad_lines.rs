@@ -1,7 +1,7 @@
 //! One member's line turns slow, lossy or throttled, and the node stays alive.
 
 use ringkeep_core::{Fitness, Mode};
-use ringkeep_sim::{Checked, Cut, Latency, Line, MS, Micros, Ring, SECOND, Settings, Stream};
+use ringkeep_sim::{Checked, Cut, Latency, Line, MS, Micros, Ring, SECOND, Settings, Stream, Waits};
 
 const NODES: usize = 12;
 
@@ -58,6 +58,62 @@ fn a_lossy_or_throttled_line_is_spared_without_flapping_and_takes_its_work_back_
     Ok(())
 }
 
+/// Once it is spared, nothing loads that line, and hardly any write gets through it.
+#[test]
+fn a_throttled_line_fails_no_long_put_from_fifteen_seconds_on_and_is_back_soon_after_it_mends() -> Checked {
+    for seed in 0..3 {
+        let (mut ring, puts) = ring_and_puts(seed)?;
+        let puts = Stream { gap: SECOND, ..puts };
+        ring.pad_values(40_000);
+        ring.world.set_line(0, Line::Throttled(16_000));
+        ring.stream(&puts, 15 * SECOND)?;
+        let mut tags = Vec::new();
+        for _ in 0..100 {
+            tags.extend(ring.stream(&puts, SECOND)?);
+            assert_eq!(verdict(&mut ring), Fitness::Slow, "seed {seed}");
+        }
+        assert!(
+            ring.waits(&tags)?.percentile(99) < SECOND && ring.waits(&tags)?.longest() < 4 * SECOND,
+            "seed {seed}"
+        );
+        ring.world.set_line(0, Line::Good);
+        ring.stream(&puts, 15 * SECOND)?;
+        assert_eq!(verdict(&mut ring), Fitness::Good, "seed {seed}");
+    }
+    Ok(())
+}
+
+/// Node 0's range then takes more than one such uplink can send, and every member has other work too.
+fn busy_load(ring: &mut Ring, entries: std::ops::Range<usize>) -> Stream {
+    let mut keys: Vec<String> = ring.keys_of(0).take(200).collect();
+    (1..NODES).for_each(|m| keys.extend(ring.keys_of(m).take(18)));
+    ring.pad_values(1_000);
+    Stream { put_percent: 50, ..Stream::of_puts(&entries.collect::<Vec<_>>(), &keys, 7 * MS) }
+}
+
+#[test]
+fn writes_go_round_three_narrow_uplinks_in_a_row_and_then_round_a_fourth_bad_line() -> Checked {
+    for seed in 0..3 {
+        let (mut ring, _) = ring_and_puts(seed)?;
+        let load = busy_load(&mut ring, 3..NODES - 1);
+        (0..3).for_each(|m| ring.world.set_uplink(m, 1.0));
+        ring.stream(&load, 15 * SECOND)?;
+        let mut tags = ring.stream(&load, 10 * SECOND)?;
+        (0..3).for_each(|m| ring.world.set_uplink(m, 10.0));
+        ring.world.set_line(NODES - 1, Line::Faint(0.2, 600 * MS));
+        ring.stream(&load, 15 * SECOND)?;
+        assert_eq!(
+            ring.world.machines[NODES - 1].status().unwrap().me.fitness(),
+            Fitness::Slow,
+            "seed {seed}"
+        );
+        tags.extend(ring.stream(&load, 10 * SECOND)?);
+        let waits = ring.waits(&tags)?;
+        assert!(waits.percentile(99) < SECOND && waits.longest() < 4 * SECOND, "seed {seed}");
+    }
+    Ok(())
+}
+
 #[test]
 fn a_line_that_loses_a_tenth_fails_no_write() -> Checked {
     for seed in 3..9 {
@@ -109,6 +165,19 @@ fn nobody_is_blamed_when_all_lines_are_alike() -> Checked {
 }
 
 #[test]
+fn the_one_node_with_writes_is_not_blamed_when_all_lines_are_alike() -> Checked {
+    for line in
+        [Line::Bloated(150 * MS), Line::Bloated(1500 * MS), Line::Lossy(0.15), Line::Throttled(16_000)]
+    {
+        let (mut ring, puts) = ring_and_puts(1)?;
+        (0..NODES).for_each(|m| ring.world.set_line(m, line));
+        ring.stream(&puts, 40 * SECOND)?;
+        assert!(!ring.world.totals().modes.has(Mode::SlowLine), "{line:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn a_pause_or_a_cut_between_two_nodes_is_no_bad_line() -> Checked {
     let (mut ring, puts) = ring_and_puts(1)?;
     ring.world.pause(0);
@@ -121,29 +190,33 @@ fn a_pause_or_a_cut_between_two_nodes_is_no_bad_line() -> Checked {
     ring.finish()
 }
 
-/// Prints how puts to the node's keys fare from 15 s after its line has gone bad.
+/// Prints how puts to the node's keys fare in the first 15 s after its line has gone bad, and in the next 120.
 #[test]
 #[ignore = "prints figures"]
 fn figures() -> Checked {
     let bloated = [300 * MS, 600 * MS, 2 * SECOND].map(|wait| (Line::Bloated(wait), 1_000));
     let lossy = [0.1, 0.2, 0.3, 0.5].map(|share| (Line::Lossy(share), 1_000));
     let throttled = [1_000, 40_000].map(|len_max| (Line::Throttled(16_000), len_max));
-    for (line, len_max) in [&bloated[..], &lossy, &throttled].concat() {
-        let (mut tails, mut failed, mut sent) = (Vec::new(), 0, 0);
+    let faint = [(Line::Faint(0.2, 400 * MS), 1_000)];
+    let failures = |waits: &Waits| waits.0.iter().filter(|it| **it == Micros::MAX).count();
+    for (line, len_max) in [&bloated[..], &lossy, &faint, &throttled].concat() {
+        let (mut tails, mut early, mut failed, mut sent) = (Vec::new(), 0, 0, 0);
         for seed in 0..10 {
             let (mut ring, mut puts) = ring_and_puts(seed)?;
             puts.gap = if len_max > 1_000 { SECOND / 3 } else { puts.gap };
             ring.pad_values(len_max);
             ring.world.set_line(0, line);
-            ring.stream(&puts, 15 * SECOND)?;
+            let first = ring.stream(&puts, 15 * SECOND)?;
             let tags = ring.stream(&puts, 120 * SECOND)?;
+            early += failures(&ring.waits(&first)?);
             let waits = ring.waits(&tags)?;
             tails.push(waits.percentile(99).min(10 * SECOND) / MS);
-            (failed, sent) =
-                (failed + waits.0.iter().filter(|it| **it == Micros::MAX).count(), sent + tags.len());
+            (failed, sent) = (failed + failures(&waits), sent + tags.len());
         }
         tails.sort_unstable();
-        println!("{line:?}, values of up to {len_max} bytes: p99 {tails:?} ms, {failed} of {sent} failed");
+        println!(
+            "{line:?}, values of up to {len_max} bytes: {early} failed at first; p99 {tails:?} ms, {failed} of {sent} failed"
+        );
     }
     Ok(())
 }
