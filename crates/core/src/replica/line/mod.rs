@@ -4,15 +4,18 @@
 //! half must return it in time. If it keeps failing that *trial* while most of them pass theirs, it publishes the
 //! verdict, so that entry nodes know too. Trials need no load, so a line can't seem well only because it is spared.
 
+mod score;
+
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
+use self::score::{STREAK, Score};
 use crate::context::Context;
 use crate::placement;
 use crate::ring::Overlay;
-use crate::types::{Features, Fitness, Id, Mode, Notice, Peer, Sender, Time, ms, secs};
+use crate::types::{Features, Fitness, Id, Notice, Peer, Sender, Time, ms, secs};
 use crate::wire::Sounding;
 
 const FELLOWS: usize = 6;
@@ -24,19 +27,12 @@ pub(crate) const QUORUM_TIME_MAX: Duration = ms(500);
 const CHOKED_RATE: u64 = 250_000;
 /// What half of a trial's ballast and one echo take at that rate.
 const SWIFT_WAIT_MAX: Duration = ms(4 * 3300 * 1000 / CHOKED_RATE);
-/// A failed trial earns up to so many demerits, by how few echoes came. Twice as many in a row make a verdict, and as
-/// many passes undo it.
-const STREAK: i32 = 3;
 /// Between the trials of a streak, and between questions.
 const GAP: Duration = ms(250);
 /// After a pass or two, which a lossy line has by luck.
 const SHORT_REST: Duration = secs(1);
 /// After a failure that led nowhere. Also how long a trial speaks for a line, and fellows have to answer.
 const REST: Duration = secs(5);
-/// With fewer between two trials, the node is idle.
-const BUSY_WRITES: u32 = 3;
-const PROBATION_MIN: Duration = secs(300);
-const PROBATION_MAX: Duration = secs(3600);
 
 #[derive(Default)]
 enum Stage {
@@ -61,10 +57,10 @@ enum Stage {
 #[derive(Default)]
 pub(crate) struct LineJudge {
     stage: Stage,
-    /// The trials passed in a row, or if negative, the demerits.
-    streak: i32,
+    score: Score,
     /// When the last trial ended, and how long it took.
     last: (Time, Duration),
+    /// Whether its ballast hardly queued.
     is_swift: bool,
     /// No sign of trouble starts a trial before this.
     rest_until: Time,
@@ -72,17 +68,8 @@ pub(crate) struct LineJudge {
     allowance: Duration,
     set_back_at: Option<Time>,
     choked_at: Option<Time>,
-    /// The last that said so, and when.
+    /// The last fellow to say that it was choked, and when.
     choked_fellow: Option<(Id, Time)>,
-    /// Those stored since the last long rest began.
-    writes: u32,
-    /// When the line was found slow, or has since passed a streak.
-    bad_since: Time,
-    /// A line that fails only under load, or now and then, waits so long while writes come. Each relapse doubles it.
-    probation: Duration,
-    probation_until: Time,
-    may_seem_well: bool,
-    returned_at: Option<Time>,
 }
 
 fn fellows(cx: &Context, ring: &Overlay) -> Vec<Peer> {
@@ -92,7 +79,7 @@ fn fellows(cx: &Context, ring: &Overlay) -> Vec<Peer> {
 
 impl LineJudge {
     pub fn note_write(&mut self) {
-        self.writes = self.writes.saturating_add(1);
+        self.score.writes = self.score.writes.saturating_add(1);
     }
 
     /// Some work of this node's is late. A machine that is short of processor time is late for that.
@@ -116,7 +103,7 @@ impl LineJudge {
     pub fn note_refusal(&mut self, cx: &mut Context) {
         if cx.budget.rate() < CHOKED_RATE {
             self.choked_at = Some(cx.now);
-            if self.streak > 0 {
+            if self.score.streak > 0 {
                 self.rest_until = cx.now;
             }
             self.suspect(cx);
@@ -129,7 +116,7 @@ impl LineJudge {
 
     /// Whether this node should take no range that another can keep.
     pub fn is_in_doubt(&self, cx: &Context) -> bool {
-        cx.me.fitness() != Fitness::Good || self.streak < 0 || self.was_choked_within(cx.now, REST)
+        cx.me.fitness() != Fitness::Good || self.score.streak < 0 || self.was_choked_within(cx.now, REST)
     }
 
     /// An owner offers its range. If the load has just choked it, it would choke a line that is not swift, so that is
@@ -139,7 +126,7 @@ impl LineJudge {
             && ring.peer(owner).is_some_and(|owner| owner.fitness() != Fitness::Good);
         if has_choked && !self.is_swift && cx.now - self.last.0 < 2 * REST && cx.me.fitness() == Fitness::Good
         {
-            (self.choked_at, self.streak) = (Some(cx.now), -2 * STREAK);
+            (self.choked_at, self.score.streak) = (Some(cx.now), -2 * STREAK);
             self.judge(cx, ring, 1);
         }
     }
@@ -163,7 +150,7 @@ impl LineJudge {
             (Sounding::AreYouWell { is_choked }, _) => {
                 self.choked_fellow = is_choked.then_some((from.id(), cx.now)).or(self.choked_fellow);
                 let (ended, took) = self.last;
-                if self.streak > 0 && cx.now - ended <= REST + QUORUM_TIME_MAX {
+                if self.score.streak > 0 && cx.now - ended <= REST + QUORUM_TIME_MAX {
                     cx.send(
                         &from.contact,
                         Sounding::Well { took_ms: took.as_millis() as u16, is_swift: self.is_swift },
@@ -185,7 +172,7 @@ impl LineJudge {
     }
 
     pub fn advance(&mut self, cx: &mut Context, ring: &mut Overlay) {
-        let is_choked = self.was_choked_within(cx.now, GAP);
+        let [is_choked, was_choked] = [GAP, REST].map(|age| self.was_choked_within(cx.now, age));
         match &mut self.stage {
             Stage::Due(at) if cx.is_due(*at) => self.begin_trial(cx, ring, is_choked),
             Stage::Idle | Stage::Due(_) => {}
@@ -197,6 +184,7 @@ impl LineJudge {
                     self.is_swift = waits.iter().sum::<Duration>() < SWIFT_WAIT_MAX * waits.len() as u32
                         && cx.budget.rate() >= CHOKED_RATE;
                     self.last = (cx.now, cx.now - *began);
+                    // The fewer echoes, the less likely it is bad luck.
                     let needed = (waits.len() + awaited.len()).div_ceil(2);
                     let missed = (STREAK as usize * needed.saturating_sub(waits.len())).div_ceil(needed);
                     let demerits =
@@ -213,16 +201,11 @@ impl LineJudge {
                     // The trouble may have been a cut, which these answers show to be over.
                     (self.allowance, self.stage) = (2 * *took, Stage::Due(cx.wake_after(Duration::ZERO)));
                 } else if cx.now >= *give_up_at {
-                    (self.stage, self.streak, self.rest_until) = (Stage::Idle, 0, cx.now + REST);
+                    (self.stage, self.score.streak, self.rest_until) = (Stage::Idle, 0, cx.now + REST);
                 } else if cx.is_due(*ask_at) {
                     *ask_at = cx.wake_after(GAP);
                     for fellow in fellows.iter().filter(|it| !well.contains_key(&it.id())) {
-                        cx.send(
-                            &fellow.contact,
-                            Sounding::AreYouWell {
-                                is_choked: self.choked_at.is_some_and(|at| cx.now - at < REST),
-                            },
-                        );
+                        cx.send(&fellow.contact, Sounding::AreYouWell { is_choked: was_choked });
                     }
                 }
             }
@@ -235,7 +218,7 @@ impl LineJudge {
             // A line may be so bad that all seem dead.
             let is_good = cx.me.fitness() == Fitness::Good;
             self.stage = if is_good { Stage::Idle } else { Stage::Due(cx.wake_after(REST)) };
-            self.streak = 0;
+            self.score.streak = 0;
             return;
         }
         for fellow in awaited.iter().filter(|_| !is_choked) {
@@ -246,10 +229,9 @@ impl LineJudge {
     }
 
     fn judge(&mut self, cx: &mut Context, ring: &mut Overlay, demerits: i32) {
-        let (now, before, is_first) = (cx.now, cx.me.fitness(), self.streak >= 0);
-        self.streak = if demerits == 0 { self.streak.max(0) + 1 } else { self.streak.min(0) - demerits };
-        let verdict = self.verdict(cx);
-        self.stage = match (verdict, self.streak) {
+        let (now, before, is_first) = (cx.now, cx.me.fitness(), self.score.streak >= 0);
+        let verdict = self.score.add(cx, demerits, self.was_choked_within(now, REST));
+        self.stage = match (verdict, self.score.streak) {
             (Fitness::Good, passes @ 0..) => {
                 let rest = if passes < STREAK { SHORT_REST } else { REST };
                 (self.rest_until, self.allowance) = (now + rest, Duration::ZERO);
@@ -261,50 +243,11 @@ impl LineJudge {
                 well: FxHashMap::default(),
             },
             (Fitness::Good, _) => Stage::Due(cx.wake_after(GAP.saturating_sub(self.last.1))),
-            (_, passes) => {
-                Stage::Due(cx.wake_after(if (1..2 * STREAK).contains(&passes) { GAP } else { REST }))
-            }
+            _ => Stage::Due(cx.wake_after(if self.score.is_mending() { GAP } else { REST })),
         };
         if verdict != before {
             cx.notify(Notice::Fitness(verdict));
             ring.publish_fitness(cx, verdict);
-        }
-    }
-
-    fn verdict(&mut self, cx: &mut Context) -> Fitness {
-        let now = cx.now;
-        if self.streak >= STREAK {
-            self.bad_since = now;
-        }
-        // Trials show the trouble even without load, so they will show its end too.
-        if self.streak < 0 && !self.may_seem_well {
-            self.probation_until = now;
-        }
-        let is_on_probation = now < self.probation_until && self.writes >= BUSY_WRITES;
-        if !(1..2 * STREAK).contains(&self.streak) {
-            self.writes = 0;
-        }
-        match cx.me.fitness() {
-            Fitness::Good if self.streak <= -2 * STREAK => {
-                let is_relapse = self.returned_at.is_some_and(|at| now - at < self.probation);
-                self.probation =
-                    (2 * self.probation * u32::from(is_relapse)).clamp(PROBATION_MIN, PROBATION_MAX);
-                self.may_seem_well = is_relapse || self.was_choked_within(now, REST);
-                (self.bad_since, self.probation_until) = (now, now + self.probation);
-                cx.modes.note(Mode::SlowLine);
-                Fitness::Slow
-            }
-            Fitness::Good => Fitness::Good,
-            _ if self.streak >= 2 * STREAK && is_on_probation => Fitness::Slow,
-            _ if self.streak >= 2 * STREAK => {
-                self.returned_at = Some(now);
-                Fitness::Good
-            }
-            Fitness::Slow if self.streak < 0 && now - self.bad_since >= cx.config.tuning.unfit_after => {
-                cx.modes.note(Mode::UnfitLine);
-                Fitness::Unfit
-            }
-            unchanged => unchanged,
         }
     }
 }
