@@ -13,13 +13,6 @@ const OWNER_SILENCE_MAX: Duration = secs(3);
 /// How many timeouts a new owner gets to say what became of the last one's writes.
 const VOID_PROOF_TIMEOUTS: u32 = 10;
 
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Precaution {
-    SpareCopy,
-    /// The owner's own receipt is due after one round trip. Without any, the members are told to check on it.
-    Warning,
-}
-
 #[derive(Clone, Debug)]
 pub(super) struct Attempt {
     pub owner: Target,
@@ -30,8 +23,8 @@ pub(super) struct Attempt {
     owners_deadline: Option<u64>,
     pub sent_at: Time,
     pub resent_at: Time,
-    /// What is to be done before the first timeout, and when that is.
-    pub precaution: Option<(Precaution, Time)>,
+    /// The first timeout, while the spare copy has yet to go.
+    pub timeout_after_spare: Option<Time>,
     /// When the members were first seen to follow another owner.
     overtaken_at: Option<Time>,
     /// Whether that owner has spoken of this one's writes, and could not rule this one out.
@@ -47,7 +40,7 @@ impl Attempt {
             owners_deadline,
             sent_at: env.cx.now,
             resent_at: env.cx.now,
-            precaution: None,
+            timeout_after_spare: None,
             overtaken_at: None,
             may_be_inherited: false,
         }
@@ -73,10 +66,6 @@ impl Attempt {
         // Another run's record may be of another version.
         let profile = self.owner.peer.profile.as_ref().filter(|_| self.owner.peer.boot == self.owner.boot);
         proof.voids(self.owner.boot, profile.map_or(Features(0), |it| it.features), self.postmark)
-    }
-
-    pub fn is_unanswered(&self, env: &Env) -> bool {
-        self.receipts == Votes::default() && self.heard_at(env) == self.sent_at
     }
 
     /// When the owner was last heard from, or else when the attempt began.

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::attempt::{Attempt, Precaution};
+use super::attempt::Attempt;
 use super::target::Target;
 use crate::context::links::backoff;
 use crate::context::pace::RealTime;
@@ -225,7 +225,7 @@ impl Forward {
             && wants_spare
             && !paths::is_near(env, attempt.owner.id())
         {
-            attempt.precaution = Some((Precaution::SpareCopy, self.wake_at));
+            attempt.timeout_after_spare = Some(self.wake_at);
             self.wake_at = env.cx.now + SPARE_COPY_GAP;
         }
         Step::Waiting
@@ -416,12 +416,13 @@ impl Forward {
             return Step::Done(Err(self.failure(env)));
         }
         if let State::Sent(attempt) = &mut self.state
-            && let Some((precaution, timeout_at)) = attempt.precaution.take()
+            && let Some(timeout_at) = attempt.timeout_after_spare.take()
         {
-            self.wake_at = timeout_at;
             if serials.open <= SPARED_WRITES_MAX && env.cx.budget.has_room(Class::Request) {
-                self.take_precaution(env, precaution, serials);
+                let attempt = attempt.clone();
+                env.cx.send(&attempt.owner.contact, self.compose(env, &attempt, serials));
             }
+            self.wake_at = timeout_at;
             return Step::Waiting;
         }
         if !env.cx.has_room_or_defers(Class::Request, &mut self.wake_at) {
@@ -438,34 +439,6 @@ impl Forward {
             }
             State::Sent(_) => self.resend(env, serials),
             State::ReadingBack(_) => Step::Waiting,
-        }
-    }
-
-    fn take_precaution(&mut self, env: &mut Env, precaution: Precaution, serials: Serials) {
-        let State::Sent(attempt) = &self.state else { return };
-        match precaution {
-            Precaution::SpareCopy => {
-                env.cx.send(&attempt.owner.contact, self.compose(env, attempt, serials));
-                let warn_at = attempt.sent_at + env.cx.links.timeout_for(&attempt.owner.peer);
-                let gets_receipts = matches!(&self.command, Command::Write(write) if !write.wants_previous);
-                if let State::Sent(attempt) = &mut self.state
-                    && gets_receipts
-                    && warn_at < self.wake_at
-                {
-                    attempt.precaution = Some((Precaution::Warning, self.wake_at));
-                    self.wake_at = warn_at;
-                }
-            }
-            Precaution::Warning if attempt.is_unanswered(env) => {
-                self.search.recall(env, self.id);
-                let read = Read {
-                    may_be_shed: true,
-                    assumed: self.search.assumed,
-                    ..Read::of_route(serials.own, self.id, true)
-                };
-                self.search.canvass(env, read, |_| true);
-            }
-            Precaution::Warning => {}
         }
     }
 
