@@ -44,6 +44,8 @@ pub(super) struct Rollback {
     former: FormerFellows,
     started: RealTime,
     inquiry: Option<Inquiry>,
+    /// The last inquiry's accusers, and until when they can't start another. Its own questions draw their word again.
+    outvoted: (Vec<Id>, Time),
     /// Whether `fellows` has news for the disk, and when it may next be written.
     has_news: bool,
     save_at: Time,
@@ -121,6 +123,7 @@ impl Rollback {
             former: FormerFellows::load(env.disk),
             started: env.cx.pace.real_now(),
             inquiry: has_restarted(env).then(|| Inquiry::new(env.cx.now)),
+            outvoted: Default::default(),
             has_news: false,
             save_at: env.cx.now,
             follow_at: env.cx.now,
@@ -253,6 +256,10 @@ impl Rollback {
         } else if least.progress.is_beyond(env.disk.history.progress()) {
             self.end_run(env);
         } else if is_behind(self.reading(env), least) {
+            if self.inquiry.is_none() && env.cx.now < self.outvoted.1 && self.outvoted.0.contains(&from.id())
+            {
+                return;
+            }
             let accusers = &mut self.inquiry.get_or_insert_with(|| Inquiry::new(env.cx.now)).accusers;
             if !accusers.contains(&from.id()) {
                 accusers.push(from.id());
@@ -293,6 +300,7 @@ impl Rollback {
                 false => 2 * inquiry.accusers.len() <= inquiry.answered.len(),
             };
             if is_cleared {
+                self.outvoted = (inquiry.accusers, env.cx.now + INQUIRY_RESEND);
                 let age = |(from, mut message, since): (Sender, Message, RealTime)| {
                     message.age(env.cx.pace.real_now() - since);
                     (from, message)
