@@ -161,7 +161,9 @@ pub async fn keep_offering(
         }
         let (offered_at, patience) = (Instant::now(), 0.75 + fastrand::f64() / 2.0);
         backoff.wait().await;
-        while board.is_ready() && offered_at.elapsed() < revisit_interval(&board).mul_f64(patience) {
+        while board.is_ready()
+            && offered_at.elapsed() < revisit_interval(board.report().last_status.as_ref()).mul_f64(patience)
+        {
             // A revoked node can seem ready for a while, from the peers that it remembers.
             if !is_revoked {
                 board.clear(Topic::Refused);
@@ -172,9 +174,12 @@ pub async fn keep_offering(
 }
 
 /// A second for each node in the ring, so that a seed is greeted once a second however large the ring grows.
-fn revisit_interval(board: &Board) -> Duration {
-    let ring_size = board.report().last_status.as_ref().and_then(estimate_ring_size);
-    Duration::from_secs(ring_size.unwrap_or(0).into()).max(REVISIT_MIN)
+/// A node that has lost all of its neighbours waits no longer than a newcomer.
+fn revisit_interval(status: Option<&Status>) -> Duration {
+    if status.is_some_and(|status| status.successors.is_empty()) {
+        return Duration::ZERO;
+    }
+    Duration::from_secs(status.and_then(estimate_ring_size).unwrap_or(0).into()).max(REVISIT_MIN)
 }
 
 fn estimate_ring_size(status: &Status) -> Option<u32> {
