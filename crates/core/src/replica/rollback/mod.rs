@@ -335,3 +335,29 @@ impl Rollback {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::env::Bench;
+    use crate::types::Boot;
+
+    #[test]
+    fn an_accuser_that_was_outvoted_must_wait_and_no_other() {
+        let inquires_again = |accuser, wait| {
+            let mut bench = Bench::new();
+            let env = &mut bench.env();
+            let mut rollback = Rollback::new(env);
+            let least = Reading { seconds: 60, ..rollback.reading(env) };
+            let accusation = Recollection { run: run_of(env.cx.me.boot), least };
+            let node = |key| Sender::new(Bench::contact(key), Boot(0));
+            rollback.compare(env, &node(2), accusation);
+            rollback.inquiry.as_mut().unwrap().answered = [2, 3, 4].map(|key| node(key).id()).into();
+            assert!(rollback.pursue(env).is_some());
+            env.cx.now = env.cx.now + wait;
+            rollback.compare(env, &node(accuser), accusation);
+            rollback.inquiry.is_some()
+        };
+        assert!(!inquires_again(2, ms(1)) && inquires_again(2, secs(1)) && inquires_again(3, ms(1)));
+    }
+}
