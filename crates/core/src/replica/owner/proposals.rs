@@ -65,6 +65,8 @@ pub(super) struct Proposals {
     pub held_len: usize,
     /// Whether many of the writes under way are overdue. The line may be failing, and more would only end in doubt.
     pub is_stalled: bool,
+    /// The smoothed time that short writes have taken to be chosen.
+    usual_time: Duration,
 }
 
 /// A proposal that has long had no quorum, or that some member will not be sent again.
@@ -196,6 +198,9 @@ impl Proposals {
         let (votes, size) = (proposal.votes, proposal.roster.size());
         let chosen = (!proposal.is_chosen() && votes.is_quorum(size)).then_some(proposal.accept.id);
         if chosen.is_some() {
+            if proposal.is_short() {
+                self.usual_time = (7 * self.usual_time + (env.cx.now - proposal.sent_at)) / 8;
+            }
             proposal.finish(Outcome::Written, &mut self.outcomes);
         }
         if (0..size).all(|seat| votes.has(seat)) {
@@ -271,8 +276,9 @@ impl Proposals {
             }
         }
         self.end(|write| now >= write.give_up_at, |_| Outcome::Lost);
+        let time_max = OVERDUE_MIN.max(self.usual_time * 3 / 2);
         let unchosen = || self.by_seq.values().filter(|write| !write.is_chosen() && write.is_short());
-        let overdue = unchosen().filter(|write| write.tries > 1 && now - write.sent_at > OVERDUE_MIN).count();
+        let overdue = unchosen().filter(|write| write.tries > 1 && now - write.sent_at > time_max).count();
         self.is_stalled = overdue >= STALLED_WRITES_MIN
             && !env.cx.links.is_on_one_network()
             && 4 * overdue >= unchosen().count();
