@@ -22,7 +22,9 @@ const FELLOWS: usize = 6;
 /// Three datagrams. A line of 128 kbit/s can't carry enough of them in time, either way, and one of 1 Mbit/s does.
 static BALLAST: [u8; 3300] = [0; 3300];
 /// No distance explains a longer wait for a quorum.
-pub(crate) const QUORUM_TIME_MAX: Duration = ms(500);
+pub(crate) const QUORUM_TIME_MAX: Duration = ms(400);
+/// A spared line has longer, or one that is only narrow and far away would end up unfit.
+const SPARED_TIME_MAX: Duration = ms(500);
 /// Bytes a second. An uplink that is full at a higher rate has too much work, and is not slow.
 const CHOKED_RATE: u64 = 250_000;
 /// What half of a trial's ballast and one echo take at that rate.
@@ -150,7 +152,7 @@ impl LineJudge {
             (Sounding::AreYouWell { is_choked }, _) => {
                 self.choked_fellow = is_choked.then_some((from.id(), cx.now)).or(self.choked_fellow);
                 let (ended, took) = self.last;
-                if self.score.streak > 0 && cx.now - ended <= REST + QUORUM_TIME_MAX {
+                if self.score.streak > 0 && cx.now - ended <= REST + SPARED_TIME_MAX {
                     cx.send(
                         &from.contact,
                         Sounding::Well { took_ms: took.as_millis() as u16, is_swift: self.is_swift },
@@ -177,9 +179,12 @@ impl LineJudge {
             Stage::Due(at) if cx.is_due(*at) => self.begin_trial(cx, ring, is_choked),
             Stage::Idle | Stage::Due(_) => {}
             Stage::Trial { began, awaited, waits, .. } => {
-                let is_late = cx.is_due(*began + QUORUM_TIME_MAX.max(self.allowance));
                 // To come back it takes more than half, so that a line at the limit does not flap.
-                let margin = usize::from(cx.me.fitness() != Fitness::Good);
+                let (time_max, margin) = match cx.me.fitness() {
+                    Fitness::Good => (QUORUM_TIME_MAX, 0),
+                    _ => (SPARED_TIME_MAX, 1),
+                };
+                let is_late = cx.is_due(*began + time_max.max(self.allowance));
                 if is_choked || is_late || waits.len() >= awaited.len() + margin {
                     self.is_swift = waits.iter().sum::<Duration>() < SWIFT_WAIT_MAX * waits.len() as u32
                         && cx.budget.rate() >= CHOKED_RATE;
