@@ -16,7 +16,6 @@ const RATE_MIN: f64 = 32_000.0;
 const HEADROOM: f64 = 3.0;
 /// In this much time at full use, the rate grows to twice the limit that was found, and ever faster after that.
 const REGROWTH: f64 = 3.0;
-const ALIKE: f64 = 0.7;
 const LIMIT_LIFE: Duration = secs(60);
 /// A node that sends too little to ping for this long would never find out that its line has mended.
 const QUIET: Duration = secs(1);
@@ -72,8 +71,6 @@ struct Limit {
     cuts: i32,
     /// The seconds of queue that there should have been just after that.
     queue: f64,
-    /// Whether about the same was found the time before. One finding may be another's queue, or a passing burst.
-    is_confirmed: bool,
     /// Seconds of calm since, weighted by how much of the rate was used.
     calm: f64,
 }
@@ -232,9 +229,7 @@ impl Gauge {
     fn grow(&mut self, delivered: f64, span: Duration) {
         let mut ceiling = HEADROOM * delivered;
         if let Some(limit) = &mut self.limit {
-            // Hot keys take under half of the rate, so they alone would hardly ever try a doubtful limit.
-            let used = if limit.is_confirmed { delivered } else { HEADROOM * delivered } / self.rate;
-            limit.calm += span.as_secs_f64() * used.min(1.0).powi(2);
+            limit.calm += span.as_secs_f64() * (delivered / self.rate).min(1.0).powi(2);
             limit.cuts = 0;
             ceiling = ceiling.min(0.9 * limit.rate * (limit.calm / REGROWTH).powi(2).exp2());
         }
@@ -247,10 +242,7 @@ impl Gauge {
         let cuts = self.limit.as_ref().map_or(0, |limit| limit.cuts) + 1;
         let rate = (delivered * (1.0 - self.loss)).min(self.rate);
         self.rate = (rate * (1.0 - queue).min(0.9f64.powi(cuts)).max(0.5)).max(RATE_MIN);
-        let is_confirmed = self.limit.as_ref().is_some_and(|last| {
-            (last.cuts == 0 || last.is_confirmed) && rate.min(last.rate) > ALIKE * rate.max(last.rate)
-        });
-        self.limit = Some(Limit { rate, found_at: now, cuts, queue, is_confirmed, calm: 0.0 });
+        self.limit = Some(Limit { rate, found_at: now, cuts, queue, calm: 0.0 });
         (self.queues, self.span_start, self.loss) = Default::default();
     }
 }
