@@ -21,6 +21,8 @@ const QUEUE_MAX: Duration = ms(20);
 const GAP_MAX_MS: u16 = 400;
 /// A key with fewer reads in a second is not hot, however long its record.
 const READS_MIN: f32 = 3.0;
+/// A far hub's readers have no time to spare, so it is granted as much as so many others.
+const FAR_WEIGHT: usize = 3;
 
 #[derive(Default)]
 struct Key {
@@ -31,7 +33,8 @@ struct Key {
     paced_reads: Rate,
     paced_len: Rate,
     paced: FxHashSet<Id>,
-    paced_earlier: usize,
+    /// Their weights, in this second and the last.
+    weights: [usize; 2],
     /// Bytes sent to anyone.
     len: Rate,
     record_len: usize,
@@ -79,8 +82,9 @@ impl Heat {
         let strangers = if key.is_hot || read.readers.is_some() { 0 } else { readers };
         self.crowd.add(now, strangers, if key.is_hot { readers } else { 0 });
         let gets = key.gets.add(now, readers);
-        if read.readers.is_some() && key.is_hot {
-            key.paced.insert(from);
+        let weight = if read.is_far { FAR_WEIGHT } else { 1 };
+        if read.readers.is_some() && key.is_hot && key.paced.insert(from) {
+            key.weights[0] += weight;
         }
         let debt = (key.paid_at - now).div_duration_f32(DEBT_STEP);
         // What it would take to answer everyone, most of them with the record.
@@ -88,9 +92,11 @@ impl Heat {
         let has_crowd =
             |gets: f32| gets > tuning.hot_key_reads.into() && ring_size >= tuning.crowded_ring_min;
         let was_hot = key.is_hot;
-        key.is_hot = debt > 1.0 && gets > READS_MIN
+        // A full line leaves every key a small share. Hubs would combine nothing of the lesser ones, and multiply their tries.
+        let of_idle_share = direct_len * tuning.hot_share_parts as f32 / cx.budget.rate() as f32;
+        key.is_hot = debt > 1.0 && gets > READS_MIN && of_idle_share > 0.5
             || has_crowd(gets) && self.crowd.is_too_large(tuning)
-            || was_hot && (2.0 * direct_len > share || has_crowd(2.0 * gets));
+            || was_hot && (of_idle_share > 0.25 || has_crowd(2.0 * gets));
         self.hot_keys = (self.hot_keys + usize::from(key.is_hot)).saturating_sub(was_hot.into());
         if key.is_hot && !was_hot {
             self.crowd.note_hot(gets);
@@ -112,7 +118,7 @@ impl Heat {
         };
         let for_router =
             if ring_size < tuning.crowded_ring_min { 1.0 } else { self.crowd.direct(tuning, ring_size) };
-        (treatment, Some(key.grant(share, for_router.min(share / 2.0 / direct_len))))
+        (treatment, Some(key.grant(share, weight, for_router.min(share / 2.0 / direct_len))))
     }
 
     /// Bytes a second: what other hot keys leave, and at least an equal part.
@@ -148,7 +154,9 @@ impl Heat {
         if now >= self.tidy_at {
             self.tidy_at = now + MEMORY / 3;
             self.keys.retain(|_, key| now - key.gets.at < MEMORY);
-            self.keys.values_mut().for_each(|key| key.paced_earlier = std::mem::take(&mut key.paced).len());
+            for key in self.keys.values_mut() {
+                (key.paced, key.weights) = (FxHashSet::default(), [0, key.weights[0]]);
+            }
             self.hot_keys = self.keys.values().filter(|key| key.is_hot).count();
         }
     }
@@ -157,10 +165,10 @@ impl Heat {
 impl Key {
     /// Direct readers may have half of the share, and those that keep to grants split the rest. Neither figure
     /// follows from how well the last grant was used, so they can't swing.
-    fn grant(&self, share: f32, direct: f32) -> Grant {
+    fn grant(&self, share: f32, weight: usize, direct: f32) -> Grant {
         let for_paced = (share - (self.len.per_second - self.paced_len.per_second)).max(share / 2.0);
         let reply_len = self.paced_len.per_second / self.paced_reads.per_second.max(f32::MIN_POSITIVE);
-        let readers = self.paced.len().max(self.paced_earlier) as f32;
+        let readers = self.weights[0].max(self.weights[1]) as f32 / weight as f32;
         Grant {
             gap_ms: GAP_MAX_MS.min((1000.0 * readers * reply_len / for_paced) as u16),
             direct: (f32::from(u8::MAX) * direct) as u8,
@@ -254,6 +262,16 @@ mod tests {
             let percent = 10 * member.sent_len / member.share();
             assert!((80..=110).contains(&percent), "{keys} keys, {hubs} hubs: {percent}%");
         }
+    }
+
+    #[test]
+    fn a_full_line_does_not_make_its_lesser_keys_hot() {
+        let mut member = Member::of_ring(1_000);
+        member.run(400, |member, nth| {
+            (0..16).for_each(|heavy| _ = member.read(heavy, None));
+            assert!(nth % 8 > 0 || member.read(99, None).1.is_none());
+        });
+        assert!(member.read(0, None).1.is_some());
     }
 
     #[test]
