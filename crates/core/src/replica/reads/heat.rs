@@ -21,8 +21,6 @@ const QUEUE_MAX: Duration = ms(20);
 const GAP_MAX_MS: u16 = 400;
 /// A key with fewer reads in a second is not hot, however long its record.
 const READS_MIN: f32 = 3.0;
-/// A far hub's readers have no time to spare, so it is granted as much as so many others.
-const FAR_WEIGHT: usize = 3;
 
 #[derive(Default)]
 struct Key {
@@ -33,8 +31,7 @@ struct Key {
     paced_reads: Rate,
     paced_len: Rate,
     paced: FxHashSet<Id>,
-    /// Their weights, in this second and the last.
-    weights: [usize; 2],
+    paced_earlier: usize,
     /// Bytes sent to anyone.
     len: Rate,
     record_len: usize,
@@ -82,9 +79,8 @@ impl Heat {
         let strangers = if key.is_hot || read.readers.is_some() { 0 } else { readers };
         self.crowd.add(now, strangers, if key.is_hot { readers } else { 0 });
         let gets = key.gets.add(now, readers);
-        let weight = if read.is_far { FAR_WEIGHT } else { 1 };
-        if read.readers.is_some() && key.is_hot && key.paced.insert(from) {
-            key.weights[0] += weight;
+        if read.readers.is_some() && key.is_hot {
+            key.paced.insert(from);
         }
         let debt = (key.paid_at - now).div_duration_f32(DEBT_STEP);
         // What it would take to answer everyone, most of them with the record.
@@ -118,7 +114,7 @@ impl Heat {
         };
         let for_router =
             if ring_size < tuning.crowded_ring_min { 1.0 } else { self.crowd.direct(tuning, ring_size) };
-        (treatment, Some(key.grant(share, weight, for_router.min(share / 2.0 / direct_len))))
+        (treatment, Some(key.grant(share, for_router.min(share / 2.0 / direct_len))))
     }
 
     /// Bytes a second: what other hot keys leave, and at least an equal part.
@@ -154,9 +150,7 @@ impl Heat {
         if now >= self.tidy_at {
             self.tidy_at = now + MEMORY / 3;
             self.keys.retain(|_, key| now - key.gets.at < MEMORY);
-            for key in self.keys.values_mut() {
-                (key.paced, key.weights) = (FxHashSet::default(), [0, key.weights[0]]);
-            }
+            self.keys.values_mut().for_each(|key| key.paced_earlier = std::mem::take(&mut key.paced).len());
             self.hot_keys = self.keys.values().filter(|key| key.is_hot).count();
         }
     }
@@ -165,10 +159,10 @@ impl Heat {
 impl Key {
     /// Direct readers may have half of the share, and those that keep to grants split the rest. Neither figure
     /// follows from how well the last grant was used, so they can't swing.
-    fn grant(&self, share: f32, weight: usize, direct: f32) -> Grant {
+    fn grant(&self, share: f32, direct: f32) -> Grant {
         let for_paced = (share - (self.len.per_second - self.paced_len.per_second)).max(share / 2.0);
         let reply_len = self.paced_len.per_second / self.paced_reads.per_second.max(f32::MIN_POSITIVE);
-        let readers = self.weights[0].max(self.weights[1]) as f32 / weight as f32;
+        let readers = self.paced.len().max(self.paced_earlier) as f32;
         Grant {
             gap_ms: GAP_MAX_MS.min((1000.0 * readers * reply_len / for_paced) as u16),
             direct: (f32::from(u8::MAX) * direct) as u8,
