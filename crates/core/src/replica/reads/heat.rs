@@ -261,9 +261,9 @@ mod tests {
     #[test]
     fn a_full_line_does_not_make_its_lesser_keys_hot() {
         let mut member = Member::of_ring(1_000);
-        member.run(400, |member, nth| {
+        member.run(2_000, |member, nth| {
             (0..16).for_each(|heavy| _ = member.read(heavy, None));
-            assert!(nth % 8 > 0 || member.read(99, None).1.is_none());
+            assert!(nth % 40 > 0 || member.read(99, None).1.is_none());
         });
         assert!(member.read(0, None).1.is_some());
     }
