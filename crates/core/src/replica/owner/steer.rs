@@ -158,6 +158,10 @@ impl Claim {
         let differs_with = |all: Vec<Peer>| situation.goals(self.span.first, &all, is_available).best != best;
         let awaits_reboot =
             best != due && self.with_rebooting_candidates(env, around).is_some_and(differs_with);
+        if awaits_reboot {
+            // The table may show the node back a moment before the successors do.
+            self.bearings.best.0 = 0;
+        }
         let is_steady = !awaits_reboot && self.bearings.is_steady(&best, &around.successors, env.cx.now);
         let turn = self.turn_to_move(env, &members).filter(|_| !situation.is_seated_as(&best));
         if turn.is_some_and(|at| !env.cx.is_due(at)) {
