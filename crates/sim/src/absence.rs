@@ -86,7 +86,9 @@ impl Ring {
         let is_calm = !world.has_had_wrong_clocks();
         match (&away[..], absences.only) {
             (&[m], Some((dead, since))) if m == dead && !world.machines[m].is_running() => {
-                if is_calm && (since + LONG_DEAD..since + LONG_DEAD + elapsed).contains(&world.now) {
+                // A copy that gave way has left its node running.
+                let is_dead = is_calm && world.machines[m].fate != Fate::Duplicate;
+                if is_dead && (since + LONG_DEAD..since + LONG_DEAD + elapsed).contains(&world.now) {
                     let serves = |roster: &&Roster| {
                         let fresh = roster.seats.iter().filter(|seat| world.is_fresh(seat)).count();
                         roster.serving && fresh >= majority(roster.seats.len())
