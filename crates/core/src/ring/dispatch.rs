@@ -25,7 +25,7 @@ pub(super) struct Parts {
     pub lookups: Lookups,
     pub broadcast: Broadcast,
     pub merge: Merge,
-    sync: Sync,
+    pub sync: Sync,
     identity: Identity,
     locator: Locator,
     next_tick: Time,

@@ -96,6 +96,11 @@ impl Overlay {
         self.view.chord.flush(cx, &mut self.view.signals, None);
     }
 
+    /// Whether the table shows signs of having missed news of a node.
+    pub fn is_in_dispute(&self, id: Id) -> bool {
+        self.parts.sync.doubts(id)
+    }
+
     pub fn add_seed(&mut self, cx: &mut Context, seed: Contact) {
         self.step(cx, |parts, env| parts.merge.greet(env, seed));
     }

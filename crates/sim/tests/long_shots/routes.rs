@@ -125,3 +125,17 @@ fn a_node_with_no_table_is_told_a_keys_neighbourhood_only_once() -> Checked {
     ring.version(0, &key)?;
     ring.finish()
 }
+
+#[test]
+fn a_write_does_not_go_on_the_word_of_a_table_that_another_has_contradicted() -> Checked {
+    use ringkeep_core::wire::ring::OverlayMessage::{Pulled, Spread, Tell};
+    let settings = Settings { latency: Latency::Flat(80 * MS), table_capacity: 100, ..Settings::default() };
+    let mut ring = Ring::formed(1, settings, 0..30)?;
+    let key = ring.keys_of(LEAVER + 6).next().unwrap();
+    ring.run_for(20 * SECOND)?;
+    ring.world.screen([SLEEPER], is!(Overlay(Spread(..) | Tell(_) | Pulled(_))));
+    ring.world.destroy(LEAVER + 6);
+    ring.run_for(40 * SECOND)?;
+    assert!(ring.put(SLEEPER, &key)?.is_ok());
+    ring.finish()
+}

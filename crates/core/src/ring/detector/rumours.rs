@@ -12,6 +12,8 @@ use crate::wire::ring::{News, OverlayMessage, Role};
 
 /// No true verdict is reached this soon after the node last answered.
 const FRESH_ANSWER: Duration = ms(900);
+/// A node that has departed goes on sending for about so long.
+const LAST_WORDS: Duration = ms(4500);
 
 impl Detector {
     pub fn hear_news(&mut self, cx: &mut Context, view: &mut View, news: &News) {
@@ -54,7 +56,8 @@ impl Detector {
         let death = view.members.deaths.get(&from.id()).filter(|death| match death.evidence {
             Evidence::Witnessed => !view.weather.is_cut_off,
             Evidence::Unwitnessed => false,
-            Evidence::Departed => !is_same_run,
+            // The word may have been an earlier run's, which had reached the same incarnation.
+            Evidence::Departed => !is_same_run || cx.now - death.since > LAST_WORDS,
         });
         let held_dead = death.map(|death| death.incarnation);
         let death =

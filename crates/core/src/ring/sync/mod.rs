@@ -89,6 +89,11 @@ impl Sync {
         self.hasty_rounds = HASTY_ROUNDS;
     }
 
+    /// Whether the latest partner's table may differ on a node.
+    pub fn doubts(&self, id: Id) -> bool {
+        self.differing.contains(&shard_of(id)) || self.disputes.contains_key(&id)
+    }
+
     fn is_hasty(&self, env: &Env) -> bool {
         self.hasty_rounds > 0 && !env.view.weather.is_storming()
     }

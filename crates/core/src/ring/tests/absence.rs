@@ -1,7 +1,8 @@
 //! Stories of large rings from which many nodes go at once, most of them to come back.
 
 use super::net::{Net, flat};
-use crate::types::{Features, Id, Peer, PeerInfo, codec, ms, secs};
+use crate::types::{Boot, Features, Id, Peer, PeerInfo, Sender, codec, ms, secs};
+use crate::wire::ring::{News, OverlayMessage};
 
 const UNCAPPED: usize = 100_000;
 const NODES: usize = 2000;
@@ -168,4 +169,31 @@ fn a_node_that_all_miss_at_once_sends_little_and_is_not_taken_for_dead() {
         assert!((rate as u64) < net.nodes[0].cx.budget.rate() / 3);
         assert_eq!((net.losses(), net.peer(0)), (0, busy));
     }
+}
+
+#[test]
+fn a_gateway_that_alone_remembers_an_earlier_run_elsewhere_learns_the_present_one() {
+    let mut net = Net::settled(1, UNCAPPED, 100);
+    let gateway = net.join(Some(0), |config| config.gateway = true);
+    net.run(secs(10));
+    let mut earlier = (*net.peer(50)).clone();
+    (earlier.boot.0, earlier.incarnation) = (earlier.boot.0 + 1, earlier.incarnation + 3);
+    earlier.contact.addr.set_port(9);
+    net.with(gateway, |ring, cx| ring.learn(cx, &Peer::new(earlier)));
+    net.run(secs(15));
+    let present = net.peer(50);
+    net.with(gateway, |ring, _| assert_eq!(ring.peer(present.id()), Some(&present)));
+}
+
+#[test]
+fn a_run_is_not_held_to_the_farewell_of_an_earlier_one_with_its_incarnation() {
+    let mut net = Net::settled(1, 0, 20);
+    let peer = net.peer(0);
+    let farewell = News::Dead { id: peer.id(), incarnation: peer.incarnation, departed: true };
+    let earlier = Sender { contact: peer.contact, boot: Boot(peer.boot.0 + 1), is_read_only: false };
+    for index in 1..20 {
+        net.with(index, |ring, cx| ring.learn(cx, &peer));
+        net.with(index, |ring, cx| ring.handle_message(cx, &earlier, OverlayMessage::Tell(farewell.clone())));
+    }
+    net.run_until(secs(10), Net::is_converged);
 }

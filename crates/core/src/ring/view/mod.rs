@@ -131,10 +131,13 @@ impl View {
                 OverlayMessage::Correct { record: None, held_dead: Some(peer.incarnation) },
             );
         }
-        let is_tie = newest.incarnation == peer.incarnation && newest.boot != peer.boot;
-        if is_tie && self.members.ties_reported.is_new((id, peer.incarnation)) {
-            // Neither run's record would ever displace the other's. Whichever is still there rises above both.
-            for (to, rival) in [(newest, peer), (peer, newest)] {
+        // A run that lost its disk starts low, and hears from nobody who knows it only at an old address.
+        let is_rival = newest.boot != peer.boot
+            && (newest.incarnation == peer.incarnation || newest.contact != peer.contact);
+        if is_rival && self.members.ties_reported.is_new((id, peer.incarnation)) {
+            // Neither run's record may ever displace the other's. Whichever is still there rises above both.
+            let pairs = [(newest, peer), (peer, newest)];
+            for (to, rival) in pairs.into_iter().filter(|(to, rival)| to.incarnation <= rival.incarnation) {
                 cx.send(
                     &to.contact,
                     OverlayMessage::Correct { record: Some(rival.clone()), held_dead: None },

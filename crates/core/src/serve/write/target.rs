@@ -105,7 +105,9 @@ impl Target {
             heard_within(NEAR_TRUST) == Some(true)
         } else {
             // News of a node that this one reaches only by a relay may well have been lost.
-            let is_watched = env.ring.is_watching(id, now) && links.detour(id, now).is_none();
+            let is_watched = env.ring.is_watching(id, now)
+                && !env.ring.is_in_dispute(id)
+                && links.detour(id, now).is_none();
             heard_within(FAR_TRUST).or(listed.filter(|_| is_watched)) == Some(true)
         }
     }
