@@ -36,6 +36,7 @@ pub(super) struct Doubt {
     pub is_vacant: bool,
     /// By seat: the latest opinion, and when it came.
     opinions: Vec<Option<(Vote, bool, Time)>>,
+    vacant_since: Time,
     quorum_since: Option<Time>,
     recover_at: Option<Time>,
     may_lose_writes: bool,
@@ -61,6 +62,7 @@ impl Doubt {
             began: env.cx.now,
             probes: 0,
             probe_at: env.cx.now,
+            vacant_since: env.cx.now,
             quorum_since: None,
             recover_at: None,
             may_lose_writes: false,
@@ -94,6 +96,7 @@ impl Doubt {
 
     fn turn_vacant(&mut self, env: &Env) {
         (self.is_vacant, self.probes, self.probe_at) = (true, 0, env.cx.now);
+        self.vacant_since = env.cx.now;
     }
 
     pub fn begin_recovery(&mut self, env: &mut Env, may_lose_writes: bool) {
@@ -209,15 +212,21 @@ impl Doubt {
     }
 
     /// How many turns go to others first: the earlier seats that seem alive, and all if this node is ill suited.
-    fn rank(&self, env: &Env, present: Votes) -> u32 {
+    fn rank(&self, env: &mut Env, present: Votes) -> u32 {
         let roster = &self.route.roster;
         let owner = roster.owner(self.route.ballot).0.id();
-        let earlier = (0..).zip(&roster.seats).take_while(|(_, seat)| !env.cx.is_me(seat));
+        let earlier = (0..).zip(&roster.seats).take(roster.seat_of(env.cx.me.id()).map_or(0, usize::from));
         let is_rival = |(seat, peer): &(u8, &Peer)| {
-            env.ring.dead_since(peer.id()).is_none() && (present.has(*seat) || peer.id() != owner)
+            // One that has ignored the canvass has likely died with the owner.
+            let may_yet_answer =
+                peer.id() != owner && !env.cx.is_due(self.vacant_since + patience(env, peer));
+            let is_suited =
+                env.ring.dead_since(peer.id()).is_none() && env.latest(peer).fitness() == Fitness::Good;
+            is_suited && (present.has(*seat) || may_yet_answer)
         };
+        let rivals = earlier.filter(is_rival).count() as u32;
         let is_ill_suited =
             self.is_hollow || env.cx.me.intake.is_closed() || env.cx.me.fitness() != Fitness::Good;
-        earlier.filter(is_rival).count() as u32 + if is_ill_suited { u32::from(roster.size()) } else { 0 }
+        rivals + if is_ill_suited { u32::from(roster.size()) } else { 0 }
     }
 }

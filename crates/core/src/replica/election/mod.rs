@@ -143,6 +143,8 @@ impl Election {
                         Sign::of_beat(env.cx.now, mark, self.heard.get(&order.span.first)),
                     );
                     self.note_settled(order, settled);
+                } else {
+                    self.share_doubt(env, order.span);
                 }
                 let me = &env.cx.me;
                 let peer = (knows != (me.boot, me.incarnation)).then(|| me.clone());
