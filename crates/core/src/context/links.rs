@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use super::policy::Policy;
 use crate::types::{Boot, Contact, Id, PeerInfo, Position, Recent, Sender, Time, Tuning, ms, secs};
 
 const DETOUR_LIFE: Duration = secs(20);
@@ -265,7 +266,11 @@ impl Links {
         }
     }
 
-    pub fn is_on_one_network(&self) -> bool {
+    pub fn policy(&self) -> Policy {
+        if self.is_on_one_network() { Policy::ONE_NETWORK } else { Policy::INTERNET }
+    }
+
+    fn is_on_one_network(&self) -> bool {
         self.unloaded.is_some_and(|all| Duration::from_micros(all.mean.into()) < self.tuning.near)
     }
 

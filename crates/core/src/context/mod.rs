@@ -7,6 +7,7 @@ pub(crate) mod config;
 pub(crate) mod links;
 pub(crate) mod pace;
 pub(crate) mod parcels;
+mod policy;
 pub(crate) mod routes;
 pub(crate) mod uplink;
 

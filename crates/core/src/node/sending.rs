@@ -39,7 +39,7 @@ impl Node {
 
     pub fn poll_transmits(&mut self) -> Vec<Transmit> {
         self.trace.note_outbox(&self.cx);
-        let crosses_uplink = !self.cx.links.is_on_one_network();
+        let crosses_uplink = self.cx.links.policy().meters_uplink;
         self.cx.budget.spend(&mut self.cx.outbox, crosses_uplink);
         let ping = if crosses_uplink && self.cx.budget.wants_ping() { self.ping() } else { None };
         if let Some(Departure::Lingering { stop: Stop::Left, .. }) = self.replica.departure() {

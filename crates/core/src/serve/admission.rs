@@ -208,7 +208,7 @@ impl Admission {
         let earned =
             finished * self.period.saturating_sub(PERIOD_SLACK).as_micros() / self.period.as_micros().max(1);
         // By the time that slow answers had halved it, a first flood would be seconds deep.
-        let is_swamped = env.cx.links.is_heavily_strained() && !env.cx.links.is_on_one_network();
+        let is_swamped = env.cx.links.is_heavily_strained() && env.cx.links.policy().meters_uplink;
         let halvings = if is_swamped { HALVINGS_MAX } else { self.halvings };
         env.cx.config.tuning.admission_window.div_ceil(1 << halvings) + earned as usize
     }
@@ -230,7 +230,7 @@ impl Admission {
         {
             env.cx.wake_after(uplink_wait - UPLINK_WAIT_MAX);
         } else if in_flight < self.window(env) {
-            if !env.cx.links.is_on_one_network() {
+            if env.cx.links.policy().meters_uplink {
                 env.cx.budget.expect(REQUEST_LEN + len.min(UNPACED_LEN_MAX));
                 if let Request::Write(Write { key, .. }) = &self.queue[0].request
                     && self.written_keys.insert(key.clone())

@@ -143,7 +143,7 @@ impl Entry {
     }
 
     fn start(&mut self, env: &mut Env, Queued { ticket, request, deadline, .. }: Queued, is_counted: bool) {
-        let may_batch = is_counted && env.cx.links.is_on_one_network();
+        let may_batch = is_counted && env.cx.links.policy().batches_gets;
         let mut forward = |command| self.forwards.begin(env, Forwarder::Client(ticket), command, deadline);
         let inquiry = match request {
             Request::Get { key } if may_batch => {

@@ -53,7 +53,7 @@ impl Round {
 
     /// On one network a round is over before another could share it, unless a line is slower than it seemed.
     fn is_worth_sharing(&self, env: &Env) -> bool {
-        !env.cx.links.is_on_one_network() || env.cx.now - self.begin_at > env.cx.config.tuning.near
+        env.cx.links.policy().shares_gets || env.cx.now - self.begin_at > env.cx.config.tuning.near
     }
 
     pub fn last_deadline(&self) -> RealTime {
@@ -92,7 +92,7 @@ impl Rounds {
     /// On one network a round may be late for want of a processor, and then batches are cheaper. A key that has
     /// filled a line is told apart by its share of the node's `open` requests.
     pub fn is_pacing(&self, env: &Env, key: &[u8], open: usize) -> bool {
-        let least = if env.cx.links.is_on_one_network() { open / SWAMPING_PARTS } else { 0 };
+        let least = if env.cx.links.policy().shares_gets { 0 } else { open / SWAMPING_PARTS };
         // The first test spares a healthy network the key's hash.
         if !self.rounds.iter().next().is_some_and(|(_, it)| it.is_worth_sharing(env)) {
             return false;
@@ -164,7 +164,7 @@ impl Rounds {
         let (budget, now) = (env.cx.config.tuning.entry_cache_budget, env.cx.now);
         let is_hub = finished.iter().any(|(_, round)| round.peers() > 0);
         if let Some(record) = record.filter(|record| is_hub || record.len() < budget / 8)
-            && !env.cx.links.is_on_one_network()
+            && env.cx.links.policy().shares_gets
         {
             let new = || Cached { record: record.clone(), since: now };
             let cached = self.cache.touch(id, budget, new, |it| it.record.len() + CACHE_ENTRY_COST);

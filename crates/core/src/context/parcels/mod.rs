@@ -65,10 +65,9 @@ fn indices(pieces: u64) -> impl DoubleEndedIterator<Item = u32> {
 }
 
 impl Parcel {
-    /// On one network a message is best sent whole.
     pub fn new(cx: &Context, key: Id, value: &Bytes) -> Option<Parcel> {
         let (len, piece_len) = (value.len() as u32, cx.config.tuning.piece_len);
-        (len > piece_len && !cx.links.is_on_one_network()).then(|| {
+        (len > piece_len && cx.links.policy().sends_parcels).then(|| {
             let piece_len = match Parcel::is_light(cx, value.len()) {
                 true => piece_len.div_ceil(2),
                 false => piece_len.max(len.div_ceil(PIECES_MAX)),

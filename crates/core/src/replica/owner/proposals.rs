@@ -150,7 +150,7 @@ impl Proposals {
             resend_at: now,
             give_up_at: now + WRITE_TIME_MAX,
         };
-        if !env.cx.links.is_on_one_network()
+        if env.cx.links.policy().paces_writes
             && let Some(previous) = self.latest.insert(proposal.accept.id, seq)
         {
             self.combine(env, previous, &mut proposal);
@@ -280,7 +280,7 @@ impl Proposals {
         let unchosen = || self.by_seq.values().filter(|write| !write.is_chosen() && write.is_short());
         let overdue = unchosen().filter(|write| write.tries > 1 && now - write.sent_at > time_max).count();
         self.is_stalled = overdue >= STALLED_WRITES_MIN
-            && !env.cx.links.is_on_one_network()
+            && env.cx.links.policy().paces_writes
             && 4 * overdue >= unchosen().count();
         troubles
     }

@@ -44,7 +44,7 @@ impl Reads {
     }
 
     fn answer(&mut self, env: &mut Env, from: &Contact, read: Read, is_repeat: bool) {
-        let is_metered = !env.cx.links.is_on_one_network();
+        let is_metered = env.cx.links.policy().meters_uplink;
         let (treatment, grant) = match is_metered {
             true => self.heat.admit(env.cx, from.id(), &read, env.ring.listed_peer_count(), is_repeat),
             false => (Treatment::Answer, None),

@@ -34,7 +34,7 @@ fn hash(id: Id, seed: u64) -> u128 {
 }
 
 pub(super) fn has_hubs(env: &Env, key: Id) -> bool {
-    !env.cx.links.is_on_one_network()
+    env.cx.links.policy().shares_gets
         && env.ring.clockwise(key).next().is_some()
         && env.ring.listed_peer_count() >= env.cx.config.tuning.hub_ring_min
 }

@@ -251,7 +251,7 @@ impl Get {
         self.search.add_route(env, route);
         match self.state {
             // After an outage nearly every guess is a little off, so only the nearest of the true members are added.
-            State::Asking(fanout) if !env.cx.links.is_on_one_network() => {
+            State::Asking(fanout) if env.cx.links.policy().asks_sparingly => {
                 let is_seated = |id| route.roster.seat_of(id).is_some();
                 self.search
                     .nodes
@@ -268,7 +268,7 @@ impl Get {
 
     /// Acts at once on what reports have shown, where waiting for the timeout would only waste it.
     fn seek_proof(&mut self, env: &mut Env) -> Step {
-        if !env.cx.links.is_on_one_network() {
+        if env.cx.links.policy().asks_sparingly {
             let laggards: Vec<Contact> = self.evidence.laggards().collect();
             for laggard in laggards {
                 if !self.prompted.contains(&laggard.id())
@@ -366,7 +366,7 @@ impl Get {
         }
         let is_afforded = self.retries == 0 || digs.take(env.cx.now);
         let step = self.retry(env, is_afforded);
-        if !is_afforded && !env.cx.links.is_on_one_network() {
+        if !is_afforded && env.cx.links.policy().asks_sparingly {
             self.timeout_at = env.cx.now + 2 * RETRY_MAX;
         }
         step

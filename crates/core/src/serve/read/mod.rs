@@ -45,7 +45,7 @@ impl Reads {
         let latest =
             self.earlier(read.id, read.tag).next_back().and_then(|tag| self.gets.get(tag)?.last_record());
         let cached = latest.cloned().or(cached);
-        if !env.cx.links.is_on_one_network() {
+        if env.cx.links.policy().shares_gets {
             self.by_key.insert((read.id, read.tag));
         }
         self.gets.insert(read.tag, Get::begin(env, read, cached, self.room.lend_on_a_guess(env.cx)));
