@@ -31,7 +31,7 @@ const CHOKED_RATE: u64 = 250_000;
 const SWIFT_WAIT_MAX: Duration = ms(4 * 3300 * 1000 / CHOKED_RATE);
 /// Between the trials of a streak, and between questions.
 const GAP: Duration = ms(250);
-/// After a pass or two, which a lossy line has by luck.
+/// After a pass or two, which a lossy line has by luck, and after a choke, which tries nothing.
 const SHORT_REST: Duration = secs(1);
 /// After a failure that led nowhere. Also how long a trial speaks for a line, and fellows have to answer.
 const REST: Duration = secs(5);
@@ -62,6 +62,8 @@ pub(crate) struct LineJudge {
     score: Score,
     /// When the last trial ended, and how long it took.
     last: (Time, Duration),
+    /// Whether it ran out of time. A line that is only choked delivers all that it is given.
+    pub was_late: bool,
     /// Whether its ballast hardly queued.
     is_swift: bool,
     /// No sign of trouble starts a trial before this.
@@ -188,7 +190,7 @@ impl LineJudge {
                 if is_choked || is_late || waits.len() >= awaited.len() + margin {
                     self.is_swift = waits.iter().sum::<Duration>() < SWIFT_WAIT_MAX * waits.len() as u32
                         && cx.budget.rate() >= CHOKED_RATE;
-                    self.last = (cx.now, cx.now - *began);
+                    (self.last, self.was_late) = ((cx.now, cx.now - *began), is_late);
                     // The fewer echoes, the less likely it is bad luck.
                     let needed = (waits.len() + awaited.len()).div_ceil(2);
                     let missed = (STREAK as usize * needed.saturating_sub(waits.len())).div_ceil(needed);
@@ -248,6 +250,7 @@ impl LineJudge {
                 well: FxHashMap::default(),
             },
             (Fitness::Good, _) => Stage::Due(cx.wake_after(GAP.saturating_sub(self.last.1))),
+            _ if self.was_choked_within(now, GAP) => Stage::Due(cx.wake_after(SHORT_REST)),
             _ => Stage::Due(cx.wake_after(if self.score.is_mending() { GAP } else { REST })),
         };
         if verdict != before {

@@ -25,7 +25,7 @@ use crate::wire::ToElection;
 
 /// For the writes that are in flight when a handover begins.
 const DRAIN_TIME_MAX: Duration = secs(3);
-/// On a slow line some may never end, and all later writes wait for them.
+/// On a line that fails its trials some may never end, and all later writes wait for them.
 const SLOW_DRAIN_TIME_MAX: Duration = secs(1);
 const ASK_GAP_MAX: Duration = ms(250);
 /// Before a member that has not taken over is asked again.
@@ -171,7 +171,8 @@ impl Claim {
         if env.cx.is_due(*give_up_at) {
             let heir = heir.id();
             self.call_off_handover(env, heir);
-        } else if (!requests.has_writes_in_flight(self.span) || env.cx.is_due(*drain_until))
+        } else if (!requests.has_writes_in_flight(self.span)
+            || env.cx.is_due(*drain_until) && env.line.was_late)
             && resend_at.is_none_or(|at| env.cx.is_due(at))
         {
             if resend_at

@@ -17,7 +17,7 @@ pub enum Phase {
 #[derive(Clone, Debug)]
 pub struct Handover {
     pub heir: Contact,
-    /// When the heir is asked, even if writes are still in flight.
+    /// When the heir is asked, even with writes in flight, if the line is failing.
     pub drain_until: Time,
     /// `None` until the heir has been asked.
     pub resend_at: Option<Time>,
