@@ -22,3 +22,5 @@ Keeping the seat was not enough. Two other things caused copies:
 
 - An idle node had not saved its position, and came back as another candidate.
 - Ranges in which it had no seat found a better place without it, and moved back afterwards.
+
+A range that waits for a rebooting candidate must also forget how long its other place has stood. The table can show the node back a moment before the successor list does, and one range then moved at once.

@@ -99,6 +99,7 @@ saturates them, and they stay so for half a minute after it. Half of the packets
 | Also polls in real time, so that the region would come back in one batch (`5b29f36`; taken out again) | 15.6% |
 
 The aim was 1%. It is missed, and by more at 8,000 nodes on 40 hosts of 8 cores: 45%, and 29% in the 10 s after that (at `d169c40`).
+[It has since been met](a-region-on-busy-hosts.md).
 
 ## Positions with no table
 
@@ -113,3 +114,5 @@ with landmarks in one direction it swung for ever, and ended on its starting gue
 
 Names in `--join` were already looked up afresh. But calls were bound to the announced address, which the machine no longer had, so none left it.
 A call now falls back to the address that the system chooses, and the seed says which that is.
+
+Members looked the name up every 20 to 30 s. In one run eight of ten were a whole ring again while two were still alone, and failed their clients. A node that is alone now tries about every 10 s, and four runs of four passed.

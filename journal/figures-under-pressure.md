@@ -16,7 +16,7 @@ The simulator now agrees with real processes when calm: 145 / 295 ms against 152
 and 45 s after the healing it served as before, but for one generator. 0.2.0 did not, though at 20,000 nodes.
 
 The return is still slow, and the simulator says so only when hosts share processors. `vmstat` has the eight cut-off machines at 2 to 10% idle for the whole cut, against about 50% before it.
-So they start their return with full processors. We have not profiled what they do while cut off; that is the next thing to count.
+So they start their return with full processors. [That has since been counted and mended](a-region-on-busy-hosts.md).
 
 The second run's calm p99 of 2.4 s looked like a regression. Split by machine, it was one generator, on a machine that was 5 to 9% idle before any fault, where the others were 30 to 75%.
 Its waits were seconds for every kind of request, and the other 29 had the first run's figures. The docs give both.
