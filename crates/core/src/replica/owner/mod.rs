@@ -145,6 +145,11 @@ impl Owner {
             }
             ToOwner::Withdraw(submit) => self.requests.withdraw(env, from, submit),
             ToOwner::Accepted { seq, vote } => {
+                // A copy of the member may have answered for it, and the run that stays may lack the write.
+                if !vote.fresh {
+                    let seated = self.claims.values_mut().filter(|it| it.roster.seat_of(from.id()).is_some());
+                    seated.for_each(|claim| claim.owe_pass(env.cx.now));
+                }
                 let Some(id) = self.requests.handle_accepted(env, from, seq, vote) else { return };
                 self.checks.stir();
                 if self.requests.has_snapshots()

@@ -213,6 +213,21 @@ fn a_write_from_a_read_only_node_is_refused_and_never_proposed() {
 }
 
 #[test]
+fn a_write_that_another_run_of_a_member_acknowledged_is_followed_by_a_pass() {
+    for fresh in [true, false] {
+        let mut case = Case::leading();
+        case.hear(ToOwner::Accepted { seq: 1, vote: Vote { fresh, ..Vote::fresh(1) } });
+        let mut is_swept = false;
+        for _ in 0..60 {
+            case.wait(ms(100));
+            is_swept |= case.sent.iter().any(|sent| matches!(sent, Message::Member(ToMember::Sweep(_))));
+            case.answer(None);
+        }
+        assert_eq!(is_swept, !fresh);
+    }
+}
+
+#[test]
 fn a_page_that_a_new_roster_overtakes_is_refused_at_once_with_that_roster() {
     use crate::wire::{Command, Outcome, Submit, ToEntry};
 
