@@ -62,7 +62,7 @@ Three seeds of 30 s at `59a5455` or just after (`--warm-up 12`) gave 136 / 291 t
 ## How many go direct
 
 The detour costs one more pair of home lines, about 40 ms. A tenth of `wan.json` is 240 ms from most quorums, so through a hub it waits about 290, and a p99 of 265 needs it all to go direct, with Oceania.
-That is about 3,000 addresses for a member of a top key, before its own 900. So **the targets of 265 ms and 3,000 addresses can't both be met this way**, and we kept the routers' limit.
+That is about 3,000 addresses for a member of a top key, before its own 900. So **the targets of 265 ms and 3,000 addresses can't both be met this way**, and we kept the routers' limit at first. [The next section](#the-tail-traced) goes the other way.
 
 | who may go direct | `wan.json` | cities | the most addresses in 30 s (`--warm-up 12 --seconds 30 --seed 1`) |
 | --- | --- | --- | --- |
@@ -75,6 +75,68 @@ The worst node is a member of the third hottest key; we did not find why it meet
 
 A reader first ranked itself among its key's 32 hubs. That sample is too small: twice as many went direct as had been granted. It now takes 255 nodes.
 
+## The tail, traced
+
+The design above had a p99 of 289 to 294 ms, where a model of it reaches the cold keys' 245. So each get was made to log its way: whom it asked, which hub, and every report, the hub's too.
+On `wan.json` waits come in steps, and nothing lies between 250 and 285 but detours, so we counted the gets over 265 ms. The p99 meets that when they are under 1%.
+
+| the gets over 265 ms, as a part of all | before (seed 0) | after (seed 101) |
+| --- | --- | --- |
+| Plain gets, nearly all from Oceania | 0.60% | 0.50% |
+| Direct readers of hot keys | 0.32% | 0.12% |
+| Through one hub | 1.27% | 0.30% |
+| Through a second hub | 0.14% | 0.05% |
+
+Seed 0's second key has an unlucky roster, which is 0.5% by itself. The model has no loss, no writes and no cold keys in a router's table, and its rosters are the best there are. Here a seventh of them have three seats in
+Europe and one in South America, and Oceania then waits 290 ms for any key. So **cold keys use up half of the 1%**, and hot ones can't have much of a tail at all.
+
+A quicker ring has the same hot keys: 4,000 nodes at the full rate, with four of five requests for keys past the 200th left out and the rest weighted, and members told that the ring is five times as large. That took a
+throwaway patch, and a third of the work. `--nodes 5000` alone does not do: its hot keys are a quarter as hot, and its members hear as many cold reads as ever.
+
+| what the logs showed | change | what it gained |
+| --- | --- | --- |
+| Direct readers got what cold keys left of a router's room. That was 5% for nearly every key, and differed between members and from second to second. | A fixed 1,400 addresses: 7% for the top key, and up to 30% for lesser ones | With the next two: cities 382 to 327 ms, and `wan.json` to 280 |
+| On the cities, the nearest hub often lay away from the members. | Readers take the hub with the shortest whole way. | Not measured alone. For all readers it had one central hub meet 2,400 nodes in 4 s, so only remote ones do. |
+| All hubs read every 20 ms, though most of their readers had 100 ms to spare. | Central hubs read every 50 ms. | The busiest node, 417 to 326 KB/s in one seed, before the next change. Every 75 ms saved 44 KB/s more, and cost `contended` 13 ms. |
+| Three members had the old version and one the new, so the reader waited for all seven. | A member that a write overtakes reports again to far readers. | 1.23 to 1.11% on the quick ring, for 30 KB/s. Under `contended` it cost 31 ms, so a key that is written three times in 300 ms gets records unasked instead. |
+| An answer with a record was sent once, and its loss cost a timeout and a whole read. | Its version follows, and the reader asks for the bytes. | With the next: second hubs 0.16 to 0.06% |
+| A direct read was dropped for a hub after a stranger's timeout, just before its far members answered. | It has its own timeout. | |
+
+| `--nodes 20000`, p99 of gets | before | after (`a0d1d0b`) |
+| --- | --- | --- |
+| `wan.json` | 289 | 260, 267, 268 |
+| Measured cities, where cold keys have 313 | 382 | 325 |
+| `homes.json` | 297 | 286 |
+| `flash`; `contended` | 301; 323 | 300; 299 |
+| A map and a skew that nothing was tuned to, where cold keys have 290 | 335 | 300 |
+| The most addresses in 30 s, on `wan.json` | 3,253 | 3,786 to 4,184 |
+
+That last map has six regions with shares of 3 to 34%, 1% loss and 8 Mbit/s. It ran with `--nodes 5000 --keys 50000 --rate 30000`. All but the first and last figures before are of 4 s.
+
+**The addresses are the price.** The worst nodes have wide ranges, so we reckon that cold keys alone bring them over 2,000, and direct readers come on top. With 1,850 addresses for those, seed 101 had a p99 of 257 and a worst node of 4,204, against 267 and 3,614.
+No setting that we tried meets both targets, and we chose the wait. Two ways might, and were not built: rosters chosen with the remotest readers in mind, and readers that ask only their quorum's last member directly, and hear the others through a hub.
+
+What failed:
+
+- **Granting far hubs three times the rate of central ones** (`03882e4`). The central hubs' readers became the tail: `contended` went from 305 and 314 ms to 369 and 330.
+- **Shrinking the grant while replies queue.** No gain in six seeds of the crowd below.
+- **Not asking again the members that have answered.** Five seeds of 2,000 then failed a request. We did not trace them, and take it that a changed roster goes unnoticed.
+
+A wrong guess: the p99 of 600 ms under `rough` churn looked like a timeout. It is the 1% of entry nodes whose own lines are slow by 500 ms. Gets through the others have a p99 of 292.
+
+### A full line made every key hot
+
+`--nodes 300 --uplink 2 --workload flash --rate 8000 --keys 5000000 --records 2000 --churn none --warm-up 1 --seconds 12 --hottest die --hottest-members 3` is a test, and passed only by its seed.
+In seeds 2 and 5 the top key stayed down. A survivor's line was full, so each of its keys had a tiny share, overran it and turned hot. Hubs combine nothing of a key with 20 gets a second, and each reader tried six, of which each
+retried for 10 s: 2,200 reads a second came from the hubs of lesser keys.
+
+| failed gets, of 85,000 | seed 2 | seed 5 |
+| --- | --- | --- |
+| Retries ask one member for the record, and a hub that has acknowledged gets longer | 11,672 | 7,677 |
+| And a key turns hot by its bytes only if it would take a quarter of the whole line | 385 | 0 |
+
+It now recovers, but slowly. In five seeds of six, 7 to 18% of gets still take over a second from 10 s on, where the test allows 1%.
+
 ## Spreading the word
 
 We weighed three ways, and built the last.
@@ -83,6 +145,8 @@ We weighed three ways, and built the last.
 - **Gossip on reads and reports.** It costs no datagrams, but can't tell when to stop: a key that has cooled keeps being called hot by those who heard late.
 - **A tree, started by one in 256 of the readers that had to learn it from a member.** It keeps no state and needs no acknowledgement, since whoever it misses starts the next.
   When 20,000 nodes start cold, each hears up to 20 words a second for ten seconds, and about one a second after half a minute.
+
+A fall in the part that may go direct starts another word. On busy hosts that part swung, and words came to 5 to 11 packets a second for each node. Now only a fall below the last word counts.
 
 Its price is that a node which joins later reads each hot key from its members once. In 0.2.0 its hub told it.
 
@@ -132,7 +196,7 @@ a hot key's writers should be told its owner as its readers are told its heat, o
 The old design had three ways to read, by how often a key changed. Now there is one. A log of each slow get showed nearly always the same story: the proven version was that of the member which completed the quorum,
 and the bytes had come from the nearest, read 100 ms earlier. By the second trip the holder had moved on. So members keep their last versions for readers that name one, and send a record that has just changed without being asked.
 
-`contended` still misses 300 ms. When members differ, a proof needs the median of all seven, and the farthest is 290 to 320 ms from a twentieth of the readers.
+`contended` then still missed 300 ms. When members differ, a proof needs the median of all seven, and the farthest is 290 to 320 ms from a twentieth of the readers.
 
 ## With 0.2.0
 

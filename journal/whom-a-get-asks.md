@@ -62,6 +62,9 @@ stamps passed for agreement, though they prove nothing together.
 The target of 400 ms is missed. What remains is a dead member and a loss together, and gets that meet the seal, which takes a
 second round trip. Asking all seven would cure only the first.
 
+Later logs showed a third cause, which gave the longest gets, of 700 ms and more. A new owner's repairs leave each member with another floor for a second, and an absent key's stamps each stand alone.
+Six different ones prove nothing, so its gets wait for the next pass or for the owner. That is not mended.
+
 ## Newcomers without their copies
 
 A newcomer reports the epoch's first stamp, and the members that have been swept a later one, so its report can't show that anything was chosen. With three newcomers a get
@@ -80,6 +83,8 @@ Simulated p99 of gets on `wan.json`, over the six seeds of `gets_stay_quick_whil
 | 2 | 311 to 430 ms | 297 to 431 |
 | 3 | 491 to 651 | 298 to 411 |
 | 4 | 575 to 808 | 270 to 383 |
+
+On real processes with that network emulated, ten runs had a p99 of 224 to 611 ms with three stopped, and 252 to 462 with four.
 
 ## Why not leases
 
