@@ -59,7 +59,7 @@ The first full run on 100 hosts had lost 3.4% after 23 of the 45 s, and was stop
 | News of returns, with acknowledgements | 15 to 19 | 8 to 14 | 200 returns a second, and no acknowledgement that nobody awaits |
 
 Together they gave 0.28%. They were not run apart. [The ring](../docs/ring.md#a-regions-return) has the final figures. That row is of `3b4f4b3`, and the others of `ff18f6f` with `8112b28`.
-A second run of it, at those commits and with seed 1, had lost 0.34% when it was stopped after 30 of the 45 s, with its last second clean.
+A second run of it, at those commits and with seed 1, had lost 0.34% after 30 of the 45 s, with that last second clean. Its end was not read.
 
 ## What failed on the way
 
