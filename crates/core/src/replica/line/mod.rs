@@ -26,9 +26,11 @@ pub(crate) const QUORUM_TIME_MAX: Duration = ms(400);
 /// A spared line has longer, or one that is only narrow and far away would end up unfit.
 const SPARED_TIME_MAX: Duration = ms(500);
 /// Bytes a second. An uplink that is full at a higher rate has too much work, and is not slow.
-const CHOKED_RATE: u64 = 250_000;
+const CHOKED_RATE: u64 = 480_000;
+/// A line that may stand in for a choked one is faster than this.
+const SWIFT_RATE: u64 = 250_000;
 /// What half of a trial's ballast and one echo take at that rate.
-const SWIFT_WAIT_MAX: Duration = ms(4 * 3300 * 1000 / CHOKED_RATE);
+const SWIFT_WAIT_MAX: Duration = ms(4 * 3300 * 1000 / SWIFT_RATE);
 /// Between the trials of a streak, and between questions.
 const GAP: Duration = ms(250);
 /// After a pass or two, which a lossy line has by luck, and after a choke, which tries nothing.
@@ -189,7 +191,7 @@ impl LineJudge {
                 let is_late = cx.is_due(*began + time_max.max(self.allowance));
                 if is_choked || is_late || waits.len() >= awaited.len() + margin {
                     self.is_swift = waits.iter().sum::<Duration>() < SWIFT_WAIT_MAX * waits.len() as u32
-                        && cx.budget.rate() >= CHOKED_RATE;
+                        && cx.budget.rate() >= SWIFT_RATE;
                     (self.last, self.was_late) = ((cx.now, cx.now - *began), is_late);
                     // The fewer echoes, the less likely it is bad luck.
                     let needed = (waits.len() + awaited.len()).div_ceil(2);
