@@ -9,6 +9,7 @@ use crate::wire::Grant;
 
 const KEYS_MAX: usize = 256;
 const MEMBERS_MAX: usize = 16;
+const SPARE_WORTH: Duration = ms(40);
 
 /// Why a member is asked, and how many reads this node may then be ahead of its grant.
 #[derive(Clone, Copy)]
@@ -39,10 +40,12 @@ struct Key {
 }
 
 impl Key {
-    /// The member that sets the pace: the slowest of a quorum and a spare. Slower ones are left out of some rounds.
-    fn pacer(&self, replicas: u8) -> Option<&Member> {
+    /// The time between rounds: that of the slowest of a quorum and a spare, unless the spare is not worth the wait.
+    /// Slower members are left out of some rounds.
+    fn gap(&self, replicas: u8) -> Option<Duration> {
         let spared = usize::from(replicas) - majority(replicas.into());
-        self.members.get(spared.saturating_sub(1).max(spared.min(1)))
+        let with_spare = self.members.get(spared.saturating_sub(1).max(spared.min(1)))?.gap();
+        Some(self.members.get(spared).map_or(with_spare, |it| with_spare.min(it.gap() + SPARE_WORTH)))
     }
 }
 
@@ -92,7 +95,7 @@ impl Grants {
     }
 
     pub(super) fn next_round(&self, key: Id, replicas: u8) -> Time {
-        let turn = |key: &Key| Some(key.last_round + key.pacer(replicas)?.gap());
+        let turn = |key: &Key| Some(key.last_round + key.gap(replicas)?);
         self.0.peek(&key).and_then(turn).unwrap_or_default()
     }
 
