@@ -315,13 +315,15 @@ impl Forward {
             Outcome::Page(_) => Step::Waiting,
             Outcome::PageComing { .. } if is_write => Step::Waiting,
             Outcome::Later { wait_ms } => {
+                // A timeout that has not been measured since the owner's line mended says less than this refusal.
+                let as_seen = 2 * (env.cx.now - attempt.sent_at) + env.cx.links.stranger_timeout();
+                let timeout = env.cx.links.write_timeout(from.id()).min(as_seen);
                 (self.state, self.tries) = (State::Seeking { refuser: None, vouched: Some(*from) }, 0);
                 // Each refusal doubles the wait, so a crowd thins out to what the owner can take.
                 let wait = env.cx.jitter(backoff(ms(wait_ms.into()), self.deferrals * u32::from(is_write)));
                 let wait = wait.max(ms(wait_ms.into()));
                 (self.wake_at, self.deferrals) = (env.cx.now + wait, self.deferrals + 1);
-                let is_hopeless = env.cx.pace.real_now() + wait + 2 * env.cx.links.write_timeout(from.id())
-                    >= self.deadline;
+                let is_hopeless = env.cx.pace.real_now() + wait + 2 * timeout >= self.deadline;
                 if is_hopeless { Step::Done(Err(Failure::Overloaded)) } else { Step::Waiting }
             }
             Outcome::PageComing { len } => {
