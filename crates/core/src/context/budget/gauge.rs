@@ -116,7 +116,13 @@ impl Gauge {
     /// By time alone, as a node that has nobody to ping gets no samples.
     pub fn forget_old_limit(&mut self, now: Time) {
         let is_quiet = now - self.last_ping.0 > QUIET;
-        if self.limit.take_if(|limit| now - limit.found_at > LIMIT_LIFE || is_quiet).is_some() {
+        if self.limit.as_ref().is_some_and(|limit| now - limit.found_at > LIMIT_LIFE || is_quiet) {
+            self.forget_limit();
+        }
+    }
+
+    pub fn forget_limit(&mut self) {
+        if self.limit.take().is_some() {
             self.rate = self.rate.max(RATE_FIRST);
         }
     }

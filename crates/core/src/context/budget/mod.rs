@@ -165,6 +165,11 @@ impl Budget {
         self.gauge.forget_samples();
     }
 
+    /// The line has changed, so what was learned of it is out of date.
+    pub fn forget_limit(&mut self) {
+        self.gauge.forget_limit();
+    }
+
     /// Long messages fill the line too, as they leave.
     pub fn note_unsent(&mut self, len: u64) {
         self.gauge.total += std::mem::replace(&mut self.unsent_len, len).saturating_sub(len);

@@ -62,6 +62,7 @@ impl Score {
             _ if self.streak >= 2 * STREAK && is_on_probation => Fitness::Slow,
             _ if self.streak >= 2 * STREAK => {
                 self.returned_at = Some(now);
+                cx.budget.forget_limit();
                 Fitness::Good
             }
             Fitness::Slow if self.streak < 0 && now - self.bad_since >= cx.config.tuning.unfit_after => {
