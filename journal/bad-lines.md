@@ -15,22 +15,75 @@ On real processes, `cut-one-way` failed one run in thirteen, and now passed 40 o
 | The budget pinged neighbours that were cut off, and took the silence for a full line. | It pings those that answer. |
 | A deaf owner's beats kept its members loyal. | The beats say that it is adrift. |
 
+The story of a half-mute ring then proved marginal: 10 of 40 seeds had a wait over 2 s. Each mend is on top of the last.
+
+| cause | mend | seeds over 2 s |
+| --- | --- | --- |
+| All of a node's successors were deaf to it, and their silence halved its budget three times. | It pings only those that answer, its predecessor among them. | 3, and 5 after other changes |
+| The heir gave a turn of 0.6 s to each earlier seat beyond the cut. | A seat that has ignored the canvass gets none. | 2 |
+| Members doubted an owner that said it was adrift only once a write complained. | The beat itself raises the doubt. | 1 |
+
 ## Who judges a slow line
 
 | option | result |
 | --- | --- |
 | Owners name their laggards | A remote node sits in few ranges, and had too few judges. |
 | Lateness against the predicted distance | Wrong positions condemned healthy nodes. |
-| **Lags count against both ends, and each node compares its count with its fellows'** | Chosen. A bad line lags with everyone, and each fellow with one. No verdict came with every line at 200 or 600 ms, or at 1, 2 or 15% loss. |
+| Late or lost beats count against both ends, and each node compares its count with its fellows' (`2319bfd`) | Good for queues and loss, and blind to capacity. See below. |
+| **A trial with ballast, against the fellows' own** (`7aac296`) | Chosen. It needs no load, so it also shows when the trouble is over. |
+
+Beats are too small to see a throttle. Six real rings with one member at 128 kbit/s and puts of 20 KB found it slow after 9 to 20 s, and four of them flapped: no long value
+got through to the spared node, so it took itself for idle and well, came back, and failed 4 to 8 more puts. A 1 Mbit/s owner was never judged at all. With trials, twenty real rings of twenty failed no put
+from 30 s on, and three in all before that.
 
 The verdict goes among the record's feature bits, the one part that 0.2.0 passes on without knowing it.
 
-Three wrong guesses:
+Twelve nodes, ten seeds, and writes from 15 s on. *Three narrow* is three neighbours at 1 Mbit/s under 140 requests a second, half of them for the first one's range.
 
-- That a short probation would do. A throttled line is well because it is spared, and flapped. It now waits five minutes while writes come.
-- That any accept shows that writes come. Packets that had been held for 20 s kept idle nodes on probation, in 3 seeds of 30,000.
-- That heartbeats show all. They go ahead of writes. With 10% loss the budget fell to its floor, the beats looked well, and 441 of 12,000
-  puts failed. Refusals on such a line now count as lags.
+| line | counting beats: median time to a verdict; failed | trials |
+| --- | --- | --- |
+| A queue of 2 s | 9 s; none | 5 s; none |
+| 50% loss | 10 s; none | 4 s; none |
+| 128 kbit/s | 12 s; 0.13% | 5 s; none |
+| The same, values up to 40 KB | 16 s; 1% | 7 s; none |
+| Three narrow | Never; 15% | 3 s; none |
+| Every line with a queue of 1.5 s, or at 128 kbit/s | 12 and 29 needless changes of verdict | None |
+
+### What the trial needed
+
+| first try | what went wrong | now |
+| --- | --- | --- |
+| Ballast of two datagrams | A line with 30% loss passed too often, and took 28 s to find. The simulator also lost such a packet no more often than a short one. | Three, and loss counts for each datagram. |
+| Three failures in a row | With 5% loss everywhere, 15 changes of verdict in 16 seeds | A near miss counts less than silence, which leaves 4. |
+| Any complaint starts one | 330 trials in 20 s on 300 crowded lines | Two, a quarter of a second apart. |
+| Only complaints and late quorums start one | A jammed owner was replaced, heard no more complaints, and went unjudged for 39 s. | Being replaced, and its own resends, count too. |
+| Any fellow that passes vouches | With every line at 1 Mbit/s, the busy range went round them all: 54 changes in ten seeds. | For a choked node, only one whose ballast hardly queued: 4 to 6. |
+| Spared nodes don't vouch | After three had been spared, a fourth bad line on real processes found no majority, and failed 90 writes. | They do. |
+| With no fellows, a trial is passed | A jammed node held them all dead, and called itself well. | It proves nothing. |
+| 500 ms | A line with 400 ms more and 20% loss passed if its fellows were near. | 400, and 500 once spared. |
+
+Keeping the budget's pings away from the ballast gained nothing in five seeds.
+
+### The first seconds
+
+A verdict leaves the writes that were under way. Most failed in one way: the line overflowed, the members took the owner for dead, and what it had begun ended in doubt.
+
+| change | writes that failed in the first 15 s, by itself |
+| --- | --- |
+| No new writes while several are overdue | 24 seeds: 308 to 65 on a lossy, late line; 96 to 43 at 128 kbit/s; 305 to 202 with three narrow |
+| A weak stand-in of a choked owner is spared at once | 421 to 305 with three narrow |
+| The gauge pings sooner once one ping has queued | 16 seeds: 277 to 92 with three narrow |
+| A lost refusal is repeated on a full uplink, and resends thin out by the attempt's age | Ten seeds: 157 to 32 with three narrow |
+| A line that is only choked drains in full before it hands over | Ten seeds: 52 to 1 with three narrow on one network |
+| A queue of their own for refusals | 374 to 421, so it was dropped |
+
+"Overdue" was at first a fixed time. With every line behind 1.5 s, that refused 46% of writes, against 2%. It is now relative to the writes before.
+
+**Wrong guess:** that a resend's answer is a fair round trip. At 5% loss it drove timeouts to 2 s, and a write waited that long for a member that no quorum needed. With every line so, the p99 fell from 0.9 s to 0.6 without those two.
+
+**What is left:** a node at 128 kbit/s can jam its own line with probes and pulses, since the budget never falls below 256. Its fellows' answers are then lost, and one seed in 30 had no verdict for a minute.
+
+Not built: a replaced owner knows the version that each of its doubtful writes was to replace. If the new owner writes that very version again, the write is void. That would settle most of what is left, for keys that exist and are not busy.
 
 ## If the best-placed member always ordered writes
 

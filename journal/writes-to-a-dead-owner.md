@@ -89,3 +89,33 @@ is still unknown.
 
 **Wrong guess:** that the hard part was the past. The first sketch had no bar, and an owner that was only cut off could
 win its range back and then apply a delayed copy.
+
+## Later changes
+
+**The reach is 20 s**, and 10 only for a run of 0.2.0, whose bar is that. Beats at rest had become up to 15 s apart, so an idle owner's last mark was often too old to void anything.
+A longer bar is always safe, and the entry node takes the longer reach only from the record of the very run that it wrote to.
+
+**A write to a node that was long dead** (seed 8500612310) was no fault of the write path. The entry node had ignored the news of that death, because by its slowed clock the node had only just answered it, and
+the news comes once. It now checks such a node for itself. No proof could cover that write: a node that was never the last writer may yet be seated, and has set no bar.
+
+## Where a failover's second goes
+
+From `ringkeep-sim scale --nodes 1000 --seconds 12 --warm-up 8 --kill 20 --churn none`, for a typical range, without and with the early warning below.
+
+| until | ms after the death |
+| --- | --- |
+| A write's timeout reaches the members | about 350; 250 |
+| A quorum has found the owner silent, and the heir bids | 370 more |
+| It has its promises | 130 |
+| It has swept a quorum, and shows the proof | 120 |
+| A write has been sent again, and is saved | 170 |
+
+| tried | median of 20 kills, by seed |
+| --- | --- |
+| Neither | 1.07, 1.09, 1.12 s |
+| No turn for a seat that ignores the canvass | 1.12, 1.15, 1.15 s. Kept, as it helps in a [one-way cut](bad-lines.md#one-way-cuts). |
+| Warn the members when the owner's own receipt is late (`0876103`) | 20 to 110 ms sooner on four seeds, and still 1.03 to 1.11 s. It cost 2% more bytes, and would add reads to a busy owner that orders no receipts, so it was taken out. |
+
+Each step left is one round trip to a quorum. An entry node could send its next attempt to the heir ahead of the proof, to be applied only if that voids the first, which should save about 120 ms. That was not built.
+
+**A p99 of 150 ms after 5% die on flat round trips was no regression.** About one write in a hundred waits for a seal there, so the figure jumps. Four seeds gave 132 to 152 ms with 0.2.0, and 131 to 132 at `7f6e969`.
