@@ -81,6 +81,9 @@ A verdict leaves the writes that were under way. Most failed in one way: the lin
 
 **Wrong guess:** that a resend's answer is a fair round trip. At 5% loss it drove timeouts to 2 s, and a write waited that long for a member that no quorum needed. With every line so, the p99 fell from 0.9 s to 0.6 without those two.
 
+**The return needed care too.** One real run of two failed three writes 5 s after a long queue had ended. The node came back with its bad line's budget and refused them, and their entry nodes
+gave up at once, by timeouts that were still 2 s. It now forgets that budget, and they go by the refusal's own round trip.
+
 **What is left:** a node at 128 kbit/s can jam its own line with probes and pulses, since the budget never falls below 256. Its fellows' answers are then lost, and one seed in 30 had no verdict for a minute.
 
 Not built: a replaced owner knows the version that each of its doubtful writes was to replace. If the new owner writes that very version again, the write is void. That would settle most of what is left, for keys that exist and are not busy.
