@@ -42,6 +42,18 @@ cause was left to find: there were many, each too rare to show in a campaign of 
 | A leave cost a range a copy | Each scan starts a round of beats as soon as the last has a quorum, and answers to earlier rounds were dropped. So a far member passed for silent, and being closed too, for broken. | Any answer in time counts. That replaced the same rule for sweeps. |
 | No node became ready | Every holder's disk was lost, and only a holder started a ring. | Nodes that hold nothing start one. |
 
+Later campaigns ran on the newest code as it changed, and found these:
+
+| how it showed | cause | mend |
+| --- | --- | --- |
+| A range never reached its best place | Each step of the wait for a reboot began the range's wait for its turn anew. | It no longer does. |
+| A write ended as unknown after a crush | Members took an owner for silent while its answers stood in a queue. With the crush forced, 9 seeds in 16,000 did so. | An owner that has just been heard gets 800 ms. None in 20,000. |
+| A gateway never learned a node's address | It alone remembered an earlier run's record, which outranked the present one's. | The present run is told, and rises above it. |
+| A live node passed for dead | An earlier run had said farewell with the same incarnation. | A node that still sends 4.5 s after its farewell is alive. |
+| A write went to a dead node, and ended as unknown | A table kept an entry that the ring had long contradicted. | A disputed entry is no proof that the owner lives. |
+| A write ended as unknown, twice | A choked line was judged slow, and its owner handed over with a long write under way. | Only a line that is late cuts its writes short. |
+| Replicas differed | A copy of a member acknowledged a write, so no sweep followed, and the run that stayed lacked it. Only a unit test covers this. | An answer from a run that the roster doesn't name owes a sweep. |
+
 Wrong guesses:
 
 - The first row was put down to a slow verdict, and so was a range on the wrong owner after `scale --churn rough`. Only the second was one, and it was right.
