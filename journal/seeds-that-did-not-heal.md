@@ -52,7 +52,8 @@ Later campaigns ran on the newest code as it changed, and found these:
 | A live node passed for dead | An earlier run had said farewell with the same incarnation. | A node that still sends 4.5 s after its farewell is alive. |
 | A write went to a dead node, and ended as unknown | A table kept an entry that the ring had long contradicted. | A disputed entry is no proof that the owner lives. |
 | A write ended as unknown, twice | A choked line was judged slow, and its owner handed over with a long write under way. | Only a line that is late cuts its writes short. |
-| Replicas differed | A copy of a member acknowledged a write, so no sweep followed, and the run that stayed lacked it. Only a unit test covers this. | An answer from a run that the roster doesn't name owes a sweep. |
+| Replicas differed, twice | A copy of a member acknowledged a write, so no sweep followed, and the run that stayed lacked it. Only a unit test covers this. | An answer from a run that the roster doesn't name owes a sweep. |
+| A leave took over 30 s | A starved leaver had missed the end of its seat. The range had been at rest, so it waited 18 s of its slowed clock for a beat. | No range rests for a closed node, which asks after 8 s. |
 
 Wrong guesses:
 

@@ -293,3 +293,23 @@ fn a_leaver_asks_the_ranges_before_it_all_at_once() -> Checked {
     assert!(ring.world.now - unseated_at < 6 * SECOND, "{} µs", ring.world.now - unseated_at);
     ring.finish()
 }
+
+#[test]
+fn a_leaver_that_missed_the_end_of_its_seats_does_not_wait_for_the_beat_of_a_range_at_rest() -> Checked {
+    for seed in 0..10 {
+        let mut ring = Ring::formed(seed, Settings::default(), 0..5)?;
+        ring.run_for(20 * SECOND)?;
+        ring.world.snare([1], is!(Election(Beat { settled: true, .. })));
+        let beats = ring.await_snared(1)?;
+        ring.world.deliver(beats);
+        ring.world.snare([1], is!(Election(Beat { .. } | Announce { .. }) | Member(_)));
+        ring.world.leave(1);
+        ring.run_for(4 * SECOND)?;
+        ring.world.lift_snares();
+        ring.run_for(12 * SECOND)?;
+        let ranges = ring.world.machines[1].status().map_or(0, |status| status.ranges.len());
+        assert_eq!(ranges, 0, "seed {seed}");
+        ring.finish()?;
+    }
+    Ok(())
+}

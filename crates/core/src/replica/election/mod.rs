@@ -265,7 +265,9 @@ impl Election {
                 let has_restarted =
                     links.heard_within(promised.id(), now, SILENCE_MAX).is_some_and(|run| run != boot)
                         && !links.has_changed_run_within(promised.id(), now, BEAT_INTERVAL);
-                let is_at_rest = !has_restarted && self.settled.gaps(&piece.range()).next().is_none();
+                // A leaver's ranges have work to do. If they seem to rest, it may have missed the end of its seat.
+                let may_rest = !has_restarted && !env.cx.me.intake.is_closed();
+                let is_at_rest = may_rest && self.settled.gaps(&piece.range()).next().is_none();
                 let silence_max = match dead_since {
                     Some(_) => secs(1),
                     None => {
