@@ -2,7 +2,7 @@
 
 Since 0.2.0 (`e25bc9c`) the node has gained a send budget, new admission, a new path for hot keys, and disk reads that never block. We measured what those cost
 when nothing goes wrong. Bytes fell by up to a tenth, CPU a request is about the same, and **the highest rate on one network fell by a tenth to a quarter**. We found the
-main cause. Its mend made a fault test fail more often, so the loss stands.
+main cause. Its mend made a fault test fail more often, so the loss stood until [a later round](cost-of-a-request.md).
 
 ## Every run
 
