@@ -70,3 +70,22 @@ Seeds 9,200,000,000 to 9,200,199,999 ran at `f28846f`. None gave a wrong answer 
 | Served from the rest while each region in turn is cut off | 99.9% | 99.93 to 100% | `--nodes 2000 --records 10000 --warm-up 2 --seconds 22 --rate 2500 --cut-region NAME` |
 | The same for two clusters of nearby cities | 99.9% | 99.92 and 99.995% | with `--network FILE` |
 | Bytes that an idle node sends a second | 1,000 | 958 | `--nodes 20000 --records 20000 --warm-up 5 --workload idle` |
+
+## Real links on 48 machines
+
+One node each, with 100,000 keys a range and CUBIC. The delays and loss of `wan.json` are applied outside the machines, with an MTU of 1,500 and **10 Mbit/s each way**, so a
+copy is bound by its receiver. The leaver and the victim were chosen for ranges near the mean. [The load tool](../docs/load-tool.md#real-links) has the procedure.
+
+| measure | target | measured |
+| --- | --- | --- |
+| Gets; writes | 140 / 290; 190 / 370 | **161 / 298**; **216** / 358 |
+| Slowest of 26 puts of 64 KiB; of 32 puts of 1 MiB | 1.2 s; 5 s | **1.5 s; 5.9 s**, with medians of 0.6 and 2.7. None failed. |
+| p99 of other keys meanwhile: gets; writes | within 10% | 1% more; **12%** more |
+| Handoff of a leaver's own range, beside 180 MB of its others; the longest wait there | 60 s; 1 s | **69 s; 1.2 s** |
+| From a crash until every range has all its copies | 10 s + 1.5 × 57 s, the busiest receiver's floor | 89 s |
+| Requests that failed through that leave, a join and that crash | 0 | 0 |
+| Requests served from the rest while a quarter of the machines are cut off, from 10 s on | 99.9% | 100% |
+| Requests that failed or took over 1 s in the 20 s after that cut healed | | 1.3% |
+
+Power was then cut, dropping unsynced writes, to all but three machines at once, and later to one region. The record of 213,422 operations is linearizable. It includes a read-back of
+all but 43 of the 20,032 written keys; those 43 were preloads that had never been acknowledged. `ringkeep check` still found ranges on the move a minute after the last cut.

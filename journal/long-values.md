@@ -69,3 +69,11 @@ put off the processor took that for a queue. On two cores, with up to eight busy
 Under such load a receiver's socket overflows, which drops votes too, and a long write's resend comes after 3 s or more. Six of those 62 had a put of 3 to 8 s, and in one, two puts ended as unknown. A smaller window for near peers may help, and was not tried.
 
 On separate machines, the first puts of 64 KiB after a line had been capped took 1.2 s. Their burst was lost, and what got through was measured against the pause before it, which gave the lowest rate. In the model that mend takes the slowest from 1.4 s to under 0.6.
+
+## A pass overtakes a long value
+
+On 48 machines, the owners of puts of 1 MiB counted 7 to 38 MB as copied in two minutes, in whole values. A pass comes 5 s after any write. If a value is still in its chain then, the digests differ, and the owner sends each member its own copy. One owner's uplink stayed full for a minute,
+and the failed puts that were logged were its own.
+
+Putting the pass off, for up to 10 s, while a value is on its way took simulated copies from 12 MB to none. With that, and other changes, the same machines failed 0 of 64 puts, with a median of 2.5 s and a worst of 9.2 s, beside a repair. Other keys' p99 was then 306 and 370 ms. But in the
+simulator's one seed the slowest puts got slower, and at 1 Mbit/s, or with three keys that were overwritten, sweeps still chased writes. So it was taken out again: see the commit "Put a pass off while a long value is on its way".

@@ -32,3 +32,20 @@ One generator and one search drive etcd, Valkey and Ringkeep, and every answer i
 requests from 140,000 a second up, which would have flattered us. A replica answers the question about its syncs before it syncs, and then
 says nothing for up to a second. Once every connection was waiting, nobody asked again. The driver now waits 2 ms and repeats the question,
 and no request fails.
+
+## 48 machines
+
+[The figures](../docs/scale.md#real-links-on-48-machines) are of `8a24d78`. The ring formed and learned its positions under the delays, and was preloaded before loss and caps began. That took eight minutes on one core a node.
+
+**A mistake in the run.** The timetable was fixed before the preload had ended. Nine preloads ran on under the caps, one of them for 260 s, so the calm phase was thrown away and the long puts were not alone. The check found 43 keys that were not linearizable. In 39, a get
+found nothing before that key's preloader had ended. In 4, a delete came before it, and the preload then made the key. Wait for every preload.
+
+| miss | floor | where the time goes |
+| --- | --- | --- |
+| Gets 160 / 298, writes 216 / 390 | 133 / 251, 180 / 345 | Likely placement. Fitted heights of 16 to 25 ms left the points of eu-west and us-east 65 apart, inside the zone of 70. The two shared three seats, which us-east won, so each of 12 nodes in eu-west held 1 to 3 ranges and those in Asia up to 16. 0.2.0 gave 161 / 298 and 216 / 358. |
+| Puts of 1 MiB | 1.2 s | A node with 16 seats carries a third of all values. And [passes sent values a second time](long-values.md#a-pass-overtakes-a-long-value). |
+| A handoff at 50 Mbit/s, 35 s | 10 s alone; 22 s for all 263 MB from 12 senders | The leaver's range of 112 MB shared its senders. Alone, on one machine, 100,000 keys took 8 and 10 s, in rings that were not at rest. |
+| A crash at 10 Mbit/s, 198 s | 140 s | One newcomer got four of the seven ranges, 175 MB, at 7.3 Mbit/s. The target's floor of 25 s takes downlinks to be faster. |
+| A shutdown's 11.7 MB | 0.5 MB | From 15 to 35 s after it, a node pulled from five members of one of its ranges and then stopped. The sixth may have seemed absent too. That was not traced. |
+
+A member with a bad line was not measured on these machines.
