@@ -1,7 +1,7 @@
 //! How records get to a node that lacks them: from whom, in what order, and how often.
 
 use ringkeep_core::{Counters, Table};
-use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, Stream};
+use ringkeep_sim::{Checked, Cut, MS, Ring, SECOND, Settings};
 
 const NODES: usize = 9;
 const KEYS: usize = 2_700;
@@ -150,24 +150,5 @@ fn an_outage_is_copied_slowly_and_its_end_costs_next_to_nothing() -> Checked {
     ring.settle()?;
     let afterwards = received(&mut ring) - before - meanwhile;
     assert!(meanwhile < lost / 4 && afterwards < lost / 10, "{meanwhile} and {afterwards} of {lost}");
-    Ok(())
-}
-
-#[test]
-fn a_long_value_on_its_way_is_not_copied_to_its_members_as_well() -> Checked {
-    const LEN_MAX: usize = 1 << 20;
-    let (latency, uplink_mbit_s) = (Latency::Wan, Some(10.0));
-    let settings =
-        Settings { replicas: 7, table_capacity: 100, latency, uplink_mbit_s, ..Settings::default() };
-    let mut ring = Ring::formed(1, settings, 0..NODES)?;
-    ring.run_for(60 * SECOND)?;
-    ring.settle()?;
-    let (entries, keys): (Vec<usize>, Vec<String>) =
-        ((1..NODES).collect(), ring.keys_of(0).take(200).collect());
-    ring.pad_values(LEN_MAX);
-    let before = counters(&mut ring, 0).copied_bytes_sent;
-    ring.stream(&Stream::of_puts(&entries, &keys, 1_600 * MS), 200 * SECOND)?;
-    let copied = counters(&mut ring, 0).copied_bytes_sent - before;
-    assert!(copied < 2 * LEN_MAX as u64, "{copied}");
     Ok(())
 }

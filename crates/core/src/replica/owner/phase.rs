@@ -89,7 +89,7 @@ impl Claim {
             Phase::Recovering if self.is_in_step() => self.seal_recovery(env),
             _ => {}
         }
-        self.pursue_sweeps(env, &common.requests.proposals);
+        self.pursue_sweeps(env);
         if self.is_ready_to_install(env) {
             common.requests.note_sealed(env, self.span, self.ballot);
             if self.is_recovery() {

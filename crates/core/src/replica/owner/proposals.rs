@@ -216,12 +216,6 @@ impl Proposals {
             .any(|write| !write.is_chosen() && write.first_seq < seq && span.contains(write.accept.id))
     }
 
-    /// Whether a heavy value in a span is on its way to some member in pieces.
-    pub fn has_heavy_parcel(&self, env: &Env, span: Span) -> bool {
-        let is_heavy = |parcel: &Parcel| !Parcel::is_light(env.cx, parcel.len());
-        self.by_seq.values().any(|it| it.parcel.as_ref().is_some_and(is_heavy) && span.contains(it.accept.id))
-    }
-
     /// The keys with a write that has no quorum yet, each with the sequence number of its first such.
     pub fn unchosen(&self) -> FxHashMap<Id, u64> {
         let unchosen = self.by_seq.values().rev().filter(|write| !write.is_chosen());

@@ -58,7 +58,7 @@ impl Snapshot {
 pub(super) struct Requests {
     pub sessions: Sessions,
     waiting: BTreeMap<Id, Vec<Job>>,
-    pub proposals: Proposals,
+    proposals: Proposals,
     snapshots: Vec<Snapshot>,
     page_pacer: PagePacer,
     held_len: usize,

@@ -8,7 +8,6 @@
 use std::time::Duration;
 
 use super::claim::{Claim, Follower};
-use super::proposals::Proposals;
 use super::state::sweeps::{Flight, Means, Pulling, Sweeps};
 use crate::context::links::backoff;
 use crate::replica::env::Env;
@@ -21,7 +20,6 @@ const RECORDS_TIMEOUT: Duration = secs(5);
 const PASS_AFTER_WRITE: Duration = secs(5);
 /// A repair leaves many floors. The next pass makes them one again.
 const PASS_AFTER_REPAIR: Duration = secs(1);
-const PASS_DELAY_MAX: Duration = secs(10);
 const PASS_WHEN_IDLE: Duration = secs(300);
 
 impl Claim {
@@ -55,10 +53,8 @@ impl Claim {
         !is_done
     }
 
-    pub fn pursue_sweeps(&mut self, env: &mut Env, proposals: &Proposals) {
-        // A pass would overtake a long value, find that the members lack it, and send each a copy of its own.
-        let is_put_off = |pass_at| env.cx.now - pass_at < PASS_DELAY_MAX && proposals.has_heavy_parcel(env, self.span);
-        if self.pass_at <= env.cx.now && self.sealed_into().is_none() && !is_put_off(self.pass_at) {
+    pub fn pursue_sweeps(&mut self, env: &mut Env) {
+        if self.pass_at <= env.cx.now && self.sealed_into().is_none() {
             self.begin_pass();
         }
         self.pass_at = self.pass_at.min(env.cx.now + PASS_WHEN_IDLE);
