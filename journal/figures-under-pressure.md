@@ -25,7 +25,6 @@ Its waits were seconds for every kind of request, and the other 29 had the first
 
 | what | how to see it |
 | --- | --- |
-| A cut of eu-west serves 97.5% with seed 0, and 99.8% with seed 2. It may be a hot key whose quorum lies in the region. | The cut's row in [scale](../docs/scale.md#simulated) |
 | Under `rough` churn, `0217d273..02299bf4` is still owned by its owner's successor at the end. The p99 of gets stays near 602 ms, which looks like one timeout. | That row |
 | With three of seven members stopped and still being copied to, the p99 of gets is 560 to 800 ms. It was over 700 in 2 of 9 runs at `8c1246a`, and 4 of 5 at `f1f4c4b`. | 20 real nodes on the emulated internet, with copies capped at 0.25 Mbit/s |
 | One repair in six took 58 s for 120 MB, where the others took 32 to 39 s for 150 to 190. | 10 real nodes, with delay and loss beneath the kernel |
