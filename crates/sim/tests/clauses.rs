@@ -381,6 +381,22 @@ fn a_hub_does_not_answer_from_a_read_that_began_before_the_question() -> Checked
     };
     let settings =
         Settings { tuning, table_capacity: 100, latency: Latency::Flat(80 * MS), ..Settings::default() };
+    let (mut ring, key, _) = with_key(Ring::formed(1, settings.clone(), 0..12)?)?;
+    // A hub's reports are held back over a put, and a node asks before and after it.
+    for entry in 0..12 {
+        ring.version(entry, &key)?;
+        ring.world.snare(0..12, is!(Entry(Report(_))));
+        ring.begin_get(entry, &key);
+        ring.run_for(100 * MS)?;
+        assert!(ring.put(1, &key)?.is_ok());
+        ring.begin_get(entry, &key);
+        ring.run_for(100 * MS)?;
+        let reports = ring.world.lift_snares();
+        ring.world.deliver(reports);
+        ring.run_for(SECOND)?;
+    }
+    // Only a short history is quickly shown to be wrong.
+    ring.finish()?;
     let (mut ring, key, _) = with_key(Ring::formed(1, settings, 0..12)?)?;
     // Reports from before a put reach a hub after questions from after it.
     ring.world.noise.reordering = 0.5;
