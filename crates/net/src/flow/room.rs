@@ -18,7 +18,7 @@ const HOLD_AT_FULL: Seconds = 8.0;
 /// After a queue at a low rate, which may be chance, and after the next in a row.
 const HOLD_AT_LOW: Seconds = 3.0;
 const HOLD_ASIDE: Seconds = 25.0;
-/// Where jitter passes for a queue too often to bear more.
+/// On a jittery or lossy line, whose stalls pass for a queue too often to bear more.
 const HOLD_IN_NOISE: Seconds = 1.5;
 
 #[derive(Default)]

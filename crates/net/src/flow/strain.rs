@@ -19,6 +19,9 @@ const CALM_PIECES_REMEMBERED: f64 = 4000.0;
 /// On a line without noise, delays lie within this and one packet's time.
 const JITTER_USUAL: Seconds = 0.0065;
 const PACKET_LEN: f64 = 1500.0;
+/// A far upload can't reach so many bytes a second while it loses this share. On a slower line it may be the cause.
+const FAST: f64 = 750_000.0;
+const LOSSY: f64 = 0.002;
 const MANAGED_FOR: Seconds = 15.0;
 
 #[derive(Clone, Copy)]
@@ -109,6 +112,11 @@ impl Strain {
     /// Whether delays on a line of that rate vary too much to show a short queue.
     pub fn is_noisy(&self, rate: f64) -> bool {
         self.jitter.is_none_or(|jitter| jitter > JITTER_USUAL + PACKET_LEN / rate)
+    }
+
+    /// Whether more is lost with no queue than a far upload causes on a line of that rate.
+    pub fn is_lossy(&self, rate: f64) -> bool {
+        rate > FAST && self.calm_losses > 1.0 + LOSSY * self.calm_pieces
     }
 
     pub fn is_beyond_jitter(&self, delay: Seconds) -> bool {
