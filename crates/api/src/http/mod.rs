@@ -64,7 +64,7 @@ impl Port {
             .route("/v1/announce", post(admin::announce))
             .route("/v1/notices", get(admin::notices))
             .route("/metrics", get(admin::metrics))
-            .route("/openapi.json", get(openapi::description))
+            .merge(openapi::routes())
             .merge(site::routes())
             .fallback(async || {
                 Refusal::new(StatusCode::NOT_FOUND, "no_such_route", "no such path; /openapi.json lists them")

@@ -1,9 +1,10 @@
 //! The OpenAPI description, put together from the handlers and the types that they use.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
+use axum::Router;
 use axum::http::header;
-use axum::response::IntoResponse;
+use axum::routing::get;
 use ringkeep_json::Problem;
 use utoipa::OpenApi;
 use utoipa::openapi::path::Operation;
@@ -11,6 +12,7 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Ref, RefOr, Response};
 
 use super::{admin, batch, keys, listing, refusal, site};
+use crate::service::Service;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -40,9 +42,10 @@ const COMMON_ERRORS: [(&str, &str); 9] = [
     ("504", "The outcome is unknown: the write may or may not take effect."),
 ];
 
-pub(super) async fn description() -> impl IntoResponse {
+pub(super) fn routes() -> Router<Arc<Service>> {
     static JSON: LazyLock<String> = LazyLock::new(|| describe().to_json().expect("it has only string keys"));
-    ([(header::CONTENT_TYPE, "application/json")], JSON.as_str())
+    let description = async || ([(header::CONTENT_TYPE, "application/json")], JSON.as_str());
+    Router::new().route("/openapi.json", get(description))
 }
 
 fn describe() -> utoipa::openapi::OpenApi {
