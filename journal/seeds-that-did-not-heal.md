@@ -54,6 +54,7 @@ Later campaigns ran on the newest code as it changed, and found these:
 | A write ended as unknown, twice | A choked line was judged slow, and its owner handed over with a long write under way. | Only a line that is late cuts its writes short. |
 | Replicas differed, twice | A copy of a member acknowledged a write, so no sweep followed, and the run that stayed lacked it. Only a unit test covers this. | An answer from a run that the roster doesn't name owes a sweep. |
 | A leave took over 30 s | A starved leaver had missed the end of its seat. The range had been at rest, so it waited 18 s of its slowed clock for a beat. | No range rests for a closed node, which asks after 8 s. |
+| A get was refused just after a cut healed | The node still took itself for cut off, and three busy hubs for proof that the members were out of reach. | Only a hub that took the question counts. |
 
 Wrong guesses:
 

@@ -139,3 +139,25 @@ fn a_write_does_not_go_on_the_word_of_a_table_that_another_has_contradicted() ->
     assert!(ring.put(SLEEPER, &key)?.is_ok());
     ring.finish()
 }
+
+#[test]
+fn busy_hubs_are_no_sign_of_a_cut_that_has_just_healed() -> Checked {
+    for seed in 0..20 {
+        let mut settings =
+            Settings { table_capacity: 100, latency: Latency::Flat(100), ..Settings::default() };
+        let tuning = &mut settings.tuning;
+        (tuning.large_ring_min, tuning.hub_ring_min, tuning.crowded_ring_min) = (4, 1, 1);
+        (tuning.hot_key_reads, tuning.crowd_reads, tuning.hubs_per_key, tuning.hub_askers_max) = (0, 0, 4, 0);
+        (tuning.near, tuning.hot_share_parts) = (Default::default(), 2000);
+        let mut ring = Ring::formed(seed, settings, 0..11)?;
+        let keys: Vec<String> = (1..11).filter_map(|m| ring.keys_of(m).next()).collect();
+        ring.world.cuts.push(Cut::Apart(vec![0, 1, 2]));
+        ring.run_for((3 + seed % 10) * SECOND)?;
+        ring.world.cuts.clear();
+        for _ in 0..20 {
+            let tags: Vec<u64> = keys.iter().map(|key| ring.begin_get(0, key)).collect();
+            assert!(ring.wait_for(&tags)?.iter().all(Result::is_ok), "seed {seed}");
+        }
+    }
+    Ok(())
+}

@@ -208,11 +208,11 @@ impl Gets {
         match step {
             Step::Waiting => {}
             Step::LeaveMembers => self.reads.cancel(tag),
-            Step::HubsFail { has_any_replied: true } if env.ring.weather().is_cut_off() => {
+            Step::HubsFail { has_any_taken: true, .. } if env.ring.weather().is_cut_off() => {
                 self.answered.push_back((tag, Progress::OutOfReach));
             }
             // If the fault lies with the members, every reader in the ring comes to this at once.
-            Step::HubsFail { has_any_replied } => {
+            Step::HubsFail { has_any_replied, .. } => {
                 if !has_any_replied
                     || self.hot.peek(&id).is_none_or(|heat| env.cx.rng.u8(..u8::MAX) < heat.direct)
                 {

@@ -22,6 +22,8 @@ pub(super) enum Step {
     /// The hubs may be cut off from this node or from the members. The question goes on meanwhile.
     HubsFail {
         has_any_replied: bool,
+        /// A hub that was only busy says nothing of the members.
+        has_any_taken: bool,
     },
     /// There is no hub to ask.
     Alone,
@@ -41,6 +43,7 @@ pub(super) struct Question {
     /// When the last hub was asked, until it has replied.
     asked_at: Option<Time>,
     has_any_replied: bool,
+    has_any_taken: bool,
     ask_at: Time,
     /// While the members are asked too.
     members_until: Time,
@@ -66,6 +69,7 @@ impl Question {
             tried,
             asked_at,
             has_any_replied,
+            has_any_taken: false,
             ask_at,
             members_until: Time::NEVER,
         }
@@ -101,7 +105,7 @@ impl Question {
         self.asked_at = Some(now);
         self.ask_at = if is_hasty { now + Path::to(env, &hub).timeout } else { self.timeout_at(env) };
         if self.tried.len() == HASTY_TRIES + 1 {
-            Step::HubsFail { has_any_replied: self.has_any_replied }
+            Step::HubsFail { has_any_replied: self.has_any_replied, has_any_taken: self.has_any_taken }
         } else {
             Step::Waiting
         }
@@ -120,6 +124,7 @@ impl Question {
     }
 
     pub fn handle_taken(&mut self, env: &mut Env, from: &Sender, likely: Option<Record>, len: Option<u32>) {
+        self.has_any_taken = true;
         if self.note_reply(env, from) {
             self.ask_at = self.timeout_at(env) + env.cx.budget.transfer_time(2 * len.unwrap_or(0) as usize);
         }
