@@ -2,15 +2,26 @@
 
 | figures in [scale](../docs/scale.md) | commit |
 | --- | --- |
-| 4,500 processes, first run | `1b78e23` |
-| The second run, and most simulated rows | `8c1246a` |
-| Simulated `flash`, `contended` and cities | `59a5455` |
-| The simulated cut, and `rough` churn | `f1f4c4b` |
+| 4,200 processes | `5998e0e` |
+| Simulated at 20,000 nodes under load | `ff18f6f` with the changes of `a0d1d0b` |
+| Simulated joins | `8c1246a` |
 
 We ran 4,500 processes, with `flash` at 20,000 requests a second, because its top key then has the full ring's load at under a quarter of the cost.
 It does not show what the news of a cut costs 20,000 nodes.
 
-## What the real runs showed
+## What two runs of 4,500 showed
+
+They were on 30 machines, at `1b78e23` and `8c1246a`.
+
+| while | target | first run | second run | second, without that generator |
+| --- | --- | --- | --- | --- |
+| Calm: gets | p99 300 | 152 / **304** | 152 / **2,434** | 152 / **304** |
+| Calm: writes | p99 360 | 193 / 353 | 193 / **2,565** | 193 / **370** |
+| Calm: failed or over 1 s | 0.002% | 0.0005% | **2.1%** | **0.003%** |
+| Cut: served from the rest, from 10 s on | 99.9% | 99.99% | **99.4%** | 99.97% |
+| Cut: p99 of gets | 400 | **517** | **24,000** | **1,034** |
+| The 45 s after it heals: failed or over 1 s | 1% | **4.3%** | **8.9%** | **5.8%** |
+| Later: failed or over 1 s | 0.002% | 0.002% | **0.27%** | 0.002% |
 
 The simulator now agrees with real processes when calm: 145 / 295 ms against 152 / 304 for gets, and 186 / 348 against 193 / 353 for writes. The ring came through the cut both times,
 and 45 s after the healing it served as before, but for one generator. 0.2.0 did not, though at 20,000 nodes.
@@ -19,15 +30,19 @@ The return is still slow, and the simulator says so only when hosts share proces
 So they start their return with full processors. [That has since been counted and mended](a-region-on-busy-hosts.md).
 
 The second run's calm p99 of 2.4 s looked like a regression. Split by machine, it was one generator, on a machine that was 5 to 9% idle before any fault, where the others were 30 to 75%.
-Its waits were seconds for every kind of request, and the other 29 had the first run's figures. The docs give both.
+Its waits were seconds for every kind of request, and the other 29 had the first run's figures. 
+## The run of 4,200
 
-## Open, and not traced
+It came after the cut-off side was made quiet, and that part held: those machines were 44 to 63% busy in the cut, as before it. Nothing failed on the larger side.
+Calm gets had a p99 of 271 ms, down from 304, and a median of 169, up from 152.
 
-| what | how to see it |
-| --- | --- |
-| Under `rough` churn, `0217d273..02299bf4` is still owned by its owner's successor at the end. The p99 of gets stays near 602 ms, which looks like one timeout. | That row |
-| With three of seven members stopped and still being copied to, the p99 of gets is 560 to 800 ms. It was over 700 in 2 of 9 runs at `8c1246a`, and 4 of 5 at `f1f4c4b`. | 20 real nodes on the emulated internet, with copies capped at 0.25 Mbit/s |
-| One repair in six took 58 s for 120 MB, where the others took 32 to 39 s for 150 to 190. | 10 real nodes, with delay and loss beneath the kernel |
+The return still misses: 2.8%, where the simulator with shared processors gives 0.3% at 20,000 nodes. Both in the cut and after it, the slow requests come from a few machines,
+at every kind of request. Those were 65 to 90% busy. This run had 183 nodes a machine, not 150, and an MTU of 1,500, which cuts each bundle of 8 KB into six packets for the tunnel.
+Three of the slowest also ran collectors. We did not find out whether the machines or the nodes are at fault.
+
+The first check of its record reported three keys as not linearizable. Each was a get that began 50 to 68 ms after a put had ended, and missed it. We had passed `--skew-ms 50` without looking.
+Each of those puts came from generator 1, whose clock the load tool had measured at 57 ms behind the first collector's, while the three readers' were 77 to 100 ms ahead. So the operations overlapped.
+With the documented bound, 179 ms, every key passes. That is a weaker check: it can't see a stale read within 179 ms of its write. A check that took each generator's own offset would.
 
 ## Campaigns
 
@@ -37,7 +52,7 @@ Each used seeds that had never run. None gave a wrong answer.
 | --- | --- | --- |
 | `f2c97ea` | 155,000 | 4 |
 | `1ffa8c0` | 201,000 | 3, mended by `1673a8d`, `a4f21ed` and `55b15a8` |
-| `f1f4c4b` | 201,000 | 2, both open |
+| `f1f4c4b` | 201,000 | 2, below. [Later campaigns](seeds-that-did-not-heal.md) followed their mends. |
 
 | seed | what its trace shows |
 | --- | --- |
