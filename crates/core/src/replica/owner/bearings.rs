@@ -4,11 +4,18 @@ use std::time::Duration;
 
 use super::claim::Claim;
 use crate::replica::env::Env;
-use crate::types::{Neighbourhood, Span, ms, secs};
+use crate::types::{Id, Neighbourhood, Span, Time, ms, secs};
 use crate::wire::ToElection;
 
 const LOOKUP_INTERVAL: Duration = ms(700);
 const NEIGHBOURHOOD_LIFE: Duration = secs(2);
+
+/// In a ring with crowds, a busy key's successor may be too swamped to answer until the roster has been mended.
+fn listed_neighbourhood(env: &Env, at: Id) -> Option<Neighbourhood> {
+    let has_crowds = env.ring.listed_peer_count() >= env.cx.config.tuning.crowded_ring_min;
+    let is_current = |it: &Neighbourhood| env.ring.is_watching(it.successors[0].id(), env.cx.now);
+    env.ring.guess(env.cx, at).filter(|it| has_crowds && is_current(it))
+}
 
 impl Claim {
     /// The neighbourhood of the span's middle, so that a wide span halves with each split.
@@ -24,10 +31,13 @@ impl Claim {
             (bearings.lookup, bearings.lookup_at) = (Some(tag), env.cx.wake_after(LOOKUP_INTERVAL));
             env.ring.lookup(env.cx, tag, at, false);
         }
-        let (found, when) = bearings.neighbourhood.as_ref()?;
-        let is_good = env.cx.now - *when < NEIGHBOURHOOD_LIFE
-            && at.is_within(found.predecessor, found.successors[0].id());
-        is_good.then(|| found.clone())
+        let is_good = |(found, when): &&(Neighbourhood, Time)| {
+            env.cx.now - *when < NEIGHBOURHOOD_LIFE
+                && at.is_within(found.predecessor, found.successors[0].id())
+        };
+        let found = bearings.neighbourhood.as_ref().filter(is_good).map(|(found, _)| found.clone());
+        let is_overdue = bearings.lookup.is_some() && env.cx.now - bearings.lookup_at > LOOKUP_INTERVAL;
+        found.or_else(|| is_overdue.then(|| listed_neighbourhood(env, at)).flatten())
     }
 
     pub fn handle_found(&mut self, env: &mut Env, found: Option<Neighbourhood>) {

@@ -394,7 +394,9 @@ impl Get {
             self.search.nodes.iter().all(|member| member.has_answered) && !self.evidence.is_sealed();
         let is_lost = (!self.search.recall(env, self.read.id) || is_misled && self.retries >= 2)
             && self.evidence.reporters().is_empty();
-        if may_dig && (is_lost || self.retries >= 3) {
+        // A lookup seldom finds more than a holder can tell, and a crowd's would all go to one node.
+        let is_crowd = env.grants.direct(self.read.id).is_some() && !self.evidence.reporters().is_empty();
+        if may_dig && (is_lost || self.retries >= 3 && !is_crowd) {
             self.search.look_up(env, self.read.tag, self.read.id);
         }
         // The members may be silent because their lines are full, so only one is asked for the record while they agree.
