@@ -2,6 +2,7 @@
 
 One seed of one fault had been passing for evidence. `ringkeep-sim matrix` puts ten seeds of three workloads on each network through four faults, and can fail.
 [Scale](../docs/scale.md#the-matrix) has its figures, which are of `b9c30fb` with the changes of `1418b00` and `ef5d460`. Everything here is simulated.
+To save time, those runs had stages of 18 s, which left 2 s in which to judge promise 11. They have 20 and 4 again.
 
 ## Its shape and cost
 
@@ -25,6 +26,12 @@ All but one miss are on `homes.json`. Placement knows nothing of lines, so a top
 | `catalog` and `contended`, seed 3: 99.85% served | Lesser keys with three seats in the cut, and one that churn had just taken. No placement survives that. |
 | A p99 of 401 to 490 ms | Gets of the top keys. Dead seats are replaced from 6 s on, and the share over 400 ms then takes until about 14 s to fall under 1%. |
 
+## A swamped successor
+
+A get of a hot key now makes no lookup while a holder answers. In a ring of 4,000 nodes or more, an owner whose lookup is overdue steers by its table. We did not measure the two apart.
+With both, seed 4's dead seats are replaced, and from 15 s after the deaths 0.24% fail or take over 1 s, where 5.0% did. That still misses the limit of 0.12%: the new roster has three members on 1 Mbit/s.
+Only that stage was run again. With the top key alone (`--keys 1`) the seats had been replaced in time all along, so no small test shows this.
+
 ## What was tried for the p99
 
 One run each, of a cut of eu-west on `homes.json`.
@@ -35,8 +42,3 @@ One run each, of a cut of eu-west on `homes.json`.
 | A limit that was found only once is tried again soon (`27390a4`) | 650 | 820 | Out. Slow members overshoot sooner. |
 | A line of 3 Mbit/s can be found choked | | 751; 8 writes | Kept |
 | Also, hubs wait 40 ms at most for a slow spare | 505 | 886; none | Kept, for what follows the repair. From 16 s on, the share over 400 ms was about half. |
-
-## The fault suite's `hot-key`
-
-It failed once in 24 on a very busy machine. Three seconds after the network had become 20 ms long, nodes still sent again every 7 to 15 ms, as on one network, and so with no budget. We infer
-that [the allowance for strain](admitting-by-deadline.md#one-network) explained the new distance away: rounds of 1.25 ms are enough. That is not proven.

@@ -13,6 +13,8 @@ use super::report::{CUT_GRACE, Waits};
 use super::{Options, Strike};
 use crate::{Checked, Micros, SECOND};
 
+const STAGE: Micros = 20 * SECOND;
+const CALM: Micros = 5 * SECOND;
 /// What is sent later than this before the next fault belongs to no stage.
 const MARGIN: Micros = SECOND;
 /// Promise 11's.
@@ -44,11 +46,7 @@ pub enum Trial {
 
 impl Trial {
     fn length(self) -> Micros {
-        match self {
-            Trial::Calm => 3 * SECOND + MARGIN,
-            Trial::Cut => CUT_GRACE + 9 * SECOND + MARGIN,
-            _ => RECOVERY + 2 * SECOND + MARGIN,
-        }
+        if self == Trial::Calm { CALM } else { STAGE }
     }
 }
 
