@@ -40,6 +40,8 @@ impl World {
 
     /// Whether a seat's disk still has what it had in that seat. A node whose copy has run further passes for one with an old disk.
     fn remembers(&self, seat: &Peer) -> bool {
+        let seat =
+            if self.is_voteless(seat) { self.last_voting_seat(seat.id()).unwrap_or(seat) } else { seat };
         let machines: Vec<&Machine> = self.machines_of(seat).collect();
         let is_on_disk = matches!(machines[..], [it] if it.fate != Fate::Destroyed && it.boots_on_disk.contains(&seat.boot));
         is_on_disk || self.is_fresh(seat)
@@ -106,13 +108,22 @@ impl Ring {
     pub(crate) fn lost_first_state(&self, id: Id) -> bool {
         let mut rosters = self.world.rosters_since(id, 0);
         let (Some(newest), Some(last)) = (rosters.next(), rosters.next()) else { return false };
-        let present = self.world.machines.iter().filter(|machine| machine.fate == Fate::Present);
-        let is_kept = present.flat_map(|machine| machine.disk.holdings()).any(|(span, held)| {
-            let is_filled = held.roster.epoch == newest.epoch && !held.hollow;
-            span.contains(id) && (is_filled || held.is_sealed_into(newest.nonce))
+        let mut present = self.world.machines.iter().filter(|machine| machine.fate == Fate::Present);
+        let is_kept = present.any(|machine| {
+            // Promise 5: a member whose disk was in fact replaced, and has been found out, may not answer.
+            let is_replaced =
+                newest.seats.iter().any(|seat| seat.id() == machine.id() && !self.world.remembers(seat));
+            machine.disk.holdings().iter().any(|(span, held)| {
+                let is_filled =
+                    held.roster.epoch == newest.epoch && !held.hollow && !(held.blank && is_replaced);
+                span.contains(id) && (is_filled || held.is_sealed_into(newest.nonce))
+            })
         });
-        let has_its_disk = |seat: &&Peer| self.world.remembers(seat);
-        !is_kept && last.seats.iter().filter(has_its_disk).count() < majority(last.seats.len())
+        let intact = last.seats.iter().filter(|seat| self.world.remembers(seat)).count();
+        let is_left =
+            |seat: &Peer| self.world.machines_of(seat).all(|machine| machine.fate != Fate::Destroyed);
+        let is_whole_pair = last.seats.len() <= 2 && last.seats.iter().all(is_left) && intact > 0;
+        !is_kept && intact < majority(last.seats.len()) && !is_whole_pair
     }
 
     /// If lost disks may have left a roster with no quorum, whether acknowledged writes may be gone too.
@@ -150,7 +161,8 @@ impl Ring {
             || share_two(intact, voters)
             || share_two(intact - intact_long_dead, voters - long_dead)
             || seats.len() <= 2 && left == seats.len() && intact > 0;
-        (!has_quorum).then_some(intact < majority || world.has_had_old_disks)
+        let had_old_disk = seats.iter().any(|seat| world.given_old_disks.contains(&seat.id()));
+        (!has_quorum).then_some(intact < majority || had_old_disk)
     }
 }
 
@@ -160,16 +172,41 @@ mod tests {
     use crate::{Checked, Rows, Settings, is};
 
     /// Only machines 1 and 3 take the seal that gives machine 3's seat to a newcomer.
-    #[test]
-    fn a_first_state_is_lost_only_with_a_majority_of_the_roster_before() -> Checked {
+    fn seal_by_two() -> Checked<(Ring, Id)> {
         let mut ring = Ring::formed(1, Settings::default(), 0..6)?;
         let (key, start) = (ring.keys_of(1).next().unwrap(), ring.world.machines[0].id().next());
         let newcomer = ring.join_at(ring.world.machines[3].id().previous(), 6);
         ring.world.snare([2, newcomer], is!(Member(Sweep(it)) if it.order.span.first == start));
         ring.wait(|ring| ring.range_at(newcomer, &key).is_some())?;
         ring.run_for(SECOND / 10)?;
+        Ok((ring, start))
+    }
+
+    #[test]
+    fn an_operator_comes_when_the_only_first_state_is_on_a_disk_that_was_found_to_be_old() -> Checked {
+        let (mut ring, start) = seal_by_two()?;
+        let old = ring.world.machines[1].disk.copy();
+        for _ in 0..12 {
+            ring.fill(10)?;
+            ring.run_for(SECOND / 2)?;
+        }
+        ring.world.replace_disk(3, Rows::new());
+        assert!(!ring.lost_first_state(start));
+        ring.world.replace_disk(1, old);
+        [1, 3].into_iter().for_each(|m| ring.world.start(m));
+        ring.world.offer_seed(3, 0);
+        ring.run_for(5 * SECOND)?;
+        assert!(ring.lost_first_state(start));
+        ring.world.lift_snares();
+        ring.stop_faults();
+        ring.settle_with_operator(false)
+    }
+
+    #[test]
+    fn a_first_state_is_lost_only_with_a_majority_of_the_roster_before() -> Checked {
+        let (mut ring, start) = seal_by_two()?;
         // As if some other node had had an old disk.
-        ring.world.has_had_old_disks = true;
+        ring.world.given_old_disks.push(ring.world.machines[5].id());
         ring.world.crash(2);
         for (wiped, is_lost) in [(1, false), (3, true)] {
             ring.world.replace_disk(wiped, Rows::new());

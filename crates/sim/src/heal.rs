@@ -247,12 +247,14 @@ impl Ring {
             // A roster that only lost disks have seen installed can be installed again by the one before it.
             let held = audit.ranges().filter(|range| covers(range, end)).max_by_key(|range| range.epoch);
             let newest = self.world.newest_roster(end).and_then(|roster| self.lost_quorum(&roster.seats));
+            // Members that are all hollow are no quorum, if most disks of the roster before are lost too.
+            let newest = newest.max(self.lost_first_state(end).then_some(true));
             let Some(lossy) = held.map_or(Some(true), |range| self.lost_quorum(&range.members)).max(newest)
             else {
                 continue;
             };
             for span in Span::of_arc(bounds[(place + bounds.len() - 1) % bounds.len()], end) {
-                if lossy || self.lost_first_state(end) {
+                if lossy {
                     self.clients.forfeit(span);
                 }
                 let entry = self.random_entry()?;

@@ -121,8 +121,8 @@ pub struct World {
     pub(crate) totals: Totals,
     /// How many times a disk has been swapped for another.
     pub(crate) disks_replaced: u64,
-    /// Whether any of those others had slots, and so could pass for an intact one.
-    pub(crate) has_had_old_disks: bool,
+    /// The nodes whose new disk had slots, and so could pass for an intact one.
+    pub(crate) given_old_disks: Vec<Id>,
     /// A large ring keeps none.
     pub(crate) ledger: Option<Ledger>,
     /// A large ring is several worlds. This is number `shard` of `shards`.
@@ -165,7 +165,7 @@ impl World {
             tripped: None,
             totals: Totals::default(),
             disks_replaced: 0,
-            has_had_old_disks: false,
+            given_old_disks: Vec::new(),
             ledger: Some(Ledger::default()),
             shard: 0,
             shards: 1,
@@ -339,7 +339,9 @@ impl World {
     pub fn replace_disk(&mut self, m: usize, rows: Rows) {
         self.crash(m);
         trace!(self, "{:?} DISK REPLACED by one of {} rows", self.machines[m].id(), rows.len());
-        self.has_had_old_disks |= rows.keys().any(|row| row.table == Table::Slots);
+        if rows.keys().any(|row| row.table == Table::Slots) {
+            self.given_old_disks.push(self.machines[m].id());
+        }
         self.machines[m].disk = Disk::holding(rows);
         self.machines[m].boots_on_disk.clear();
         self.disks_replaced += 1;
