@@ -238,3 +238,30 @@ fn an_owner_is_not_deposed_while_its_writes_wait_in_its_modem() -> Checked {
     }
     Ok(())
 }
+
+/// Its writes then reach one of the two other members, whose reports disagree until something settles it.
+#[test]
+fn gets_do_not_wait_for_a_throttled_owner_to_finish_its_writes() -> Checked {
+    for seed in 0..16 {
+        let (latency, uplink_mbit_s) = (Latency::Wan, Some(10.0));
+        let settings =
+            Settings { replicas: 3, table_capacity: 100, latency, uplink_mbit_s, ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..8)?;
+        ring.run_for(20 * SECOND)?;
+        ring.settle()?;
+        ring.pad_values(1_000);
+        let keys: Vec<String> = ring.keys_of(0).take(60).collect();
+        let puts = Stream::of_puts(&Vec::from_iter(1..8), &keys, 15 * MS);
+        let gets = Stream { targets: puts.targets.clone(), put_percent: 0, ..puts };
+        ring.stream(&puts, 3 * SECOND)?;
+        ring.world.set_line(0, Line::Throttled(16_000));
+        let mut tags = Vec::new();
+        for _ in 0..300 {
+            ring.stream(&puts, puts.gap)?;
+            tags.extend(ring.stream(&gets, gets.gap)?);
+        }
+        assert!(ring.waits(&tags)?.longest() < 3 * SECOND, "seed {seed}");
+        ring.finish()?;
+    }
+    Ok(())
+}

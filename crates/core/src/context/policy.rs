@@ -13,6 +13,8 @@ pub(crate) struct Policy {
     pub asks_sparingly: bool,
     /// An owner combines a key's writes, and takes no more while many are overdue.
     pub paces_writes: bool,
+    /// A member keeps the latest writes, for fellows that a get finds without them.
+    pub passes_writes_on: bool,
     /// A long value goes in pieces, down a chain of the members.
     pub sends_parcels: bool,
 }
@@ -24,6 +26,7 @@ impl Policy {
         shares_gets: false,
         asks_sparingly: false,
         paces_writes: false,
+        passes_writes_on: false,
         sends_parcels: false,
     };
 
@@ -33,6 +36,7 @@ impl Policy {
         shares_gets: true,
         asks_sparingly: true,
         paces_writes: true,
+        passes_writes_on: true,
         sends_parcels: true,
     };
 }

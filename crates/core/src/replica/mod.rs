@@ -16,6 +16,7 @@ mod owner;
 mod ranges;
 mod reads;
 mod rollback;
+mod strays;
 mod transfer;
 
 use self::cold::Cold;
@@ -26,6 +27,7 @@ use self::leave::{CannotLeave, Departure, Offers};
 use self::owner::Owner;
 use self::reads::Reads;
 use self::rollback::Rollback;
+use self::strays::Strays;
 use self::transfer::Transfer;
 use crate::context::Context;
 use crate::ring::Overlay;
@@ -37,6 +39,7 @@ pub(crate) struct Replica {
     rollback: Rollback,
     cold: Cold,
     reads: Reads,
+    strays: Strays,
     owner: Owner,
     election: Election,
     transfer: Transfer,
@@ -54,6 +57,7 @@ impl Replica {
             holdings,
             cold: Cold::default(),
             reads: Reads::default(),
+            strays: Strays::default(),
             owner: Owner::default(),
             election: Election::new(cx.now),
             transfer,
@@ -76,6 +80,7 @@ impl Replica {
                     self.election.share_doubt(env, Span::point(read.id));
                     env.note_complaint(read.id);
                 }
+                read.behind.into_iter().for_each(|seats| self.strays.pass_on(env, read.id, seats));
                 self.reads.read(env, &from.contact, read);
                 self.owner.note_read(env, read.id);
             }
@@ -91,6 +96,7 @@ impl Replica {
                 }
                 if let ToMember::Accept(accept) = &message {
                     self.reads.note_write(accept.id, env.cx.now);
+                    self.strays.keep(env, from, accept);
                 }
                 member::handle(env, &from.contact, message);
             }

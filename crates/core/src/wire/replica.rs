@@ -159,13 +159,28 @@ pub struct Read {
     #[cbor(n(9), default, skip_if = "crate::types::codec::is_false")] pub is_far: bool,
     /// The run that a writer takes for the owner. A member that agrees leaves the route out.
     #[n(10)] pub owner: Option<Boot>,
+    /// The seats, as a bit set, that a stuck get has found behind the others. A member that is ahead passes its write on.
+    #[n(11)] pub behind: Option<u32>,
 }
 
 impl Read {
     /// Assuming nothing makes every member send its route.
     pub(crate) fn of_route(tag: u64, id: Id, owner_silent: bool) -> Read {
-        let (assumed, len_max, have, may_be_shed, readers, want, is_far, owner) = Default::default();
-        Read { tag, id, assumed, len_max, owner_silent, have, may_be_shed, readers, want, is_far, owner }
+        let (assumed, len_max, have, may_be_shed, readers, want, is_far, owner, behind) = Default::default();
+        Read {
+            tag,
+            id,
+            assumed,
+            len_max,
+            owner_silent,
+            have,
+            may_be_shed,
+            readers,
+            want,
+            is_far,
+            owner,
+            behind,
+        }
     }
 }
 

@@ -45,6 +45,7 @@ fn a_get() {
         want: None,
         is_far: false,
         owner: None,
+        behind: None,
     };
     let content = Content::Present { version: VERSION, len: 5 };
     let state = Some(KeyState { size: 7, vote: VOTE, stamp: order().stamp(), content });

@@ -151,13 +151,23 @@ impl Evidence {
     /// The members whose last reports will soon be out of date, and can't be counted with the newest. Those behind
     /// on a write count only once a quorum has reported, as until then a later write may be the one to wait for.
     pub fn laggards(&self) -> impl Iterator<Item = Contact> {
+        self.lagging().map(|(laggard, _)| laggard)
+    }
+
+    /// The laggards' seats, as a bit set.
+    pub fn seats_behind(&self) -> u32 {
+        self.lagging()
+            .fold(0, |seats, (_, state)| seats | 1u32.checked_shl(state.vote.seat.into()).unwrap_or(0))
+    }
+
+    fn lagging(&self) -> impl Iterator<Item = (Contact, &KeyState)> {
         let goal = self.goal().map(|state| state.stamp);
         let lags = move |state: &KeyState| state.stamp.ballot < self.front || Some(state.stamp) < goal;
         let is_last = |index: &usize| !self.reporters[index + 1..].contains(&self.reporters[*index]);
         (0..self.states.len())
             .filter(is_last)
             .filter(move |it| lags(&self.states[*it]))
-            .map(|it| self.reporters[it])
+            .map(|it| (self.reporters[it], &self.states[it]))
     }
 
     /// Whether there are reports enough for a proof, so that only their disagreement stands in its way.

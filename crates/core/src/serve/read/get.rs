@@ -102,7 +102,8 @@ impl Get {
 
     fn read(&self, len_max: u32) -> Read {
         let (have, want) = (self.evidence.have().map(|record| record.version), self.evidence.want());
-        Read { assumed: self.search.assumed, len_max, have, want, ..self.read }
+        let behind = (self.retries >= 2).then(|| self.evidence.seats_behind()).filter(|seats| *seats != 0);
+        Read { assumed: self.search.assumed, len_max, have, want, behind, ..self.read }
     }
 
     pub fn last_record(&self) -> Option<&Record> {

@@ -1,0 +1,56 @@
+//! Writes that an owner on a bad line may have got to only some members.
+//!
+//! The others then disagree with them, and a get of that key can prove nothing without the owner. So a member keeps
+//! the latest writes as they came, and passes one on when a get says who lacks it. To the receiver that is the
+//! owner's own message, late and by a relay, so no rule is touched.
+
+use std::time::Duration;
+
+use crate::replica::env::Env;
+use crate::types::{Id, Recent, Record, Sender, Time, codec, secs};
+use crate::wire::{Accept, Class, Message, ToMember};
+
+/// By then the write has been given up, and the copy would only pass for a sign of its owner's life.
+const LIFE: Duration = secs(12);
+/// In each of the cache's two generations.
+const WRITES_MAX: usize = 256;
+const LEN_MAX: usize = 4096;
+
+#[derive(Default)]
+pub(super) struct Strays(Recent<Id, (Sender, Accept, Time)>);
+
+impl Strays {
+    /// A long value goes down a chain of the members, who ask each other for what they miss.
+    pub fn keep(&mut self, env: &Env, owner: &Sender, accept: &Accept) {
+        let len = accept.record.as_ref().map_or(0, Record::len);
+        let is_latest = |(_, kept, _): &(_, Accept, _)| kept.order.stamp() < accept.order.stamp();
+        if env.cx.links.policy().passes_writes_on
+            && len <= LEN_MAX
+            && self.0.peek(&accept.id).is_none_or(is_latest)
+        {
+            self.0.remove(&accept.id, |_| 1);
+            let accept = Accept { receipts: Vec::new(), ..accept.clone() };
+            self.0.touch(accept.id, WRITES_MAX, || (*owner, accept, env.cx.now), |_| 1);
+        }
+    }
+
+    /// Sends the key's latest write to the seats in a bit set. It does so once, however many gets ask.
+    pub fn pass_on(&mut self, env: &mut Env, id: Id, seats: u32) {
+        let Some((owner, accept, _)) = self.0.peek(&id).filter(|(.., at)| env.cx.now - *at < LIFE) else {
+            return;
+        };
+        let Some(route) = env.known_route(id).filter(|route| route.ballot == accept.order.ballot) else {
+            return;
+        };
+        let behind = route.roster.seats.iter().zip(0..u32::BITS).filter(|(_, seat)| seats >> seat & 1 == 1);
+        if behind.clone().any(|(peer, _)| env.cx.is_me(peer)) || !env.cx.budget.has_room(Class::Request) {
+            return;
+        }
+        let message = codec::encode(&Message::from(ToMember::Accept(accept.clone().into())));
+        for (peer, _) in behind.filter(|(peer, _)| peer.id() != owner.id()) {
+            let relayed = Message::Relayed { from: *owner, message: message.clone() };
+            env.cx.send_direct(&env.latest_contact(peer), relayed);
+        }
+        self.0.remove(&id, |_| 1);
+    }
+}
