@@ -239,29 +239,61 @@ fn an_owner_is_not_deposed_while_its_writes_wait_in_its_modem() -> Checked {
     Ok(())
 }
 
-/// Its writes then reach one of the two other members, whose reports disagree until something settles it.
+/// The longest wait of a get through a healthy node, in the 25 s after a busy owner's line is throttled.
+fn longest_get_beside_a_throttle(seed: u64) -> Checked<Micros> {
+    let (latency, uplink_mbit_s) = (Latency::Wan, Some(10.0));
+    let settings =
+        Settings { replicas: 3, table_capacity: 100, latency, uplink_mbit_s, ..Settings::default() };
+    let mut ring = Ring::formed(seed, settings, 0..8)?;
+    ring.run_for(20 * SECOND)?;
+    ring.settle()?;
+    let mut keys: Vec<String> = ring.keys_of(0).take(60).collect();
+    (1..8).for_each(|m| keys.extend(ring.keys_of(m).take(8)));
+    ring.pad_values(1_000);
+    let all = Vec::from_iter(0..8);
+    let puts = Stream::of_puts(&all, &keys, 10 * MS);
+    let gets = Stream { put_percent: 0, ..Stream::of_puts(&all[1..], &keys, 10 * MS) };
+    let own_gets = Stream { put_percent: 0, ..Stream::of_puts(&[0], &keys, MS) };
+    ring.stream(&puts, 3 * SECOND)?;
+    ring.world.set_line(0, Line::Throttled(16_000));
+    let mut tags = Vec::new();
+    for round in 0..1250 {
+        ring.stream(&puts, puts.gap)?;
+        tags.extend(ring.stream(&gets, gets.gap)?);
+        if round % 8 == 0 {
+            ring.stream(&own_gets, own_gets.gap)?;
+        }
+    }
+    let longest = ring.waits(&tags)?.longest();
+    ring.finish()?;
+    Ok(longest)
+}
+
+/// Some reach only one of the two other members, whose reports then disagree.
 #[test]
 fn gets_do_not_wait_for_a_throttled_owner_to_finish_its_writes() -> Checked {
     for seed in 0..16 {
-        let (latency, uplink_mbit_s) = (Latency::Wan, Some(10.0));
-        let settings =
-            Settings { replicas: 3, table_capacity: 100, latency, uplink_mbit_s, ..Settings::default() };
-        let mut ring = Ring::formed(seed, settings, 0..8)?;
-        ring.run_for(20 * SECOND)?;
-        ring.settle()?;
-        ring.pad_values(1_000);
-        let keys: Vec<String> = ring.keys_of(0).take(60).collect();
-        let puts = Stream::of_puts(&Vec::from_iter(1..8), &keys, 15 * MS);
-        let gets = Stream { targets: puts.targets.clone(), put_percent: 0, ..puts };
-        ring.stream(&puts, 3 * SECOND)?;
-        ring.world.set_line(0, Line::Throttled(16_000));
-        let mut tags = Vec::new();
-        for _ in 0..300 {
-            ring.stream(&puts, puts.gap)?;
-            tags.extend(ring.stream(&gets, gets.gap)?);
-        }
-        assert!(ring.waits(&tags)?.longest() < 3 * SECOND, "seed {seed}");
-        ring.finish()?;
+        assert!(longest_get_beside_a_throttle(seed)? < 3 * SECOND, "seed {seed}");
     }
+    Ok(())
+}
+
+/// In these runs, entry nodes and members differ on whether it lives, so its range is expected on the wrong nodes.
+#[test]
+fn gets_find_the_members_of_a_throttled_successor_that_some_hold_dead() -> Checked {
+    for seed in [79, 188] {
+        assert!(longest_get_beside_a_throttle(seed)? < 3 * SECOND, "seed {seed}");
+    }
+    Ok(())
+}
+
+/// Prints the longest waits of gets, each the longest of its run.
+#[test]
+#[ignore = "prints figures"]
+fn waits_of_gets() -> Checked {
+    let waits = (0..288).map(|seed| Ok((longest_get_beside_a_throttle(seed)? / MS, seed)));
+    let mut waits: Vec<_> = waits.collect::<Checked<_>>()?;
+    waits.sort_unstable();
+    println!("ms, and seed: {:?}", &waits[waits.len() - 10..]);
     Ok(())
 }

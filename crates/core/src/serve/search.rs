@@ -117,6 +117,20 @@ impl Search {
         true
     }
 
+    /// Adds every node that placement may have chosen. One successor that is wrongly held dead can change all of its
+    /// choices, and a lookup may end at that very node.
+    pub fn widen(&mut self, env: &Env, id: Id) {
+        let Some(around) = env.ring.guess(env.cx, id) else { return };
+        let hosts = placement::window(env.cx.config.replicas.into());
+        for peer in placement::distinct_hosts(&around.successors, hosts, |_| true) {
+            self.add_one(env, peer.contact, &peer);
+        }
+    }
+
+    pub fn has_majority_answered(&self) -> bool {
+        self.answered().count() >= majority(self.members)
+    }
+
     /// Whether a request that has timed out so often should be refused. On the smaller side of a cut nearly every
     /// key is beyond it, so only one that lacks a single answer gets a second try.
     pub fn is_out_of_reach(&self, env: &Env, timeouts: u32) -> bool {

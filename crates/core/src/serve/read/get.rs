@@ -400,6 +400,10 @@ impl Get {
         if may_dig && (is_lost || self.retries >= 3 && !is_crowd) {
             self.search.look_up(env, self.read.tag, self.read.id);
         }
+        let has_met_no_member = self.evidence.reporters().is_empty() && !self.evidence.is_sealed();
+        if may_dig && self.retries >= 2 && has_met_no_member && self.search.has_majority_answered() {
+            self.search.widen(env, self.read.id);
+        }
         // The members may be silent because their lines are full, so only one is asked for the record while they agree.
         let source = env.cx.rng.choice(self.evidence.reporters()).map(Contact::id);
         let source = source.or_else(|| env.cx.rng.choice(&self.search.nodes).map(Candidate::id));
