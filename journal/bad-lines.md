@@ -99,3 +99,32 @@ Distances alone, for 20,000 nodes on `wan.json` at R = 7, from `floors::figures`
 
 That is a fifth at the median and a tenth in the tail. It would put the ordering on the central nodes, which already hold 2.3 times the mean of seats,
 and change owners with positions. The successor stays the default.
+
+## Gets beside a throttled owner
+
+On real processes, with one node of eight at 128 kbit/s on `wan.json` and R = 3, gets through healthy nodes failed in three runs of five. No simulated test had mixed gets with such a line at R = 3.
+One that does (`longest_get_beside_a_throttle`) showed two causes.
+
+**Half-delivered writes.** The line drops most of what the owner sends, so a write reaches one member and not the other. One report is new and one old, which proves neither, and the owner's own is lost.
+The get then goes to the owner. That is heard just often enough to stay for 2 to 8 s. Its heir takes another second to read the range, and the get followed it only once there was a void proof.
+
+| option | verdict |
+| --- | --- |
+| Replace such an owner sooner | Not tried. It would leave more writes in doubt, and it is the same timing that keeps equally bad lines from taking turns. |
+| The reader writes the newer state back | Not built. That write would lack the owner's mark, so a void proof could deny a write that was inherited. |
+| A member relays the owner's own message, when a get names who lacks it | Chosen. It is a late duplicate, which the rules already allow, and 0.2.0 takes it as any relayed message. |
+
+**A guess with no member in it.** Some nodes hold the throttled successor dead and others don't. Placement with and without it can share no healthy node, so a get asked only outsiders. Its lookups ended at the throttled node,
+and were lost. Gets failed so for 10 s and more, long after the verdict. Now a get that a majority has answered, none of them a member, asks placement's whole window.
+
+| simulated, 25 s each | runs with a get over 3 s | runs with a failed get |
+| --- | --- | --- |
+| Before | 27 of 96 | 1 of 96 |
+| Writes are passed on | 1 of 96; 3 of 288 | 1 of 288 |
+| And the search widens, once all have answered | 1 of 288 | 1 of 288 |
+| Once a majority has, as the silent one may be the throttled node | 1 of 288 (seed 162: 4.6 s) | None |
+
+With the third row's code, no get through a healthy node failed in six real runs of 45 s.
+
+**What is left.** In two earlier real runs, writes failed for 22 and 61 s, long after the verdict. In the longer one's logs the stand-in held writes to one part of the range for 2 s and sent them back to the slow node, which still owned that part.
+Why it was not handed over is not known, and the six runs did not show it. Gets of other owners' keys failed twice on real processes, and were not traced. Writes don't widen their search.
