@@ -55,6 +55,15 @@ With 120 KB chunks into one downlink of 10 Mbit/s, as the mean of six seeds:
 
 Stepping aside only once a queue has dropped early gave the first row 8.1, and lost four settings behind CoDel. The household was put first.
 
+**Stalls passed for an upload**, which the model had hardly shown. With real processes at 0.5% loss, one repair in eight then missed its time, where six of six had had 4 to 7 s to spare. On a machine that was short of processor time, senders stepped aside
+for 25 s in five rings of six. So a copy does not step aside where 0.2% is lost with no queue, on a line of over 6 Mbit/s. A far upload can't be that fast at that loss.
+
+| on such a line | households | repairs |
+| --- | --- | --- |
+| At any rate, no stepping aside | Five settings miss at 2 and 5 Mbit/s, where the upload itself causes that loss. | 0 of 4 in time, on an overloaded machine. There the regrowth of 6 s made 2 of 3. |
+| Holds of 1.5 s, as amid jitter | A near upload keeps 31% at worst. | 11 of 11, with 3 to 6 s to spare |
+| **The usual holds, and no stepping aside** | As before, but for three more misses with a server 250 ms away | 9 of 9, with 1 to 8 s to spare |
+
 ## Not mended
 
 **A policer** leaves an upload 1 to 15% at the median. It shows no delay, and the 1 to 2% of loss that TCP causes there is what a lossy path has anyway. Making room after a burst of losses on a path that had been

@@ -5,6 +5,7 @@
 //! is then well below the line's best, someone else is there. See `journal/making-room.md`.
 
 use super::Seconds;
+use super::strain::Strain;
 
 /// The best rate is forgotten after this, in case the line has become slower.
 const BEST_LIFE: Seconds = 120.0;
@@ -18,7 +19,7 @@ const HOLD_AT_FULL: Seconds = 8.0;
 /// After a queue at a low rate, which may be chance, and after the next in a row.
 const HOLD_AT_LOW: Seconds = 3.0;
 const HOLD_ASIDE: Seconds = 25.0;
-/// On a jittery or lossy line, whose stalls pass for a queue too often to bear more.
+/// Where jitter passes for a queue too often to bear more.
 const HOLD_IN_NOISE: Seconds = 1.5;
 
 #[derive(Default)]
@@ -56,17 +57,20 @@ impl Room {
     }
 
     /// Follows a cut to `rate`, for a queue that began with `delivered` getting through. Returns the rate to hold.
-    pub fn make(&mut self, rate: f64, delivered: f64, is_managed: bool, is_noisy: bool, now: Seconds) -> f64 {
+    pub fn make(&mut self, rate: f64, delivered: f64, strain: &Strain, now: Seconds) -> f64 {
+        let is_noisy = strain.is_noisy(self.best);
         let is_low = !is_noisy && delivered < LOW * self.best;
         if now >= self.held_until || self.low_holds == 0 {
             self.low_holds = if is_low { self.low_holds + 1 } else { 0 };
         }
         // The drops that came with a managed queue have made the upload back off, so it needs more.
-        let lowered = if is_managed { 0.85 * rate } else { 0.95 * rate };
+        let lowered = if strain.is_managed(now) { 0.85 * rate } else { 0.95 * rate };
         let (rate, hold) = match is_low {
             false if is_noisy => (rate, HOLD_IN_NOISE),
             false => (lowered, HOLD_AT_FULL),
             true if self.low_holds == 1 => (lowered, HOLD_AT_LOW),
+            // Such a line stalls by itself too, which would pass for an upload.
+            true if strain.is_lossy(self.best) => (lowered, HOLD_AT_LOW),
             true => (lowered.min(OWN_SHARE * self.best), HOLD_ASIDE),
         };
         (self.held_rate, self.held_until) = (rate, now + hold);

@@ -330,9 +330,7 @@ impl Sender {
                 self.strain.note_cut();
                 if is_own || is_full && lane == Lane::Bulk {
                     let delivered = first.unwrap_or(delivery.on_uplink);
-                    let best = self.room.best;
-                    let is_noisy = self.strain.is_noisy(best) || self.strain.is_lossy(best);
-                    let rate = self.room.make(self.uplink.rate, delivered, is_managed, is_noisy, now);
+                    let rate = self.room.make(self.uplink.rate, delivered, &self.strain, now);
                     self.uplink.slow_to(rate);
                 }
             }
