@@ -22,6 +22,8 @@ const LEAST_PERIOD: Duration = ms(400);
 /// A node that measures so many round trips in a period is busy, and may be what keeps a queue standing.
 const BUSY_SAMPLES: u32 = 100;
 const LEAST_PERIOD_BUSY: Duration = secs(1);
+/// Until it is taken for an internet, a network gets a hot key's whole flood, which fills its members' lines for seconds.
+const LEAST_PERIOD_FLOODED: Duration = ms(100);
 /// A round trip of up to so many of a strained node's rounds may be all queue, however long that goes on.
 const ROUNDS_A_TRIP: u32 = 16;
 /// With rounds this long, a request is far likelier to be late than cut off.
@@ -119,6 +121,7 @@ pub(crate) struct Links {
     /// The round trips that were measured since a time, and until when they showed the node to be busy.
     samples: (u32, Time),
     busy_until: Time,
+    flooded_until: Time,
     detours: FxHashMap<Id, (Contact, Time)>,
     vouchings: Recent<Id, Vouching>,
 }
@@ -239,7 +242,18 @@ impl Links {
         if self.samples.0 >= BUSY_SAMPLES {
             self.busy_until = now + LEAST_PERIOD_BUSY;
         }
-        if now < self.busy_until { LEAST_PERIOD_BUSY } else { LEAST_PERIOD }
+        if now < self.flooded_until && self.is_on_one_network() {
+            LEAST_PERIOD_FLOODED
+        } else if now < self.busy_until {
+            LEAST_PERIOD_BUSY
+        } else {
+            LEAST_PERIOD
+        }
+    }
+
+    /// One key has many of this node's open requests, and its answers are late.
+    pub fn note_flood(&mut self, now: Time) {
+        self.flooded_until = now + LEAST_PERIOD;
     }
 
     /// For a request that may have been sent again. The reply is taken for the first copy's, within reason,

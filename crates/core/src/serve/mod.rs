@@ -40,6 +40,8 @@ use crate::wire::{Command, Report, ToEntry};
 
 /// Requests are given up this long before their deadline, to leave time for the answer.
 const DEADLINE_MARGIN: Duration = ms(100);
+/// With fewer requests open, a key that has most of them is no flood.
+const FLOOD_MIN: usize = 16;
 
 /// Who has had a request forwarded to its key's owner.
 enum Forwarder {
@@ -113,6 +115,9 @@ impl Entry {
         let deadline = arrived + (time_left - DEADLINE_MARGIN.min(time_left / 4));
         let queued = Queued { ticket, request, arrived, deadline };
         if matches!(&queued.request, Request::Get { key } if self.rounds.is_pacing(env, key, self.clients)) {
+            if self.clients >= FLOOD_MIN {
+                env.cx.links.note_flood(env.cx.now);
+            }
             // It costs the ring nothing, and must not take the place of a request for another key.
             self.start(env, queued, false);
         } else if self.admission.lets_pass(env, &queued) {
