@@ -47,7 +47,18 @@ but by a clock that stands still in a suspend, and the driver's ticks say nothin
 Gets were paced whenever their key had a late round, and on a busy processor every round is late. Now, on one network, the key must also have a quarter of the node's open requests.
 At 300,000 a second p99 is 87, 112 and 85 ms, where 0.2.0 has 158, 87 and 100. In an earlier sitting it was 187 without the change. A connection also keeps one timer for all its calls, which had been 3% of the profile.
 
-`ringkeep-faults hot-key` failed 2 runs of 18 with the new rule, and 2 of 18 with the old, two at a time on 12 processors. A few requests for other keys were refused or ended unknown. We did not find why.
+### A hot key on a network that has just slowed
+
+`ringkeep-faults hot-key` failed 2 runs of 18 with the new rule, and 2 of 18 with the old: requests for other keys were refused. A busy node took 1.0 to 2.0 s to leave the policy of one network, and sent
+the whole flood meanwhile. A few seconds later a healthy node was usually judged slow, just before the test kills another. These ran six at once on 32 processors.
+
+| variant | runs that failed |
+| --- | --- |
+| Unchanged | 8 of 27 |
+| Strain explains no round trip (the first guess; it was 0.1 ms) | 5 of 27 |
+| A line counts as choked from 250 KB/s, not 480 | 4 of 27 |
+| Every busy node on one network follows round trips within 0.1 to 0.2 s | 0 of 27. Not kept, as an overloaded ring would take its queues for distance. |
+| **Only a node that one key floods does** | 1 of 54. That run had a slow verdict too, which we did not trace. |
 
 ## HTTP
 
