@@ -124,7 +124,8 @@ and were lost. Gets failed so for 10 s and more, long after the verdict. Now a g
 | And the search widens, once all have answered | 1 of 288 | 1 of 288 |
 | Once a majority has, as the silent one may be the throttled node | 1 of 288 (seed 162: 4.6 s) | None |
 
-With the third row's code, no get through a healthy node failed in six real runs of 45 s.
+With the third row's code, no get through a healthy node failed in six real runs of 45 s. With the last row's, four failed in one run of six, 2 to 4 s in, and the logs don't say why.
+One write in a hundred was 20 KB there, which is too long to be passed on, but that is only a guess.
 
 **What is left.** In two earlier real runs, writes failed for 22 and 61 s, long after the verdict. In the longer one's logs the stand-in held writes to one part of the range for 2 s and sent them back to the slow node, which still owned that part.
-Why it was not handed over is not known, and the six runs did not show it. Gets of other owners' keys failed twice on real processes, and were not traced. Writes don't widen their search.
+Why it was not handed over is not known, and the twelve runs did not show it. Gets of other owners' keys failed twice on real processes, and were not traced. Writes don't widen their search.
