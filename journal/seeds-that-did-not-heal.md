@@ -56,6 +56,25 @@ Later campaigns ran on the newest code as it changed, and found these:
 | A leave took over 30 s | A starved leaver had missed the end of its seat. The range had been at rest, so it waited 18 s of its slowed clock for a beat. | No range rests for a closed node, which asks after 8 s. |
 | A get was refused just after a cut healed | The node still took itself for cut off, and three busy hubs for proof that the members were out of reach. | Only a hub that took the question counts. |
 
+Two more failures were the judge's. It took a copy that had given way for a member that was long dead. And no operator came to a range whose only
+first state was on a disk that had been found to be old, though promise 5 makes it refuse.
+
+| commit | new seeds | failed |
+| --- | --- | --- |
+| `dad3a6c` | 96,000 | 4 |
+| `dfe7279` | 66,000 | 1 |
+| `e28260b`, with mends | 34,000 | 0 |
+| `91c3ebb` | 46,000 | 0 |
+| `f2e44a2` | 30,000 | 1 |
+| `3a74964` | 88,000 | 3 |
+| `cc5c733` | 116,000 | 3 |
+| `2979c20` | 76,000 | 2 |
+| `aff69c9` | 68,000 | 0 |
+| `26ac280` | 132,000 | 2 |
+| `ee23a8c`, and just before | 70,000 | 0 |
+
+That is 16 in 822,000, or about 1 in 50,000 while the core was changing. Several came from changes that were under two hours old.
+
 Wrong guesses:
 
 - The first row was put down to a slow verdict, and so was a range on the wrong owner after `scale --churn rough`. Only the second was one, and it was right.
