@@ -10,7 +10,6 @@
 
 mod loose;
 pub(super) mod pacer;
-mod packing;
 mod puller;
 mod purge;
 mod source;
