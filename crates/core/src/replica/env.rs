@@ -114,11 +114,6 @@ impl Env<'_> {
         }
     }
 
-    /// With no cap and one network, the processor is slower than the link.
-    pub fn is_worth_deflating(&self, to: Id) -> bool {
-        self.cx.config.copy_rate.is_some() || !self.cx.links.is_near(to)
-    }
-
     pub fn is_in_outage(&self) -> bool {
         self.ring.weather().is_in_outage()
     }

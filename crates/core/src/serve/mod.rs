@@ -164,7 +164,7 @@ impl Entry {
             }
             Request::Write(write) => return forward(Command::Write(write)),
             Request::Scan { span, limit, keys_only, filter } => {
-                return forward(Command::Scan { span, limit, keys_only, filter, may_deflate: true });
+                return forward(Command::Scan { span, limit, keys_only, filter });
             }
             Request::Locate { id, by_fingers } => Inquiry::locate(id, by_fingers),
             Request::Inspect(contact) => Inquiry::inspect(contact.unwrap_or(env.cx.me.contact)),

@@ -8,7 +8,6 @@ mod fitness;
 mod id;
 mod mark;
 mod neighbourhood;
-pub(crate) mod packing;
 mod peer;
 mod position;
 mod profile;

@@ -282,14 +282,7 @@ pub enum Command {
     #[n(0)] Write(#[n(0)] Write),
     /// A get that the members' reports could not settle.
     #[n(1)] Get(#[n(0)] Id),
-    #[n(2)] Scan {
-        #[n(0)] span: Span,
-        #[n(1)] limit: u32,
-        #[n(2)] keys_only: bool,
-        #[n(3)] filter: Filter,
-        /// Whether the sender knows [`Outcome::DeflatedPage`].
-        #[cbor(n(4), default)] may_deflate: bool,
-    },
+    #[n(2)] Scan { #[n(0)] span: Span, #[n(1)] limit: u32, #[n(2)] keys_only: bool, #[n(3)] filter: Filter },
 }
 
 impl Command {
@@ -325,8 +318,6 @@ pub enum Outcome {
     #[n(16)] Later { #[n(0)] wait_ms: u32 },
     /// A long page is on its way, so asking again would only double it.
     #[n(17)] PageComing { #[n(0)] len: u32 },
-    /// A page, and apart from it its records.
-    #[n(24)] DeflatedPage(#[n(0)] Page, #[cbor(n(1), with = "crate::types::codec::blob")] bytes::Bytes),
 }
 
 /// One key's new state. The order's span is the claim, which the owner has found unsealed.

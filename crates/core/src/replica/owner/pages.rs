@@ -5,8 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::replica::env::Env;
-use crate::types::{Filter, PAGE_LEN_MAX, Page, Record, Sieve, Span, Time, codec, ms, packing, secs};
-use crate::wire::Outcome;
+use crate::types::{Filter, PAGE_LEN_MAX, Page, Record, Sieve, Span, Time, codec, ms, secs};
 
 /// A page is no longer than the cap allows in this time, so that it arrives well within its deadline.
 const PAGE_TIME: Duration = ms(250);
@@ -56,13 +55,6 @@ pub(super) fn read(env: &mut Env, query: Query) -> Option<(Span, Page)> {
     Some((Span::new(span.first, last), Page { records, next: None, left_out: Some(sieve.finish()) }))
 }
 
-pub(super) fn pack(page: Page, may_deflate: bool) -> Outcome {
-    match may_deflate.then(|| packing::pack(&page.records, true)) {
-        Some((records, true)) => Outcome::DeflatedPage(Page { records: Vec::new(), ..page }, records),
-        _ => Outcome::Page(page),
-    }
-}
-
 /// The key is copied, as it shares its buffer with the value.
 fn without_value(record: Record) -> Record {
     Record { key: Bytes::copy_from_slice(&record.key), value: Bytes::new(), ..record }
@@ -100,7 +92,7 @@ impl PagePacer {
         Err(wait)
     }
 
-    pub fn charge(&mut self, env: &mut Env, page: &Outcome) {
+    pub fn charge(&mut self, env: &mut Env, page: &Page) {
         let (now, len) = (env.cx.now, codec::encoded_len(page));
         self.clear_at = self.clear_at.clamp(now, now + time_for(env, BURST_LEN)) + 2 * time_for(env, len);
         env.pacer.charge(env.cx, len);

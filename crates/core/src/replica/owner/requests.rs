@@ -15,8 +15,8 @@ use crate::placement;
 use crate::replica::env::Env;
 use crate::rules::proof::owners_copy_stands;
 use crate::types::{
-    Ballot, Change, Filter, Id, Mode, PAGE_LEN_MAX, Postmark, Record, Sender, Span, Time, Version, Vote,
-    Write, Written, codec, kept, ms, secs,
+    Ballot, Change, Filter, Id, Mode, PAGE_LEN_MAX, Page, Postmark, Record, Sender, Span, Time, Version,
+    Vote, Write, Written, codec, kept, ms, secs,
 };
 use crate::wire::{Accept, Class, Command, Expiry, Outcome, ReceiptOrder, Route, Submit, ToEntry};
 
@@ -40,7 +40,7 @@ pub(super) struct Job {
 /// Tips that become an answer once they are chosen, and a quorum has confirmed the ballot since they were read.
 struct Snapshot {
     client: Client,
-    page: Outcome,
+    page: Page,
     is_announced: bool,
     span: Span,
     ballot: Ballot,
@@ -160,18 +160,11 @@ impl Requests {
         let lacks_room = matches!(job.command, Command::Write(Write { change: Change::Put(_), .. }))
             && claim.lacks_room(env);
         match job.command {
-            Command::Scan { span, limit, keys_only, ref filter, may_deflate }
+            Command::Scan { span, limit, keys_only, ref filter }
                 if is_open
                     && claim.is_in_step()
                     && self
-                        .snapshot(
-                            env,
-                            claim,
-                            job.client,
-                            span,
-                            (limit, keys_only, may_deflate),
-                            filter.clone(),
-                        )
+                        .snapshot(env, claim, job.client, span, (limit, keys_only), filter.clone())
                         .is_some() => {}
             Command::Write(_)
                 if is_open && job.postmark.is_some_and(|at| env.marks.bars(at, claim.ballot)) =>
@@ -307,7 +300,7 @@ impl Requests {
         claim: &mut Claim,
         client: Client,
         span: Span,
-        (limit, keys_only, may_deflate): (u32, bool, bool),
+        (limit, keys_only): (u32, bool),
         filter: Filter,
     ) -> Option<()> {
         let is_repeat =
@@ -331,7 +324,6 @@ impl Requests {
         let (covered, mut page) =
             pages::read(env, Query { span: owned, limit, keys_only, filter: &filter, len_max })?;
         page.next = (covered.last < span.last).then(|| covered.last.next());
-        let page = pages::pack(page, may_deflate && !is_local && env.is_worth_deflating(client.sender.id()));
         if !is_local {
             self.page_pacer.charge(env, &page);
         }
@@ -360,7 +352,7 @@ impl Requests {
                 if is_announced && len >= ANNOUNCED_PAGE_LEN_MIN {
                     self.answer(env, client, Outcome::PageComing { len: len as u32 });
                 }
-                self.answer(env, client, page);
+                self.answer(env, client, Outcome::Page(page));
             } else {
                 if is_mine && claim.beat.confirmed <= snapshot.seq {
                     claim.beat.hurry();

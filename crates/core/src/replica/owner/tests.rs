@@ -232,13 +232,7 @@ fn a_page_that_a_new_roster_overtakes_is_refused_at_once_with_that_roster() {
     use crate::wire::{Command, Outcome, Submit, ToEntry};
 
     let mut case = Case::leading();
-    let command = Command::Scan {
-        span: Span::ALL,
-        limit: 1,
-        keys_only: false,
-        filter: Default::default(),
-        may_deflate: true,
-    };
+    let command = Command::Scan { span: Span::ALL, limit: 1, keys_only: false, filter: Default::default() };
     let owner = (case.bench.cx.me.boot, case.bench.cx.me.incarnation);
     let submit = Submit { serial: 1, open_from: 1, owner, command, postmark: None, expiry: None };
     case.hear(ToOwner::Submit(submit));

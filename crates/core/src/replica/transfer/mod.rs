@@ -10,6 +10,7 @@
 
 mod loose;
 pub(super) mod pacer;
+mod packing;
 mod puller;
 mod purge;
 mod source;

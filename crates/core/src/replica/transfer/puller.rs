@@ -5,13 +5,13 @@ use std::time::Duration;
 use rangemap::RangeInclusiveMap;
 use rustc_hash::FxHashMap;
 
-use super::loose;
 use super::pacer::{Lead, Pacer};
 use super::source::{CHUNK_LEN_MAX, COMPARED_MAX, QUEUE_LIFE, read_chunk};
 use super::window::Window;
+use super::{loose, packing};
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::types::{Contact, Id, Intake, Record, Sender, Span, Time, ms, packing, secs};
+use crate::types::{Contact, Id, Intake, Record, Sender, Span, Time, ms, secs};
 use crate::wire::{Chunk, Fill, Priority, Pull, Reply, ToOwner, ToTransfer};
 
 /// A job that no owner has asked for in this long is given up. It outlasts a change of owner.

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use super::loose::fingerprint;
 use super::pacer::Lead;
+use super::packing;
 use crate::replica::env::Env;
 use crate::rules::Slot;
-use crate::types::{BUCKET_LEN_MAX, Contact, Record, Span, Time, ms, packing, secs};
+use crate::types::{BUCKET_LEN_MAX, Contact, Record, Span, Time, ms, secs};
 use crate::wire::{Chunk, Pull, ToTransfer};
 
 /// A pull that has waited this long is handed back, as another source may have more time.
@@ -100,7 +101,9 @@ fn send_chunk(env: &mut Env, to: &Contact, Pull { tag, have, .. }: Pull, (span, 
     let mut stale: BTreeSet<u32> = have.into_iter().collect();
     let lacking: Vec<Record> =
         own.into_iter().filter(|(print, _)| !stale.remove(print)).map(|(_, record)| record).collect();
-    let (records, is_deflated) = packing::pack(&lacking, env.is_worth_deflating(to.id()));
+    // With no cap and one network, the processor is slower than the link.
+    let may_deflate = env.cx.config.copy_rate.is_some() || !env.cx.links.is_near(to.id());
+    let (records, is_deflated) = packing::pack(&lacking, may_deflate);
     let len = records.len();
     env.cx.counters.copied_bytes_sent += len as u64;
     env.pacer.charge(env.cx, len);

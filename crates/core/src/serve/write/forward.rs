@@ -14,8 +14,8 @@ use crate::serve::agenda::Timed;
 use crate::serve::search::Search;
 use crate::serve::{Env, paths};
 use crate::types::{
-    Answer, Change, Failure, Fitness, Id, Neighbourhood, Page, Response, Sender, Time, Vote, Write, Written,
-    kept, ms, packing,
+    Answer, Change, Failure, Fitness, Id, Neighbourhood, Response, Sender, Time, Vote, Write, Written, kept,
+    ms,
 };
 use crate::wire::{Class, Command, Letter, Message, Outcome, Read, Report, Submit, ToOwner};
 
@@ -312,11 +312,7 @@ impl Forward {
             Outcome::Page(page) if matches!(self.command, Command::Scan { .. }) => {
                 Step::Done(Ok(Response::Page(page)))
             }
-            Outcome::DeflatedPage(page, records) if matches!(self.command, Command::Scan { .. }) => {
-                let done = |records| Step::Done(Ok(Response::Page(Page { records, ..page })));
-                packing::unpack(&records, true).map_or(Step::Waiting, done)
-            }
-            Outcome::Page(_) | Outcome::DeflatedPage(..) => Step::Waiting,
+            Outcome::Page(_) => Step::Waiting,
             Outcome::PageComing { .. } if is_write => Step::Waiting,
             Outcome::Later { wait_ms } => {
                 // A timeout that has not been measured since the owner's line mended says less than this refusal.

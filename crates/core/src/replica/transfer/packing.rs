@@ -1,4 +1,4 @@
-//! The records of a chunk or a page as bytes, deflated where that pays.
+//! A chunk's records as bytes, deflated where that pays.
 
 use std::io::Read;
 
@@ -22,7 +22,7 @@ fn deflate(plain: &[u8]) -> Option<Vec<u8>> {
 }
 
 /// Returns the bytes, and whether they are deflated.
-pub(crate) fn pack(records: &[Record], may_deflate: bool) -> (Bytes, bool) {
+pub(super) fn pack(records: &[Record], may_deflate: bool) -> (Bytes, bool) {
     let plain = codec::encode(&records);
     let sample = plain.get(..SAMPLE_LEN).filter(|_| may_deflate);
     match sample.and_then(deflate).and_then(|_| deflate(&plain)) {
@@ -31,7 +31,7 @@ pub(crate) fn pack(records: &[Record], may_deflate: bool) -> (Bytes, bool) {
     }
 }
 
-pub(crate) fn unpack(bytes: &[u8], is_deflated: bool) -> Option<Vec<Record>> {
+pub(super) fn unpack(bytes: &[u8], is_deflated: bool) -> Option<Vec<Record>> {
     if !is_deflated {
         return minicbor::decode(bytes).ok();
     }
