@@ -80,6 +80,11 @@ time limit. Puts over 500 stayed level, and gets over 500 rose by 8 to 84%. The 
 
 Past its limit HTTP still falls away: offered 141,000 a second, a ring answered 38,000 and 70,000, while the generator opened connections up to its own limit.
 
+## Compressed pages
+
+An export's pages cross the owner's uplink as they are. `3468da8` deflates them with the code that copies use, which sent 3.1 times fewer bytes, and all four pairings with 0.2.0 agreed.
+Its tests last ran on `b9c30fb`, and it missed the final campaign and fault suite, so the next commit takes it out. Nothing is known against it.
+
 ## Every run of the comparison
 
 `e25bc9c` and `3b4f4b3` in turn, plain release builds, on 32 CPUs. Two searches, `t15` and `t8` ran at once on CPUs of their own, and shared a disk. etcd ran alone, which favours it.
