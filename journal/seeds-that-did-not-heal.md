@@ -99,3 +99,19 @@ Left as they are, since each is bounded and safe to wait for:
 
 - A node that was starved loses about 6 s while its clock speeds up again. An open offer of a seat then holds its leave for 10 s more.
 - A roster that is 20 s late makes a former member hold a range again, and it takes 4 to 5 s to ask the range's successor.
+
+## What still fails
+
+At `a970794`, one of the 200,000 seeds from 8700000000 fails: 8700157747, a storm of joins at R = 5 with values of up to 40 KB, on lines that are all sound.
+Half a second after the last fault, `978463c3` takes a put of 22 KB for a key that it owns, while it passes on several other long values. At 20.3 s it hands the range to `ae67c5f7`, though
+that write has had no answer for 3.5 s, and at 22.7 s it reports the outcome as unknown. It looks like the kind of 8609017380, which `f54044b` was meant to mend. We did not trace why it hands over.
+
+`hot-key` failed in one of 72 runs on idle machines. Node 6 had judged its own line slow, and for a quarter of a second it refused its clients' requests for other keys at once: 11 of them, before any node was killed.
+
+Two readers left notes on the judge in `absence.rs`, none of which we have acted on:
+
+- It discounts a replaced member that was ever blank, even if it was refilled, and counts disks that were lost long after a handoff. Both matter only if no first state is left.
+- A member's old disk from before it was seated still forfeits the span.
+- Its record of who was away is cumulative, and any snare marks every node.
+
+One also noted that a write which a member passes on (`replica/strays.rs`) can start a detour, so that a throttled owner sends that member everything twice. That is not measured.
