@@ -92,10 +92,6 @@ fn hash_of(found: &Neighbourhood) -> u32 {
     (hash ^ hash >> 32) as u32
 }
 
-fn covers(found: &Neighbourhood, id: Id) -> bool {
-    id.is_within(found.predecessor, found.successors[0].id())
-}
-
 impl Lookups {
     pub fn has(&self, purpose: Purpose) -> bool {
         self.own.values().any(|lookup| lookup.purpose == purpose)
@@ -148,7 +144,7 @@ impl Lookups {
 
     fn share(&mut self, env: &mut Env, found: &Neighbourhood, hops: u32) {
         self.queue.retain(|&Queued { tag, by_fingers, target, .. }| {
-            let is_answered = !by_fingers && covers(found, target);
+            let is_answered = !by_fingers && found.covers(target);
             if is_answered {
                 env.view.signals.report(OverlayEvent::Found { tag, result: Some(found.clone()), hops });
             }
@@ -163,7 +159,7 @@ impl Lookups {
 
     fn begin(&mut self, env: &mut Env, purpose: Purpose, target: Id, owner: Option<Contact>, deadline: Time) {
         let serial = env.cx.next_serial() as u32;
-        let recent = || self.recent.iter().find(|found| covers(found, target)).cloned();
+        let recent = || self.recent.iter().find(|found| found.covers(target)).cloned();
         let expected = matches!(purpose, Purpose::Caller { .. } | Purpose::Place(_))
             .then(|| env.view.guess(env.cx, target).or_else(recent))
             .flatten();
@@ -348,7 +344,7 @@ impl Lookups {
         let (purpose, target) = (lookup.purpose, lookup.target);
         self.own.remove(&serial);
         if matches!(purpose, Purpose::Caller { .. }) && env.view.guess(env.cx, target).is_none() {
-            self.recent.retain(|old| !covers(old, target));
+            self.recent.retain(|old| !old.covers(target));
             self.recent.truncate(RECENT_MAX - 1);
             self.recent.push_front(found.clone());
         }

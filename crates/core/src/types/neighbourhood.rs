@@ -16,6 +16,12 @@ pub struct Neighbourhood {
     pub successors: Vec<Peer>,
 }
 
+impl Neighbourhood {
+    pub(crate) fn covers(&self, id: Id) -> bool {
+        id.is_within(self.predecessor, self.successors[0].id())
+    }
+}
+
 impl Span {
     /// The part of this span that lies, unbroken, around `id` within a node's range.
     pub(crate) fn part_in(self, range: &Neighbourhood, id: Id) -> Option<Span> {

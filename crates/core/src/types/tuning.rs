@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use crate::types::Record;
+
 /// No answer's rightness depends on any of these. The simulator draws them for each seed, so that a ring of
 /// twenty reaches the modes that real ones reach only with thousands of nodes.
 #[derive(Clone, Debug, PartialEq)]
@@ -71,6 +73,12 @@ pub struct Tuning {
     pub disk_backlog_max: usize,
     /// The most replies that wait for a sync.
     pub withheld_max: usize,
+}
+
+impl Tuning {
+    pub(crate) fn is_short(&self, record: &Record) -> bool {
+        record.len() <= self.short_record_max as usize
+    }
 }
 
 impl Default for Tuning {

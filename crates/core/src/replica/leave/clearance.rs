@@ -89,7 +89,7 @@ impl Walk {
             start,
             at,
             tag: env.cx.next_serial(),
-            around: around.filter(|around| at.is_within(around.predecessor, around.successors[0].id())),
+            around: around.filter(|around| around.covers(at)),
             is_looking_up: false,
             asked: Vec::new(),
             rounds: 0,

@@ -32,8 +32,7 @@ impl Claim {
             env.ring.lookup(env.cx, tag, at, false);
         }
         let is_good = |(found, when): &&(Neighbourhood, Time)| {
-            env.cx.now - *when < NEIGHBOURHOOD_LIFE
-                && at.is_within(found.predecessor, found.successors[0].id())
+            env.cx.now - *when < NEIGHBOURHOOD_LIFE && found.covers(at)
         };
         let found = bearings.neighbourhood.as_ref().filter(is_good).map(|(found, _)| found.clone());
         let is_overdue = bearings.lookup.is_some() && env.cx.now - bearings.lookup_at > LOOKUP_INTERVAL;

@@ -116,14 +116,14 @@ impl Claim {
                 && env.cx.now >= it.offer_at
         };
         if let Some(heir) = self.followers.iter().find(will_do) {
-            let (heir, resend_at) = (heir.peer.contact, env.cx.wake_after(SLOW_DRAIN_TIME_MAX));
+            let (heir, drain_until) = (heir.peer.contact, env.cx.wake_after(SLOW_DRAIN_TIME_MAX));
             let give_up_at = env.cx.wake_after(SLOW_DRAIN_TIME_MAX + DRAIN_TIME_MAX);
             self.enter(Phase::HandingOver(Handover {
                 heir,
                 resend_at: None,
                 patience: DRAIN_TIME_MAX,
                 give_up_at,
-                drain_until: resend_at,
+                drain_until,
             }));
         }
     }

@@ -27,7 +27,7 @@ impl Owner {
         let Some(claim) = claim_at(&mut self.claims, id) else { return };
         let Some(spare @ ..=0) = claim.spare_beside_newcomers(env) else { return };
         let Some(cell) = env.disk.cell(id) else { return };
-        let is_long = cell.record.is_some_and(|it| it.len() > env.cx.config.tuning.short_record_max as usize);
+        let is_long = cell.record.is_some_and(|it| !env.cx.config.tuning.is_short(&it));
         if cell.stamp.ballot != claim.ballot
             && (spare < 0 || !is_long)
             && claim.takes_requests()

@@ -206,9 +206,10 @@ impl Claim {
             false => Some(same_seats()),
         };
         let is_newcomer = |seat: &Peer| self.roster.seat_of(seat.id()).is_none();
-        let can_wait = members.iter().all(|member| !member.is_broken);
+        let is_intact = members.iter().all(|member| !member.is_broken);
         match next_seats {
-            Some(seats) if can_wait && seats.iter().any(is_newcomer) && !self.has_just_heard_quorum(env) => {}
+            Some(seats) if is_intact && seats.iter().any(is_newcomer) && !self.has_just_heard_quorum(env) => {
+            }
             Some(seats) => self.seal_with(env, seats, anchor, serving),
             None => {
                 self.bearings.is_at_rest = is_whole

@@ -65,7 +65,7 @@ impl Reads {
         let mut len_max = read.len_max;
         if let Treatment::AnswerOften { has_room } = treatment {
             let short_max = env.cx.config.tuning.short_record_max;
-            let short = report.record.as_ref().filter(|record| record.len() <= short_max as usize);
+            let short = report.record.as_ref().filter(|record| env.cx.config.tuning.is_short(record));
             // The reader of a restless key can't know whose version it will need.
             let noted = Read { is_far: read.is_far && !is_repeat, ..read };
             if self.versions.note(from, noted, short, env.cx.now) && (has_room || read.is_far) {

@@ -34,10 +34,6 @@ pub(super) struct Answers {
     paid_at: Time,
 }
 
-fn is_short(env: &Env, record: &Record) -> bool {
-    record.len() <= env.cx.config.tuning.short_record_max as usize
-}
-
 impl Answers {
     fn send(&mut self, env: &mut Env, to: &Contact, message: ToEntry, record: Option<&Record>) {
         let len = SHORT_MESSAGE_LEN + record.map_or(0, Record::len);
@@ -52,7 +48,11 @@ impl Answers {
     }
 
     pub fn acknowledge(&mut self, env: &mut Env, asker: &mut Asker, memory: Memory) {
-        let len = memory.record.as_ref().filter(|it| !is_short(env, it)).map(|record| record.len() as u32);
+        let len = memory
+            .record
+            .as_ref()
+            .filter(|it| !env.cx.config.tuning.is_short(it))
+            .map(|record| record.len() as u32);
         let is_due = |version| version == asker.want || version != asker.have && memory.is_steady;
         let likely = memory.record.filter(|record| len.is_none() && is_due(Some(record.version)));
         asker.have = likely.as_ref().map(|record| record.version).or(asker.have);
@@ -66,7 +66,7 @@ impl Answers {
         let brief = record.map_or(Told::Value(None), |record| Told::Version(record.version));
         let news = record.filter(|record| Some(record.version) != asker.have);
         // A long record is sent again by the transport, and would be overtaken.
-        if news.is_none_or(|record| is_short(env, record)) {
+        if news.is_none_or(|record| env.cx.config.tuning.is_short(record)) {
             self.echoes.push_back((env.cx.now + ECHO_DELAY, asker.contact, answer(brief.clone())));
         }
         env.cx.modes.note(Mode::HubAnswer);
