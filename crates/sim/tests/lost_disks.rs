@@ -178,15 +178,21 @@ fn a_range_with_most_of_its_disks_blank_says_so_and_can_be_recovered() -> Checke
     ring.finish()
 }
 
-#[test]
-fn a_late_blank_vote_is_not_held_against_a_member_that_has_been_seated_again() -> Checked {
-    let (mut ring, _) = ring_and_key(1, 5, 6)?;
-    lose_disk(&mut ring, 2, Loss::Emptied);
+/// Machine 2 loses its disk, and its owner hears so only after it has been seated again.
+fn deliver_a_blank_vote_late(ring: &mut Ring) -> Checked {
+    lose_disk(ring, 2, Loss::Emptied);
     ring.world.snare([1], is!(Owner(Reply { reply: Alive { vote, .. }, .. }) if vote.blank));
-    start(&mut ring, [2]);
+    start(ring, [2]);
     let late = ring.await_snared(1)?;
     ring.settle()?;
     ring.world.deliver(late);
+    Ok(())
+}
+
+#[test]
+fn a_late_blank_vote_is_not_held_against_a_member_that_has_been_seated_again() -> Checked {
+    let (mut ring, _) = ring_and_key(1, 5, 6)?;
+    deliver_a_blank_vote_late(&mut ring)?;
     [2, 4].into_iter().for_each(|m| ring.world.crash(m));
     lose_disk(&mut ring, 3, Loss::Emptied);
     start(&mut ring, [2, 3, 4]);
@@ -487,12 +493,7 @@ fn an_old_disk_that_outruns_the_right_one_gives_no_wrong_answer() -> Checked {
 #[test]
 fn a_restart_beside_an_emptied_disk_is_refused_and_then_recovered_whole_after_a_late_blank_vote() -> Checked {
     let (mut ring, _) = ring_and_key(1, 3, 4)?;
-    lose_disk(&mut ring, 2, Loss::Emptied);
-    ring.world.snare([1], is!(Owner(Reply { reply: Alive { vote, .. }, .. }) if vote.blank));
-    start(&mut ring, [2]);
-    let late = ring.await_snared(1)?;
-    ring.settle()?;
-    ring.world.deliver(late);
+    deliver_a_blank_vote_late(&mut ring)?;
     ring.world.crash(2);
     lose_disk(&mut ring, 3, Loss::Emptied);
     start(&mut ring, [2, 3]);

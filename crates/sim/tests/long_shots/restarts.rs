@@ -164,10 +164,8 @@ fn a_write_does_not_go_to_an_earlier_run_on_the_word_of_its_late_packet() -> Che
     Ok(())
 }
 
-#[test]
-fn a_member_that_gets_its_own_disk_back_is_no_longer_counted_as_blank() -> Checked {
-    let mut ring =
-        Ring::formed(1, Settings { replicas: 5, copy_rate: Some(2_000), ..Settings::default() }, 0..6)?;
+/// Machine 2 runs on an empty disk, and then has its own put back.
+fn run_blank_for_a_while(ring: &mut Ring) -> Checked {
     ring.fill(600)?;
     ring.clear_away()?;
     ring.world.crash(2);
@@ -179,8 +177,16 @@ fn a_member_that_gets_its_own_disk_back_is_no_longer_counted_as_blank() -> Check
     ring.world.screen([2], is!(Member(Sweep(_))));
     ring.run_for(2 * SECOND)?;
     ring.world.lift_snares();
-    // With machine 3 emptied and machine 4 restarted, no roster can be sealed unless machine 2 counts again.
     ring.world.replace_disk(2, own);
+    Ok(())
+}
+
+#[test]
+fn a_member_that_gets_its_own_disk_back_is_no_longer_counted_as_blank() -> Checked {
+    let mut ring =
+        Ring::formed(1, Settings { replicas: 5, copy_rate: Some(2_000), ..Settings::default() }, 0..6)?;
+    run_blank_for_a_while(&mut ring)?;
+    // With machine 3 emptied and machine 4 restarted, no roster can be sealed unless machine 2 counts again.
     ring.world.replace_disk(3, Rows::new());
     ring.world.crash(4);
     for m in [2, 3, 4] {
@@ -194,17 +200,7 @@ fn a_member_that_gets_its_own_disk_back_is_no_longer_counted_as_blank() -> Check
 #[test]
 fn a_member_that_gets_its_own_disk_back_counts_as_intact_in_a_recovery() -> Checked {
     let mut ring = Ring::formed(1, Settings { copy_rate: Some(2_000), ..Settings::default() }, 0..4)?;
-    ring.fill(600)?;
-    ring.clear_away()?;
-    ring.world.crash(2);
-    let own = ring.world.machines[2].disk.copy();
-    ring.world.replace_disk(2, Rows::new());
-    ring.world.start(2);
-    ring.world.offer_seed(2, 0);
-    ring.world.screen([2], is!(Member(Sweep(_))));
-    ring.run_for(2 * SECOND)?;
-    ring.world.lift_snares();
-    ring.world.replace_disk(2, own);
+    run_blank_for_a_while(&mut ring)?;
     ring.world.replace_disk(3, Rows::new());
     for m in [2, 3] {
         ring.world.start(m);
