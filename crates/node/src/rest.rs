@@ -51,6 +51,8 @@ pub(crate) struct Rest {
     /// The thread's whole wait for a processor, if the last period was busy.
     queued: Option<Duration>,
     stretch: f32,
+    /// That of the ports.
+    rest: Duration,
     round: Duration,
 }
 
@@ -75,7 +77,8 @@ impl Rest {
             self.stretch = (self.stretch * step).clamp(1.0, STRETCH_MAX);
             let wait = if is_busy { self.waited / self.answers } else { Duration::ZERO };
             let rest = wait.mul_f32(self.stretch) / RESTS_A_WAIT;
-            PORTS_REST_MICROS.store(rest.min(wait).min(REST_MAX).as_micros() as u64, Ordering::Relaxed);
+            self.rest = rest.min(wait).min(REST_MAX);
+            PORTS_REST_MICROS.store(self.rest.as_micros() as u64, Ordering::Relaxed);
             self.round = (rest / ROUNDS_A_REST).min(ROUND_MAX);
             (self.period_began, self.waited, self.answers) = (now, Duration::ZERO, 0);
         }
@@ -94,14 +97,18 @@ mod tests {
     use super::*;
 
     /// After a second in which each round takes 100 µs, of which the thread queues for so many.
-    fn round_with(open: usize, answers_a_round: usize, queued: u64) -> u128 {
+    fn rest_with(open: usize, answers_a_round: usize, queued: u64) -> Rest {
         let mut rest = Rest::default();
         for round in 1..=10_000 {
             rest.note_round(Time(100 * round), (open, answers_a_round), || {
                 Duration::from_micros(queued * round)
             });
         }
-        rest.round.as_micros()
+        rest
+    }
+
+    fn round_with(open: usize, answers_a_round: usize, queued: u64) -> u128 {
+        rest_with(open, answers_a_round, queued).round.as_micros()
     }
 
     #[test]
@@ -111,8 +118,15 @@ mod tests {
                 [round_with(1, 1, queued), round_with(16, 1, queued), round_with(5000, 0, queued)],
                 [0; 3]
             );
+            let rests =
+                [(1, 1), (16, 1), (5000, 0)].map(|(open, answers)| rest_with(open, answers, queued).rest);
+            assert_eq!(rests, [Duration::ZERO; 3]);
         }
         assert_eq!([round_with(200, 5, 0), round_with(20_000, 5, 0)], [250, ROUND_MAX.as_micros()]);
+        assert_eq!(
+            [200, 20_000].map(|open| rest_with(open, 5, 0).rest),
+            [Duration::from_millis(2), REST_MAX]
+        );
     }
 
     #[test]
