@@ -20,6 +20,11 @@ sees the replica through a trait of two methods, so a get can be tested with no 
 The move was made in one commit (`46250c5`) that changed no behaviour, before the changes to
 placement, copying and hot keys that build on it. The state machines came afterwards, each with the change that needed it.
 
+## One policy for one network
+
+Sixteen places asked whether the ring is on one network, and none said what it wanted to know. `context/policy.rs` now names each difference in a field, with one value for one network and one for an internet.
+We tried nothing else, and measured nothing, as no behaviour changed. It removes no branch: the second read path stays, and tests of whether a single peer is near are still apart from it.
+
 ## Build time
 
 Nearly all of the README's four minutes was fat LTO's last step, on one core. The release profile now uses thin LTO, and packages use

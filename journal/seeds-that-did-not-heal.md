@@ -108,6 +108,9 @@ that write has had no answer for 3.5 s, and at 22.7 s it reports the outcome as 
 
 `hot-key` failed in one of 72 runs on idle machines. Node 6 had judged its own line slow, and for a quarter of a second it refused its clients' requests for other keys at once: 11 of them, before any node was killed.
 
+A black-box check ran at `a970794`, at a load average of about 76, with one member throttled on the emulated internet. At R = 3, 278 of 1,029 writes to its keys failed over 17 s, and 15 gets.
+At R = 7, 180 of 867 writes failed over 12 s.
+
 Two readers left notes on the judge in `absence.rs`, none of which we have acted on:
 
 - It discounts a replaced member that was ever blank, even if it was refilled, and counts disks that were lost long after a handoff. Both matter only if no first state is left.
