@@ -46,12 +46,15 @@ async fn follow(client: &Client, mut last: Status) -> anyhow::Result<()> {
     let whole = weight(&last).max(1.0);
     let mut progress = Progress::bar();
     loop {
-        let state = match last.ranges.is_empty() && last.leave_waits {
-            true => "waits for word from the ranges near it".into(),
-            false => format!("still holds {}", holdings(&last.ranges)),
+        let state = match (last.ranges.is_empty(), last.leave_waits) {
+            (true, true) => "waits for word from the ranges near it".into(),
+            (true, false) => "holds nothing, and is finishing its requests".into(),
+            (false, _) => format!("still holds {}", holdings(&last.ranges)),
         };
         progress.update(Some(1.0 - weight(&last) / whole), state.clone());
         tokio::time::sleep(POLL_INTERVAL).await;
+        let has_left = last.process.as_ref().and_then(|process| process.has_left);
+        let has_left = has_left.unwrap_or(last.ranges.is_empty() && !last.leave_waits);
         match client.status().await {
             Ok(status) if status.id == last.id && status.leaving => {
                 for problem in status.problems.iter().filter(|problem| !last.problems.contains(problem)) {
@@ -60,9 +63,7 @@ async fn follow(client: &Client, mut last: Status) -> anyhow::Result<()> {
                 last = status;
             }
             Err(error) if error.is_passing() && !matches!(error, HttpError::Unreachable { .. }) => {}
-            Ok(_) | Err(HttpError::Unreachable { .. }) if last.ranges.is_empty() && !last.leave_waits => {
-                return Ok(());
-            }
+            _ if has_left => return Ok(()),
             Ok(_) => bail!("the node restarted before it had left; run `ringkeep leave` again"),
             Err(_) => bail!(
                 "lost touch with the node, which {state}; keep its data, and see its log for whether it left"

@@ -293,7 +293,11 @@ impl<'a> Driver<'a> {
                 drop(self.replies.insert(self.core.handle_request_by(now, request, answer_by), reply))
             }
             Command::KnownPeers(reply) => drop(reply.send(self.core.known_peers())),
-            Command::Leave(reply) => drop(reply.send(self.core.leave(now).map_err(Into::into))),
+            Command::Leave(reply) => {
+                let leaving = self.core.leave(now);
+                self.around.inbox.update_report(|report| report.is_leaving |= leaving.is_ok());
+                drop(reply.send(leaving.map_err(Into::into)))
+            }
             Command::CheckRecovery(span, order, reply) => drop(reply.send(self.check_recovery(span, &order))),
             Command::Notices(reply) => drop(reply.send(self.around.transport.notices())),
             Command::Acquaintances(reply) => drop(reply.send(self.around.transport.acquaintances())),
@@ -447,6 +451,9 @@ impl<'a> Driver<'a> {
         self.around.transport.set_directory(self.core.directory());
         if self.is_revoked {
             self.leave_as_revoked();
+        } else if self.around.inbox.board.report().is_leaving {
+            // A later boot takes the leave up again, once it has found the ring.
+            let _ = self.core.leave(now);
         }
         trim::now_and_then();
     }

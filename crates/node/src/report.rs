@@ -19,6 +19,10 @@ pub struct Report {
     pub gateway: bool,
     /// It was revoked, or a seed has refused it. `problems` says which.
     pub is_turned_away: bool,
+    /// It has agreed to leave, which holds for its later boots too.
+    pub is_leaving: bool,
+    /// Its folder says that it has left.
+    pub has_left: bool,
     /// The size of the data folder.
     pub disk_bytes: u64,
     pub disk_free_bytes: u64,

@@ -23,7 +23,7 @@ use crate::trim;
 const HEALTHY_BOOT: Duration = Duration::from_secs(60);
 /// Requests wait this long for the run that follows lost time, and are then refused.
 const RENEWAL_MAX: Duration = Duration::from_secs(2);
-const FAREWELL: Duration = Duration::from_secs(1);
+const FAREWELL: Duration = Duration::from_secs(2);
 
 pub struct Runner {
     life: Life,
@@ -118,6 +118,7 @@ impl Runner {
                 Stop::ShutDown => return Ok(()),
                 Stop::Left => {
                     life.mark_left()?;
+                    inbox.update_report(|report| report.has_left = true);
                     say_left(inbox).await;
                     return Ok(());
                 }

@@ -119,6 +119,9 @@ async fn own_status(service: &Service) -> (Result<core::Status, Failure>, Report
 
 fn describe(service: &Service, status: &core::Status, report: &Report) -> Status {
     let mut described = Status::from(status);
+    // Between two boots the protocol knows nothing of a leave.
+    described.leave_waits |= report.is_leaving && !status.leaving;
+    described.leaving |= report.is_leaving;
     let outage = service.lookout.outage().filter(|_| status.ready);
     // The node's own ranges say more.
     let is_told = status.ranges.iter().any(|range| range.phase == core::RangePhase::NoQuorum);
@@ -140,6 +143,7 @@ fn describe(service: &Service, status: &core::Status, report: &Report) -> Status
         month_sent_bytes: Some(report.month_bytes_sent),
         traffic_cap_bytes: report.traffic_cap,
         outage,
+        has_left: Some(report.has_left),
     });
     described
 }

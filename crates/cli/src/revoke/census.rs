@@ -37,6 +37,12 @@ impl Census {
         self.everyone().map(|(_, peer)| peer.id.0).filter(move |&id| span.contains(id))
     }
 
+    /// Whether a node's neighbours, or a roster, may name it.
+    pub fn may_be_in_ring(&self, node: Id) -> bool {
+        let has_it = |group: &Invitees| group.nodes.iter().any(|peer| peer.id.0 == node);
+        self.groups.as_ref().is_none_or(|groups| groups.iter().any(has_it))
+    }
+
     pub fn invitation_of(&self, node: Id) -> Option<InvitationId> {
         self.everyone().find(|(_, peer)| peer.id.0 == node)?.0
     }

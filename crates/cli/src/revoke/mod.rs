@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use ringkeep_client::{Client, HttpError, Request, walk};
 use ringkeep_core::{Id, Span};
-use ringkeep_json::{Location, RingId, Status};
+use ringkeep_json::{Location, RingId};
 use ringkeep_net::{Decree, Invitation, InvitationId, Subject};
 use tokio::time::{sleep, timeout};
 
@@ -77,35 +77,36 @@ pub struct Handover {
 
 impl Handover {
     /// Tells `subject` to leave, and waits until no range depends on it.
-    async fn drain(
-        &self,
-        signer: &Signer,
-        subject: Subject,
-        is_drained: impl AsyncFn() -> anyhow::Result<bool>,
-    ) -> anyhow::Result<()> {
+    async fn drain(&self, signer: &Signer, subject: Subject) -> anyhow::Result<()> {
         if self.now {
             return Ok(());
         }
+        let entry = signer.client.status().await?.id;
         signer.decree(Decree::Drain(subject)).await?;
         say!("Waiting for the handover...");
+        let mut reason = "the node at --node has not finished a walk of the ring".to_owned();
         let drained = async {
             loop {
-                match is_drained().await {
-                    Ok(true) => return Ok(()),
-                    Err(error) if !error.is::<HttpError>() => return Err(error),
-                    _ => sleep(POLL).await,
-                }
+                reason = match find_obstacle(signer, subject, entry).await {
+                    Ok(None) => return Ok(()),
+                    Ok(Some(obstacle)) => obstacle.into(),
+                    Err(error) if error.is::<HttpError>() => error.to_string(),
+                    Err(error) => return Err(error),
+                };
+                sleep(POLL).await;
             }
         };
-        timeout(self.wait, drained).await.ok().context(
-            "the handover has not ended, so no node is shut out yet; \
-             see `ringkeep check`, then run this again, or with --now",
-        )?
+        timeout(self.wait, drained).await.ok().with_context(|| {
+            format!(
+                "the handover has not ended, so no node is shut out yet: {reason}; \
+                 see `ringkeep check`, then run this again, or with --now"
+            )
+        })?
     }
 
     async fn shut_out_invitees(&self, signer: &Signer, id: InvitationId) -> anyhow::Result<()> {
-        let (entry, nodes) = (signer.client.status().await?.id, Subject::Invitation(id));
-        self.drain(signer, nodes, async || have_all_left(&signer.client, entry).await).await?;
+        let nodes = Subject::Invitation(id);
+        self.drain(signer, nodes).await?;
         signer.decree(Decree::ShutOut(nodes)).await?;
         say!("Whoever joined with invitation {id} is shut out.");
         Ok(())
@@ -192,7 +193,7 @@ async fn revoke_node(
     }
 
     let node = Subject::Node(id);
-    handover.drain(signer, node, async || has_left(&signer.client, id).await).await?;
+    handover.drain(signer, node).await?;
     signer.decree(Decree::ShutOut(node)).await?;
     say!("Node {id} is shut out.");
     match (doomed, invitation) {
@@ -248,33 +249,38 @@ async fn node_id(client: &Client, census: &Census, span: Span) -> anyhow::Result
     Ok(id)
 }
 
-/// Whether the ring is rid of every revoked node. A range with no quorum might be waiting for one.
-async fn have_all_left(client: &Client, entry: RingId) -> anyhow::Result<bool> {
-    let check = walk(client).await?;
-    ensure!(check.revoked.iter().all(|node| node.id != entry), ENTRY_REVOKED);
-    Ok(check.revoked.is_empty() && check.no_quorum.is_empty())
-}
-
 async fn locate(client: &Client, id: Id) -> anyhow::Result<Location> {
     Ok(client.send(&Request::get(format!("/v1/ids/{id}"))).await?.json()?)
 }
 
-/// A node that is merely down still sits in rosters, which its two neighbours share between them.
-async fn has_left(client: &Client, id: Id) -> anyhow::Result<bool> {
-    let location = locate(client, id).await?;
-    if location.owner.id.0 == id {
-        return Ok(false);
+/// Why `subject` may still be needed. A shut-out can't be undone, so what is not known counts against it.
+async fn find_obstacle(
+    signer: &Signer,
+    subject: Subject,
+    entry: RingId,
+) -> anyhow::Result<Option<&'static str>> {
+    const IS_NAMED: &str = "the ring or some range still counts on a revoked node";
+    // A lookup costs much less than a walk.
+    if let Subject::Node(id) = subject
+        && locate(&signer.client, id).await?.owner.id.0 == id
+    {
+        return Ok(Some(IS_NAMED));
     }
-    for neighbour in [location.owner.id.0, location.range_start.0] {
-        let status: Status =
-            client.send(&Request::get(format!("/v1/peers/{neighbour}/status"))).await?.json()?;
-        if status
-            .ranges
-            .iter()
-            .any(|range| !range.settled || range.members.iter().any(|peer| peer.id.0 == id))
-        {
-            return Ok(false);
-        }
-    }
-    Ok(true)
+    let check = walk(&signer.client).await?;
+    ensure!(check.revoked.iter().all(|node| node.id != entry), ENTRY_REVOKED);
+    // The walk's list of revoked nodes has only those whose credentials it has seen.
+    let knows_all = !check.invitations.is_empty() && check.invitations.iter().all(|used| used.id.is_some());
+    let (is_named, may_be_named) = match subject {
+        Subject::Invitation(_) => (!check.revoked.is_empty(), !knows_all),
+        Subject::Node(id) => (
+            check.revoked.iter().chain(&check.unreachable).any(|node| node.id.0 == id),
+            !knows_all && Census::take(signer).await?.may_be_in_ring(id),
+        ),
+    };
+    let obstacles = [
+        (!check.no_quorum.is_empty(), "some range has no quorum, and may be waiting for a revoked node"),
+        (is_named, IS_NAMED),
+        (may_be_named, "the node at --node has not met every node that the ring counts on, so try another"),
+    ];
+    Ok(obstacles.into_iter().find_map(|(applies, words)| applies.then_some(words)))
 }
