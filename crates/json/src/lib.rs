@@ -74,3 +74,6 @@ pub struct Order {
     /// Signed by the ring's authority.
     pub order: Blob,
 }
+
+/// A request with this header is served only by a node whose [`Status::lineage`] it gives. Others answer 421.
+pub const LINEAGE_HEADER: &str = "ringkeep-lineage";

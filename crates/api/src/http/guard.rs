@@ -12,8 +12,8 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::service::Service as _;
-use ringkeep_core::{Failure, VALUE_LEN_MAX};
-use ringkeep_json::BATCH_BODY_MAX;
+use ringkeep_core::{Failure, Status, VALUE_LEN_MAX};
+use ringkeep_json::{BATCH_BODY_MAX, LINEAGE_HEADER};
 use ringkeep_node::{Deadline, Moment};
 use tokio::time::timeout;
 
@@ -21,6 +21,7 @@ use super::refusal::Refusal;
 use super::{Port, keys, site};
 use crate::access::Right;
 use crate::arrival::Arrival;
+use crate::expected::expect;
 use crate::listener::{Activity, PATIENCE};
 use crate::memory::{ALLOWANCE, Lease};
 
@@ -72,6 +73,9 @@ async fn pass(
         }
     };
     let deadline = limit.counted_from(arrived);
+    if let Some(meant) = head.headers.get(LINEAGE_HEADER).filter(|_| needs > Right::None) {
+        Box::pin(refuse_other_rings(port, meant, deadline)).await?;
+    }
     if needs == Right::Write && deadline.is_too_late() {
         let detail = "the request waited too long for this node, and was not begun; send it again";
         return Err(Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", detail));
@@ -85,6 +89,22 @@ async fn pass(
     };
     mark_busy(false);
     response
+}
+
+/// An address may come to lead to another ring while a command runs, as when a balancer stands before two.
+async fn refuse_other_rings(port: &Port, meant: &HeaderValue, deadline: Deadline) -> Result<(), Refusal> {
+    let node = &port.service.node;
+    let lineage = match node.report().last_status.and_then(|status| status.lineage) {
+        Some(lineage) => lineage,
+        None => expect::<Box<Status>>(node.call_by(ringkeep_core::Request::Inspect(None), deadline).await)?
+            .lineage
+            .ok_or(Failure::Unavailable)?,
+    };
+    if *meant != lineage.to_string() {
+        let detail = "this node is in another ring than the one that the request is meant for";
+        return Err(Refusal::new(StatusCode::MISDIRECTED_REQUEST, "other_ring", detail));
+    }
+    Ok(())
 }
 
 /// What the node doesn't act on must not change a request's meaning unseen.

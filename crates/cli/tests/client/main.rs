@@ -4,6 +4,7 @@ mod against_faults;
 mod against_rings;
 mod backups;
 mod caps;
+mod other_rings;
 mod ring;
 mod shell;
 mod stand_in;

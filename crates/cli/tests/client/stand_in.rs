@@ -29,6 +29,8 @@ pub struct World {
     /// The status with which to refuse the nth put.
     pub refuse_put: Option<fn(usize, &Put) -> Option<u16>>,
     pub lost_from: Option<Id>,
+    /// Whether a put of one key is refused outright, rather than left in doubt.
+    pub is_overloaded: bool,
     pub lineage: u8,
     pub host: String,
     pub token: Option<&'static str>,
@@ -57,7 +59,7 @@ impl StandIn {
             .route("/v1/status", get(status))
             .route("/v1/leave", post(leave))
             .route("/v1/keys", get(list))
-            .route("/v1/keys/{key}", axum::routing::put(async || refusal(504)))
+            .route("/v1/keys/{key}", axum::routing::put(put_one))
             .route("/v1/batch/put", post(put))
             .route("/v1/batch/delete", post(delete))
             .route("/v1/list", post(list_unknown))
@@ -105,6 +107,10 @@ async fn leave(world: State<Shared>, headers: HeaderMap) -> Reply<Value> {
     let mut status = status(world, headers).await?;
     (status["leaving"], status["leave_waits"]) = (true.into(), true.into());
     Ok(status)
+}
+
+async fn put_one(State(world): State<Shared>) -> (StatusCode, Json<Problem>) {
+    refusal(if world.lock().unwrap().is_overloaded { 503 } else { 504 })
 }
 
 async fn put(State(world): State<Shared>, Json(batch): Json<BatchPut>) -> Json<BatchReply> {

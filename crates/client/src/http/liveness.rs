@@ -11,7 +11,7 @@ use super::{Client, HttpError, Node, Request};
 /// How long an answer vouches for its node.
 const TRUST_TIME: Duration = Duration::from_secs(1);
 /// A node's head start over the next one, as in Happy Eyeballs.
-const HEAD_START: Duration = Duration::from_millis(250);
+pub const HEAD_START: Duration = Duration::from_millis(250);
 /// A node that has a request, and has answered nothing at all for this long, is given up.
 pub const SILENCE_MAX: Duration = Duration::from_secs(3);
 const SHUN_TIME: Duration = Duration::from_secs(10);
@@ -51,9 +51,25 @@ impl Liveness {
 }
 
 impl Client {
+    pub(super) async fn choose_first<'a>(
+        &self,
+        nodes: &mut Vec<&'a Node>,
+        needs_ring: bool,
+    ) -> Result<&'a Node, HttpError> {
+        if needs_ring && self.ring.lineage().is_none() {
+            self.survey().await;
+            // They have had their head start.
+            let silent = nodes.iter().filter(|node| !node.liveness.has_answered_within(TRUST_TIME));
+            silent.for_each(|node| node.liveness.note_passed_over());
+        }
+        let node = self.choose(nodes, needs_ring).await?;
+        self.refuse_mixed_rings()?;
+        Ok(node)
+    }
+
     /// Takes the first of the nodes to show life, with a preference for the earlier ones. Even the last
     /// must, so that a write to a frozen node is "not applied" rather than unknown.
-    pub(super) async fn choose<'a>(&self, nodes: &mut Vec<&'a Node>) -> Result<&'a Node, HttpError> {
+    async fn choose<'a>(&self, nodes: &mut Vec<&'a Node>, needs_ring: bool) -> Result<&'a Node, HttpError> {
         nodes.sort_by_cached_key(|node| node.liveness.is_shunned());
         let probes = nodes.iter().enumerate().map(|(place, &node)| {
             Box::pin(async move {
@@ -62,6 +78,9 @@ impl Client {
                 }
                 if !node.liveness.has_answered_within(TRUST_TIME) {
                     self.probe(node).await?;
+                }
+                if needs_ring {
+                    self.learn_ring(node).await?;
                 }
                 Ok::<_, HttpError>(place)
             })
@@ -72,13 +91,17 @@ impl Client {
     }
 
     /// After a failure, which is the better news to give if no other node shows life soon.
-    pub(super) async fn choose_another<'a>(&self, nodes: &mut Vec<&'a Node>) -> Option<&'a Node> {
+    pub(super) async fn choose_another<'a>(
+        &self,
+        nodes: &mut Vec<&'a Node>,
+        needs_ring: bool,
+    ) -> Option<&'a Node> {
         let wait = if nodes.iter().all(|node| node.liveness.is_shunned()) { HEAD_START } else { SILENCE_MAX };
         let wait = wait + HEAD_START * nodes.len().checked_sub(1)? as u32;
-        timeout(wait, self.choose(nodes)).await.ok()?.ok()
+        timeout(wait, self.choose(nodes, needs_ring)).await.ok()?.ok()
     }
 
-    async fn probe(&self, node: &Node) -> Result<(), HttpError> {
+    pub(super) async fn probe(&self, node: &Node) -> Result<(), HttpError> {
         match self.send_to(node, &Request::get("/healthz")).await {
             Ok(_) | Err(HttpError::Refused { .. } | HttpError::Foreign { .. }) => Ok(()),
             Err(error) => Err(error),

@@ -1,23 +1,24 @@
 //! Requests to nodes, and the ways they fail.
 
 mod liveness;
+mod rings;
 mod transport;
 
 use std::error::Error;
 use std::io::{self, Read};
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::header::{
     ACCEPT_ENCODING, AUTHORIZATION, CONTENT_ENCODING, CONTENT_TYPE, ETAG, HeaderName, HeaderValue,
 };
 use hyper::{Method, Uri};
-use ringkeep_json::{Problem, Status};
+use ringkeep_json::{LINEAGE_HEADER, Problem, Status};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -26,6 +27,7 @@ use transport::{Transport, is_loopback};
 
 const TIMEOUT_SECONDS: u32 = 30;
 const REPLY_LEN_MAX: usize = 256 << 20;
+const STATUS_PATH: &str = "/v1/status";
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Reaching a node")]
@@ -58,6 +60,10 @@ pub enum HttpError {
         "{node} does not answer as a Ringkeep node ({what}); is --node its HTTP address, with https:// if it has TLS?"
     )]
     Foreign { node: String, what: String },
+    #[error("the node at {node} is not in a working ring. {why}")]
+    Ringless { node: String, why: String },
+    #[error("the nodes of --node are in different rings")]
+    MixedRings,
 }
 
 fn cure(cause: &str) -> &'static str {
@@ -93,9 +99,9 @@ impl HttpError {
     /// Whether the same request may succeed later.
     pub fn is_passing(&self) -> bool {
         match self {
-            HttpError::Unreachable { .. } | HttpError::Silent { .. } => true,
+            HttpError::Unreachable { .. } | HttpError::Silent { .. } | HttpError::Ringless { .. } => true,
             HttpError::Refused { problem, .. } => matches!(problem.status, 408 | 429 | 503 | 504),
-            HttpError::Foreign { .. } => false,
+            HttpError::Foreign { .. } | HttpError::MixedRings => false,
         }
     }
 }
@@ -155,11 +161,13 @@ struct Node {
     url: String,
     transport: Transport,
     liveness: Liveness,
+    lineage: OnceLock<String>,
 }
 
 #[derive(Clone)]
 pub struct Client {
     nodes: Arc<[Node]>,
+    ring: Arc<rings::Chosen>,
     authorization: Option<HeaderValue>,
     timeout: Duration,
 }
@@ -172,11 +180,13 @@ impl Client {
             Ok(Node {
                 url,
                 liveness: Liveness::default(),
+                lineage: OnceLock::new(),
                 transport: Transport::new(uri, options.ca_file.as_deref(), timeout)?,
             })
         });
         Ok(Client {
             nodes: nodes.collect::<anyhow::Result<_>>()?,
+            ring: Arc::default(),
             authorization: authorization(options.token_file.as_deref())?,
             timeout,
         })
@@ -189,9 +199,10 @@ impl Client {
             url: format!("http://{address}"),
             transport: Transport::plain(timeout),
             liveness: Liveness::default(),
+            lineage: OnceLock::new(),
         };
         let authorization = token_file.map(|file| authorization(Some(file))).transpose()?.flatten();
-        Ok(Client { nodes: Arc::new([node]), authorization, timeout })
+        Ok(Client { nodes: Arc::new([node]), ring: Arc::default(), authorization, timeout })
     }
 
     pub fn node_count(&self) -> usize {
@@ -199,23 +210,7 @@ impl Client {
     }
 
     pub async fn status(&self) -> Result<Status, HttpError> {
-        self.send(&Request::get("/v1/status")).await?.json()
-    }
-
-    /// The lasting name of the ring, which every node that answers must belong to.
-    pub async fn ring(&self) -> anyhow::Result<String> {
-        let mut ring = None;
-        for turn in 0..self.nodes.len() {
-            let status: Status = self.send_from(turn, &Request::get("/v1/status")).await?.json()?;
-            let Some(lineage) = status.lineage else {
-                bail!("the node at {} is not in a working ring. {}", status.addr, status.problems.join(" "));
-            };
-            ensure!(
-                *ring.get_or_insert(lineage.clone()) == lineage,
-                "the nodes of --node are in different rings"
-            );
-        }
-        ring.context("--node names no node")
+        self.send(&Request::get(STATUS_PATH)).await?.json()
     }
 
     pub async fn send(&self, request: &Request) -> Result<Reply, HttpError> {
@@ -229,7 +224,9 @@ impl Client {
         }
         let mut untried: Vec<&Node> = self.nodes.iter().collect();
         untried.rotate_left(turn % self.nodes.len());
-        let mut node = self.choose(&mut untried).await?;
+        // A node with no ring can still say why.
+        let needs_ring = !request.path.starts_with(STATUS_PATH);
+        let mut node = self.choose_first(&mut untried, needs_ring).await?;
         loop {
             let result = tokio::select! {
                 result = self.send_to(node, request) => result,
@@ -240,7 +237,8 @@ impl Client {
             };
             match result {
                 Err(error) if error.is_passing() && !error.may_have_applied() => {
-                    node = self.choose_another(&mut untried).await.ok_or(error)?;
+                    node = self.choose_another(&mut untried, needs_ring).await.ok_or(error)?;
+                    self.refuse_mixed_rings()?;
                 }
                 result => return result,
             }
@@ -258,6 +256,9 @@ impl Client {
             .map_err(|error| HttpError::Foreign { node: node(), what: error.to_string() })?;
         message.headers_mut().extend(request.header.clone());
         message.headers_mut().extend(self.authorization.clone().map(|token| (AUTHORIZATION, token)));
+        if let Some(lineage) = to.lineage.get().and_then(|lineage| HeaderValue::try_from(lineage).ok()) {
+            message.headers_mut().insert(LINEAGE_HEADER, lineage);
+        }
         // On one machine, compressing costs more time than it saves.
         if !is_loopback(message.uri()) {
             message.headers_mut().insert(ACCEPT_ENCODING, HeaderValue::from_static("zstd"));

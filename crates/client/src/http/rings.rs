@@ -1,0 +1,62 @@
+//! Keeping a command to one ring, whichever of its nodes answer, and whenever they do.
+
+use std::sync::OnceLock;
+
+use anyhow::Context;
+use futures_util::future::join_all;
+use ringkeep_json::Status;
+use tokio::time::timeout;
+
+use super::liveness::HEAD_START;
+use super::{Client, HttpError, Node, Request, STATUS_PATH};
+
+/// The ring of the first node to name one.
+#[derive(Default)]
+pub struct Chosen(OnceLock<String>);
+
+impl Chosen {
+    pub fn lineage(&self) -> Option<&str> {
+        self.0.get().map(String::as_str)
+    }
+}
+
+impl Client {
+    /// The lasting name of the ring. From here on, no node of another is used.
+    pub async fn ring(&self) -> anyhow::Result<String> {
+        match &self.nodes[..] {
+            [only] => self.learn_ring(only).await?,
+            all => drop(self.choose_first(&mut all.iter().collect(), true).await?),
+        }
+        self.ring.lineage().map(String::from).context("--node names no node")
+    }
+
+    pub(super) async fn learn_ring(&self, node: &Node) -> Result<(), HttpError> {
+        if node.lineage.get().is_none() {
+            let status: Status = self.send_to(node, &Request::get(STATUS_PATH)).await?.json()?;
+            let Some(lineage) = status.lineage else {
+                return Err(HttpError::Ringless { node: node.url.clone(), why: status.problems.join(" ") });
+            };
+            self.ring.0.get_or_init(|| lineage.clone());
+            node.lineage.get_or_init(|| lineage);
+        }
+        Ok(())
+    }
+
+    /// Asks every node at once, so that a mistake in `--node` shows before anything is done.
+    pub(super) async fn survey(&self) {
+        let ask = async |node| {
+            self.probe(node).await?;
+            self.learn_ring(node).await
+        };
+        let _ = timeout(HEAD_START, join_all(self.nodes.iter().map(ask))).await;
+    }
+
+    /// Nothing tells which of two rings was meant, so neither is used any further.
+    pub(super) fn refuse_mixed_rings(&self) -> Result<(), HttpError> {
+        let mut known = self.nodes.iter().filter_map(|node| node.lineage.get());
+        match known.all(|lineage| Some(&**lineage) == self.ring.lineage()) {
+            true => Ok(()),
+            false => Err(HttpError::MixedRings),
+        }
+    }
+}
