@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::Path;
 
 use rustix::process::{Gid, Uid, geteuid};
@@ -29,4 +29,14 @@ pub fn adopt_owner_of(folder: &Path) {
             writeln!(io::stderr(), "Can't become user {user} ({error}), who may lose the use of {folder}.")
         }
     };
+}
+
+/// For a command that stays root, as it may have to write elsewhere too. A `path` outside `folder` stays as it is.
+pub fn give_to_owner_of(folder: &Path, path: &Path) {
+    if let (Ok(folder), Ok(path), Ok(owned)) = (folder.canonicalize(), path.canonicalize(), folder.metadata())
+        && path.starts_with(folder)
+    {
+        // Only root can, and only root needs to.
+        let _ = lchown(path, Some(owned.uid()), Some(owned.gid()));
+    }
 }

@@ -9,9 +9,9 @@ use ringkeep_net::{Authority, Decree};
 use ringkeep_node::Folder;
 
 use crate::process::say;
-use crate::retire;
 use crate::ring::{load_authority, replicas_parser};
 use crate::signer::{Signer, SignerArgs};
+use crate::{account, retire};
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Example:\n  ringkeep raise-replicas 9 --data ./founder && ringkeep check --wait 600")]
@@ -27,9 +27,7 @@ pub async fn raise_replicas(args: RaiseArgs) -> anyhow::Result<()> {
     let signer = Signer::new(&args.signer)?;
     let current = signer.client.status().await?.replicas;
     ensure!(args.replicas >= current, "the ring keeps {current} copies, and that cannot be lowered");
-    if args.replicas > current {
-        signer.decree(Decree::RaiseReplicas(args.replicas)).await?;
-    }
+    signer.decree(Decree::RaiseReplicas(args.replicas)).await?;
     say!("The ring keeps {} copies from now on. `ringkeep check` passes once they are made.", args.replicas);
     Ok(())
 }
@@ -93,5 +91,8 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
 fn write_key_folder(authority: &Authority, from: &Path, out: &Path) -> anyhow::Result<()> {
     DirBuilder::new().mode(0o700).create(out).with_context(|| format!("cannot create {}", out.display()))?;
     authority.save(&out.join(Authority::FILE))?;
-    Ok(Folder::mark_as_key_folder(out, Folder::lineage(from)?)?)
+    Folder::mark_as_key_folder(out, Folder::lineage(from)?)?;
+    let written = out.read_dir()?.flatten().map(|file| file.path()).chain([out.into()]);
+    written.for_each(|path| account::give_to_owner_of(from, &path));
+    Ok(())
 }

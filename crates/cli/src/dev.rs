@@ -109,7 +109,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         if !founder.exists() {
             Folder::init(&founder, replicas)?;
         }
-        ring::draw_up_invitation(&founder, None, false)?.save(&invitation)?;
+        ring::load_authority(&founder)?.invite(ring::terms_of(&founder, None)?).save(&invitation)?;
     }
 
     let life = async {

@@ -2,22 +2,22 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::Path;
 
 use ringkeep_net::InvitationId;
+
+use crate::account;
 
 /// It holds an empty file for each.
 const FOLDER: &str = "invitations";
 
 pub fn note(data: &Path, id: InvitationId) -> io::Result<()> {
     let folder = data.join(FOLDER);
-    if !folder.exists() {
-        fs::create_dir(&folder)?;
-        // Under `sudo` it would be root's.
-        let _ = lchown(&folder, Some(fs::metadata(data)?.uid()), None);
-    }
-    File::create_new(folder.join(id.to_string())).map(drop)
+    let file = folder.join(id.to_string());
+    fs::create_dir_all(&folder)?;
+    File::create_new(&file)?;
+    [folder, file].iter().for_each(|path| account::give_to_owner_of(data, path));
+    Ok(())
 }
 
 pub fn includes(data: &Path, id: InvitationId) -> bool {

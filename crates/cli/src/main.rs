@@ -105,7 +105,7 @@ fn run() -> anyhow::Result<ExitCode> {
     match command {
         Command::Dev(args) => process::block_on(dev::run(args))?,
         Command::Init(args) => ring::init(&args)?,
-        Command::Invite(args) => ring::invite(&args)?,
+        Command::Invite(args) => process::block_on(ring::invite(args))?,
         Command::Node(args) => process::block_on_resting(ringkeep_node::rest_ports, node::run(*args))?,
         Command::Host(args) => process::block_on(host::run(*args))?,
         Command::Client(command) => return Ok(ringkeep_client::run(*command)),

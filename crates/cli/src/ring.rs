@@ -1,15 +1,18 @@
 //! `ringkeep init` and `ringkeep invite`.
 
+use std::fs::Metadata;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
-use ringkeep_core::{REPLICAS_DEFAULT, REPLICAS_MAX};
-use ringkeep_net::{Authority, Identity, Invitation, Terms};
+use ringkeep_client::ConnectOptions;
+use ringkeep_core::{Lineage, REPLICAS_DEFAULT, REPLICAS_MAX};
+use ringkeep_net::{Authority, Decree, Identity, Invitation, Terms};
 use ringkeep_node::Folder;
 
-use crate::issued;
 use crate::process::say;
+use crate::signer::{Signer, SignerArgs};
+use crate::{account, issued};
 
 pub fn replicas_parser() -> impl clap::builder::TypedValueParser<Value = u8> {
     clap::value_parser!(u8).range(1..=i64::from(REPLICAS_MAX))
@@ -59,6 +62,9 @@ pub struct InviteArgs {
     /// Its nodes store and serve like any other, but their clients can't write
     #[arg(long)]
     read_only: bool,
+    // For a key folder that was made before the ring had its lineage.
+    #[command(flatten)]
+    connect: ConnectOptions,
 }
 
 #[derive(Clone, Debug)]
@@ -73,16 +79,25 @@ fn lifetime(text: &str) -> Result<Lifetime, &'static str> {
     time.map(|time| Lifetime(Some(time))).ok_or("expected a time from 1s to 100years, or `never`")
 }
 
-pub fn invite(args: &InviteArgs) -> anyhow::Result<()> {
-    let is_replaceable = std::fs::metadata(&args.out).map_or(true, |file| file.len() == 0);
+pub async fn invite(args: InviteArgs) -> anyhow::Result<()> {
+    let is_replaceable =
+        |file: Metadata| file.is_file() && (file.len() == 0 || Invitation::load(&args.out).is_ok());
     ensure!(
-        is_replaceable || Invitation::load(&args.out).is_ok(),
+        std::fs::metadata(&args.out).map_or(true, is_replaceable),
         "{} exists and is not an invitation; choose another name",
         args.out.display()
     );
     let expires = args.expires.0.map(|lifetime| SystemTime::now() + lifetime);
-    let invitation = draw_up_invitation(&args.data, expires, args.read_only)?;
+    let (authority, mut terms) = (load_authority(&args.data)?, terms_of(&args.data, expires)?);
+    if terms.lineage.is_none() && !args.data.join(Identity::FILE).exists() {
+        terms.lineage = Some(learn_lineage(&args).await.context(
+            "this copy of the key does not know the ring's lineage, without which an invitation could lead into a \
+             second archive; name a node of the ring with --node",
+        )?);
+    }
+    let invitation = if args.read_only { authority.invite_read_only(terms) } else { authority.invite(terms) };
     invitation.save(&args.out)?;
+    account::give_to_owner_of(&args.data, &args.out);
     // The key may be on a stick that can't be written to. `revoke` then takes the file, or --unseen.
     let _ = issued::note(&args.data, invitation.id());
     let until =
@@ -93,17 +108,29 @@ pub fn invite(args: &InviteArgs) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub fn draw_up_invitation(
-    data: &Path,
-    expires: Option<SystemTime>,
-    is_read_only: bool,
-) -> anyhow::Result<Invitation> {
-    let authority = load_authority(data)?;
+pub fn terms_of(data: &Path, expires: Option<SystemTime>) -> anyhow::Result<Terms> {
     let identity = data.join(Identity::FILE);
-    let replicas =
-        if identity.exists() { Identity::load(&identity)?.replicas() } else { authority.replicas() };
-    let terms = Terms { replicas, lineage: Folder::lineage(data)?, expires };
-    Ok(if is_read_only { authority.invite_read_only(terms) } else { authority.invite(terms) })
+    let replicas = if identity.exists() {
+        Identity::load(&identity)?.replicas()
+    } else {
+        Authority::load(&data.join(Authority::FILE))?.replicas()
+    };
+    Ok(Terms { replicas, lineage: Folder::lineage(data)?, expires })
+}
+
+async fn learn_lineage(args: &InviteArgs) -> anyhow::Result<Lineage> {
+    let signer = Signer::new(&SignerArgs { data: args.data.clone(), connect: args.connect.clone() })?;
+    ensure!(signer.client.node_count() == 1, "name only one");
+    // This lowers nothing, and only a node of this key's ring takes it.
+    signer.decree(Decree::RaiseReplicas(signer.authority.replicas())).await?;
+    let lineage = signer.client.status().await?.lineage;
+    let lineage = lineage.context("the ring has none yet, so invite from the founder's folder")?;
+    let lineage = Lineage(u64::from_str_radix(&lineage, 16)?);
+    // On a stick that can't be written to, the next invitation asks again.
+    if Folder::mark_as_key_folder(&args.data, Some(lineage)).is_ok() {
+        account::give_to_owner_of(&args.data, &args.data.join("state.json"));
+    }
+    Ok(lineage)
 }
 
 pub fn load_authority(data: &Path) -> anyhow::Result<Authority> {

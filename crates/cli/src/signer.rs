@@ -14,7 +14,7 @@ pub struct SignerArgs {
     #[arg(long, env = "RINGKEEP_DATA", value_name = "DIR")]
     pub data: PathBuf,
     #[command(flatten)]
-    connect: ConnectOptions,
+    pub connect: ConnectOptions,
 }
 
 /// An authority key, and a node through which its decrees reach the ring. The key never leaves this process.

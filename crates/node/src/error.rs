@@ -27,6 +27,8 @@ pub enum Error {
     NotJoined(PathBuf),
     #[error("{} belongs to another ring than the invitation; choose an empty folder to join that one", .0.display())]
     OtherRing(PathBuf),
+    #[error("no authority of its ring has signed the node key in {}; join again with an empty folder", .0.display())]
+    NotSigned(PathBuf),
     #[error("the node in {} has left the ring; to join again, start with an empty folder", .0.display())]
     Left(PathBuf),
     #[error("the node in {} holds ranges, so it cannot be a gateway; use `ringkeep leave` and an empty folder", .0.display())]

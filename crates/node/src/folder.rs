@@ -1,10 +1,10 @@
 //! The data folder: its lock, its format, and the few facts that must outlive a damaged store.
 
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::net::IpAddr;
 use std::ops::ControlFlow;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 
@@ -62,6 +62,7 @@ impl Folder {
         if !folder.is_empty()? {
             return Err(Error::NotEmpty(path.into()));
         }
+        folder.make_private();
         let authority = Authority::found(replicas);
         authority.save(&folder.path.join(Authority::FILE))?;
         Identity::found(&folder.identity_path(), &authority)?;
@@ -77,6 +78,7 @@ impl Folder {
             None if folder.is_empty()? => folder.save(|_| ()).map_err(Error::at(path))?,
             None => return Err(Error::Foreign(path.into())),
         }
+        folder.make_private();
         Ok(folder)
     }
 
@@ -211,6 +213,16 @@ impl Folder {
         })?;
         let state = State { format: FORMAT, stage: Stage::Joining, boots: 0, lineage: None, public_ip: None };
         Ok(Folder { path: pinned, state, changes: 0, saved: Arc::default() })
+    }
+
+    /// `mkdir` and `mount` leave a folder open to every account.
+    fn make_private(&self) {
+        if let Err(error) = self.path.folder.set_permissions(Permissions::from_mode(0o700)) {
+            tracing::warn!(
+                "other users may read {}, as `chmod 700` fails: {error}",
+                self.path.given.display()
+            );
+        }
     }
 
     /// A disk of its own is empty too, and so is a folder whose first save was cut short.

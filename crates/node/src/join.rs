@@ -27,12 +27,10 @@ impl Life {
         let invitation =
             self.args.invite.as_deref().ok_or_else(|| Error::NotJoined(self.args.data.clone()))?;
         let invitation = Invitation::load(invitation)?;
-        Identity::create(&self.folder.identity_path(), &invitation)?;
-        let mut link = self.greet(!self.args.gateway).await?;
+        let mut link = self.greet(&invitation, Candidate::new(), !self.args.gateway).await?;
         if !self.args.gateway && self.args.id_choices > 1 {
             let chosen = self.choose_key(link).await;
-            Identity::create_as(&self.folder.identity_path(), &invitation, chosen)?;
-            link = self.greet(false).await?;
+            link = self.greet(&invitation, chosen, false).await?;
         }
         let stage = if self.args.gateway { Stage::Gateway } else { Stage::Member };
         self.folder.save(|state| state.stage = stage).map_err(Error::at(&self.args.data))?;
@@ -55,8 +53,14 @@ impl Life {
         candidates.swap_remove(best.unwrap_or(0))
     }
 
-    async fn greet(&self, must_be_reachable: bool) -> Result<Link, Error> {
-        let (mut link, mut backoff) = (self.link().await?, Backoff::new());
+    async fn greet(
+        &self,
+        invitation: &Invitation,
+        key: Candidate,
+        must_be_reachable: bool,
+    ) -> Result<Link, Error> {
+        let identity = Identity::draft(&self.folder.identity_path(), invitation, key);
+        let (mut link, mut backoff) = (self.link_as(identity).await?, Backoff::new());
         loop {
             let seed = seeds::first_contact(&link.transport, &self.args.join, &self.board).await?;
             if !must_be_reachable

@@ -71,6 +71,14 @@ impl Life {
     }
 
     pub async fn link(&self) -> Result<Link, Error> {
+        let identity = Identity::load(&self.folder.identity_path())?;
+        if !identity.is_genuine() {
+            return Err(Error::NotSigned(self.args.data.clone()));
+        }
+        self.link_as(identity).await
+    }
+
+    pub async fn link_as(&self, identity: Identity) -> Result<Link, Error> {
         let listen = seeds::resolve(&self.args.listen, false, &self.board).await;
         let advertise = match &self.args.advertise {
             Some(addr) => {
@@ -81,7 +89,6 @@ impl Life {
         };
         let is_loopback = advertise.unwrap_or(listen).ip().is_loopback();
         let upload_cap = self.args.max_upload.or((!is_loopback).then_some(UPLOAD_DEFAULT));
-        let identity = Identity::load(&self.folder.identity_path())?;
         let (replicas, machine) = (identity.replicas(), machine::fingerprint(identity.ring()));
         let is_read_only = identity.is_read_only();
         let lineage = self.folder.state.lineage.map(Lineage).or(identity.lineage());

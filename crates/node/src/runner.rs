@@ -41,7 +41,8 @@ impl Runner {
             Stage::Founding | Stage::Member if args.gateway => return Err(Error::NotAGateway(args.data)),
             Stage::Left => return Err(Error::Left(args.data)),
             Stage::Key => return Err(Error::Foreign(args.data)),
-            Stage::Joining => {}
+            // After a boot, its state and its store have that ring's lineage.
+            Stage::Joining if folder.state.boots == 0 => {}
             // A member may have thrown its invitation away.
             _ => {
                 let ring = Identity::load(&args.data.join(Identity::FILE))?.ring();

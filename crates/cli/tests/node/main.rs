@@ -5,6 +5,7 @@ mod fleets;
 mod folders;
 mod formats;
 mod harness;
+mod invitations;
 mod leaving;
 mod limits;
 mod recovery;

@@ -6,7 +6,9 @@ use ringkeep_core::{Lineage, NodeKey};
 use serde::{Deserialize, Serialize};
 
 use super::ledger::Ledger;
-use super::{Authority, Credential, Invitation, InvitationId, KeyFileError, Notice, RingId, Terms, file};
+use super::{
+    Authority, Credential, Decree, Invitation, InvitationId, KeyFileError, Notice, RingId, Terms, file,
+};
 use crate::crypto::{AgreementKey, Secret};
 
 const KIND: &str = "node key";
@@ -50,42 +52,34 @@ impl Identity {
 
     /// The ring's first node, which needs nobody to admit it. Writes `path`.
     pub fn found(path: &Path, authority: &Authority) -> Result<Identity, KeyFileError> {
-        let invitation =
-            authority.invite(Terms { replicas: authority.replicas(), lineage: None, expires: None });
-        Identity::write_new(path, &invitation, Candidate::new(), Some(Secret::random()))
+        let replicas = authority.replicas();
+        let invitation = authority.invite(Terms { replicas, lineage: None, expires: None });
+        let mut identity = Identity::draft(path, &invitation, Candidate::new());
+        identity.ring_secret = Some(Secret::random());
+        // No signature covers the count in an invitation or in this file, so the ring keeps a signed one.
+        let count = authority.sign_decree(Decree::RaiseReplicas(replicas));
+        identity.ledger.insert(count).expect("a ring trusts the key that founds it");
+        identity.save().map(|()| identity)
     }
 
-    /// A new node, which its first [`Transport::hello`](crate::Transport::hello) admits. Writes `path`.
+    /// A [draft](Identity::draft) that is written to `path` at once.
     pub fn create(path: &Path, invitation: &Invitation) -> Result<Identity, KeyFileError> {
-        Identity::create_as(path, invitation, Candidate::new())
+        let identity = Identity::draft(path, invitation, Candidate::new());
+        identity.save().map(|()| identity)
     }
 
-    /// Like [`Identity::create`], with a chosen key. It replaces `path` in one step.
-    pub fn create_as(
-        path: &Path,
-        invitation: &Invitation,
-        candidate: Candidate,
-    ) -> Result<Identity, KeyFileError> {
-        Identity::write_new(path, invitation, candidate, None)
-    }
-
-    fn write_new(
-        path: &Path,
-        invitation: &Invitation,
-        Candidate { secret, key }: Candidate,
-        ring_secret: Option<Secret>,
-    ) -> Result<Identity, KeyFileError> {
+    /// A new node, which its first [`Transport::hello`](crate::Transport::hello) admits. Only then does it replace `path`.
+    pub fn draft(path: &Path, invitation: &Invitation, Candidate { secret, key }: Candidate) -> Identity {
         let terms = invitation.terms();
-        let identity = Identity {
+        Identity {
             path: path.into(),
             replicas: terms.replicas,
             lineage: terms.lineage.map(|lineage| lineage.0),
             credential: invitation.vouch_for(key),
             secret,
-            ring_secret,
+            ring_secret: None,
             ledger: Ledger::new(invitation.ring()),
-        };
-        identity.save().map(|()| identity)
+        }
     }
 
     pub fn load(path: &Path) -> Result<Identity, KeyFileError> {
@@ -108,11 +102,17 @@ impl Identity {
         self.credential.invitation()
     }
 
-    /// The invitation's count, or a higher one that was decreed since.
+    /// Whether an authority of its ring signed the credential as it stands.
+    pub fn is_genuine(&self) -> bool {
+        let is_signer = |key| self.credential.grant.is_signed_by(key, &self.ring());
+        self.ledger.authorities().iter().any(is_signer) && self.credential.is_signed_by_invitation()
+    }
+
     pub fn is_read_only(&self) -> bool {
         self.credential.is_read_only()
     }
 
+    /// The invitation's count, or a higher one that was decreed.
     pub fn replicas(&self) -> u8 {
         self.replicas.max(self.ledger.replicas())
     }

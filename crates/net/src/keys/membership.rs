@@ -49,6 +49,15 @@ pub enum Refusal {
         "the seed runs release 0.1.0, which this node does not work with; upgrade the ring to 0.2.0 first"
     )]
     Outdated,
+    /// The caller's own finding too.
+    #[n(7)]
+    #[error("the ring keeps {ring} copies, and the invitation says {invitation}; ask for a new invitation")]
+    OtherCount {
+        #[n(0)]
+        ring: u8,
+        #[n(1)]
+        invitation: u8,
+    },
 }
 
 /// A node whose credential has been seen.
@@ -185,8 +194,9 @@ impl Membership {
         self.identity.ledger.insert(notice)
     }
 
+    /// Until it is admitted, the file may hold an earlier key that was.
     pub fn save(&self) -> Result<(), KeyFileError> {
-        self.identity.save()
+        if self.identity.is_admitted() { self.identity.save() } else { Ok(()) }
     }
 
     pub fn take_order(&mut self, boot: Boot, mut signed: &[u8]) -> Result<Vec<u8>, Unauthorized> {

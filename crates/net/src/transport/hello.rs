@@ -103,6 +103,9 @@ struct Welcome {
     /// Only release 0.1.0 gives none.
     #[n(3)]
     directions: Option<Directions>,
+    /// How many copies the seed keeps. Release 0.2.0 does not say.
+    #[n(4)]
+    replicas: Option<u8>,
 }
 
 /// A seed may be greeted at an address that the rest of the ring can't use.
@@ -239,10 +242,14 @@ impl Shared {
         {
             return Err(invalid("the seed is no member of the ring").into());
         }
+        let invitation = membership.identity().replicas();
         match membership.ring_secret() {
             Some(own) if own.0 == *welcome.ring_secret => Ok(()),
             Some(_) => Err(Refusal::AnotherRing.into()),
-            None => Ok(membership.enter(Secret(*welcome.ring_secret)).map_err(io::Error::other)?),
+            None => match welcome.replicas.filter(|ring| *ring != invitation) {
+                Some(ring) => Err(Refusal::OtherCount { ring, invitation }.into()),
+                None => Ok(membership.enter(Secret(*welcome.ring_secret)).map_err(io::Error::other)?),
+            },
         }
     }
 
@@ -289,8 +296,8 @@ impl Shared {
         let secret =
             membership.welcome_secret(&caller.node()).ok_or_else(|| invalid("a key of small order"))?;
         let notices = membership.identity().notices().to_vec();
-        let welcome =
-            codec::encode(&Welcome { ring_secret: ring_secret.0.into(), seen: ip, notices, directions });
+        let (ring_secret, replicas) = (ring_secret.0.into(), Some(membership.identity().replicas()));
+        let welcome = codec::encode(&Welcome { ring_secret, seen: ip, notices, directions, replicas });
         let mut sealed = [&request.hello[..], &welcome].concat();
         // Even if the random bytes repeat, two different texts never share a key.
         let nonce = fingerprint(&[&random::<32>()[..], &secret.0, &sealed].concat());

@@ -3,7 +3,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, UNIX_EPOCH};
 
 use ringkeep_core::Lineage;
-use ringkeep_net::{Authority, Candidate, Identity, Invitation, KeyFileError, Terms};
+use ringkeep_net::{Authority, Identity, Invitation, KeyFileError, Terms};
 
 use crate::ring::FOR_EVER;
 
@@ -15,9 +15,8 @@ fn files_are_private_and_hold_only_their_own_secret() {
     let terms = Terms { replicas: 5, lineage: Some(Lineage(u64::MAX)), expires };
     Authority::found(7).save(&paths[0]).unwrap();
     Authority::load(&paths[0]).unwrap().invite(terms).save(&paths[1]).unwrap();
-    let (invitation, candidate) = (Invitation::load(&paths[1]).unwrap(), Candidate::new());
-    let key = candidate.key();
-    Identity::create_as(&paths[2], &invitation, candidate).unwrap();
+    let invitation = Invitation::load(&paths[1]).unwrap();
+    let key = Identity::create(&paths[2], &invitation).unwrap().key();
 
     let identity = Identity::load(&paths[2]).unwrap();
     assert_eq!(invitation.terms(), terms);
