@@ -48,6 +48,7 @@ fn settled_ring(nodes: usize, hosts: usize, replicas: u8) -> Ring {
         known_peers: 0,
         lost: Vec::new(),
         lost_count: 0,
+        stock: Some(Default::default()),
         counters: Counters::default(),
     };
     let mut ring: Ring = (0..nodes).map(|at| (peers[at].id(), status(at))).collect();
@@ -68,6 +69,7 @@ fn settled_ring(nodes: usize, hosts: usize, replicas: u8) -> Ring {
                 owning: member == owner,
                 waiting_for: Vec::new(),
                 stall: None,
+                standing: Some(Default::default()),
             });
         }
     }

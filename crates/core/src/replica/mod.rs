@@ -31,7 +31,9 @@ use self::strays::Strays;
 use self::transfer::Transfer;
 use crate::context::Context;
 use crate::ring::Overlay;
-use crate::types::{Batch, Event, Id, Lineage, Neighbourhood, Notice, RangeStatus, Sender, Span, Time, ms};
+use crate::types::{
+    Batch, Event, Id, Lineage, Neighbourhood, Notice, RangeStatus, Sender, Span, Stock, Time, ms,
+};
 use crate::wire::{Message, Report, Route, ToMember, ToOwner};
 
 pub(crate) struct Replica {
@@ -251,6 +253,10 @@ impl Replica {
 
     pub fn ranges(&mut self, cx: &mut Context, ring: &mut Overlay) -> Vec<RangeStatus> {
         ranges::report(&mut self.holdings.env(cx, ring), &self.owner, &self.election)
+    }
+
+    pub fn take_stock(&mut self, cx: &mut Context, ring: &mut Overlay) -> Stock {
+        ranges::take_stock(&self.holdings.env(cx, ring))
     }
 
     /// The slots, claims and doubts, for a person who is debugging.

@@ -1,9 +1,11 @@
 //! The ranges that a node holds, as people see them: one for each owner, across zero too.
 
+use rangemap::RangeInclusiveSet;
+
 use crate::replica::election::Election;
 use crate::replica::env::Env;
 use crate::replica::owner::Owner;
-use crate::types::{Id, RangePhase, RangeStatus, Roster, Span, is_excused, majority};
+use crate::types::{Id, RangePhase, RangeStatus, Roster, Span, Standing, Stock, is_excused, majority};
 
 pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<RangeStatus> {
     let mut ranges: Vec<(Roster, RangeStatus)> = Vec::new();
@@ -32,6 +34,15 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
             _ => RangePhase::Settled,
         };
         let summary = summary.unwrap_or_else(|| env.disk.rough_summary(span));
+        let parts = || env.disk.slots.held(span).map(|(_, part)| part);
+        let standing = Standing {
+            is_hollow: holding.hollow,
+            is_blank: parts().any(|part| part.blank),
+            sealed_into: parts().map(|part| Some(part.seal_state.seal.as_ref()?.epoch)).min().flatten(),
+            superseded_by: holding.superseded.clone(),
+            is_recovering: owner.is_recovering(span),
+            lacks_hosts: holding.roster.serving && owner.lacks_hosts(env, span),
+        };
         let range = RangeStatus {
             start: span.first.previous(),
             end: span.last,
@@ -46,6 +57,7 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
             owning: owner.claimed(span).next().is_some(),
             waiting_for: waiting_for.unwrap_or_default(),
             stall,
+            standing: Some(standing),
         };
         let next = (holding.roster, range);
         match ranges.last_mut().filter(|last| continues(last, &next)) {
@@ -67,6 +79,13 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
     ranges.into_iter().map(|(_, range)| range).collect()
 }
 
+/// Call it after [`report`], which cuts the digest index where the ranges end.
+pub(crate) fn take_stock(env: &Env) -> Stock {
+    let held: RangeInclusiveSet<Id> = env.disk.slots.held(Span::ALL).map(|(span, _)| span.range()).collect();
+    let loose = held.gaps(&Span::ALL.range()).flat_map(|gap| env.disk.stretches((&gap).into())).collect();
+    Stock { clock: env.cx.pace.real_now().as_micros(), epoch_max: env.disk.slots.epoch_max(), loose }
+}
+
 /// Whether the roster that a seal names has a majority without the members that are known not to have adopted it.
 fn may_have_written(next: &Roster, is_behind: impl Fn(Id) -> bool) -> bool {
     let others = next.seats.iter().filter(|seat| !is_excused(seat) && !is_behind(seat.id()));
@@ -75,7 +94,9 @@ fn may_have_written(next: &Roster, is_behind: impl Fn(Id) -> bool) -> bool {
 
 fn continues((roster, range): &(Roster, RangeStatus), (next_roster, next): &(Roster, RangeStatus)) -> bool {
     let is_apart = |phase| matches!(phase, RangePhase::HandingOver | RangePhase::NoQuorum);
+    let heir = |range: &RangeStatus| Some(range.standing.as_ref()?.superseded_by.as_ref()?.epoch);
     range.end == next.start
+        && heir(range) == heir(next)
         && range.end != roster.anchor
         && roster.anchor == next_roster.anchor
         && roster.has_same_members(next_roster)
@@ -93,6 +114,13 @@ fn extend(range: &mut RangeStatus, next: RangeStatus) {
     range.phase = range.phase.max(next.phase);
     range.epoch = range.epoch.max(next.epoch);
     range.owning |= next.owning;
+    if let (Some(standing), Some(next)) = (&mut range.standing, next.standing) {
+        standing.is_hollow |= next.is_hollow;
+        standing.is_blank |= next.is_blank;
+        standing.sealed_into = standing.sealed_into.min(next.sealed_into);
+        standing.is_recovering |= next.is_recovering;
+        standing.lacks_hosts |= next.lacks_hosts;
+    }
     if let Some(stall) = &mut range.stall {
         let next = next.stall.unwrap_or_default();
         stall.has_every_write &= next.has_every_write;

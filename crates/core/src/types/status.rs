@@ -2,7 +2,7 @@
 
 use minicbor::{Decode, Encode};
 
-use crate::types::{Id, Lineage, Peer, Vitals};
+use crate::types::{Id, Lineage, Peer, Roster, Span, Vitals};
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Status {
@@ -46,6 +46,23 @@ pub struct Status {
     pub lost: Vec<Lost>,
     #[cbor(n(17), default)]
     pub lost_count: u32,
+    /// Release 0.2.0 sends none.
+    #[n(20)]
+    pub stock: Option<Stock>,
+}
+
+/// What a recovery must know of a node, besides its ranges.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Stock {
+    /// This run's clock, in microseconds from any origin.
+    #[n(0)]
+    pub clock: u64,
+    /// The highest epoch on its disk.
+    #[n(1)]
+    pub epoch_max: u64,
+    /// The spans outside its ranges in which it has records, and how many. They may lie anywhere in such a span.
+    #[n(2)]
+    pub loose: Vec<(Span, u64)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -93,6 +110,31 @@ pub struct RangeStatus {
     /// With that phase, what is known of those that do.
     #[n(12)]
     pub stall: Option<Stall>,
+    /// Release 0.2.0 sends none.
+    #[n(13)]
+    pub standing: Option<Standing>,
+}
+
+/// What one copy counts for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Standing {
+    /// Whether some of it has yet to be given its roster's first state.
+    #[n(0)]
+    pub is_hollow: bool,
+    #[n(1)]
+    pub is_blank: bool,
+    /// The epoch whose first state this is, if all of it is sealed.
+    #[n(2)]
+    pub sealed_into: Option<u64>,
+    /// A later roster, which leaves this node out.
+    #[n(3)]
+    pub superseded_by: Option<Roster>,
+    /// Whether this node is carrying out a recovery of it.
+    #[n(4)]
+    pub is_recovering: bool,
+    /// Whether this node owns it, and refuses writes because its members are on under three hosts.
+    #[n(5)]
+    pub lacks_hosts: bool,
 }
 
 /// Why the members that answer are no quorum.

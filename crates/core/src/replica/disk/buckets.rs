@@ -7,6 +7,8 @@ use super::Stored;
 use super::rows::Rows;
 use crate::types::{BUCKET_LEN_MAX, Fetch, Id, Record, Span, Summary, Table};
 
+const STRETCHES_MAX: usize = 8;
+
 /// Each bucket runs from its ID to the next one's. They cover the ring.
 pub(super) struct Buckets {
     buckets: BTreeMap<Id, Summary>,
@@ -125,6 +127,18 @@ impl Buckets {
 
     pub fn rough_summary(&self, span: Span) -> Summary {
         self.buckets.range(span.range()).map(|(_, summary)| *summary).fold(Summary::default(), Summary::plus)
+    }
+
+    /// The buckets that begin in a span and have records, joined into a few stretches.
+    pub fn stretches(&self, span: Span) -> Vec<(Span, u64)> {
+        let buckets = self.buckets.range(span.range());
+        let lasts = buckets.clone().skip(1).map(|(next, _)| next.previous()).chain([span.last]);
+        let filled: Vec<_> = buckets.zip(lasts).filter(|((_, summary), _)| summary.count > 0).collect();
+        let stretch = |run: &[((&Id, &Summary), Id)]| {
+            let (((first, _), _), (_, last)) = (run[0], run[run.len() - 1]);
+            (Span::new(*first, last), run.iter().map(|((_, summary), _)| summary.count).sum())
+        };
+        filled.chunks(filled.len() / STRETCHES_MAX + 1).map(stretch).collect()
     }
 
     pub fn total(&self) -> Summary {

@@ -237,6 +237,11 @@ impl Disk {
         self.buckets.rough_summary(span)
     }
 
+    /// Roughly where in a span its records lie, with their counts.
+    pub fn stretches(&self, span: Span) -> Vec<(Span, u64)> {
+        self.buckets.stretches(span)
+    }
+
     pub fn fetches(&mut self) -> &mut Fetches {
         &mut self.rows.fetches
     }

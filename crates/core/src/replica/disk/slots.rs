@@ -100,7 +100,7 @@ impl Slots {
 
     pub fn epoch_max(&self) -> u64 {
         let epoch = |(_, slot): (Span, &Slot)| match slot {
-            Slot::Held(holding) => holding.roster.epoch,
+            Slot::Held(holding) => holding.superseded.as_ref().unwrap_or(&holding.roster).epoch,
             Slot::Fence(epoch) => *epoch,
         };
         self.within(Span::ALL).map(epoch).max().unwrap_or(0)

@@ -77,6 +77,14 @@ impl Owner {
         self.overlapping(span).any(|claim| claim.survivors_without_records().is_some())
     }
 
+    pub fn is_recovering(&self, span: Span) -> bool {
+        self.overlapping(span).any(Claim::is_recovery)
+    }
+
+    pub fn lacks_hosts(&self, env: &Env, span: Span) -> bool {
+        self.overlapping(span).any(|claim| claim.lacks_hosts(env))
+    }
+
     /// On an operator's word, goes on with whatever those members have.
     pub fn recover(&mut self, env: &mut Env, span: Span) {
         let lost = |claim: &Claim| Some((claim.route(), claim.survivors_without_records()?));
