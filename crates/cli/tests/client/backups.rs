@@ -309,3 +309,36 @@ fn a_restore_spreads_its_writes_over_the_ring_and_still_resumes() {
         assert_eq!(export(&shell), whole);
     }
 }
+
+#[test]
+fn a_restore_that_is_run_again_from_the_top_gives_the_same_ring() {
+    let (node, shell) = StandIn::start();
+    let edition = |value| (0..500).map(|n| line(&format!("k{n}"), value)).collect::<String>();
+    shell.run_with_input("import", edition("sunday")).exits(0);
+    shell.run("export --out full").exits(0);
+    shell.run_with_input("import", edition("monday")).exits(0);
+    shell.run("delete --prefix k1 --yes").exits(0);
+    shell.run("export --out monday --since full").exits(0);
+    let monday = export(&shell);
+
+    shell.run("import full").exits(0);
+    node.world().refuse_put = Some(|_, put| (put.key.0 == "k7").then_some(503));
+    shell.run("import monday --retry-for 1").exits(2);
+    node.world().refuse_put = None;
+    shell.run("import full").exits(0);
+    shell.run("import monday").exits(0).says("Carrying on");
+    assert_eq!(export(&shell), monday);
+}
+
+#[test]
+fn an_undo_under_if_absent_brings_back_what_was_deleted_after_the_diff() {
+    let ring = Ring::start(3);
+    let shell = &ring.shell;
+    shell.run_with_input("import", line("a", "good") + &line("b", "good")).exits(0);
+    shell.run("export --out full").exits(0);
+    shell.run_with_input("import", line("a", "bad") + &line("b", "bad")).exits(0);
+    shell.write("undo", shell.run("diff full --undo").exits(0).text());
+    shell.run("delete a").exits(0);
+    assert_eq!(shell.run("import undo --if-absent --json").exits(0).json()["existing"], 1);
+    assert_eq!(sorted(&export(shell)), sorted(&(line("a", "good") + &line("b", "bad"))));
+}

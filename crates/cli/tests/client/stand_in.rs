@@ -11,8 +11,8 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use ringkeep_core::{Boot, Filter, Id, Page, Version};
 use ringkeep_json::{
-    BatchDelete, BatchPut, BatchReply, Blob, ListQuery, ListRequest, Listing, Outcome, Problem, Put, Record,
-    RingId,
+    BatchDelete, BatchGet, BatchPut, BatchReply, Blob, ListQuery, ListRequest, Listing, Outcome, Problem,
+    Put, Record, RingId,
 };
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -60,6 +60,7 @@ impl StandIn {
             .route("/v1/leave", post(leave))
             .route("/v1/keys", get(list))
             .route("/v1/keys/{key}", axum::routing::put(put_one))
+            .route("/v1/batch/get", post(look_up))
             .route("/v1/batch/put", post(put))
             .route("/v1/batch/delete", post(delete))
             .route("/v1/list", post(list_unknown))
@@ -124,6 +125,15 @@ async fn put(State(world): State<Shared>, Json(batch): Json<BatchPut>) -> Json<B
             world.records.insert(Id::of_key(&put.key.0), put);
         }
         Outcome { status: refused.unwrap_or(204), problem: refused.map(problem), ..Outcome::default() }
+    });
+    Json(BatchReply { results: results.collect() })
+}
+
+async fn look_up(State(world): State<Shared>, Json(batch): Json<BatchGet>) -> Json<BatchReply> {
+    let world = world.lock().unwrap();
+    let results = batch.keys.iter().map(|key| match world.records.get(&Id::of_key(&key.0)) {
+        Some(put) => Outcome { status: 200, value: Some(put.value.clone()), ..Outcome::default() },
+        None => Outcome { status: 404, problem: Some(problem(404)), ..Outcome::default() },
     });
     Json(BatchReply { results: results.collect() })
 }

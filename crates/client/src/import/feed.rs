@@ -11,7 +11,7 @@ use std::thread::JoinHandle;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use tokio::sync::mpsc;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::audit::Audit;
 use super::ledger::{Entry, Mark, Trouble};
@@ -142,10 +142,9 @@ impl Feed {
                 continue;
             }
             self.tally.deletions.fetch_add(value.is_none().into(), Ordering::Relaxed);
-            let (line, mark, bytes) = (self.line, self.mark, value.as_deref().unwrap_or_default());
+            let (line, mark) = (self.line, self.mark);
             self.audit.add(line, &key, value.as_deref().map_or(0, xxh3_64), &self.progress);
-            let hash = xxh3_64_with_seed(bytes, xxh3_64_with_seed(&key, mark.hash));
-            self.mark = Mark { records: mark.records + 1, hash };
+            self.mark.records += 1;
             let (key, value) = (key.into(), value.map(Bytes::from));
             return Ok(Some(Entry {
                 key,
@@ -153,6 +152,7 @@ impl Feed {
                 seen: self.seen.take(),
                 line,
                 mark,
+                was_stored: false,
                 trouble: Trouble::default(),
             }));
         }
@@ -176,7 +176,8 @@ impl Feed {
             Parsed::Deletion(key) => return self.writes.push_back((key, None)),
             Parsed::Change { key, value, seen } => {
                 self.tally.bare_changes.fetch_add(seen.is_none().into(), Ordering::Relaxed);
-                self.seen = seen;
+                // Under `--if-absent`, all that matters is whether the record is missing now.
+                self.seen = seen.filter(|_| self.mode != Mode::IfAbsent);
                 return self.writes.push_back((key, value));
             }
             Parsed::Nothing => return,
@@ -189,23 +190,18 @@ impl Feed {
         }
     }
 
-    /// Passes on the records after `start`, having checked that those before it are the ones stored.
+    /// Passes on all the records. An interrupted run has stored those before `start`.
     pub fn spawn(mut self, start: Mark) -> (mpsc::Receiver<anyhow::Result<Fed>>, JoinHandle<Audit>) {
         let (sender, receiver) = mpsc::channel(QUEUED_RECORDS_MAX);
         let reading = std::thread::spawn(move || {
             let mut feed = || {
-                while self.mark.records < start.records && self.next()?.is_some() {}
-                ensure!(
-                    self.mark == start,
-                    "this input does not begin like the one whose import was interrupted; pass --restart"
-                );
                 while let Some(entry) = self.next()? {
-                    let after = self.mark;
+                    let (entry, after) = (Entry { was_stored: entry.mark < start, ..entry }, self.mark);
                     if sender.blocking_send(Ok(Fed { entry, after })).is_err() {
                         break;
                     }
                 }
-                Ok(())
+                anyhow::Ok(())
             };
             if let Err(error) = feed() {
                 let _ = sender.blocking_send(Err(error));

@@ -3,7 +3,7 @@
 //! A key has one write under way at a time, so that its last line wins whatever is retried.
 
 use std::collections::hash_map::Entry as Slot;
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -21,11 +21,10 @@ const LEAD_MAX: u64 = 100_000;
 /// It is above the nodes' deadline for a request.
 pub const DOUBT_TIME: Duration = Duration::from_secs(15);
 
-/// A place in the input: how many records come before it, and a hash of them all.
+/// A place in the input: how many records come before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Mark {
     pub records: u64,
-    pub hash: u64,
 }
 
 #[derive(Debug)]
@@ -37,6 +36,8 @@ pub struct Entry {
     pub line: u64,
     /// The place just before this record.
     pub mark: Mark,
+    /// An interrupted run has stored it, so it is written only if the ring no longer holds it.
+    pub was_stored: bool,
     pub trouble: Trouble,
 }
 
@@ -49,6 +50,11 @@ pub struct Trouble {
 }
 
 impl Entry {
+    /// Whether an earlier try may have stored it.
+    pub fn is_in_doubt(&self) -> bool {
+        self.trouble.doubt.is_some()
+    }
+
     pub fn len(&self) -> usize {
         self.key.len() + self.value.as_ref().map_or(0, Bytes::len)
     }
@@ -65,12 +71,11 @@ pub struct Ledger {
     /// Each key with a write under way, and the newest line that waits for it.
     busy: HashMap<Bytes, Option<Box<Entry>>>,
     timers: BTreeMap<(Instant, u64), Timer>,
-    /// The hash before each record that is not stored, by its number.
-    unstored: BTreeMap<u64, u64>,
+    unstored: BTreeSet<Mark>,
     held_bytes: usize,
     newest: u64,
-    /// Records before this number may have writes in flight from an earlier run, until this time.
-    inherited_doubt: Option<(u64, Instant)>,
+    /// Until when the writes of an earlier run may land.
+    inherited_doubt: Option<Instant>,
     /// By the hash of its key, each record with a write that got no answer.
     unanswered: HashMap<u64, u64>,
     /// The first line that such a write could undo, by landing very late.
@@ -79,11 +84,8 @@ pub struct Ledger {
 
 impl Ledger {
     /// For a run that follows one whose last writes may land until `doubt`.
-    pub fn resuming(from: Mark, doubt: Option<Instant>) -> Ledger {
-        Ledger {
-            inherited_doubt: doubt.map(|until| (from.records + 2 * LEAD_MAX, until)),
-            ..Ledger::default()
-        }
+    pub fn resuming(doubt: Option<Instant>) -> Ledger {
+        Ledger { inherited_doubt: doubt, ..Ledger::default() }
     }
 
     pub fn has_room(&self) -> bool {
@@ -93,7 +95,7 @@ impl Ledger {
 
     /// Everything before this is stored, or replaced by a line after it.
     pub fn oldest(&self) -> Option<Mark> {
-        self.unstored.first_key_value().map(|(&records, &hash)| Mark { records, hash })
+        self.unstored.first().copied()
     }
 
     pub fn unstored(&self) -> u64 {
@@ -104,12 +106,10 @@ impl Ledger {
         self.ready.len()
     }
 
-    pub fn admit(&mut self, mut entry: Entry) {
+    pub fn admit(&mut self, entry: Entry) {
         self.newest = entry.mark.records;
         self.held_bytes += entry.len();
-        self.unstored.insert(entry.mark.records, entry.mark.hash);
-        entry.trouble.doubt =
-            self.inherited_doubt.filter(|&(end, _)| self.newest < end).map(|(_, until)| until);
+        self.unstored.insert(entry.mark);
         match self.busy.entry(entry.key.clone()) {
             Slot::Vacant(slot) => {
                 slot.insert(None);
@@ -142,12 +142,17 @@ impl Ledger {
         {
             self.line_at_risk.get_or_insert(entry.line);
         }
-        match entry.trouble.doubt.filter(|&until| now < until) {
+        match entry.trouble.doubt.max(self.inherited_doubt).filter(|&until| now < until) {
             Some(until) => {
                 drop(self.timers.insert((until, entry.mark.records), Timer::Release(entry.key.clone())))
             }
             None => self.release(entry.key.clone()),
         }
+    }
+
+    /// The ring does not hold what an interrupted run had stored.
+    pub fn handle_undone(&mut self, entry: Entry) {
+        self.ready.push_front(Entry { was_stored: false, ..entry });
     }
 
     /// Schedules another try, and says how long the record has been failing.
@@ -184,7 +189,7 @@ impl Ledger {
 
     fn forget(&mut self, entry: &Entry) {
         self.held_bytes -= entry.len();
-        self.unstored.remove(&entry.mark.records);
+        self.unstored.remove(&entry.mark);
     }
 }
 
@@ -193,13 +198,14 @@ mod tests {
     use super::*;
 
     fn admit(ledger: &mut Ledger, number: u64, key: &'static str) {
-        let mark = Mark { records: number, hash: 0 };
+        let mark = Mark { records: number };
         ledger.admit(Entry {
             key: key.into(),
             value: None,
             seen: None,
             line: number,
             mark,
+            was_stored: false,
             trouble: Trouble::default(),
         });
     }

@@ -137,8 +137,7 @@ pub async fn apply(client: Client, source: Source, args: Job, json: bool) -> any
     let feed = Feed::new(source, &args, progress.clone())?;
     let resume = progress.suspend(|| Resume::open(&args, &ring, size.is_some()))?;
     let (start, doubt) = resume.as_ref().map(|resume| (resume.start, resume.doubt)).unwrap_or_default();
-    let pump =
-        Pump::new(client, Ledger::resuming(start, doubt), args.patience.limit(), args.mode == Mode::IfAbsent);
+    let pump = Pump::new(client, Ledger::resuming(doubt), args.patience.limit(), args.mode == Mode::IfAbsent);
 
     let mut import = Import {
         mode: args.mode,
@@ -148,10 +147,9 @@ pub async fn apply(client: Client, source: Source, args: Job, json: bool) -> any
         tally,
         size,
         start,
-        read: start,
+        read: Mark::default(),
         began: Instant::now(),
         outdated: 0,
-        first_outdated: None,
     };
     let (fed, reading) = feed.spawn(start);
     let result = import.drive(fed).await;
@@ -239,9 +237,8 @@ struct Import {
     start: Mark,
     read: Mark,
     began: Instant,
-    /// Lines whose conditions failed. A later run resumes before the first, so that it reports them too.
+    /// Lines whose conditions failed.
     outdated: u64,
-    first_outdated: Option<Mark>,
 }
 
 impl Import {
@@ -298,20 +295,19 @@ impl Import {
     }
 
     fn report_outdated(&mut self) {
-        for Entry { key, line, mark, .. } in self.pump.outdated.drain(..) {
+        for Entry { key, line, .. } in self.pump.outdated.drain(..) {
             let key = words::quoted(&key);
             self.progress.note(&format!("line {line} is left out: {key} has changed since the diff"));
             self.outdated += 1;
-            self.first_outdated = self.first_outdated.into_iter().chain([mark]).min();
         }
     }
 
     fn stored(&self) -> Mark {
-        self.first_outdated.into_iter().chain(self.pump.ledger.oldest()).min().unwrap_or(self.read)
+        self.pump.ledger.oldest().unwrap_or(self.read).max(self.start)
     }
 
     fn rate(&self, records: u64) -> HumanCount {
-        HumanCount(((records - self.start.records) as f64 / self.began.elapsed().as_secs_f64()) as u64)
+        HumanCount((records as f64 / self.began.elapsed().as_secs_f64()) as u64)
     }
 
     fn show_progress(&mut self) {

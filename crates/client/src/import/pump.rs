@@ -83,6 +83,10 @@ impl Pump {
             let entries = self.ledger.take(batch_len, BATCH_BYTES_MAX);
             self.load_in_flight += load(&entries);
             self.turn += 1;
+            let (stored, entries): (Vec<_>, Vec<_>) = entries.into_iter().partition(|entry| entry.was_stored);
+            if !stored.is_empty() {
+                self.flights.spawn(look_up(self.client.clone(), self.turn, stored));
+            }
             let (puts, deletions): (Vec<_>, _) = entries.into_iter().partition(|entry| entry.value.is_some());
             for entries in [puts, deletions].into_iter().filter(|entries| !entries.is_empty()) {
                 self.flights.spawn(fly(self.client.clone(), self.turn, entries, self.if_absent));
@@ -109,6 +113,8 @@ impl Pump {
         let mut is_overloaded = false;
         for (entry, outcome) in entries.into_iter().zip(results) {
             match outcome.problem {
+                _ if entry.was_stored && is_held(&entry, &outcome) => self.ledger.handle_stored(&entry, now),
+                _ if entry.was_stored => self.ledger.handle_undone(entry),
                 Some(_) if self.if_absent && outcome.status == CONDITION_FAILED => {
                     self.kept += 1;
                     self.ledger.handle_stored(&entry, now);
@@ -154,6 +160,26 @@ impl Pump {
     }
 }
 
+async fn look_up(client: Client, turn: usize, entries: Vec<Entry>) -> Flight {
+    let sent = Instant::now();
+    let reply = get(&client, turn, &entries).await;
+    Flight { entries, sent, reply }
+}
+
+async fn get(
+    client: &Client,
+    turn: usize,
+    entries: impl IntoIterator<Item = &Entry>,
+) -> Result<BatchReply, HttpError> {
+    let keys = entries.into_iter().map(|entry| Blob(entry.key.clone())).collect();
+    let request = Request { is_write: false, ..Request::post("/v1/batch/get", &BatchGet { keys }) };
+    client.send_from(turn, &request).await?.json()
+}
+
+fn is_held(entry: &Entry, found: &Outcome) -> bool {
+    matches!(found.status, 200 | 404) && found.value.as_ref().map(|Blob(value)| value) == entry.value.as_ref()
+}
+
 /// The entries are all puts, or all deletions.
 async fn fly(client: Client, turn: usize, entries: Vec<Entry>, if_absent: bool) -> Flight {
     let if_version = |entry: &Entry| match &entry.seen {
@@ -178,9 +204,7 @@ async fn fly(client: Client, turn: usize, entries: Vec<Entry>, if_absent: bool) 
     let sent = Instant::now();
     let exchange = async {
         let mut reply: BatchReply = client.send_from(turn, &request).await?.json()?;
-        if !if_absent {
-            excuse_those_done(&client, turn, &entries, &mut reply.results).await?;
-        }
+        excuse_those_done(&client, turn, &entries, &mut reply.results, if_absent).await?;
         Ok(reply)
     };
     let reply = exchange.await;
@@ -193,19 +217,22 @@ async fn excuse_those_done(
     turn: usize,
     entries: &[Entry],
     outcomes: &mut [Outcome],
+    if_absent: bool,
 ) -> Result<(), HttpError> {
-    let refused: Vec<_> =
-        entries.iter().zip(outcomes).filter(|(_, it)| it.status == CONDITION_FAILED).collect();
+    let refused: Vec<_> = entries
+        .iter()
+        .zip(outcomes)
+        .filter(|(entry, it)| it.status == CONDITION_FAILED && (!if_absent || entry.is_in_doubt()))
+        .collect();
     if refused.is_empty() {
         return Ok(());
     }
-    let keys = refused.iter().map(|(entry, _)| Blob(entry.key.clone())).collect();
-    let request = Request { is_write: false, ..Request::post("/v1/batch/get", &BatchGet { keys }) };
-    let found: BatchReply = client.send_from(turn, &request).await?.json()?;
+    let asked: Vec<&Entry> = refused.iter().map(|(entry, _)| *entry).collect();
+    let found = get(client, turn, asked).await?;
     for ((entry, outcome), found) in refused.into_iter().zip(found.results) {
         if !matches!(found.status, 200 | 404) {
             *outcome = found;
-        } else if found.value.map(|Blob(value)| value) == entry.value {
+        } else if is_held(entry, &found) {
             *outcome = Outcome { status: 204, ..Outcome::default() };
         }
     }

@@ -49,13 +49,18 @@ impl Resume {
             },
         };
         let mut resume = Resume { path, job, start: Mark::default(), doubt: None };
-        if let Some(saved) = if args.restart { None } else { checkpoint::load::<Saved>(&resume.path)? } {
+        let saved = checkpoint::load::<Saved>(&resume.path)
+            .or_else(|error| if args.restart { Ok(None) } else { Err(error) })?;
+        if let Some(saved) = saved {
             let age = saved.at.elapsed().unwrap_or_default();
             resume.doubt = DOUBT_TIME.checked_sub(age).map(|left| Instant::now() + left);
-            if saved.job == resume.job {
+            if saved.job == resume.job && !args.restart {
                 resume.start = saved.mark;
-                words::note(&format!("Carrying on after {}.", words::count(saved.mark.records, "record")));
-            } else {
+                words::note(&format!(
+                    "Carrying on after {}, and writing again any of those that the ring no longer holds.",
+                    words::count(saved.mark.records, "record")
+                ));
+            } else if !args.restart {
                 words::note(
                     "Starting over: the file, the options or the ring differ from the interrupted import's.",
                 );
