@@ -1,187 +1,231 @@
-//! Dates what a client sends by when it reached this machine, which may be long before the node reads it.
+//! Dates what a client sends by when it reached the node's socket, which may be long before the node reads it.
 //!
-//! Bytes wait in the kernel while the process is paused or suspended, and while their connection is busy with earlier
-//! requests. Either way they came after their socket was last known to be empty, so that is their date.
-//! It errs on the early side, where the cost is a refusal and not a write that its client has given up on.
+//! Only the kernel dates bytes. Now and then the node reads its clock, and then asks how much a queue holds: whatever
+//! comes after that much came later. A pause needs no detecting, as it leaves no such marks. Dates err on the early
+//! side, where the cost is a refusal and not a write that its client has given up on.
+//!
+//! A socket that is full holds its sender back, and what waits there passes every mark as new. So a connection whose
+//! backlog is overdue has fallen *behind*: its dates stand still until it has been silent for a while.
 
+use std::collections::VecDeque;
 use std::io;
-use std::mem::MaybeUninit;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use ringkeep_node::Moment;
-use socket2::SockRef;
-use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
-use tokio::net::TcpStream;
-use tokio::task::coop::has_budget_remaining;
-use tokio::time::sleep;
+use rustix::event::{PollFd, PollFlags, Timespec};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::{TcpListener, TcpStream};
 
-/// Half of the ready sockets that one turn of the runtime takes, and runs the tasks of.
-const SOCKETS_A_TURN: usize = 512;
+/// The connections that may wait to be accepted. The kernel allows one more.
+pub(crate) const BACKLOG: u16 = 1024;
+/// A socket that holds less than this has not held its sender back.
+const CROWD_BYTES: u64 = 4 << 10;
 
-/// Shows when the ports' thread has not been running.
-#[derive(Clone)]
-pub(crate) struct Pulse {
-    interval: Duration,
-    last_beat: Arc<Mutex<Moment>>,
+/// When the items of one of the kernel's queues came: a connection's bytes, or a port's connections.
+struct Marks {
+    taken: u64,
+    /// The next item came after this.
+    date: Moment,
+    /// The items from each place on came after its time. Both ascend.
+    ahead: VecDeque<(u64, Moment)>,
 }
 
-impl Pulse {
-    /// A pause shorter than `tolerance` may go unnoticed.
-    pub fn new(tolerance: Duration) -> Pulse {
-        Pulse { interval: tolerance / 2, last_beat: Arc::new(Mutex::new(Moment::now())) }
+impl Marks {
+    fn new(date: Moment) -> Marks {
+        Marks { taken: 0, date, ahead: VecDeque::new() }
     }
 
-    /// Runs on the thread that serves the ports. After a pause, the beat waits until what piled up has been read.
-    pub async fn beat(&self) {
-        loop {
-            sleep(self.interval).await;
-            let woke_at = Moment::now();
-            if self.caught_up_to() < woke_at {
-                // Each socket holds the pulse.
-                for _ in 0..2 + Arc::strong_count(&self.last_beat) / SOCKETS_A_TURN {
-                    tokio::task::yield_now().await;
-                }
-            }
-            *lock(&self.last_beat) = woke_at;
+    /// Notes that at some time after `at`, no more than `waiting` items were left to take.
+    fn mark(&mut self, at: Moment, waiting: u64) {
+        let place = self.taken + waiting;
+        while self.ahead.pop_back_if(|(later, _)| *later >= place).is_some() {}
+        match waiting {
+            0 => self.date = at,
+            _ => self.ahead.push_back((place, at)),
         }
     }
 
-    /// The time up to which the thread has kept up with its sockets: now, unless a beat is overdue.
-    fn caught_up_to(&self) -> Moment {
-        let (last, now) = (*lock(&self.last_beat), Moment::now());
-        if now - last > self.interval * 3 / 2 { last } else { now }
-    }
-}
-
-/// What is known of one of the kernel's queues: a connection's bytes, or a port's new connections.
-pub(crate) struct Backlog {
-    pulse: Pulse,
-    empty_at: Moment,
-    /// Whether a task waits on the queue, and so takes what comes as soon as the thread runs.
-    is_watched: bool,
-}
-
-impl Backlog {
-    pub fn new(pulse: Pulse) -> Backlog {
-        Backlog { empty_at: pulse.caught_up_to(), pulse, is_watched: false }
-    }
-
-    /// Notes the outcome of a poll of the queue.
-    pub fn note<T>(&mut self, poll: &Poll<T>) {
-        if poll.is_pending() {
-            // Tokio also says "pending" to a task that has run for too long.
-            self.is_watched |= has_budget_remaining();
-        } else if std::mem::take(&mut self.is_watched) {
-            self.note_empty();
+    /// Returns the date of the first of them.
+    fn take(&mut self, count: u64) -> Moment {
+        let first = self.date;
+        self.taken += count;
+        while let Some((_, at)) = self.ahead.pop_front_if(|(place, _)| *place <= self.taken) {
+            self.date = at;
         }
-    }
-
-    fn note_empty(&mut self) {
-        self.empty_at = self.empty_at.max(self.pulse.caught_up_to());
-    }
-
-    /// Dates the bytes of the connection that was just taken from this queue.
-    pub fn date(&self, stream: TcpStream) -> Dated {
-        let backlog = Backlog { pulse: self.pulse.clone(), empty_at: self.empty_at, is_watched: false };
-        // Tokio says that a new socket has nothing to read, whatever it holds.
-        let has_early_bytes = SockRef::from(&stream).peek(&mut [MaybeUninit::uninit()]).is_ok();
-        let dates = Dates { latest_read: self.empty_at, backlog, has_early_bytes };
-        Dated { stream, arrival: Arrival(Arc::new(Mutex::new(dates))) }
+        first
     }
 }
 
-struct Dates {
-    latest_read: Moment,
-    backlog: Backlog,
-    /// Whether bytes that came before the connection was accepted have yet to be read.
-    has_early_bytes: bool,
+/// A port's queue of new connections.
+pub(crate) struct Entrance {
+    socket: TcpListener,
+    marks: Marks,
+    wait_max: Duration,
 }
 
-/// Tells the protocol above a [`Dated`] stream when its bytes came.
-#[derive(Clone)]
-pub(crate) struct Arrival(Arc<Mutex<Dates>>);
-
-impl Arrival {
-    pub fn of_latest_read(&self) -> Moment {
-        lock(&self.0).latest_read
+impl Entrance {
+    /// Nothing was sent to `socket` before `bound_at`. What has waited for `wait_max` is overdue.
+    pub fn new(socket: TcpListener, bound_at: Moment, wait_max: Duration) -> Entrance {
+        let mut entrance = Entrance { socket, marks: Marks::new(bound_at), wait_max };
+        entrance.mark();
+        entrance
     }
 
-    /// A client that is getting answers to the start of a long pipeline has not given up on the rest, so the
-    /// rest is dated from now. What has waited for `wait_max` with no answer stays overdue.
-    pub fn note_answer(&self, wait_max: Duration) {
-        let (dates, now) = (&mut *lock(&self.0), Moment::now());
-        for date in [&mut dates.latest_read, &mut dates.backlog.empty_at] {
-            if now - *date < wait_max {
-                *date = now;
-            }
-        }
+    /// The kernel says only whether this queue is empty.
+    pub fn mark(&mut self) {
+        let now = Moment::now();
+        let ready =
+            rustix::event::poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], Some(&Timespec::default()));
+        self.marks.mark(now, if ready == Ok(0) { 0 } else { u64::from(BACKLOG) + 1 });
+    }
+
+    pub fn poll_accept(
+        &mut self,
+        cx: &mut Context,
+    ) -> Poll<io::Result<(TcpStream, std::net::SocketAddr, Moment)>> {
+        let Poll::Ready((stream, from)) = self.socket.poll_accept(cx)? else {
+            self.mark();
+            return Poll::Pending;
+        };
+        Poll::Ready(Ok((stream, from, self.marks.take(1))))
+    }
+
+    pub fn date(&self, stream: TcpStream, connected: Moment) -> Dated {
+        let mut socket = Socket {
+            stream,
+            marks: Marks::new(connected),
+            wait_max: self.wait_max,
+            latest_read: (0, connected),
+            behind: None,
+        };
+        socket.mark();
+        Dated(Arc::new(Mutex::new(socket)))
     }
 }
 
-pub(crate) struct Dated {
+struct Socket {
     stream: TcpStream,
-    pub arrival: Arrival,
+    marks: Marks,
+    wait_max: Duration,
+    /// The place and the date of its first byte.
+    latest_read: (u64, Moment),
+    behind: Option<Behind>,
 }
+
+struct Behind {
+    since: Moment,
+    /// That of the overdue backlog, and so of all that follows it.
+    date: Moment,
+    /// Nothing has been read since.
+    read_at: Moment,
+}
+
+impl Socket {
+    fn waiting(&self) -> Option<u64> {
+        rustix::io::ioctl_fionread(&self.stream).ok()
+    }
+
+    fn mark(&mut self) {
+        let now = Moment::now();
+        let Some(waiting) = self.waiting() else { return };
+        self.marks.mark(now, waiting);
+        self.behind.take_if(|behind| waiting == 0 && now - behind.read_at > self.wait_max);
+    }
+
+    fn date_latest_read(&mut self) -> Moment {
+        let ((place, date), now) = (self.latest_read, Moment::now());
+        if self.behind.is_none()
+            && now - date > self.wait_max
+            && self.waiting().is_none_or(|waiting| self.marks.taken + waiting - place >= CROWD_BYTES)
+        {
+            self.behind = Some(Behind { since: now, date, read_at: now });
+        }
+        self.behind.as_ref().map_or(date, |behind| behind.date)
+    }
+}
+
+/// A client's socket. A clone tells the protocol above it when its bytes came.
+#[derive(Clone)]
+pub(crate) struct Dated(Arc<Mutex<Socket>>);
 
 impl Dated {
-    /// Called before a reply goes out, since the client may send its next request at once.
-    fn look(&self) {
-        if self.stream.try_io(Interest::READABLE, || Ok(())).is_err() {
-            lock(&self.arrival.0).backlog.note_empty();
-        }
+    fn lock(&self) -> MutexGuard<'_, Socket> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn mark(&self) {
+        self.lock().mark();
+    }
+
+    /// For a caller that is about to act on the bytes that it read last.
+    pub fn of_latest_read(&self) -> Moment {
+        self.lock().date_latest_read()
+    }
+
+    /// Since when all that it brings has counted as overdue, if it does.
+    pub fn behind_since(&self) -> Option<Moment> {
+        self.lock().behind.as_ref().map(|behind| behind.since)
     }
 }
 
 impl AsyncRead for Dated {
-    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buf: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let began = Moment::now();
-        let poll = Pin::new(&mut self.stream).poll_read(cx, buf);
-        let mut dates = lock(&self.arrival.0);
-        if !dates.has_early_bytes {
-            dates.backlog.note(&poll);
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buf: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let (socket, began, filled) = (&mut *self.lock(), Moment::now(), buf.filled().len());
+        ready!(Pin::new(&mut socket.stream).poll_read(cx, buf))?;
+        socket.latest_read = (socket.marks.taken, socket.marks.take((buf.filled().len() - filled) as u64));
+        socket.date_latest_read();
+        if let Some(behind) = &mut socket.behind {
+            behind.read_at = Moment::now();
         }
-        if poll.is_ready() {
-            (dates.latest_read, dates.has_early_bytes) = (dates.backlog.empty_at, false);
-            // A short read is the kernel's own word that nothing was left, even just after a pause.
-            if buf.remaining() > 0 {
-                dates.backlog.empty_at = dates.backlog.empty_at.max(began);
-            }
+        if buf.remaining() > 0 {
+            socket.marks.mark(began, 0);
         }
-        poll
+        Poll::Ready(Ok(()))
     }
 }
 
 impl AsyncWrite for Dated {
-    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, buf: &[u8]) -> Poll<io::Result<usize>> {
-        self.look();
-        Pin::new(&mut self.stream).poll_write(cx, buf)
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, buf: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.lock().stream).poll_write(cx, buf)
     }
 
     fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         cx: &mut Context,
         bufs: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.look();
-        Pin::new(&mut self.stream).poll_write_vectored(cx, bufs)
+        Pin::new(&mut self.lock().stream).poll_write_vectored(cx, bufs)
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.stream.is_write_vectored()
+        self.lock().stream.is_write_vectored()
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(cx)
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.lock().stream).poll_flush(cx)
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(cx)
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.lock().stream).poll_shutdown(cx)
     }
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_queue_that_is_never_empty_keeps_up_with_the_time() {
+        let second = |count| Moment::default() + Duration::from_secs(count);
+        let mut marks = Marks::new(second(0));
+        for now in 1..100 {
+            marks.mark(second(now), 1025);
+            assert_eq!(marks.take(600), second(now.saturating_sub(2)));
+        }
+        marks.mark(second(100), 0);
+        assert_eq!((marks.take(5000), marks.take(1)), (second(100), second(100)));
+    }
 }

@@ -10,19 +10,21 @@ use std::pin::pin;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
+use ringkeep_node::Moment;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::task::{self, AbortHandle, JoinSet};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 
-use crate::arrival::{Arrival, Backlog, Dated, Pulse};
+use crate::arrival::{Dated, Entrance};
 use crate::credentials::Current;
 use crate::local_user::LocalUsers;
 use crate::memory::Pool;
 use crate::metrics::PortMetrics;
+use crate::service::TimeLimit;
 
 /// How long a client may take over one request's bytes, or go without taking any of its replies.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(30);
@@ -35,6 +37,8 @@ const SEARCH_INTERVAL: Duration = Duration::from_millis(100);
 const LINGER: Duration = Duration::from_secs(2);
 const FLUSH_WAIT: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
+/// How often the kernel's queues are marked within a deadline's margin. A date may be early by one interval.
+const MARKS_A_MARGIN: u32 = 4;
 
 pub(crate) trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -42,7 +46,7 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 pub(crate) struct Client {
     pub stream: Box<dyn Stream>,
-    pub arrival: Arrival,
+    pub arrival: Dated,
     /// Whether it is root or the node's own user, on a port with no tokens.
     pub is_owner: bool,
     pub activity: Activity,
@@ -88,13 +92,15 @@ pub(crate) struct Listener {
     pub credentials: Current,
     /// Present on a port with no tokens.
     pub local_users: Option<LocalUsers>,
-    pub pulse: Pulse,
+    pub bound_at: Moment,
+    pub limit: TimeLimit,
     pub clients_max: usize,
     pub pool: Pool,
     pub metrics: PortMetrics,
 }
 
 struct Connection {
+    socket: Dated,
     activity: Activity,
     pool: Pool,
     task: AbortHandle,
@@ -108,13 +114,14 @@ impl Listener {
         S: Fn(Client) -> F + Clone + Send + 'static,
         F: Future<Output = ()> + Send,
     {
-        let socket = match TcpListener::from_std(socket) {
-            Ok(socket) => socket,
+        let mut entrance = match TcpListener::from_std(socket) {
+            Ok(socket) => Entrance::new(socket, self.bound_at, self.limit.wait_max()),
             Err(error) => return tracing::error!("a client port failed; restart the node: {error}"),
         };
         let (announce_stop, stopping) = watch::channel(());
         let (mut tasks, mut open, mut search_at) = (JoinSet::new(), Open::new(), Instant::now());
-        let mut backlog = Backlog::new(self.pulse.clone());
+        let mut marking = interval((self.limit.margin / MARKS_A_MARGIN).max(Duration::from_millis(1)));
+        marking.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let next_strain = || async {
             self.pool.strained().await;
             sleep(SEARCH_INTERVAL).await;
@@ -125,6 +132,11 @@ impl Listener {
             let accepted = tokio::select! {
                 biased;
                 () = &mut stop => break,
+                _ = marking.tick() => {
+                    entrance.mark();
+                    open.values().for_each(|connection| connection.socket.mark());
+                    continue;
+                }
                 () = &mut strain => {
                     self.metrics.shed.inc_by(close_hoarders(&mut open, self.pool.excess()));
                     strain.set(next_strain());
@@ -134,13 +146,9 @@ impl Listener {
                     open.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
                     continue;
                 }
-                accepted = poll_fn(|cx| {
-                    let poll = socket.poll_accept(cx);
-                    backlog.note(&poll);
-                    poll
-                }) => accepted,
+                accepted = poll_fn(|cx| entrance.poll_accept(cx)) => accepted,
             };
-            let Ok((stream, from)) = accepted else {
+            let Ok((stream, from, connected)) = accepted else {
                 // Most likely the process is out of file descriptors.
                 self.metrics.shed.inc();
                 close_idlest(&mut open, &mut search_at);
@@ -155,21 +163,20 @@ impl Listener {
             }
             let is_owner = (self.local_users.as_ref())
                 .is_some_and(|users| stream.local_addr().is_ok_and(|port| users.is_owner(from, port)));
-            let stream = backlog.date(stream);
+            let socket = entrance.date(stream, connected);
             let activity = Activity(Arc::new(Mutex::new(Use::NeverServed(Instant::now()))));
             let (pool, tls, serve) =
                 (self.pool.for_new_borrower(), self.credentials.get().tls.clone(), serve.clone());
-            let parts = (activity.clone(), pool.clone(), stopping.clone());
+            let parts = (socket.clone(), activity.clone(), pool.clone(), stopping.clone());
             let task = tasks.spawn(async move {
-                let (activity, pool, stopping) = parts;
-                let arrival = stream.arrival.clone();
-                if let Ok(stream) = prepare(stream, tls).await {
+                let (arrival, activity, pool, stopping) = parts;
+                if let Ok(stream) = prepare(arrival.clone(), tls).await {
                     serve(Client { stream, arrival, is_owner, activity, pool, stopping }).await;
                 }
             });
-            open.insert(task.id(), Connection { activity, pool, task });
+            open.insert(task.id(), Connection { socket, activity, pool, task });
         }
-        drop(socket);
+        drop((entrance, open));
         announce_stop.send_replace(());
         let _ = timeout(FLUSH_WAIT, async { while tasks.join_next().await.is_some() {} }).await;
     }

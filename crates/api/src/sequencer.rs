@@ -140,8 +140,9 @@ impl Sequencer {
     /// Nothing starts until the next poll, so that what arrives together can merge.
     pub fn submit(&mut self, tag: Tag, action: Action, deadline: Deadline) {
         self.unanswered += 1;
-        if self.service.node.is_too_busy_for(&deadline) {
-            let refusal = Err(Failure::Overloaded);
+        let is_overdue = deadline.is_too_late();
+        if is_overdue || self.service.node.is_too_busy_for(&deadline) {
+            let refusal = Err(if is_overdue { Failure::Overdue } else { Failure::Overloaded });
             self.service.metrics.record(action.operation(), &refusal, deadline.arrived.elapsed());
             return self.answers.push_back((tag, refusal));
         }

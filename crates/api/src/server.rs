@@ -6,11 +6,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures_util::FutureExt;
-use ringkeep_node::Handle;
+use ringkeep_node::{Handle, Moment};
 use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, Socket, Type};
 
-use crate::arrival::Pulse;
+use crate::arrival::BACKLOG;
 use crate::credentials::{Credentials, Current, Source};
 use crate::listener::Listener;
 use crate::local_user::LocalUsers;
@@ -18,7 +18,8 @@ use crate::service::Service;
 use crate::{Args, http, resp};
 
 const RESP_DEFAULT: &str = "127.0.0.1:7401";
-const BACKLOG: i32 = 1024;
+/// Left to itself, the kernel takes in megabytes of a long pipeline, which would be overdue before their turn.
+const RESP_SOCKET_BYTES: usize = 64 << 10;
 /// The descriptors that clients leave to the store and to peers.
 const FILES_RESERVED: u64 = 400;
 
@@ -50,6 +51,7 @@ pub enum StartError {
 pub struct Server {
     http: Option<Bound>,
     resp: Option<Bound>,
+    bound_at: Moment,
     credentials: Current,
     args: Args,
 }
@@ -77,13 +79,15 @@ impl Server {
                 return Err(StartError::NeedsTls { flag, addr });
             }
         }
-        let bind = |(flag, addr)| {
-            let socket = listen(addr).map_err(|cause| StartError::Bind { flag, addr, cause })?;
+        let bound_at = Moment::now();
+        let bind = |(flag, addr), socket_bytes| {
+            let socket =
+                listen(addr, socket_bytes).map_err(|cause| StartError::Bind { flag, addr, cause })?;
             let local_users = (!tokens.are_needed()).then(LocalUsers::open).transpose();
             Ok(Bound { socket, local_users: local_users.map_err(StartError::LocalUsers)? })
         };
-        let http = http.map(bind).transpose()?;
-        let resp = match resp.map(bind).transpose() {
+        let http = http.map(|port| bind(port, None)).transpose()?;
+        let resp = match resp.map(|port| bind(port, Some(RESP_SOCKET_BYTES))).transpose() {
             // A second node on one machine should start without naming a port that it won't use.
             Err(StartError::Bind { cause, .. })
                 if args.resp.is_none() && cause.kind() == ErrorKind::AddrInUse =>
@@ -95,7 +99,13 @@ impl Server {
             }
             bound => bound?,
         };
-        Ok(Server { http, resp, credentials: Current::new(source, credentials), args: args.clone() })
+        Ok(Server {
+            http,
+            resp,
+            bound_at,
+            credentials: Current::new(source, credentials),
+            args: args.clone(),
+        })
     }
 
     /// Reads the token and TLS files again each time that it is called. After an error the old ones stay in force.
@@ -129,11 +139,11 @@ impl Server {
     pub async fn serve(self, node: Handle, stop: impl Future<Output = ()>) {
         let clients_max = self.clients_max();
         let service = Arc::new(Service::new(node, self.credentials.clone(), self.args.resp_deadline));
-        let pulse = Pulse::new(service.resp_limit.margin);
         let stop = stop.shared();
-        let listener = |protocol, local_users| Listener {
+        let listener = |protocol, limit, local_users| Listener {
             local_users,
-            pulse: pulse.clone(),
+            bound_at: self.bound_at,
+            limit,
             credentials: self.credentials.clone(),
             clients_max,
             pool: service.pool.clone(),
@@ -142,21 +152,18 @@ impl Server {
         let http = async {
             let Some(Bound { socket, local_users }) = self.http else { return };
             let port = http::Port::new(service.clone(), &self.args.http);
-            listener("http", local_users)
+            listener("http", service.http_limit, local_users)
                 .run(socket, move |client| port.clone().serve(client), stop.clone())
                 .await;
         };
         let resp = async {
             let Some(Bound { socket, local_users }) = self.resp else { return };
             let service = service.clone();
-            listener("resp", local_users)
+            listener("resp", service.resp_limit, local_users)
                 .run(socket, move |client| resp::serve(service.clone(), client), stop.clone())
                 .await;
         };
-        tokio::select! {
-            _ = async { tokio::join!(http, resp, stop.clone()) } => {}
-            () = pulse.beat() => {}
-        }
+        tokio::join!(http, resp, stop.clone());
     }
 }
 
@@ -172,14 +179,15 @@ fn resolve(flag: &'static str, addr: &str) -> Result<Option<(&'static str, Socke
     Ok(Some((flag, addr)))
 }
 
-fn listen(addr: SocketAddr) -> io::Result<TcpListener> {
+fn listen(addr: SocketAddr, socket_bytes: Option<usize>) -> io::Result<TcpListener> {
     let socket = Socket::new(Domain::for_address(addr), Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
     socket.set_nonblocking(true)?;
     // Accepted sockets inherit these.
     socket.set_tcp_nodelay(true)?;
     socket.set_keepalive(true)?;
+    socket_bytes.map(|bytes| socket.set_recv_buffer_size(bytes)).transpose()?;
     socket.bind(&addr.into())?;
-    socket.listen(BACKLOG)?;
+    socket.listen(BACKLOG.into())?;
     Ok(socket.into())
 }

@@ -33,7 +33,7 @@ const MARGIN_MAX: Duration = Duration::from_secs(1);
 pub(crate) struct TimeLimit {
     whole: Duration,
     /// No request begins with less than this left. Such a write would most likely end as "unknown", and this
-    /// way it is "not applied". It also covers the error in a request's date.
+    /// way it is "not applied".
     pub margin: Duration,
 }
 

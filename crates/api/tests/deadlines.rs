@@ -6,7 +6,7 @@ use std::io::Write;
 use std::time::Duration;
 
 use common::{exchange, start};
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
@@ -16,8 +16,12 @@ const BATCH: &str = "POST /v1/batch/put HTTP/1.1\r\nContent-Length: 40\r\n\r\n\
 
 /// Time passes and no task runs, as in a process that is stopped.
 async fn pause_for(seconds: u64) {
+    pause_for_a(Duration::from_secs(seconds)).await;
+}
+
+async fn pause_for_a(time: Duration) {
     tokio::time::pause();
-    tokio::time::advance(Duration::from_secs(seconds)).await;
+    tokio::time::advance(time).await;
     tokio::time::resume();
 }
 
@@ -160,4 +164,84 @@ async fn a_crowd_that_waited_out_a_pause_is_refused_and_served_when_it_asks_agai
     }
     assert_eq!(replies.lines().nth(1), Some("+OK"));
     assert_eq!(ports.archive.lock().unwrap().calls, 1);
+}
+
+/// Fills the node's socket and the sender's own, with no turn for the node.
+fn flood(mut stream: &std::net::TcpStream, request: &str) {
+    stream.set_nonblocking(true).unwrap();
+    let requests = request.repeat((1 << 20) / request.len());
+    assert!(stream.write(requests.as_bytes()).unwrap() > 256 << 10);
+}
+
+#[tokio::test]
+async fn what_a_full_socket_held_back_during_a_pause_is_refused_too() {
+    let ports = start(&[]);
+    let value = "v".repeat(500);
+    let set = format!("SET k {value}\r\n");
+    let put = format!("PUT /v1/keys/k HTTP/1.1\r\nContent-Length: 500\r\n\r\n{value}");
+    // Reads come first, so that no refusal gives the backlog away.
+    let after_reads = "PING\r\n".repeat(40_000) + &set;
+    let streams =
+        [ports.resp, ports.http, ports.resp].map(|addr| std::net::TcpStream::connect(addr).unwrap());
+    sleep(Duration::from_millis(100)).await;
+    streams.iter().zip([set, put, after_reads]).for_each(|(stream, request)| flood(stream, &request));
+    pause_for(10).await;
+    for stream in streams {
+        let (mut stream, mut replies) = (TcpStream::from_std(stream).unwrap(), String::new());
+        stream.shutdown().await.unwrap();
+        stream.read_to_string(&mut replies).await.unwrap();
+        assert!(replies.contains("waited too long"));
+    }
+    assert_eq!(ports.archive.lock().unwrap().calls, 0);
+}
+
+#[tokio::test]
+async fn a_connection_that_fell_behind_is_served_again_after_a_silence_and_closed_if_it_keeps_none() {
+    let ports = start(&[]);
+    let streams = [(); 2].map(|()| std::net::TcpStream::connect(ports.resp).unwrap());
+    sleep(Duration::from_millis(100)).await;
+    let set = format!("SET k {}\r\n", "v".repeat(10_000));
+    let [mut silent, mut busy] = streams.map(|mut stream| {
+        stream.write_all(set.as_bytes()).unwrap();
+        stream.set_nonblocking(true).unwrap();
+        BufReader::new(TcpStream::from_std(stream).unwrap()).lines()
+    });
+    pause_for(10).await;
+    assert!(silent.next_line().await.unwrap().unwrap().starts_with("-TRYAGAIN"));
+    while let Ok(Some(reply)) = busy.next_line().await {
+        assert!(reply.starts_with("-TRYAGAIN"), "{reply}");
+        let _ = busy.get_mut().write_all(b"SET k v\r\n").await;
+    }
+    pause_for(4).await;
+    sleep(Duration::from_millis(300)).await;
+    silent.get_mut().write_all(b"SET k v\r\n").await.unwrap();
+    assert_eq!(silent.next_line().await.unwrap().unwrap(), "+OK");
+}
+
+#[tokio::test]
+async fn answers_to_the_start_of_a_pipeline_give_the_rest_no_more_time() {
+    let ports = start(&["--resp-deadline", "1s"]);
+    // Each pair takes a millisecond or more, after the pair before it.
+    let pipeline = "SET k v NX\r\nSCAN 0\r\n".repeat(1500) + "SET late v\r\n";
+    let replies = exchange(ports.resp, pipeline).await;
+    assert!(replies.starts_with("+OK") && replies.contains("waited too long"));
+    assert_eq!(exchange(ports.resp, "GET late\r\n").await, "$-1\r\n");
+}
+
+#[tokio::test]
+async fn a_connection_that_is_never_empty_is_not_overdue() {
+    let ports = start(&[]);
+    let put = format!("PUT /v1/keys/k HTTP/1.1\r\nContent-Length: 2000\r\n\r\n{}", "v".repeat(2000));
+    let (replies, mut requests) = TcpStream::connect(ports.http).await.unwrap().into_split();
+    replies.as_ref().set_nodelay(true).unwrap();
+    let mut replies = BufReader::new(replies).lines();
+    requests.write_all(put.repeat(100).as_bytes()).await.unwrap();
+    // Each waits for 3 s, and all take 15.
+    for _ in 0..500 {
+        requests.write_all(put.as_bytes()).await.unwrap();
+        let reply = replies.next_line().await.unwrap().unwrap();
+        assert!(reply.starts_with("HTTP/1.1 20"), "{reply}");
+        while !replies.next_line().await.unwrap().unwrap().is_empty() {}
+        pause_for_a(Duration::from_millis(30)).await;
+    }
 }

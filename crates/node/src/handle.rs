@@ -128,7 +128,7 @@ impl Command {
             _ => false,
         };
         if is_overdue {
-            self.refuse(Failure::Unavailable);
+            self.refuse(Failure::Overdue);
             return None;
         }
         Some(self)
@@ -171,7 +171,7 @@ impl Handle {
             matches!(request, Request::Write(_) | Request::Recover(_) | Request::RecoverIntact(_));
         let (reply, answer) = oneshot::channel();
         let unanswered = match Command::Call(request, deadline, reply).unless_overdue() {
-            None => Failure::Unavailable,
+            None => Failure::Overdue,
             Some(command) => match self.commands.try_send(command) {
                 Ok(()) if changes_something => Failure::OutcomeUnknown,
                 Ok(()) => Failure::Unavailable,

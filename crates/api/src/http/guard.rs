@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use super::refusal::Refusal;
 use super::{Port, keys, site};
 use crate::access::Right;
-use crate::arrival::Arrival;
+use crate::arrival::Dated;
 use crate::expected::expect;
 use crate::listener::{Activity, PATIENCE};
 use crate::memory::{ALLOWANCE, Lease};
@@ -36,7 +36,7 @@ static SAFE_HEADERS: [(HeaderName, HeaderValue); 4] = [
 /// What is known of a connection.
 pub(super) struct Caller {
     pub activity: Activity,
-    pub arrival: Arrival,
+    pub arrival: Dated,
     pub is_owner: bool,
 }
 
@@ -47,6 +47,10 @@ pub(super) async fn handle(
     request: Request<Incoming>,
 ) -> Response {
     let mut response = pass(port, caller, lease, request).await.unwrap_or_else(Refusal::into_response);
+    // A connection that has fallen behind begins no more writes, so its client should start afresh.
+    if response.status() == StatusCode::SERVICE_UNAVAILABLE && caller.arrival.behind_since().is_some() {
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+    }
     for (name, value) in &SAFE_HEADERS {
         response.headers_mut().entry(name).or_insert_with(|| value.clone());
     }
@@ -72,13 +76,13 @@ async fn pass(
             Box::pin(read_body(body, max, &mut lease, arrival, limit.wait_max())).await?
         }
     };
-    let deadline = limit.counted_from(arrived);
+    // A read that is late undoes nothing, so its time starts now.
+    let deadline = limit.counted_from(if needs == Right::Write { arrived } else { Moment::now() });
     if let Some(meant) = head.headers.get(LINEAGE_HEADER).filter(|_| needs > Right::None) {
         Box::pin(refuse_other_rings(port, meant, deadline)).await?;
     }
     if needs == Right::Write && deadline.is_too_late() {
-        let detail = "the request waited too long for this node, and was not begun; send it again";
-        return Err(Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "unavailable", detail));
+        return Err(Failure::Overdue.into());
     }
     let mark_busy = |busy| (needs > Right::None).then(|| caller.activity.set_busy(busy));
     mark_busy(true);
@@ -253,7 +257,7 @@ async fn read_body(
     mut body: Incoming,
     max: usize,
     lease: &mut Lease,
-    arrival: &Arrival,
+    arrival: &Dated,
     wait_max: Duration,
 ) -> Result<(Bytes, Moment), Refusal> {
     let too_large = || {

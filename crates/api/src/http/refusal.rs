@@ -58,6 +58,7 @@ impl From<Failure> for Refusal {
             Failure::NotJoined => (not_applied, "not_joined"),
             Failure::TooFewHosts => (not_applied, "too_few_hosts"),
             Failure::Overloaded => (not_applied, "overloaded"),
+            Failure::Overdue => (not_applied, "overdue"),
             Failure::Unavailable => (not_applied, "unavailable"),
             Failure::NoRoom => (not_applied, "no_room"),
             Failure::ReadOnly => (StatusCode::FORBIDDEN, "read_only"),

@@ -35,6 +35,9 @@ const BACKLOG_ASSURED: usize = 4 << 10;
 /// The most work before other connections get a turn, so that a flood on some delays the rest but little.
 const TURN_ROUNDS: usize = 4;
 const TURN_COMMANDS: usize = 256;
+/// How long a connection that has fallen behind has its writes refused one by one. A stream that never ends would never
+/// catch up, so it is then closed, and its client can start afresh.
+const REFUSING_TIME: Duration = Duration::from_secs(2);
 
 pub(crate) async fn serve(service: Arc<Service>, client: Client) {
     let mut stopping = client.stopping.clone();
@@ -105,9 +108,6 @@ impl Connection {
             let read = self.read(cx)?;
             let parsed = self.parse(&mut commands_left);
             let answered = self.pipeline.advance(cx, &mut self.output);
-            if answered {
-                self.client.arrival.note_answer(self.service.resp_limit.wait_max());
-            }
             let (wrote, flushed) = self.write(cx)?;
             if (parsed || answered) && self.session.right > Right::None {
                 self.client.activity.set_busy(!self.pipeline.is_empty());
@@ -202,11 +202,17 @@ impl Connection {
         }
         let (now, read_arrived, mut parsed_any) =
             (Moment::now(), self.client.arrival.of_latest_read(), false);
+        // One that sends all before it reads could take no news of a closing.
+        let is_lost = backlog == 0
+            && self.client.arrival.behind_since().is_some_and(|since| now - since > REFUSING_TIME);
         while *commands_left > 0 && !self.closing && self.pipeline.has_room() {
             match self.parser.parse(&mut self.input) {
                 Ok(Some(parsed)) => {
                     let plan = commands::plan(&mut self.session, parsed);
-                    self.push(plan, read_arrived.min(now - self.waited));
+                    // A read that is late undoes nothing, so its time starts now.
+                    let writes = matches!(&plan, Plan::Keys(shape, _) if shape.writes());
+                    self.closing |= writes && is_lost;
+                    self.push(plan, if writes { read_arrived.min(now - self.waited) } else { now });
                 }
                 Ok(None) => {
                     self.needs_input = true;

@@ -213,6 +213,10 @@ pub enum Failure {
     #[error("too many requests are in flight; slow down and try again")]
     Overloaded,
     #[error(
+        "the request waited too long for this node, and was not begun; send it again, with fewer ahead of it on its connection"
+    )]
+    Overdue,
+    #[error(
         "too few of the key's replicas answered in time; try again, and if it lasts run `ringkeep check`"
     )]
     Unavailable,
