@@ -9,7 +9,6 @@ use ringkeep_core::{Span, Version};
 use ringkeep_json::Blob;
 
 use crate::backup::{Trust, prefix_parser};
-use crate::compression::Packing;
 use crate::export::{Form, Source, Walk};
 use crate::http::Client;
 use crate::import::{self, Job, Mode};
@@ -52,7 +51,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     let mut job = Job {
         file: args.from.clone().unwrap_or_else(|| "the listing".into()),
         mode: Mode::Delete,
-        prefix: args.prefix.unwrap_or_default(),
+        prefix: args.prefix,
         dry_run: args.dry_run,
         checkpoint: None,
         restart: true,
@@ -63,15 +62,12 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     if args.from.is_some() {
         return import::apply(client, import::Source::open(&job.file)?, job, json).await;
     }
-    // An unset shell variable must not empty the archive.
-    ensure!(!job.prefix.0.is_empty(), "--prefix is empty, which would be every key");
+    let prefix = job.prefix.clone().expect("clap asks for a key, --from or --prefix");
     if !(args.yes || args.dry_run) {
-        confirm(&job.prefix)?;
+        confirm(&prefix)?;
     }
     job.input = InputOptions { wants_keys: true, ..InputOptions::default() };
-    let (prefix, retry_for) = (job.prefix.clone(), args.patience.limit());
-    let source =
-        Source { client: client.clone(), prefix, form: Form::Keys, packing: Packing::Plain, retry_for };
+    let source = Source::new(client.clone(), prefix, Form::Keys, args.patience);
     let listing = Listing {
         walk: Walk::new(source, Some(Span::ALL), None)?,
         unread: Default::default(),

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use ringkeep_core::{Checksum, Id};
 
+use crate::chains::as_released;
 use crate::ring::Ring;
 use crate::shell::{Shell, records, sorted};
 use crate::stand_in::StandIn;
@@ -36,11 +37,11 @@ fn meter(node: String) -> (String, Arc<AtomicUsize>) {
     (address, total)
 }
 
-fn line(key: &str, value: &str) -> String {
+pub fn line(key: &str, value: &str) -> String {
     format!("{{\"key\":\"{key}\",\"value\":\"{value}\"}}\n")
 }
 
-fn export(shell: &Shell) -> String {
+pub fn export(shell: &Shell) -> String {
     shell.run("export").exits(0).text()
 }
 
@@ -166,6 +167,9 @@ fn verify_passes_only_what_can_be_restored() {
     shell.run("export --out later1.gz --since quiet1.gz").exits(0);
     shell.run("verify later1.gz full2").exits(0);
     fs::remove_file(shell.path("quiet1.gz.manifest")).unwrap();
+    shell.run("verify later1.gz full2").exits(4).says("Is a manifest missing");
+    shell.run("diff later1.gz --undo").exits(2).says("Is a manifest missing");
+    as_released(&shell, "later1.gz");
     shell.run("verify later1.gz full2").exits(4).says("would restore 0");
     shell.run("diff later1.gz --undo").exits(2).says("would restore 0");
 
@@ -341,4 +345,40 @@ fn an_undo_under_if_absent_brings_back_what_was_deleted_after_the_diff() {
     shell.run("delete a").exits(0);
     assert_eq!(shell.run("import undo --if-absent --json").exits(0).json()["existing"], 1);
     assert_eq!(sorted(&export(shell)), sorted(&(line("a", "good") + &line("b", "bad"))));
+}
+
+#[test]
+fn changes_with_no_manifest_are_not_applied() {
+    let (node, shell) = StandIn::start();
+    shell.run("export --out full").exits(0);
+    shell.run_with_input("import", line("a", "1")).exits(0);
+    shell.run("export --out monday.gz --since full").exits(0);
+    node.world().records.clear();
+    shell.write("monday.gz.manifest", "{");
+    shell.run("import monday.gz --ignore-manifest").exits(2).says("--ignore-base");
+    fs::remove_file(shell.path("monday.gz.manifest")).unwrap();
+    shell.run("import monday.gz").exits(2).says("has no manifest");
+    assert!(node.world().records.is_empty());
+    shell.run("import monday.gz --ignore-base").exits(0);
+    assert_eq!(export(&shell), line("a", "1"));
+}
+
+#[test]
+fn an_empty_prefix_is_refused_by_every_command() {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", line("a", "1")).exits(0);
+    shell.run("export --out full").exits(0);
+    for command in ["delete --from full", "import full", "diff full --undo", "export"] {
+        shell.run(&format!("{command} --prefix=")).exits(2).says("every key");
+    }
+    assert_eq!(node.world().records.len(), 1);
+}
+
+#[test]
+fn an_export_over_a_slow_line_ends() {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", 900)).exits(0);
+    // Sixteen pages at once would each pass the timeout.
+    node.world().page_time = std::time::Duration::from_millis(500);
+    shell.run("export --out all --timeout 5 --retry-for 60").exits(0).says("900 records");
 }

@@ -4,6 +4,8 @@ mod against_faults;
 mod against_rings;
 mod backups;
 mod caps;
+mod chains;
+mod kept_backups;
 mod other_rings;
 mod ring;
 mod shell;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{Shutdown, TcpStream};
 use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use axum::extract::{DefaultBodyLimit, Query, State};
 use axum::http::{HeaderMap, StatusCode};
@@ -20,6 +21,7 @@ use tokio::runtime::Runtime;
 use crate::shell::Shell;
 
 const PAGE_LEN: usize = 40;
+const LINE_TICK: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct World {
@@ -29,6 +31,11 @@ pub struct World {
     /// The status with which to refuse the nth put.
     pub refuse_put: Option<fn(usize, &Put) -> Option<u16>>,
     pub lost_from: Option<Id>,
+    /// Where the lost IDs end, if before the last.
+    pub lost_to: Option<Id>,
+    /// What a page takes of a line, which the pages under way share.
+    pub page_time: Duration,
+    line: Arc<()>,
     /// Whether a put of one key is refused outright, rather than left in doubt.
     pub is_overloaded: bool,
     pub lineage: u8,
@@ -139,10 +146,17 @@ async fn look_up(State(world): State<Shared>, Json(batch): Json<BatchGet>) -> Js
 }
 
 async fn list(State(world): State<Shared>, Query(query): Query<ListQuery>) -> Reply<Listing> {
+    let (mut left, line) = world.lock().map(|world| (world.page_time, Arc::clone(&world.line))).unwrap();
+    while !left.is_zero() {
+        tokio::time::sleep(LINE_TICK).await;
+        left = left.saturating_sub(LINE_TICK / (Arc::strong_count(&line) as u32 - 1));
+    }
     let mut world = world.lock().unwrap();
     world.pages += 1;
     let (first, last) = (query.cursor.unwrap().0, query.last.unwrap().0);
-    if world.pages.is_multiple_of(17) || world.lost_from.is_some_and(|lost| lost <= first) {
+    let is_lost =
+        world.lost_from.is_some_and(|from| (from..=world.lost_to.unwrap_or(Id::MAX)).contains(&first));
+    if world.pages.is_multiple_of(17) || is_lost {
         return Err(refusal(503));
     }
     let mut found = world.records.range(first..=last);

@@ -1,15 +1,16 @@
 //! What the ring held when an export was made: that file, merged with those that it builds on.
 
+use std::collections::HashSet;
 use std::io::{BufRead, BufReader, Read};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use ringkeep_core::{Checksum, Id, Span};
 use tokio::sync::mpsc;
 
-use super::manifest::{sha256, stretches};
-use super::{Change, Line, Manifest, Scope, Trust};
+use super::manifest::chain_name;
+use super::{Change, Line, Manifest, Pinned, Scope, Trust};
 use crate::compression::{WINDOW_MAX, unpacked};
 use crate::input::LINE_LEN_MAX;
 use crate::words::count;
@@ -33,9 +34,11 @@ impl Known {
 
 /// One file of a backup.
 pub struct Link {
-    pub path: PathBuf,
+    pub file: Pinned,
     pub manifest: Option<Manifest>,
     pub sha256: String,
+    /// Its [`chain_name`].
+    pub chain: String,
     /// Whether the manifest has been seen to describe this very file.
     is_checked: bool,
 }
@@ -49,14 +52,23 @@ pub type Lines = Box<dyn Iterator<Item = anyhow::Result<(Id, Line)>> + Send>;
 
 impl Link {
     fn open(path: &Path, trust: Trust) -> anyhow::Result<Link> {
-        let name = path.display();
-        let metadata = std::fs::metadata(path).with_context(|| format!("can't open {name}"))?;
-        ensure!(metadata.is_file(), "{name} is not a regular file");
-        let manifest = Manifest::checked(path, trust)?;
-        ensure!(manifest.is_some() || metadata.len() > 0, "{name} is empty, and has no manifest");
+        let mut file = Pinned::open(path)?;
+        let manifest = Manifest::checked(&file, trust)?;
+        ensure!(manifest.is_some() || file.len() > 0, "{} is empty, and has no manifest", path.display());
         let checked = manifest.as_ref().filter(|_| !trust.ignore_manifest);
-        let sha256 = checked.map_or_else(|| sha256(path), |it| Ok(it.sha256.clone()))?;
-        Ok(Link { path: path.into(), is_checked: checked.is_some(), manifest, sha256 })
+        let sha256 = checked.map_or_else(|| file.sha256(), |it| Ok(it.sha256.clone()))?;
+        if manifest.as_ref().is_some_and(|it| it.since.is_some()) {
+            file.close();
+        }
+        Ok(Link { file, is_checked: checked.is_some(), manifest, chain: chain_name(&sha256, None), sha256 })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.file.path
+    }
+
+    fn needs(&self, base: &Path) -> String {
+        format!("{} holds only changes, and needs {}", self.path().display(), base.display())
     }
 
     fn checked_manifest(&self) -> Option<&Manifest> {
@@ -65,17 +77,18 @@ impl Link {
 
     /// Reads from seam to seam, as `import` does, so that a misplaced seam is noticed.
     pub fn lines(&self, holds_changes: bool) -> anyhow::Result<Lines> {
-        let (path, name) = (self.path.clone(), self.path.display().to_string());
+        let name = self.path().display().to_string();
         let seams = self.checked_manifest().map_or(&[][..], |it| &it.seams);
-        let stretches = stretches(&path, seams).with_context(|| format!("can't read {name}"))?;
+        let stretches = self.file.stretches(seams).with_context(|| format!("can't read {name}"))?;
         let mut stretches = stretches.into_iter().map(|(_, stretch)| unpacked(stretch, WINDOW_MAX));
         let mut reader: BufReader<Box<dyn Read + Send>> = BufReader::new(Box::new(std::io::empty()));
+        let buffer_len = if holds_changes { 1 << 12 } else { 1 << 16 };
         let (mut text, mut previous) = (Vec::new(), None);
         let mut next = move || {
             text.clear();
             while reader.by_ref().take(LINE_LEN_MAX as u64).read_until(b'\n', &mut text)? == 0 {
                 let Some(stretch) = stretches.next() else { return Ok(None) };
-                reader = BufReader::with_capacity(1 << 16, stretch?);
+                reader = BufReader::with_capacity(buffer_len, stretch?);
             }
             let line: Line =
                 serde_json::from_slice(&text).context("this is not a line that `export` wrote")?;
@@ -103,23 +116,46 @@ impl Link {
 impl Backup {
     /// Checks every file against its manifest, and against what the next one says of it.
     pub fn open(newest: &Path, trust: Trust) -> anyhow::Result<Backup> {
-        let mut files = vec![Link::open(newest, trust)?];
-        while let [.., Link { path: later, manifest: Some(Manifest { since: Some(earlier), .. }), .. }] =
-            &files[..]
+        let (mut files, mut seen) =
+            (vec![Link::open(newest, trust)?], HashSet::from([newest.canonicalize()?]));
+        while let [.., later @ Link { manifest: Some(manifest), .. }] = &files[..]
+            && let Some(path) = manifest.find_base(later.path(), |file| seen.contains(file))
         {
-            let path = earlier.find(later);
-            let needs = || format!("{} holds only changes, and needs {}", later.display(), path.display());
-            let link = Link::open(&path, trust).with_context(needs)?;
-            let is_new = files.iter().all(|file| file.path != path);
-            let is_same = is_new && (link.sha256 == earlier.sha256 || trust.ignore_manifest);
-            ensure!(is_same, "{} as it was then; it has been replaced", needs());
+            let link = Link::open(&path, trust).with_context(|| later.needs(&path))?;
+            let is_same = manifest.since.as_ref().is_some_and(|earlier| earlier.sha256 == link.sha256)
+                && link.manifest.as_ref().is_none_or(|base| manifest.may_build_on(base));
+            ensure!(
+                seen.insert(path.canonicalize()?) && (is_same || trust.ignore_manifest),
+                "{} as it was then; it has been replaced",
+                later.needs(&path)
+            );
             files.push(link);
+        }
+        for at in (1..files.len()).rev() {
+            let [later, base] = &mut files[at - 1..=at] else { unreachable!() };
+            let wanted = later.checked_manifest().and_then(|it| it.since.as_ref()?.chain.as_ref());
+            ensure!(
+                wanted.is_none_or(|wanted| *wanted == base.chain),
+                "{} as it was then; it now leads to other records. Is a manifest missing, or a file replaced?",
+                later.needs(base.path())
+            );
+            later.chain = chain_name(&later.sha256, Some(&base.chain));
         }
         Ok(Backup { files })
     }
 
     pub fn newest(&self) -> &Link {
         &self.files[0]
+    }
+
+    /// Changes that were made from this backup are of no use if it was replaced meanwhile.
+    pub fn check_in_place(&self) -> anyhow::Result<()> {
+        match self.files.iter().find(|link| !link.file.is_still_in_place()) {
+            Some(gone) => {
+                bail!("{} was replaced or removed while changes to it were exported", gone.path().display())
+            }
+            None => Ok(()),
+        }
     }
 
     /// A file of changes, and the backup that it builds on.
@@ -134,8 +170,7 @@ impl Backup {
     /// The last line for each key in the files of changes.
     pub fn changes(&self) -> anyhow::Result<Lines> {
         let of_changes = &self.files[..self.files.len() - 1];
-        let none: Lines = Box::new(std::iter::empty());
-        of_changes.iter().try_fold(none, |newer, file| Ok(overlay(newer, file.lines(true)?)))
+        Ok(overlay_all(of_changes.iter().map(|file| file.lines(true)).collect::<anyhow::Result<_>>()?))
     }
 
     /// The last line for each key. It ends in an error unless the records are as many as the ring had.
@@ -144,7 +179,7 @@ impl Backup {
         let mut merged = overlay(self.changes()?, self.files[self.files.len() - 1].lines(false)?);
         let Some(manifest) = self.newest().checked_manifest() else { return Ok(merged) };
         let (name, Scope { part, prefix }) =
-            (self.newest().path.display().to_string(), manifest.scope.clone());
+            (self.newest().path().display().to_string(), manifest.scope.clone());
         let (span, mut expected, mut found) = (part.span(), Some(manifest.records_in_ring()), 0);
         Ok(Box::new(std::iter::from_fn(move || {
             let next = merged.next();
@@ -163,7 +198,7 @@ impl Backup {
 
     /// Refuses a comparison that would take the records which the backup never had for new ones.
     pub fn check_fit(&self, scope: &Scope) -> anyhow::Result<()> {
-        let name = self.newest().path.display();
+        let name = self.newest().path().display();
         ensure!(
             self.newest().manifest.as_ref().is_none_or(|it| !it.keys_only),
             "{name} holds no values to compare with"
@@ -207,6 +242,15 @@ impl Backup {
         });
         Ok(receiver)
     }
+}
+
+/// The newest first. By halves, since a call for each file of a long chain would overflow the stack.
+fn overlay_all(mut files: Vec<Lines>) -> Lines {
+    if files.len() <= 1 {
+        return files.pop().unwrap_or_else(|| Box::new(std::iter::empty()));
+    }
+    let older = files.split_off(files.len() / 2);
+    overlay(overlay_all(files), overlay_all(older))
 }
 
 fn overlay(newer: Lines, older: Lines) -> Lines {

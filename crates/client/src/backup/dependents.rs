@@ -1,51 +1,112 @@
 //! The files of changes that build on an export, and would be of no use if it were replaced.
+//!
+//! Finished ones are found by their manifests. One that is being written holds a shared lock on its base.
 
 use std::collections::BTreeSet;
-use std::fs;
+use std::ffi::OsString;
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
+use std::os::unix::ffi::OsStringExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, bail};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Manifest;
-use super::manifest::sha256;
 use crate::checkpoint::{self, folder_of};
 
-/// In a folder of exports: the other folders that hold changes to them.
+/// In a folder of exports, each file whose name starts so names another folder that holds changes to them. There is
+/// one for each, so that exports which run side by side lose none.
+const MARK_PREFIX: &str = ".ringkeep-changes-";
+/// Where release 0.2.0 lists them all.
 const LIST_NAME: &str = ".ringkeep-changes";
 
-fn other_folders(folder: &Path) -> anyhow::Result<BTreeSet<PathBuf>> {
-    let list = folder.join(LIST_NAME);
-    match fs::read(&list) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(BTreeSet::new()),
-        read => (read.and_then(|bytes| serde_json::from_slice(&bytes).map_err(io::Error::from)))
-            .with_context(|| format!("can't read {}", list.display())),
+/// A folder that is gone has none.
+fn files_in(folder: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    match fs::read_dir(folder).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect()) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            Ok(Vec::new())
+        }
+        files => files.with_context(|| format!("can't read {}", folder.display())),
     }
 }
 
-/// Lets [`of`] find `later`, wherever it is.
-pub fn register(later: &Path, earlier: &Path) -> anyhow::Result<()> {
-    let (away, home) = (folder_of(later).canonicalize()?, folder_of(earlier).canonicalize()?);
-    let mut folders = other_folders(&home)?;
-    if away != home && folders.insert(away) {
-        checkpoint::replace(&home.join(LIST_NAME), &serde_json::to_vec(&folders)?)?;
+fn folders_named_by(file: &Path) -> io::Result<Vec<PathBuf>> {
+    Ok(match file.file_name().and_then(|name| name.to_str()) {
+        Some(LIST_NAME) => serde_json::from_slice(&fs::read(file)?)?,
+        Some(name) if name.starts_with(MARK_PREFIX) => vec![OsString::from_vec(fs::read(file)?).into()],
+        _ => Vec::new(),
+    })
+}
+
+/// Lets [`of`] find the changes in `folder`, wherever that is.
+pub fn register(folder: &Path, earlier: &Path) -> anyhow::Result<()> {
+    let (away, earlier) = (folder.canonicalize()?, earlier.canonicalize()?);
+    let (home, text) = (folder_of(&earlier), away.as_os_str().as_encoded_bytes());
+    let mark = home.join(format!("{MARK_PREFIX}{:016x}", xxh3_64(text)));
+    if away != home && fs::read(&mark).ok().as_deref() != Some(text) {
+        checkpoint::replace(&mark, text)?;
+        File::open(home)?.sync_all()?;
     }
     Ok(())
 }
 
 pub fn of(export: &Path) -> anyhow::Result<BTreeSet<PathBuf>> {
     let Ok(target) = export.canonicalize() else { return Ok(BTreeSet::new()) };
-    let home = folder_of(export);
-    let folders = other_folders(home)?.into_iter().chain([home.to_owned()]);
-    let files = folders.flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path());
-    let naming_it = files.filter_map(|file| {
-        let earlier = Manifest::load(&file).ok()??.since?;
-        (earlier.find(&file).canonicalize().ok()? == target).then_some((file, earlier.sha256))
-    });
-    let naming_it: Vec<_> = naming_it.collect();
-    if naming_it.is_empty() {
-        return Ok(BTreeSet::new());
+    let mut folders = BTreeSet::from([folder_of(&target).to_owned()]);
+    for file in files_in(folder_of(&target))? {
+        folders.extend(folders_named_by(&file).with_context(|| format!("can't read {}", file.display()))?);
     }
-    let own = Manifest::load(export).ok().flatten().map_or_else(|| sha256(export), |it| Ok(it.sha256))?;
-    Ok(naming_it.into_iter().filter(|(_, wanted)| *wanted == own).map(|(file, _)| file).collect())
+    let mut dependents = BTreeSet::new();
+    for file in folders.iter().map(|folder| files_in(folder)).collect::<anyhow::Result<Vec<_>>>()?.concat() {
+        let manifest = match Manifest::load(&file) {
+            Ok(Some(manifest)) => manifest,
+            // What can be read and makes no sense is some other program's.
+            Err(error)
+                if error.downcast_ref::<io::Error>().is_some_and(|it| it.raw_os_error().is_some())
+                    && file.is_file() =>
+            {
+                return Err(error);
+            }
+            _ => continue,
+        };
+        let own = file.canonicalize().ok();
+        let base = manifest.find_base(&file, |base| Some(base) == own.as_deref());
+        // A copy beside the changes may be there by chance, and their maker goes by the file that they name.
+        let made_at = manifest.since.iter().map(|earlier| earlier.file.clone()).filter(|at| at.is_absolute());
+        let is_target = |base: &PathBuf| base.canonicalize().is_ok_and(|base| base == target);
+        if made_at.chain(base).any(|base| is_target(&base) && manifest.may_build_on_file(&base)) {
+            dependents.insert(file);
+        }
+    }
+    Ok(dependents)
+}
+
+/// Whether `path` still names this open file.
+pub fn is_named(file: &File, path: &Path) -> bool {
+    let identity = |it: fs::Metadata| (it.dev(), it.ino());
+    file.metadata().map(identity).ok() == fs::metadata(path).map(identity).ok()
+}
+
+/// Keeps `base` from being replaced while the result lives, where its file system has locks.
+pub fn build_on(base: &Path) -> Option<File> {
+    loop {
+        let file = base.is_file().then(|| File::open(base))?.ok()?;
+        file.lock_shared().ok()?;
+        if is_named(&file, base) {
+            return Some(file);
+        }
+    }
+}
+
+/// Keeps changes to `export` from being begun while the result lives.
+pub fn shut_out(export: &Path) -> anyhow::Result<Option<File>> {
+    // NFS gives this lock only to a writer.
+    let opened = File::options().write(true).open(export).or_else(|_| File::open(export));
+    let Ok(file) = opened else { return Ok(None) };
+    if let Err(TryLockError::WouldBlock) = file.try_lock() {
+        bail!("{} was kept: changes to it are being exported. Choose another --out", export.display());
+    }
+    Ok(Some(file))
 }

@@ -1,22 +1,20 @@
 //! `FILE.manifest`: what an export holds, so that a cut, changed or missing file is noticed.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::FileExt;
+use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::{Counts, Scope};
+use super::{Counts, Pinned, Scope};
 use crate::checkpoint::folder_of;
 
 /// Seams cut an export into about this many stretches of the ring, which `import` reads at once.
 pub const STRETCHES_MAX: usize = 32;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
     pub format: u32,
     pub ring: String,
@@ -36,14 +34,16 @@ pub struct Manifest {
 }
 
 /// A place from which the file can be read, even if it is compressed: the bytes and the lines before it.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Seam(pub u64, pub u64);
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Earlier {
     /// Its name alone if it was in the same folder, and otherwise its whole path.
     pub file: PathBuf,
     pub sha256: String,
+    /// Its [`chain_name`]. Missing in the manifests of release 0.2.0.
+    pub chain: Option<String>,
     #[serde(flatten)]
     pub counts: Counts,
 }
@@ -85,8 +85,8 @@ impl Manifest {
     }
 
     /// The manifest beside an export, if there is one, once the export has been seen to match it.
-    pub fn checked(export: &Path, trust: Trust) -> anyhow::Result<Option<Manifest>> {
-        let manifest = Manifest::load(export).and_then(|manifest| {
+    pub fn checked(export: &Pinned, trust: Trust) -> anyhow::Result<Option<Manifest>> {
+        let manifest = Manifest::load(&export.path).and_then(|manifest| {
             manifest.iter().filter(|_| !trust.ignore_manifest).try_for_each(|it| it.check(export))?;
             Ok(manifest)
         });
@@ -98,9 +98,8 @@ impl Manifest {
         }
     }
 
-    pub fn check(&self, export: &Path) -> anyhow::Result<()> {
-        let name = export.display();
-        let len = fs::metadata(export).with_context(|| format!("can't open {name}"))?.len();
+    pub fn check(&self, export: &Pinned) -> anyhow::Result<()> {
+        let (name, len) = (export.path.display(), export.len());
         let fault = if len < self.bytes { "has been cut short" } else { "has been added to" };
         ensure!(
             len == self.bytes,
@@ -108,7 +107,7 @@ impl Manifest {
             self.bytes
         );
         ensure!(
-            sha256(export)? == self.sha256,
+            export.sha256()? == self.sha256,
             "{name} is damaged or edited: its SHA-256 is not its manifest's"
         );
         Ok(())
@@ -124,41 +123,9 @@ impl Manifest {
     }
 }
 
-/// The file from each seam to the next, with the number of lines before each stretch.
-pub fn stretches(export: &Path, seams: &[Seam]) -> anyhow::Result<Vec<(u64, Stretch)>> {
-    ensure!(seams.len() < STRETCHES_MAX, "its manifest has too many seams");
-    let file = Arc::new(File::open(export)?);
-    let starts = [Seam::default()].into_iter().chain(seams.iter().copied());
-    let ends = seams.iter().map(|seam| seam.0).chain([file.metadata()?.len()]);
-    let stretch = |(Seam(start, lines), end): (Seam, u64)| {
-        ensure!(start <= end, "its manifest's seams are out of order");
-        Ok((lines, Stretch { file: Arc::clone(&file), start, end }))
-    };
-    starts.zip(ends).map(stretch).collect()
-}
-
-/// Stretches share one descriptor, since a long chain has thousands.
-pub struct Stretch {
-    file: Arc<File>,
-    start: u64,
-    end: u64,
-}
-
-impl io::Read for Stretch {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let wanted = (self.end - self.start).min(buffer.len() as u64) as usize;
-        let len = self.file.read_at(&mut buffer[..wanted], self.start)?;
-        self.start += len as u64;
-        Ok(len)
-    }
-}
-
-pub fn sha256(path: &Path) -> anyhow::Result<String> {
-    let mut hash = Sha256::new();
-    File::open(path)
-        .and_then(|file| io::copy(&mut io::BufReader::with_capacity(1 << 20, file), &mut hash))
-        .with_context(|| format!("can't read {}", path.display()))?;
-    Ok(format!("{:x}", hash.finalize()))
+/// Names a file together with all that it builds on. Its SHA-256 alone won't do: every quiet night has the same.
+pub fn chain_name(sha256: &str, base: Option<&str>) -> String {
+    base.map_or_else(|| sha256.into(), |base| format!("{:x}", Sha256::digest(format!("{sha256} {base}"))))
 }
 
 /// A link with no manifest of its own, such as `latest`, stands for the file that it leads to.
@@ -167,13 +134,49 @@ fn followed(export: &Path) -> PathBuf {
     is_bare_link.then(|| export.canonicalize().ok()).flatten().unwrap_or_else(|| export.into())
 }
 
-impl Earlier {
-    /// Where it is now. Backups get moved together, so the later file's own folder comes first.
-    pub fn find(&self, later: &Path) -> PathBuf {
-        let beside = folder_of(&followed(later)).join(self.file.file_name().unwrap_or_default());
-        let is_namesake =
-            || Manifest::load(&beside).is_ok_and(|it| it.is_some_and(|it| it.sha256 != self.sha256));
-        let is_elsewhere = self.file.is_absolute() && (!beside.exists() || is_namesake());
-        if is_elsewhere { self.file.clone() } else { beside }
+/// Which file a file of changes builds on.
+impl Manifest {
+    fn chain(&self) -> Option<String> {
+        match &self.since {
+            Some(earlier) => Some(chain_name(&self.sha256, Some(earlier.chain.as_ref()?))),
+            None => Some(chain_name(&self.sha256, None)),
+        }
+    }
+
+    /// As far as the two manifests show.
+    pub fn may_build_on(&self, base: &Manifest) -> bool {
+        let Some(earlier) = &self.since else { return false };
+        earlier.sha256 == base.sha256
+            && match &earlier.chain {
+                Some(wanted) => base.chain().is_none_or(|chain| chain == *wanted),
+                None => base.since.is_none() || base.began <= self.began,
+            }
+    }
+
+    pub fn may_build_on_file(&self, base: &Path) -> bool {
+        let Some(earlier) = self.since.as_ref().filter(|_| base.is_file()) else { return false };
+        match Manifest::load(base) {
+            Ok(Some(base)) => self.may_build_on(&base),
+            _ => Pinned::open(base).and_then(|base| base.sha256()).is_ok_and(|it| it == earlier.sha256),
+        }
+    }
+
+    /// Where the base of `own`, which has this manifest, is now. Backups get moved together, so a copy in the
+    /// same folder comes first. A namesake there does not, nor does a file that `is_later` in the chain.
+    pub fn find_base(&self, own: &Path, is_later: impl Fn(&Path) -> bool) -> Option<PathBuf> {
+        let made_at = &self.since.as_ref()?.file;
+        let beside = folder_of(&followed(own)).join(made_at.file_name().unwrap_or_default());
+        if made_at.is_relative() {
+            return Some(beside);
+        }
+        let is_copy = || match [&beside, made_at].map(|file| Manifest::load(file).ok().flatten()) {
+            [Some(one), Some(other)] => one == other || one.chain().is_some() && one.chain() == other.chain(),
+            [Some(one), None] => one.since.is_none(),
+            [None, other] => other.is_none_or(|other| other.since.is_none()),
+        };
+        let is_beside = beside.canonicalize().is_ok_and(|beside| !is_later(&beside))
+            && (!made_at.exists()
+                || self.may_build_on_file(&beside) && (is_copy() || !self.may_build_on_file(made_at)));
+        Some(if is_beside { beside } else { made_at.clone() })
     }
 }

@@ -2,6 +2,7 @@
 
 mod chain;
 pub mod dependents;
+mod file;
 mod manifest;
 pub mod verify;
 
@@ -10,7 +11,8 @@ use std::fmt;
 use std::str::FromStr;
 
 pub use chain::{Backup, Known, Lines};
-pub use manifest::{Earlier, Manifest, STRETCHES_MAX, Seam, Trust, stretches};
+pub use file::Pinned;
+pub use manifest::{Earlier, Manifest, STRETCHES_MAX, Seam, Trust};
 use ringkeep_core::{Id, KEY_LEN_MAX, Span};
 use ringkeep_json::Blob;
 use serde::{Deserialize, Serialize};
@@ -189,7 +191,9 @@ impl ScopeOptions {
 pub fn prefix_parser() -> impl clap::builder::TypedValueParser<Value = Blob> {
     use clap::builder::TypedValueParser;
     clap::builder::OsStringValueParser::new().try_map(|prefix: OsString| match prefix.len() {
-        ..=KEY_LEN_MAX => Ok(Blob(prefix.into_encoded_bytes().into())),
+        // An unset shell variable must not reach the whole archive.
+        0 => Err("it is empty, which would be every key".into()),
+        1..=KEY_LEN_MAX => Ok(Blob(prefix.into_encoded_bytes().into())),
         _ => Err(format!("keys are at most {KEY_LEN_MAX} bytes")),
     })
 }

@@ -4,7 +4,6 @@ use std::path::PathBuf;
 
 use super::{Export, Form, Source};
 use crate::backup::{Backup, ScopeOptions, Trust};
-use crate::compression::Packing;
 use crate::http::Client;
 use crate::retry::Patience;
 use crate::{Exit, words};
@@ -42,13 +41,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         (false, false) => Form::Report,
     };
     let mut export = Export::new(scope.part.span());
-    let source = Source {
-        client,
-        prefix: scope.prefix,
-        form,
-        packing: Packing::Plain,
-        retry_for: args.patience.limit(),
-    };
+    let source = Source::new(client, scope.prefix, form, args.patience);
     export.copy(source, Some(&backup)).await?;
     let counts = export.position.counts;
     words::note(&format!("Since {}: {counts}.", args.backup.display()));

@@ -11,10 +11,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use ringkeep_core::{Id, Span};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::slice::{Chunk, Source};
 use super::walk::Walk;
@@ -28,8 +29,8 @@ struct Lane {
     file: Arc<File>,
     read_len: u64,
     task: JoinHandle<()>,
-    /// Each chunk without its bytes, and their length.
-    chunks: mpsc::UnboundedReceiver<anyhow::Result<(Chunk, usize)>>,
+    /// Each chunk without its bytes, and their length and hash.
+    chunks: mpsc::UnboundedReceiver<anyhow::Result<(Chunk, usize, u128)>>,
 }
 
 pub struct Lanes {
@@ -74,7 +75,7 @@ impl Lanes {
                 self.open(stretch)?;
             }
             let Some(lane) = self.lanes.front_mut() else { return Ok(None) };
-            let Some((mut chunk, len)) = lane.chunks.recv().await.transpose()? else {
+            let Some((mut chunk, len, hash)) = lane.chunks.recv().await.transpose()? else {
                 // A lane that had panicked would otherwise pass for a finished one.
                 (&mut lane.task).await?;
                 self.lanes.pop_front();
@@ -82,6 +83,11 @@ impl Lanes {
             };
             chunk.bytes.resize(len, 0);
             lane.file.read_exact_at(&mut chunk.bytes, lane.read_len)?;
+            ensure!(
+                xxh3_128(&chunk.bytes) == hash,
+                "a temporary file in {} did not read back as it was written; check the disk",
+                self.folder.display()
+            );
             lane.read_len += len as u64;
             self.ahead.fetch_sub((width(chunk.covered) >> 64) as u64, Relaxed);
             return Ok(Some(chunk));
@@ -101,7 +107,7 @@ impl Lanes {
                     let bytes = std::mem::take(&mut chunk.bytes);
                     (&*spool).write_all(&bytes).with_context(|| trouble.clone())?;
                     ahead.fetch_add((width(chunk.covered) >> 64) as u64, Relaxed);
-                    let _ = sender.send(Ok((chunk, bytes.len())));
+                    let _ = sender.send(Ok((chunk, bytes.len(), xxh3_128(&bytes))));
                 }
                 anyhow::Ok(())
             };

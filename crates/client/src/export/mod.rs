@@ -3,6 +3,8 @@
 pub mod diff;
 mod lanes;
 mod output;
+mod pace;
+mod replacing;
 mod slice;
 mod walk;
 
@@ -64,17 +66,19 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     let name = args.out.filter(|name| name.as_os_str() != "-");
     let packing = name.as_deref().map(Packing::of).transpose()?.unwrap_or_default();
     let ring = client.ring().await?;
+    let _base_lock = args.since.as_deref().and_then(dependents::build_on);
     let backup =
         args.since.as_ref().or(args.reuse.as_ref()).map(|file| Backup::open(file, args.trust)).transpose()?;
     let scope = args.scope.or(backup.as_ref().and_then(Backup::scope));
     backup.iter().try_for_each(|backup| backup.check_fit(&scope))?;
     let base = backup.as_ref().filter(|_| args.since.is_some());
     let earlier = base.map(|base| refer_to(base, name.as_deref())).transpose()?;
+    args.manifest.iter().try_for_each(|manifest| spare_others(manifest, backup.as_ref()))?;
     if let Some(base) = base {
         protect(base, name.as_deref().or(args.manifest.as_deref()));
     }
     let (form, contents) = match base {
-        Some(base) => (Form::Changes, format!("changes since {}", base.newest().sha256)),
+        Some(base) => (Form::Changes, format!("changes since {}", base.newest().chain)),
         None if args.keys_only => (Form::Keys, "keys".into()),
         None => (Form::Records, "records".into()),
     };
@@ -88,11 +92,10 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         words::note(&format!("Carrying on after {}.", count(export.position.records, "record")));
     }
 
-    let source =
-        Source { client, prefix: scope.prefix.clone(), form, packing, retry_for: args.patience.limit() };
+    let source = Source { packing, ..Source::new(client, scope.prefix.clone(), form, args.patience) };
     let result = export.copy(source, backup.as_ref()).await;
-    let Export { output, position, hash, began, .. } = export;
-    if let Some(output) = output.as_ref().filter(|_| !matches!(result, Ok(Exit::Done))) {
+    let Export { mut output, position, hash, began, .. } = export;
+    if let Some(output) = output.as_mut().filter(|_| !matches!(result, Ok(Exit::Done))) {
         match output.save(&position, &hash) {
             Ok(()) => words::note("The export is not complete. The same command carries on from here."),
             Err(error) => words::note(&format!("The export is not complete: {error:#}")),
@@ -110,7 +113,10 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     let (format, keys_only) = (Manifest::FORMAT, args.keys_only);
     let manifest =
         Manifest { format, ring, scope, keys_only, began, finished, records, bytes, sha256, since, seams };
-    output.map(|output| output.finish(&manifest)).transpose()?;
+    match output {
+        Some(output) => output.finish(&manifest, base)?,
+        None => base.into_iter().try_for_each(Backup::check_in_place)?,
+    }
     args.manifest.map(|path| manifest.save(&path)).transpose()?;
 
     let (seconds, counts) = (started.elapsed().as_secs_f64(), backup.map(|_| counts));
@@ -125,11 +131,11 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
 
 /// How the manifest of `later` names the export that it builds on.
 fn refer_to(base: &Backup, later: Option<&Path>) -> anyhow::Result<Earlier> {
-    let mut file = base.newest().path.canonicalize()?;
+    let mut file = base.newest().path().canonicalize()?;
     if let Some(later) = later {
-        let is_later = |file: &PathBuf| file.canonicalize().ok() == later.canonicalize().ok();
+        let is_later = |file: &Path| file.canonicalize().ok() == later.canonicalize().ok();
         ensure!(
-            !base.files.iter().any(|file| is_later(&file.path)),
+            !base.files.iter().any(|file| is_later(file.path())),
             "the changes are of no use without {}, which they would replace; choose another --out, or pass --reuse for a whole export",
             later.display()
         );
@@ -139,19 +145,35 @@ fn refer_to(base: &Backup, later: Option<&Path>) -> anyhow::Result<Earlier> {
             file = name.into();
         }
     }
-    Ok(Earlier { file, sha256: base.newest().sha256.clone(), counts: Default::default() })
+    let (sha256, chain) = (base.newest().sha256.clone(), Some(base.newest().chain.clone()));
+    Ok(Earlier { file, sha256, chain, counts: Default::default() })
+}
+
+/// `--manifest` must not overwrite a backup that is being read, or the manifest of one that changes build on.
+fn spare_others(manifest: &Path, backup: Option<&Backup>) -> anyhow::Result<()> {
+    let Ok(target) = manifest.canonicalize() else { return Ok(()) };
+    let described = target.extension().is_some_and(|it| it == "manifest").then(|| target.with_extension(""));
+    let files = backup.iter().flat_map(|backup| &backup.files).flat_map(|file| file.path().canonicalize());
+    let is_read = { files }.any(|file| file == target || Some(&file) == described.as_ref());
+    ensure!(
+        !is_read && described.map(|file| dependents::of(&file)).transpose()?.is_none_or(|it| it.is_empty()),
+        "{} belongs to a backup that is still needed; choose another --manifest",
+        manifest.display()
+    );
+    Ok(())
 }
 
 /// Lets a later export see what would be lost if it replaced one of the files of `base`.
 fn protect(base: &Backup, later: Option<&Path>) {
-    let chain: Vec<&Path> = later.into_iter().chain(base.files.iter().map(|file| &*file.path)).collect();
-    for pair in chain.windows(2) {
-        if let Err(error) = dependents::register(pair[0], pair[1]) {
+    let mut folder = later.map(|later| folder_of(later).to_owned());
+    for file in base.files.iter().map(|file| file.path()) {
+        if let Some(Err(error)) = folder.map(|folder| dependents::register(&folder, file)) {
             words::note(&format!(
                 "Take care not to replace {}, which can't be marked: {error:#}",
-                pair[1].display()
+                file.display()
             ));
         }
+        folder = file.canonicalize().ok().map(|file| folder_of(&file).to_owned());
     }
 }
 
@@ -225,7 +247,7 @@ impl Export {
             self.position.through = Some(RingId(chunk.covered.last));
             self.position.records += chunk.lines;
             self.position.counts.add(chunk.counts);
-            if let Some(output) = self.output.as_ref().filter(|_| saved.elapsed() >= SAVE_INTERVAL) {
+            if let Some(output) = self.output.as_mut().filter(|_| saved.elapsed() >= SAVE_INTERVAL) {
                 output.save(&self.position, &self.hash)?;
                 saved = Instant::now();
             }

@@ -11,7 +11,8 @@ use ringkeep_json::RingId;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::backup::{Counts, Manifest, Seam, dependents};
+use super::replacing::shortfall;
+use crate::backup::{Backup, Counts, Manifest, Pinned, Seam, dependents};
 use crate::{checkpoint, words};
 
 /// An export may always have stood still for this long, and a longer one for as long as it has run. Past that,
@@ -26,7 +27,7 @@ pub struct Safeguards {
     /// Carry on with an interrupted export, however long ago it stopped
     #[arg(long, requires = "out", conflicts_with = "restart")]
     resume: bool,
-    /// Replace FILE even with an export that is empty, or under half its size
+    /// Replace FILE even with an export that is empty, under half its size, or of only keys, changes or a share of its records
     #[arg(long, requires = "out")]
     allow_shrink: bool,
     /// Replace FILE even if files of changes build on it, which can then never be restored
@@ -39,13 +40,16 @@ impl Safeguards {
         if self.allow_orphans {
             return Ok(());
         }
-        let dependents: Vec<_> =
-            dependents::of(name)?.iter().map(|file| file.display().to_string()).collect();
+        let kept = || format!("{} was kept", name.display());
+        let dependents = dependents::of(name)
+            .context("changes may build on it; if none do, pass --allow-orphans")
+            .with_context(kept)?;
+        let dependents: Vec<_> = dependents.iter().map(|file| file.display().to_string()).collect();
         ensure!(
             dependents.is_empty(),
-            "{} was kept: the changes in {} can't be restored without it. Choose another --out, or if they are \
+            "{}: the changes in {} can't be restored without it. Choose another --out, or if they are \
              no longer wanted, delete them or pass --allow-orphans",
-            name.display(),
+            kept(),
             dependents.join(" and ")
         );
         Ok(())
@@ -93,6 +97,8 @@ pub struct Output {
     /// By earlier runs.
     worked: Duration,
     opened: Instant,
+    /// Linux reports a failed write to the disk once. A later sync succeeds, with those bytes only in memory.
+    has_failed: bool,
 }
 
 fn partial(name: &Path) -> PathBuf {
@@ -129,7 +135,10 @@ impl Output {
             .truncate(false)
             .open(&path)
             .with_context(|| format!("can't write {}", path.display()))?;
-        file.try_lock().with_context(|| format!("is another export writing {}?", path.display()))?;
+        let is_taken = || format!("is another export writing {}?", path.display());
+        file.try_lock().with_context(is_taken)?;
+        // If that one has just ended, this is its finished backup.
+        ensure!(dependents::is_named(&file, &path), is_taken());
 
         let (length, last_written) = (file.metadata()?.len(), file.metadata()?.modified()?);
         let mut saved = if safeguards.restart || length == 0 {
@@ -167,7 +176,10 @@ impl Output {
         let is_intact = expected.is_none_or(|expected| expected == hex(hash));
         ensure!(is_intact, "{} is damaged; pass --restart", path.display());
         let opened = Instant::now();
-        Ok((Output { file, name: name.into(), job, safeguards, began, worked, opened }, position))
+        Ok((
+            Output { file, name: name.into(), job, safeguards, began, worked, opened, has_failed: false },
+            position,
+        ))
     }
 
     pub fn folder(&self) -> PathBuf {
@@ -175,11 +187,26 @@ impl Output {
     }
 
     pub fn write(&mut self, bytes: &[u8]) -> anyhow::Result<()> {
-        self.file.write_all(bytes).with_context(|| format!("can't write {}", partial(&self.name).display()))
+        let written = self.file.write_all(bytes);
+        self.note_failure(written)
     }
 
-    pub fn save(&self, position: &Position, hash: &Sha256) -> anyhow::Result<()> {
-        self.file.sync_data()?;
+    fn sync(&mut self) -> anyhow::Result<()> {
+        let synced = self.file.sync_data();
+        self.note_failure(synced)
+    }
+
+    fn note_failure(&mut self, result: io::Result<()>) -> anyhow::Result<()> {
+        self.has_failed |= result.is_err();
+        result.with_context(|| format!("can't write {}", partial(&self.name).display()))
+    }
+
+    /// After a failure the earlier progress stands, so that the next run writes the later bytes again.
+    pub fn save(&mut self, position: &Position, hash: &Sha256) -> anyhow::Result<()> {
+        if self.has_failed {
+            return Ok(());
+        }
+        self.sync()?;
         let (began, worked) = (Some(self.began), self.worked + self.opened.elapsed());
         checkpoint::save(
             &progress(&self.name),
@@ -193,26 +220,31 @@ impl Output {
         )
     }
 
-    pub fn finish(self, manifest: &Manifest) -> anyhow::Result<()> {
+    /// `base` has the files that the changes build on.
+    pub fn finish(mut self, manifest: &Manifest, base: Option<&Backup>) -> anyhow::Result<()> {
+        self.sync()?;
+        if let Err(error) = Pinned::open(&partial(&self.name)).and_then(|written| manifest.check(&written)) {
+            checkpoint::remove(&progress(&self.name))?;
+            return Err(error.context("the export did not read back as it was written; check the disk"));
+        }
+        base.map(Backup::check_in_place).transpose()?;
         // Changes may have been exported while this ran.
+        let _lock = (!self.safeguards.allow_orphans).then(|| dependents::shut_out(&self.name)).transpose()?;
         self.safeguards.check_dependents(&self.name)?;
-        if !self.safeguards.allow_shrink && self.would_shrink(manifest) {
+        if !self.safeguards.allow_shrink
+            && let Some(shortfall) = shortfall(&self.name, manifest)?
+        {
             checkpoint::remove(&progress(&self.name))?;
             bail!(
-                "{} was kept: it has {}, and this export only {}, left in {}. Is --node in the right ring? \
+                "{} was kept: it has {}, and this export only {shortfall}, left in {}. Is --node in the right ring? \
                  To replace the file all the same, pass --allow-shrink",
                 self.name.display(),
                 HumanBytes(fs::metadata(&self.name)?.len()),
-                match manifest.keys_only {
-                    true => "keys".into(),
-                    false => words::records(manifest.records, manifest.bytes),
-                },
                 partial(&self.name).display()
             );
         }
         // A crash in between leaves a whole file with no manifest, never with another file's.
         let manifest_name = Manifest::path(&self.name);
-        self.file.sync_data()?;
         manifest.save(&partial(&manifest_name))?;
         checkpoint::remove(&manifest_name)?;
         fs::rename(partial(&self.name), &self.name)?;
@@ -220,15 +252,21 @@ impl Output {
         checkpoint::remove(&progress(&self.name))?;
         Ok(File::open(checkpoint::folder_of(&self.name))?.sync_all()?)
     }
+}
 
-    fn would_shrink(&self, new: &Manifest) -> bool {
-        let Ok(old_len) = fs::metadata(&self.name).map(|old| old.len()) else { return false };
-        match Manifest::load(&self.name).ok().flatten().filter(|old| old.bytes == old_len) {
-            // Some days see few changes.
-            Some(old) if old.since.is_some() => false,
-            Some(old) if new.keys_only && !old.keys_only => old.records > 0,
-            Some(old) if new.since.is_some() || new.records < old.records.div_ceil(2) => old.records > 0,
-            _ => new.bytes < old_len / 2 || new.records == 0 && new.bytes < old_len,
-        }
-    }
+#[test]
+fn no_progress_is_saved_past_a_failed_sync() {
+    let folder = tempfile::tempdir().unwrap();
+    let (name, mut hash) = (folder.path().join("all"), Sha256::new());
+    let safeguards = Safeguards { restart: false, resume: false, allow_shrink: false, allow_orphans: false };
+    let (mut output, _) = Output::open(&name, String::new(), safeguards, &mut hash).unwrap();
+    output.write(b"only in memory").unwrap();
+    let position = Position { bytes: 14, ..Position::default() };
+
+    // It can't be synced, and stands for a disk that fails once.
+    let file = std::mem::replace(&mut output.file, File::open("/dev/null").unwrap());
+    output.save(&position, &hash).unwrap_err();
+    output.file = file;
+    output.save(&position, &hash).unwrap();
+    assert!(!progress(&name).exists());
 }

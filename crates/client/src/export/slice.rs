@@ -1,6 +1,7 @@
 //! Reads one slice of the ring, and sets its records against those that a backup has for it.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -8,14 +9,14 @@ use bytes::Bytes;
 use ringkeep_core::{Checksum, Id, LeftOut, Span};
 use ringkeep_json::{Blob, ListRequest, Listing, Record, RingId};
 
+use super::pace::Pace;
 use crate::backup::{Change, Counts, Known, Line, Seen};
 use crate::compression::Packing;
 use crate::http::{Client, HttpError, Request};
-use crate::retry::backoff;
+use crate::retry::{Patience, backoff};
 use crate::words;
 
 pub const PAGES_MAX: u32 = 4;
-const PAGE_RECORDS_MAX: u32 = 2000;
 
 /// What is written of each record.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -38,7 +39,8 @@ pub struct Source {
     pub prefix: Blob,
     pub form: Form,
     pub packing: Packing,
-    pub retry_for: Duration,
+    pub(super) retry_for: Duration,
+    pub(super) pace: Arc<Pace>,
 }
 
 /// The records of `covered`, as they go into the file.
@@ -53,6 +55,11 @@ pub struct Chunk {
 }
 
 impl Source {
+    pub fn new(client: Client, prefix: Blob, form: Form, patience: Patience) -> Source {
+        let pace = Arc::new(Pace::new(client.timeout()));
+        Source { client, prefix, form, packing: Packing::Plain, retry_for: patience.limit(), pace }
+    }
+
     /// Reads the slice, or as much of it as a few pages hold.
     pub async fn read(self, slice: Span, known: VecDeque<Known>, turn: usize) -> anyhow::Result<Chunk> {
         let (counts, bytes) = Default::default();
@@ -162,27 +169,32 @@ impl Source {
         }
     }
 
-    async fn page(&self, span: Span, known: &[Known], turn: usize) -> anyhow::Result<Listing> {
+    fn request(&self, span: Span, known: &[Known], limit: u32) -> Request {
         let (Span { first, last }, values) = (span, self.form != Form::Keys);
         let is_plain = known.is_empty() && self.prefix.0.is_empty();
-        let request = if is_plain {
-            Request::get(format!(
-                "/v1/keys?cursor={first}&last={last}&limit={PAGE_RECORDS_MAX}&values={values}"
-            ))
+        if is_plain {
+            Request::get(format!("/v1/keys?cursor={first}&last={last}&limit={limit}&values={values}"))
         } else {
             let list = ListRequest {
                 cursor: Some(RingId(first)),
                 last: Some(RingId(last)),
-                limit: Some(PAGE_RECORDS_MAX),
+                limit: Some(limit),
                 values,
                 prefix: self.prefix.clone(),
                 known: Some(Blob(known.iter().flat_map(|known| known.checksum.fingerprint()).collect())),
             };
             Request { is_write: false, ..Request::post("/v1/list", &list) }
-        };
-        let (started, mut failures) = (Instant::now(), 0);
+        }
+    }
+
+    async fn page(&self, span: Span, known: &[Known], node: usize) -> anyhow::Result<Listing> {
+        let (first, mut started, mut failures) = (span.first, None, 0);
         loop {
-            match self.client.send_from(turn, &request).await.and_then(|reply| reply.json()) {
+            let turn = self.pace.turn().await;
+            let started = *started.get_or_insert_with(Instant::now);
+            let reply = self.client.send_from(node, &self.request(span, known, turn.records_max)).await;
+            turn.end(reply.as_ref().err());
+            match reply.and_then(|reply| reply.json()) {
                 Err(error) if error.is_passing() && started.elapsed() < self.retry_for => {
                     tokio::time::sleep(backoff(failures)).await;
                     failures += 1;

@@ -205,6 +205,10 @@ impl Client {
         Ok(Client { nodes: Arc::new([node]), ring: Arc::default(), authorization, timeout })
     }
 
+    pub fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
     pub fn node_count(&self) -> usize {
         self.nodes.len()
     }

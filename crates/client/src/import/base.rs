@@ -6,23 +6,23 @@ use anyhow::{bail, ensure};
 use ringkeep_core::Id;
 
 use super::Job;
-use crate::backup::{Backup, Change, Line, Lines, Scope};
-use crate::compression::Packing;
+use crate::backup::{Backup, Change, Line, Lines, Manifest, Pinned};
 use crate::export::{Form, Source, Walk};
 use crate::http::Client;
+use crate::input::{Parsed, Reader};
 use crate::progress::Progress;
 use crate::words;
 
 /// Each key that the earlier files name must be as they leave it, or as the changes do: their import may have
 /// been interrupted. Other keys are the ring's own affair, as in the import of a whole export.
-pub async fn check(client: &Client, job: &Job, scope: Scope) -> anyhow::Result<()> {
+pub async fn check(client: &Client, job: &Job, manifest: &Manifest) -> anyhow::Result<()> {
     ensure!(job.input.key_prefix.is_none(), "under --key-prefix, the ring can't be compared with a backup");
     let (changes, base) = Backup::open(&job.file, job.trust)?.split_newest();
+    ensure!(changes.manifest.as_ref() == Some(manifest), "{} has just been replaced", job.file.display());
     let (mut changes, mut earlier_changes) = (changes.lines(true)?.peekable(), base.changes()?.peekable());
-    let prefix = if job.prefix.0.starts_with(&scope.prefix.0) { job.prefix.clone() } else { scope.prefix };
-    let retry_for = job.patience.limit();
-    let source =
-        Source { client: client.clone(), prefix, form: Form::Changes, packing: Packing::Plain, retry_for };
+    let scope = &manifest.scope;
+    let prefix = job.prefix.as_ref().filter(|it| it.0.starts_with(&scope.prefix.0)).unwrap_or(&scope.prefix);
+    let source = Source::new(client.clone(), prefix.clone(), Form::Changes, job.patience);
     let mut walk = Walk::new(source, Some(scope.part.span()), Some(&base))?;
     let (mut progress, mut compared) = (Progress::spinner(), 0);
     while let Some(chunk) = walk.next().await? {
@@ -37,7 +37,8 @@ pub async fn check(client: &Client, job: &Job, scope: Scope) -> anyhow::Result<(
                 Some(Change::Deleted) => "is missing",
                 _ => "has another value",
             };
-            let order: Vec<_> = base.files.iter().rev().map(|file| file.path.display().to_string()).collect();
+            let order: Vec<_> =
+                base.files.iter().rev().map(|file| file.path().display().to_string()).collect();
             bail!(
                 "the ring does not hold what {} builds on: {} {fault}. First import {}",
                 job.file.display(),
@@ -47,6 +48,24 @@ pub async fn check(client: &Client, job: &Job, scope: Scope) -> anyhow::Result<(
         }
         compared += chunk.counts.unchanged + chunk.counts.differences();
         progress.update(None, format!("{} compared with the base", words::count(compared, "record")));
+    }
+    Ok(())
+}
+
+/// For a file with no manifest. Changes that have no conditions either would apply whatever the ring holds.
+pub fn refuse_bare_changes(file: &Pinned, job: &Job) -> anyhow::Result<()> {
+    // The import will say what is wrong with a file that can't be read.
+    let Ok(mut reader) = Reader::new(file.whole(), &job.file, &job.input) else { return Ok(()) };
+    while let Ok(Some((_, parsed))) = reader.next_line() {
+        match parsed {
+            Parsed::Change { seen: None, .. } => bail!(
+                "{} holds changes, and has no manifest to say what they build on; put {} beside it",
+                job.file.display(),
+                Manifest::path(&job.file).display()
+            ),
+            Parsed::Bad(_) | Parsed::Nothing | Parsed::Skipped(_) => {}
+            _ => break,
+        }
     }
     Ok(())
 }

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::audit::Audit;
 use super::ledger::{Entry, Mark, Trouble};
 use super::{Job, Mode};
-use crate::backup::{STRETCHES_MAX, Seam, Seen, stretches};
+use crate::backup::{Pinned, STRETCHES_MAX, Seam, Seen};
 use crate::compression::{WINDOW_MAX, unpacked};
 use crate::input::{Pair, Parsed, Reader};
 use crate::progress::Progress;
@@ -47,7 +47,7 @@ pub struct Source {
     pub tally: Arc<Tally>,
     /// Given for an export, whose keys don't repeat. It is in ID order, so read from the top it would go to one
     /// owner at a time.
-    pub seams: Vec<Seam>,
+    seams: Option<(Pinned, Vec<Seam>)>,
 }
 
 impl Source {
@@ -63,19 +63,25 @@ impl Source {
     }
 
     pub fn piped(bytes: impl Read + Send + 'static) -> Source {
-        Source { bytes: Box::new(bytes), size: None, tally: Arc::default(), seams: Vec::new() }
+        Source { bytes: Box::new(bytes), size: None, tally: Arc::default(), seams: None }
+    }
+
+    /// Reads the very bytes that were checked against a manifest.
+    pub fn checked(file: Pinned, seams: &[Seam]) -> Source {
+        let (size, whole) = (Some(file.len()), Source::piped(file.whole()));
+        Source { size, seams: (!seams.is_empty()).then(|| (file, seams.into())), ..whole }
     }
 
     fn readers(self, job: &Job) -> anyhow::Result<VecDeque<(u64, Reader)>> {
-        if self.seams.is_empty() {
+        let Some((file, seams)) = &self.seams else {
             return Ok([(0, Reader::new(self, &job.file, &job.input)?)].into());
-        }
+        };
         let open = |(lines, stretch)| {
             let stretch = Source { tally: Arc::clone(&self.tally), ..Source::piped(stretch) };
             let text = unpacked(stretch, WINDOW_MAX / STRETCHES_MAX as u64)?;
             Ok((lines, Reader::of_unpacked(text, &job.file, &job.input)?))
         };
-        stretches(&job.file, &self.seams)?.into_iter().map(open).collect()
+        file.stretches(seams)?.into_iter().map(open).collect()
     }
 }
 
@@ -107,7 +113,7 @@ impl Feed {
     pub fn new(source: Source, job: &Job, progress: Progress) -> anyhow::Result<Feed> {
         let tally = Arc::clone(&source.tally);
         let readers = source.readers(job).with_context(|| format!("can't read {}", job.file.display()))?;
-        let (mode, prefix, audit) = (job.mode, job.prefix.0.clone(), Audit::new(job));
+        let (mode, prefix, audit) = (job.mode, job.prefix.clone().unwrap_or_default().0, Audit::new(job));
         Ok(Feed {
             readers,
             tally,

@@ -23,7 +23,7 @@ use tokio::sync::mpsc::Receiver;
 use tokio::time::{MissedTickBehavior, interval};
 
 use crate::Exit;
-use crate::backup::{Change, Line, Manifest, Part, Seen, Trust, prefix_parser};
+use crate::backup::{Change, Line, Manifest, Part, Pinned, Seen, Trust, prefix_parser};
 use crate::http::Client;
 use crate::input::{Format, InputOptions};
 use crate::progress::Progress;
@@ -69,8 +69,8 @@ pub struct Job {
     #[arg(skip)]
     pub mode: Mode,
     /// Take only the keys that start with P
-    #[arg(long, value_name = "P", value_parser = prefix_parser(), default_value = "", hide_default_value = true)]
-    pub prefix: Blob,
+    #[arg(long, value_name = "P", value_parser = prefix_parser())]
+    pub prefix: Option<Blob>,
     /// Store nothing: report bad lines, and print the records as `export` would
     #[arg(long)]
     pub dry_run: bool,
@@ -91,30 +91,33 @@ pub struct Job {
 pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
     let mut job = Job { mode: if args.if_absent { Mode::IfAbsent } else { Mode::Overwrite }, ..args.job };
     let mut source = Source::open(&job.file)?;
+    let file = source.size.map(|_| Pinned::open(&job.file)).transpose()?;
     let manifest =
-        source.size.and_then(|_| Manifest::checked(&job.file, job.trust).transpose()).transpose()?;
-    let (name, tally) = (job.file.display().to_string(), Arc::clone(&source.tally));
+        file.as_ref().and_then(|file| Manifest::checked(file, job.trust).transpose()).transpose()?;
+    let name = job.file.display().to_string();
+    let refusal = |error| {
+        anyhow!("{error:#}. Nothing was stored. To apply the changes all the same, pass --ignore-base")
+    };
     let is_restore = !(job.dry_run || args.if_absent || job.input.key_field.is_some());
     let wants_base = is_restore && !args.ignore_base;
-    if let Some(manifest) = &manifest {
+    if let (Some(file), None, true) = (&file, &manifest, wants_base) {
+        base::refuse_bare_changes(file, &job).map_err(refusal)?;
+    }
+    if let Some((file, manifest)) = file.zip(manifest.as_ref()) {
         // Whatever its name says.
         job.input.format.get_or_insert(Format::Jsonl);
-        if !(job.dry_run || job.trust.ignore_manifest || job.input.key_field.is_some()) {
-            source.seams.clone_from(&manifest.seams);
-        }
+        let is_in_order = job.dry_run || job.trust.ignore_manifest || job.input.key_field.is_some();
+        source = Source::checked(file, if is_in_order { &[] } else { &manifest.seams });
         if manifest.scope.part != Part::WHOLE {
             let part = manifest.scope.part;
             words::note(&format!("{name} is part {part}; `ringkeep verify` says whether any is missing."));
         }
         if wants_base && manifest.since.is_some() {
             client.ring().await?;
-            base::check(&client, &job, manifest.scope.clone()).await.map_err(|error| {
-                anyhow!(
-                    "{error:#}. Nothing was stored. To apply the changes all the same, pass --ignore-base"
-                )
-            })?;
+            base::check(&client, &job, manifest).await.map_err(refusal)?;
         }
     }
+    let tally = Arc::clone(&source.tally);
     let exit = apply(client, source, job, json).await?;
     if let (None, bare @ 1..) = (manifest, tally.bare_changes.load(Relaxed))
         && wants_base

@@ -36,7 +36,10 @@ impl Resume {
         if args.mode == Mode::Delete {
             return Ok(None);
         }
-        let job = format!("ring {ring}, file {stamp:?}, {:?}", (&args.input, args.mode, &args.prefix));
+        let job = format!(
+            "ring {ring}, file {stamp:?}, {:?}",
+            (&args.input, args.mode, args.prefix.clone().unwrap_or_default())
+        );
         let path = match &args.checkpoint {
             Some(path) => path.clone(),
             None if !is_regular_file => return Ok(None),

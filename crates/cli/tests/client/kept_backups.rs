@@ -1,0 +1,141 @@
+//! A good backup is never replaced by a worse one.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, symlink};
+
+use ringkeep_core::Id;
+
+use crate::backups::line;
+use crate::shell::{Shell, records, wait_until};
+use crate::stand_in::StandIn;
+
+fn with_backup(count: usize) -> (StandIn, Shell) {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", records("k", count)).exits(0);
+    shell.run("export --out full").exits(0);
+    (node, shell)
+}
+
+#[test]
+fn a_base_that_was_named_through_a_link_is_kept() {
+    let (_node, shell) = with_backup(10);
+    fs::create_dir(shell.path("nightly")).unwrap();
+    symlink("../full", shell.path("nightly/latest")).unwrap();
+    shell.run("export --out nightly/monday --since nightly/latest").exits(0);
+    shell.run("export --out full").exits(2).says("nightly/monday");
+}
+
+#[test]
+fn exports_that_start_together_each_protect_their_base() {
+    let (_node, shell) = with_backup(10);
+    std::thread::scope(|scope| {
+        for number in 0..16 {
+            fs::create_dir(shell.path(&format!("to{number}"))).unwrap();
+            let shell = &shell;
+            scope.spawn(move || shell.run(&format!("export --out to{number}/monday --since full")).exits(0));
+        }
+    });
+    let refusal = shell.run("export --out full").exits(2).errors();
+    assert_eq!(refusal.matches("/monday").count(), 16, "{refusal}");
+}
+
+#[test]
+fn the_folders_that_a_release_listed_are_still_searched() {
+    let (_node, shell) = with_backup(10);
+    fs::create_dir(shell.path("nightly")).unwrap();
+    shell.run("export --out nightly/monday --since full").exits(0);
+    let mut files = fs::read_dir(shell.path("")).unwrap().flatten();
+    let mark =
+        files.find(|file| file.file_name().to_string_lossy().starts_with(".ringkeep-changes")).unwrap();
+    fs::remove_file(mark.path()).unwrap();
+    shell.write(".ringkeep-changes", serde_json::json!([shell.path("nightly")]).to_string());
+    shell.run("export --out full").exits(2).says("nightly/monday");
+}
+
+#[test]
+fn a_base_is_kept_while_changes_are_made_from_it_or_else_they_fail() {
+    let ((node, shell), (other, elsewhere)) = (with_backup(300), with_backup(299));
+    for (flag, weekly, nightly) in [("", 2, 0), (" --allow-orphans", 0, 2)] {
+        node.world().lost_from = Some(Id::MIN);
+        std::thread::scope(|scope| {
+            let changes = scope.spawn(|| shell.run("export --out monday --since full"));
+            wait_until("the changes were begun", || shell.path("monday.partial").exists());
+            let whole = shell.run(&format!("export --out full --node {}{flag}", elsewhere.node));
+            node.world().lost_from = None;
+            whole.exits(weekly);
+            changes.join().unwrap().exits(nightly);
+        });
+        assert_eq!(fs::remove_file(shell.path("monday")).is_ok(), nightly == 0);
+    }
+    drop(other);
+}
+
+#[test]
+fn a_backup_is_not_replaced_by_keys_changes_or_a_share_of_it() {
+    let (_node, shell) = StandIn::start();
+    let index = |value| (0..100).map(|n| line(&format!("isbn/978014143{n:04}"), value)).collect::<String>();
+    shell.run_with_input("import", index("1") + &line("other", "1")).exits(0);
+    shell.run("export --out old").exits(0);
+    shell.run_with_input("import", index("2")).exits(0);
+    shell.write("bare", shell.run("export").exits(0).text());
+    shell.run("export --out full").exits(0);
+    for name in ["bare", "full"] {
+        let before = shell.read(name);
+        for flags in ["--keys-only", "--since old", "--prefix isbn/"] {
+            shell.run(&format!("export --out {name} {flags}")).exits(2).says("--allow-shrink");
+        }
+        assert_eq!(shell.read(name), before);
+    }
+    (0..2).for_each(|_| drop(shell.run("export --out changes --since old").exits(0)));
+    shell.run("export --out changes --keys-only").exits(2).says("only keys");
+    shell.run("delete --prefix isbn/ --yes").exits(0);
+    shell.run("export --out changes --since old").exits(2).says("leave 1 record");
+}
+
+#[test]
+fn a_manifest_that_is_still_needed_is_not_overwritten() {
+    let (_node, shell) = with_backup(10);
+    shell.run("export --since full --manifest full.manifest").exits(2).says("still needed");
+    shell.run("export --since full --out monday").exits(0);
+    shell.run("export --keys-only --manifest full.manifest").exits(2).says("still needed");
+    shell.run("verify monday").exits(0);
+}
+
+/// Holds an export up in the middle, until `damage` has succeeded with one of the files that it has open.
+fn export_with_damage(damage: impl Fn(&str, &File) -> bool) {
+    let (node, shell) = with_backup(2000);
+    let good = shell.read("full");
+    node.world().lost_from = Some(Id(u128::MAX / 4));
+    node.world().lost_to = Some(Id(u128::MAX / 2));
+    let mut export = shell.command(["export", "--out", "full"]).spawn().unwrap();
+    wait_until("a file was damaged", || {
+        fs::read_dir(format!("/proc/{}/fd", export.id())).unwrap().flatten().any(|open| {
+            let name = fs::read_link(open.path()).ok().filter(|name| name.starts_with(shell.path("")));
+            let file =
+                name.as_ref().and_then(|_| File::options().read(true).write(true).open(open.path()).ok());
+            name.zip(file).is_some_and(|(name, file)| damage(&name.to_string_lossy(), &file))
+        })
+    });
+    node.world().lost_from = None;
+    assert_eq!(export.wait().unwrap().code(), Some(2));
+    assert_eq!(shell.read("full"), good);
+    shell.run("export --out full").exits(0);
+    assert_eq!(shell.read("full"), good);
+}
+
+/// Changes the value of the first line, if its ID is at least `from`.
+fn spoil(file: &File, from: Id) -> bool {
+    let mut head = [0; 100];
+    let key = file.read_exact_at(&mut head, 0).ok().and_then(|()| head.split(|&byte| byte == b'"').nth(3));
+    key.is_some_and(|key| Id::of_key(key) >= from) && file.write_all_at(b"7", 50).is_ok()
+}
+
+#[test]
+fn damage_to_a_nameless_file_does_not_go_into_the_backup() {
+    export_with_damage(|name, file| name.ends_with("(deleted)") && spoil(file, Id(u128::MAX / 2)));
+}
+
+#[test]
+fn damage_to_the_partial_file_does_not_replace_the_backup() {
+    export_with_damage(|name, file| name.ends_with(".partial") && spoil(file, Id::MIN));
+}
