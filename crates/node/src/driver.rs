@@ -155,8 +155,8 @@ impl<'a> Driver<'a> {
     fn check_for_lost_time(&mut self) -> ControlFlow<Stop> {
         match self.lost_time.check() {
             Some(Loss::Found) => return Break(Stop::LostTime),
-            Some(Loss::Suspected) => {
-                self.core.doubt_clock(self.now(), UNIX_EPOCH.elapsed().unwrap_or_default())
+            Some(Loss::Suspected(leap)) => {
+                self.core.doubt_clock(self.now(), UNIX_EPOCH.elapsed().unwrap_or_default(), leap)
             }
             None => {}
         }

@@ -120,6 +120,7 @@ impl Life {
         Config {
             lineage: link.lineage,
             gateway: !matches!(self.folder.state.stage, Stage::Founding | Stage::Member),
+            has_seeds: !self.args.join.is_empty(),
             read_only: link.is_read_only,
             copy_rate: link.upload_cap,
             // A node that is only choosing its ID has no use for a table.

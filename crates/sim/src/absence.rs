@@ -160,7 +160,8 @@ impl Ring {
         let has_quorum = fresh >= majority
             || share_two(intact, voters)
             || share_two(intact - intact_long_dead, voters - long_dead)
-            || seats.len() <= 2 && left == seats.len() && intact > 0;
+            || seats.len() == 2 && left == 2 && fresh > 0
+            || seats.len() == 1 && intact == 1 && world.settings.replicas == 1;
         let had_old_disk = seats.iter().any(|seat| world.given_old_disks.contains(&seat.id()));
         (!has_quorum).then_some(intact < majority || had_old_disk)
     }

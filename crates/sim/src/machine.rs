@@ -39,6 +39,8 @@ pub struct Machine {
     pub(crate) shut_down_at: Option<Micros>,
     /// The runs since its disk was last replaced, or found to be old.
     pub(crate) boots_on_disk: Vec<Boot>,
+    /// Whether the disk that it was last given had been in use. An empty or a salvaged one starts afresh.
+    pub(crate) has_old_disk: bool,
     /// What a run in quarantine does to its own disk is undone too.
     pub(crate) disk_before_quarantine: Option<Rows>,
     pub(crate) clock: Clock,
@@ -64,6 +66,7 @@ impl Machine {
             shut_down_at: None,
             disk_before_quarantine: None,
             boots_on_disk: Vec::new(),
+            has_old_disk: false,
             clock: Clock::starting_at(0, Time(0)),
             process: None,
         }
@@ -135,6 +138,7 @@ pub(crate) struct Process {
     pub hears_copy: bool,
     /// Set if this run has gone back to a snapshot.
     pub reverted: Option<Clocks>,
+    pub was_found_old: bool,
 }
 
 impl Process {

@@ -453,9 +453,9 @@ fn a_ring_that_emptied_nodes_start_while_the_rest_are_off_joins_theirs_and_loses
     ring.finish()
 }
 
-/// Its peers then take the right disk for an old one, which costs the range its last intact majority.
+/// It has synced more batches than the right disk, but none of them held a vote.
 #[test]
-fn an_old_disk_that_outruns_the_right_one_gives_no_wrong_answer() -> Checked {
+fn an_old_disk_that_ran_without_a_quorum_does_not_discredit_the_right_one() -> Checked {
     for is_outrun in [false, true] {
         let (mut ring, key) = ring_and_key(1, 3, 3)?;
         let (blank, old, laggard) = (0, 1, 2);
@@ -477,11 +477,9 @@ fn an_old_disk_that_outruns_the_right_one_gives_no_wrong_answer() -> Checked {
         ring.world.replace_disk(old, after);
         start(&mut ring, [blank, old]);
         ring.run_for(20 * SECOND)?;
-        assert_eq!(ring.world.totals().plights.has(Plight::OldDiskFoundOut), is_outrun);
+        assert!(!ring.world.totals().plights.has(Plight::OldDiskFoundOut));
         assert_eq!(ring.get(laggard, &key)?, Err(Failure::Unavailable));
-        let verdict = if is_outrun { Response::NotIntact } else { Response::Recovered };
-        assert_eq!(ring.ask(laggard, Request::RecoverIntact(Span::ALL))?, Ok(verdict));
-        assert!(ring.ask(laggard, Request::Recover(Span::ALL))?.is_ok());
+        assert_eq!(ring.ask(laggard, Request::RecoverIntact(Span::ALL))?, Ok(Response::Recovered));
         ring.settle()?;
         assert_eq!(ring.version(laggard, &key)?, written);
         ring.finish()?;

@@ -87,6 +87,8 @@ fn a_node_whose_fence_is_too_high_is_given_a_roster_that_it_takes() -> Checked {
         let (first, last) = (range.0.next(), range.1);
         let mut rows = ring.world.machines[fenced].disk.copy();
         rows.retain(|row, _| row.table != Table::Slots || !row.id.is_within(range.0, range.1));
+        // That release kept no record of a disk's life.
+        rows.remove(&Row { table: Table::Meta, id: Id(3) });
         let fence = ringkeep_core::codec::encode(&(last, Slot::Fence(1_000)));
         rows.insert(Row { table: Table::Slots, id: first }, fence.into());
         ring.world.replace_disk(fenced, rows);

@@ -16,6 +16,8 @@ pub struct Config {
     pub lineage: Option<Lineage>,
     /// A gateway serves its own clients, but takes no place on the ring and holds nothing.
     pub gateway: bool,
+    /// Whether it was told of nodes to join. The driver offers each only once it has answered.
+    pub has_seeds: bool,
     /// Its clients' writes are refused at once. Owners would refuse them anyway.
     pub read_only: bool,
     /// Bytes a second for copying ranges, or `None` for no cap.
@@ -40,6 +42,7 @@ impl Config {
             replicas,
             lineage: None,
             gateway: false,
+            has_seeds: false,
             read_only: false,
             copy_rate: Some(1_000_000),
             table_capacity: 32_768,

@@ -62,9 +62,9 @@ impl Node {
 
     /// The wall clock has leapt ahead, as it does when it is set after a snapshot is restored. The node is cut off
     /// until its peers' clocks have cleared it, and otherwise ends with [`crate::Stop::LostTime`].
-    pub fn doubt_clock(&mut self, now: Time, since_1970: Duration) {
+    pub fn doubt_clock(&mut self, now: Time, since_1970: Duration, leap: Duration) {
         self.set_wall_clock(now, since_1970);
-        self.replica.doubt_clock(&self.cx);
+        self.replica.doubt_clock(&self.cx, leap);
     }
 
     fn is_of_this_archive(&mut self, from: &Sender, theirs: Option<Lineage>) -> bool {

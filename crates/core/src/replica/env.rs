@@ -9,8 +9,11 @@ use crate::replica::marks::Marks;
 use crate::replica::transfer::pacer::Pacer;
 use crate::ring::Overlay;
 use crate::rules::Holding;
-use crate::types::{Contact, Id, Mode, Peer, Span, kept};
+use crate::types::{Boot, Contact, Id, Mode, Peer, Span, kept};
 use crate::wire::{Message, Route};
+
+/// The fellows' runs that this node has seen on an old disk, and that have yet to own up. Each with that disk's life.
+pub(crate) type OldRuns = rustc_hash::FxHashMap<Id, (Boot, u32)>;
 
 /// What the node holds, and what it knows about that.
 pub(crate) struct Holdings {
@@ -19,6 +22,7 @@ pub(crate) struct Holdings {
     pub marks: Marks,
     /// The routes that holders have announced to this node.
     pub announced: Routes,
+    old_runs: OldRuns,
     pacer: Pacer,
     line: LineJudge,
     /// Replies that show state which is not yet synced.
@@ -32,6 +36,7 @@ pub(crate) struct Env<'a> {
     pub archive: &'a mut Archive,
     pub marks: &'a mut Marks,
     pub announced: &'a mut Routes,
+    pub old_runs: &'a mut OldRuns,
     pub pacer: &'a mut Pacer,
     pub line: &'a mut LineJudge,
     withheld: &'a mut Vec<(Barrier, Contact, Message)>,
@@ -45,6 +50,7 @@ impl Holdings {
             archive,
             marks: Marks::default(),
             announced: Routes::default(),
+            old_runs: OldRuns::default(),
             pacer: Pacer::default(),
             line: LineJudge::default(),
             withheld: Vec::new(),
@@ -52,8 +58,8 @@ impl Holdings {
     }
 
     pub fn env<'a>(&'a mut self, cx: &'a mut Context, ring: &'a mut Overlay) -> Env<'a> {
-        let Holdings { disk, archive, marks, announced, pacer, line, withheld } = self;
-        Env { cx, ring, disk, archive, marks, announced, pacer, line, withheld }
+        let Holdings { disk, archive, marks, announced, old_runs, pacer, line, withheld } = self;
+        Env { cx, ring, disk, archive, marks, announced, old_runs, pacer, line, withheld }
     }
 
     pub fn known_route(&self, cx: &Context, id: Id) -> Option<Route> {
@@ -147,7 +153,7 @@ impl Bench {
 
     pub fn new() -> Bench {
         use crate::context::config::Config;
-        use crate::types::{Boot, PeerInfo, Time};
+        use crate::types::{PeerInfo, Time};
         let config = Config::new(PeerInfo::new(Bench::contact(1), Boot(1), "a"), 3, 0);
         let disk = Disk::open(Box::new(crate::replica::founding::EmptyStore), &config);
         let mut cx = Context::new(config, Time(0));

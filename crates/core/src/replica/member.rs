@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use crate::replica::env::Env;
 use crate::rules::{self, Cell, Holding, Slot};
-use crate::types::{Ballot, Contact, Id, Notice, Record, Roster, Span, Stamp, Version, Vote, kept};
+use crate::types::{Ballot, Contact, Id, Notice, Peer, Record, Roster, Span, Stamp, Version, Vote, kept};
 use crate::wire::{
     Accept, Class, Content, Contents, Order, Refusal, Reply, SealState, Surveyed, Sweep, ToEntry, ToMember,
     ToOwner,
@@ -49,7 +49,16 @@ pub(crate) fn check(env: &mut Env, from: &Contact, span: Span, ballot: Ballot) -
     votes.into_iter().min_by_key(|vote| (!vote.blank, vote.fresh, vote.has_excused)).filter(|_| !is_refused)
 }
 
+/// Whether a fence shows that a roster has ended. Its owner gets no answer, as it would lift its next roster above any
+/// fence that it heard of, and so overtake the live one.
+pub(super) fn has_ended(env: &Env, span: Span, epoch: u64) -> bool {
+    env.disk.history.shows_ended(env.disk.slots.fence_max(span), epoch)
+}
+
 fn refuse(env: &mut Env, from: &Contact, span: Span, ballot: Ballot, reason: Refusal) {
+    if matches!(reason, Refusal::Fenced(_)) && has_ended(env, span, ballot.epoch) {
+        return;
+    }
     env.send_synced(env.disk.slots_barrier(), from, ToOwner::Refused { span, epoch: ballot.epoch, reason });
 }
 
@@ -276,9 +285,10 @@ pub(crate) fn learn_roster(env: &mut Env, span: Span, roster: &Roster) {
         return env.disk.slots.update(span, |holding| holding.supersede(roster));
     }
     for (part, slot) in env.disk.slots.parts(span) {
-        let Some(new) = rules::adopt(slot.as_ref(), roster, &env.cx.me, env.disk.history.boots()) else {
+        let Some(mut new) = rules::adopt(slot.as_ref(), roster, &env.cx.me, env.disk.history.boots()) else {
             continue;
         };
+        new.reopen(&env.cx.me, env.disk.history.boots(), env.cx.config.replicas);
         let part = match slot {
             Some(Slot::Held(old)) => vacate(env, part, &old, roster),
             _ => Some(part),
@@ -298,13 +308,22 @@ fn retire(env: &mut Env, span: Span, roster: &Roster) {
     }
 }
 
-/// The part of a span that may pass to a new roster now. A recovery that went ahead without this node may
-/// have lost writes that only this node has, so the records are first set aside, a batch's worth at a time.
+/// Whether a roster that was drawn up without this node may not descend from the one that it holds.
+fn is_in_doubt(env: &Env, old: &Holding, new: &Roster) -> bool {
+    let is_on_old_disk = |seat: &Peer| env.old_runs.get(&seat.id()).is_some_and(|old| old.0 == seat.boot);
+    let seats_old_disk =
+        new.seats.iter().any(|seat| is_on_old_disk(seat) && !old.roster.seats.contains(seat));
+    (old.may_have_forked() || seats_old_disk && !old.is_sealed_into(new.nonce) && !old.hollow)
+        && kept("a-doubted-roster-drops-no-record")
+}
+
+/// The part of a span that may pass to a new roster now. A recovery that went ahead without this node, or a roster in
+/// doubt, may lack writes that only this node has, so the records are first set aside, a batch's worth at a time.
 /// The rest stays as it was, and its roster is sent again.
 fn vacate(env: &mut Env, span: Span, old: &Holding, new: &Roster) -> Option<Span> {
     let took_part =
         old.seal_state.seal.iter().chain([&old.roster]).any(|known| known.recovered_at == new.recovered_at);
-    if took_part {
+    if took_part && !is_in_doubt(env, old, new) {
         return Some(span);
     } else if env.disk.is_congested() {
         return None;

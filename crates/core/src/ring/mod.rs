@@ -105,6 +105,11 @@ impl Overlay {
         self.step(cx, |parts, env| parts.merge.greet(env, seed));
     }
 
+    /// Whether it has been given, or remembers, a node that it has yet to find in its ring.
+    pub fn has_seeds(&self) -> bool {
+        self.parts.merge.has_seeds()
+    }
+
     /// The only node of a ring that has lost its store has nobody to join, so it could never be recovered.
     pub fn stand_alone_if_only_node(&mut self, cx: &mut Context) {
         let chord = &self.view.chord;

@@ -5,7 +5,9 @@
 
 use minicbor::{Decode, Encode};
 
-use crate::types::{Ballot, Boot, PeerInfo, Record, Roster, Span, Stamp, Vote, codec, kept};
+use crate::types::{
+    Ballot, Boot, Peer, PeerInfo, Record, Roster, RosterInfo, Span, Stamp, Vote, codec, kept,
+};
 use crate::wire::{Content, KeyState, Refusal, Route, SealState};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
@@ -39,6 +41,9 @@ pub struct Holding {
     /// and promises can't, so it stays blank until the next roster.
     #[cbor(n(6), default, skip_if = "codec::is_false")]
     pub blank: bool,
+    /// The roster may be one that the range has left behind, or never had. The seat votes blank meanwhile.
+    #[cbor(n(7), default, skip_if = "codec::is_false")]
+    pub in_doubt: bool,
 }
 
 /// What the disk has for one key: a record, a tombstone (no record), or nothing (the lowest stamp too).
@@ -103,11 +108,12 @@ impl Holding {
     pub fn new(roster: Roster, hollow: bool) -> Holding {
         let floor = Stamp::first(roster.epoch);
         let seal_state = SealState { ballot: floor.ballot, seal: None };
-        Holding { roster, promised: floor.ballot, seal_state, floor, hollow, superseded: None, blank: false }
+        let (promised, superseded) = (floor.ballot, None);
+        Holding { roster, promised, seal_state, floor, hollow, superseded, blank: false, in_doubt: false }
     }
 
     pub fn vote(&self, me: &PeerInfo) -> Option<Vote> {
-        self.roster.vote_of(me).map(|vote| Vote { blank: self.blank, ..vote })
+        self.roster.vote_of(me).map(|vote| Vote { blank: self.blank || self.in_doubt, ..vote })
     }
 
     pub fn promise(&mut self, ballot: Ballot) {
@@ -159,6 +165,58 @@ impl Holding {
     /// Takes in that this disk is old. A seat that was given to this very run has lost nothing.
     pub fn unmask(&mut self, me: &PeerInfo) {
         self.blank |= self.roster.vote_of(me).is_some_and(|vote| !vote.fresh);
+    }
+
+    /// Takes in that this disk was old, after this run has voted here and been seated, perhaps by other old disks.
+    pub fn disown(&mut self, me: &PeerInfo) {
+        self.in_doubt |= self.roster.vote_of(me).is_some_and(|vote| vote.fresh);
+        self.blank = true;
+    }
+
+    /// Rule 1, for a roster of one that a new run finds on its disk: nothing there can show that it has not ended.
+    /// With one replica that is the usual state, so the seat waits only until the ring has been heard.
+    ///
+    /// One that is sealed into a larger roster can only finish that seal. A founder's first roster has nothing to lose
+    /// while it doesn't serve, or until the run after the one that wrote it.
+    pub fn reopen(&mut self, me: &PeerInfo, boots: &[Boot], replicas: u8) {
+        let is_growing = self.seal_state.seal.as_ref().is_some_and(|next| next.size() > 1);
+        let is_unused = self.roster.epoch == 1 && (!self.roster.serving || boots.len() <= 2);
+        if self.roster.size() == 1
+            && self.roster.vote_of(me).is_some_and(|vote| !vote.fresh)
+            && !is_growing
+            && !is_unused
+            && kept("a-restarted-disk-is-no-quorum")
+        {
+            self.in_doubt = true;
+            self.blank |= replicas > 1;
+        }
+    }
+
+    pub fn awaits_the_ring(&self) -> bool {
+        self.in_doubt && !self.blank
+    }
+
+    /// A node that knows of no other takes its seat again within the epoch, which nobody else can tell. By a seal, an
+    /// old disk would gain an epoch with each start, until it outranked the ring.
+    pub fn resume_alone(&mut self, me: &Peer) {
+        if self.awaits_the_ring() && kept("a-lone-node-gains-no-epochs") {
+            self.roster = Roster::new(RosterInfo { seats: vec![me.clone()], ..*self.roster });
+        }
+    }
+
+    /// A ring that now keeps more copies may have made them without this disk.
+    pub fn note_ring_heard(&mut self, replicas: u8) {
+        match self.awaits_the_ring() {
+            true if replicas > 1 => self.blank = true,
+            true => self.in_doubt = false,
+            false => {}
+        }
+    }
+
+    /// Whether this disk may have acknowledged writes that a later roster lacks: that one can't have followed a roster
+    /// of one without its seal.
+    pub fn may_have_forked(&self) -> bool {
+        (self.in_doubt || self.roster.size() == 1) && self.seal_state.seal.is_none()
     }
 
     /// A key's state: its cell if that is above the floor, and otherwise the cell's value at the floor's stamp.

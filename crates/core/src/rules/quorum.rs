@@ -51,9 +51,10 @@ impl Votes {
         let intact = self.intact.count_ones();
         let voters = seats.saturating_sub(self.has_excused.into());
         let shares_two = self.is_intact_majority(size) && intact + majority >= voters + 2;
-        // One or two members have none to spare for an old disk, and would never get over a restart or a wipe.
+        // Each of two members has every write, so one that is fresh will do. A sole member says if it is in doubt.
         let is_all_there_is = self.answered.count_ones() >= seats
             && 2 * intact >= seats.max(1)
+            && (size != 2 || self.fresh != 0 || !kept("one-of-two-must-be-fresh"))
             && (size <= 2 || !kept("a-bare-majority-must-be-fresh"));
         self.fresh.count_ones() >= fresh_min || shares_two || is_all_there_is
     }
@@ -131,6 +132,12 @@ mod tests {
     #[test]
     fn half_of_a_roster_does_not_carry_the_other_half() {
         assert!(!votes(4, 0b1111, 0b1111, 0b0011).is_quorum(4));
-        assert!(votes(2, 0b11, 0b11, 0b01).is_quorum(2));
+        assert!(!votes(2, 0b11, 0b11, 0b01).is_quorum(2));
+    }
+
+    #[test]
+    fn two_members_are_a_quorum_if_both_are_intact_or_one_is_fresh() {
+        assert!(votes(2, 0b11, 0b11, 0).is_quorum(2) && votes(2, 0b11, 0, 0b01).is_quorum(2));
+        assert!(!votes(2, 0b01, 0, 0).is_quorum(2));
     }
 }

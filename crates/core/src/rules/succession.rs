@@ -61,6 +61,14 @@ pub fn may_write<'a>(members: impl IntoIterator<Item = &'a Peer>, replicas: u8) 
         || !kept("writes-need-three-hosts")
 }
 
+/// Rule 19: whether one of several hosts has a majority of the seats, and so could acknowledge a write by itself.
+pub fn has_quorum_on_one_host(members: &[&Peer]) -> bool {
+    let beside =
+        |node: &&Peer| members.iter().filter(|it| it.id() == node.id() || it.shares_host(node)).count();
+    members.iter().map(beside).any(|seats| (majority(members.len())..members.len()).contains(&seats))
+        && kept("no-host-is-a-quorum")
+}
+
 /// `has_records` says which members of `old` have every record. A recovery is outside this rule.
 pub fn check(
     old: &RosterInfo,

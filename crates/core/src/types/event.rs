@@ -38,6 +38,11 @@ pub enum Notice {
          writes; this node catches up before it votes again", .0.addr
     )]
     OldDisk(Contact),
+    #[error(
+        "this node has the only copy of a range, and serves it once it has reached another node of its ring, which \
+         could tell if this disk is old; if none is left, run `ringkeep recover`"
+    )]
+    AwaitsTheRing,
     #[error("{0}")]
     Fitness(Fitness),
     /// A sample of those that took over a second, with where the time went.
@@ -59,6 +64,6 @@ pub enum Stop {
              Empty this copy and join with an invitation", .0.addr)]
     Duplicate(Contact),
     /// Start again at once, with a new boot, on the store as the disk has it.
-    #[error("this node has lost time, as one does that is restored from a snapshot")]
+    #[error("this node has lost time, as one does that is restored from a snapshot or a backup")]
     LostTime,
 }

@@ -15,16 +15,14 @@ use crate::moment::Moment;
 
 /// No machine is saved and restored within this.
 const LOSS_MIN: Duration = Duration::from_secs(2);
-/// Peers can't tell whether a shorter leap of the wall clock was lost time, so it is taken for that.
-const DOUBTED_LEAP_MIN: Duration = Duration::from_secs(30);
 const READING_MAX: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Loss {
     /// The process was put back, or the whole machine was frozen, which looks the same from inside.
     Found,
-    /// The wall clock alone leapt far ahead. It was set, perhaps because the machine had lost time.
-    Suspected,
+    /// The wall clock alone leapt ahead, by this much. It was set, perhaps because the machine had lost time.
+    Suspected(Duration),
 }
 
 #[derive(Clone, Copy)]
@@ -46,10 +44,8 @@ impl Reading {
 
     /// Most hypervisors stop the steady clock with the machine, and the wall clock is put right afterwards.
     fn judge_leap(self, last: Reading) -> Option<Loss> {
-        match self.wall.saturating_sub(last.wall + (self.at - last.at)) {
-            leap if leap >= DOUBTED_LEAP_MIN => Some(Loss::Suspected),
-            leap => (leap > LOSS_MIN).then_some(Loss::Found),
-        }
+        let leap = self.wall.saturating_sub(last.wall + (self.at - last.at));
+        (leap > LOSS_MIN).then_some(Loss::Suspected(leap))
     }
 }
 
@@ -108,6 +104,7 @@ mod tests {
         };
         let after = |steady, wall| at(steady, wall).judge_leap(at(100, 1000));
         assert_eq!([after(101, 1001), after(700, 1600), after(101, 5)], [None; 3]);
-        assert_eq!([after(101, 1005), after(101, 1060)], [Some(Loss::Found), Some(Loss::Suspected)]);
+        let leaps = [4, 59].map(|leap| Some(Loss::Suspected(Duration::from_secs(leap))));
+        assert_eq!([after(101, 1005), after(101, 1060)], leaps);
     }
 }

@@ -296,7 +296,12 @@ impl World {
         let id = self.machines[m].id();
         trace!(self, "{id:?} NOTICE {notice}");
         match notice {
+            // The checks excuse such a member from voting, so the world's own record must bear it out.
+            Notice::OldDisk(_) if !self.machines.iter().any(|it| it.id() == id && it.has_old_disk) => {
+                self.fail("a sound disk was taken for an old one", format!("{id:?}: {notice}"));
+            }
             Notice::OldDisk(_) => {
+                self.machines[m].process.iter_mut().for_each(|process| process.was_found_old = true);
                 self.totals.plights.note(Plight::OldDiskFoundOut);
                 let boots = &mut self.machines[m].boots_on_disk;
                 boots.drain(..boots.len().saturating_sub(1));
@@ -326,9 +331,11 @@ impl World {
                 self.crash(m);
                 self.replace_disk(m, self.machines[m].disk.salvage());
             }
-            Stop::LostTime if has_wrong_clocks || process.reverted.is_some() => {
+            Stop::LostTime if has_wrong_clocks || process.reverted.is_some() || process.was_found_old => {
                 if process.reverted.is_some() {
                     self.totals.plights.note(Plight::RevertFoundOut);
+                } else if process.was_found_old {
+                    machine.boots_on_disk.clear();
                 }
                 self.crash(m);
                 return self.start(m);

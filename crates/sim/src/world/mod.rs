@@ -304,6 +304,7 @@ impl World {
                     spins: 0,
                     hears_copy: false,
                     reverted: None,
+                    was_found_old: false,
                     put_deadlines: FxHashMap::default(),
                     open: FxHashMap::default(),
                 });
@@ -342,6 +343,7 @@ impl World {
         if rows.keys().any(|row| row.table == Table::Slots) {
             self.given_old_disks.push(self.machines[m].id());
         }
+        self.machines[m].has_old_disk = rows.keys().any(|row| row.table == Table::Buckets);
         self.machines[m].disk = Disk::holding(rows);
         self.machines[m].boots_on_disk.clear();
         self.disks_replaced += 1;
@@ -427,11 +429,16 @@ impl World {
 
     /// Sets it ahead by so much that the real driver asks the node's peers whether it has lost time.
     pub fn leap_wall_clock(&mut self, m: usize, ahead: Micros) {
+        self.leap_wall_clock_by(m, ahead, ahead);
+    }
+
+    fn leap_wall_clock_by(&mut self, m: usize, leap: Micros, ahead: Micros) {
         trace!(self, "{:?} CLOCK leaps", self.machines[m].id());
         let machine = &mut self.machines[m];
         if let Some(process) = &mut machine.process {
             machine.clock.has_been_wrong = true;
-            process.node.doubt_clock(machine.clock.read(self.now), Duration::from_micros(self.now + ahead));
+            let (wall_clock, leap) = (Duration::from_micros(self.now + ahead), Duration::from_micros(leap));
+            process.node.doubt_clock(machine.clock.read(self.now), wall_clock, leap);
         }
         self.flush(m);
     }

@@ -54,7 +54,7 @@ impl World {
         (machine.disk, machine.process, machine.shut_down_at) = (old.disk, Some(process), old.shut_down_at);
         machine.disk_before_quarantine = (clocks == Clocks::GoBackInQuarantine).then(|| machine.disk.copy());
         if clocks == Clocks::WallLeaps {
-            self.leap_wall_clock(m, 0);
+            self.leap_wall_clock_by(m, self.now - taken_at, 0);
         }
         self.resume(m);
     }

@@ -220,7 +220,9 @@ impl Budget {
         } else if crosses_uplink {
             // Nothing in it says how long it may wait here.
             let is_dated = matches!(expiry_of(message), Some(Expiry::OnOwnersClock(_)));
-            if !is_dated && (self.is_holding() || self.overdraft() > 0.0) {
+            // A pulse must reach a node that was put back before the requests that follow it.
+            let may_wait = !is_dated && !matches!(message, Message::Pulse(_));
+            if may_wait && (self.is_holding() || self.overdraft() > 0.0) {
                 return false;
             }
             self.charge(len);

@@ -2,9 +2,9 @@
 
 use minicbor::{Decode, Encode};
 
-use super::Meta;
 use super::rows::Rows;
-use crate::types::{Boot, Progress, Table};
+use super::{Meta, Slots};
+use crate::types::{Boot, Progress, Span, Table, kept};
 
 /// A seat that was given to a run before these is taken for lost, which costs only a vote.
 const BOOTS_MAX: usize = 64;
@@ -16,24 +16,37 @@ struct Life {
     id: u32,
     #[n(1)]
     boots: Vec<Boot>,
+    /// The highest fence that the disk had when a release that keeps this first opened it.
+    #[n(2)]
+    inherited_fence: Option<u64>,
 }
 
 pub(crate) struct History {
     life: Life,
     batches_at_open: u64,
+    /// Only those that changed a slot, a record or a tombstone count. A disk that lacks others has forgotten no vote.
     batches_synced: u64,
+    syncing_counts: bool,
+    has_this_run: bool,
 }
 
 impl History {
     /// `seated` stands in for the boots of a store from before they were recorded.
     pub(super) fn open(rows: &mut Rows, me: Boot, is_new: bool, seated: Vec<Boot>) -> History {
         let stored = rows.get(Table::Meta, Meta::Life.row()).filter(|_| !is_new);
-        let mut life = stored.unwrap_or(Life { id: me.0 as u32, boots: seated });
+        let mut life = stored.unwrap_or(Life { id: me.0 as u32, boots: seated, inherited_fence: None });
+        life.inherited_fence.get_or_insert_with(|| Slots::load(rows).fence_max(Span::ALL));
         life.boots.drain(..life.boots.len().saturating_sub(BOOTS_MAX));
         life.boots.push(me);
         rows.put(Table::Meta, Meta::Life.row(), &life);
         let batches = rows.get(Table::Meta, Meta::Batches.row()).unwrap_or_default();
-        History { life, batches_at_open: batches, batches_synced: batches }
+        History {
+            life,
+            batches_at_open: batches,
+            batches_synced: batches,
+            syncing_counts: false,
+            has_this_run: false,
+        }
     }
 
     pub fn boots(&self) -> &[Boot] {
@@ -42,7 +55,14 @@ impl History {
 
     /// Whether a power cut would leave this run among the boots.
     pub fn has_this_run(&self) -> bool {
-        self.batches_synced > self.batches_at_open
+        self.has_this_run
+    }
+
+    /// Whether a fence shows that a span's roster of that epoch has ended. The first release joined a node's fences
+    /// into one with the highest epoch, so one that may date from then shows nothing, unless it is a recovery ahead.
+    pub fn shows_ended(&self, fence: u64, epoch: u64) -> bool {
+        let may_be_joined = Some(fence) <= self.life.inherited_fence && fence < epoch.saturating_add(1 << 32);
+        fence > epoch && !may_be_joined && kept("an-ended-roster-leaps-no-fence")
     }
 
     pub fn progress(&self) -> Progress {
@@ -54,7 +74,7 @@ impl History {
     }
 
     pub(super) fn start_anew(&mut self, rows: &mut Rows, me: Boot, id: u32) {
-        self.life = Life { id, boots: vec![me] };
+        (self.life.id, self.life.boots) = (id, vec![me]);
         rows.put(Table::Meta, Meta::Life.row(), &self.life);
     }
 
@@ -65,11 +85,17 @@ impl History {
         }
     }
 
-    pub(super) fn count_batch(&self, rows: &mut Rows) {
-        rows.put(Table::Meta, Meta::Batches.row(), &(self.batches_synced + 1));
+    pub(super) fn count_batch(&mut self, rows: &mut Rows) {
+        self.syncing_counts =
+            [Table::Slots, Table::Records, Table::Tombstones].iter().any(|it| rows.has_open(*it))
+                || !kept("only-votes-are-progress");
+        if self.syncing_counts {
+            rows.put(Table::Meta, Meta::Batches.row(), &(self.batches_synced + 1));
+        }
     }
 
     pub(super) fn note_synced(&mut self) {
-        self.batches_synced += 1;
+        self.batches_synced += u64::from(self.syncing_counts);
+        self.has_this_run = true;
     }
 }

@@ -202,6 +202,11 @@ impl Rows {
         Barrier(self.open_barrier().0 - u64::from(self.open.is_empty()))
     }
 
+    /// Whether the next batch has a row of a table.
+    pub fn has_open(&self, table: Table) -> bool {
+        self.open.range(Row { table, id: Id::MIN }..=Row { table, id: Id::MAX }).next().is_some()
+    }
+
     pub fn is_synced(&self, barrier: Barrier) -> bool {
         barrier <= self.synced
     }

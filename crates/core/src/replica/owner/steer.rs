@@ -88,6 +88,11 @@ impl Claim {
             && (count_hosts(members()) < self.followers.len() || self.bearings.is_ring_short_of_hosts)
     }
 
+    /// Writes wait while it has, which after a join is only until the roster has shrunk again.
+    pub fn has_quorum_on_one_host(&self) -> bool {
+        succession::has_quorum_on_one_host(&self.followers.iter().map(|it| &it.peer).collect::<Vec<_>>())
+    }
+
     pub fn could_own(&self, env: &Env, follower: &Follower) -> bool {
         follower.is_ready(env)
             && self.roster.vote_of(&follower.peer).is_some_and(|vote| vote.fresh)

@@ -5,10 +5,13 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 
 use crate::context::pace::RealTime;
-use crate::types::{Boot, Progress};
-use crate::wire::{Reading, Recollection};
+use crate::types::{Boot, Progress, kept};
+use crate::wire::{Pulse, Reading, Recollection};
 
-/// The farthest that a node's disk has been seen to come, and the run that showed it. This is kept on disk.
+/// A disk that is found old starts a new life, and the same backup may then be restored again.
+const LIVES_MAX: usize = 4;
+
+/// The farthest that one life of a node's disk has been seen to come, and the run that showed it. This is kept on disk.
 #[derive(Clone, Copy, Encode, Decode)]
 pub(super) struct Farthest {
     #[n(0)]
@@ -20,6 +23,7 @@ pub(super) struct Farthest {
 /// A run's clock, as last heard.
 #[derive(Clone, Copy)]
 struct Clock {
+    run: u32,
     seconds: u32,
     heard_at: RealTime,
     /// Against this node's, in sixteenths. A clock that is only slow has lost nothing.
@@ -28,10 +32,15 @@ struct Clock {
 
 #[derive(Default)]
 pub(super) struct Fellow {
-    pub farthest: Option<Farthest>,
+    /// The life that it showed last comes last.
+    pub lives: Vec<Farthest>,
     clock: Option<Clock>,
     /// When this node last sent it a pulse, and with what progress.
     pub told: Option<(RealTime, Progress)>,
+    /// Whether its release has pulses at all.
+    pub has_pulses: bool,
+    /// Whether it has said what it remembers of this node's disk, and that was no more than the disk has.
+    pub has_cleared_me: bool,
 }
 
 /// Enough of a boot to tell one node's runs apart.
@@ -40,25 +49,40 @@ pub(super) fn run_of(boot: Boot) -> u32 {
 }
 
 impl Fellow {
-    pub fn remembered(farthest: Farthest) -> Fellow {
-        Fellow { farthest: Some(farthest), ..Fellow::default() }
+    pub fn remembered(lives: Vec<Farthest>) -> Fellow {
+        Fellow { lives, ..Fellow::default() }
+    }
+
+    fn place_of(&self, life: u32) -> Option<usize> {
+        self.lives.iter().position(|farthest| farthest.progress.life == life)
     }
 
     /// The least that the node can read now, unless it has been put back. Delay on the way only lowers it.
-    pub fn recollection(&self, now: RealTime) -> Option<Recollection> {
-        let Farthest { run, progress } = self.farthest?;
+    /// It is of the given life, if that is known, and otherwise of the last.
+    pub fn recollection(&self, life: Option<u32>, now: RealTime) -> Option<Recollection> {
+        let place = life.and_then(|life| self.place_of(life));
+        let Farthest { run, progress } = *place.map_or(self.lives.last(), |place| self.lives.get(place))?;
         let reckon = |clock: Clock| {
             let gained = (now - clock.heard_at).as_secs() * u64::from(clock.rate) / 16;
             clock.seconds.saturating_add(gained as u32)
         };
-        Some(Recollection { run, least: Reading { progress, seconds: self.clock.map_or(0, reckon) } })
+        let seconds = self.clock.filter(|clock| clock.run == run).map_or(0, reckon);
+        Some(Recollection { run, least: Reading { progress, seconds } })
     }
 
-    /// How many seconds further a run's clock has come than this node's own, since this node last noted it.
-    pub fn lead(&self, boot: Boot, reading: Reading, now: RealTime) -> Option<i64> {
-        let clock =
-            self.clock.filter(|_| self.farthest.is_some_and(|farthest| farthest.run == run_of(boot)))?;
-        Some(i64::from(reading.seconds) - i64::from(clock.seconds) - (now - clock.heard_at).as_secs() as i64)
+    /// Whether a run began on less than another run of that life had synced. It may have synced more since.
+    pub fn is_on_old_disk(&self, boot: Boot, pulse: &Pulse) -> bool {
+        let Progress { life, batches } = pulse.mine.progress;
+        let at_open = Progress { life, batches: pulse.batches_at_open.unwrap_or(batches) };
+        self.lives.iter().any(|farthest| farthest.run != run_of(boot) && farthest.progress.is_beyond(at_open))
+    }
+
+    /// How much further a run's clock has come than this node's own, in milliseconds, since this node last noted it.
+    /// A reading is in whole seconds, so this may be out by a second.
+    pub fn lead_ms(&self, boot: Boot, reading: Reading, now: RealTime) -> Option<i64> {
+        let clock = self.clock.filter(|clock| clock.run == run_of(boot))?;
+        let theirs = 1000 * (i64::from(reading.seconds) - i64::from(clock.seconds));
+        Some(theirs - (now - clock.heard_at).as_millis() as i64)
     }
 
     pub fn has_clock(&self) -> bool {
@@ -66,21 +90,27 @@ impl Fellow {
     }
 
     pub fn is_unheard_for(&self, wait: Duration, now: RealTime) -> bool {
-        self.clock.is_some_and(|clock| now - clock.heard_at > wait)
+        self.clock.map_or(self.has_pulses, |clock| now - clock.heard_at > wait)
     }
 
-    pub fn note(&mut self, boot: Boot, reading: Reading, now: RealTime) {
-        if self.farthest.is_some_and(|farthest| farthest.progress.is_beyond(reading.progress)) {
-            return;
+    /// Lives are not ordered, as a late pulse would reverse them. Returns whether the disk has been seen to move on.
+    pub fn note(&mut self, boot: Boot, pulse: &Pulse, now: RealTime) -> bool {
+        let (run, reading, is_old) = (run_of(boot), pulse.mine, self.is_on_old_disk(boot, pulse));
+        let known = self.place_of(reading.progress.life).map(|place| self.lives.remove(place));
+        if let Some(evidence) = known.filter(|known| is_old || known.progress.is_beyond(reading.progress)) {
+            self.lives.push(evidence);
+            return false;
         }
-        let is_same_run = self.farthest.is_some_and(|farthest| farthest.run == run_of(boot));
-        self.farthest = Some(Farthest { run: run_of(boot), progress: reading.progress });
-        let rate = self.clock.filter(|_| is_same_run).map_or(0, |last| {
+        self.lives.push(Farthest { run, progress: reading.progress });
+        let lives_max = if kept("ended-lives-are-remembered") { LIVES_MAX } else { 1 };
+        self.lives.drain(..self.lives.len().saturating_sub(lives_max));
+        let rate = self.clock.filter(|last| last.run == run).map_or(0, |last| {
             // Readings are whole seconds, so two that are close together say nothing of the rate.
             let (theirs, ours) =
                 (reading.seconds.saturating_sub(last.seconds), (now - last.heard_at).as_secs());
             if ours < 2 { last.rate } else { (u64::from(theirs) * 15 / ours).min(15) as u32 }
         });
-        self.clock = Some(Clock { seconds: reading.seconds, heard_at: now, rate });
+        self.clock = Some(Clock { run, seconds: reading.seconds, heard_at: now, rate });
+        known.is_none_or(|known| known.progress != reading.progress)
     }
 }

@@ -13,7 +13,7 @@ use crate::types::{Id, kept};
 const FORMER_MAX: usize = 512;
 
 pub(super) struct FormerFellows {
-    /// The latest to go come last.
+    /// One for each life. The latest to go come last.
     marks: Vec<(Id, Farthest)>,
     has_news: bool,
 }
@@ -24,14 +24,14 @@ impl FormerFellows {
     }
 
     pub fn get(&self, id: Id) -> Option<Fellow> {
-        let mark = self.marks.iter().find(|(former, _)| *former == id);
-        mark.filter(|_| kept("former-fellows-are-remembered")).map(|(_, it)| Fellow::remembered(*it))
+        let lives: Vec<Farthest> = self.marks.iter().filter(|mark| mark.0 == id).map(|mark| mark.1).collect();
+        (!lives.is_empty() && kept("former-fellows-are-remembered")).then(|| Fellow::remembered(lives))
     }
 
     pub fn keep(&mut self, gone: FxHashMap<Id, Fellow>) {
-        for (id, farthest) in gone.into_iter().filter_map(|(id, fellow)| Some((id, fellow.farthest?))) {
+        for (id, fellow) in gone.into_iter().filter(|(_, fellow)| !fellow.lives.is_empty()) {
             self.marks.retain(|(former, _)| *former != id);
-            self.marks.push((id, farthest));
+            self.marks.extend(fellow.lives.into_iter().map(|life| (id, life)));
             self.has_news = true;
         }
         self.marks.drain(..self.marks.len().saturating_sub(FORMER_MAX));

@@ -7,6 +7,7 @@
 
 mod fellow;
 mod former;
+mod inquiry;
 
 use std::time::Duration;
 
@@ -14,11 +15,13 @@ use rustc_hash::FxHashMap;
 
 use self::fellow::{Farthest, Fellow, run_of};
 use self::former::FormerFellows;
+use self::inquiry::{INQUIRY_TIME_MAX, Inquiry, Leap, note_once};
 use crate::context::Context;
 use crate::context::pace::RealTime;
-use crate::replica::disk::{Disk, Meta};
+use crate::replica::disk::{Barrier, Disk, Meta};
 use crate::replica::env::Env;
-use crate::types::{Contact, Event, Id, Notice, Sender, Span, Stop, Time, kept, majority, ms, secs};
+use crate::rules::Holding;
+use crate::types::{Contact, Event, Features, Id, Notice, Sender, Span, Stop, Time, kept, ms, secs};
 use crate::wire::{Message, Pulse, Reading, Recollection};
 
 /// How often a pulse joins a packet, when the disk has moved on and when it hasn't.
@@ -28,75 +31,41 @@ const FOLLOW_INTERVAL: Duration = secs(1);
 const SAVE_INTERVAL: Duration = secs(2);
 /// A clock that is further behind what a peer expects has lost time.
 const LAG_MAX_S: u32 = 3;
-/// Peers that are down, or of an earlier version, never answer.
-const INQUIRY_TIME_MAX: Duration = secs(1);
 const INQUIRY_RESEND: Duration = ms(250);
-/// With this many answers, one peer whose own clock has jumped is outvoted.
-const ANSWERS_MIN: usize = 3;
-/// It takes this many to vouch for a node whose wall clock has leapt, as one peer's own clock may have stood still.
-const VOUCHERS_MIN: usize = 2;
-/// By then a node that is seated again everywhere has heard of every live roster that names an earlier run of it.
+/// By then a node that holds nothing has heard of every live roster that names an earlier run of it.
 const HEALED_AFTER: Duration = secs(600);
+const COMPLAIN_AFTER: Duration = secs(5);
 const DEFERRED_MAX: usize = 256;
 
 pub(super) struct Rollback {
     fellows: FxHashMap<Id, Fellow>,
     former: FormerFellows,
+    /// The fellows that this run has yet to hear anything from, in rosters that have yet to seat it.
+    unheard: Vec<Id>,
     started: RealTime,
+    /// Whether the disk had seats when this run began.
+    has_restarted: bool,
     inquiry: Option<Inquiry>,
     /// The last inquiry's accusers, and until when they can't start another. Its own questions draw their word again.
     outvoted: (Vec<Id>, Time),
+    /// The run is over, and stops once the disk has reached this.
+    ends_after: Option<Barrier>,
     /// Whether `fellows` has news for the disk, and when it may next be written.
     has_news: bool,
     save_at: Time,
     follow_at: Time,
-}
-
-/// The node asks its fellows what they remember of it, and votes on nothing meanwhile.
-struct Inquiry {
-    answered: Vec<Id>,
-    /// Those that find this node's clock behind.
-    accusers: Vec<Id>,
-    /// Set if the node's own wall clock has leapt. Only answers that repeat it count, and they must show that their
-    /// senders' clocks are where this node's memory puts them.
-    leap_nonce: Option<u32>,
-    /// Each with when it arrived.
-    deferred: Vec<(Sender, Message, RealTime)>,
-    ask_at: Time,
-    end_at: Time,
-}
-
-impl Inquiry {
-    fn new(now: Time) -> Inquiry {
-        let (answered, accusers, deferred) = Default::default();
-        Inquiry {
-            answered,
-            accusers,
-            leap_nonce: None,
-            deferred,
-            ask_at: now,
-            end_at: now + INQUIRY_TIME_MAX,
-        }
-    }
-
-    fn has_heard_enough(&self, env: &Env, fellows: usize) -> bool {
-        if self.leap_nonce.is_some() {
-            return self.answered.len() >= VOUCHERS_MIN;
-        }
-        let has_majority = env.disk.slots.held(Span::ALL).all(|(_, holding)| {
-            let seats = holding.roster.seats.iter();
-            let answered = seats.filter(|seat| env.cx.is_me(seat) || self.answered.contains(&seat.id()));
-            holding.superseded.is_some() || answered.count() >= majority(holding.roster.seats.len())
-        });
-        has_majority && (self.accusers.is_empty() || self.answered.len() >= ANSWERS_MIN.min(fellows))
-    }
+    alone_at: Time,
+    complain_at: Option<Time>,
 }
 
 impl super::Replica {
     /// The nonce comes from the wall clock, since the node's random numbers went back with its memory.
-    pub fn doubt_clock(&mut self, cx: &Context) {
-        let inquiry = self.rollback.inquiry.get_or_insert_with(|| Inquiry::new(cx.now));
-        inquiry.leap_nonce = Some(cx.mark().0 as u32);
+    pub fn doubt_clock(&mut self, cx: &Context, leap: Duration) {
+        let lead_max_ms = (leap / 2).clamp(secs(1), secs(LAG_MAX_S.into())).as_millis() as i64;
+        let inquiry = self.rollback.inquiry.get_or_insert_with(|| Inquiry::new(cx.now, 0));
+        (inquiry.nonce, inquiry.leap) =
+            (cx.mark().0 as u32, Some(Leap { lead_max_ms, vouchers: Vec::new() }));
+        (inquiry.ask_at, inquiry.end_at) = (cx.now, cx.now + INQUIRY_TIME_MAX);
         inquiry.answered.clear();
     }
 
@@ -110,29 +79,51 @@ fn is_behind(reading: Reading, least: Reading) -> bool {
     least.seconds > reading.seconds.saturating_add(LAG_MAX_S)
 }
 
-fn has_restarted(env: &Env) -> bool {
-    (env.disk.slots.held(Span::ALL))
-        .any(|(_, holding)| holding.vote(&env.cx.me).is_some_and(|vote| !vote.fresh))
+/// The holdings whose rosters seat an earlier run of this node.
+fn unseated<'a>(env: &'a Env) -> impl Iterator<Item = &'a Holding> {
+    let holdings = env.disk.slots.held(Span::ALL).map(|(_, holding)| holding);
+    holdings.filter(|holding| holding.vote(&env.cx.me).is_some_and(|vote| !vote.fresh))
+}
+
+fn awaits_the_ring(env: &Env) -> bool {
+    env.disk.slots.held(Span::ALL).any(|(_, holding)| holding.awaits_the_ring())
+}
+
+fn nonce(cx: &Context) -> u32 {
+    run_of(cx.me.boot) ^ cx.now.0 as u32
 }
 
 impl Rollback {
     pub fn new(env: &mut Env) -> Rollback {
-        let saved: Vec<(Id, Farthest)> = env.disk.meta(Meta::Fellows).unwrap_or_default();
+        let mut fellows = FxHashMap::<Id, Fellow>::default();
+        for (id, life) in env.disk.meta::<Vec<(Id, Farthest)>>(Meta::Fellows).unwrap_or_default() {
+            fellows.entry(id).or_default().lives.push(life);
+        }
+        let (me, replicas, boots) = (&env.cx.me, env.cx.config.replicas, env.disk.history.boots().to_vec());
+        env.disk.slots.update(Span::ALL, |holding| holding.reopen(me, &boots, replicas));
+        let has_restarted = unseated(env).next().is_some();
         let mut rollback = Rollback {
-            fellows: saved.into_iter().map(|(id, farthest)| (id, Fellow::remembered(farthest))).collect(),
+            fellows,
             former: FormerFellows::load(env.disk),
+            unheard: Vec::new(),
             started: env.cx.pace.real_now(),
-            inquiry: has_restarted(env).then(|| Inquiry::new(env.cx.now)),
+            has_restarted,
+            inquiry: has_restarted.then(|| Inquiry::new(env.cx.now, nonce(env.cx))),
             outvoted: Default::default(),
+            ends_after: None,
             has_news: false,
             save_at: env.cx.now,
             follow_at: env.cx.now,
+            alone_at: env.cx.now + INQUIRY_TIME_MAX,
+            complain_at: Some(env.cx.now + COMPLAIN_AFTER),
         };
         rollback.follow_rosters(env);
+        rollback.unheard.extend(rollback.fellows.keys());
         rollback
     }
 
     pub fn follow_rosters(&mut self, env: &mut Env) {
+        self.ask_the_ring(env);
         if env.cx.now < self.follow_at {
             return;
         }
@@ -142,19 +133,44 @@ impl Rollback {
         for seat in seats.filter(|seat| !env.cx.is_me(seat)) {
             let recall =
                 || known.remove(&seat.id()).or_else(|| self.former.get(seat.id())).unwrap_or_default();
-            self.fellows.entry(seat.id()).or_insert_with(recall);
+            self.fellows.entry(seat.id()).or_insert_with(recall).has_pulses =
+                seat.supports(Features::RARE_BEATS);
         }
         self.former.keep(known);
+        self.unheard.retain(|id| unseated(env).any(|holding| holding.roster.seat_of(*id).is_some()));
+        env.old_runs.retain(|id, _| self.fellows.contains_key(id));
         // This disk may be old, and have lost a fence. It must not count as intact beside the next old one.
-        if env.cx.pace.real_now() - self.started > HEALED_AFTER && !has_restarted(env) {
+        let has_heard_of_its_seats = env.disk.slots.holds_any() && kept("a-seated-node-forgets-its-boots")
+            || env.cx.pace.real_now() - self.started > HEALED_AFTER;
+        if has_heard_of_its_seats && unseated(env).next().is_none() {
             env.disk.forget_earlier_runs();
         }
     }
 
-    fn recollection(&self, of: Id, now: RealTime) -> Option<Recollection> {
+    /// The only copy of a range has its vote back once the ring has been asked, or if it knows of no ring to ask.
+    fn ask_the_ring(&mut self, env: &mut Env) {
+        if self.inquiry.is_some() || !awaits_the_ring(env) {
+            return;
+        }
+        let is_alone = !env.ring.has_seeds() && !env.cx.config.has_seeds;
+        if env.ring.successors().iter().any(|peer| !env.cx.is_me(peer)) {
+            self.inquiry = Some(Inquiry::new(env.cx.now, nonce(env.cx)));
+        } else if !is_alone {
+            if self.complain_at.take_if(|at| env.cx.now >= *at).is_some() {
+                env.cx.notify(Notice::AwaitsTheRing);
+            }
+        // A ring that remembers this node may yet find it.
+        } else if env.cx.is_due(self.alone_at) {
+            let me = &env.cx.me;
+            env.disk.slots.update(Span::ALL, |holding| holding.resume_alone(me));
+            restore_sole_votes(env);
+        }
+    }
+
+    fn recollection(&self, of: Id, life: Option<u32>, now: RealTime) -> Option<Recollection> {
         match self.fellows.get(&of) {
-            Some(fellow) => fellow.recollection(now),
-            None => self.former.get(of)?.recollection(now),
+            Some(fellow) => fellow.recollection(life, now),
+            None => self.former.get(of)?.recollection(life, now),
         }
     }
 
@@ -163,9 +179,16 @@ impl Rollback {
         Reading { progress: env.disk.history.progress(), seconds }
     }
 
-    fn pulse(&self, env: &Env, to: Id, is_question: bool, nonce: Option<u32>) -> Message {
-        let yours = self.recollection(to, env.cx.pace.real_now());
-        Message::Pulse(Pulse { mine: self.reading(env), yours, is_question, nonce })
+    /// One that asks nothing, about the given life of the receiver's disk.
+    fn pulse(&self, env: &Env, to: Id, life: Option<u32>) -> Pulse {
+        Pulse {
+            mine: self.reading(env),
+            yours: self.recollection(to, life, env.cx.pace.real_now()),
+            is_question: false,
+            nonce: None,
+            batches_at_open: Some(env.disk.history.progress_at_open().batches),
+            doubts_clock: self.doubts_clock(),
+        }
     }
 
     /// Puts pulses at the head of packets that are about to leave, so that they are read before any request.
@@ -190,100 +213,134 @@ impl Rollback {
         for to in due {
             // A new fellow's first pulse may have come before the roster did.
             let is_question = self.fellows.get(&to.id()).is_some_and(|fellow| !fellow.has_clock());
-            let pulse = self.pulse(env, to.id(), is_question, None);
-            env.cx.outbox.entry((to, false)).or_default().insert(0, pulse);
+            let pulse = Pulse { is_question, ..self.pulse(env, to.id(), None) };
+            env.cx.outbox.entry((to, false)).or_default().insert(0, Message::Pulse(pulse));
             self.fellows.entry(to.id()).or_default().told = Some((now, progress));
         }
     }
 
     pub fn handle_pulse(&mut self, env: &mut Env, from: &Sender, pulse: Pulse) {
-        let now = env.cx.pace.real_now();
-        let expected = self.fellows.get(&from.id()).and_then(|fellow| fellow.recollection(now));
-        let seems_put_back = expected.is_some_and(|Recollection { run, least }| {
-            least.progress.is_beyond(pulse.mine.progress)
-                || run == run_of(from.boot) && is_behind(pulse.mine, least)
-        });
-        // Two nodes that each seem put back to the other must not answer each other's answers for ever.
-        let may_answer = self
-            .fellows
-            .get(&from.id())
-            .and_then(|fellow| fellow.told)
-            .is_none_or(|(at, _)| now - at >= INQUIRY_RESEND);
-        let is_answered = pulse.is_question || seems_put_back && may_answer;
-        if is_answered {
-            env.cx.send(
-                &from.contact,
-                self.pulse(env, from.id(), false, pulse.nonce.filter(|_| pulse.is_question)),
-            );
+        if self.ends_after.is_some() {
+            return;
         }
+        self.note_heard(env.cx, from);
+        let now = env.cx.pace.real_now();
+        let is_answered = self.answer(env, from, &pulse);
+        let is_answer = !pulse.is_question
+            && self.inquiry.as_mut().is_some_and(|inquiry| inquiry.note_answer(from.id(), pulse.nonce));
         let Some(fellow) = self.fellows.get_mut(&from.id()) else {
             // An old disk may not know of the rosters that it went on to share.
             let of_past_run = pulse.yours.filter(|recollection| recollection.run != run_of(env.cx.me.boot));
             return of_past_run.into_iter().for_each(|recollection| self.compare(env, from, recollection));
         };
-        if let Some(inquiry) = self.inquiry.as_mut().filter(|inquiry| inquiry.leap_nonce.is_some()) {
+        if let Some(leap) = self.inquiry.as_mut().and_then(|inquiry| inquiry.leap.as_mut()) {
             // What this node remembers is the evidence, so it notes nothing new.
-            let is_answer = !pulse.is_question && pulse.nonce == inquiry.leap_nonce;
-            match fellow.lead(from.boot, pulse.mine, now) {
-                Some(lead) if lead > LAG_MAX_S.into() => return self.end_run(env),
-                Some(lead)
-                    if is_answer && -lead <= LAG_MAX_S.into() && !inquiry.answered.contains(&from.id()) =>
-                {
-                    inquiry.answered.push(from.id())
-                }
+            match fellow.lead_ms(from.boot, pulse.mine, now) {
+                Some(lead) if lead >= leap.lead_max_ms => return self.end_run(Barrier::default()),
+                Some(lead) if is_answer && -lead < leap.lead_max_ms => leap.vouchers.push(pulse.doubts_clock),
                 _ => {}
             }
-            return pulse.yours.into_iter().for_each(|recollection| self.compare(env, from, recollection));
+        } else {
+            let life = pulse.mine.progress.life;
+            if fellow.is_on_old_disk(from.boot, &pulse) {
+                env.old_runs.insert(from.id(), (from.boot, life));
+            } else if env.old_runs.get(&from.id()).is_some_and(|old| old.0 == from.boot && old.1 != life) {
+                env.old_runs.remove(&from.id());
+            }
+            self.has_news |= fellow.note(from.boot, &pulse, now);
+            if is_answered {
+                fellow.told = Some((now, env.disk.history.progress()));
+            }
         }
-        fellow.note(from.boot, pulse.mine, now);
-        if is_answered {
-            fellow.told = Some((now, env.disk.history.progress()));
-        }
-        self.has_news = true;
         pulse.yours.into_iter().for_each(|recollection| self.compare(env, from, recollection));
-        if let Some(inquiry) = self.inquiry.as_mut().filter(|inquiry| !inquiry.answered.contains(&from.id()))
-        {
-            inquiry.answered.push(from.id());
+        let is_about_this_life =
+            pulse.yours.is_none_or(|yours| yours.least.progress.life == env.disk.history.progress().life);
+        if let Some(fellow) = self.fellows.get_mut(&from.id()) {
+            fellow.has_cleared_me |= is_answer || is_about_this_life;
         }
+    }
+
+    /// Answers a question, or a node that seems put back. Returns whether it did.
+    fn answer(&self, env: &mut Env, from: &Sender, pulse: &Pulse) -> bool {
+        let (now, life) = (env.cx.pace.real_now(), Some(pulse.mine.progress.life));
+        let must_be_told = |fellow: &Fellow| {
+            let has_gone_back = fellow.recollection(life, now).is_some_and(|Recollection { run, least }| {
+                least.progress.is_beyond(pulse.mine.progress)
+                    || run == run_of(from.boot) && is_behind(pulse.mine, least)
+            });
+            // Two nodes that each seem put back to the other must not answer each other's answers for ever.
+            (has_gone_back || fellow.is_on_old_disk(from.boot, pulse))
+                && fellow.told.is_none_or(|(at, _)| now - at >= INQUIRY_RESEND)
+        };
+        let is_answered = pulse.is_question || self.fellows.get(&from.id()).is_some_and(must_be_told);
+        if is_answered {
+            let nonce = pulse.nonce.filter(|_| pulse.is_question);
+            env.cx.send(&from.contact, Message::Pulse(Pulse { nonce, ..self.pulse(env, from.id(), life) }));
+        }
+        is_answered
     }
 
     fn compare(&mut self, env: &mut Env, from: &Sender, Recollection { run, least }: Recollection) {
         if run != run_of(env.cx.me.boot) {
             if least.progress.is_beyond(env.disk.history.progress_at_open()) {
-                env.disk.unmask(&env.cx.me, env.cx.rng.u32(..));
-                env.cx.notify(Notice::OldDisk(from.contact));
+                self.take_disk_for_old(env, from);
             }
         } else if least.progress.is_beyond(env.disk.history.progress()) {
-            self.end_run(env);
+            self.end_run(Barrier::default());
         } else if is_behind(self.reading(env), least) {
             if self.inquiry.is_none() && env.cx.now < self.outvoted.1 && self.outvoted.0.contains(&from.id())
             {
                 return;
             }
-            let accusers = &mut self.inquiry.get_or_insert_with(|| Inquiry::new(env.cx.now)).accusers;
-            if !accusers.contains(&from.id()) {
-                accusers.push(from.id());
-            }
+            let inquiry = self.inquiry.get_or_insert_with(|| Inquiry::new(env.cx.now, nonce(env.cx)));
+            note_once(&mut inquiry.accusers, from.id());
+            note_once(&mut inquiry.answered, from.id());
         }
     }
 
-    /// The inquiry that is left open keeps the node from voting until its driver has stopped it.
-    fn end_run(&mut self, env: &mut Env) {
-        env.cx.events.push_back(Event::Stop(Stop::LostTime));
-        self.inquiry = Some(Inquiry { ask_at: Time::NEVER, end_at: Time::NEVER, ..Inquiry::new(env.cx.now) });
-        self.fellows.clear();
+    fn take_disk_for_old(&mut self, env: &mut Env, from: &Sender) {
+        env.disk.unmask(&env.cx.me, env.cx.rng.u32(..));
+        env.cx.notify(Notice::OldDisk(from.contact));
+        // A fellow that has cleared this run already speaks of a copy of the folder, which began later.
+        let is_of_the_past =
+            self.has_restarted && self.fellows.get(&from.id()).is_none_or(|fellow| !fellow.has_cleared_me);
+        let me = &env.cx.me;
+        let is_fresh = |holding: &Holding| holding.vote(me).is_some_and(|vote| vote.fresh);
+        let was_seated = env.disk.slots.held(Span::ALL).any(|(_, holding)| is_fresh(holding));
+        if is_of_the_past && was_seated && kept("late-word-unseats-an-old-disk") {
+            // Other old disks may have seated it. A run that a seat names can't be blank there, so another must follow.
+            env.disk.slots.update(Span::ALL, |holding| holding.disown(me));
+            return self.end_run(env.disk.full_barrier());
+        }
+        // Its fellows doubt the rosters that seat this run, until they hear of its new life.
+        for (id, to) in Inquiry::new(env.cx.now, 0).silent(env) {
+            env.cx.send(&to, Message::Pulse(self.pulse(env, id, None)));
+        }
+    }
+
+    fn end_run(&mut self, after: Barrier) {
+        self.ends_after = self.ends_after.max(Some(after));
     }
 
     /// Whether the node must not act of its own accord either.
     pub fn doubts_clock(&self) -> bool {
-        self.inquiry
-            .as_ref()
-            .is_some_and(|inquiry| inquiry.leap_nonce.is_some() || inquiry.end_at == Time::NEVER)
+        self.ends_after.is_some() || self.inquiry.as_ref().is_some_and(|inquiry| inquiry.leap.is_some())
+    }
+
+    /// A network may come up after the node, and in parts. Whenever more of a roster comes in reach, a node that has yet
+    /// to be seated there asks again.
+    fn note_heard(&mut self, cx: &Context, from: &Sender) {
+        let is_first = self.unheard.extract_if(.., |id| *id == from.id()).count() > 0;
+        if is_first && !self.doubts_clock() && kept("an-inquiry-opens-again") {
+            let inquiry = self.inquiry.get_or_insert_with(|| Inquiry::new(cx.now, nonce(cx)));
+            inquiry.end_at = cx.now + INQUIRY_TIME_MAX;
+        }
     }
 
     /// Gives a message back, unless it must wait for an inquiry.
     pub fn defer(&mut self, cx: &Context, from: &Sender, message: Message) -> Option<Message> {
-        let Some(inquiry) = &mut self.inquiry else { return Some(message) };
+        self.note_heard(cx, from);
+        let Some(inquiry) = &mut self.inquiry else { return self.ends_after.is_none().then_some(message) };
         if inquiry.deferred.len() < DEFERRED_MAX {
             inquiry.deferred.push((*from, message, cx.backlog.oldest_arrival(cx.pace.real_now())));
         }
@@ -292,48 +349,61 @@ impl Rollback {
 
     /// Sends the questions that are due. When an inquiry has cleared the node, returns the messages that waited.
     pub fn pursue(&mut self, env: &mut Env) -> Option<Vec<(Sender, Message)>> {
-        let mut inquiry = self.inquiry.take_if(|inquiry| inquiry.end_at != Time::NEVER)?;
-        let has_heard_enough = inquiry.has_heard_enough(env, self.fellows.len());
-        if has_heard_enough || env.cx.is_due(inquiry.end_at) {
-            let is_cleared = match inquiry.leap_nonce.is_some() {
-                true => has_heard_enough && inquiry.accusers.is_empty(),
-                false => 2 * inquiry.accusers.len() <= inquiry.answered.len(),
-            };
-            if is_cleared {
-                self.outvoted = (inquiry.accusers, env.cx.now + INQUIRY_RESEND);
-                let age = |(from, mut message, since): (Sender, Message, RealTime)| {
-                    message.age(env.cx.pace.real_now() - since);
-                    (from, message)
-                };
-                return Some(inquiry.deferred.into_iter().map(age).collect());
-            }
-            self.end_run(env);
-            return None;
+        let deferred = if self.ends_after.is_none() { self.pursue_inquiry(env) } else { None };
+        let stop = Event::Stop(Stop::LostTime);
+        if self.ends_after.is_some_and(|barrier| env.disk.is_synced(barrier))
+            && !env.cx.events.contains(&stop)
+        {
+            env.cx.events.push_back(stop);
         }
-        if env.cx.is_due(inquiry.ask_at) {
-            inquiry.ask_at = env.cx.wake_after(INQUIRY_RESEND);
-            let seats = env.disk.slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats);
-            let silent = seats.filter(|seat| !env.cx.is_me(seat) && !inquiry.answered.contains(&seat.id()));
-            let silent: FxHashMap<Id, Contact> =
-                silent.map(|seat| (seat.id(), env.latest_contact(seat))).collect();
-            silent
-                .into_iter()
-                .for_each(|(id, to)| env.cx.send(&to, self.pulse(env, id, true, inquiry.leap_nonce)));
-        }
-        self.inquiry = Some(inquiry);
-        None
+        deferred
     }
 
-    /// Only along with other rows. A batch of its own would be progress, and neighbours would keep each other's
-    /// disks busy for ever.
+    fn pursue_inquiry(&mut self, env: &mut Env) -> Option<Vec<(Sender, Message)>> {
+        let inquiry = self.inquiry.as_mut()?;
+        let has_heard_all = inquiry.has_heard_all(env);
+        if !has_heard_all && !env.cx.is_due(inquiry.end_at) {
+            if env.cx.is_due(inquiry.ask_at) {
+                inquiry.ask_at = env.cx.wake_after(INQUIRY_RESEND);
+                let nonce = Some(inquiry.nonce);
+                for (id, to) in inquiry.silent(env) {
+                    let question = Pulse { is_question: true, nonce, ..self.pulse(env, id, None) };
+                    env.cx.send(&to, Message::Pulse(question));
+                }
+            }
+            return None;
+        }
+        let inquiry = self.inquiry.take()?;
+        if !inquiry.clears(has_heard_all) {
+            self.end_run(Barrier::default());
+            return None;
+        }
+        if env.ring.successors().iter().any(|peer| inquiry.answered.contains(&peer.id())) {
+            restore_sole_votes(env);
+        }
+        self.outvoted = (inquiry.accusers, env.cx.now + INQUIRY_RESEND);
+        let age = |(from, mut message, since): (Sender, Message, RealTime)| {
+            message.age(env.cx.pace.real_now() - since);
+            (from, message)
+        };
+        Some(inquiry.deferred.into_iter().map(age).collect())
+    }
+
+    /// Only along with other rows, so that an idle disk stays idle.
     pub fn save(&mut self, disk: &mut Disk, now: Time) {
         if self.has_news && now >= self.save_at && disk.has_unbatched() {
             self.former.save(disk);
-            let known = self.fellows.iter().filter_map(|(id, fellow)| Some((*id, fellow.farthest?)));
-            disk.set_meta(Meta::Fellows, &known.collect::<Vec<_>>());
+            let lives = self.fellows.iter().flat_map(|(id, it)| it.lives.iter().map(|life| (*id, *life)));
+            disk.set_meta(Meta::Fellows, &lives.collect::<Vec<_>>());
             (self.has_news, self.save_at) = (false, now + SAVE_INTERVAL);
         }
     }
+}
+
+/// A ring that has come to keep more copies may have moved on from them.
+fn restore_sole_votes(env: &mut Env) {
+    let replicas = env.cx.config.replicas;
+    env.disk.slots.update(Span::ALL, |holding| holding.note_ring_heard(replicas));
 }
 
 #[cfg(test)]

@@ -21,6 +21,7 @@ use self::puller::Puller;
 use self::purge::Purge;
 use self::source::Source;
 use crate::replica::env::Env;
+use crate::replica::member;
 use crate::types::Sender;
 use crate::wire::ToTransfer;
 
@@ -44,6 +45,7 @@ impl Transfer {
     pub fn handle(&mut self, env: &mut Env, from: &Sender, message: ToTransfer) {
         self.is_stirred = true;
         match message {
+            ToTransfer::Fill(fill) if member::has_ended(env, fill.route.span, fill.route.roster.epoch) => {}
             ToTransfer::Fill(fill) => {
                 self.purge.put_off(fill.route.span);
                 self.puller.handle_fill(env, from, *fill);

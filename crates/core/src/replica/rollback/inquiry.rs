@@ -1,0 +1,101 @@
+//! The node asks its fellows what they remember of it, and votes on nothing meanwhile.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use crate::context::pace::RealTime;
+use crate::replica::env::Env;
+use crate::types::{Contact, Id, Sender, Span, Time, kept, majority, secs};
+use crate::wire::Message;
+
+/// Peers that are down, or of an earlier version, never answer.
+pub(super) const INQUIRY_TIME_MAX: Duration = secs(1);
+
+pub(super) struct Inquiry {
+    /// Only an answer that repeats it counts. Any other pulse may be late, or about another life of this disk.
+    pub nonce: u32,
+    pub answered: Vec<Id>,
+    /// Those that find this node's clock behind.
+    pub accusers: Vec<Id>,
+    pub leap: Option<Leap>,
+    /// Each with when it arrived.
+    pub deferred: Vec<(Sender, Message, RealTime)>,
+    pub ask_at: Time,
+    pub end_at: Time,
+}
+
+/// The node's own wall clock has leapt. Answers must show that their senders' clocks are where its memory puts them.
+pub(super) struct Leap {
+    /// Had the node lost the time that it leapt, their clocks would be ahead by about twice this.
+    pub lead_max_ms: i64,
+    /// For each answer that showed so, whether its sender doubted its own clock too.
+    pub vouchers: Vec<bool>,
+}
+
+pub(super) fn note_once(nodes: &mut Vec<Id>, node: Id) {
+    if !nodes.contains(&node) {
+        nodes.push(node);
+    }
+}
+
+/// A roster of one has no fellows, so its member asks its neighbours on the ring.
+fn neighbours_to_ask(env: &Env) -> Vec<Contact> {
+    let neighbours = super::awaits_the_ring(env).then(|| env.ring.successors());
+    neighbours.iter().flatten().filter(|peer| !env.cx.is_me(peer)).map(|peer| peer.contact).collect()
+}
+
+impl Inquiry {
+    pub fn new(now: Time, nonce: u32) -> Inquiry {
+        let (answered, accusers, deferred) = Default::default();
+        Inquiry {
+            nonce,
+            answered,
+            accusers,
+            leap: None,
+            deferred,
+            ask_at: now,
+            end_at: now + INQUIRY_TIME_MAX,
+        }
+    }
+
+    /// Returns whether it answers this inquiry.
+    pub fn note_answer(&mut self, from: Id, nonce: Option<u32>) -> bool {
+        let is_answer = nonce == Some(self.nonce);
+        if is_answer {
+            note_once(&mut self.answered, from);
+        }
+        is_answer
+    }
+
+    pub fn silent(&self, env: &Env) -> FxHashMap<Id, Contact> {
+        let seats = env.disk.slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats);
+        let fellows = seats.filter(|seat| !env.cx.is_me(seat)).map(|seat| env.latest_contact(seat));
+        let all = fellows.chain(neighbours_to_ask(env)).map(|contact| (contact.id(), contact));
+        all.filter(|(id, _)| !self.answered.contains(id)).collect()
+    }
+
+    /// Those that answer first may be as old as this node, so it waits for the rest too.
+    pub fn has_heard_all(&self, env: &Env) -> bool {
+        let has_heard_roster = env.disk.slots.held(Span::ALL).all(|(_, holding)| {
+            let seats = &holding.roster.seats;
+            let heard = seats.iter().filter(|seat| env.cx.is_me(seat) || self.answered.contains(&seat.id()));
+            let least = if kept("an-inquiry-waits-for-all") { seats.len() } else { majority(seats.len()) };
+            holding.superseded.is_some() || heard.count() >= least
+        });
+        has_heard_roster && neighbours_to_ask(env).iter().all(|it| self.answered.contains(&it.id()))
+    }
+
+    /// Whether the answers so far leave this run's memory in no doubt.
+    pub fn clears(&self, has_heard_all: bool) -> bool {
+        match &self.leap {
+            // Nodes that were put back together vouch for each other, so that counts only if nobody else could tell.
+            Some(leap) => {
+                self.accusers.is_empty()
+                    && leap.vouchers.iter().any(|is_in_doubt| has_heard_all || !is_in_doubt)
+            }
+            // One peer whose own clock has jumped is outvoted.
+            None => 2 * self.accusers.len() <= self.answered.len(),
+        }
+    }
+}
