@@ -440,3 +440,58 @@ async fn codings_and_queries_that_the_node_would_not_heed_are_refused() {
     }
     assert_eq!(ports.archive.lock().unwrap().calls, 1);
 }
+
+#[tokio::test]
+async fn a_fragment_in_a_target_reaches_no_other_key() {
+    let ports = start(&[]);
+    ports.archive.lock().unwrap().put("lang/C", "kept");
+    let requests = "PUT /v1/keys/lang/C# HTTP/1.1\r\n\r\nDELETE /v1/keys/lang/C#7 HTTP/1.1\r\n\r\n\
+                    GET /v1/keys?prefix=lang#x HTTP/1.1\r\n\r\nGET /v1/keys/lang/C HTTP/1.1\r\n\r\n";
+    let replies = exchange(ports.http, requests).await;
+    assert!(replies.matches("HTTP/1.1 400").count() == 3 && replies.ends_with("kept"), "{replies}");
+}
+
+#[tokio::test]
+async fn a_batch_with_a_condition_in_its_head_is_refused() {
+    let ports = start(&[]);
+    for (route, condition, item) in [
+        ("put", "If-None-Match: *", r#"{"key":"k","value":"v"}"#),
+        ("delete", "If-Match: \"a\"", r#"{"key":"k"}"#),
+    ] {
+        let body = format!(r#"{{"records":[{item}]}}"#);
+        let head =
+            format!("POST /v1/batch/{route} HTTP/1.1\r\n{condition}\r\nContent-Length: {}", body.len());
+        assert!(exchange(ports.http, format!("{head}\r\n\r\n{body}")).await.starts_with("HTTP/1.1 400"));
+    }
+    assert_eq!(ports.archive.lock().unwrap().calls, 0);
+}
+
+#[tokio::test]
+async fn a_body_that_would_go_unread_is_refused() {
+    let ports = start(&[]);
+    assert!(exchange(ports.http, "PUT /v1/keys/k HTTP/1.1\r\n\r\nnew").await.starts_with("HTTP/1.1 411"));
+    let delete = "DELETE /v1/keys/k HTTP/1.1\r\nContent-Length: 18\r\n\r\n{\"if_version\":\"a\"}";
+    assert!(exchange(ports.http, delete).await.starts_with("HTTP/1.1 400"));
+    assert_eq!(ports.archive.lock().unwrap().calls, 0);
+    assert!(exchange(ports.http, "PUT /v1/keys/k HTTP/1.1\r\n\r\n").await.starts_with("HTTP/1.1 201"));
+}
+
+#[tokio::test]
+async fn a_token_that_is_withdrawn_during_an_upload_writes_nothing() {
+    let path = std::env::temp_dir().join(format!("ringkeep-withdrawn-{}", std::process::id()));
+    std::fs::write(&path, "kept\ngone\n").unwrap();
+    let ports = start(&["--token-file", path.to_str().unwrap()]);
+    let mut stream = TcpStream::connect(ports.http).await.unwrap();
+    let head =
+        "PUT /v1/keys/k HTTP/1.1\r\nAuthorization: Bearer gone\r\nExpect: 100-continue\r\nContent-Length: 1";
+    stream.write_all(format!("{head}\r\n\r\n").as_bytes()).await.unwrap();
+    let mut go_on = [0; 25];
+    stream.read_exact(&mut go_on).await.unwrap();
+    assert_eq!(&go_on, b"HTTP/1.1 100 Continue\r\n\r\n");
+    std::fs::write(&path, "kept\n").unwrap();
+    (ports.reload)().unwrap();
+    std::fs::remove_file(&path).unwrap();
+    stream.write_all(b"v").await.unwrap();
+    stream.read_exact(&mut go_on).await.unwrap();
+    assert!(go_on.starts_with(b"HTTP/1.1 401"));
+}

@@ -15,8 +15,9 @@ use hyper::service::Service as _;
 use ringkeep_core::{Failure, Status, VALUE_LEN_MAX};
 use ringkeep_json::{BATCH_BODY_MAX, LINEAGE_HEADER};
 use ringkeep_node::{Deadline, Moment};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
+use super::fragments::Fragments;
 use super::refusal::Refusal;
 use super::{Port, keys, site};
 use crate::access::Right;
@@ -24,6 +25,8 @@ use crate::arrival::Dated;
 use crate::expected::expect;
 use crate::listener::{Activity, PATIENCE};
 use crate::memory::{ALLOWANCE, Lease};
+
+const UNANNOUNCED_BODY_WAIT: Duration = Duration::from_millis(100);
 
 /// Unless a handler says otherwise, a browser may not run, embed or keep a reply.
 static SAFE_HEADERS: [(HeaderName, HeaderValue); 4] = [
@@ -38,6 +41,7 @@ pub(super) struct Caller {
     pub activity: Activity,
     pub arrival: Dated,
     pub is_owner: bool,
+    pub fragments: Fragments,
 }
 
 pub(super) async fn handle(
@@ -65,8 +69,18 @@ async fn pass(
 ) -> Result<Response, Refusal> {
     let (head, body) = request.into_parts();
     let needs = right_needed(&head.method, head.uri.path());
-    admit(port, caller, &head.headers, needs).inspect_err(|_| port.service.metrics.denied.inc())?;
-    refuse_unread_parts(&head)?;
+    let had_fragment = caller.fragments.take(&head.uri);
+    let admit =
+        || admit(port, caller, &head.headers, needs).inspect_err(|_| port.service.metrics.denied.inc());
+    admit()?;
+    refuse_unread_parts(&head, had_fragment)?;
+
+    if head.method == Method::PUT
+        && body.is_end_stream()
+        && !head.headers.contains_key(header::CONTENT_LENGTH)
+    {
+        Box::pin(refuse_unannounced_body(caller)).await?;
+    }
 
     let (limit, arrival) = (port.service.http_limit, &caller.arrival);
     let (body, arrived) = match head.method {
@@ -81,6 +95,11 @@ async fn pass(
     if let Some(meant) = head.headers.get(LINEAGE_HEADER).filter(|_| needs > Right::None) {
         Box::pin(refuse_other_rings(port, meant, deadline)).await?;
     }
+    if head.method == Method::DELETE && !body.is_empty() {
+        return Err(Refusal::bad_request("a delete takes no body; send its condition as If-Match"));
+    }
+    // Its token may have been withdrawn while its body came.
+    admit()?;
     if needs == Right::Write && deadline.is_too_late() {
         return Err(Failure::Overdue.into());
     }
@@ -112,7 +131,17 @@ async fn refuse_other_rings(port: &Port, meant: &HeaderValue, deadline: Deadline
 }
 
 /// What the node doesn't act on must not change a request's meaning unseen.
-fn refuse_unread_parts(head: &Parts) -> Result<(), Refusal> {
+fn refuse_unread_parts(head: &Parts, had_fragment: bool) -> Result<(), Refusal> {
+    if had_fragment {
+        return Err(Refusal::bad_request("a request's target takes no fragment; write a # in a key as %23"));
+    }
+    let is_conditional =
+        [header::IF_MATCH, header::IF_NONE_MATCH].iter().any(|it| head.headers.contains_key(it));
+    if is_conditional && !head.method.is_safe() && !head.uri.path().starts_with(keys::PATH) {
+        return Err(Refusal::bad_request(
+            "If-Match and If-None-Match are for one key; give each item of a batch its if_version or if_absent",
+        ));
+    }
     // A request meant for the key `a?b` would reach `a`.
     if head.uri.query().is_some() && (!head.method.is_safe() || head.uri.path().starts_with(keys::PATH)) {
         return Err(Refusal::bad_request("this request takes no query; write a ? in a key as %3F"));
@@ -132,6 +161,19 @@ fn refuse_unread_parts(head: &Parts) -> Result<(), Refusal> {
         return Err(Refusal::new(StatusCode::NOT_IMPLEMENTED, "bad_encoding", detail));
     }
     Ok(())
+}
+
+/// A put with no length has an empty value, and clients send that. But one that forgot the length would empty a record.
+async fn refuse_unannounced_body(caller: &Caller) -> Result<(), Refusal> {
+    sleep(UNANNOUNCED_BODY_WAIT).await;
+    if caller.fragments.ends_in_a_blank_line() && !caller.arrival.has_unread_bytes() {
+        return Ok(());
+    }
+    Err(Refusal::new(
+        StatusCode::LENGTH_REQUIRED,
+        "length_required",
+        "send the value with its Content-Length",
+    ))
 }
 
 /// Nearly all requests are for one key, and the router would cost those a dozen allocations.

@@ -4,6 +4,7 @@ mod admin;
 mod batch;
 mod conditions;
 mod described;
+mod fragments;
 mod guard;
 mod keys;
 mod listing;
@@ -82,18 +83,21 @@ impl Port {
             activity: client.activity.clone(),
             arrival: client.arrival.clone(),
             is_owner: client.is_owner,
+            fragments: Default::default(),
         };
         let handler = service_fn(|request| {
             let (port, caller, lease) = (&self, &caller, client.pool.lease());
             async move { Ok::<_, Infallible>(guard::handle(port, caller, lease, request).await) }
         });
         {
+            let (reader, writer) = tokio::io::split(&mut client.stream);
+            let stream = tokio::io::join(caller.fragments.watch(reader), writer);
             let connection = http1::Builder::new()
                 .timer(TokioTimer::new())
                 .header_read_timeout(HEADER_WAIT)
                 .max_buf_size(HEADER_BYTES_MAX)
                 .half_close(true)
-                .serve_connection(TokioIo::new(&mut client.stream), handler);
+                .serve_connection(TokioIo::new(stream), handler);
             let mut connection = std::pin::pin!(connection);
             tokio::select! {
                 _ = &mut connection => {}

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use clap::Parser;
-use ringkeep_api::{Args, Server};
+use ringkeep_api::{Args, Server, StartError};
 use ringkeep_core::{
     Answer, Boot, Change, Failure, Id, Page, Record, Request, Response, Version, Write, Written,
 };
@@ -86,6 +86,8 @@ pub struct Ports {
     pub http: SocketAddr,
     pub resp: SocketAddr,
     pub archive: Arc<Mutex<Archive>>,
+    #[allow(dead_code, reason = "not every test's binary uses it")]
+    pub reload: Box<dyn Fn() -> Result<(), StartError> + Send + Sync>,
 }
 
 /// Each request takes effect at a random moment between its arrival and its answer.
@@ -96,6 +98,7 @@ pub fn start(flags: &[&str]) -> Ports {
         http: server.http_addr().unwrap(),
         resp: server.resp_addr().unwrap(),
         archive: Arc::default(),
+        reload: Box::new(server.reloader()),
     };
     let (node, mut inbox) = Handle::new(Duration::from_secs(10));
     tokio::spawn(server.serve(node, std::future::pending()));
