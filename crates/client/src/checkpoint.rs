@@ -1,7 +1,7 @@
 //! A small file that says how far a long command got.
 
 use std::fs;
-use std::io::{ErrorKind, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -34,6 +34,16 @@ pub fn load<T: DeserializeOwned>(path: &Path) -> anyhow::Result<Option<T>> {
             .map(Some)
             .with_context(|| format!("can't resume from {} (--restart starts over)", path.display())),
     }
+}
+
+/// For a command that starts over: a damaged checkpoint is no obstacle, but some other file is not to be replaced.
+pub fn load_if_sound<T: DeserializeOwned>(path: &Path) -> anyhow::Result<Option<T>> {
+    const START: &[u8] = br#"{"version":"#;
+    let mut start = Vec::new();
+    let _ = fs::File::open(path).and_then(|file| file.take(START.len() as u64).read_to_end(&mut start));
+    let is_ours = START.starts_with(&start) || start.iter().all(|&byte| byte == 0);
+    ensure!(is_ours, "{} is not a checkpoint; remove it, or name another", path.display());
+    Ok(load(path).unwrap_or_default())
 }
 
 pub fn save(path: &Path, state: &impl Serialize) -> anyhow::Result<()> {

@@ -29,15 +29,23 @@ pub fn print_lines(lines: &[String]) -> io::Result<()> {
 }
 
 pub fn print_json(value: &impl Serialize) -> io::Result<()> {
-    let mut line = String::new();
-    for c in serde_json::to_string(value)?.chars() {
-        if is_steering(c) {
-            line.push_str(&format!("\\u{:04x}", u32::from(c)));
+    print_json_lines(&mut io::stdout(), true, (serde_json::to_string(value)? + "\n").as_bytes())
+}
+
+/// Lines that are shown mean the same, but have more escapes than JSON needs. Files and pipes get the very bytes.
+pub fn print_json_lines(out: &mut impl Write, is_shown: bool, lines: &[u8]) -> io::Result<()> {
+    if !is_shown {
+        return out.write_all(lines);
+    }
+    let mut safe = String::with_capacity(lines.len());
+    for c in String::from_utf8_lossy(lines).chars() {
+        if is_steering(c) && c != '\n' {
+            safe.push_str(&format!("\\u{:04x}", u32::from(c)));
         } else {
-            line.push(c);
+            safe.push(c);
         }
     }
-    writeln!(io::stdout(), "{line}")
+    out.write_all(safe.as_bytes())
 }
 
 /// A line on standard error. There is nowhere to report a failure to write it.

@@ -382,3 +382,33 @@ fn an_export_over_a_slow_line_ends() {
     node.world().page_time = std::time::Duration::from_millis(500);
     shell.run("export --out all --timeout 5 --retry-for 60").exits(0).says("900 records");
 }
+
+#[test]
+fn a_deletion_obeys_the_condition_of_its_line() {
+    let ring = Ring::start(3);
+    let shell = &ring.shell;
+    shell.run_with_input("import", line("gone", "good")).exits(0);
+    shell.run("export --out full").exits(0);
+    shell.run_with_input("import", line("spam", "bad") + &line("mended", "bad")).exits(0);
+    shell.run("delete gone").exits(0);
+    shell.write("undo", shell.run("diff full --undo").exits(0).text());
+    let honest = line("mended", "honest") + &line("gone", "honest");
+    shell.run_with_input("import", &honest).exits(0);
+    shell.run("delete --from undo").exits(4).says("Deleted 1 key ");
+    assert_eq!(sorted(&export(shell)), sorted(&honest));
+}
+
+#[test]
+fn listed_keys_cannot_steer_a_terminal() {
+    let (_node, shell) = StandIn::start();
+    let record = line("a\u{9b}\u{7f}\u{202e}", "1");
+    shell.write("in", &record);
+    shell.run("import in").exits(0);
+    assert_eq!(export(&shell), record);
+    for command in ["export", "import --dry-run in", "delete --dry-run --prefix a"] {
+        let mut on_terminal = std::process::Command::new("script");
+        let command = format!("'{}' {command} --node {}", env!("CARGO_BIN_EXE_ringkeep"), shell.node);
+        on_terminal.args(["-qec", &command, "/dev/null"]).current_dir(shell.path(""));
+        crate::shell::Ran::of(&mut on_terminal).exits(0).says(r"a\u009b\u007f\u202e");
+    }
+}

@@ -132,7 +132,8 @@ impl Archivist {
         if self.random.bool() {
             self.shell.run(&format!("{command} --retry-for 0"));
         } else {
-            let mut export = self.shell.command(command.split(' ')).spawn().unwrap();
+            let mut export =
+                self.shell.command(command.split(' ')).stderr(std::process::Stdio::null()).spawn().unwrap();
             let partial = self.shell.path(&format!("{name}.partial"));
             wait_until("it had begun", || partial.exists() || export.try_wait().unwrap().is_some());
             let _ = export.kill();

@@ -98,7 +98,10 @@ fn a_manifest_that_is_still_needed_is_not_overwritten() {
     shell.run("export --since full --manifest full.manifest").exits(2).says("still needed");
     shell.run("export --since full --out monday").exits(0);
     shell.run("export --keys-only --manifest full.manifest").exits(2).says("still needed");
+    shell.run("export --manifest full").exits(2).says("not a manifest");
+    shell.run("import full --restart --checkpoint full").exits(2).says("not a checkpoint");
     shell.run("verify monday").exits(0);
+    (0..2).for_each(|_| drop(shell.run("export --manifest piped.manifest").exits(0)));
 }
 
 /// Holds an export up in the middle, until `damage` has succeeded with one of the files that it has open.
@@ -107,7 +110,8 @@ fn export_with_damage(damage: impl Fn(&str, &File) -> bool) {
     let good = shell.read("full");
     node.world().lost_from = Some(Id(u128::MAX / 4));
     node.world().lost_to = Some(Id(u128::MAX / 2));
-    let mut export = shell.command(["export", "--out", "full"]).spawn().unwrap();
+    let mut export =
+        shell.command(["export", "--out", "full"]).stderr(std::process::Stdio::null()).spawn().unwrap();
     wait_until("a file was damaged", || {
         fs::read_dir(format!("/proc/{}/fd", export.id())).unwrap().flatten().any(|open| {
             let name = fs::read_link(open.path()).ok().filter(|name| name.starts_with(shell.path("")));

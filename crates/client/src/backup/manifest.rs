@@ -1,7 +1,7 @@
 //! `FILE.manifest`: what an export holds, so that a cut, changed or missing file is noticed.
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::io::{BufReader, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -66,6 +66,11 @@ impl Manifest {
 
     pub fn path(export: &Path) -> PathBuf {
         export.with_added_extension("manifest")
+    }
+
+    pub fn is_at(path: &Path) -> bool {
+        File::open(path)
+            .is_ok_and(|file| serde_json::from_reader::<_, Manifest>(BufReader::new(file)).is_ok())
     }
 
     pub fn load(export: &Path) -> anyhow::Result<Option<Manifest>> {

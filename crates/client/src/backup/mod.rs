@@ -139,6 +139,12 @@ impl From<Part> for String {
 impl Part {
     pub const WHOLE: Part = Part { number: 1, of: 1 };
 
+    /// By the fractions, since the spans' ends are rounded.
+    fn covers(self, other: Part) -> bool {
+        let [own, of, theirs, of_theirs] = [self.number, self.of, other.number, other.of].map(u64::from);
+        (own - 1) * of_theirs <= (theirs - 1) * of && theirs * of <= own * of_theirs
+    }
+
     pub fn span(self) -> Span {
         let start = |index: u32| Id(u128::MAX / u128::from(self.of) * u128::from(index));
         let last = if self.number == self.of { Id::MAX } else { start(self.number).previous() };
@@ -155,7 +161,7 @@ pub struct Scope {
 
 impl Scope {
     pub fn covers(&self, other: &Scope) -> bool {
-        self.part.span().covers(other.part.span()) && other.prefix.0.starts_with(&self.prefix.0)
+        self.part.covers(other.part) && other.prefix.0.starts_with(&self.prefix.0)
     }
 }
 
@@ -209,6 +215,12 @@ mod tests {
             assert_eq!((spans[0].first, spans[spans.len() - 1].last), (Id::MIN, Id::MAX));
             assert!(spans.windows(2).all(|pair| pair[0].abuts(pair[1])));
         }
+    }
+
+    #[test]
+    fn a_part_covers_its_own_parts_and_no_others() {
+        let covered = |number| Part { number: 2, of: 3 }.covers(Part { number, of: 12 });
+        assert_eq!((1..=12).filter(|&number| covered(number)).collect::<Vec<_>>(), [5, 6, 7, 8]);
     }
 
     #[test]

@@ -8,7 +8,7 @@ mod replacing;
 mod slice;
 mod walk;
 
-use std::io::{self, Write};
+use std::io::{self, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -149,12 +149,15 @@ fn refer_to(base: &Backup, later: Option<&Path>) -> anyhow::Result<Earlier> {
     Ok(Earlier { file, sha256, chain, counts: Default::default() })
 }
 
-/// `--manifest` must not overwrite a backup that is being read, or the manifest of one that changes build on.
+/// `--manifest` replaces only a manifest, and none of a backup that is being read or that changes build on.
 fn spare_others(manifest: &Path, backup: Option<&Backup>) -> anyhow::Result<()> {
     let Ok(target) = manifest.canonicalize() else { return Ok(()) };
+    let is_replaceable =
+        target.metadata().is_ok_and(|it| !it.is_file() || it.len() == 0) || Manifest::is_at(&target);
+    ensure!(is_replaceable, "{} is not a manifest; choose another --manifest", manifest.display());
     let described = target.extension().is_some_and(|it| it == "manifest").then(|| target.with_extension(""));
     let files = backup.iter().flat_map(|backup| &backup.files).flat_map(|file| file.path().canonicalize());
-    let is_read = { files }.any(|file| file == target || Some(&file) == described.as_ref());
+    let is_read = { files }.any(|file| Some(&file) == described.as_ref());
     ensure!(
         !is_read && described.map(|file| dependents::of(&file)).transpose()?.is_none_or(|it| it.is_empty()),
         "{} belongs to a backup that is still needed; choose another --manifest",
@@ -199,6 +202,8 @@ struct Export {
     /// Of all that has been written.
     hash: Sha256,
     began: SystemTime,
+    /// Whether standard output is a terminal.
+    is_shown: bool,
 }
 
 impl Export {
@@ -209,6 +214,7 @@ impl Export {
             position: Position::default(),
             hash: Sha256::new(),
             began: SystemTime::now(),
+            is_shown: io::stdout().is_terminal(),
         }
     }
 
@@ -225,11 +231,7 @@ impl Export {
         };
         // With nothing to save, the signals keep their usual effect, even on a blocked pipe.
         let mut interrupts = self.output.as_ref().map(|_| Interrupts::catch()).transpose()?;
-        let mut progress = if self.output.is_none() && io::IsTerminal::is_terminal(&io::stdout()) {
-            None
-        } else {
-            Some(Progress::bar())
-        };
+        let mut progress = if self.output.is_none() && self.is_shown { None } else { Some(Progress::bar()) };
         let mut saved = Instant::now();
         loop {
             let chunk = tokio::select! {
@@ -271,7 +273,7 @@ impl Export {
     fn write(&mut self, bytes: &[u8]) -> anyhow::Result<()> {
         match &mut self.output {
             Some(output) => output.write(bytes)?,
-            None => io::stdout().write_all(bytes)?,
+            None => words::print_json_lines(&mut io::stdout(), self.is_shown, bytes)?,
         }
         self.hash.update(bytes);
         self.position.bytes += bytes.len() as u64;

@@ -179,6 +179,19 @@ impl Feed {
                 );
                 return self.writes.push_back((key, Some(value)));
             }
+            Parsed::Spanning(Pair { key, value }, last) => {
+                let oddity = format!(
+                    "is in a row whose quotes run to line {last}; if those lines are rows, pass --no-quotes"
+                );
+                self.audit.note_oddity(line, &key, &oddity, &self.progress);
+                return self.writes.push_back((key, Some(value)));
+            }
+            Parsed::Change { seen: Some(Seen::Absent), .. } if self.mode == Mode::Delete => (
+                &self.tally.skipped_lines,
+                u64::MAX,
+                "is skipped",
+                "it applies only while its record is missing".into(),
+            ),
             Parsed::Deletion(key) => return self.writes.push_back((key, None)),
             Parsed::Change { key, value, seen } => {
                 self.tally.bare_changes.fetch_add(seen.is_none().into(), Ordering::Relaxed);

@@ -9,7 +9,7 @@ mod repeats;
 mod resume;
 mod window;
 
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufWriter, IsTerminal, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -187,7 +187,7 @@ fn dry_run(source: Source, args: &Job) -> anyhow::Result<Exit> {
     progress.finish();
     let mut feed = Feed::new(source, args, progress)?;
     let (mut stdout, mut line) = (BufWriter::new(io::stdout().lock()), Vec::new());
-    let mut records = 0;
+    let (mut records, is_shown) = (0, io::stdout().is_terminal());
     while let Some(entry) = feed.next()? {
         records += 1;
         line.clear();
@@ -199,7 +199,7 @@ fn dry_run(source: Source, args: &Job) -> anyhow::Result<Exit> {
         };
         Line { key: Blob(entry.key), value: entry.value.map(Blob), change, seen: entry.seen }
             .write(&mut line);
-        stdout.write_all(&line)?;
+        words::print_json_lines(&mut stdout, is_shown, &line)?;
     }
     stdout.flush()?;
     feed.audit.report();
@@ -340,6 +340,7 @@ impl Import {
         }
         let (deletions, kept) = (self.tally.deletions.load(Relaxed), self.pump.kept);
         if self.mode == Mode::Delete {
+            let records = records - self.outdated;
             return match json {
                 true => print_json(
                     &json!({ "deleted": records, "bad_lines": self.tally.bad_lines.load(Relaxed), "seconds": seconds }),

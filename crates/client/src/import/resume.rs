@@ -52,8 +52,11 @@ impl Resume {
             },
         };
         let mut resume = Resume { path, job, start: Mark::default(), doubt: None };
-        let saved = checkpoint::load::<Saved>(&resume.path)
-            .or_else(|error| if args.restart { Ok(None) } else { Err(error) })?;
+        let saved: Option<Saved> = if args.restart {
+            checkpoint::load_if_sound(&resume.path)?
+        } else {
+            checkpoint::load(&resume.path)?
+        };
         if let Some(saved) = saved {
             let age = saved.at.elapsed().unwrap_or_default();
             resume.doubt = DOUBT_TIME.checked_sub(age).map(|left| Instant::now() + left);

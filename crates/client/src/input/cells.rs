@@ -1,14 +1,20 @@
 //! Splits CSV and TSV rows into cells.
 //!
 //! A lenient reader lets one stray quote swallow the rows after it. This one calls that row bad,
-//! and carries on from the next line.
+//! and carries on from the next line. A cell that is properly closed is one cell, whatever is wrong inside it.
 
 use std::io;
 
-use super::lines::{LINE_LEN_MAX, Line, Lines};
+use ringkeep_core::VALUE_LEN_MAX;
+
+use super::lines::{Flaw, Line, Lines, Taken};
 
 pub const DELIMITERS: [char; 4] = [',', ';', '\t', '|'];
-const CELL_LINES_MAX: usize = 100_000;
+/// How far a closing quote is looked for. Each line counts for what it takes to keep it.
+const SEARCH_LEN_MAX: usize = 1 << 30;
+const LINE_COST: usize = 48;
+/// Enough for the longest value, were it all line breaks.
+const ROW_LEN_MAX: usize = (LINE_COST + 1) * VALUE_LEN_MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Dialect {
@@ -18,47 +24,79 @@ pub struct Dialect {
     pub padded: bool,
 }
 
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "the quote that opens cell {0} is not closed at the end of a cell; double the quotes inside a quoted \
-     cell, or pass --no-quotes if quotes are plain text in this file"
-)]
-pub struct StrayQuote(usize);
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub enum Fault {
+    #[error(
+        "the quote that opens cell {0} is not closed at the end of a cell; double the quotes inside a quoted \
+         cell, or pass --no-quotes if quotes are plain text in this file"
+    )]
+    StrayQuote(usize),
+    #[error(transparent)]
+    Flaw(Flaw),
+}
+
+#[derive(Default)]
+pub struct Row {
+    pub cells: Vec<String>,
+    pub fault: Option<Fault>,
+    /// The lines after the first that its quoted cells took, which no other row gets.
+    pub later_lines: Vec<Line>,
+    /// The number of the last of those, even if they were too long to keep.
+    pub last_line: Option<u64>,
+    /// Of the later lines.
+    len: usize,
+}
+
+/// A quoted cell, and the text that follows it on its last line.
+type Closed = (String, String);
 
 impl Dialect {
     /// Splits a row that must end on its own line.
     pub fn split_alone(self, text: &str) -> Option<Vec<String>> {
-        self.split(text, &mut Lines::new(io::empty())).ok()?.ok()
+        let row = self.split(text, &mut Lines::new(io::empty())).ok()?;
+        row.fault.is_none().then_some(row.cells)
+    }
+
+    /// Splits the row that starts with `first`, and leaves `lines` where it was, unless the row is too long for any use.
+    pub fn peek(self, first: &str, lines: &mut Lines) -> io::Result<Row> {
+        let row = self.split(first, lines)?;
+        if row.len > ROW_LEN_MAX {
+            return Err(io::Error::other(
+                "a row at its top is longer than any record can be; has it a stray quote?",
+            ));
+        }
+        lines.put_back(row.later_lines.clone());
+        Ok(row)
     }
 
     /// Splits the row that starts with `first`, and takes more from `lines` while a quoted cell is open.
-    pub fn split(self, first: &str, lines: &mut Lines) -> io::Result<Result<Vec<String>, StrayQuote>> {
-        let mut row = first.to_owned();
-        let mut taken = Vec::new();
-        let mut cells = Vec::new();
-        let mut at = 0;
+    pub fn split(self, first: &str, lines: &mut Lines) -> io::Result<Row> {
+        let (mut row, mut text, mut at) = (Row::default(), first.to_owned(), 0);
         loop {
             if self.padded {
-                at = row.len() - row[at..].trim_start_matches(' ').len();
+                at = text.len() - text[at..].trim_start_matches(' ').len();
             }
-            let mut cell = None;
-            if self.quotes && row[at..].starts_with('"') {
-                let (row_len, taken_len) = (row.len(), taken.len());
-                cell = self.quoted(&mut row, at + 1, lines, &mut taken)?;
-                if cell.is_none() {
-                    // Few programs quote TSV, so there a cell such as `"Heroes" and others` is plain text.
-                    if self.delimiter != '\t' {
-                        lines.put_back(taken);
-                        return Ok(Err(StrayQuote(cells.len() + 1)));
-                    }
-                    row.truncate(row_len);
-                    lines.put_back(taken.split_off(taken_len));
+            let opened = text[at..].strip_prefix('"').filter(|_| self.quotes);
+            let (cell, end) = match opened.map(|inside| (inside, self.close(inside))) {
+                Some((inside, Close::At(quote, end))) => (unquoted(&inside[..quote]), at + 1 + end),
+                Some((inside, Close::Later))
+                    if let Some((cell, rest)) = self.read_on(inside, lines, &mut row)? =>
+                {
+                    text = rest;
+                    (cell, 0)
                 }
+                // Few programs quote TSV, so there a cell such as `"Heroes" and others` is plain text.
+                Some(_) if self.delimiter != '\t' => {
+                    row.fault.get_or_insert(Fault::StrayQuote(row.cells.len() + 1));
+                    self.plain(&text, at)
+                }
+                _ => self.plain(&text, at),
+            };
+            if row.len <= ROW_LEN_MAX {
+                row.cells.push(cell);
             }
-            let (text, end) = cell.unwrap_or_else(|| self.plain(&row, at));
-            cells.push(text);
-            if end == row.len() {
-                return Ok(Ok(cells));
+            if end == text.len() {
+                return Ok(row);
             }
             at = end + self.delimiter.len_utf8();
         }
@@ -70,33 +108,68 @@ impl Dialect {
         (if self.padded { text.trim_end_matches(' ') } else { text }.to_owned(), end)
     }
 
-    /// The cell whose text begins at `start`, and where it ends, if it is properly closed.
-    fn quoted(
-        self,
-        row: &mut String,
-        start: usize,
-        lines: &mut Lines,
-        taken: &mut Vec<Line>,
-    ) -> io::Result<Option<(String, usize)>> {
-        let mut at = start;
-        loop {
-            let Some(quote) = row[at..].find('"').map(|len| at + len) else {
-                at = row.len();
-                let Some(line) = lines.next()? else { return Ok(None) };
-                let is_text = line.text.as_ref().map(|text| row.extend(["\n", text])).is_ok();
-                taken.push(line);
-                if !is_text || row.len() > LINE_LEN_MAX || taken.len() > CELL_LINES_MAX {
-                    return Ok(None);
-                }
-                continue;
-            };
-            if row[quote + 1..].starts_with('"') {
+    /// For text that begins inside a quoted cell.
+    fn close(self, text: &str) -> Close {
+        let mut at = 0;
+        while let Some(quote) = text[at..].find('"').map(|len| at + len) {
+            if text[quote + 1..].starts_with('"') {
                 at = quote + 2;
                 continue;
             }
-            let rest = row[quote + 1..].trim_start_matches(|c| c == ' ' && c != self.delimiter);
+            let rest = text[quote + 1..].trim_start_matches(|c| c == ' ' && c != self.delimiter);
             let is_closed = rest.is_empty() || rest.starts_with(self.delimiter);
-            return Ok(is_closed.then(|| (row[start..quote].replace("\"\"", "\""), row.len() - rest.len())));
+            return if is_closed { Close::At(quote, text.len() - rest.len()) } else { Close::Never };
         }
+        Close::Later
     }
+
+    /// Follows a cell past its first line. Unless it is properly closed, `lines` is left where it was.
+    fn read_on(self, start: &str, lines: &mut Lines, row: &mut Row) -> io::Result<Option<Closed>> {
+        let (mut cell, mut taken, mut kept, mut len) =
+            (start.to_owned(), Taken::default(), Vec::new(), row.len);
+        let (mut flaw, mut opened_in) = (None, None);
+        while let Some(line) = lines.next()? {
+            let opened_in = *opened_in.get_or_insert(line.number - 1);
+            taken.push(&line)?;
+            len += line.text.len() + LINE_COST;
+            if len > SEARCH_LEN_MAX {
+                return Err(io::Error::other(format!(
+                    "a quote in line {opened_in} is not closed; mend it, or pass --no-quotes if quotes are plain text"
+                )));
+            }
+            flaw = flaw.or(line.flaw).or((len > ROW_LEN_MAX).then_some(Flaw::TooLong));
+            let close = self.close(&line.text);
+            if len <= ROW_LEN_MAX {
+                cell.extend([
+                    "\n",
+                    if let Close::At(quote, _) = close { &line.text[..quote] } else { &line.text },
+                ]);
+                kept.push(line.clone());
+            }
+            match close {
+                Close::Later => {}
+                Close::Never => break,
+                Close::At(_, end) => {
+                    row.later_lines.append(&mut kept);
+                    (row.len, row.last_line) = (len, Some(line.number));
+                    row.fault = row.fault.or(flaw.map(Fault::Flaw));
+                    return Ok(Some((unquoted(&cell), line.text[end..].into())));
+                }
+            }
+        }
+        lines.put_back_taken(taken)?;
+        Ok(None)
+    }
+}
+
+enum Close {
+    /// Where the closing quote is, and where the cell ends.
+    At(usize, usize),
+    Later,
+    /// A lone quote comes in the middle of the cell.
+    Never,
+}
+
+fn unquoted(text: &str) -> String {
+    text.replace("\"\"", "\"")
 }

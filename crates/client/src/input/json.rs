@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::fmt;
 
+use ringkeep_core::Version;
 use ringkeep_json::Blob;
 use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
@@ -24,9 +25,6 @@ pub fn key_and_value(text: &str, wants_keys: bool) -> Result<Parsed, String> {
     let key = binary(key)?.map_or_else(|| key_text(key, "key"), Ok)?;
     let change = fields.get("change")?.map(|change| serde_json::from_str::<Change>(change.get())).transpose();
     let change = change.map_err(|_| would_be_lost("change"))?;
-    if wants_keys {
-        return Ok(Parsed::Deletion(key));
-    }
     let seen = match (fields.get("if_version")?, fields.get("if_absent")?.map(RawValue::get)) {
         _ if change.is_none() => None,
         (None, None) => None,
@@ -34,30 +32,33 @@ pub fn key_and_value(text: &str, wants_keys: bool) -> Result<Parsed, String> {
         (Some(version), None) if let Some(version) = string(version)? => Some(Seen::Version(version)),
         _ => return Err("its condition is not one that `diff --undo` writes".into()),
     };
-    if change == Some(Change::Deleted) {
-        return match fields.0.len() == 2 + usize::from(seen.is_some()) {
-            true => Ok(Parsed::Change { key, value: None, seen }),
-            false => {
-                Err("it is a deletion with other fields; pass --key-field key to store whole lines".into())
-            }
-        };
-    }
-    let value = field("value")?;
-    let value = match binary(value)? {
-        Some(bytes) => bytes,
-        None if value.get() == "null" => return Err("its value is null".into()),
-        None => text_or_json(value)?,
-    };
+    // Listings carry each record's version, which the ring assigns afresh.
+    let is_version = |text: String| text.parse().is_ok_and(|version: Version| version.to_string() == text);
+    let has_version = fields.get("version")?.map(string).transpose()?.flatten().is_some_and(is_version);
     let is_known = |name: &str| match name {
-        // Listings carry each record's version, which the ring assigns afresh.
-        "key" | "value" | "version" | "change" => true,
+        "key" | "change" => true,
+        "value" => change != Some(Change::Deleted),
+        "version" => has_version && change != Some(Change::Deleted),
         "if_version" | "if_absent" => seen.is_some(),
         _ => false,
     };
-    match fields.0.iter().find(|(name, _)| !is_known(&name.0)) {
-        Some((name, _)) => Err(would_be_lost(&name.0)),
-        None if change.is_some() => Ok(Parsed::Change { key, value: Some(value), seen }),
-        None => Ok(Parsed::Records(vec![Pair { key, value }])),
+    let needs_value = change != Some(Change::Deleted) && (!wants_keys || fields.get("value")?.is_some());
+    let value = needs_value.then(|| value_bytes(field("value")?)).transpose()?;
+    if let Some((name, _)) = fields.0.iter().find(|(name, _)| !is_known(&name.0)) {
+        return Err(would_be_lost(&name.0));
+    }
+    Ok(match value {
+        _ if change.is_some() => Parsed::Change { key, value, seen },
+        Some(value) => Parsed::Records(vec![Pair { key, value }]),
+        None => Parsed::Deletion(key),
+    })
+}
+
+fn value_bytes(json: &RawValue) -> Result<Vec<u8>, String> {
+    match binary(json)? {
+        Some(bytes) => Ok(bytes),
+        None if json.get() == "null" => Err("its value is null".into()),
+        None => text_or_json(json),
     }
 }
 

@@ -1,6 +1,7 @@
 //! Reads records from JSON Lines, CSV and TSV, plain or compressed, in bounded memory.
 
 mod cells;
+mod decoding;
 mod dump;
 mod json;
 mod lines;
@@ -13,13 +14,13 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use encoding_rs::Encoding;
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use ringkeep_core::{KEY_LEN_MAX, VALUE_LEN_MAX};
 
 use crate::backup::Seen;
 use crate::compression::{EXTENSIONS, WINDOW_MAX, unpacked};
+use decoding::Decoded;
 pub use lines::LINE_LEN_MAX;
-use lines::{Line, Lines};
+use lines::Lines;
 use table::Table;
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -78,6 +79,8 @@ pub enum Parsed {
     Records(Vec<Pair>),
     /// A row that reads as the sum of others. It may be a record all the same.
     Totals(Pair),
+    /// A row of CSV whose quoted cell runs to this line, over lines that might be rows themselves.
+    Spanning(Pair, u64),
     Deletion(Vec<u8>),
     /// A line of a file of changes, or of an undo file. With no value, it deletes.
     Change {
@@ -128,11 +131,8 @@ impl Reader {
         name: &Path,
         options: &InputOptions,
     ) -> anyhow::Result<Reader> {
-        let text = DecodeReaderBytesBuilder::new()
-            .encoding(options.encoding.filter(|&encoding| encoding != encoding_rs::UTF_8))
-            .utf8_passthru(true)
-            .strip_bom(true)
-            .build(source);
+        let encoding = options.encoding.unwrap_or(encoding_rs::UTF_8);
+        let text = Decoded::new(BufReader::with_capacity(1 << 16, source), encoding);
         let mut lines = Lines::new(BufReader::with_capacity(1 << 16, text));
         let layout = layout(&mut lines, options.format.or_else(|| format_of(name)), options)?;
         Ok(Reader { lines, layout, options: options.clone() })
@@ -144,17 +144,21 @@ impl Reader {
     }
 
     fn parse_next(&mut self) -> io::Result<Option<(u64, Parsed)>> {
-        let Some(Line { number, text }) = self.lines.next_filled()? else { return Ok(None) };
+        let Some(mut line) = self.lines.next_filled()? else { return Ok(None) };
         // Files joined with `cat` have a byte-order mark at each seam.
-        let text = text.as_ref().map(|text| text.trim_start_matches('\u{feff}'));
-        let options = &self.options;
-        let parsed = match (text, &self.layout, options.key_field.as_deref()) {
-            (Err(why), ..) => Err(why.to_string()),
-            (Ok(text), Layout::Keys, _) => Ok(Parsed::Deletion(text.into())),
-            (Ok(text), Layout::Json, None) => json::key_and_value(text, options.wants_keys),
-            (Ok(text), Layout::Json, Some(field)) => json::whole(text, field, options.value_field.as_deref()),
-            (Ok(text), Layout::Dump(dialect), _) => dump::record(*dialect, text, options),
-            (Ok(text), Layout::Table(table), _) => Ok(table.parse(number, text, &mut self.lines)?),
+        let marks_len = line.text.len() - line.text.trim_start_matches('\u{feff}').len();
+        line.text.drain(..marks_len);
+        let (number, text, options) = (line.number, line.text.as_str(), &self.options);
+        let parsed = match (line.flaw, &self.layout, options.key_field.as_deref()) {
+            (_, Layout::Table(table), _) => Ok(table.parse(&line, &mut self.lines)?),
+            (Some(flaw), ..) => Err(flaw.to_string()),
+            (_, Layout::Keys, _) if marks_len > 0 => {
+                Err("it starts with a byte-order mark, which may or may not be part of the key; name the key in JSON".into())
+            }
+            (_, Layout::Keys, _) => Ok(Parsed::Deletion(text.into())),
+            (_, Layout::Json, None) => json::key_and_value(text, options.wants_keys),
+            (_, Layout::Json, Some(field)) => json::whole(text, field, options.value_field.as_deref()),
+            (_, Layout::Dump(dialect), _) => dump::record(*dialect, text, options),
         };
         Ok(Some((number, parsed.and_then(|parsed| self.finish(parsed)).unwrap_or_else(Parsed::Bad))))
     }
@@ -184,7 +188,10 @@ impl Reader {
             Parsed::Totals(pair) if pair.key.is_empty() => {
                 return Ok(Parsed::Skipped("it looks like a row of totals, and has no key".into()));
             }
-            Parsed::Totals(Pair { key, value }) => finish_key(key).and(check_value(value))?,
+            Parsed::Spanning(pair, _) if pair.key.is_empty() => return Err(empty()),
+            Parsed::Totals(Pair { key, value }) | Parsed::Spanning(Pair { key, value }, _) => {
+                finish_key(key).and(check_value(value))?
+            }
             Parsed::Records(pairs) => {
                 pairs.retain(|pair| !pair.key.is_empty());
                 if pairs.is_empty() {
@@ -217,11 +224,12 @@ fn format_of(name: &Path) -> Option<Format> {
 
 fn layout(lines: &mut Lines, format: Option<Format>, options: &InputOptions) -> anyhow::Result<Layout> {
     let Some(first) = lines.next_filled()? else { return Ok(Layout::Json) };
-    let text = first.text.as_deref().unwrap_or_default().trim_start();
+    let text = first.text.trim_start();
     let dump = dump::recognise(text);
     let is_array = text.starts_with('[');
-    let is_list =
-        options.wants_keys && options.key_field.is_none() && format.is_none() && !text.starts_with('{');
+    let is_table =
+        options.key_field.is_some() || options.no_header || options.delimiter.is_some() || options.no_quotes;
+    let may_be_list = options.wants_keys && !is_table && format.is_none() && !text.starts_with('{');
     let format = format.unwrap_or(match text {
         _ if text.starts_with(['{', '[']) => Format::Jsonl,
         _ if text.contains('\t') => Format::Tsv,
@@ -232,7 +240,11 @@ fn layout(lines: &mut Lines, format: Option<Format>, options: &InputOptions) -> 
         return Ok(Layout::Dump(dialect));
     }
     Ok(match format {
-        _ if is_list => Layout::Keys,
+        // What `import` takes for a table is one here too.
+        _ if may_be_list => {
+            let likely = if format == Format::Tsv { '\t' } else { ',' };
+            Table::find(lines, likely, options)?.map_or(Layout::Keys, Layout::Table)
+        }
         Format::Jsonl => {
             ensure!(!is_array, "this is one JSON array, not JSON Lines; convert it with `jq -c '.[]'`");
             Layout::Json

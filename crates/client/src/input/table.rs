@@ -5,11 +5,13 @@ use std::io;
 use anyhow::{bail, ensure};
 use serde::Serializer;
 
-use super::cells::{DELIMITERS, Dialect};
+use super::cells::{DELIMITERS, Dialect, Fault, Row};
 use super::lines::{Line, Lines};
 use super::{InputOptions, Pair, Parsed};
 
 const TITLE_LINES_MAX: usize = 20;
+/// CSV quotes every cell that has a comma, and a few lines of names or of an address may pass for rows.
+const ROWS_IN_A_CSV_CELL_MAX: usize = 9;
 
 pub struct Table {
     dialect: Dialect,
@@ -28,26 +30,38 @@ pub struct Table {
 impl Table {
     /// Finds the header and the delimiter, and leaves `lines` where it was.
     pub fn survey(lines: &mut Lines, likely: char, options: &InputOptions) -> anyhow::Result<Table> {
-        let mut seen = Vec::new();
-        let table = loop {
-            let line = if seen.len() <= TITLE_LINES_MAX { lines.next_filled()? } else { None };
-            let Some(line) = line else { return Err(no_header(seen.first(), options)) };
-            let table = match &line.text {
-                Ok(text) if options.no_header => Some(Table::numbered(text, likely, options)?),
-                Ok(text) => Table::headed(text, line.number, likely, options)?,
-                Err(_) => None,
+        match Table::find(lines, likely, options)? {
+            Some(table) => Ok(table),
+            None => Err(no_header(lines.next_filled()?.as_ref(), options)),
+        }
+    }
+
+    /// The same for a file that may be no table.
+    pub fn find(lines: &mut Lines, likely: char, options: &InputOptions) -> anyhow::Result<Option<Table>> {
+        let (mut seen, mut table) = (Vec::new(), None);
+        while table.is_none()
+            && seen.len() <= TITLE_LINES_MAX
+            && let Some(line) = lines.next_filled()?
+        {
+            let readings = readings(&line.text, lines, likely, options)?;
+            table = match line.flaw {
+                _ if options.no_header => Some(Table::numbered(&line, readings, options)?),
+                None => Table::headed(readings, line.number, options)?,
+                Some(_) => None,
             };
             seen.push(line);
-            if let Some(table) = table {
-                break table;
-            }
-        };
+        }
         lines.put_back(seen);
         Ok(table)
     }
 
-    fn headed(text: &str, line: u64, likely: char, options: &InputOptions) -> anyhow::Result<Option<Table>> {
-        let mut readings = readings(text, likely, options).filter_map(|(dialect, cells)| {
+    fn headed(
+        readings: Vec<(Dialect, Row)>,
+        line: u64,
+        options: &InputOptions,
+    ) -> anyhow::Result<Option<Table>> {
+        let sound = readings.into_iter().filter(|(_, row)| row.fault.is_none());
+        let mut readings = sound.filter_map(|(dialect, Row { cells, .. })| {
             let names = header_names(&cells);
             let key = column(&names, options.key_field.as_deref().unwrap_or("key"))?;
             let value = match (&options.key_field, &options.value_field) {
@@ -71,13 +85,19 @@ impl Table {
         Ok(Some(table))
     }
 
-    fn numbered(text: &str, likely: char, options: &InputOptions) -> anyhow::Result<Table> {
+    fn numbered(
+        first: &Line,
+        readings: Vec<(Dialect, Row)>,
+        options: &InputOptions,
+    ) -> anyhow::Result<Table> {
         let key = match options.key_field.as_deref().map(str::parse::<usize>) {
             None => None,
             Some(Ok(number @ 1..)) => Some(number - 1),
             Some(_) => bail!("with --no-header, --key-field is a column's number, from 1"),
         };
-        let mut readings: Vec<_> = readings(text, likely, options).collect();
+        let (stray, sound): (Vec<_>, Vec<_>) =
+            readings.into_iter().partition(|(_, row)| matches!(row.fault, Some(Fault::StrayQuote(_))));
+        let mut readings: Vec<_> = sound.into_iter().map(|(dialect, row)| (dialect, row.cells)).collect();
         if readings.iter().any(|(_, cells)| cells.len() > 1) {
             readings.retain(|(_, cells)| cells.len() > 1);
         }
@@ -86,9 +106,20 @@ impl Table {
             is_tsv || readings.iter().filter(|(_, cells)| cells.len() > 1).count() <= 1,
             "the first line can be split in more than one way; pass --delimiter"
         );
-        let Some((dialect, cells)) = readings.into_iter().next() else {
+        // A stray quote must not hand the file to a delimiter that it doesn't use.
+        let is_rival = |row: &Row, chosen: &[String]| match row.fault {
+            _ if chosen.len() == 1 => row.cells.len() > 1,
+            Some(Fault::StrayQuote(cell)) => !is_tsv && cell > 1,
+            _ => false,
+        };
+        let chosen = readings
+            .into_iter()
+            .next()
+            .filter(|(_, cells)| !stray.iter().any(|(_, row)| is_rival(row, cells)));
+        let Some((dialect, cells)) = chosen else {
             bail!(
-                "the first line has an unclosed quote; pass --no-quotes if quotes are plain text in this file"
+                "line {} has a stray quote; mend it, or pass --no-quotes if quotes are plain text in this file",
+                first.number
             )
         };
         let width = cells.len();
@@ -116,19 +147,54 @@ impl Table {
         })
     }
 
-    pub fn parse(&self, number: u64, text: &str, lines: &mut Lines) -> io::Result<Parsed> {
-        if number < self.header_line {
-            return Ok(Parsed::Skipped(format!("it is above the header: {}", excerpt(text))));
+    pub fn parse(&self, line: &Line, lines: &mut Lines) -> io::Result<Parsed> {
+        if line.number < self.header_line {
+            return Ok(match line.flaw {
+                Some(flaw) => Parsed::Bad(flaw.to_string()),
+                None => Parsed::Skipped(format!("it is above the header: {}", excerpt(&line.text))),
+            });
         }
-        Ok(match self.dialect.split(text, lines)? {
-            Err(quote) => Parsed::Bad(quote.to_string()),
-            Ok(cells) if number == self.header_line || cells.iter().all(|cell| is_blank(cell)) => {
-                Parsed::Nothing
+        let row = self.dialect.split(&line.text, lines)?;
+        let (swallowed, Row { cells, fault, last_line, .. }) = (self.rows_inside(line, &row), row);
+        let is_tsv = self.dialect.delimiter == '\t';
+        let parsed = match line.flaw.map(Fault::Flaw).or(fault) {
+            Some(fault) => Parsed::Bad(fault.to_string()),
+            None if swallowed > if is_tsv { 0 } else { ROWS_IN_A_CSV_CELL_MAX } => Parsed::Bad(
+                "a pair of quotes makes one cell of what look like rows; mend them, or pass --no-quotes if quotes \
+                 are plain text in this file"
+                    .into(),
+            ),
+            None if line.number == self.header_line || cells.iter().all(|cell| is_blank(cell)) => Parsed::Nothing,
+            None if self.is_header(&cells) => Parsed::Skipped("it repeats the header".into()),
+            None if is_totals(&cells) => self.record(cells).map_or_else(Parsed::Bad, Parsed::Totals),
+            None => self.record(cells).into(),
+        };
+        Ok(match (parsed, last_line) {
+            (Parsed::Bad(why), Some(last)) => {
+                Parsed::Bad(format!("{why}. The row ends in line {last}, and all of it is left out"))
             }
-            Ok(cells) if self.is_header(&cells) => Parsed::Skipped("it repeats the header".into()),
-            Ok(cells) if is_totals(&cells) => self.record(cells).map_or_else(Parsed::Bad, Parsed::Totals),
-            Ok(cells) => self.record(cells).into(),
+            (Parsed::Records(mut pairs), Some(last)) if swallowed > 0 => {
+                Parsed::Spanning(pairs.remove(0), last)
+            }
+            (parsed, _) => parsed,
         })
+    }
+
+    /// How many rows this one would be if its quotes were stray ones, or 0 if its lines don't look like rows.
+    fn rows_inside(&self, first: &Line, row: &Row) -> usize {
+        let delimiter = self.dialect.delimiter;
+        let may_hold_rows =
+            |cell: &String| cell.contains('\n') && (cell.contains(delimiter) || self.width == 1);
+        if !row.cells.iter().any(may_hold_rows) {
+            return 0;
+        }
+        let is_row = |line: &&Line| {
+            let filled = line.text.trim_end_matches([delimiter, ' ']);
+            (filled.split(delimiter).count()..=line.text.split(delimiter).count()).contains(&self.width)
+        };
+        let lines = || std::iter::once(first).chain(&row.later_lines).filter(|line| !is_blank(&line.text));
+        let rows = lines().filter(is_row).count();
+        if 2 * rows > lines().count() && (delimiter == '\t' || is_row(&first)) { rows } else { 0 }
     }
 
     fn is_header(&self, cells: &[String]) -> bool {
@@ -173,17 +239,19 @@ impl Table {
     }
 }
 
-/// Each way to split a line, the likeliest first.
+/// Each way to split the row that starts with `text`, the likeliest first.
 fn readings(
     text: &str,
+    lines: &mut Lines,
     likely: char,
     options: &InputOptions,
-) -> impl Iterator<Item = (Dialect, Vec<String>)> {
-    let others = DELIMITERS.into_iter().filter(move |&other| options.delimiter.is_none() && other != likely);
-    std::iter::once(options.delimiter.unwrap_or(likely)).chain(others).filter_map(move |delimiter| {
+) -> io::Result<Vec<(Dialect, Row)>> {
+    let others = DELIMITERS.into_iter().filter(|&other| options.delimiter.is_none() && other != likely);
+    let read = |delimiter| {
         let dialect = Dialect { delimiter, quotes: !options.no_quotes, padded: false };
-        Some((dialect, dialect.split_alone(text)?))
-    })
+        Ok((dialect, dialect.peek(text, lines)?))
+    };
+    std::iter::once(options.delimiter.unwrap_or(likely)).chain(others).map(read).collect()
 }
 
 fn header_names(cells: &[String]) -> Vec<String> {
@@ -231,8 +299,8 @@ fn excerpt(text: &str) -> String {
 
 fn no_header(first: Option<&Line>, options: &InputOptions) -> anyhow::Error {
     let first = match first {
-        Some(Line { number, text: Ok(text) }) => format!("line {number} is {}", excerpt(text)),
-        Some(Line { number, text: Err(why) }) => return anyhow::anyhow!("line {number}: {why}"),
+        Some(Line { number, text, flaw: None }) => format!("line {number} is {}", excerpt(text)),
+        Some(Line { number, flaw: Some(why), .. }) => return anyhow::anyhow!("line {number}: {why}"),
         None => "the file is empty".into(),
     };
     match &options.key_field {

@@ -22,6 +22,7 @@ fn try_read(name: &str, bytes: impl Into<Vec<u8>>, options: &InputOptions) -> an
                 seen.push(format!("-{}", String::from_utf8_lossy(&key)))
             }
             Parsed::Totals(_) => seen.push(format!("{line} totals")),
+            Parsed::Spanning(_, last) => seen.push(format!("{line} spans to {last}")),
             Parsed::Keyless(_) => seen.push(format!("{line} keyless")),
             Parsed::Bad(_) => seen.push(format!("{line} bad")),
             Parsed::Skipped(_) => seen.push(format!("{line} skipped")),
@@ -284,4 +285,83 @@ fn only_a_line_that_says_so_and_no_more_is_a_deletion() {
 {"key": "e", "change": "changed"}
 {"key": "f", "value": "1", "change": 5}"#;
     assert_eq!(read("-", text), ["-a", "b=1", "3 bad", "4 bad", "5 bad", "6 bad"]);
+}
+
+#[test]
+fn the_lines_inside_a_bad_row_are_not_rows() {
+    let long = "x".repeat(LINE_LEN_MAX + 1);
+    let rows: [Vec<u8>; 6] = [
+        b"3,\"Caf\xe9:\n1,Arrival\nIndex\"".into(),
+        b"3,\"Contents:\n1,Arrival\nCaf\xe9\n2,Departure\nIndex\"".into(),
+        b"\"3\"a,\"Contents:\n1,Arrival\nIndex\"".into(),
+        format!("3,\"{long}\n1,Arrival\nIndex\"").into(),
+        format!("3,\"Contents:\n1,Arrival\n{long}\"").into(),
+        format!("3,\"Contents, long:\n{}Index\"", "1,Arrival\n".repeat(1_000_000)).into(),
+    ];
+    for (index, row) in rows.iter().enumerate() {
+        let seen = read("a.csv", [b"key,value\n", &row[..], b"\n4,Emma"].concat());
+        assert!(seen == ["2 bad", "4=Emma"], "row {index} gave {} lines", seen.len());
+    }
+}
+
+#[test]
+fn a_stray_quote_costs_one_row_however_far_the_next_quote_is() {
+    let seen = read("a.csv", format!("key,value\na,\"open\n{}c,\"3\"", "b,2\n".repeat(300_000)));
+    assert_eq!((seen.len(), &*seen[0], &*seen[300_001]), (300_002, "2 bad", "c=3"));
+}
+
+#[test]
+fn two_stray_quotes_do_not_swallow_rows_unseen() {
+    let table =
+        |between: usize| format!("key\tvalue\na\t\"Heroes\n{}c\t12\"\nd\t4", "b\t2\n".repeat(between));
+    assert_eq!(read("a.tsv", table(0)), ["2 bad", "d=4"]);
+    assert_eq!(read("a.tsv", "key\tvalue\na\t\"\nb\t\"\nd\t4"), ["2 bad", "d=4"]);
+    assert_eq!(read("a.csv", table(1).replace('\t', ",")), ["2 spans to 4", "d=4"]);
+    assert_eq!(read("a.csv", table(50).replace('\t', ",")), ["2 bad", "d=4"]);
+    assert_eq!(read("a.tsv", "key\tvalue\t\na\t\"one\ntwo\"\t"), ["a=one\ntwo"]);
+    assert_eq!(read("a.csv", "key,value\na,\"1,2\n3,4\""), ["a=1,2\n3,4"]);
+}
+
+#[test]
+fn the_first_row_is_read_whole() {
+    let options = InputOptions { no_header: true, ..keyed("1") };
+    let seen = try_read("a.csv", "1,\"a\n\nb\",c\n2,d,e", &options).unwrap();
+    assert_eq!(seen, [r#"1=["1","a\n\nb","c"]"#, r#"2=["2","d","e"]"#]);
+    assert_eq!(try_read("a.csv", *b"1,\"\xe9\n3\"\n2,d", &options).unwrap(), ["1 bad", r#"2=["2","d"]"#]);
+    for stray in ["1,\"a,c\n2,d,e", "\"1,a,c\n2,d,e", "1,\"a;b,c\n2,d,e"] {
+        assert!(refusal("a.csv", stray, &options).contains("line 1 has a stray quote"), "{stray}");
+    }
+    let seen = try_read("a.csv", "id,\"first\nprinted\"\n1,1871", &keyed("id")).unwrap();
+    assert_eq!(seen, [r#"1={"id":"1","first\nprinted":"1871"}"#]);
+}
+
+#[test]
+fn bytes_that_are_no_characters_make_a_line_bad_in_any_encoding() {
+    let options = InputOptions { encoding: Some(encoding_rs::SHIFT_JIS), ..InputOptions::default() };
+    assert_eq!(
+        try_read("a.csv", *b"key,value\na,\xfc\xfc\nb,\x82\nc,\x82\xb1", &options).unwrap(),
+        ["2 bad", "3 bad", "c=こ"]
+    );
+    let wide = |text: &str| text.encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<u8>>();
+    let file =
+        [wide("\u{feff}key,value\na,"), vec![0x3d, 0xd8], wide("\nb,\u{fffd}\nc,1"), vec![b'2']].concat();
+    assert_eq!(read("a.csv", file), ["2 bad", "b=\u{fffd}", "4 bad"]);
+}
+
+#[test]
+fn only_a_version_of_the_ring_is_dropped() {
+    let line = |version: &str| format!(r#"{{"key":"a","value":"1","version":"{version}"}}"#);
+    assert_eq!(read("-", line(&"0a".repeat(16))), ["a=1"]);
+    ["2", "2nd, revised"].into_iter().for_each(|version| assert_eq!(read("-", line(version)), ["1 bad"]));
+}
+
+#[test]
+fn the_keys_to_delete_are_those_that_an_import_would_store() {
+    let keys = InputOptions { wants_keys: true, ..InputOptions::default() };
+    let read = |text: &str, options: &InputOptions| try_read("a.txt", text, options).unwrap();
+    assert_eq!(read("a\t1\nb\t2", &InputOptions { no_header: true, ..keys.clone() }), ["a=1", "b=2"]);
+    assert_eq!(read("key,value\na,1", &keys), ["a=1"]);
+    assert_eq!(read("\u{feff}\"a,1\n\nb\"\n\u{feff}c", &keys), ["-\"a,1", "-b\"", "4 bad"]);
+    let lines = "{\"key\":\"a\"}\n{\"key\":\"b\",\"value\":null}\n{\"key\":\"c\",\"title\":\"x\"}";
+    assert_eq!(read(lines, &keys), ["-a", "2 bad", "3 bad"]);
 }
