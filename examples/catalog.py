@@ -58,12 +58,16 @@ class Archive:
         if token := os.environ.get("RINGKEEP_TOKEN"):
             headers["Authorization"] = f"Bearer {token}"
         try:
-            connection.request(method, "/v1/keys/" + quote(key, safe=""), body, headers)
+            connection.request(
+                method, node.path.rstrip("/") + "/v1/keys/" + quote(key, safe=""), body, headers
+            )
             response = connection.getresponse()
             reply = Reply(response.status, response.headers.get("ETag", ""), response.read())
-            if reply.status in (200, 201, 204, 404, 412):
+            # A proxy's 404 says nothing about the key.
+            is_absent = reply.status == 404 and b'"no_such_key"' in reply.body
+            if (reply.status == 200 or is_absent) if method == "GET" else reply.status in (201, 204, 412):
                 return reply
-            if reply.status < 500:
+            if reply.status < 500 and reply.status != 404:
                 raise ValueError(reply.body.decode())
         except (OSError, http.client.HTTPException):
             pass
@@ -75,11 +79,11 @@ class Archive:
     def get(self, key: str) -> Reply:
         return next(reply for _ in attempts() if (reply := self.send("GET", key)))
 
-    def replace(self, key: str, old: Reply, value: bytes) -> bool:
-        """Writes only over `old`, so trying again is safe. After False, the write may yet have landed."""
+    def replace(self, key: str, old: Reply, value: bytes) -> bool | None:
+        """Writes only over `old`, so trying again is safe. After `None`, the write may yet have landed."""
         condition = {"If-Match": old.etag} if old.status == 200 else {"If-None-Match": "*"}
         reply = self.send("PUT", key, value, **condition)
-        return reply is not None and reply.status != 412
+        return None if reply is None else reply.status != 412
 
 
 def look_up(archive: Archive, key: str) -> Book | None:
@@ -87,17 +91,21 @@ def look_up(archive: Archive, key: str) -> Book | None:
     return json.loads(reply.body) if reply.status == 200 else None
 
 
+def keys_in(entry: Reply) -> list[str]:
+    return entry.body.decode().split("\n") if entry.status == 200 else []
+
+
 def look_up_isbn(archive: Archive, isbn: str) -> Book | None:
-    """An entry may be stale, so the record has the last word."""
-    entry = archive.get(f"isbn/{isbn}")
-    book = look_up(archive, entry.body.decode()) if entry.status == 200 else None
-    return book if book and isbn in book.get("isbn_13", []) else None
+    """An entry names every book that has had the ISBN, so the records have the last word."""
+    books = (look_up(archive, key) for key in keys_in(archive.get(f"isbn/{isbn}")))
+    return next((book for book in books if book and isbn in book.get("isbn_13", [])), None)
 
 
 def index(archive: Archive, isbn: str, key: str) -> None:
     for _ in attempts():
         entry = archive.get(f"isbn/{isbn}")
-        if entry.body == key.encode() or archive.replace(f"isbn/{isbn}", entry, key.encode()):
+        keys = keys_in(entry)
+        if key in keys or archive.replace(f"isbn/{isbn}", entry, "\n".join([*keys, key]).encode()):
             return
 
 
@@ -107,16 +115,23 @@ def edit(archive: Archive, key: str, fields: Book) -> Book:
     for isbn in fields.get("isbn_13", []):
         index(archive, isbn, key)
     name = uuid.uuid4().hex
+    doubted: int | None = None
     for _ in attempts():
         old = archive.get(key)
         book: Book = json.loads(old.body) if old.status == 200 else {}
-        # An earlier try may have landed though its answer was lost.
+        revision = book.get("revision", 0)
+        # An earlier try may have landed though its answer was lost, and so long ago that its name has gone.
         if name in book.get("edits", []):
             break
+        if doubted is not None and revision > doubted + EDITS_KEPT:
+            raise UnavailableError
         edits = [*book.get("edits", []), name][-EDITS_KEPT:]
-        book = {**book, **fields, "revision": book.get("revision", 0) + 1, "edits": edits}
-        if archive.replace(key, old, json.dumps(book).encode()):
+        book = {**book, **fields, "revision": revision + 1, "edits": edits}
+        is_saved = archive.replace(key, old, json.dumps(book).encode())
+        if is_saved:
             break
+        if is_saved is None and doubted is None:
+            doubted = revision
     return book
 
 
@@ -124,17 +139,20 @@ class Handler(BaseHTTPRequestHandler):
     archive: Archive
 
     def find(self) -> Book | None:
-        path = unquote(self.path)
+        path = unquote(self.path.partition("?")[0], errors="strict")
         if self.command == "GET" and path.startswith("/isbn/"):
             return look_up_isbn(self.archive, path.removeprefix("/isbn/"))
-        if not path.startswith("/books/"):
+        if not path.startswith("/books/") or "\n" in path:
             return None
         if self.command == "GET":
             return look_up(self.archive, path)
         length = int(self.headers.get("Content-Length", 0))
         fields = json.loads(self.rfile.read(length)) if 0 < length < 1 << 16 else None
-        if not isinstance(fields, dict) or not isinstance(fields.get("isbn_13", []), list):
-            raise ValueError("send a JSON object of under 64 KiB, with any isbn_13 as a list")
+        if not isinstance(fields, dict):
+            raise ValueError("send a JSON object of under 64 KiB")
+        isbns = fields.get("isbn_13", [])
+        if not isinstance(isbns, list) or not all(isinstance(isbn, str) for isbn in isbns):
+            raise ValueError("isbn_13 must be a list of strings")
         return edit(self.archive, path, fields)
 
     def do_GET(self) -> None:

@@ -2,12 +2,15 @@
 
 import importlib
 import io
+import json
 import os
 import signal
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
+from types import ModuleType
+from unittest.mock import Mock
 
 import pytest
 from harness import ROOT, Node, dev_ring, free_ports, run, running, wait_for
@@ -43,6 +46,30 @@ def test_the_example_makes_each_edit_once_while_its_nodes_freeze_and_die(tmp_pat
             assert book["revision"] == 62
             assert [book[f"note{number}"] for number in range(60)] == list(range(60))
             assert site.http("GET", "/isbn/1").status == 404
+            for isbns in (["2"], ["3"]):
+                site.http("PATCH", "/books/2", {"isbn_13": isbns})
+            assert site.http("GET", "/isbn/2").json == book
+            assert site.http("GET", "/books/1?from=mail").json == book
+            assert site.http("GET", "/books/caf%E9").status == 400
+
+
+@pytest.fixture
+def catalog(monkeypatch: pytest.MonkeyPatch) -> ModuleType:
+    monkeypatch.syspath_prepend(ROOT / "examples")
+    return importlib.import_module("catalog")
+
+
+def test_the_example_does_not_repeat_an_unanswered_edit_whose_name_has_gone(catalog: ModuleType) -> None:
+    archive = catalog.Archive([])
+    later = catalog.Reply(200, "b", json.dumps({"revision": catalog.EDITS_KEPT + 1}).encode())
+    archive.send = Mock(side_effect=[catalog.Reply(404, "", b""), None, later, catalog.Reply(204, "c", b"")])
+    with pytest.raises(catalog.UnavailableError):
+        catalog.edit(archive, "/books/1", {"title": "Emma"})
+
+
+def test_the_example_takes_no_404_of_a_wrong_path_for_an_answer(catalog: ModuleType, node: Node) -> None:
+    archive = catalog.Archive([f"{node.url}/elsewhere"])
+    assert (archive.send("GET", "key"), archive.send("PUT", "key", b"value")) == (None, None)
 
 
 def test_a_generated_client_puts_and_gets_any_bytes(
