@@ -33,7 +33,7 @@ impl Candidate {
 
 /// A node's key and credential. The transport keeps the file up to date with its admission and the
 /// ring's notices. The invitation's own key is not kept, so a node's folder can't invite others.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Identity {
     #[serde(skip)]
     path: PathBuf,
@@ -86,7 +86,10 @@ impl Identity {
         Ok(Identity { path: path.into(), ..file::load(KIND, path)? })
     }
 
-    pub(super) fn save(&self) -> Result<(), KeyFileError> {
+    pub(crate) fn save(&self) -> Result<(), KeyFileError> {
+        // A save that waits for the disk must not land after a later one.
+        static TURN: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+        let _turn = TURN.lock();
         file::save(KIND, &self.path, self)
     }
 

@@ -189,14 +189,9 @@ impl Membership {
         Ok(())
     }
 
-    /// Returns whether the notice is news. Call [`Membership::save`] after a batch.
+    /// Returns whether the notice is news.
     pub fn learn(&mut self, notice: Notice) -> Result<bool, Unauthorized> {
         self.identity.ledger.insert(notice)
-    }
-
-    /// Until it is admitted, the file may hold an earlier key that was.
-    pub fn save(&self) -> Result<(), KeyFileError> {
-        if self.identity.is_admitted() { self.identity.save() } else { Ok(()) }
     }
 
     pub fn take_order(&mut self, boot: Boot, mut signed: &[u8]) -> Result<Vec<u8>, Unauthorized> {

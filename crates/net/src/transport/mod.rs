@@ -27,6 +27,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use address::{AddressVotes, scope};
 use flows::Flows;
@@ -52,6 +53,7 @@ use crate::keys::{Acquaintance, Identity, Membership, Notice, Unauthorized};
 use crate::session::{Recent, Sessions, TICKS_A_SECOND, Tick};
 
 const OUTDATED_SHOWN_FOR: Tick = 300 * TICKS_A_SECOND;
+const LAST_SAVE_WAIT: Duration = Duration::from_secs(1);
 
 pub struct TransportConfig {
     pub identity: Identity,
@@ -117,6 +119,7 @@ struct Shared {
     /// False while the router is first being asked for the port.
     is_port_settled: watch::Sender<bool>,
     pieces_due_sooner: Notify,
+    versions: watch::Sender<notices::Versions>,
     state: Mutex<State>,
     /// `None` once the last handle is gone.
     tasks: Mutex<Option<JoinSet<()>>>,
@@ -210,12 +213,14 @@ impl Transport {
             runtime: Handle::current(),
             is_port_settled: watch::Sender::new(config.mapping.is_none()),
             pieces_due_sooner: Notify::new(),
+            versions: watch::Sender::default(),
             state: Mutex::new(state),
             tasks: Mutex::new(Some(JoinSet::new())),
         });
         shared.announce(&mut shared.state.lock(), addr);
         shared.spawn(shared.clone().accept(listener));
         shared.spawn(shared.clone().send_delayed());
+        shared.spawn(shared.clone().keep_notices_saved());
         shared.spawn(shared.clone().send_pieces_on_time());
         if let Some(mapping) = config.mapping {
             shared.spawn(shared.clone().keep_port_mapped(mapping));
@@ -225,6 +230,7 @@ impl Transport {
 
     /// Stops the background tasks. If this is the last handle, the port is free on return.
     pub async fn close(self) {
+        self.notices_saved(LAST_SAVE_WAIT).await;
         let tasks = self.shared.tasks.lock().take();
         tasks.unwrap_or_default().shutdown().await;
     }
@@ -349,6 +355,11 @@ impl Transport {
     /// Puts a notice in force here, from where it spreads to every node.
     pub fn publish(&self, notice: Notice) -> Result<(), Unauthorized> {
         self.shared.learn(&mut self.shared.state.lock(), vec![notice])
+    }
+
+    /// Whether the notices that are in force now reach the disk within `patience`.
+    pub fn notices_saved(&self, patience: Duration) -> impl Future<Output = bool> + use<> {
+        self.shared.notices_saved(patience)
     }
 
     /// Makes sure that the peer is among the [acquaintances](Transport::acquaintances) once it has been heard.

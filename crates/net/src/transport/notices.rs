@@ -1,8 +1,11 @@
 //! Spreads notices. News is pushed to a few peers, and the digest in every datagram finds those it missed.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ringkeep_core::{Contact, codec};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
 
 use super::{Incoming, Shared, State};
 use crate::keys::{Decree, Notice, Unauthorized};
@@ -13,7 +16,42 @@ const FANOUT: usize = 3;
 /// Repairs take at most 20 KB a second.
 const REPAIR_BYTES_A_TICK: usize = 2000;
 
+const SAVE_RETRY: Duration = Duration::from_secs(1);
+
+/// Counts the changes to the notices.
+#[derive(Default)]
+pub(super) struct Versions {
+    learned: u64,
+    saved: u64,
+}
+
 impl Shared {
+    /// Saves on another thread, since no packet moves while the state is locked.
+    pub async fn keep_notices_saved(self: Arc<Self>) {
+        let (mut versions, mut is_failing) = (self.versions.subscribe(), false);
+        while let Ok(version) = versions.wait_for(|it| it.saved < it.learned).await.map(|it| it.learned) {
+            let identity = self.state.lock().sessions.membership.identity().clone();
+            let Ok(saved) = spawn_blocking(move || identity.save()).await else { return };
+            match &saved {
+                Ok(()) => self.versions.send_modify(|versions| versions.saved = version),
+                Err(error) => {
+                    if !is_failing {
+                        tracing::warn!(%error, "the ring's notices are in force, but not saved yet");
+                    }
+                    sleep(SAVE_RETRY).await;
+                }
+            }
+            is_failing = saved.is_err();
+        }
+    }
+
+    /// The future keeps no socket open.
+    pub fn notices_saved(&self, patience: Duration) -> impl Future<Output = bool> + use<> {
+        let mut versions = self.versions.subscribe();
+        let version = versions.borrow().learned;
+        async move { matches!(timeout(patience, versions.wait_for(|it| it.saved >= version)).await, Ok(Ok(_))) }
+    }
+
     /// Takes every notice that is in order, and reports the last that was not.
     pub fn learn(self: &Arc<Self>, state: &mut State, notices: Vec<Notice>) -> Result<(), Unauthorized> {
         let membership = &mut state.sessions.membership;
@@ -29,8 +67,9 @@ impl Shared {
         if news.is_empty() {
             return result;
         }
-        if let Err(error) = membership.save() {
-            tracing::warn!(%error, "the ring's notices are in force, but will be learned again after a restart");
+        // Until the node is admitted, the file may hold an earlier key that was.
+        if membership.identity().is_admitted() {
+            self.versions.send_modify(|versions| versions.learned += 1);
         }
         if membership.identity().is_revoked() && !was_revoked {
             state.inbox.push(Incoming::Revoked);

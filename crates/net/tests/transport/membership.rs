@@ -233,3 +233,17 @@ async fn a_read_only_invitation_marks_all_that_its_nodes_send_and_still_expires(
     let expired = ring.authority.invite_read_only(Terms { expires: Some(SystemTime::now()), ..FOR_EVER });
     assert_eq!(admission(&ring, &expired).await, Some(Refusal::InvitationExpired));
 }
+
+#[tokio::test]
+async fn a_notice_that_cannot_be_saved_is_in_force_and_is_saved_once_it_can_be() {
+    let ring = Ring::found();
+    let (path, count) = (&ring.founder.path, ring.founder.notices().len());
+    std::fs::remove_file(path).unwrap();
+    std::fs::create_dir(path).unwrap();
+    decree(&ring.authority, &ring.founder, Decree::RevokeInvitation(ring.invitation.id())).unwrap();
+    assert!(!ring.founder.notices_saved(std::time::Duration::from_millis(200)).await);
+    assert_eq!(admission(&ring, &ring.invitation).await, Some(Refusal::InvitationRevoked));
+    std::fs::remove_dir(path).unwrap();
+    assert!(ring.founder.notices_saved(crate::ring::PATIENCE).await);
+    assert_eq!(Identity::load(path).unwrap().notices().len(), count + 1);
+}
