@@ -8,6 +8,7 @@ use std::process::{ExitStatus, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use tokio::process::Command;
 use tokio::sync::watch;
@@ -87,6 +88,8 @@ impl Member {
 
 pub struct Fleet {
     pub members: Vec<Member>,
+    /// Noted at the start, since an upgrade replaces the file.
+    program: PathBuf,
     list: PathBuf,
     running: JoinSet<(usize, ExitStatus)>,
     stop: watch::Sender<bool>,
@@ -100,14 +103,21 @@ impl Fleet {
         let lock = lock.with_context(|| format!("cannot open {}", dir.display()))?;
         ensure!(lock.try_lock().is_ok(), "{} is in use by another ringkeep process", dir.display());
         let (list, stop) = (dir.join("nodes.json"), watch::Sender::new(false));
-        Ok(Fleet { members, list, running: JoinSet::new(), stop, _lock: lock })
+        Ok(Fleet {
+            members,
+            program: std::env::current_exe()?,
+            list,
+            running: JoinSet::new(),
+            stop,
+            _lock: lock,
+        })
     }
 
     /// Starts `members[at]`.
     pub fn start(&mut self, at: usize) -> anyhow::Result<()> {
         let member = &mut self.members[at];
         let log = File::options().create(true).append(true).open(&member.log);
-        let mut child = Command::new(std::env::current_exe()?)
+        let mut child = Command::new(&self.program)
             .args(["node", "--supervised"])
             .args(&member.flags)
             .env_remove("RINGKEEP_CONFIG")
@@ -134,6 +144,13 @@ impl Fleet {
         });
         self.write_list();
         Ok(())
+    }
+
+    pub fn hang_up(&self) {
+        for pid in self.members.iter().filter_map(|member| Pid::from_raw(member.pid? as i32)) {
+            // It may have just exited.
+            let _ = kill_process(pid, Signal::HUP);
+        }
     }
 
     /// The next member to exit, or `None` if none is running.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use ringkeep_node::Folder;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::{Instant, sleep_until};
 
 use crate::config_file::ConfigFile;
@@ -26,7 +27,7 @@ const RESTART_WAIT_MAX: Duration = Duration::from_secs(60);
 
 Node i keeps its data in DIR/nodeI and its log in DIR/nodeI.log. It serves HTTP on port P+3i, the Redis \
 protocol on P+3i+1 and peers on P+3i+2. DIR/nodes.json lists every node's addresses and process ID.
-Caps such as --max-disk apply to each node.")]
+Caps such as --max-disk apply to each node. SIGHUP is passed on to every node.")]
 pub struct Args {
     /// The folder for the nodes' folders
     #[arg(long, env = "RINGKEEP_DIR")]
@@ -130,33 +131,40 @@ async fn supervise(fleet: &mut Fleet, args: &Args) -> anyhow::Result<()> {
     // Each node's last start, and how long to wait should it crash.
     let mut history = vec![(began, RESTART_WAIT_MIN); fleet.members.len()];
     let mut failures = 0;
-    loop {
+    let mut hang_ups = signal(SignalKind::hangup())?;
+    while !due.is_empty() || fleet.members.iter().any(|member| member.pid.is_some()) {
         let next = due.first().copied();
         let (start_at, starter) = next.unwrap_or((began, 0));
-        tokio::select! {
+        let failed = tokio::select! {
             () = sleep_until(start_at), if next.is_some() => {
                 due.pop_first();
                 history[starter].0 = Instant::now();
-                fleet.start(starter)?;
+                let Err(error) = fleet.start(starter) else { continue };
+                say!("node {} failed: {error:#}", fleet.members[starter].index);
+                starter
             }
             Some((at, status)) = fleet.exit() => {
                 say!("{}", fleet.members[at].describe_exit(status));
                 if status.success() {
                     continue;
                 }
-                if args.no_restart {
-                    failures += 1;
-                    continue;
-                }
-                let (started, wait) = &mut history[at];
-                if started.elapsed() > RESTART_WAIT_MAX {
-                    *wait = RESTART_WAIT_MIN;
-                }
-                due.insert((Instant::now() + *wait, at));
-                *wait = (*wait * 2).min(RESTART_WAIT_MAX);
+                at
             }
-            else => break,
+            _ = hang_ups.recv() => {
+                fleet.hang_up();
+                continue;
+            }
+        };
+        if args.no_restart {
+            failures += 1;
+            continue;
         }
+        let (started, wait) = &mut history[failed];
+        if started.elapsed() > RESTART_WAIT_MAX {
+            *wait = RESTART_WAIT_MIN;
+        }
+        due.insert((Instant::now() + *wait, failed));
+        *wait = (*wait * 2).min(RESTART_WAIT_MAX);
     }
     if failures > 0 {
         bail!("no node is running, and {failures} of them failed");

@@ -127,7 +127,7 @@ async fn reload_on(
     while hang_ups.recv().await.is_some() {
         match tokio::task::spawn_blocking(reload.clone()).await {
             Ok(Ok(())) => tracing::info!("read the token and TLS files again"),
-            Ok(Err(error)) => tracing::error!("the old tokens and certificate stay in force: {error}"),
+            Ok(Err(error)) => tracing::error!("the old tokens or certificate stay in force: {error}"),
             Err(_) => break,
         }
     }

@@ -1,3 +1,5 @@
+use std::process::Command;
+
 use rustix::process::Signal;
 
 use crate::harness::{Place, Process, signal};
@@ -71,4 +73,46 @@ fn host_runs_its_nodes_as_one_host_and_restarts_those_that_crash() {
     place.settle(0..3);
     assert_eq!(place.records(1), records);
     assert!(host.terminate().success());
+}
+
+/// Runs one node, from a copy of the program that the test may replace.
+fn lone_host(place: &Place, flags: &str) -> Process {
+    place.ok("init --data ring/node0 --replicas 1");
+    let program = place.path("ringkeep");
+    // Not `fs::copy`: another thread's child could inherit the open file, which then can't be run.
+    assert!(Command::new("cp").arg(env!("CARGO_BIN_EXE_ringkeep")).arg(&program).status().unwrap().success());
+    let line =
+        format!("host --dir ring --nodes 1 --listen-ip 127.0.0.1 --base-port {} {flags}", place.base_port);
+    let mut command = Command::new(program);
+    command.args(line.split_whitespace()).current_dir(place.path(""));
+    Process::spawn(command)
+}
+
+#[test]
+fn host_restarts_a_node_after_its_program_has_been_replaced() {
+    let place = Place::new();
+    let _host = lone_host(&place, "");
+    place.settle(0..1);
+    std::os::unix::fs::symlink(env!("CARGO_BIN_EXE_ringkeep"), place.path("new")).unwrap();
+    std::fs::rename(place.path("new"), place.path("ringkeep")).unwrap();
+    let crashed = pid(&place, 0).unwrap();
+    signal(crashed, Signal::KILL);
+    place.until("it runs again", || pid(&place, 0).is_some_and(|pid| pid != crashed));
+    place.settle(0..1);
+}
+
+#[test]
+fn host_passes_a_hangup_on_and_a_token_that_is_commented_out_stops_working() {
+    let place = Place::new();
+    std::fs::write(place.path("tokens"), "first\nsecond\n").unwrap();
+    let host = lone_host(&place, "-- --token-file tokens");
+    let writes = |token| {
+        let mut put = place.command(&format!("put k v {}", place.at(0)));
+        put.env("RINGKEEP_TOKEN", token).output().unwrap().status.success()
+    };
+    place.until("it serves", || writes("first"));
+    std::fs::write(place.path("tokens"), "#first\nsecond\n").unwrap();
+    signal(host.pid(), Signal::HUP);
+    place.until("the token is gone", || !writes("first"));
+    assert!(writes("second") && !writes("#first"));
 }
