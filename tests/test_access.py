@@ -111,13 +111,19 @@ def test_a_hang_up_replaces_tokens_and_certificates_unless_they_are_bad(tmp_path
         wait_for(lambda: "Redis protocol is on" in log.read_text(), "the port")
         old = node.redis(ssl=True, ssl_ca_certs=str(cert), password="old")
         assert old.ping()
-        hang_up("", "stay in force")
+        hang_up("two words", "stay in force")
         assert old.ping()
         issue_certificate(tmp_path)
         hang_up("new", "files again")
         assert node.redis(ssl=True, ssl_ca_certs=str(cert), password="new").ping()
         with pytest.raises(redis.AuthenticationError):
             old.ping()
+        cert_text = cert.read_text()
+        cert.write_text("")
+        hang_up("# none", "cert.pem")
+        for password in ("new", None):
+            with pytest.raises(redis.AuthenticationError):
+                node.redis(ssl=True, ssl_ca_data=cert_text, password=password).get("key")
 
 
 def test_idle_clients_leave_the_node_files_of_its_own(tmp_path: Path) -> None:

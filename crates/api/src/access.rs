@@ -12,17 +12,22 @@ pub(crate) enum Right {
 }
 
 /// Holds only digests, so the time that a lookup takes says nothing about a token's bytes.
-#[derive(Default)]
-pub(crate) struct Tokens(HashMap<[u8; 32], Right>);
+#[derive(Clone, Default)]
+pub(crate) struct Tokens(Option<HashMap<[u8; 32], Right>>);
 
 impl Tokens {
+    /// Clients need a token from now on, even if none is granted.
+    pub fn require(&mut self) {
+        self.0.get_or_insert_default();
+    }
+
     /// Returns false if the token already has another right.
     pub fn grant(&mut self, token: &[u8], right: Right) -> bool {
-        *self.0.entry(Sha256::digest(token).into()).or_insert(right) == right
+        *self.0.get_or_insert_default().entry(Sha256::digest(token).into()).or_insert(right) == right
     }
 
     pub fn are_needed(&self) -> bool {
-        !self.0.is_empty()
+        self.0.is_some()
     }
 
     /// Why a client that may read may not write.
@@ -39,7 +44,7 @@ impl Tokens {
         if !self.are_needed() {
             return if is_owner { Right::Write } else { Right::Read };
         }
-        let right = token.and_then(|token| self.0.get::<[u8; 32]>(&Sha256::digest(token).into()));
+        let right = token.and_then(|token| self.0.as_ref()?.get::<[u8; 32]>(&Sha256::digest(token).into()));
         right.copied().unwrap_or(Right::None)
     }
 }

@@ -30,17 +30,26 @@ pub(crate) struct Source {
 pub(crate) struct Current(Arc<(Source, ArcSwap<Credentials>)>);
 
 impl Source {
-    /// An empty token file is an error, so a reload never opens a port that needed tokens.
     pub fn read(&self) -> Result<Credentials, StartError> {
+        Ok(Credentials { tokens: self.read_tokens(false)?, tls: self.read_tls()? })
+    }
+
+    /// At the start, an empty file is a mistake. Later it is how the last token is withdrawn.
+    fn read_tokens(&self, may_be_empty: bool) -> Result<Tokens, StartError> {
         let (args, token_len_min) = (&self.args, if self.is_exposed { TOKEN_LEN_MIN } else { 1 });
         let mut tokens = Tokens::default();
         for (path, right) in [(&args.token_file, Right::Write), (&args.read_token_file, Right::Read)] {
             let Some(path) = path else { continue };
-            read_tokens(path, right, token_len_min, &mut tokens)
+            tokens.require();
+            read_tokens(path, right, token_len_min, may_be_empty, &mut tokens)
                 .map_err(|cause| StartError::Tokens { path: path.clone(), cause })?;
         }
-        let tls = args.tls_cert.as_deref().zip(args.tls_key.as_deref());
-        Ok(Credentials { tokens, tls: tls.map(|(chain, key)| read_tls(chain, key)).transpose()? })
+        Ok(tokens)
+    }
+
+    fn read_tls(&self) -> Result<Option<TlsAcceptor>, StartError> {
+        let tls = self.args.tls_cert.as_deref().zip(self.args.tls_key.as_deref());
+        tls.map(|(chain, key)| read_tls(chain, key)).transpose()
     }
 }
 
@@ -53,18 +62,32 @@ impl Current {
         self.0.1.load()
     }
 
+    /// A bad certificate keeps no token alive, and a bad token file holds no certificate back.
     pub fn reload(&self) -> Result<(), StartError> {
-        self.0.0.read().map(|credentials| self.0.1.store(Arc::new(credentials)))
+        let ((source, current), old) = (&*self.0, self.get());
+        let (tokens, tls) = (source.read_tokens(true), source.read_tls());
+        current.store(Arc::new(Credentials {
+            tokens: tokens.as_ref().unwrap_or(&old.tokens).clone(),
+            tls: tls.as_ref().unwrap_or(&old.tls).clone(),
+        }));
+        tokens.and(tls).map(drop)
     }
 }
 
-fn read_tokens(path: &Path, right: Right, len_min: usize, tokens: &mut Tokens) -> Result<(), String> {
+fn read_tokens(
+    path: &Path,
+    right: Right,
+    len_min: usize,
+    may_be_empty: bool,
+    tokens: &mut Tokens,
+) -> Result<(), String> {
     let text = std::fs::read_to_string(path).map_err(|error| error.to_string())?;
-    let text = text.trim_start_matches('\u{feff}');
-    if text.trim().is_empty() {
+    let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim).zip(1..);
+    let mut lines = lines.filter(|(token, _)| !token.is_empty() && !token.starts_with('#')).peekable();
+    if lines.peek().is_none() && !may_be_empty {
         return Err("it is empty; write a token to it, such as the output of `openssl rand -hex 32`".into());
     }
-    for (token, line) in text.lines().map(str::trim).zip(1..).filter(|(token, _)| !token.is_empty()) {
+    for (token, line) in lines {
         if !token.bytes().all(|byte| byte.is_ascii_graphic()) {
             return Err(format!("line {line} must be one token of printable ASCII, with no spaces"));
         }

@@ -1,4 +1,19 @@
-//! The patterns of `SCAN MATCH`.
+//! The patterns of `SCAN MATCH` and `CONFIG GET`.
+
+use ringkeep_core::KEY_LEN_MAX;
+
+use super::reply::Reply;
+
+/// Enough for the longest key, with every byte escaped.
+const LEN_MAX: usize = 2 * KEY_LEN_MAX;
+
+pub(super) fn check_len(len: usize) -> Result<(), Reply> {
+    if len > LEN_MAX {
+        Err(Reply::error(format!("ERR patterns are at most {LEN_MAX} bytes")))
+    } else {
+        Ok(())
+    }
+}
 
 /// Matches bytes as Redis does, with `*`, `?`, `[a-z]`, `[^a]` and `\`. No pattern takes exponential time.
 pub fn glob_matches(mut pattern: &[u8], mut text: &[u8]) -> bool {

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ringkeep_core::{Failure, Filter, Id, KEY_LEN_MAX, Page, Record, Request, Span};
+use ringkeep_core::{Failure, Filter, Id, Page, Record, Request, Span};
 use ringkeep_node::Deadline;
 use tokio::time::Instant;
 
-use super::glob::glob_matches;
+use super::glob::{check_len, glob_matches};
 use super::parser::parse_number;
 use super::reply::{Reply, SYNTAX_ERROR};
 use crate::service::Service;
@@ -17,6 +17,8 @@ const COUNT_DEFAULT: usize = 10;
 const COUNT_MAX: usize = 1000;
 /// How long one call goes on through empty ranges in search of its count.
 const EFFORT: Duration = Duration::from_millis(500);
+/// Matching may take a step for each pair of bytes, on the thread that serves every client. With more, they get their turn.
+const MATCH_STEPS_LIGHT: usize = 4096;
 
 /// Clients keep cursors in doubles, which Lua and PHP print with 14 digits.
 const CURSOR_BITS: u32 = 46;
@@ -46,10 +48,7 @@ impl Scan {
         for option in options.chunks(2) {
             let [name, value] = option else { return Err(SYNTAX_ERROR) };
             match &name.to_ascii_lowercase()[..] {
-                b"match" if value.len() > 2 * KEY_LEN_MAX => {
-                    return Err(Reply::error(format!("ERR patterns are at most {} bytes", 2 * KEY_LEN_MAX)));
-                }
-                b"match" => scan.pattern = Some(value.clone()),
+                b"match" => scan.pattern = Some(check_len(value.len()).map(|()| value.clone())?),
                 b"type" => scan.wants_strings = value.eq_ignore_ascii_case(b"string"),
                 b"count" => match parse_number::<i64>(value) {
                     Some(count @ 1..) => scan.count = (count as usize).min(COUNT_MAX),
@@ -82,14 +81,23 @@ impl Scan {
                 filter: filter.clone(),
             };
             let page: Page = service.call(scan, deadline).await?;
+            let mut unmatched = page.next;
             for Record { key, .. } in page.records {
+                if pattern.len() * key.len() > MATCH_STEPS_LIGHT {
+                    let id = Id::of_key(&key);
+                    if started.elapsed() > EFFORT && cursor_of(id) > cursor_of(self.from) {
+                        unmatched = Some(id);
+                        break;
+                    }
+                    tokio::task::yield_now().await;
+                }
                 match self.pattern.as_ref().is_none_or(|pattern| glob_matches(pattern, &key)) {
                     true => keys.push(key),
                     false => passed_over += 1,
                 }
             }
             let surplus = keys.get(self.count).map(|key| Id::of_key(key));
-            let Some(next) = surplus.filter(|id| cursor_of(*id) > cursor_of(self.from)).or(page.next) else {
+            let Some(next) = surplus.filter(|id| cursor_of(*id) > cursor_of(self.from)).or(unmatched) else {
                 break 0;
             };
             // A page may end among the IDs that the old cursor stands for, and the cursor must move.

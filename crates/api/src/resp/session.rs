@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 
 use bytes::Bytes;
 
-use super::glob::glob_matches;
+use super::glob::{check_len, glob_matches};
 use super::parser::parse_number;
 use super::plan::{Plan, Planned, unsupported, wrong_arity};
 use super::reply::{Dialect, OK, Reply, SYNTAX_ERROR, quote};
@@ -163,6 +163,7 @@ impl Session {
         if args.len() == 1 {
             return Err(wrong_arity("config|get"));
         }
+        check_len(args[1..].iter().map(Bytes::len).sum())?;
         let patterns: Vec<_> = args[1..].iter().map(|pattern| pattern.to_ascii_lowercase()).collect();
         let asked = |name: &str| patterns.iter().any(|pattern| glob_matches(pattern, name.as_bytes()));
         let settings = SETTINGS.into_iter().filter(|(name, _)| asked(name));
