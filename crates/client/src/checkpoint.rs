@@ -57,7 +57,7 @@ pub fn replace(path: &Path, contents: &[u8]) -> anyhow::Result<()> {
     let mut file = tempfile::Builder::new().permissions(usual).tempfile_in(folder_of(path))?;
     file.write_all(contents)?;
     file.as_file().sync_data()?;
-    Ok(file.persist(path).map(drop)?)
+    Ok(file.persist(path).map(drop).map_err(|failure| failure.error)?)
 }
 
 pub fn remove(path: &Path) -> anyhow::Result<()> {

@@ -39,15 +39,28 @@ fn exports_that_start_together_each_protect_their_base() {
     assert_eq!(refusal.matches("/monday").count(), 16, "{refusal}");
 }
 
-#[test]
-fn the_folders_that_a_release_listed_are_still_searched() {
-    let (_node, shell) = with_backup(10);
+/// A backup with changes in another folder, less the mark that says so, and where that was.
+fn unmarked() -> (StandIn, Shell, std::path::PathBuf) {
+    let (node, shell) = with_backup(10);
     fs::create_dir(shell.path("nightly")).unwrap();
     shell.run("export --out nightly/monday --since full").exits(0);
     let mut files = fs::read_dir(shell.path("")).unwrap().flatten();
     let mark =
         files.find(|file| file.file_name().to_string_lossy().starts_with(".ringkeep-changes")).unwrap();
     fs::remove_file(mark.path()).unwrap();
+    (node, shell, mark.path())
+}
+
+#[test]
+fn no_changes_are_made_from_a_base_whose_mark_fails() {
+    let (_node, shell, mark) = unmarked();
+    fs::create_dir(mark).unwrap();
+    shell.run("export --out nightly/tuesday --since full").exits(2).says("can't be marked");
+}
+
+#[test]
+fn the_folders_that_a_release_listed_are_still_searched() {
+    let (_node, shell, _) = unmarked();
     shell.write(".ringkeep-changes", serde_json::json!([shell.path("nightly")]).to_string());
     shell.run("export --out full").exits(2).says("nightly/monday");
 }

@@ -51,6 +51,19 @@ impl Table {
             };
             seen.push(line);
         }
+        if options.no_header
+            && options.delimiter.is_none()
+            && table.as_ref().is_some_and(|table| table.width == 1)
+            && let Some(second) = lines.next_filled()?
+        {
+            let readings = readings(&second.text, lines, likely, options)?;
+            ensure!(
+                readings.iter().all(|(_, row)| row.fault.is_some() || row.cells.len() == 1),
+                "the first line has one cell, and line {} may have more; remove any title, or pass --delimiter",
+                second.number
+            );
+            seen.push(second);
+        }
         lines.put_back(seen);
         Ok(table)
     }

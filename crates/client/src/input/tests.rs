@@ -331,6 +331,8 @@ fn the_first_row_is_read_whole() {
     for stray in ["1,\"a,c\n2,d,e", "\"1,a,c\n2,d,e", "1,\"a;b,c\n2,d,e"] {
         assert!(refusal("a.csv", stray, &options).contains("line 1 has a stray quote"), "{stray}");
     }
+    assert!(refusal("a.csv", "Catalog\n1;a\n2;b", &options).contains("remove any title"));
+    assert_eq!(try_read("a.csv", "1\n2", &options).unwrap(), [r#"1=["1"]"#, r#"2=["2"]"#]);
     let seen = try_read("a.csv", "id,\"first\nprinted\"\n1,1871", &keyed("id")).unwrap();
     assert_eq!(seen, [r#"1={"id":"1","first\nprinted":"1871"}"#]);
 }
