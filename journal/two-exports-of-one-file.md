@@ -6,4 +6,4 @@
 
 **Fix.** The lock counts only if the file still has its name. A file is checked and read through one descriptor, and a read fails if its length or date has changed.
 
-**Test.** The random nights in `crates/cli/tests/client/chains.rs` run exports of one name side by side, but seldom hit this window. The case with the delayed call is what showed it, and passes.
+**Tests.** `a_file_that_another_export_has_just_finished_is_not_taken` and `a_file_that_is_replaced_reads_as_it_was_or_not_at_all`.

@@ -96,3 +96,15 @@ impl Read for Stretch {
         Ok(len)
     }
 }
+
+#[test]
+fn a_file_that_is_replaced_reads_as_it_was_or_not_at_all() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("all");
+    fs::write(&path, "checked").unwrap();
+    let mut file = Pinned::open(&path).unwrap();
+    crate::checkpoint::replace(&path, b"some other").unwrap();
+    assert_eq!(io::read_to_string(file.whole()).unwrap(), "checked");
+    file.close();
+    io::read_to_string(file.whole()).unwrap_err();
+}

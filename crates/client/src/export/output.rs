@@ -109,6 +109,14 @@ fn progress(name: &Path) -> PathBuf {
     name.with_added_extension("progress")
 }
 
+fn lock(file: &File, partial: &Path) -> anyhow::Result<()> {
+    let is_taken = || format!("is another export writing {}?", partial.display());
+    file.try_lock().with_context(is_taken)?;
+    // If that one has just ended, this is its finished backup.
+    ensure!(dependents::is_named(file, partial), is_taken());
+    Ok(())
+}
+
 fn hex(hash: &Sha256) -> String {
     format!("{:x}", hash.clone().finalize())
 }
@@ -135,10 +143,7 @@ impl Output {
             .truncate(false)
             .open(&path)
             .with_context(|| format!("can't write {}", path.display()))?;
-        let is_taken = || format!("is another export writing {}?", path.display());
-        file.try_lock().with_context(is_taken)?;
-        // If that one has just ended, this is its finished backup.
-        ensure!(dependents::is_named(&file, &path), is_taken());
+        lock(&file, &path)?;
 
         let (length, last_written) = (file.metadata()?.len(), file.metadata()?.modified()?);
         let mut saved = if safeguards.restart || length == 0 {
@@ -269,4 +274,14 @@ fn no_progress_is_saved_past_a_failed_sync() {
     output.file = file;
     output.save(&position, &hash).unwrap();
     assert!(!progress(&name).exists());
+}
+
+#[test]
+fn a_file_that_another_export_has_just_finished_is_not_taken() {
+    let folder = tempfile::tempdir().unwrap();
+    let name = folder.path().join("all");
+    let file = File::create(partial(&name)).unwrap();
+    lock(&file, &partial(&name)).unwrap();
+    fs::rename(partial(&name), &name).unwrap();
+    lock(&file, &partial(&name)).unwrap_err();
 }

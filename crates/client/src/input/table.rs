@@ -131,7 +131,7 @@ impl Table {
             .filter(|(_, cells)| !stray.iter().any(|(_, row)| is_rival(row, cells)));
         let Some((dialect, cells)) = chosen else {
             bail!(
-                "line {} has a stray quote; mend it, or pass --no-quotes if quotes are plain text in this file",
+                "line {} has a stray quote, or may be split in another way; mend it, or pass --no-quotes or --delimiter",
                 first.number
             )
         };
