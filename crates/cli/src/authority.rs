@@ -5,6 +5,8 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use ringkeep_client::{Request, WALK_TIME_MAX};
+use ringkeep_json::Check;
 use ringkeep_net::{Authority, Decree};
 use ringkeep_node::Folder;
 
@@ -27,6 +29,14 @@ pub async fn raise_replicas(args: RaiseArgs) -> anyhow::Result<()> {
     let signer = Signer::new(&args.signer)?;
     let current = signer.client.status().await?.replicas;
     ensure!(args.replicas >= current, "the ring keeps {current} copies, and that cannot be lowered");
+    if current < 3 && args.replicas >= 3 {
+        let request = Request { patience: WALK_TIME_MAX, ..Request::get("/v1/check") };
+        let hosts = signer.client.send(&request).await?.json::<Check>()?.hosts;
+        ensure!(
+            hosts >= 3,
+            "nothing was changed: with three copies or more, writes need three hosts, and {hosts} answered; add the hosts first"
+        );
+    }
     signer.decree(Decree::RaiseReplicas(args.replicas)).await?;
     say!("The ring keeps {} copies from now on. `ringkeep check` passes once they are made.", args.replicas);
     Ok(())

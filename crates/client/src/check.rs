@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use ringkeep_json::{Check, Domain, FindingKind, Loss, LostRange, Peer, RecoveryRisk};
+use ringkeep_json::{Check, Domain, FindingKind, Loss, LostRange, Peer, RecoveryRisk, Survivor};
 
 use crate::Exit;
 use crate::http::{Client, HttpError, Request};
@@ -17,7 +17,7 @@ pub struct Args {
     /// Walk again until all is well, for at most this long
     #[arg(long, value_name = "SECONDS", default_value_t = 0)]
     wait: u32,
-    /// Pass if every range has a quorum. In a large ring, some range is always on the move
+    /// Pass if every range can be read. In a large ring, some range is always on the move
     #[arg(long)]
     quorum_only: bool,
 }
@@ -28,7 +28,7 @@ pub async fn walk(client: &Client) -> Result<Check, HttpError> {
 
 pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
     let give_up = Instant::now() + Duration::from_secs(args.wait.into());
-    let passes = |check: &Check| check.ok || args.quorum_only && check.no_quorum.is_empty();
+    let passes = |check: &Check| check.ok || args.quorum_only && check.serves_every_range();
     let mut progress = Progress::spinner();
     progress.update(None, "walking the ring".into());
     let check = loop {
@@ -107,6 +107,10 @@ fn advice(lost: &[LostRange]) -> String {
             "Bring back the nodes that are waited for.",
         ),
         (
+            lost.iter().any(|range| !range.outdated.is_empty()),
+            "Before any recovery, upgrade the nodes that are named for it, and check again.",
+        ),
+        (
             lost.iter().any(is_intact),
             "If no disk was put back to an older copy, `ringkeep recover --intact` brings back every range that \
              has an intact majority.",
@@ -153,9 +157,22 @@ pub fn describe_lost(range: &LostRange) -> Vec<String> {
         let (node, records) = (words::peer(&survivor.node), count(survivor.keys, "record"));
         format!("    copy on    {node}, with {records}{standing}")
     }));
-    if range.survivors.is_empty() {
+    lines.extend(range.loose.iter().map(|Survivor { node, keys, .. }| {
+        format!("    loose on   {}, up to {}", words::peer(node), count(*keys, "record"))
+    }));
+    if range.survivors.is_empty() && range.loose.is_empty() {
         lines.push("    no node that answers has a copy".into());
     }
-    lines.push(format!("    recovery   {}", range.recovery_risk.words()));
+    lines.extend(
+        range.outdated.iter().map(|peer| format!("    upgrade    {}, which runs 0.2.0", words::peer(peer))),
+    );
+    let recovery = match range.recovery_risk {
+        _ if range.is_recovering => "is under way",
+        RecoveryRisk::AllRecords if !range.loose.is_empty() => {
+            "keeps only those loose records, which may be few or none"
+        }
+        risk => risk.words(),
+    };
+    lines.push(format!("    recovery   {recovery}"));
     lines
 }

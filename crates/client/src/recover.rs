@@ -3,12 +3,12 @@
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::str::FromStr;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use futures_util::{StreamExt, stream};
-use ringkeep_core::{Boot, Span, codec};
-use ringkeep_json::{Blob, LostRange, Recover, RingId};
+use ringkeep_core::{Boot, RecoveryOrder, RecoveryPlan, Span, codec, hosts_min};
+use ringkeep_json::{Blob, Bounds, Check, LostRange, Recover, RingId};
 use ringkeep_net::Authority;
 use serde_json::json;
 
@@ -18,10 +18,13 @@ use crate::http::{Client, Request};
 use crate::progress::Progress;
 use crate::words::{self, count, note, print_json, print_lines};
 
-const RECOVERIES_AT_ONCE: usize = 32;
-/// How long recovered ranges are given to show a quorum.
-const SETTLE_TIME: Duration = Duration::from_secs(30);
-/// A recovery copies records before it answers.
+const ORDERS_AT_ONCE: usize = 32;
+const WALK_PAUSE: Duration = Duration::from_secs(1);
+/// How long it waits for members to say what is at risk, or for a range that makes no progress.
+const PATIENCE: Duration = Duration::from_secs(45);
+/// A range starts without its members only if two walks, so far apart, found none of them.
+const SECOND_LOOK: Duration = Duration::from_secs(4);
+/// A recovery copies records before its range serves.
 const RECOVERY_TIME_MAX: Duration = Duration::from_secs(600);
 
 #[derive(Debug, clap::Args)]
@@ -69,42 +72,98 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     let key_file = args.authority.or(args.data.map(|folder| folder.join(Authority::FILE)));
     let authority = Authority::load(&key_file.context("pass --data or --authority")?)?;
 
-    let mut lost = walk(&client).await?.no_quorum;
+    let mut check = walk_until_explained(&client).await?;
+    let seen_at = Instant::now();
+    let mut listed = check.no_quorum.clone();
     if let Some(RangeName(start, end)) =
-        args.range.iter().find(|name| !lost.iter().any(|range| name.names(range)))
+        args.range.iter().find(|name| !listed.iter().any(|range| name.names(range)))
     {
         anyhow::bail!(
             "{start}..{end} is not among the ranges that have no quorum; `ringkeep check` lists them"
         );
     }
-    lost.retain(|range| args.range.is_empty() || args.range.iter().any(|name| name.names(range)));
-    let is_passed_over = |range: &LostRange| args.intact && !is_intact(range);
-    let mut passed_over: Vec<LostRange> = lost.extract_if(.., |range| is_passed_over(range)).collect();
-    if !lost.is_empty() {
-        warning(&lost).iter().for_each(|line| note(line));
+    listed.retain(|range| args.range.is_empty() || args.range.iter().any(|name| name.names(range)));
+    let mut tasks = Vec::new();
+    for range in listed.iter().filter(|range| is_intact(range) || !args.intact) {
+        tasks.extend(plan_of(range)?.map(|agreed| Task { range, agreed, is_over: false }));
+    }
+    if !tasks.is_empty() {
+        warning(&tasks).iter().for_each(|line| note(line));
         if !args.yes {
             confirm()?;
-            // Members may have come back while the question stood.
-            let now_lost = walk(&client).await?.no_quorum;
-            lost = now_lost.into_iter().filter(|range| is_among(range, &lost)).collect();
-            passed_over.extend(lost.extract_if(.., |range| is_passed_over(range)));
         }
+        if tasks.iter().any(|task| task.agreed.members.is_empty()) {
+            tokio::time::sleep(SECOND_LOOK.saturating_sub(seen_at.elapsed())).await;
+        }
+        check = carry_out(&client, &authority, &mut tasks).await?;
     }
 
-    recover(&client, &authority, &lost, args.intact).await?;
-    let still_lost = [await_quorum(&client, &lost).await?, passed_over.clone()].concat();
+    let is_of_concern = |bounds| args.range.is_empty() || listed.iter().any(|it| overlaps(it, bounds));
+    check.no_quorum.retain(|range| is_of_concern(bounds_of(range)));
+    check.awaiting_hosts.retain(|bounds| is_of_concern(*bounds));
+    let recovered: Vec<_> = listed.iter().filter(|range| serves(&check, range)).collect();
     if json {
-        let recovered: Vec<_> = lost.iter().filter(|range| !is_among(range, &still_lost)).collect();
-        print_json(&json!({ "recovered": recovered, "still_lost": still_lost }))?;
+        let Check { no_quorum, awaiting_hosts, .. } = &check;
+        print_json(
+            &json!({ "recovered": recovered, "still_lost": no_quorum, "awaiting_hosts": awaiting_hosts }),
+        )?;
     } else {
-        print_lines(&[outcome(lost.len() + passed_over.len(), still_lost.len())])?;
+        print_lines(&outcome(recovered.len(), &check))?;
     }
-    Ok(if still_lost.is_empty() { Exit::Done } else { Exit::Problems })
+    Ok(if check.serves_every_range() { Exit::Done } else { Exit::Problems })
 }
 
-fn warning(lost: &[LostRange]) -> Vec<String> {
-    let mut lines: Vec<String> = lost.iter().flat_map(describe_lost).collect();
-    if lost.iter().all(is_intact) {
+/// A range that the operator was shown.
+struct Task<'a> {
+    range: &'a LostRange,
+    agreed: RecoveryPlan,
+    /// Whether it has had a quorum since. Losing that again would be a new question.
+    is_over: bool,
+}
+
+fn bounds_of(range: &LostRange) -> Bounds {
+    Bounds { start: range.start, end: range.end }
+}
+
+/// Bounds move as nodes come and go, so ranges of two walks are matched by what they share.
+fn shared(range: &LostRange, Bounds { start, end }: Bounds) -> Vec<Span> {
+    let others = Span::of_arc(start.0, end.0);
+    let overlaps = |span: Span| others.iter().filter_map(move |other| span.overlap(*other));
+    Span::of_arc(range.start.0, range.end.0).into_iter().flat_map(overlaps).collect()
+}
+
+fn overlaps(range: &LostRange, bounds: Bounds) -> bool {
+    !shared(range, bounds).is_empty()
+}
+
+fn serves(check: &Check, range: &LostRange) -> bool {
+    let mut unserved = check.no_quorum.iter().map(bounds_of).chain(check.awaiting_hosts.iter().copied());
+    !unserved.any(|bounds| overlaps(range, bounds))
+}
+
+fn plan_of(range: &LostRange) -> anyhow::Result<Option<RecoveryPlan>> {
+    ensure!(
+        range.plan.is_some() || !range.outdated.is_empty(),
+        "nothing was changed: that node runs 0.2.0, or hears no ring node; upgrade it, or name another with --node"
+    );
+    let decode = |plan: &Blob| codec::decode(&plan.0).context("the node's plan can't be read");
+    range.plan.as_ref().map(decode).transpose()
+}
+
+async fn walk_until_explained(client: &Client) -> anyhow::Result<Check> {
+    let began = Instant::now();
+    loop {
+        let check = walk(client).await?;
+        if !check.no_quorum.iter().any(|range| range.is_newly_lost) || began.elapsed() > PATIENCE {
+            return Ok(check);
+        }
+        tokio::time::sleep(WALK_PAUSE).await;
+    }
+}
+
+fn warning(tasks: &[Task]) -> Vec<String> {
+    let mut lines: Vec<String> = tasks.iter().flat_map(|task| describe_lost(task.range)).collect();
+    if tasks.iter().all(|task| is_intact(task.range)) {
         return lines;
     }
     lines.extend(
@@ -134,59 +193,86 @@ fn confirm() -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn recover(
-    client: &Client,
-    authority: &Authority,
-    lost: &[LostRange],
-    intact: bool,
-) -> anyhow::Result<()> {
-    let boot = u64::from_str_radix(&client.status().await?.boot, 16).context("the node's boot is not hex")?;
-    let spans = lost.iter().flat_map(|range| {
-        Span::of_arc(range.start.0, range.end.0).into_iter().map(move |span| (range, span))
-    });
+/// Walks the ring and gives orders, until every range serves or nothing has moved for a while. Returns the last walk.
+async fn carry_out(client: &Client, authority: &Authority, tasks: &mut [Task<'_>]) -> anyhow::Result<Check> {
     let mut progress = Progress::spinner();
-    progress.update(None, format!("recovering {}", count(lost.len() as u64, "range")));
-    let recovery = async |(range, span): (&LostRange, Span)| {
-        let order = Blob(authority.sign_order(Boot(boot), &codec::encode(&span)).into());
-        let request = Request::post(
-            "/v1/recover",
-            &Recover { first: RingId(span.first), last: RingId(span.last), intact, order },
-        );
-        match client.send(&Request { patience: RECOVERY_TIME_MAX, ..request }).await {
-            Err(error) if !error.has_code("not_intact") => {
-                Err(error).with_context(|| format!("can't recover {}", words::arc(range.start, range.end)))
+    let (began, mut moved_at) = (Instant::now(), Instant::now());
+    loop {
+        let check = match walk(client).await {
+            Err(error) if error.is_passing() && moved_at.elapsed() < PATIENCE => {
+                tokio::time::sleep(WALK_PAUSE).await;
+                continue;
+            }
+            check => check?,
+        };
+        let has_hosts = check.hosts >= hosts_min(check.replicas) as u64;
+        let (mut orders, mut left) = (Vec::new(), 0);
+        for task in &mut *tasks {
+            let lost: Vec<_> =
+                check.no_quorum.iter().filter(|it| overlaps(task.range, bounds_of(it))).collect();
+            let is_filling = has_hosts && check.awaiting_hosts.iter().any(|it| overlaps(task.range, *it));
+            task.is_over |= lost.is_empty();
+            left += u64::from(is_filling || !lost.is_empty());
+            if is_filling || lost.iter().any(|range| range.is_recovering) {
+                moved_at = Instant::now();
+            }
+            for range in lost.into_iter().filter(|range| !task.is_over && !range.is_recovering) {
+                let (Some(plan), now) = (plan_of(range)?, UNIX_EPOCH.elapsed().unwrap_or_default()) else {
+                    continue;
+                };
+                let spans = shared(task.range, bounds_of(range)).into_iter();
+                orders.extend(spans.filter_map(|span| plan.order(span, &task.agreed, now)));
+            }
+        }
+        if left == 0 || moved_at.elapsed() > PATIENCE || began.elapsed() > RECOVERY_TIME_MAX {
+            return Ok(check);
+        }
+        progress.update(None, format!("recovering {}", count(left, "range")));
+        give(client, authority, orders).await?;
+        tokio::time::sleep(WALK_PAUSE).await;
+    }
+}
+
+/// An order that is lost or declined is made anew after the next walk, if the operator's word still covers it.
+async fn give(client: &Client, authority: &Authority, orders: Vec<RecoveryOrder>) -> anyhow::Result<()> {
+    let boot = u64::from_str_radix(&client.status().await?.boot, 16).context("the node's boot is not hex")?;
+    let give = async |order: RecoveryOrder| {
+        let (first, last) = (RingId(order.span.first), RingId(order.span.last));
+        let signed = Blob(authority.sign_order(Boot(boot), &codec::encode(&order)).into());
+        let body = Recover { first, last, intact: order.is_intact, order: signed };
+        match client.send(&Request::post("/v1/recover", &body)).await {
+            Err(error) if !error.is_passing() && !error.has_code("range_changed") => {
+                Err(error).with_context(|| format!("can't recover {}", words::arc(first, last)))
             }
             _ => Ok(()),
         }
     };
     // One range that fails must not keep the rest down.
-    let results: Vec<_> =
-        stream::iter(spans).map(recovery).buffer_unordered(RECOVERIES_AT_ONCE).collect().await;
+    let results: Vec<_> = stream::iter(orders).map(give).buffer_unordered(ORDERS_AT_ONCE).collect().await;
     results.into_iter().collect()
 }
 
-/// Those of `recovered` that still have no quorum after a while.
-async fn await_quorum(client: &Client, recovered: &[LostRange]) -> anyhow::Result<Vec<LostRange>> {
-    let (started, mut lost) = (Instant::now(), recovered.to_vec());
-    while !lost.is_empty() && started.elapsed() < SETTLE_TIME {
-        tokio::time::sleep(Duration::from_millis(500)).await;
-        let now_lost = walk(client).await?.no_quorum;
-        lost.retain(|range| is_among(range, &now_lost));
+fn outcome(recovered: usize, check: &Check) -> Vec<String> {
+    let summary = format!("Recovered {}", count(recovered as u64, "range"));
+    if check.serves_every_range() {
+        return vec![match recovered {
+            0 => "No range is waiting for a quorum. Nothing was changed.".into(),
+            _ => format!("{summary}. `ringkeep check --wait 120` shows when the copies are in step."),
+        }];
     }
-    Ok(lost)
-}
-
-fn is_among(range: &LostRange, others: &[LostRange]) -> bool {
-    others.iter().any(|other| (other.start, other.end) == (range.start, range.end))
-}
-
-fn outcome(tried: usize, still_lost: usize) -> String {
-    let recovered = count((tried - still_lost) as u64, "range");
-    match (tried, still_lost) {
-        (0, _) => "No range is waiting for a quorum. Nothing was changed.".into(),
-        (_, 0) => {
-            format!("Recovered {recovered}. `ringkeep check --wait 120` shows when the copies are in step.")
-        }
-        _ => format!("Recovered {recovered}, but not {still_lost} more. See `ringkeep check`."),
+    let mut lines: Vec<String> = check.no_quorum.iter().flat_map(describe_lost).collect();
+    if !check.no_quorum.is_empty() {
+        lines.push(format!(
+            "{summary}, but not the {} above. A range is left alone if a copy that was listed has gone, or more is at \
+             risk than was said. See `ringkeep check`.",
+            check.no_quorum.len()
+        ));
     }
+    if !check.awaiting_hosts.is_empty() {
+        lines.push(format!(
+            "There are no reads or writes in {} until three hosts have the records. Add nodes that have room, on other hosts.",
+            count(check.awaiting_hosts.len() as u64, "range")
+        ));
+    }
+    lines
 }

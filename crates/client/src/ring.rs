@@ -66,7 +66,11 @@ fn describe(ring: &Ring) -> Vec<String> {
     row("zones", tally(&ring.zones));
     row(
         "records",
-        format!("{}{}", if ring.ok { "" } else { "at least " }, words::records(ring.keys, ring.bytes)),
+        format!(
+            "{}{}",
+            if ring.no_quorum.is_empty() { "" } else { "at least " },
+            words::records(ring.keys, ring.bytes)
+        ),
     );
     row(
         "space",
@@ -95,7 +99,17 @@ fn describe(ring: &Ring) -> Vec<String> {
     }
     lines.extend(describe_losses(&ring.worst_losses).filter(|_| ring.ok));
     lines.extend(ring.no_quorum.iter().take(SHOWN_MAX).flat_map(describe_lost));
-    if !ring.ok {
+    for (ranges, words) in
+        [(ring.ranges_awaiting_hosts, "reads or writes"), (ring.ranges_refusing_writes, "writes")]
+    {
+        if ranges > 0 {
+            lines.push(format!(
+                "There are no {words} in {}, for want of three hosts.",
+                count(ranges, "range")
+            ));
+        }
+    }
+    if ring.ranges_without_quorum > 0 {
         lines.push(
             "Some keys can't be read or written. `ringkeep check` names every node that is waited for."
                 .into(),

@@ -10,11 +10,13 @@
 //! | `placement` | Which nodes should hold a range |
 //! | `wire` | The messages, and how they are packed |
 //! | `rules` | What keeps data safe, with no clock or ring in it. The model checker explores this code. |
+//! | `census` | What the nodes' statuses prove about each span, and how a lost one would be recovered |
 //! | `context` | A role's inputs (time, settings, round trips) and its effects (messages, events, a deadline) |
 //! | `ring` | Who is alive, and who succeeds an ID |
 //! | `replica`, `serve` | Holding ranges, and seeing clients' requests through. Neither uses the other. |
 //! | `node` | Gives each input to its role |
 
+pub mod census;
 mod context;
 mod node;
 pub mod placement;

@@ -1,10 +1,10 @@
 //! The result of a walk of the whole ring.
 
-use ringkeep_core::RangeStatus;
+use ringkeep_core::{RangeStatus, Risk};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Peer, RingId};
+use super::{Blob, Peer, RingId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Check {
@@ -31,6 +31,12 @@ pub struct Check {
     pub problems: Vec<Finding>,
     /// Every range that waits for its members, or for an operator.
     pub no_quorum: Vec<LostRange>,
+    /// Every range that has a quorum, and takes no reads or writes until its records are on three hosts.
+    #[serde(default)]
+    pub awaiting_hosts: Vec<Bounds>,
+    /// The ranges that take reads, and no writes until their members are on three hosts.
+    #[serde(default)]
+    pub ranges_refusing_writes: u64,
     /// Nodes that others spoke of, and that didn't answer.
     pub unreachable: Vec<Peer>,
     /// Revoked nodes that are still in the ring, or in some range's roster.
@@ -41,6 +47,20 @@ pub struct Check {
     /// For each kind of failure domain that the ring has, the one whose loss would cost the most.
     #[serde(default)]
     pub worst_losses: Vec<Loss>,
+}
+
+impl Check {
+    /// Whether every key can be read.
+    pub fn serves_every_range(&self) -> bool {
+        self.no_quorum.is_empty() && self.awaiting_hosts.is_empty()
+    }
+}
+
+/// The IDs after `start`, up to and including `end`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Bounds {
+    pub start: RingId,
+    pub end: RingId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -104,6 +124,10 @@ pub struct LostRange {
     pub end: RingId,
     /// The nodes that still hold a copy.
     pub survivors: Vec<Survivor>,
+    /// If no member has every record: the nodes that have records outside their ranges, as after a salvage, some of
+    /// which may be this range's. Each count is the most that could be.
+    #[serde(default)]
+    pub loose: Vec<Survivor>,
     /// The members that don't answer.
     pub waiting_for: Vec<Peer>,
     /// Members that answer and have no vote: their disks were emptied, damaged or old, or they were long away.
@@ -112,8 +136,19 @@ pub struct LostRange {
     /// Members that have restarted. Their disks look intact, but so would an older copy.
     #[serde(default)]
     pub restarted: Vec<Peer>,
+    /// Nodes of release 0.2.0 that keep a recovery from being made, or from being known to lose nothing.
+    #[serde(default)]
+    pub outdated: Vec<Peer>,
     #[serde(default)]
     pub recovery_risk: RecoveryRisk,
+    /// Whether some members have yet to find that they are no quorum. Until then the risk may be overstated.
+    #[serde(default)]
+    pub is_newly_lost: bool,
+    #[serde(default)]
+    pub is_recovering: bool,
+    /// What `ringkeep recover` makes its order of. Null if some of `outdated` must be upgraded first.
+    #[serde(default)]
+    pub plan: Option<Blob>,
 }
 
 /// What `ringkeep recover` could lose. The gravest comes last.
@@ -125,8 +160,18 @@ pub enum RecoveryRisk {
     /// Those that only the missing members have, or that only the blank ones had.
     #[default]
     AcknowledgedWrites,
-    /// No node that answers has a copy.
+    /// No node that answers is known to have a record of it.
     AllRecords,
+}
+
+impl From<Risk> for RecoveryRisk {
+    fn from(risk: Risk) -> RecoveryRisk {
+        match risk {
+            Risk::NoneUnlessRestored => RecoveryRisk::NoneUnlessRestored,
+            Risk::AcknowledgedWrites => RecoveryRisk::AcknowledgedWrites,
+            Risk::AllRecords => RecoveryRisk::AllRecords,
+        }
+    }
 }
 
 impl RecoveryRisk {

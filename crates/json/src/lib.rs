@@ -17,7 +17,7 @@
 //! | `GET /v1/ring` | | [`Ring`], likewise |
 //! | `GET /v1/invitations` | | an array of [`Invitees`], likewise |
 //! | `POST /v1/leave` | | 202 with [`Status`], or 409 |
-//! | `POST /v1/recover` | [`Recover`] | 204 |
+//! | `POST /v1/recover` | [`Recover`] | 202 |
 //! | `GET /v1/notices` | | an array of the signed orders in force |
 //! | `POST /v1/announce` | [`Order`] | 204 |
 
@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use check::{
-    Check, Domain, Finding, FindingKind, InvitationUse, Loss, LostRange, RecoveryRisk, Survivor,
+    Bounds, Check, Domain, Finding, FindingKind, InvitationUse, Loss, LostRange, RecoveryRisk, Survivor,
 };
 pub use records::{
     BATCH_BODY_MAX, BATCH_ITEMS_MAX, BatchDelete, BatchGet, BatchPut, BatchReply, Delete, LIST_LIMIT_MAX,
@@ -63,7 +63,7 @@ pub struct Recover {
     /// Only if a majority of its disks is intact. It then loses nothing, unless one of them is an older copy.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub intact: bool,
-    /// The authority's signed order to recover exactly this span.
+    /// The authority's signed order, which repeats the fields above and names the copies to use.
     pub order: Blob,
 }
 

@@ -10,7 +10,7 @@ use super::{Loss, LostRange, Peer};
 /// A walk of the whole ring, summed up.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Ring {
-    /// Whether every range has a quorum.
+    /// Whether every range takes reads and writes.
     pub ok: bool,
     /// The ring nodes that answered.
     pub nodes: u64,
@@ -39,13 +39,19 @@ pub struct Ring {
     /// Nodes that take no more ranges.
     pub full_nodes: u64,
     pub ranges: u64,
-    /// Ranges with a member that doesn't answer, or is still copying.
+    /// Ranges with a member that doesn't answer or is still copying, or on fewer hosts than they should be.
     pub ranges_short_of_copies: u64,
     /// Those of them that the loss of one more member would stop.
     pub ranges_at_risk: u64,
     pub ranges_without_quorum: u64,
-    /// The first 100 of those whose members have given up waiting.
+    /// The first 100 of them.
     pub no_quorum: Vec<LostRange>,
+    /// Ranges that take no reads or writes until their records are on three hosts.
+    #[serde(default)]
+    pub ranges_awaiting_hosts: u64,
+    /// Ranges that take reads, and no writes until their members are on three hosts.
+    #[serde(default)]
+    pub ranges_refusing_writes: u64,
     /// Requests that entered by ring nodes, over the last five to ten minutes.
     pub gets_per_second: f64,
     pub writes_per_second: f64,

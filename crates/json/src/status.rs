@@ -176,7 +176,7 @@ pub enum Phase {
     Copying,
     /// It has moved on, and this copy goes once the new members have theirs.
     HandingOver,
-    /// The ring has never had three hosts.
+    /// It takes no requests until its records are on three hosts, as in a new ring or after a recovery.
     Founding,
     NoQuorum,
 }
@@ -316,7 +316,14 @@ pub fn problems(status: &core::Status) -> Vec<String> {
     let is_stuck =
         open_hosts.len() < hosts_needed && status.successors.iter().any(|peer| peer.intake.is_closed());
     [
-        (founding, "The ring takes no writes until it has three hosts. Add nodes on other hosts."),
+        (
+            founding,
+            "Some ranges take no reads or writes until their records are on three hosts. If the ring has fewer, add nodes on other hosts.",
+        ),
+        (
+            status.ranges.iter().flat_map(|range| &range.standing).any(|standing| standing.lacks_hosts),
+            "Some ranges take no writes until their members are on three hosts. Add nodes on other hosts.",
+        ),
         (!status.ready && !founding && !status.leaving, NOT_READY),
         (stalls.is_some(), stalls.as_deref().unwrap_or_default()),
         (

@@ -7,9 +7,7 @@ use std::pin::pin;
 use std::task::{Context, Poll};
 use std::time::{Duration, UNIX_EPOCH};
 
-use ringkeep_core::{
-    Answer, Config, Event, Intake, Node, Notice, Release, Span, Stop, StoreError, Ticket, Time,
-};
+use ringkeep_core::{Answer, Config, Event, Intake, Node, Notice, Release, Stop, StoreError, Ticket, Time};
 use ringkeep_net::{Incoming, Transport};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -298,7 +296,9 @@ impl<'a> Driver<'a> {
                 self.around.inbox.update_report(|report| report.is_leaving |= leaving.is_ok());
                 drop(reply.send(leaving.map_err(Into::into)))
             }
-            Command::CheckRecovery(span, order, reply) => drop(reply.send(self.check_recovery(span, &order))),
+            Command::OpenOrder(signed, reply) => {
+                drop(reply.send(self.around.transport.verify_order(&signed).map_err(unauthorized)))
+            }
             Command::Notices(reply) => drop(reply.send(self.around.transport.notices())),
             Command::Acquaintances(reply) => drop(reply.send(self.around.transport.acquaintances())),
             Command::Announce(notice, reply) => drop(reply.send(self.announce(&notice))),
@@ -320,15 +320,6 @@ impl<'a> Driver<'a> {
             Notice::LineageKnown(lineage) => self.remember(|state| state.lineage = Some(lineage.0)),
             Notice::Joined | Notice::SlowRequest(_) => tracing::info!("{notice}"),
             _ => tracing::warn!("{notice}"),
-        }
-    }
-
-    fn check_recovery(&self, span: Span, signed: &[u8]) -> Result<(), OrderError> {
-        let order = self.around.transport.verify_order(signed).map_err(unauthorized)?;
-        if order == ringkeep_core::codec::encode(&span) {
-            Ok(())
-        } else {
-            Err(unauthorized("it is for another range"))
         }
     }
 

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use ringkeep_core::{Answer, CannotLeave, Failure, Line, Peer, Request, Response, Span};
+use ringkeep_core::{
+    Answer, CannotLeave, Failure, Line, Peer, RecoveryOrder, Request, Response, Span, codec,
+};
 use ringkeep_net::{Acquaintance, Notice};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot};
@@ -17,9 +19,6 @@ use crate::report::{Board, Report};
 const QUEUED_MAX: usize = 16_384;
 /// How long a question about this node alone may take. Only a hung disk makes it slow.
 const LOCAL_DEADLINE: Duration = Duration::from_secs(1);
-/// A little less than the command waits.
-const RECOVERY_TIME_MAX: Duration = Duration::from_secs(580);
-const RECOVERY_PAUSE: Duration = Duration::from_millis(200);
 
 /// A request's times, counted from when it reached this machine.
 #[derive(Clone, Copy, Debug)]
@@ -46,8 +45,8 @@ pub enum Command {
     Call(Request, Deadline, oneshot::Sender<Answer>),
     KnownPeers(oneshot::Sender<Vec<Peer>>),
     Leave(oneshot::Sender<Result<(), LeaveError>>),
-    /// Checks the authority's signature on an order to recover a span.
-    CheckRecovery(Span, Vec<u8>, oneshot::Sender<Result<(), OrderError>>),
+    /// Checks the authority's signature on an order, and gives what was signed.
+    OpenOrder(Vec<u8>, oneshot::Sender<Result<Vec<u8>, OrderError>>),
     Notices(oneshot::Sender<Vec<Notice>>),
     Acquaintances(oneshot::Sender<Vec<Acquaintance>>),
     /// A notice that the authority signed, as JSON, to apply and pass on.
@@ -66,8 +65,10 @@ pub enum LeaveError {
 pub enum OrderError {
     #[error("the order is not one that this ring's authority signed: {0}")]
     Unauthorized(String),
-    #[error("the range no longer has a majority of intact disks with its records, so it was left alone")]
-    NotIntact,
+    #[error(
+        "the range is not as the order describes it, or the order is over 90 s old, so it was left alone"
+    )]
+    RangeChanged,
     #[error(transparent)]
     Failed(#[from] Failure),
 }
@@ -138,9 +139,8 @@ impl Command {
     pub(crate) fn refuse(self, failure: Failure) {
         match self {
             Command::Call(.., reply) => drop(reply.send(Err(failure))),
-            Command::CheckRecovery(.., reply) | Command::Announce(_, reply) => {
-                drop(reply.send(Err(failure.into())));
-            }
+            Command::OpenOrder(_, reply) => drop(reply.send(Err(failure.into()))),
+            Command::Announce(_, reply) => drop(reply.send(Err(failure.into()))),
             Command::KnownPeers(_) | Command::Leave(_) | Command::Notices(_) | Command::Acquaintances(_) => {}
         }
     }
@@ -167,8 +167,7 @@ impl Handle {
     ///
     /// [`Request::Recover`] belongs in [`Handle::recover`], which checks the operator's authority.
     pub fn call_by(&self, request: Request, deadline: Deadline) -> Call {
-        let changes_something =
-            matches!(request, Request::Write(_) | Request::Recover(_) | Request::RecoverIntact(_));
+        let changes_something = matches!(request, Request::Write(_) | Request::Recover(_));
         let (reply, answer) = oneshot::channel();
         let unanswered = match Command::Call(request, deadline, reply).unless_overdue() {
             None => Failure::Overdue,
@@ -221,19 +220,19 @@ impl Handle {
         self.ask(Command::Leave, self.deadline).await.unwrap_or(Err(LeaveError::NotRunning))
     }
 
-    /// Rebuilds a span that has lost its quorum, if the authority signed the encoded span as `order`.
-    pub async fn recover(&self, span: Span, if_intact: bool, order: Vec<u8>) -> Result<(), OrderError> {
-        let checked = self.ask(|reply| Command::CheckRecovery(span, order, reply), LOCAL_DEADLINE);
-        checked.await.ok_or(Failure::Unavailable)??;
-        // Survivors' copies are brought into step first, which can take many deadlines.
-        let give_up_at = Instant::now() + RECOVERY_TIME_MAX;
-        loop {
-            let request = if if_intact { Request::RecoverIntact(span) } else { Request::Recover(span) };
-            match self.call(request).await {
-                Ok(Response::NotIntact) => return Err(OrderError::NotIntact),
-                Err(Failure::Unavailable) if Instant::now() < give_up_at => sleep(RECOVERY_PAUSE).await,
-                ended => return Ok(ended.map(drop)?),
-            }
+    /// Sets a recovery going, if the authority signed an encoded [`RecoveryOrder`] that has this span and `is_intact`.
+    pub async fn recover(&self, span: Span, is_intact: bool, signed: Vec<u8>) -> Result<(), OrderError> {
+        let opened = self.ask(|reply| Command::OpenOrder(signed, reply), LOCAL_DEADLINE);
+        let opened = opened.await.ok_or(Failure::Unavailable)??;
+        let refusal = |why: &str| OrderError::Unauthorized(why.to_owned());
+        let order: RecoveryOrder = codec::decode(&opened)
+            .ok_or_else(|| refusal("it names no copies; upgrade the `ringkeep` that made it"))?;
+        if (order.span, order.is_intact) != (span, is_intact) {
+            return Err(refusal("it is for another range, or another kind of recovery"));
+        }
+        match self.call(Request::Recover(Box::new(order))).await? {
+            Response::Ordered { is_taken: true } => Ok(()),
+            _ => Err(OrderError::RangeChanged),
         }
     }
 

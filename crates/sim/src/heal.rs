@@ -1,6 +1,6 @@
 //! The end of a story: faults stop, and the ring must mend itself in time and still hold every key.
 
-use ringkeep_core::{Failure, Id, Intake, Request, Response, Span};
+use ringkeep_core::{Id, Intake, Request, Response, Risk, Span};
 
 use crate::audit::{Audit, covers};
 use crate::violation::demand;
@@ -235,39 +235,41 @@ impl Ring {
         Ok(Ok(()))
     }
 
-    /// Recovers each range whose newest roster can never again have a quorum, and says if there was one.
+    /// Lets the operator recover each range whose newest roster can never again have a quorum, and says if there was
+    /// one. The truth only says where that is allowed, and what may be lost. The operator goes by statuses.
     fn recover_lost_ranges(&mut self) -> Checked<bool> {
         let audit = Audit::take(&mut self.world);
         let mut bounds: Vec<Id> = audit.ranges().flat_map(|range| [range.start, range.end]).collect();
         bounds.extend(self.world.ledger.iter().flat_map(Ledger::bounds));
         bounds.sort_unstable();
         bounds.dedup();
-        let mut recovered = false;
+        let mut lost = Vec::new();
         for (place, &end) in bounds.iter().enumerate() {
             // A roster that only lost disks have seen installed can be installed again by the one before it.
             let held = audit.ranges().filter(|range| covers(range, end)).max_by_key(|range| range.epoch);
             let newest = self.world.newest_roster(end).and_then(|roster| self.lost_quorum(&roster.seats));
             // Members that are all hollow are no quorum, if most disks of the roster before are lost too.
             let newest = newest.max(self.lost_first_state(end).then_some(true));
-            let Some(lossy) = held.map_or(Some(true), |range| self.lost_quorum(&range.members)).max(newest)
-            else {
+            let Some(lossy) = held.and_then(|range| self.lost_quorum(&range.members)).max(newest) else {
                 continue;
             };
             for span in Span::of_arc(bounds[(place + bounds.len() - 1) % bounds.len()], end) {
                 if lossy {
                     self.clients.forfeit(span);
                 }
-                let entry = self.random_entry()?;
-                let mut answer = self.ask(entry, Request::Recover(span))?;
-                if answer == Err(Failure::Unavailable) {
-                    // As the real node does, since a recovery copies records before it answers.
-                    answer = self.ask(entry, Request::Recover(span))?;
-                }
-                demand!(answer.is_ok(), "a recovery fails", "{span:?}: {answer:?}");
-                recovered = true;
+                lost.push(span);
             }
         }
-        self.world.totals.recoveries += u64::from(recovered);
-        Ok(recovered)
+        if lost.is_empty() {
+            return Ok(false);
+        }
+        let entry = self.random_entry()?;
+        // A recovery that loses nothing may finish a change of members, and leave a range that needs another.
+        let is_recovered = self.recover_up_to(entry, &lost, Risk::AllRecords)?
+            || self.recover_up_to(entry, &lost, Risk::AllRecords)?;
+        demand!(is_recovered, "a recovery fails", "{lost:?}");
+        self.clients.judge_again();
+        self.world.totals.recoveries += 1;
+        Ok(true)
     }
 }

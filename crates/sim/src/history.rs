@@ -39,6 +39,8 @@ pub(crate) struct Step {
     pub applied: Option<bool>,
     /// What the answer says of the state before.
     pub saw: Vec<Test>,
+    /// No request, but the end of a recovery that may have left the key in any state.
+    pub is_recovery: bool,
 }
 
 /// Calls and answers are numbered in the order that they happened.
@@ -60,19 +62,28 @@ impl Entry {
 struct Register;
 
 impl Model for Register {
-    type State = Option<Value>;
+    /// `None` from a recovery until an answer shows what it left.
+    type State = Option<Option<Value>>;
     type Op = Step;
     type Metadata = ();
 
-    fn init() -> Option<Value> {
-        None
+    fn init() -> Self::State {
+        Some(None)
     }
 
-    fn step(state: &Option<Value>, step: &Step) -> (bool, Option<Value>) {
+    fn step(state: &Self::State, step: &Step) -> (bool, Self::State) {
+        let Some(state) = state.as_ref().filter(|_| !step.is_recovery) else {
+            let seen = step.saw.iter().find_map(|test| match *test {
+                Test::Absent => Some(None),
+                Test::Is(value) => Some(Some(value)),
+                Test::Present | Test::IsNot(_) => None,
+            });
+            return (true, step.writes.filter(|_| step.applied == Some(true)).or(seen));
+        };
         let all_hold = |tests: &[Test]| tests.iter().all(|test| test.holds(*state));
         let written = step.writes.filter(|_| all_hold(&step.conditions));
         let agrees = step.applied.is_none_or(|applied| applied == written.is_some());
-        (agrees && all_hold(&step.saw), written.unwrap_or(*state))
+        (agrees && all_hold(&step.saw), Some(written.unwrap_or(*state)))
     }
 }
 

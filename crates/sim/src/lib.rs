@@ -15,6 +15,7 @@ mod history;
 mod line;
 mod machine;
 mod network;
+mod operator;
 mod plan;
 mod plight;
 mod queue;

@@ -1,8 +1,6 @@
 //! The words that a scripted scenario is told in.
 
-use std::collections::BTreeSet;
-
-use ringkeep_core::{Failure, Id, RangePhase, RangeStatus, Request, Response, Span, Version};
+use ringkeep_core::{Failure, Id, RangePhase, RangeStatus, Response, Risk, Span, Version};
 
 use crate::audit::{Audit, covers};
 use crate::violation::demand;
@@ -99,15 +97,15 @@ impl Ring {
     /// Stops faults, and demands that some ranges then refuse gets and puts until an operator recovers them.
     /// The recovery may lose nothing.
     pub fn refuse_until_recovered(&mut self) -> Checked {
-        self.refuse_until(Request::Recover)
+        self.refuse_until(Risk::AllRecords)
     }
 
     /// The same, with a recovery that goes ahead only on an intact majority.
     pub fn refuse_until_recovered_intact(&mut self) -> Checked {
-        self.refuse_until(Request::RecoverIntact)
+        self.refuse_until(Risk::NoneUnlessRestored)
     }
 
-    fn refuse_until(&mut self, recovery: fn(Span) -> Request) -> Checked {
+    fn refuse_until(&mut self, risk: Risk) -> Checked {
         self.stop_faults();
         self.run_for(30 * SECOND)?;
         let audit = Audit::take(&mut self.world);
@@ -119,17 +117,18 @@ impl Ring {
         let (get, put) = (self.get(entry, &key)?, self.put(entry, &key)?);
         let is_refused = get == Err(Failure::Unavailable) && put.is_err();
         demand!(is_refused, "promise 5: a bare majority serves", "{key}: {get:?}, {put:?}");
-        let arcs: BTreeSet<(Id, Id)> = stuck.iter().map(|range| (range.start, range.end)).collect();
-        let spans = arcs.into_iter().flat_map(|(start, end)| Span::of_arc(start, end));
-        let tags: Vec<u64> = spans.map(|span| self.begin(entry, recovery(span))).collect();
-        let answers = self.wait_for(&tags)?;
-        demand!(answers.iter().all(|it| *it == Ok(Response::Recovered)), "a recovery fails", "{answers:?}");
+        demand!(self.recover_up_to(entry, &[Span::ALL], risk)?, "a recovery fails", "up to {risk:?}");
         Ok(())
     }
 
     /// Tells the checks that a recovery may lose any write.
     pub fn allow_loss(&mut self) {
         self.clients.forfeit(Span::ALL);
+    }
+
+    /// Tells them that it is over, so that every later write must hold.
+    pub fn allow_no_more_loss(&mut self) {
+        self.clients.judge_again();
     }
 
     pub fn running(&self) -> Vec<usize> {

@@ -1,7 +1,7 @@
 //! A member that is long dead, where no other host can take its seat.
 
 use ringkeep_core::wire::ring::{News, OverlayMessage};
-use ringkeep_core::{Failure, Request, Span, Table, is_excused};
+use ringkeep_core::{Failure, Span, Table, is_excused};
 use ringkeep_sim::{Checked, Cut, MS, Ring, Rows, SECOND, Settings, is};
 
 const KEYS: usize = 12;
@@ -112,7 +112,7 @@ fn two_of_three_that_an_operator_tells_to_go_on_serve_without_a_third_host() -> 
     ring.world.crash(2);
     reboot(&mut ring, &[1])?;
     assert_eq!(ring.get(0, "k0")?, Err(Failure::Unavailable));
-    assert!(ring.ask(0, Request::Recover(Span::ALL))?.is_ok());
+    assert!(ring.recover(0, Span::ALL)?);
     serve_every_key(&mut ring, 0)?;
     reboot(&mut ring, &[0])?;
     serve_every_key(&mut ring, 1)?;

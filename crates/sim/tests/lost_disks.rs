@@ -1,6 +1,6 @@
 //! Members that come back with an empty, a damaged or an old disk.
 
-use ringkeep_core::{Failure, Id, RangePhase, Request, Response, Span};
+use ringkeep_core::{Failure, Id, RangePhase, Span};
 use ringkeep_sim::{Checked, Cut, MS, Plight, Ring, Rows, SECOND, Settings, is};
 
 /// A ring, and a key that is on machines 1 to `replicas`, written once.
@@ -172,7 +172,7 @@ fn a_range_with_most_of_its_disks_blank_says_so_and_can_be_recovered() -> Checke
     ring.run_for(20 * SECOND)?;
     assert_eq!(ring.range_at(1, &key).unwrap().phase, RangePhase::NoQuorum);
     assert_eq!(ring.get(0, &key)?, Err(Failure::Unavailable));
-    assert!(ring.ask(0, Request::Recover(Span::ALL))?.is_ok());
+    assert!(ring.recover(0, Span::ALL)?);
     ring.settle()?;
     assert_eq!(ring.version(0, &key)?, written);
     ring.finish()
@@ -422,9 +422,9 @@ fn nodes_that_all_hold_nothing_form_one_ring_that_refuses_until_it_is_recovered(
             assert_eq!(ring.get(m, "k0")?, Err(Failure::Unavailable));
             assert!(ring.put(m, "k1")?.is_err());
         }
-        assert_eq!(ring.ask(0, Request::RecoverIntact(Span::ALL))?, Ok(Response::NotIntact));
+        assert!(!ring.recover_intact(0, Span::ALL)?);
         ring.allow_loss();
-        assert!(ring.ask(0, Request::Recover(Span::ALL))?.is_ok());
+        assert!(ring.recover(0, Span::ALL)?);
         ring.finish()?;
     }
     Ok(())
@@ -479,7 +479,7 @@ fn an_old_disk_that_ran_without_a_quorum_does_not_discredit_the_right_one() -> C
         ring.run_for(20 * SECOND)?;
         assert!(!ring.world.totals().plights.has(Plight::OldDiskFoundOut));
         assert_eq!(ring.get(laggard, &key)?, Err(Failure::Unavailable));
-        assert_eq!(ring.ask(laggard, Request::RecoverIntact(Span::ALL))?, Ok(Response::Recovered));
+        assert!(ring.recover_intact(laggard, Span::ALL)?);
         ring.settle()?;
         assert_eq!(ring.version(laggard, &key)?, written);
         ring.finish()?;

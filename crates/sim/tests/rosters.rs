@@ -1,8 +1,9 @@
 //! What a change of members may never cost: a copy, a quorum, or the loss of a host that a range would survive.
 
+use ringkeep_core::census::{Census, Service};
 use ringkeep_core::rules::Slot;
 use ringkeep_core::wire::Refusal;
-use ringkeep_core::{Failure, Id, RangePhase, Request, Row, Span, Table};
+use ringkeep_core::{Failure, Id, RangePhase, Row, Span, Table};
 use ringkeep_sim::{Checked, Ring, SECOND, Settings, is};
 
 /// A ring of three whose machines come back, one at a time, under machine 0's host label.
@@ -143,10 +144,11 @@ fn a_quorum_in_which_nobody_has_the_records_shows_as_lost_and_is_recovered() -> 
     for _ in 0..20 {
         ring.run_for(SECOND)?;
         let phases = [1, newcomer].map(|m| ring.range_at(m, &key).map(|range| range.phase));
+        assert!(Census::take(&ring.walk(0)?).with(Service::Lost).any(|it| it.voters.are_quorum()));
         has_shown_as_lost |= phases.contains(&Some(RangePhase::NoQuorum));
     }
     assert!(has_shown_as_lost && ring.get(0, &key)?.is_err());
-    assert!(ring.ask(0, Request::Recover(Span::ALL))?.is_ok());
+    assert!(ring.recover(0, Span::ALL)?);
     // The newcomer had fetched the records, though they never came to count.
     assert!(ring.version(0, &key)?.is_some());
     ring.finish()

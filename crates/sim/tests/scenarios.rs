@@ -1,7 +1,7 @@
 //! Situations that the design must meet, each as a short story. `finish` checks every promise.
 
 use ringkeep_core::wire::ToMember;
-use ringkeep_core::{Failure, Id, Intake, Message, RangePhase, Request, Span, Table};
+use ringkeep_core::{Failure, Id, Intake, Message, RangePhase, Span, Table};
 use ringkeep_sim::{Checked, Cut, Fate, Latency, MS, Ring, SECOND, Settings};
 
 fn settings(replicas: u8) -> Settings {
@@ -172,7 +172,7 @@ fn members_that_return_after_a_recovery_set_their_records_aside() -> Checked {
     assert_eq!(ring.get(0, &key)?, Err(Failure::Unavailable));
 
     ring.allow_loss();
-    assert!(ring.ask(0, Request::Recover(Span::new(lost.start.next(), lost.end)))?.is_ok());
+    assert!(ring.recover(0, Span::new(lost.start.next(), lost.end))?);
     assert_eq!(ring.version(0, &key)?, older);
     ring.stop_faults();
     ring.settle()?;

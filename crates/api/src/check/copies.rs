@@ -1,9 +1,8 @@
-//! The copies that a walk found, by range, and the votes that their members could cast.
+//! The copies that a walk found, by range.
 
 use std::collections::BTreeMap;
 
-use ringkeep_core::rules::Votes;
-use ringkeep_core::{Id, Peer, RangeStatus, Vote, is_excused};
+use ringkeep_core::{Id, Peer, RangeStatus};
 
 use super::walk::{Seen, Walk};
 
@@ -40,39 +39,4 @@ pub(super) fn by_range(walk: &Walk) -> BTreeMap<Bounds, Vec<Replica<'_>>> {
 
 pub(super) fn newest<'a>(replicas: &[Replica<'a>]) -> Option<&'a RangeStatus> {
     replicas.iter().map(|copy| copy.range).max_by_key(|range| range.epoch)
-}
-
-/// The members of a roster that answered. A disk that is blank shows only once its range has stalled.
-pub(super) struct Voters {
-    size: u8,
-    votes: Vec<(Id, Vote)>,
-}
-
-impl Voters {
-    /// `answered` gives a node as it is now.
-    pub fn new<'a>(members: &[Peer], answered: impl Fn(Id) -> Option<&'a Peer>) -> Voters {
-        let has_excused = members.iter().any(is_excused);
-        let vote = |(member, seat): (&Peer, u8)| {
-            let fresh = answered(member.id())?.boot == member.boot;
-            Some((member.id(), Vote { seat, fresh, blank: is_excused(member), has_excused }))
-        };
-        Voters {
-            size: members.len() as u8,
-            votes: members.iter().zip(0..=u8::MAX).filter_map(vote).collect(),
-        }
-    }
-
-    /// Those that have a vote.
-    pub fn ids(&self) -> impl Iterator<Item = Id> {
-        self.votes.iter().filter(|(_, vote)| !vote.blank).map(|(id, _)| *id)
-    }
-
-    pub fn are_quorum(&self) -> bool {
-        self.are_quorum_without(|_| false)
-    }
-
-    pub fn are_quorum_without(&self, is_lost: impl Fn(Id) -> bool) -> bool {
-        let left = self.votes.iter().filter(|(id, _)| !is_lost(*id));
-        left.map(|(_, vote)| *vote).collect::<Votes>().is_quorum(self.size)
-    }
 }

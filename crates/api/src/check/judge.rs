@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 
 use rangemap::RangeInclusiveSet;
+use ringkeep_core::census::{Census, Service};
 use ringkeep_core::rules::succession::count_hosts;
 use ringkeep_core::{Id, Intake, Peer, RangePhase, RangeStatus, Span, placement};
-use ringkeep_json::{
-    self as json, Check, Finding, FindingKind, InvitationUse, LostRange, RecoveryRisk, RingId, Survivor,
-};
+use ringkeep_json::{self as json, Check, Finding, FindingKind, InvitationUse, RingId};
 
 use super::copies::{self, Bounds, Replica, newest};
+use super::lost;
 use super::survival::worst_losses;
 use super::walk::{Seen, Walk};
 
@@ -75,7 +75,7 @@ pub(super) fn judge(walk: &Walk) -> Check {
     let mut held = copies::by_range(walk);
     let mut silent: Vec<_> = walk.named.values().filter(|peer| !walk.seen.contains_key(&peer.id())).collect();
     silent.sort_by_key(|peer| peer.id());
-    let rosters: Vec<&[Peer]> = held.values().filter_map(|it| Some(&newest(it)?.members[..])).collect();
+    let census = walk.census();
     let check = Check {
         nodes: ring.len() as u64,
         hosts: count_hosts(ring.iter().copied()) as u64,
@@ -83,11 +83,11 @@ pub(super) fn judge(walk: &Walk) -> Check {
         unreachable: json::Peer::list(silent),
         revoked: json::Peer::list(walk.revoked.iter().filter_map(|id| walk.named.get(id))),
         invitations: count_invitations(walk),
-        worst_losses: worst_losses(&ring, &rosters),
+        worst_losses: worst_losses(&ring, &census),
         ..Check::default()
     };
     let mut judge = Judge { walk, check, lost: RangeInclusiveSet::new() };
-    judge.find_lost(&held);
+    judge.find_unserved(&census);
     judge.count_records(&held);
     let lost = judge.check.no_quorum.iter().flat_map(|range| Span::of_arc(range.start.0, range.end.0));
     judge.lost = lost.map(Span::range).collect();
@@ -203,10 +203,15 @@ impl Judge<'_> {
         let unsettled: Vec<&Peer> =
             replicas.iter().filter(|copy| !at_rest(copy.range)).map(Replica::node).collect();
 
+        let (hosts, due) = (count_hosts(rightful) as u64, hosts_due(self.check.hosts, self.check.replicas));
+
         let problems_before = self.check.problems.len();
         if !missing.is_empty() {
             let detail = format!("is missing from {}", names(&missing));
             self.report(FindingKind::MissingCopy, Some(bounds), detail, &missing);
+        } else if hosts < due {
+            let detail = format!("has room on only {hosts} of the {due} hosts that it should be on");
+            self.report(FindingKind::MissingCopy, Some(bounds), detail, &[]);
         }
         if !strays.is_empty() {
             let detail = format!("is also on {}, where it doesn't belong", names(&strays));
@@ -242,61 +247,34 @@ impl Judge<'_> {
             !self.check.no_quorum.is_empty() || counted.gaps(&Span::ALL.range()).next().is_some();
     }
 
-    fn find_lost(&mut self, held: &BTreeMap<Bounds, Vec<Replica>>) {
-        let mut covered = RangeInclusiveSet::new();
-        for (&bounds, replicas) in held {
-            covered.extend(Span::of_arc(bounds.0, bounds.1).into_iter().map(Span::range));
-            if replicas.iter().any(|copy| copy.range.phase == RangePhase::NoQuorum) {
-                self.report_lost(bounds, replicas);
+    fn find_unserved(&mut self, census: &Census) {
+        for stretch in &census.stretches {
+            let bounds = Some((stretch.start, stretch.end));
+            let seats: Vec<&Peer> = stretch.seats.iter().collect();
+            if stretch.service == Service::Lost {
+                let (range, detail) = lost::describe(census, stretch);
+                // The seats get a second look, as the range may have been moving while they were asked.
+                let nodes = distinct(stretch.copies().map(|copy| copy.node).chain(seats));
+                self.report(FindingKind::NoQuorum, bounds, detail, &nodes);
+                self.check.no_quorum.push(range);
+            } else if stretch.service == Service::AwaitsHosts {
+                let detail = "takes no reads or writes until its records are on three hosts".to_owned();
+                self.report(FindingKind::MissingCopy, bounds, detail, &seats);
+                self.check
+                    .awaiting_hosts
+                    .push(json::Bounds { start: RingId(stretch.start), end: RingId(stretch.end) });
+            } else if stretch.members.iter().any(|member| member.is(|it| it.lacks_hosts)) {
+                let detail = "takes no writes until its members are on three hosts".to_owned();
+                self.report(FindingKind::MissingCopy, bounds, detail, &seats);
+                self.check.ranges_refusing_writes += 1;
             }
         }
-        for gap in covered.gaps(&Span::ALL.range()) {
-            self.report_lost((gap.start().previous(), *gap.end()), &[]);
-        }
     }
+}
 
-    fn report_lost(&mut self, (start, end): Bounds, replicas: &[Replica]) {
-        let stalled = || replicas.iter().map(|copy| copy.range).filter(|it| it.phase == RangePhase::NoQuorum);
-        let stalls = || stalled().flat_map(|range| &range.stall);
-        let awaited = distinct(stalled().flat_map(|range| &range.waiting_for));
-        let blank = distinct(stalls().flat_map(|stall| &stall.blank));
-        let restarted = distinct(stalls().flat_map(|stall| &stall.restarted));
-        // A member that has yet to find itself stuck may be the one that knows of a later roster.
-        let oldest = stalled().map(|range| range.epoch).min();
-        let current = replicas.iter().map(|copy| copy.range).filter(|range| Some(range.epoch) >= oldest);
-        let recovery_risk = match current.map(RecoveryRisk::of).max() {
-            Some(_) if stalls().all(|stall| stall.lacks_records) => RecoveryRisk::AcknowledgedWrites,
-            risk => risk.unwrap_or(RecoveryRisk::AllRecords),
-        };
-        let holders: Vec<&Peer> = replicas.iter().map(Replica::node).collect();
-        let mut detail = match replicas {
-            [] => "is held by no node that answers".to_owned(),
-            _ => format!("has no quorum: it survives on {}", names(&holders)),
-        };
-        for (words, peers) in
-            [("waits for", &awaited), ("has no vote on", &blank), ("restarted on", &restarted)]
-        {
-            if !peers.is_empty() {
-                detail += &format!(", and {words} {}", names(peers));
-            }
-        }
-        detail += &format!("; recovery {}", recovery_risk.words());
-        self.report(FindingKind::NoQuorum, Some((start, end)), detail, &[holders, awaited.clone()].concat());
-        let survivors = replicas.iter().map(|copy| Survivor {
-            node: copy.node().into(),
-            keys: copy.range.keys,
-            epoch: copy.range.epoch,
-        });
-        self.check.no_quorum.push(LostRange {
-            start: RingId(start),
-            end: RingId(end),
-            survivors: survivors.collect(),
-            waiting_for: json::Peer::list(awaited),
-            blank: json::Peer::list(blank),
-            restarted: json::Peer::list(restarted),
-            recovery_risk,
-        });
-    }
+/// How many hosts each range should be on, in a ring that has so many.
+pub(super) fn hosts_due(hosts: u64, replicas: u8) -> u64 {
+    hosts.min(replicas.into())
 }
 
 /// Two replicas are in step if they showed the same digest at some point of the walk, or each did so with a third.
@@ -317,7 +295,7 @@ fn disagreement(replicas: &[Replica]) -> Option<String> {
     Some(format!("differs between {} and {}{advice}", name(first.node()), names(&apart)))
 }
 
-fn distinct<'a>(peers: impl Iterator<Item = &'a Peer>) -> Vec<&'a Peer> {
+pub(super) fn distinct<'a>(peers: impl Iterator<Item = &'a Peer>) -> Vec<&'a Peer> {
     peers.map(|peer| (peer.id(), peer)).collect::<BTreeMap<_, _>>().into_values().collect()
 }
 
@@ -325,7 +303,7 @@ fn name(peer: &Peer) -> String {
     format!("{:?} ({:?}, {})", peer.id(), peer.host, peer.contact.addr)
 }
 
-fn names(peers: &[&Peer]) -> String {
+pub(super) fn names(peers: &[&Peer]) -> String {
     match peers {
         [] => "nobody".to_owned(),
         _ => peers.iter().map(|peer| name(peer)).collect::<Vec<_>>().join(", "),

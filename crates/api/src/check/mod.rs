@@ -2,6 +2,7 @@
 
 mod copies;
 mod judge;
+mod lost;
 mod summary;
 mod survival;
 #[cfg(test)]

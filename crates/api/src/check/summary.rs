@@ -3,10 +3,12 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use ringkeep_core::{Id, Intake, Lost, RangePhase, RangeStatus, Status};
+use ringkeep_core::census::{Census, Service, Stretch};
+use ringkeep_core::rules::succession::count_hosts;
+use ringkeep_core::{Id, Intake, Lost, RangePhase, Status};
 use ringkeep_json::{self as json, Attention, Check, Invitees, LostNode, Ring, RingId, Writer};
 
-use super::copies::{self, Voters, newest};
+use super::judge::hosts_due;
 use super::walk::Walk;
 
 const LISTED_MAX: usize = 100;
@@ -21,15 +23,17 @@ pub(super) fn summarize(walk: &Walk, check: &Check) -> Ring {
         worst_losses: check.worst_losses.clone(),
         keys: check.keys,
         bytes: check.bytes,
+        ok: check.serves_every_range() && check.ranges_refusing_writes == 0,
+        ranges_without_quorum: check.no_quorum.len() as u64,
+        ranges_awaiting_hosts: check.awaiting_hosts.len() as u64,
+        ranges_refusing_writes: check.ranges_refusing_writes,
         no_quorum: check.no_quorum.iter().take(LISTED_MAX).cloned().collect(),
         elapsed_ms: check.elapsed_ms,
         ..Ring::default()
     };
     walk.seen.values().for_each(|seen| add_node(&mut ring, &seen.status));
-    count_ranges(&mut ring, walk);
+    count_ranges(&mut ring, &walk.census());
     list_lost(&mut ring, walk);
-    ring.ranges_without_quorum = ring.ranges_without_quorum.max(check.no_quorum.len() as u64);
-    ring.ok = ring.ranges_without_quorum == 0;
     let writers = count_writers(walk);
     let top = |count: fn(&Writer) -> u64| {
         let mut top: Vec<&Writer> = writers.values().filter(|writer| count(writer) > 0).collect();
@@ -79,20 +83,17 @@ fn list_lost(ring: &mut Ring, walk: &Walk) {
     ring.lost = lost.into_iter().take(LISTED_MAX).map(describe).collect();
 }
 
-/// Goes by who answered the walk, which shows a lost quorum before the members themselves have given up.
-fn count_ranges(ring: &mut Ring, walk: &Walk) {
-    for mut copies in copies::by_range(walk).into_values() {
-        copies.retain(|copy| copy.range.phase != RangePhase::HandingOver);
-        let Some(RangeStatus { members, .. }) = newest(&copies) else { continue };
-        let voters = Voters::new(members, |id| Some(&walk.seen.get(&id)?.status.me));
-        let is_in = |phase| copies.iter().any(|copy| copy.range.phase == phase);
-        let lacks_voter = voters.ids().count() < members.len();
-        let has_quorum = voters.are_quorum() && !is_in(RangePhase::NoQuorum);
+fn count_ranges(ring: &mut Ring, census: &Census) {
+    for Stretch { service, seats, voters, members, .. } in &census.stretches {
+        let lacks_voter = voters.ids().count() < seats.len();
+        let is_copying = members.iter().any(|member| member.range.phase == RangePhase::Copying);
         let is_needed = |voter| !voters.are_quorum_without(|id| id == voter);
+        let is_short =
+            lacks_voter || is_copying || (count_hosts(*seats) as u64) < hosts_due(ring.hosts, ring.replicas);
         ring.ranges += 1;
-        ring.ranges_short_of_copies += u64::from(lacks_voter || is_in(RangePhase::Copying));
-        ring.ranges_at_risk += u64::from(lacks_voter && has_quorum && voters.ids().any(is_needed));
-        ring.ranges_without_quorum += u64::from(!has_quorum);
+        ring.ranges_short_of_copies += u64::from(is_short);
+        ring.ranges_at_risk +=
+            u64::from(lacks_voter && *service != Service::Lost && voters.ids().any(is_needed));
     }
 }
 

@@ -2,22 +2,20 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
+use ringkeep_core::census::{Census, Service, Voters};
 use ringkeep_core::placement::{REGION_MS, provider_network};
 use ringkeep_core::{Id, Peer, Position};
 use ringkeep_json::{Domain, Loss};
 
-use super::copies::Voters;
-
 /// The nodes of one failure domain, by their places in the ring.
 type Group = (String, Vec<usize>);
 
-/// `ring` is the nodes that answered, and `rosters` the members of each range.
-pub(super) fn worst_losses(ring: &[&Peer], rosters: &[&[Peer]]) -> Vec<Loss> {
+/// `ring` is the nodes that answered.
+pub(super) fn worst_losses(ring: &[&Peer], census: &Census) -> Vec<Loss> {
     let places: HashMap<Id, usize> = ring.iter().enumerate().map(|(at, peer)| (peer.id(), at)).collect();
     let mut seats = vec![Vec::new(); ring.len()];
-    let voters = rosters.iter().map(|members| Voters::new(members, |id| Some(ring[*places.get(&id)?])));
     // One that has no quorum now is a problem of its own.
-    let ranges: Vec<Voters> = voters.filter(Voters::are_quorum).collect();
+    let ranges: Vec<&Voters> = census.with(Service::Served).map(|stretch| &stretch.voters).collect();
     for (range, voters) in ranges.iter().enumerate() {
         voters.ids().for_each(|id| seats[places[&id]].push(range));
     }
@@ -69,9 +67,10 @@ fn regions(ring: &[&Peer]) -> Vec<Group> {
 
 #[cfg(test)]
 mod tests {
-    use ringkeep_core::{Boot, Contact, NodeKey, PeerInfo, Profile};
+    use ringkeep_core::{Boot, Contact, NodeKey, PeerInfo, Profile, RangeStatus, Status};
 
     use super::*;
+    use crate::check::tests::{bare_status, settled_range};
 
     /// Two nodes of each of three zones. The first two zones share a provider, and the last two a region.
     fn node(number: u8) -> Peer {
@@ -88,9 +87,15 @@ mod tests {
 
     fn losses(answering: &[u8], rosters: &[[u8; 3]]) -> Vec<(String, u64, u64)> {
         let ring: Vec<Peer> = answering.iter().copied().map(node).collect();
-        let rosters: Vec<[Peer; 3]> = rosters.iter().map(|members| members.map(node)).collect();
-        let rosters: Vec<&[Peer]> = rosters.iter().map(|members| &members[..]).collect();
-        let losses = worst_losses(&ring.iter().collect::<Vec<_>>(), &rosters);
+        let range =
+            |(at, members): (u128, &[u8; 3])| settled_range((Id(at), Id(at + 1)), members.map(node).to_vec());
+        let ranges: Vec<RangeStatus> = (0..).zip(rosters).map(range).collect();
+        let status = |me: &Peer| {
+            let held = ranges.iter().filter(|range| range.members.contains(me));
+            Status { ranges: held.cloned().collect(), ..bare_status(me.clone(), 3) }
+        };
+        let statuses: Vec<Status> = ring.iter().map(status).collect();
+        let losses = worst_losses(&ring.iter().collect::<Vec<_>>(), &Census::take(&statuses));
         losses.into_iter().map(|loss| (loss.name, loss.nodes, loss.ranges_without_quorum)).collect()
     }
 

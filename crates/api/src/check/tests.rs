@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ringkeep_core::{
-    Boot, Contact, Counters, Failure, Id, Located, Lost, NodeKey, Peer, PeerInfo, RangePhase, RangeStatus,
-    Request, Response, Stall, Status, excused, placement,
+    Boot, Contact, Counters, Failure, Id, Intake, Located, Lost, NodeKey, Peer, PeerInfo, RangePhase,
+    RangeStatus, Request, Response, Roster, RosterInfo, Stall, Standing, Status, excused, placement,
 };
 use ringkeep_json::{Check, FindingKind, RecoveryRisk};
 use ringkeep_node::{Command, Handle};
@@ -18,6 +18,48 @@ const ROUND_TRIP: Duration = Duration::from_millis(150);
 const LOOKUP_HOPS: u32 = 7;
 
 type Ring = BTreeMap<Id, Status>;
+
+pub(super) fn bare_status(me: Peer, replicas: u8) -> Status {
+    Status {
+        me,
+        lineage: None,
+        replicas,
+        ready: true,
+        predecessor: None,
+        successors: Vec::new(),
+        ranges: Vec::new(),
+        leaving: false,
+        leave_waits: false,
+        spending: Default::default(),
+        vitals: None,
+        disk_stalled: false,
+        has_set_aside: false,
+        known_peers: 0,
+        lost: Vec::new(),
+        lost_count: 0,
+        stock: Some(Default::default()),
+        counters: Counters::default(),
+    }
+}
+
+pub(super) fn settled_range((start, end): (Id, Id), members: Vec<Peer>) -> RangeStatus {
+    RangeStatus {
+        start,
+        end,
+        keys: 10,
+        bytes: 100,
+        tombstones: 0,
+        digest: end.0,
+        settled: true,
+        phase: RangePhase::Settled,
+        epoch: 1,
+        members,
+        owning: false,
+        waiting_for: Vec::new(),
+        stall: None,
+        standing: Some(Default::default()),
+    }
+}
 
 fn settled_ring(nodes: usize, hosts: usize, replicas: u8) -> Ring {
     let mut random = fastrand::Rng::with_seed(1);
@@ -32,44 +74,17 @@ fn settled_ring(nodes: usize, hosts: usize, replicas: u8) -> Ring {
     let clockwise = |at: usize| peers[at..].iter().chain(&peers[..at]);
     let before = |at: usize| peers[(at + nodes - 1) % nodes].clone();
     let status = |at: usize| Status {
-        me: peers[at].clone(),
-        lineage: None,
-        replicas,
-        ready: true,
         predecessor: Some(before(at)),
         successors: clockwise(at).skip(1).take(8).cloned().collect(),
-        ranges: Vec::new(),
-        leaving: false,
-        leave_waits: false,
-        spending: Default::default(),
-        vitals: None,
-        disk_stalled: false,
-        has_set_aside: false,
-        known_peers: 0,
-        lost: Vec::new(),
-        lost_count: 0,
-        stock: Some(Default::default()),
-        counters: Counters::default(),
+        ..bare_status(peers[at].clone(), replicas)
     };
     let mut ring: Ring = (0..nodes).map(|at| (peers[at].id(), status(at))).collect();
     for (at, owner) in peers.iter().enumerate() {
         let members = placement::replicas(clockwise(at), replicas.into(), |_| true);
         for member in &members {
             ring.get_mut(&member.id()).unwrap().ranges.push(RangeStatus {
-                start: before(at).id(),
-                end: owner.id(),
-                keys: 10,
-                bytes: 100,
-                tombstones: 0,
-                digest: owner.id().0,
-                settled: true,
-                phase: RangePhase::Settled,
-                epoch: 1,
-                members: members.clone(),
                 owning: member == owner,
-                waiting_for: Vec::new(),
-                stall: None,
-                standing: Some(Default::default()),
+                ..settled_range((before(at).id(), owner.id()), members.clone())
             });
         }
     }
@@ -237,7 +252,9 @@ async fn lost_ranges_name_their_survivors_and_whom_they_wait_for() {
             (range.phase, range.settled, range.waiting_for) = (RangePhase::NoQuorum, false, dead.to_vec());
         }
         let check = check_while(ring, |_, _| ()).await;
-        let [found] = &check.no_quorum[..] else { panic!("{check:?}") };
+        // Each range that had two of the dead.
+        assert_eq!(check.no_quorum.len(), 3 - survivors);
+        let found = check.no_quorum.iter().find(|range| range.end.0 == lost.end).unwrap();
         assert_eq!((found.start.0, found.end.0), (lost.start, lost.end));
         assert!(
             found.survivors.iter().map(|survivor| survivor.node.id.0).eq(alive.iter().map(|peer| peer.id()))
@@ -262,6 +279,88 @@ async fn an_intact_majority_is_safe_to_recover_only_if_some_copy_has_the_records
             (range.phase, range.settled, range.stall) = (RangePhase::NoQuorum, false, Some(stall));
         }
         assert_eq!(check_while(ring, |_, _| ()).await.no_quorum[0].recovery_risk, risk);
+    }
+}
+
+/// Alters each copy of one range of a ring of five, or drops it, and walks the ring.
+async fn walk_with_copies(alter: impl Fn(usize, &mut RangeStatus) -> bool) -> Arc<Findings> {
+    let mut ring = settled_ring(5, 5, 3);
+    let (end, mut seen) = (*ring.keys().next().unwrap(), 0..);
+    for status in ring.values_mut() {
+        status.ranges.retain_mut(|range| range.end != end || alter(seen.next().unwrap(), range));
+    }
+    walk_while(ring, |_, _| ()).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_span_is_served_only_on_proof() {
+    let hollow = |_, range: &mut RangeStatus| {
+        range.standing = Some(Standing { is_hollow: true, ..Standing::default() });
+        true
+    };
+    let superseded = |place, range: &mut RangeStatus| {
+        let (seats, anchor) = (range.members[1..].to_vec(), range.end);
+        let heir = RosterInfo { epoch: 2, nonce: 0, seats, lead: 0, anchor, serving: true, recovered_at: 0 };
+        range.phase = RangePhase::HandingOver;
+        range.standing = Some(Standing { superseded_by: Some(Roster::new(heir)), ..Standing::default() });
+        place == 0
+    };
+    for (found, survivors) in [(walk_with_copies(hollow).await, 3), (walk_with_copies(superseded).await, 1)] {
+        let [lost] = &found.check.no_quorum[..] else { panic!("{:?}", found.check) };
+        assert_eq!((lost.survivors.len(), lost.plan.is_some(), found.ring.ok), (survivors, true, false));
+    }
+    let founding = walk_with_copies(|_, range| {
+        range.phase = RangePhase::Founding;
+        true
+    });
+    let Findings { check, ring, .. } = &*founding.await;
+    assert_eq!((check.no_quorum.len(), check.serves_every_range(), ring.ok), (0, false, false));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quorum_that_has_just_died_is_lost_before_any_member_says_so() {
+    let mut ring = settled_ring(5, 5, 5);
+    (0..3).for_each(|_| drop(ring.pop_last()));
+    let lost = check_while(ring, |_, _| ()).await.no_quorum;
+    assert_eq!(lost.iter().filter(|range| range.is_newly_lost && range.waiting_for.len() == 3).count(), 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_that_refuses_writes_fails_the_check_and_the_summary() {
+    let found = walk_with_copies(|_, range| {
+        range.standing = Some(Standing { lacks_hosts: range.owning, ..Standing::default() });
+        true
+    });
+    let Findings { check, ring, .. } = &*found.await;
+    assert_eq!((check.ok, check.serves_every_range(), ring.ok), (false, true, false));
+    assert!(ring.attention[0].problems.concat().contains("no writes"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn ranges_that_a_full_node_keeps_short_of_copies_are_reported() {
+    let mut ring = settled_ring(5, 5, 5);
+    let full = *ring.keys().next().unwrap();
+    for status in ring.values_mut() {
+        status.ranges.iter_mut().for_each(|range| range.members.retain(|member| member.id() != full));
+    }
+    let status = ring.get_mut(&full).unwrap();
+    status.me = Peer::new(PeerInfo { intake: Intake::Full, ..PeerInfo::clone(&status.me) });
+    status.ranges.clear();
+    let Findings { check, ring, .. } = &*walk_while(ring, |_, _| ()).await;
+    assert_eq!((check.problem_count, ring.ranges_short_of_copies, ring.ok), (5, 5, true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_of_the_last_release_is_named_where_it_holds_a_recovery_back() {
+    for (old, has_plan) in [(1, true), (3, false)] {
+        let found = walk_with_copies(|place, range| {
+            range.phase = RangePhase::NoQuorum;
+            range.stall = (place >= old).then(|| Stall { has_every_write: true, ..Stall::default() });
+            range.standing.take_if(|_| place < old);
+            true
+        });
+        let lost = &found.await.check.no_quorum[0];
+        assert_eq!((lost.outdated.len(), lost.plan.is_some()), (old, has_plan));
     }
 }
 

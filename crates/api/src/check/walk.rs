@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::time::Duration;
 
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
+use ringkeep_core::census::Census;
 use ringkeep_core::{Failure, Id, Located, Lost, Peer, PeerInfo, Request, Status};
 use ringkeep_node::Handle;
 use tokio::time::timeout;
@@ -74,6 +75,10 @@ impl Walk {
         Ok(walk)
     }
 
+    pub fn census(&self) -> Census<'_> {
+        Census::take(self.seen.values().map(|seen| &seen.status))
+    }
+
     pub async fn revisit(&mut self, ids: Vec<Id>) {
         // In the order given, so that a range's replicas are seen at nearly the same moment.
         let mut queued = HashSet::new();
@@ -109,6 +114,8 @@ impl Walk {
         for told in lost {
             self.lost.entry(told.peer.id()).or_insert(told);
         }
+        let heirs = status.ranges.iter().filter_map(|range| range.standing.as_ref()?.superseded_by.as_ref());
+        heirs.flat_map(|roster| &roster.seats).for_each(|heir| self.note(&mut heir.clone()));
         let in_ranges =
             status.ranges.iter_mut().flat_map(|range| range.members.iter_mut().chain(&mut range.waiting_for));
         for peer in status.successors.iter_mut().chain(&mut status.predecessor).chain(in_ranges) {

@@ -250,14 +250,14 @@ pub(super) async fn leave(State(service): Shared) -> Result<(StatusCode, Json<St
 
 /// Recover a span that has lost its quorum
 #[utoipa::path(post, path = "/v1/recover", tag = "operations", request_body = Recover,
-    responses((status = 204, description = "The span is served again.")))]
+    responses((status = 202, description = "The order was taken. `/v1/check` shows what comes of it.")))]
 pub(super) async fn recover(State(service): Shared, body: Bytes) -> Result<StatusCode, Refusal> {
     let Recover { first, last, intact, order } = parse_json(&body)?;
     if first > last {
         return Err(Refusal::bad_request("`first` is after `last`; recover a range that wraps as two spans"));
     }
     service.node.recover(Span::new(first.0, last.0), intact, order.0.into()).await?;
-    Ok(StatusCode::NO_CONTENT)
+    Ok(StatusCode::ACCEPTED)
 }
 
 /// Spread an order that the authority signed

@@ -73,7 +73,7 @@ impl From<OrderError> for Refusal {
     fn from(error: OrderError) -> Refusal {
         match error {
             OrderError::Failed(failure) => failure.into(),
-            OrderError::NotIntact => Refusal::new(StatusCode::CONFLICT, "not_intact", error),
+            OrderError::RangeChanged => Refusal::new(StatusCode::CONFLICT, "range_changed", error),
             refusal => Refusal::new(StatusCode::FORBIDDEN, "bad_order", refusal),
         }
     }

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use ringkeep_json::{Check, RecoveryRisk};
 
 use crate::harness::Place;
@@ -20,7 +22,8 @@ fn a_node_that_missed_a_recovery_sets_its_records_aside_until_they_are_discarded
 
     let lost = check(&place).unwrap().no_quorum;
     place.ok(&format!("recover --data node0 --range {}..{} --yes {at}", lost[0].start, lost[0].end));
-    assert_eq!(check(&place).unwrap().no_quorum, lost[1..]);
+    let [left] = &check(&place).unwrap().no_quorum[..] else { panic!("one range is left") };
+    assert_eq!((left.start, left.end, &left.survivors), (lost[1].start, lost[1].end, &lost[1].survivors));
     place.ok(&format!("recover --data node0 --yes {at}"));
     place.settle([0, 2]);
     place.ok(&format!("delete key7 {at}"));
@@ -89,4 +92,45 @@ fn after_a_power_cut_the_ranges_with_an_intact_majority_are_explained_and_recove
     assert_eq!(risks(), [harmed, harmed]);
     place.ok(&format!("recover --data node0 --yes {at}"));
     place.settle(0..4);
+}
+
+#[test]
+fn recover_does_not_do_without_a_copy_that_it_listed() {
+    let place = Place::founded(2);
+    let mut ring = place.ring(2);
+    let records = place.load(0, 100);
+    ring.pop();
+    let _newcomers = [2, 3].map(|node| place.node(node));
+    place.until("the newcomers have joined", || check(&place).is_some_and(|check| check.nodes == 3));
+    let mut command = place.spawn(&format!("recover --data node0 --yes {}", place.at(2)), "recover");
+    place.until("the copy is listed", || place.read("recover.log").contains("Recovery keeps"));
+    ring.pop();
+    // Long enough to have started the ranges empty.
+    std::thread::sleep(Duration::from_secs(15));
+    let _survivor = place.node(0);
+    assert!(command.wait().success(), "{}", place.read("recover.log"));
+    assert_eq!(place.records(2), records);
+}
+
+#[test]
+fn a_recovery_on_two_hosts_says_that_it_serves_nothing() {
+    let place = Place::founded(5);
+    let mut ring = place.ring(5);
+    let (records, at) = (place.load(0, 20), place.at(0));
+    ring.truncate(2);
+    for line in ["check --quorum-only", "recover --data node0 --yes", "check --quorum-only", "ring"] {
+        assert_eq!(place.run(&format!("{line} {at}")).status.code(), Some(4), "{line}");
+    }
+    assert_eq!(check(&place).unwrap().no_quorum, []);
+    let _third = place.node(5);
+    place.settle([0, 1, 5]);
+    assert_eq!(place.records(5), records);
+}
+
+#[test]
+fn the_count_of_copies_is_not_raised_so_as_to_stop_writes() {
+    let place = Place::founded(2);
+    let _ring = place.ring(2);
+    place.fails(&format!("raise-replicas 3 --data node0 {}", place.at(0)), "three hosts");
+    assert_eq!(place.status(0).unwrap().replicas, 2);
 }

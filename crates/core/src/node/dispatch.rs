@@ -7,7 +7,7 @@ use crate::context::{Context, parcels};
 use crate::replica::Replica;
 use crate::ring::OverlayEvent;
 use crate::serve::{Entry, Env, LocalReplica};
-use crate::types::{Contact, Fetch, Id, Lineage, Notice, Sender, Time, secs};
+use crate::types::{Contact, Fetch, Id, Lineage, Notice, Sender, Status, Time, secs};
 use crate::wire::ring::OverlayMessage;
 use crate::wire::{Class, Message, Packet, Route, ToEntry};
 
@@ -121,7 +121,7 @@ impl Node {
                 }
             }
             Message::Entry(ToEntry::Inspect { tag }) => {
-                let status = Box::new(self.status());
+                let status = Box::new(Status { spending: Default::default(), ..self.status() });
                 self.cx.send(&from.contact, ToEntry::Inspected { tag, status });
             }
             Message::Entry(message) => {

@@ -23,8 +23,8 @@ pub(super) fn handle(env: &mut Env, from: &Contact, message: ToMember) {
         ToMember::Installed { span, roster } => learn_roster(env, span, &roster),
         ToMember::Read(_) | ToMember::Invite => {}
         ToMember::Prepare { order, roster } => prepare(env, from, order, &roster),
-        ToMember::Fetch { order, nonce, have } => fetch(env, from, order, nonce, have),
-        ToMember::Survey { order, nonce, list } => survey(env, from, order, nonce, list),
+        ToMember::Fetch { order, nonce, have, borrows } => fetch(env, from, order, (nonce, borrows), have),
+        ToMember::Survey { order, nonce, list, borrows } => survey(env, from, order, (nonce, borrows), list),
         ToMember::Retire { span, roster } => retire(env, span, &roster),
     }
 }
@@ -220,26 +220,51 @@ fn witnessed(env: &Env, span: Span, nonce: u64) -> Vec<Span> {
     env.disk.slots.held(span).filter(|(_, held)| held.is_witness(nonce)).map(|(part, _)| part).collect()
 }
 
-fn fetch(env: &mut Env, from: &Contact, order: Order, nonce: u64, have: Option<Version>) {
+/// Whether this node holds any of a span as a member under that epoch.
+fn is_seated(env: &Env, span: Span, epoch: u64) -> bool {
+    env.disk.slots.held(span).any(|(_, held)| held.roster.epoch == epoch && held.superseded.is_none())
+}
+
+/// A key's state that counts for nothing, for a recovery under `epoch` that has no better. It denies no key that it
+/// merely lacks. A hollow member's copy and a salvaged record have no stamps, and are taken to be recent.
+fn lent_state(env: &Env, id: Id, cell: &Cell, epoch: u64) -> (Stamp, Content) {
+    let is_stamped = cell.stamp != Stamp::default();
+    let stamp = match env.disk.slots.get(id) {
+        _ if cell.record.is_none() && !is_stamped => return (cell.stamp, Content::Unknown),
+        Some((_, Slot::Held(held))) if !held.hollow => cell.stamp.max(held.floor),
+        Some((_, Slot::Fence(1..))) => cell.stamp,
+        _ if is_stamped => cell.stamp,
+        _ => Stamp { ballot: Ballot { round: u32::MAX, ..Ballot::first(epoch.saturating_sub(1)) }, seq: 0 },
+    };
+    (stamp, cell.content())
+}
+
+fn fetch(env: &mut Env, from: &Contact, order: Order, (nonce, borrows): (u64, bool), have: Option<Version>) {
     let id = order.span.first;
     let Some(cell) = env.disk.cell(id) else { return };
-    let (vote, (stamp, content)) = if witnessed(env, Span::point(id), nonce).is_empty() {
+    let epoch = order.ballot.epoch;
+    let (vote, (stamp, content)) = if !witnessed(env, Span::point(id), nonce).is_empty() {
+        (None, (Stamp::first(epoch), cell.content()))
+    } else if borrows && !is_seated(env, Span::point(id), epoch) {
+        (None, lent_state(env, id, &cell, epoch))
+    } else {
         let Some((vote, shared, holding)) = check_key(env, from, id, order) else { return };
-        let state = holding.state_of(&cell);
+        let state = match holding.state_of(&cell) {
+            (_, Content::Unknown) if borrows => lent_state(env, id, &cell, epoch),
+            state => state,
+        };
         // The span of a fetch runs from its key to the end of the claim, so one promise serves many keys.
         promise(env, shared, order.ballot);
         (Some(vote), state)
-    } else {
-        (None, (Stamp::first(order.ballot.epoch), cell.content()))
     };
     let reply = Reply::Fetched { vote, stamp, content, record: record_unless_had(cell, content, have) };
     env.send_synced(env.disk.key_barrier(id), from, order.answer(reply));
 }
 
-fn survey(env: &mut Env, from: &Contact, order: Order, nonce: u64, list: bool) {
+fn survey(env: &mut Env, from: &Contact, order: Order, (nonce, borrows): (u64, bool), list: bool) {
     let mut full = witnessed(env, order.span, nonce);
     let mut vote = None;
-    if full.is_empty() {
+    if full.is_empty() && (!borrows || is_seated(env, order.span, order.ballot.epoch)) {
         vote = admit(env, from, order.span, order.ballot);
         if vote.is_none() {
             return;
@@ -255,18 +280,15 @@ fn survey(env: &mut Env, from: &Contact, order: Order, nonce: u64, list: bool) {
     }
     let mut listing = Vec::new();
     if list {
-        let is_of_epoch = |stamp: Stamp| vote.is_some() && stamp.ballot.epoch == order.ballot.epoch;
+        let counts = |stamp: Stamp| borrows || vote.is_some() && stamp.ballot.epoch == order.ballot.epoch;
         let Some(records) = env.disk.records(order.span) else { return };
         for (id, stamp, record) in records {
-            if is_of_epoch(stamp) || full.iter().any(|part| part.contains(id)) {
+            if counts(stamp) || full.iter().any(|part| part.contains(id)) {
                 listing.push((id, Some(record.version)));
             }
         }
         listing.extend(
-            env.disk
-                .tombstones(order.span)
-                .filter(|(_, stamp)| is_of_epoch(*stamp))
-                .map(|(id, _)| (id, None)),
+            env.disk.tombstones(order.span).filter(|(_, stamp)| counts(*stamp)).map(|(id, _)| (id, None)),
         );
     }
     let Some(summary) = env.disk.summary(order.span) else { return };

@@ -98,7 +98,7 @@ impl Entry {
             return Err(Failure::ReadOnly);
         }
         let needs_archive = matches!(request, Request::Get { .. } | Request::Write(_) | Request::Scan { .. });
-        if let Request::Recover(_) | Request::RecoverIntact(_) = request {
+        if let Request::Recover(_) = request {
             env.ring.stand_alone_if_only_node(env.cx);
         }
         let held_len = self.admission.held_len + self.forwards.held_len;
@@ -168,8 +168,7 @@ impl Entry {
             }
             Request::Locate { id, by_fingers } => Inquiry::locate(id, by_fingers),
             Request::Inspect(contact) => Inquiry::inspect(contact.unwrap_or(env.cx.me.contact)),
-            Request::Recover(span) => Inquiry::recover(span, true, env.cx.now),
-            Request::RecoverIntact(span) => Inquiry::recover(span, false, env.cx.now),
+            Request::Recover(order) => Inquiry::recover(order),
         };
         self.inquiries.begin(env, ticket, inquiry, deadline);
     }
@@ -301,6 +300,9 @@ impl Entry {
             }
             ToEntry::Declined { batch, index } => self.batches.handle_declined(env, batch, index),
             ToEntry::Inspected { tag, status } => self.inquiries.finish(tag, Ok(Response::Status(status))),
+            ToEntry::Ordered { tag, is_taken } => {
+                self.inquiries.finish(tag, Ok(Response::Ordered { is_taken }))
+            }
             ToEntry::Ask { tag, id, have, want, .. } => {
                 let mut asker = Asker { contact: from.contact, tag, have, want };
                 let has_room = self.peers < env.cx.config.tuning.hub_askers_max && env.ring.is_joined();
@@ -325,9 +327,6 @@ impl Entry {
         } else if self.forwards.awaits(tag) {
             learn_route(env);
             self.forwards.handle_report(env, from, &report);
-        } else if self.inquiries.awaits(tag) {
-            learn_route(env);
-            self.inquiries.handle_report(env, from, report);
         }
     }
 

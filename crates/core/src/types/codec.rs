@@ -15,6 +15,10 @@ pub fn encode<T: Encode<()>>(value: &T) -> Vec<u8> {
     bytes
 }
 
+pub fn decode<T: for<'b> Decode<'b, ()>>(bytes: &[u8]) -> Option<T> {
+    minicbor::decode(bytes).ok()
+}
+
 pub fn encoded_len<T: Encode<()>>(value: &T) -> usize {
     struct Counter(usize);
     impl Write for Counter {

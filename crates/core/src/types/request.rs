@@ -7,7 +7,7 @@ use bytes::Bytes;
 use minicbor::bytes::ByteSlice;
 use minicbor::{Decode, Decoder, Encode};
 
-use crate::types::{Boot, Contact, Filter, Id, LeftOut, Peer, Span, Status};
+use crate::types::{Boot, Contact, Filter, Id, LeftOut, Peer, RecoveryOrder, Span, Status};
 
 pub const KEY_LEN_MAX: usize = 1024;
 pub const VALUE_LEN_MAX: usize = 1 << 20;
@@ -138,11 +138,9 @@ pub enum Request {
     Locate { id: Id, by_fingers: bool },
     /// This node's status, or another's. Answered by [`Response::Status`].
     Inspect(Option<Contact>),
-    /// Rebuilds a span that has lost its quorum from the members that still answer, and may lose writes.
-    /// The caller must have checked the operator's authority. Answered by [`Response::Recovered`].
-    Recover(Span),
-    /// The same, if it loses nothing while no disk is old. Otherwise it is answered by [`Response::NotIntact`].
-    RecoverIntact(Span),
+    /// Passes an operator's order on to the node that it names. The caller must have checked the operator's authority.
+    /// Answered by [`Response::Ordered`].
+    Recover(Box<RecoveryOrder>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -152,8 +150,10 @@ pub enum Response {
     Page(Page),
     Located(Located),
     Status(Box<Status>),
-    Recovered,
-    NotIntact,
+    /// Only the nodes' statuses show what came of an order that was taken.
+    Ordered {
+        is_taken: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

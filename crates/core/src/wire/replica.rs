@@ -3,8 +3,8 @@
 use minicbor::{Decode, Encode};
 
 use crate::types::{
-    Ballot, Boot, Contact, Filter, Id, LastWriter, Mark, Page, Peer, Postmark, Record, Roster, Span, Stamp,
-    Status, Summary, Version, VoidProof, Vote, Write, Written,
+    Ballot, Boot, Contact, Filter, Id, LastWriter, Mark, Page, Peer, Postmark, Record, RecoveryOrder, Roster,
+    Span, Stamp, Status, Summary, Version, VoidProof, Vote, Write, Written,
 };
 
 /// About what a message with no record or route in it takes of a line, headers included.
@@ -19,9 +19,20 @@ pub enum ToMember {
     /// Says that a roster has been installed. A member adopts it; a former one learns that it is out.
     #[n(3)] Installed { #[n(0)] span: Span, #[n(1)] roster: Roster },
     #[n(4)] Prepare { #[n(0)] order: Order, #[n(1)] roster: Roster },
-    /// `have` spares the bytes of a record that the owner holds already.
-    #[n(5)] Fetch { #[n(0)] order: Order, #[n(1)] nonce: u64, #[n(2)] have: Option<Version> },
-    #[n(6)] Survey { #[n(0)] order: Order, #[n(1)] nonce: u64, #[n(2)] list: bool },
+    /// `have` spares the bytes of a record that the owner holds already. A recovery that has no full member
+    /// `borrows` the records that count for nothing, too.
+    #[n(5)] Fetch {
+        #[n(0)] order: Order,
+        #[n(1)] nonce: u64,
+        #[n(2)] have: Option<Version>,
+        #[cbor(n(3), default, skip_if = "crate::types::codec::is_false")] borrows: bool,
+    },
+    #[n(6)] Survey {
+        #[n(0)] order: Order,
+        #[n(1)] nonce: u64,
+        #[n(2)] list: bool,
+        #[cbor(n(3), default, skip_if = "crate::types::codec::is_false")] borrows: bool,
+    },
     /// Says that the roster's members have the records, so a node that it doesn't name may drop its copy.
     #[n(7)] Retire { #[n(0)] span: Span, #[n(1)] roster: Roster },
     /// Asks a node for its record, before giving it a seat.
@@ -47,10 +58,8 @@ pub enum ToElection {
     #[n(3)] Announce { #[n(0)] route: Route, #[n(1)] held_epoch: u64 },
     /// The owner has finished its writes, and asks the receiver to claim.
     #[n(4)] Handover { #[n(0)] span: Span, #[n(1)] ballot: Ballot },
-    /// An operator's order, passed on to a surviving member or, if there is none, to the ring successor.
-    #[n(5)] Recover { #[n(0)] span: Span },
-    /// The same, if it loses nothing. Release 0.2.0 would skip a field that said so, and go ahead.
-    #[n(9)] RecoverIntact { #[n(0)] span: Span },
+    /// An operator's order. Release 0.2.0 sends kinds 5 and 9, which name only a span, and are skipped.
+    #[n(10)] Recover { #[n(0)] tag: u64, #[n(1)] order: Box<RecoveryOrder> },
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -77,6 +86,8 @@ pub enum ToEntry {
     #[n(2)] Outcome { #[n(0)] serial: u64, #[n(1)] outcome: Outcome },
     #[n(3)] Inspect { #[n(0)] tag: u64 },
     #[n(4)] Inspected { #[n(0)] tag: u64, #[n(1)] status: Box<Status> },
+    /// The answer to a [`ToElection::Recover`].
+    #[n(27)] Ordered { #[n(0)] tag: u64, #[n(1)] is_taken: bool },
     /// Asks a hub to get a key. `have` spares the bytes of a record that the asker holds. Release 0.2.0 needs `wants_ack` set.
     /// `want` is a version that the hub has named, whose bytes were lost.
     #[n(5)] Ask { #[n(0)] tag: u64, #[n(1)] id: Id, #[n(2)] have: Option<Version>, #[n(3)] #[cbor(default)] wants_ack: bool, #[n(4)] want: Option<Version> },

@@ -44,8 +44,7 @@ impl Clients {
             }
             (Request::Locate { .. }, _, Ok(Response::Located(_)))
             | (Request::Inspect(_), _, Ok(Response::Status(_)))
-            | (Request::Recover(_), _, Ok(Response::Recovered))
-            | (Request::RecoverIntact(_), _, Ok(Response::Recovered | Response::NotIntact)) => {}
+            | (Request::Recover(_), _, Ok(Response::Ordered { .. })) => {}
             _ => return Err(Violation::new(MALFORMED, format!("#{tag} {request:?} got {answer:?}"))),
         }
         Ok(())
@@ -90,7 +89,7 @@ impl Clients {
             (true, None, None) if written.existed.is_some() => {}
             (true, ..) => return Err(Violation::new(MALFORMED, format!("#{tag} {write:?}: {written:?}"))),
             (false, _, None) => step.saw.push(Test::Absent),
-            (false, _, Some(_)) if self.keys[key].forfeit => {}
+            (false, _, Some(_)) if !self.is_judged(key, tag) => {}
             (false, _, Some(version)) => {
                 let key = &mut self.keys[key];
                 key.reported.push((key.history.len(), version));
@@ -124,11 +123,21 @@ impl Clients {
         Ok(())
     }
 
+    fn is_judged(&self, key: usize, tag: u64) -> bool {
+        self.calls[tag as usize].order > self.keys[key].judged_after
+    }
+
+    /// A write that is not judged may still take effect after the recovery.
     fn record(&mut self, key: usize, tag: u64, step: Step) {
-        if !self.keys[key].forfeit {
-            let called = self.calls[tag as usize].order;
-            self.keys[key].history.push(Entry { tag, called, answered: self.order, step });
+        let mut entry = Entry { tag, called: self.calls[tag as usize].order, answered: self.order, step };
+        if !self.is_judged(key, tag) {
+            let has_ended = !entry.is_unknown() && self.keys[key].judged_after == i64::MAX;
+            if has_ended || entry.step.writes.is_none() {
+                return;
+            }
+            entry.step = Step { writes: entry.step.writes, ..Step::default() };
         }
+        self.keys[key].history.push(entry);
     }
 
     /// Finds the put that wrote a record.

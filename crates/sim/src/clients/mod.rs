@@ -27,8 +27,10 @@ struct Key {
     doubtful: Vec<u64>,
     /// The last write that was asked for.
     last_write: u64,
-    /// Whether a recovery was allowed to lose its writes, which ends its history.
+    /// Whether a recovery was allowed to lose its writes.
     forfeit: bool,
+    /// Its history leaves out the requests that were called up to this, since a recovery began.
+    judged_after: i64,
 }
 
 /// One request, kept from its call on.
@@ -83,6 +85,7 @@ impl Clients {
                 doubtful: Vec::new(),
                 last_write: 0,
                 forfeit: false,
+                judged_after: 0,
             });
             self.keys.len() - 1
         })
@@ -174,9 +177,23 @@ impl Clients {
         tag
     }
 
-    /// A recovery may lose any write in the span, so what comes after is no longer judged against them.
+    /// A recovery may lose any write in the span, so nothing there is judged until [`Clients::judge_again`].
     pub fn forfeit(&mut self, span: Span) {
-        self.keys.iter_mut().filter(|key| span.contains(key.id)).for_each(|key| key.forfeit = true);
+        for key in self.keys.iter_mut().filter(|key| span.contains(key.id)) {
+            (key.forfeit, key.judged_after) = (true, i64::MAX);
+        }
+    }
+
+    /// The recovery is over. Whatever state it left each key in, every promise holds from there.
+    pub fn judge_again(&mut self) {
+        self.order += 1;
+        for key in self.keys.iter_mut().filter(|key| key.judged_after == i64::MAX) {
+            // What they were applied to may have been left out.
+            key.history.iter_mut().filter(|it| it.is_unknown()).for_each(|it| it.step.conditions.clear());
+            let step = Step { is_recovery: true, ..Step::default() };
+            key.history.push(Entry { tag: 0, called: self.order, answered: self.order, step });
+            key.judged_after = self.order;
+        }
     }
 
     /// Call it when no request is open.
@@ -194,6 +211,7 @@ impl Clients {
             let call = &self.calls[entry.tag as usize];
             let (from, to) = (seconds(call.at), seconds(call.answered_at.unwrap_or(world.now)));
             let what = match (&call.request, &entry.step) {
+                (_, Step { is_recovery: true, .. }) => "recovery".into(),
                 (Request::Scan { .. }, _) => "scan".into(),
                 (_, Step { writes: None, .. }) => "get".into(),
                 (_, Step { writes: Some(value), conditions, applied, .. }) => {

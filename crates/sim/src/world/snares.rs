@@ -40,6 +40,10 @@ impl Snared {
     pub fn message(&self) -> &Message {
         &self.packet.messages[0]
     }
+
+    pub fn message_mut(&mut self) -> &mut Message {
+        &mut self.packet.messages[0]
+    }
 }
 
 impl World {

@@ -1,6 +1,6 @@
 //! A recovery of intact ranges alone loses nothing, whatever happens after the operator has looked.
 
-use ringkeep_core::{Failure, Id, Request, Response, Span};
+use ringkeep_core::{Failure, Id, RecoveryOrder, Span};
 use ringkeep_sim::{Checked, Cut, MS, Ring, Rows, SECOND, Settings, is};
 
 /// A ring, and a key that is on machines 1 to 3.
@@ -31,37 +31,43 @@ fn one_copy_of_the_last_write() -> Checked<(Ring, String)> {
     Ok((ring, key))
 }
 
-fn order(key: &str) -> Request {
-    Request::RecoverIntact(Span::point(Id::of_key(key.as_bytes())))
+fn span_of(key: &str) -> Span {
+    Span::point(Id::of_key(key.as_bytes()))
 }
 
-/// Asks again after each deadline, as a node's driver does.
-fn recover(ring: &mut Ring, key: &str) -> Checked<Response> {
-    for _ in 0..3 {
-        if let Ok(response) = ring.ask(0, order(key))? {
-            return Ok(response);
-        }
-    }
-    panic!("the recovery neither ends nor is refused");
+/// Gives the order that an operator would, and returns it.
+fn order(ring: &mut Ring, key: &str) -> Checked<Vec<RecoveryOrder>> {
+    let orders = ring.draft_orders(0, &[span_of(key)])?;
+    assert!(orders[0].is_intact);
+    assert_eq!(ring.give_orders(0, &orders)?, 1);
+    Ok(orders)
+}
+
+/// Orders it even if the statuses advise against it, as they might not have a moment before.
+fn recover(ring: &mut Ring, key: &str) -> Checked<bool> {
+    let mut orders = ring.draft_orders(0, &[span_of(key)])?;
+    orders.iter_mut().for_each(|order| order.is_intact = true);
+    ring.give_orders(0, &orders)?;
+    ring.run_for(15 * SECOND)?;
+    ring.recover_intact(0, span_of(key))
 }
 
 #[test]
 fn a_member_that_goes_at_any_moment_of_it_takes_no_write_with_it() -> Checked {
-    // The roll call lasts from 1.2 s to 4.2 s.
-    for delay in [0, 1000, 2000, 4150].into_iter().chain((4200..4260).step_by(4)) {
+    // The roll call lasts for 3 s.
+    for delay in [0, 1000, 2000, 2950].into_iter().chain((2980..3060).step_by(4)) {
         let (mut ring, key) = one_copy_of_the_last_write()?;
-        let tag = ring.begin(0, order(&key));
+        let orders = order(&mut ring, &key)?;
         ring.run_for(delay * MS)?;
         ring.world.crash(2);
-        ring.wait_for(&[tag])?;
-        let response = recover(&mut ring, &key)?;
-        assert!(delay > 4200 || response == Response::NotIntact);
+        let is_recovered = ring.carry_out(0, &orders)? || recover(&mut ring, &key)?;
+        assert!(delay > 2950 || !is_recovered);
         ring.get(0, &key)?.ok();
         ring.world.start(2);
         ring.run_for(10 * SECOND)?;
-        assert_eq!(recover(&mut ring, &key)?, Response::Recovered);
+        assert!(recover(&mut ring, &key)?);
         ring.version(0, &key)?;
-        assert!(ring.ask(0, Request::Recover(Span::ALL))?.is_ok());
+        assert!(ring.recover(0, Span::ALL)?);
         ring.finish()?;
     }
     Ok(())
@@ -71,11 +77,11 @@ fn a_member_that_goes_at_any_moment_of_it_takes_no_write_with_it() -> Checked {
 fn a_member_that_is_emptied_after_it_answered_the_roll_call_does_not_count() -> Checked {
     let (mut ring, key) = one_copy_of_the_last_write()?;
     ring.world.snare([2], is!(Member(Prepare { .. } | Survey { .. })));
-    let tag = ring.begin(0, order(&key));
+    let orders = order(&mut ring, &key)?;
     ring.await_snared(2)?;
     wipe(&mut ring, 2);
-    assert_ne!(ring.wait_for(&[tag])?, [Ok(Response::Recovered)]);
-    assert_eq!(recover(&mut ring, &key)?, Response::NotIntact);
+    assert!(!ring.carry_out(0, &orders)?);
+    assert!(!recover(&mut ring, &key)?);
     assert_eq!(ring.get(0, &key)?, Err(Failure::Unavailable));
     Ok(())
 }
@@ -98,7 +104,7 @@ fn an_intact_majority_in_which_nobody_has_the_records_is_refused() -> Checked {
         let stall = ring.range_at(m, &key).unwrap().stall.unwrap();
         assert!(stall.has_every_write && stall.lacks_records);
     }
-    assert_eq!(recover(&mut ring, &key)?, Response::NotIntact);
+    assert!(!recover(&mut ring, &key)?);
     assert_eq!(ring.get(0, &key)?, Err(Failure::Unavailable));
     ring.finish()
 }
@@ -119,9 +125,9 @@ fn it_finishes_a_change_of_members_that_the_power_cut_interrupted() -> Checked {
     (2..4).for_each(|m| ring.world.start(m));
     wipe(&mut ring, 1);
     ring.run_for(10 * SECOND)?;
-    assert_eq!(recover(&mut ring, &key)?, Response::Recovered);
+    assert!(recover(&mut ring, &key)?);
     ring.version(0, &key)?;
-    assert!(ring.ask(0, Request::Recover(Span::ALL))?.is_ok());
+    assert!(ring.recover(0, Span::ALL)?);
     ring.finish()
 }
 
@@ -131,7 +137,7 @@ fn it_starts_no_range_empty() -> Checked {
     let (mut ring, key) = one_copy_of_the_last_write()?;
     ring.world.cuts = vec![Cut::Apart(vec![1, 2, 3])];
     ring.run_for(10 * SECOND)?;
-    assert_eq!(recover(&mut ring, &key)?, Response::NotIntact);
+    assert!(!recover(&mut ring, &key)?);
     assert_eq!(ring.get(0, &key)?, Err(Failure::Unavailable));
     ring.refuse_until_recovered()?;
     ring.finish()

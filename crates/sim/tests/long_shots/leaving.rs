@@ -1,6 +1,6 @@
 //! A node must not leave while a roster names it.
 
-use ringkeep_core::{Intake, Request, Span};
+use ringkeep_core::{Intake, Span};
 use ringkeep_sim::{Checked, Cut, Fate, Latency, MS, Ring, Rows, SECOND, Settings, is};
 
 /// Machine 1 comes back empty at a new address. Machine 2 has restarted, so their rosters need an operator.
@@ -231,7 +231,7 @@ fn a_lost_range_holds_back_only_the_leaves_near_it_and_only_until_it_is_recovere
     assert_eq!([5, 17].map(|m| ring.world.machines[m].fate), [Fate::Present, Fate::Left]);
     let before = ring.world.machines[20].id();
     for span in Span::of_arc(before, lost.end) {
-        assert!(ring.ask(0, Request::Recover(span))?.is_ok());
+        assert!(ring.recover(0, span)?);
     }
     ring.finish()
 }

@@ -2,6 +2,7 @@
 
 mod intact;
 mod leaving;
+mod orders;
 mod recovery;
 mod restarts;
 mod routes;

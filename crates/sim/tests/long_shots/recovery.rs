@@ -1,6 +1,6 @@
 //! A recovery must find every survivor, and end by its deadline.
 
-use ringkeep_core::{Id, RangePhase, Request, Span, Table, Tuning};
+use ringkeep_core::{Id, RangePhase, Span, Table, Tuning};
 use ringkeep_sim::{Checked, Cut, Ring, SECOND, Settings, is};
 
 #[test]
@@ -17,7 +17,7 @@ fn records_that_a_recovery_passed_over_are_all_set_aside_a_few_at_a_time() -> Ch
     let lost = ring.range_at(3, &key).unwrap();
     assert_eq!(lost.phase, RangePhase::NoQuorum);
     ring.allow_loss();
-    assert!(ring.ask(0, Request::Recover(Span::new(lost.start.next(), lost.end)))?.is_ok());
+    assert!(ring.recover(0, Span::new(lost.start.next(), lost.end))?);
     ring.stop_faults();
     let set_aside = |ring: &Ring, m: usize| ring.world.machines[m].disk.ids(Table::SetAside).len() as u64;
     while set_aside(&ring, 1) == 0 {
@@ -45,7 +45,7 @@ fn a_recovery_finds_the_survivors_of_a_range_that_newcomers_have_since_divided()
             ring.join_at(Id(range.start.0 + step * n), 8 + n as usize);
         }
         ring.run_for(15 * SECOND)?;
-        assert!(ring.ask(0, Request::Recover(Span::new(range.start.next(), range.end)))?.is_ok());
+        assert!(ring.recover(0, Span::new(range.start.next(), range.end))?);
         for key in before {
             assert!(ring.version(0, &key)?.is_some(), "seed {seed} lost {key}");
         }
@@ -63,7 +63,7 @@ fn a_recovery_of_several_ranges_that_nobody_holds_ends_by_its_deadline() -> Chec
     }
     ring.run_for(15 * SECOND)?;
     ring.allow_loss();
-    assert!(ring.ask(0, Request::Recover(Span::new(start.next(), end)))?.is_ok());
+    assert!(ring.recover(0, Span::new(start.next(), end))?);
     ring.finish()
 }
 
@@ -74,7 +74,7 @@ fn a_roll_call_does_not_count_a_member_that_answered_before_it_began() -> Checke
     (1..4).for_each(|m| ring.world.destroy(m));
     ring.run_for(10 * SECOND)?;
     ring.world.destroy(5);
-    assert!(ring.ask(0, Request::Recover(Span::point(Id::of_key(key.as_bytes()))))?.is_ok());
+    assert!(ring.recover(0, Span::point(Id::of_key(key.as_bytes())))?);
     Ok(())
 }
 

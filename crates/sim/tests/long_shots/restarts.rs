@@ -227,6 +227,6 @@ fn a_gateway_does_not_keep_a_lone_member_from_starting_the_ring() -> Checked {
     (0..3).for_each(|m| ring.world.start(m));
     ring.run_for(30 * SECOND)?;
     assert!((0..3).all(|m| ring.world.machines[m].is_ready()));
-    assert!(ring.ask(1, Request::Recover(Span::ALL))?.is_ok());
+    assert!(ring.recover(1, Span::ALL)?);
     ring.finish()
 }

@@ -1,6 +1,7 @@
 //! A write must not go to an owner that has gone.
 
-use ringkeep_core::{Id, Request, Span};
+use ringkeep_core::wire::ToEntry;
+use ringkeep_core::{Id, Message, Request};
 use ringkeep_sim::{Checked, Cut, Fate, Latency, MS, Micros, Ring, SECOND, Settings, is};
 
 const SLEEPER: usize = 0;
@@ -11,9 +12,17 @@ fn leave_behind_a_late_report(seed: u64) -> Checked<(Ring, String)> {
     let settings = Settings { latency: Latency::Flat(80 * MS), ..Settings::default() };
     let mut ring = Ring::formed(seed, settings, 0..20)?;
     let key = ring.keys_of(LEAVER).next().unwrap();
-    // A recovery of a sound range only asks for routes, and ends with the last report still on its way.
-    assert!(ring.ask(SLEEPER, Request::Recover(Span::point(Id::of_key(key.as_bytes()))))?.is_ok());
+    ring.world.snare([SLEEPER], is!(Entry(Report(_))));
+    let get = ring.begin_get(SLEEPER, &key);
+    let mut late = ring.await_snared(SLEEPER)?;
+    ring.wait_for(&[get])?;
+    // As a member would have added, had the get guessed wrong.
+    let mut holdings = ring.world.machines[LEAVER].disk.holdings().into_iter();
+    let (span, holding) = holdings.find(|(span, _)| span.contains(Id::of_key(key.as_bytes()))).unwrap();
+    let Message::Entry(ToEntry::Report(report)) = late[0].message_mut() else { panic!("it was relayed") };
+    report.route = Some(holding.route(span));
     ring.world.pause(SLEEPER);
+    ring.world.deliver(late);
     ring.world.leave(LEAVER);
     Ok((ring, key))
 }

@@ -1,11 +1,12 @@
 //! Deciding that a span has no working owner, without unseating one that others can still hear.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::rules::{Electorate, Votes};
-use crate::types::{Fitness, Peer, Sender, Span, Stall, Time, Vote, kept, ms, secs};
+use crate::types::{Fitness, Id, Peer, RecoveryOrder, Sender, Span, Stall, Time, Vote, kept, ms, secs};
 use crate::wire::{Order, Route, ToElection};
 
 /// How often the owner is asked before it counts as silent. A quorum must find it so, which makes up for losses.
@@ -38,8 +39,8 @@ pub(super) struct Doubt {
     opinions: Vec<Option<(Vote, bool, Time)>>,
     vacant_since: Time,
     quorum_since: Option<Time>,
-    recover_at: Option<Time>,
-    may_lose_writes: bool,
+    /// An operator's order, and when its roll call ends.
+    recovery: Option<(Arc<RecoveryOrder>, Time)>,
 }
 
 /// How long an owner has to answer.
@@ -64,8 +65,7 @@ impl Doubt {
             probe_at: env.cx.now,
             vacant_since: env.cx.now,
             quorum_since: None,
-            recover_at: None,
-            may_lose_writes: false,
+            recovery: None,
         }
     }
 
@@ -89,7 +89,7 @@ impl Doubt {
         let is_relevant = order.ballot == self.route.ballot && order.span.covers(self.span());
         // It doesn't say whether it is blank, which only a member that has restarted can be.
         let vote = roster.vote_of_run(from.id(), from.boot).filter(|vote| vote.fresh);
-        if let Some(vote) = vote.filter(|_| is_relevant && self.recover_at.is_none()) {
+        if let Some(vote) = vote.filter(|_| is_relevant && self.recovery.is_none()) {
             self.opinions[usize::from(vote.seat)] = Some((vote, true, env.cx.now));
         }
     }
@@ -99,15 +99,32 @@ impl Doubt {
         self.vacant_since = env.cx.now;
     }
 
-    pub fn begin_recovery(&mut self, env: &mut Env, may_lose_writes: bool) {
-        self.may_lose_writes = may_lose_writes;
-        if self.recover_at.is_none() {
-            self.recover_at = Some(env.cx.wake_after(ROLL_CALL));
+    pub fn begin_recovery(&mut self, env: &mut Env, order: Arc<RecoveryOrder>) {
+        if self.recovery.is_none() {
+            self.recovery = Some((order, env.cx.wake_after(ROLL_CALL)));
             // A late answer from a member that has since died would be waited for as a survivor's.
             self.tag = env.cx.next_serial();
             self.opinions.fill(None);
             self.turn_vacant(env);
         }
+    }
+
+    pub fn take_order(&mut self) -> Option<Arc<RecoveryOrder>> {
+        self.recovery.take().map(|(order, _)| order)
+    }
+
+    /// Whom a recovery goes on with, once its roll call is over. Every member that the operator was shown must be there.
+    fn end_roll_call(&mut self, env: &mut Env, present: Votes) -> Option<Electorate> {
+        let (order, ended) = self.recovery.as_ref().filter(|(_, ends)| env.cx.is_due(*ends))?;
+        let roster = &self.route.roster;
+        let is_present = |member: &Id| roster.seat_of(*member).is_some_and(|seat| present.has(seat));
+        let goes_on = !present.is_quorum(roster.size())
+            && order.plan.members.iter().all(is_present)
+            && (!order.is_intact || present.is_intact_majority(roster.size()))
+            && env.cx.now - *ended < ROLL_CALL;
+        let electorate = if order.is_intact { Electorate::IntactSurvivors } else { Electorate::Survivors };
+        self.recovery.take_if(|_| !goes_on);
+        goes_on.then(|| electorate(present))
     }
 
     fn votes(&self, now: Time, needs_vacant: bool) -> Votes {
@@ -127,7 +144,7 @@ impl Doubt {
     fn is_beyond_cut(&self, env: &Env) -> bool {
         env.ring.weather().is_cut_off()
             && self.probes > CANVASSES_UNTIL_SUSPECT
-            && self.recover_at.is_none()
+            && self.recovery.is_none()
             && !self.votes(env.cx.now, false).is_quorum(self.route.roster.size())
     }
 
@@ -181,14 +198,9 @@ impl Doubt {
             self.probe_at = env.cx.wake_after(wait);
         }
         let present = self.votes(now, false);
-        if self.recover_at.is_some_and(|at| env.cx.is_due(at)) && !present.is_quorum(roster.size()) {
-            if self.may_lose_writes {
-                return Some(Electorate::Survivors(present));
-            } else if present.is_intact_majority(roster.size()) {
-                return Some(Electorate::IntactSurvivors(present));
-            }
+        if let survivors @ Some(_) = self.end_roll_call(env, present) {
+            return survivors;
         }
-        self.recover_at.take_if(|at| *at <= now);
         if !self.is_vacant || !self.votes(now, true).is_quorum(roster.size()) {
             self.quorum_since = None;
             return None;

@@ -4,6 +4,7 @@
 
 mod bids;
 mod doubt;
+mod orders;
 
 use std::time::Duration;
 
@@ -13,13 +14,12 @@ use self::bids::Bids;
 use self::doubt::{Doubt, patience};
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::replica::owner::{BEAT_INTERVAL, Owner, beat_interval, recovered};
-use crate::rules::{Electorate, Holding, Slot};
+use crate::replica::owner::{BEAT_INTERVAL, Owner, beat_interval};
+use crate::rules::Electorate;
 use crate::types::{
-    Contact, Id, Mark, Neighbourhood, Notice, Peer, Roster, RosterInfo, Sender, Span, Stall, Time, kept, ms,
-    secs,
+    Contact, Id, Mark, Neighbourhood, Peer, Roster, Sender, Span, Stall, Time, kept, ms, secs,
 };
-use crate::wire::{Order, Refusal, Reply, Route, ToElection, ToMember, ToOwner};
+use crate::wire::{Order, Refusal, Reply, ToElection, ToEntry, ToMember, ToOwner};
 
 const SILENCE_MAX: Duration = BEAT_INTERVAL.saturating_mul(2);
 const ANNOUNCE_INTERVAL: Duration = secs(1);
@@ -195,8 +195,10 @@ impl Election {
                     }
                 }
             }
-            ToElection::Recover { span } => self.recover(env, owner, span),
-            ToElection::RecoverIntact { span } => self.call_the_roll(env, owner, span, false),
+            ToElection::Recover { tag, order } => {
+                let is_taken = self.obey(env, owner, order.into());
+                env.cx.send(&from.contact, ToEntry::Ordered { tag, is_taken });
+            }
         }
     }
 
@@ -296,7 +298,10 @@ impl Election {
             if let Some(electorate) = doubt.pursue(env)
                 && self.bids.permit(env.cx, doubt.span())
             {
-                owner.claim(env, doubt.route.clone(), electorate);
+                match doubt.take_order().filter(|_| electorate.survivors().is_some()) {
+                    Some(order) => owner.recover(env, doubt.route.clone(), electorate, order),
+                    None => owner.claim(env, doubt.route.clone(), electorate),
+                }
             }
         }
     }
@@ -371,41 +376,6 @@ impl Election {
             env.cx.send(&successor.contact, ToElection::Announce { route, held_epoch });
         }
         span.without(told).for_each(|rest| self.find_successors(env, rest));
-    }
-
-    fn call_the_roll(&mut self, env: &mut Env, owner: &Owner, span: Span, may_lose_writes: bool) {
-        self.raise_doubts(env, owner);
-        for doubt in self.doubts.iter_mut().filter(|doubt| doubt.span().overlap(span).is_some()) {
-            doubt.begin_recovery(env, may_lose_writes);
-        }
-        self.is_stirred = true;
-    }
-
-    /// Obeys an operator. Where this node is a member, it calls the roll of survivors. Where nobody is,
-    /// the span starts again here, with whatever records this disk still has.
-    fn recover(&mut self, env: &mut Env, owner: &mut Owner, span: Span) {
-        owner.recover(env, span);
-        self.call_the_roll(env, owner, span, true);
-        if env.disk.slots.held(span).any(|(_, holding)| holding.superseded.is_none())
-            || env.archive.lineage().is_none()
-        {
-            return;
-        }
-        let known = env.known_route(span.first).map_or(0, |Route { roster, .. }| roster.epoch);
-        let (me, nonce) = (env.cx.me.clone(), env.cx.rng.u64(..));
-        let epoch = env.disk.slots.epoch_max().max(known);
-        let alone = RosterInfo {
-            epoch,
-            nonce,
-            anchor: me.id(),
-            seats: vec![me],
-            lead: 0,
-            serving: false,
-            recovered_at: 0,
-        };
-        let roster = recovered(env, alone);
-        env.disk.slots.set(span, Slot::Held(Holding::new(roster, false)));
-        env.cx.notify(Notice::Recovered(span));
     }
 
     pub fn describe(&self) -> String {

@@ -14,7 +14,7 @@ use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::{Cell, Votes};
-use crate::types::{Id, Record, Span, Stamp, Time, Vote, kept, ms, secs};
+use crate::types::{Contact, Id, Record, Span, Stamp, Time, Vote, kept, ms, secs};
 use crate::wire::{Content, Contents, Surveyed, Sweep, ToMember};
 
 const STALL_MAX: Duration = secs(10);
@@ -38,7 +38,7 @@ impl Claim {
             return true;
         }
         let mut catch_up = std::mem::take(&mut self.catch_up);
-        let (timeout, nonce) = (self.timeout(env), self.roster.nonce);
+        let (timeout, nonce, borrows) = (self.timeout(env), self.roster.nonce, self.borrows());
         while catch_up.surveys.len() < env.cx.config.tuning.surveys_in_flight_max
             && catch_up.fetches.len() < env.cx.config.tuning.fetches_in_flight_max
             && let Some(&(span, list)) = catch_up.unsurveyed.front()
@@ -53,6 +53,7 @@ impl Claim {
                 tag,
                 own,
                 replies: Vec::new(),
+                summaries: BTreeMap::new(),
                 resend_at: Time(0),
                 tries: 0,
             });
@@ -64,8 +65,12 @@ impl Claim {
                     if seeks_witnesses { WITNESS_POLL } else { backoff(timeout + ms(20), survey.tries) };
                 survey.resend_at = env.cx.wake_after(wait);
                 survey.tries += 1;
-                let message =
-                    ToMember::Survey { order: self.order(survey.span, survey.tag), nonce, list: survey.list };
+                let message = ToMember::Survey {
+                    order: self.order(survey.span, survey.tag),
+                    nonce,
+                    list: survey.list,
+                    borrows,
+                };
                 self.sources().for_each(|source| env.cx.send(source, message.clone()));
             }
         }
@@ -77,7 +82,8 @@ impl Claim {
                 fetch.resend_at = env.cx.wake_after(backoff(timeout + transfer, fetch.tries));
                 fetch.tries += 1;
                 let order = self.order(Span::new(id, self.span.last), fetch.tag);
-                let message = ToMember::Fetch { order, nonce, have: own.map(|record| record.version) };
+                let message =
+                    ToMember::Fetch { order, nonce, have: own.map(|record| record.version), borrows };
                 self.sources().for_each(|source| env.cx.send(source, message.clone()));
             }
         }
@@ -110,7 +116,7 @@ impl Claim {
             }
     }
 
-    pub fn handle_surveyed(&mut self, env: &mut Env, tag: u64, mut reply: Surveyed) {
+    pub fn handle_surveyed(&mut self, env: &mut Env, from: Id, tag: u64, mut reply: Surveyed) {
         let Some(index) = self.catch_up.surveys.iter().position(|survey| survey.tag == tag) else { return };
         if reply.vote.is_some_and(|vote| !self.electorate.heeds(vote)) {
             // What it holds neither disputes the owner's copy nor vouches for any of it.
@@ -118,6 +124,7 @@ impl Claim {
             reply = Surveyed { vote: reply.vote, summary, full: Vec::new(), listing: Vec::new() };
         }
         self.catch_up.held.extend(reply.full.iter().map(|part| part.range()));
+        self.catch_up.surveys[index].summaries.insert(from, reply.summary);
         let replies = &mut self.catch_up.surveys[index].replies;
         replies.retain(|earlier| *earlier != reply);
         replies.push(reply);
@@ -126,11 +133,16 @@ impl Claim {
             return;
         }
         let survey = &self.catch_up.surveys[index];
-        let agrees = self.suffices(
-            env.cx.now,
-            survey.span,
-            survey.replies.iter().filter(|reply| reply.summary == survey.own),
-        );
+        let lent = || self.lenders().iter().map(|lender| survey.summaries.get(&lender.id()));
+        if lent().any(|summary| summary.is_none()) {
+            return;
+        }
+        let agrees = lent().all(|summary| summary == Some(&survey.own))
+            && self.suffices(
+                env.cx.now,
+                survey.span,
+                survey.replies.iter().filter(|reply| reply.summary == survey.own),
+            );
         if !agrees && !self.suffices(env.cx.now, survey.span, survey.replies.iter()) {
             return;
         }
@@ -180,14 +192,18 @@ impl Claim {
     pub fn handle_fetched(
         &mut self,
         env: &mut Env,
+        from: Id,
         (id, tag): (Id, u64),
         vote: Option<Vote>,
         state: (Stamp, Content, Option<Record>),
     ) {
         let is_asked = |fetch: &&mut Fetch| fetch.tag == tag || !kept("a-fetch-counts-only-its-own-replies");
+        let lenders: Vec<Id> = self.lenders().iter().map(Contact::id).collect();
         let Some(fetch) = self.catch_up.fetches.get_mut(&id).filter(is_asked) else { return };
         fetch.recall.add(&self.electorate, vote, state);
-        let awaits_holder = !fetch.recall.has_state() && self.catch_up.held.contains(&id);
+        fetch.replied.push(from);
+        let awaits_holder = !fetch.recall.has_state() && self.catch_up.held.contains(&id)
+            || lenders.iter().any(|lender| !fetch.replied.contains(lender));
         if awaits_holder || !fetch.recall.is_complete(&self.electorate, self.roster.size()) {
             return;
         }

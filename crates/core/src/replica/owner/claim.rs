@@ -1,5 +1,6 @@
 //! One span under one ballot: how it is won, and what the owner knows of its members.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::state::bearings::Bearings;
@@ -15,7 +16,8 @@ use crate::replica::marks::WriterPoll;
 use crate::replica::member;
 use crate::rules::{Electorate, Promises, Votes};
 use crate::types::{
-    Ballot, Boot, Contact, Id, Peer, Roster, Sender, Span, Time, VoidProof, Vote, kept, ms, secs,
+    Ballot, Boot, Contact, Id, Peer, RecoveryOrder, Roster, Sender, Span, Time, VoidProof, Vote, kept, ms,
+    secs,
 };
 use crate::wire::{Order, Route, SealState, ToMember};
 
@@ -28,6 +30,8 @@ pub(super) struct Claim {
     pub ballot: Ballot,
     pub phase: Phase,
     pub electorate: Electorate,
+    /// The operator's word that a recovery goes by.
+    pub mandate: Option<Arc<RecoveryOrder>>,
     /// The runs that promised the ballot.
     promisers: Vec<Boot>,
     /// One for each seat, this node's too.
@@ -100,6 +104,7 @@ impl Claim {
             ballot,
             phase,
             electorate: Electorate::AnyQuorum,
+            mandate: None,
             promisers: Vec::new(),
             witnesses: Vec::new(),
             catch_up,
@@ -135,6 +140,10 @@ impl Claim {
         let catch_up = CatchUp::of(span, env.cx.now);
         let writer_poll = Some(WriterPoll::new(tag, env.cx.me.boot));
         Some(Claim { electorate, writer_poll, ..Claim::new(env, span, roster, ballot, phase, catch_up) })
+    }
+
+    pub fn on_order(self, order: Arc<RecoveryOrder>) -> Claim {
+        Claim { mandate: Some(order), ..self }
     }
 
     /// Asks for the promises still missing. False once it is time to give up.
@@ -242,10 +251,20 @@ impl Claim {
         self.roster.seat_of(from.id()).is_none() || self.electorate.reads_from_run(from.boot)
     }
 
-    /// The members to read from, and the witnesses.
+    /// Whether it is a recovery that takes each key from whichever copy has it.
+    pub fn borrows(&self) -> bool {
+        self.electorate.may_lose_writes() && self.mandate.as_ref().is_some_and(|order| order.plan.merges)
+    }
+
+    /// The nodes that it must then hear, besides the members.
+    pub fn lenders(&self) -> &[Contact] {
+        self.mandate.as_ref().filter(|_| self.borrows()).map_or(&[], |order| &order.plan.lenders)
+    }
+
+    /// The members to read from, the witnesses and the lenders.
     pub fn sources(&self) -> impl Iterator<Item = &Contact> {
         let members = (0..).zip(&self.followers).filter(|(seat, _)| self.electorate.reads_from_seat(*seat));
-        members.map(|(_, follower)| &follower.peer.contact).chain(&self.witnesses)
+        members.map(|(_, follower)| &follower.peer.contact).chain(&self.witnesses).chain(self.lenders())
     }
 
     pub fn is_recovery(&self) -> bool {

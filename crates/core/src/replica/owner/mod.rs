@@ -27,6 +27,7 @@ mod sweeps;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 pub(crate) use self::beat::{BEAT_INTERVAL, beat_interval};
 use self::candidates::Candidates;
@@ -40,7 +41,7 @@ use self::state::phase::Phase;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::Electorate;
-use crate::types::{Contact, Id, Neighbourhood, Sender, Span};
+use crate::types::{Contact, Id, Neighbourhood, RecoveryOrder, Sender, Span};
 use crate::wire::{Refusal, Reply, Route, ToMember, ToOwner};
 
 const WITNESSES_MAX: usize = 16;
@@ -85,12 +86,28 @@ impl Owner {
         self.overlapping(span).any(|claim| claim.lacks_hosts(env))
     }
 
-    /// On an operator's word, goes on with whatever those members have.
-    pub fn recover(&mut self, env: &mut Env, span: Span) {
-        let lost = |claim: &Claim| Some((claim.route(), claim.survivors_without_records()?));
-        for (route, survivors) in self.overlapping(span).filter_map(lost).collect::<Vec<_>>() {
+    /// On an operator's word, goes on without the records that a quorum lacks.
+    pub fn recover_records(&mut self, env: &mut Env, order: &Arc<RecoveryOrder>) {
+        let lost = |claim: &Claim| {
+            let survivors = claim.survivors_without_records().filter(|_| !order.is_intact)?;
+            let is_present =
+                |member: &Id| claim.roster.seat_of(*member).is_some_and(|seat| survivors.has(seat));
+            let span =
+                claim.span.overlap(order.span).filter(|_| order.plan.members.iter().all(is_present))?;
+            Some((Route { span, ..claim.route() }, survivors))
+        };
+        for (route, survivors) in self.overlapping(order.span).filter_map(lost).collect::<Vec<_>>() {
             self.relinquish(env, route.span);
-            self.claim(env, route, Electorate::Survivors(survivors));
+            self.recover(env, route, Electorate::Survivors(survivors), order.clone());
+        }
+    }
+
+    /// Bids for as much of a route as an operator's order covers.
+    pub fn recover(&mut self, env: &mut Env, route: Route, survivors: Electorate, order: Arc<RecoveryOrder>) {
+        if let Some(span) = route.span.overlap(order.span)
+            && let Some(claim) = self.bid(env, Route { span, ..route }, survivors)
+        {
+            self.insert(claim.on_order(order));
         }
     }
 
@@ -105,12 +122,12 @@ impl Owner {
 
     /// Bids for a span with a ballot above the route's.
     pub fn claim(&mut self, env: &mut Env, route: Route, electorate: Electorate) {
-        if self.overlapping(route.span).next().is_none()
-            && !self.is_resigning
-            && let Some(claim) = Claim::prepare(env, route, electorate)
-        {
-            self.insert(claim);
-        }
+        self.bid(env, route, electorate).into_iter().for_each(|claim| self.insert(claim));
+    }
+
+    fn bid(&self, env: &mut Env, route: Route, electorate: Electorate) -> Option<Claim> {
+        let may_bid = self.overlapping(route.span).next().is_none() && !self.is_resigning;
+        may_bid.then(|| Claim::prepare(env, route, electorate))?
     }
 
     /// Gives up whatever this node's disk no longer promises to it. Call before acting on any claim.
@@ -222,9 +239,9 @@ impl Owner {
             }
             Reply::Fetched { .. } | Reply::Surveyed(_) if !claim.may_read_from(from) => {}
             Reply::Fetched { vote, stamp, content, record } => {
-                claim.handle_fetched(env, (at, tag), vote, (stamp, content, record));
+                claim.handle_fetched(env, from.id(), (at, tag), vote, (stamp, content, record));
             }
-            Reply::Surveyed(surveyed) => claim.handle_surveyed(env, tag, surveyed),
+            Reply::Surveyed(surveyed) => claim.handle_surveyed(env, from.id(), tag, surveyed),
             Reply::Filling { is_done, fence } => {
                 claim.fills.handle_progress(from, tag, is_done, fence, env.cx.now)
             }

@@ -10,11 +10,8 @@ use super::state::sweeps::Sweeps;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::{Electorate, succession};
-use crate::types::{Id, Peer, Roster, RosterInfo, excused, hosts_min, kept, majority};
+use crate::types::{Id, Peer, RECOVERY_LEAP, Roster, RosterInfo, excused, hosts_min, kept, majority};
 use crate::wire::ToMember;
-
-/// Far above any epoch that the missing members can reach by themselves.
-const RECOVERY_LEAP: u64 = 1 << 44;
 
 impl Claim {
     pub fn sealed_into(&self) -> Option<&Roster> {
@@ -64,7 +61,7 @@ impl Claim {
         if let Some(missing) = (0..3).find(|seat| is_two_of_three && !survivors.has(*seat)).map(usize::from) {
             next.seats[missing] = excused(&next.seats[missing]);
         }
-        let next = recovered(env, next);
+        let next = recovered(env, next, self.mandate.as_ref().map_or(0, |order| order.epoch_min));
         self.seal_into(env, next);
     }
 
@@ -131,9 +128,9 @@ impl Claim {
     }
 }
 
-/// Lifts a roster to an epoch that neither the missing members nor another recovery will reach.
-pub(crate) fn recovered(env: &mut Env, roster: RosterInfo) -> Roster {
-    let epoch = roster.epoch + RECOVERY_LEAP + env.cx.rng.u64(..RECOVERY_LEAP);
+/// Lifts a roster to an epoch that the missing members will not reach, nor an earlier recovery has.
+pub(crate) fn recovered(env: &mut Env, roster: RosterInfo, epoch_min: u64) -> Roster {
+    let epoch = epoch_min.max(roster.epoch + RECOVERY_LEAP) + env.cx.rng.u64(..RECOVERY_LEAP / 2);
     let serving = roster.seats.len() >= hosts_min(env.cx.config.replicas);
     Roster::new(RosterInfo { epoch, recovered_at: epoch, serving, ..roster })
 }

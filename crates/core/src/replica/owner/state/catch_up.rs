@@ -30,6 +30,8 @@ pub struct Survey {
     /// This node's own when the survey was sent. Writes since then touch known keys only.
     pub own: Summary,
     pub replies: Vec<Surveyed>,
+    /// What each node that has replied holds.
+    pub summaries: BTreeMap<Id, Summary>,
     pub resend_at: Time,
     pub tries: u32,
 }
@@ -38,6 +40,7 @@ pub struct Survey {
 pub struct Fetch {
     pub tag: u64,
     pub recall: Recall<Option<Record>>,
+    pub replied: Vec<Id>,
     pub resend_at: Time,
     pub tries: u32,
 }
@@ -68,8 +71,13 @@ impl CatchUp {
 
     /// Has a key fetched, which [`Claim::pursue_catch_up`] sees to.
     pub fn want(&mut self, env: &mut Env, id: Id) {
-        let new =
-            || Fetch { tag: env.cx.next_serial(), recall: Recall::default(), resend_at: Time(0), tries: 0 };
+        let new = || Fetch {
+            tag: env.cx.next_serial(),
+            recall: Recall::default(),
+            replied: Vec::new(),
+            resend_at: Time(0),
+            tries: 0,
+        };
         self.fetches.entry(id).or_insert_with(new);
     }
 }

@@ -1,27 +1,24 @@
 //! Operators' requests: where an ID belongs, another node's status, and recovery.
 
-mod recovery;
-
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use self::recovery::Recovery;
 use super::agenda::{Agenda, Timed};
 use super::search::likely_members;
 use super::{Env, paths};
 use crate::context::pace::RealTime;
 use crate::types::{
-    Answer, Contact, Failure, Id, Located, Neighbourhood, Response, Sender, Span, Ticket, Time, ms,
+    Answer, Contact, Failure, Id, Located, Neighbourhood, RecoveryOrder, Response, Ticket, Time, ms,
 };
-use crate::wire::{Report, ToEntry};
+use crate::wire::{Message, ToElection, ToEntry};
 
-const INSPECT_TRIES_MAX: u32 = 6;
+const TRIES_MAX: u32 = 6;
 const RETRY: Duration = ms(400);
 
 pub(super) enum Inquiry {
     Locate { id: Id, by_fingers: bool, is_looking_up: bool },
     Inspect { contact: Contact, tries: u32 },
-    Recover(Recovery),
+    Recover { order: Box<RecoveryOrder>, tries: u32 },
 }
 
 struct Open {
@@ -50,10 +47,6 @@ impl Inquiries {
         self.pursue(env, tag);
     }
 
-    pub fn awaits(&self, tag: u64) -> bool {
-        self.open.get(tag).is_some()
-    }
-
     fn step(&mut self, tag: u64, input: impl FnOnce(&mut Open) -> Option<Answer>) {
         if let Some(answer) = self.open.update(tag, input).flatten() {
             self.finish(tag, answer);
@@ -63,9 +56,6 @@ impl Inquiries {
     fn pursue(&mut self, env: &mut Env, tag: u64) {
         self.step(tag, |open| {
             open.retry_at = env.cx.now + RETRY;
-            if matches!(&open.inquiry, Inquiry::Recover(recovery) if recovery.is_refused(env.cx.now)) {
-                return Some(Ok(Response::NotIntact));
-            }
             let is_late = env.cx.pace.real_now() >= open.deadline;
             (is_late || !open.inquiry.pursue(env, tag)).then_some(Err(Failure::Unavailable))
         });
@@ -75,12 +65,8 @@ impl Inquiries {
         self.answers.extend(self.open.remove(tag).map(|open| (open.ticket, answer)));
     }
 
-    pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: Report) {
-        self.step(report.tag, |open| open.inquiry.handle_report(env, from, report).map(Ok));
-    }
-
     pub fn handle_found(&mut self, env: &mut Env, tag: u64, found: &Option<Neighbourhood>, hops: u32) {
-        self.step(tag, |open| open.inquiry.handle_found(env, tag, found, hops).map(Ok));
+        self.step(tag, |open| open.inquiry.handle_found(env, found, hops).map(Ok));
     }
 
     pub fn handle_timer(&mut self, env: &mut Env) {
@@ -112,8 +98,8 @@ impl Inquiry {
         Inquiry::Inspect { contact, tries: 0 }
     }
 
-    pub fn recover(span: Span, may_lose_writes: bool, now: Time) -> Inquiry {
-        Inquiry::Recover(Recovery::new(span, may_lose_writes, now))
+    pub fn recover(order: Box<RecoveryOrder>) -> Inquiry {
+        Inquiry::Recover { order, tries: 0 }
     }
 
     /// Sends what is needed now. Returns whether there is still hope.
@@ -123,45 +109,34 @@ impl Inquiry {
                 if !std::mem::replace(is_looking_up, true) {
                     env.ring.lookup(env.cx, tag, *id, *by_fingers);
                 }
+                true
             }
-            Inquiry::Inspect { tries: INSPECT_TRIES_MAX, .. } => return false,
-            Inquiry::Inspect { contact, tries } => {
-                *tries += 1;
-                env.cx.send(contact, ToEntry::Inspect { tag });
-                if *tries > 2 {
-                    let relays = env.ring.successors().into_iter().map(|peer| peer.contact);
-                    paths::send_by_relay(env, relays, contact, ToEntry::Inspect { tag });
-                }
+            Inquiry::Inspect { contact, tries } => ask(env, contact, tries, ToEntry::Inspect { tag }.into()),
+            Inquiry::Recover { order, tries } => {
+                ask(env, &order.plan.agent, tries, ToElection::Recover { tag, order: order.clone() }.into())
             }
-            Inquiry::Recover(recovery) => recovery.pursue(env, tag),
-        }
-        true
-    }
-
-    fn handle_found(
-        &mut self,
-        env: &mut Env,
-        tag: u64,
-        found: &Option<Neighbourhood>,
-        hops: u32,
-    ) -> Option<Response> {
-        match self {
-            Inquiry::Locate { is_looking_up, .. } => {
-                *is_looking_up = false;
-                let around = found.as_ref()?;
-                let (owner, replicas) = (around.successors.first()?.clone(), likely_members(env, around));
-                Some(Response::Located(Located { owner, predecessor: around.predecessor, replicas, hops }))
-            }
-            Inquiry::Recover(recovery) => {
-                recovery.handle_found(env, tag, found);
-                None
-            }
-            Inquiry::Inspect { .. } => None,
         }
     }
 
-    fn handle_report(&mut self, env: &mut Env, from: &Sender, report: Report) -> Option<Response> {
-        let Inquiry::Recover(recovery) = self else { return None };
-        recovery.handle_report(env, from, report).then_some(Response::Recovered)
+    fn handle_found(&mut self, env: &mut Env, found: &Option<Neighbourhood>, hops: u32) -> Option<Response> {
+        let Inquiry::Locate { is_looking_up, .. } = self else { return None };
+        *is_looking_up = false;
+        let around = found.as_ref()?;
+        let (owner, replicas) = (around.successors.first()?.clone(), likely_members(env, around));
+        Some(Response::Located(Located { owner, predecessor: around.predecessor, replicas, hops }))
     }
+}
+
+/// Returns false once it has been tried often enough.
+fn ask(env: &mut Env, to: &Contact, tries: &mut u32, message: Message) -> bool {
+    if *tries == TRIES_MAX {
+        return false;
+    }
+    *tries += 1;
+    env.cx.send(to, message.clone());
+    if *tries > 2 {
+        let relays = env.ring.successors().into_iter().map(|peer| peer.contact);
+        paths::send_by_relay(env, relays, to, message);
+    }
+    true
 }

@@ -1,0 +1,97 @@
+//! An operator's order to recover a span. It is a conditional write: it says what the operator was shown.
+
+use std::time::Duration;
+
+use minicbor::{Decode, Encode};
+
+use crate::types::{Boot, Contact, Id, Span};
+
+/// Far more epochs than the missing members can go through by themselves.
+pub(crate) const RECOVERY_LEAP: u64 = 1 << 32;
+/// The start of 2026, in seconds since 1970.
+const LEAPS_BEGAN: u64 = 1_767_225_600;
+/// A clock that is wrong by decades must leave room for later epochs.
+const LEAPS_MAX: u64 = 1 << 30;
+
+/// What a recovery could lose. The gravest comes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Risk {
+    #[n(0)]
+    NoneUnlessRestored,
+    #[n(1)]
+    AcknowledgedWrites,
+    #[n(2)]
+    AllRecords,
+}
+
+/// How a lost span would be recovered, by what one walk of the ring found.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct RecoveryPlan {
+    /// The node that is to do it.
+    #[n(0)]
+    pub agent: Contact,
+    /// The run of it that was seen, and its [clock](crate::Stock::clock) then.
+    #[n(1)]
+    pub seen: (Boot, u64),
+    /// The span's newest epoch.
+    #[n(2)]
+    pub epoch: u64,
+    /// The highest epoch on any disk.
+    #[n(3)]
+    pub epoch_max: u64,
+    /// Those that hold it under that epoch. Each must take part. With none, the agent starts a roster by itself.
+    #[n(4)]
+    pub members: Vec<Id>,
+    /// Whether no member is full, so that a key is taken from whichever copy has it.
+    #[n(5)]
+    pub merges: bool,
+    /// The other nodes whose records are then read. Each must answer.
+    #[n(6)]
+    pub lenders: Vec<Contact>,
+    #[n(7)]
+    pub risk: Risk,
+}
+
+/// What the ring's authority signs.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct RecoveryOrder {
+    #[n(0)]
+    pub span: Span,
+    #[n(1)]
+    pub plan: RecoveryPlan,
+    /// Whether to go ahead only as long as that loses nothing.
+    #[n(2)]
+    pub is_intact: bool,
+    /// The least epoch of the recovered roster.
+    #[n(3)]
+    pub epoch_min: u64,
+}
+
+impl RecoveryOrder {
+    /// It leaves room below the highest epoch that a roster may have.
+    pub(crate) const EPOCH_MAX: u64 = 3 << 61;
+}
+
+impl RecoveryPlan {
+    fn copies(&self) -> impl Iterator<Item = Id> {
+        self.members.iter().copied().chain(self.lenders.iter().map(Contact::id))
+    }
+
+    /// The order to carry this plan out, unless it is worse than the one that the operator agreed to, or the span has
+    /// been recovered since.
+    ///
+    /// Two recoveries may share no node, so only the operator's clock can tell which is the later.
+    pub fn order(&self, span: Span, agreed: &RecoveryPlan, since_1970: Duration) -> Option<RecoveryOrder> {
+        let is_agreed = self.risk <= agreed.risk
+            && self.epoch.saturating_sub(agreed.epoch) < RECOVERY_LEAP
+            && agreed.copies().all(|agreed| self.copies().any(|copy| copy == agreed));
+        let by_clock = since_1970.as_secs().saturating_sub(LEAPS_BEGAN).min(LEAPS_MAX) * RECOVERY_LEAP;
+        is_agreed.then(|| RecoveryOrder {
+            span,
+            plan: self.clone(),
+            is_intact: agreed.risk == Risk::NoneUnlessRestored,
+            epoch_min: by_clock.max(self.epoch_max.saturating_add(RECOVERY_LEAP)),
+        })
+    }
+}

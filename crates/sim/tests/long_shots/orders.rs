@@ -1,0 +1,180 @@
+//! A recovery does what the operator was shown, once.
+
+use ringkeep_core::census::{Census, Service};
+use ringkeep_core::{Failure, Id, RangePhase, Risk, Span, Version};
+use ringkeep_sim::{Checked, Ring, Rows, SECOND, Settings, is};
+
+/// The keys of machine 1, and their versions.
+struct Range {
+    span: Span,
+    keys: Vec<String>,
+    versions: Vec<Option<Version>>,
+}
+
+impl Range {
+    fn filled(replicas: u8, machines: usize) -> Checked<(Ring, Range)> {
+        let mut ring = Ring::formed(1, Settings { replicas, ..Settings::default() }, 0..machines)?;
+        ring.clear_away()?;
+        let span = Span::new(ring.world.machines[0].id().next(), ring.world.machines[1].id());
+        let mut range = Range { span, keys: ring.keys_of(1).take(20).collect(), versions: Vec::new() };
+        range.write(&mut ring)?;
+        Ok((ring, range))
+    }
+
+    fn write(&mut self, ring: &mut Ring) -> Checked {
+        for key in &self.keys {
+            assert!(ring.put(0, key)?.is_ok());
+        }
+        self.versions = self.read(ring)?;
+        ring.run_for(SECOND)
+    }
+
+    fn read(&self, ring: &mut Ring) -> Checked<Vec<Option<Version>>> {
+        self.keys.iter().map(|key| ring.version(0, key)).collect()
+    }
+
+    fn assert_whole(&self, ring: &mut Ring) -> Checked {
+        assert_eq!(self.read(ring)?, self.versions);
+        Ok(())
+    }
+
+    fn service(&self, ring: &mut Ring) -> Checked<Service> {
+        let statuses = ring.walk(0)?;
+        let stretches = Census::take(&statuses).stretches;
+        Ok(stretches.iter().find(|it| self.span.last.is_within(it.start, it.end)).unwrap().service)
+    }
+}
+
+#[test]
+fn an_order_that_comes_again_after_its_agent_has_let_the_range_go_does_nothing() -> Checked {
+    let (mut ring, mut range) = Range::filled(3, 7)?;
+    (1..3).for_each(|m| ring.world.destroy(m));
+    let orders = ring.draft_orders(0, &[range.span])?;
+    assert!(ring.carry_out(0, &orders)?);
+    for n in 1..4 {
+        ring.join_at(Id(range.span.last.0 + n), 6 + n as usize);
+    }
+    ring.wait(|ring| ring.range_at(3, &range.keys[0]).is_none())?;
+    range.write(&mut ring)?;
+    assert_eq!(ring.give_orders(0, &orders)?, 0);
+    range.assert_whole(&mut ring)
+}
+
+#[test]
+fn an_order_to_start_empty_is_obeyed_once() -> Checked {
+    let (mut ring, mut range) = Range::filled(3, 7)?;
+    (1..4).for_each(|m| ring.world.destroy(m));
+    ring.run_for(10 * SECOND)?;
+    ring.allow_loss();
+    let orders = ring.draft_orders(0, &[range.span])?;
+    assert_eq!((orders[0].plan.risk, ring.give_orders(0, &orders)?), (Risk::AllRecords, 1));
+    assert!(ring.carry_out(0, &orders)?);
+    ring.allow_no_more_loss();
+    range.write(&mut ring)?;
+    assert_eq!(ring.give_orders(0, &orders)?, 0);
+    range.assert_whole(&mut ring)
+}
+
+#[test]
+fn an_order_to_start_empty_that_comes_after_the_members_are_back_does_nothing() -> Checked {
+    let (mut ring, range) = Range::filled(3, 7)?;
+    (1..4).for_each(|m| ring.world.crash(m));
+    ring.run_for(10 * SECOND)?;
+    let orders = ring.draft_orders(0, &[range.span])?;
+    (1..4).for_each(|m| ring.world.start(m));
+    ring.run_for(100 * SECOND)?;
+    assert_eq!(ring.give_orders(0, &orders)?, 0);
+    range.assert_whole(&mut ring)
+}
+
+#[test]
+fn a_copy_that_was_listed_is_waited_for_and_never_done_without() -> Checked {
+    for (replicas, dead) in [(3, 1..3), (5, 1..4)] {
+        let (mut ring, range) = Range::filled(replicas, 8)?;
+        dead.for_each(|m| ring.world.destroy(m));
+        let orders = ring.draft_orders(0, &[range.span])?;
+        let is_listed = |m: &usize| orders[0].plan.members.contains(&ring.world.machines[*m].id());
+        let is_agent = |m: &usize| orders[0].plan.agent.id() == ring.world.machines[*m].id();
+        let listed = (0..8).filter(is_listed).min_by_key(is_agent).unwrap();
+        ring.world.crash(listed);
+        ring.give_orders(0, &orders)?;
+        assert!(!ring.carry_out(0, &orders)?);
+        assert_eq!(ring.get(0, &range.keys[0])?, Err(Failure::Unavailable));
+        ring.world.start(listed);
+        assert!(ring.carry_out(0, &orders)?);
+        range.assert_whole(&mut ring)?;
+    }
+    Ok(())
+}
+
+/// Machine 3 is away, and machine 4 has its seat but not the records, when the other two are destroyed.
+fn replaced_member_returns() -> Checked<(Ring, Range)> {
+    let (mut ring, mut range) = Range::filled(3, 7)?;
+    ring.world.snare([4], is!(Transfer(Chunk(_)) | Member(Sweep(_))));
+    ring.world.crash(3);
+    ring.wait(|ring| ring.range_at(4, &range.keys[0]).is_some())?;
+    assert!(ring.put(0, &range.keys[0])?.is_ok() && ring.delete(0, &range.keys[1])?.is_ok());
+    range.versions = range.read(&mut ring)?;
+    (1..3).for_each(|m| ring.world.destroy(m));
+    ring.world.lift_snares();
+    ring.world.start(3);
+    ring.wait(|ring| ring.range_at(3, &range.keys[0]).unwrap().phase == RangePhase::HandingOver)?;
+    Ok((ring, range))
+}
+
+#[test]
+fn a_whole_older_copy_is_joined_with_the_writes_that_a_hollow_member_took() -> Checked {
+    let (mut ring, range) = replaced_member_returns()?;
+    assert!(ring.recover(0, range.span)?);
+    range.assert_whole(&mut ring)
+}
+
+#[test]
+fn a_range_that_only_a_replaced_member_has_is_lost_and_is_recovered_from_it() -> Checked {
+    let (mut ring, range) = replaced_member_returns()?;
+    ring.world.destroy(4);
+    assert_eq!(range.service(&mut ring)?, Service::Lost);
+    ring.allow_loss();
+    assert!(ring.recover(0, range.span)?);
+    assert_eq!(range.read(&mut ring)?[2..], range.versions[2..]);
+    Ok(())
+}
+
+#[test]
+fn salvaged_records_are_gathered_from_every_node_that_has_some() -> Checked {
+    let (mut ring, range) = Range::filled(3, 7)?;
+    (1..4).for_each(|m| ring.world.crash(m));
+    ring.world.replace_disk(1, Rows::new());
+    for m in [2, 3] {
+        let mut rows = ring.world.machines[m].disk.salvage();
+        rows.retain(|row, _| row.id != Id::of_key(range.keys[m].as_bytes()));
+        ring.world.replace_disk(m, rows);
+    }
+    for m in 1..4 {
+        ring.world.start(m);
+        ring.world.offer_seed(m, 0);
+    }
+    ring.run_for(10 * SECOND)?;
+    assert!(ring.recover(0, range.span)?);
+    range.assert_whole(&mut ring)
+}
+
+#[test]
+fn of_two_recoveries_that_share_no_node_the_later_wins() -> Checked {
+    for seed in 0..6 {
+        let mut ring = Ring::formed(seed, Settings { replicas: 9, ..Settings::default() }, 0..9)?;
+        ring.fill(40)?;
+        ring.run_for(SECOND)?;
+        (4..9).for_each(|m| ring.world.crash(m));
+        assert!(ring.recover(0, Span::ALL)?);
+        (0..4).for_each(|m| ring.world.crash(m));
+        (4..8).for_each(|m| ring.world.start(m));
+        ring.run_for(20 * SECOND)?;
+        assert!(ring.recover(4, Span::ALL)?);
+        ring.fill(40)?;
+        ring.stop_faults();
+        ring.settle()?;
+        ring.read_back()?;
+    }
+    Ok(())
+}
