@@ -43,6 +43,16 @@ impl TimeLimit {
         self.whole - self.margin
     }
 
+    /// For a client that has set a `limit` of its own.
+    pub fn cut_short(self, deadline: Deadline, limit: Moment) -> Deadline {
+        let margin = self.margin.min((limit - deadline.arrived) / 4);
+        Deadline {
+            begin_by: deadline.begin_by.min(limit - margin),
+            answer_by: deadline.answer_by.min(limit),
+            ..deadline
+        }
+    }
+
     pub fn counted_from(self, arrived: Moment) -> Deadline {
         Deadline { arrived, begin_by: arrived + self.wait_max(), answer_by: arrived + self.whole }
     }

@@ -245,3 +245,22 @@ async fn a_connection_that_is_never_empty_is_not_overdue() {
         pause_for_a(Duration::from_millis(30)).await;
     }
 }
+
+#[tokio::test]
+async fn a_write_is_begun_only_before_the_time_that_it_names_on_this_runs_clock() {
+    let ports = start(&[]);
+    let probe = exchange(ports.http, "GET /healthz HTTP/1.1\r\n\r\n").await;
+    let clock = probe.lines().find_map(|line| line.strip_prefix("ringkeep-clock: ")).unwrap();
+    let (run, millis) = clock.split_once('.').unwrap();
+    let later = millis.parse::<u64>().unwrap() + 60_000;
+    let put_until = async |until: &str| {
+        let put = PUT.replace("Content", &format!("Ringkeep-Until: {until}\r\nContent"));
+        exchange(ports.http, put).await[9..12].to_owned()
+    };
+    assert_eq!(put_until(clock).await, "503");
+    assert_eq!(put_until(&format!("0.{later}")).await, "503");
+    assert_eq!(put_until("soon").await, "400");
+    assert_eq!(ports.archive.lock().unwrap().calls, 0);
+    assert_eq!(put_until(&format!("0.0, {run}.{later}")).await, "201");
+    assert_eq!(put_until(&format!("{run}.{}", u64::MAX)).await, "204");
+}

@@ -20,12 +20,16 @@ mod words;
 
 use std::io;
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
 pub use backup::Seen;
 pub use check::{WALK_TIME_MAX, walk};
 pub use http::{Client, ConnectOptions, HttpError, Reply, Request};
 pub use input::{Format, InputOptions, Pair, Parsed, Reader};
 pub use words::describe_peer;
+
+/// For connections to close. Work that blocks, such as a search for a name, is left behind.
+const SHUTDOWN_WAIT: Duration = Duration::from_millis(200);
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -118,7 +122,9 @@ pub struct Call<A: clap::Args> {
 enum Exit {
     Done = 0,
     MissingKey = 1,
+    /// No record was changed, and none will be.
     Failed = 2,
+    /// A write got no clear answer, or a command failed after some of its writes.
     OutcomeUnknown = 3,
     /// `check` or `verify` found a problem, `diff` a difference, `import` left lines out, or `recover` left a range lost.
     Problems = 4,
@@ -148,14 +154,43 @@ pub fn run(command: Command) -> ExitCode {
 impl<A: clap::Args> Call<A> {
     fn run(self, command: impl AsyncFnOnce(Client, A, bool) -> anyhow::Result<Exit>) -> anyhow::Result<Exit> {
         let client = Client::new(&self.connect)?;
-        block_on(command(client, self.args, self.json))
+        let ended = block_on(command(client.clone(), self.args, self.json));
+        Ok(settle(&client, ended.unwrap_or_else(|error| report(&error))))
     }
+}
+
+/// The one place that acts on what a command's writes may have done. Its runtime has ended, and its connections with that.
+fn settle(client: &Client, exit: Exit) -> Exit {
+    let doubt = client.doubt_at_exit();
+    if let Some(left) = doubt.and_then(|doubt| doubt.until.checked_duration_since(Instant::now()))
+        && (exit == Exit::Interrupted || !matches!(block_on(wait_out(left)), Ok(true)))
+    {
+        let seconds = doubt.map_or(0, |doubt| (doubt.until - Instant::now()).as_secs() + 1);
+        words::note(&format!(
+            "Writes that got no answer may yet land: wait {seconds} s before writing their keys."
+        ));
+        return Exit::Interrupted;
+    }
+    match exit {
+        Exit::Failed if doubt.is_some() || client.has_changed_records() => Exit::OutcomeUnknown,
+        exit => exit,
+    }
+}
+
+/// Returns whether the time has passed, and not an interrupt ended the wait.
+async fn wait_out(time: Duration) -> anyhow::Result<bool> {
+    let mut interrupts = retry::Interrupts::catch()?;
+    words::note(&format!(
+        "Waiting {} s, until no write that got no answer can still begin.",
+        time.as_secs() + 1
+    ));
+    Ok(tokio::time::timeout(time, interrupts.next()).await.is_err())
 }
 
 fn block_on<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let result = runtime.block_on(work);
-    runtime.shutdown_background();
+    runtime.shutdown_timeout(SHUTDOWN_WAIT);
     result
 }
 
@@ -165,7 +200,6 @@ fn report(error: &anyhow::Error) -> Exit {
         words::note(&format!("error: {error:#}"));
     }
     match error.downcast_ref::<HttpError>() {
-        Some(error) if error.may_have_applied() => Exit::OutcomeUnknown,
         Some(error) if error.status() == Some(412) => Exit::ConditionFailed,
         _ => Exit::Failed,
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use hyper::Method;
 use hyper::header::{HeaderName, HeaderValue, IF_MATCH, IF_NONE_MATCH};
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
-use ringkeep_core::{KEY_LEN_MAX, VALUE_LEN_MAX, Version};
+use ringkeep_core::{Id, KEY_LEN_MAX, VALUE_LEN_MAX, Version};
 use ringkeep_json::{Blob, Location, Record};
 use serde_json::json;
 
@@ -51,14 +51,15 @@ impl Key {
         Blob(Bytes::copy_from_slice(self.key.as_encoded_bytes()))
     }
 
-    fn path(&self, route: &str) -> anyhow::Result<String> {
+    fn request(&self, method: Method, route: &str) -> anyhow::Result<Request> {
         let key = self.key.as_encoded_bytes();
         ensure!(
             (1..=KEY_LEN_MAX).contains(&key.len()),
             "keys are 1 to {KEY_LEN_MAX} bytes, not {}",
             key.len()
         );
-        Ok(format!("/v1/{route}/{}", percent_encode(key, NON_ALPHANUMERIC)))
+        let path = format!("/v1/{route}/{}", percent_encode(key, NON_ALPHANUMERIC));
+        Ok(Request { key_id: Some(Id::of_key(key)), ..Request::new(method, path) })
     }
 }
 
@@ -67,7 +68,7 @@ fn if_match(version: Option<Version>) -> Option<(HeaderName, HeaderValue)> {
 }
 
 pub async fn get(client: Client, key: Key, json: bool) -> anyhow::Result<Exit> {
-    let reply = match client.send(&Request::get(key.path("keys")?)).await {
+    let reply = match client.send(&key.request(Method::GET, "keys")?).await {
         Err(error) if error.has_code("no_such_key") => {
             words::note(&format!("no such key: {}", key.key.display()));
             return Ok(Exit::MissingKey);
@@ -91,7 +92,7 @@ pub async fn get(client: Client, key: Key, json: bool) -> anyhow::Result<Exit> {
 }
 
 pub async fn put(client: Client, args: Put, json: bool) -> anyhow::Result<Exit> {
-    let path = args.key.path("keys")?;
+    let request = args.key.request(Method::PUT, "keys")?;
     let value = args.value.map_or_else(read_value, |value| Ok(value.into_encoded_bytes()))?;
     ensure!(
         value.len() <= VALUE_LEN_MAX,
@@ -99,14 +100,20 @@ pub async fn put(client: Client, args: Put, json: bool) -> anyhow::Result<Exit> 
     );
     let absent = args.if_absent.then(|| (IF_NONE_MATCH, HeaderValue::from_static("*")));
     let header = absent.or(if_match(args.if_version));
-    let reply =
-        client.send(&Request { header, body: value.into(), ..Request::new(Method::PUT, path) }).await?;
+    let reply = client.send(&Request { header, body: value.into(), ..request }).await?;
     let version =
         reply.version.context("the reply has no ETag; is --node a Ringkeep node's HTTP address?")?;
     if json {
-        print_json(&Record { key: args.key.blob(), value: None, version })?;
+        print_receipt(&Record { key: args.key.blob(), value: None, version });
     }
     Ok(Exit::Done)
+}
+
+/// The write is done whatever becomes of this, and the exit code must say so.
+fn print_receipt(receipt: &impl serde::Serialize) {
+    if let Err(error) = print_json(receipt) {
+        words::note(&format!("The write is done, but its result can't be printed: {error}"));
+    }
 }
 
 fn read_value() -> io::Result<Vec<u8>> {
@@ -119,17 +126,18 @@ fn read_value() -> io::Result<Vec<u8>> {
 }
 
 pub async fn delete(client: Client, key: Key, version: Option<Version>, json: bool) -> anyhow::Result<Exit> {
-    let request = Request::new(Method::DELETE, key.path("keys")?);
+    let request = key.request(Method::DELETE, "keys")?;
     client.send(&Request { header: if_match(version), ..request }).await?;
     if json {
-        print_json(&json!({ "key": key.blob(), "deleted": true }))?;
+        print_receipt(&json!({ "key": key.blob(), "deleted": true }));
     }
     Ok(Exit::Done)
 }
 
 pub async fn locate(client: Client, args: Locate, json: bool) -> anyhow::Result<Exit> {
-    let path = args.key.path("locate")? + if args.fingers { "?route=fingers" } else { "" };
-    let found: Location = client.send(&Request::get(path)).await?.json()?;
+    let mut request = args.key.request(Method::GET, "locate")?;
+    request.path += if args.fingers { "?route=fingers" } else { "" };
+    let found: Location = client.send(&request).await?.json()?;
     if json {
         print_json(&found)?;
         return Ok(Exit::Done);

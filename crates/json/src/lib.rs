@@ -22,6 +22,7 @@
 //! | `POST /v1/announce` | [`Order`] | 204 |
 
 mod check;
+pub mod fence;
 mod records;
 mod ring;
 mod scalars;
@@ -77,3 +78,5 @@ pub struct Order {
 
 /// A request with this header is served only by a node whose [`Status::lineage`] it gives. Others answer 421.
 pub const LINEAGE_HEADER: &str = "ringkeep-lineage";
+/// A request's header with the ID of the key in its path, which a proxy may have rewritten.
+pub const KEY_ID_HEADER: &str = "ringkeep-key-id";

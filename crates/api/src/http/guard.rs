@@ -13,6 +13,7 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::service::Service as _;
 use ringkeep_core::{Failure, Status, VALUE_LEN_MAX};
+use ringkeep_json::fence::UNTIL_HEADER;
 use ringkeep_json::{BATCH_BODY_MAX, LINEAGE_HEADER};
 use ringkeep_node::{Deadline, Moment};
 use tokio::time::{sleep, timeout};
@@ -50,7 +51,11 @@ pub(super) async fn handle(
     lease: Lease,
     request: Request<Incoming>,
 ) -> Response {
+    let wants_clock = request.headers().contains_key(UNTIL_HEADER) || request.uri().path() == "/healthz";
     let mut response = pass(port, caller, lease, request).await.unwrap_or_else(Refusal::into_response);
+    if wants_clock {
+        port.clock.tell(port.service.node.deadline(), response.headers_mut());
+    }
     // A connection that has fallen behind begins no more writes, so its client should start afresh.
     if response.status() == StatusCode::SERVICE_UNAVAILABLE && caller.arrival.behind_since().is_some() {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
@@ -92,6 +97,8 @@ async fn pass(
     };
     // A read that is late undoes nothing, so its time starts now.
     let deadline = limit.counted_from(if needs == Right::Write { arrived } else { Moment::now() });
+    let deadline =
+        port.clock.limit_in(&head.headers)?.map_or(deadline, |until| limit.cut_short(deadline, until));
     if let Some(meant) = head.headers.get(LINEAGE_HEADER).filter(|_| needs > Right::None) {
         Box::pin(refuse_other_rings(port, meant, deadline)).await?;
     }
@@ -135,6 +142,7 @@ fn refuse_unread_parts(head: &Parts, had_fragment: bool) -> Result<(), Refusal> 
     if had_fragment {
         return Err(Refusal::bad_request("a request's target takes no fragment; write a # in a key as %23"));
     }
+    keys::refuse_other_keys(head)?;
     let is_conditional =
         [header::IF_MATCH, header::IF_NONE_MATCH].iter().any(|it| head.headers.contains_key(it));
     if is_conditional && !head.method.is_safe() && !head.uri.path().starts_with(keys::PATH) {

@@ -7,7 +7,8 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Uri, he
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
-use ringkeep_core::{Change, Condition, Record, Request, Version, Written};
+use ringkeep_core::{Change, Condition, Id, Record, Request, Version, Written};
+use ringkeep_json::{KEY_ID_HEADER, RingId};
 use ringkeep_node::Deadline;
 
 use super::conditions::Preconditions;
@@ -42,6 +43,18 @@ pub(super) fn key_of(uri: &Uri) -> Result<Bytes, Refusal> {
         return Err(Refusal::bad_request("the key has a stray %; write it as %25"));
     }
     valid_key(Cow::from(percent_decode_str(encoded)).into_owned().into())
+}
+
+/// A proxy may have tidied the path, as by merging its slashes.
+pub(super) fn refuse_other_keys(head: &Parts) -> Result<(), Refusal> {
+    let Some(meant) = head.headers.get(KEY_ID_HEADER) else { return Ok(()) };
+    if key_of(&head.uri).is_ok_and(|key| *meant == String::from(RingId(Id::of_key(&key)))) {
+        return Ok(());
+    }
+    Err(Refusal::bad_request(
+        "the key in the path is not the one that was sent; have the proxy pass paths on unchanged, \
+         as nginx does with no path after proxy_pass",
+    ))
 }
 
 pub(super) fn valid_key(key: Bytes) -> Result<Bytes, Refusal> {

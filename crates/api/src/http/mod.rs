@@ -4,6 +4,7 @@ mod admin;
 mod batch;
 mod conditions;
 mod described;
+mod fence;
 mod fragments;
 mod guard;
 mod keys;
@@ -42,6 +43,7 @@ pub(crate) struct Port {
     router: TowerToHyperService<Router>,
     /// The host name in `--http`.
     name: String,
+    clock: fence::Clock,
 }
 
 impl Port {
@@ -74,7 +76,7 @@ impl Port {
             .layer(axum::extract::DefaultBodyLimit::disable())
             .with_state(service.clone());
         let name = addr.rsplit_once(':').map_or(addr, |(name, _)| name).to_owned();
-        Arc::new(Port { service, router: TowerToHyperService::new(router), name })
+        Arc::new(Port { service, router: TowerToHyperService::new(router), name, clock: fence::Clock::new() })
     }
 
     pub async fn serve(self: Arc<Port>, mut client: Client) {

@@ -67,7 +67,7 @@ fn an_import_resumes_only_with_the_same_input_and_ring() {
     let (node, shell) = StandIn::start();
     let fail_at_the_end = |line: &str, input: &str| {
         node.world().refuse_put = Some(|_, put| (put.key.0 == "k99").then_some(503));
-        shell.run_with_input(&format!("{line} --retry-for 1"), input).exits(2).says("gave up on line 100");
+        shell.run_with_input(&format!("{line} --retry-for 1"), input).exits(3).says("gave up on line 100");
         node.world().refuse_put = None;
     };
     shell.write("in.jsonl", records("k", 100));

@@ -305,7 +305,7 @@ fn a_restore_spreads_its_writes_over_the_ring_and_still_resumes() {
         node.world().records.clear();
         node.world().puts = 0;
         node.world().refuse_put = Some(|nth, _| (nth > 1000).then_some(403));
-        shell.run(&format!("import {name}")).exits(2);
+        shell.run(&format!("import {name}")).exits(3);
         let eighths: BTreeSet<u128> = node.world().records.keys().map(|id| id.0 >> 125).collect();
         assert_eq!(eighths.len(), 8);
         node.world().refuse_put = None;
@@ -327,7 +327,7 @@ fn a_restore_that_is_run_again_from_the_top_gives_the_same_ring() {
 
     shell.run("import full").exits(0);
     node.world().refuse_put = Some(|_, put| (put.key.0 == "k7").then_some(503));
-    shell.run("import monday --retry-for 1").exits(2);
+    shell.run("import monday --retry-for 1").exits(3);
     node.world().refuse_put = None;
     shell.run("import full").exits(0);
     shell.run("import monday").exits(0).says("Carrying on");

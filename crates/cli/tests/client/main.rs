@@ -6,6 +6,7 @@ mod backups;
 mod caps;
 mod chains;
 mod kept_backups;
+mod late_writes;
 mod other_rings;
 mod ring;
 mod shell;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::select_ok;
 use tokio::time::{sleep, timeout};
 
-use super::{Client, HttpError, Node, Request};
+use super::{Client, HEALTH_PATH, HttpError, Node, Request};
 
 /// How long an answer vouches for its node.
 const TRUST_TIME: Duration = Duration::from_secs(1);
@@ -102,7 +102,7 @@ impl Client {
     }
 
     pub(super) async fn probe(&self, node: &Node) -> Result<(), HttpError> {
-        match self.send_to(node, &Request::get("/healthz")).await {
+        match self.send_to(node, &Request::get(HEALTH_PATH)).await {
             Ok(_) | Err(HttpError::Refused { .. } | HttpError::Foreign { .. }) => Ok(()),
             Err(error) => Err(error),
         }

@@ -1,5 +1,7 @@
 //! Requests to nodes, and the ways they fail.
 
+mod doubt;
+mod fence;
 mod liveness;
 mod rings;
 mod transport;
@@ -15,18 +17,23 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::header::{
-    ACCEPT_ENCODING, AUTHORIZATION, CONTENT_ENCODING, CONTENT_TYPE, ETAG, HeaderName, HeaderValue,
+    ACCEPT_ENCODING, AUTHORIZATION, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE, ETAG, HeaderName,
+    HeaderValue,
 };
 use hyper::{Method, Uri};
-use ringkeep_json::{LINEAGE_HEADER, Problem, Status};
+use ringkeep_core::Id;
+use ringkeep_json::fence::UNTIL_HEADER;
+use ringkeep_json::{KEY_ID_HEADER, LINEAGE_HEADER, Problem, RingId, Status};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use doubt::{DOUBT_TIME, Doubt};
 use liveness::{Liveness, SILENCE_MAX};
 use transport::{Transport, is_loopback};
 
 const TIMEOUT_SECONDS: u32 = 30;
 const REPLY_LEN_MAX: usize = 256 << 20;
+const HEALTH_PATH: &str = "/healthz";
 const STATUS_PATH: &str = "/v1/status";
 
 #[derive(Clone, Debug, clap::Args)]
@@ -76,6 +83,11 @@ fn cure(cause: &str) -> &'static str {
     }
 }
 
+/// Whether a write that got this status may yet take effect. Of the server errors, a node gives only 501 and 503 for none.
+fn leaves_doubt(status: u16) -> bool {
+    !matches!(status, 200..=299 | 400..=499 | 501 | 503)
+}
+
 impl HttpError {
     pub fn status(&self) -> Option<u16> {
         match self {
@@ -91,7 +103,7 @@ impl HttpError {
     pub fn may_have_applied(&self) -> bool {
         match self {
             HttpError::Silent { is_write, .. } => *is_write,
-            HttpError::Refused { problem, is_write } => *is_write && problem.status == 504,
+            HttpError::Refused { problem, is_write } => *is_write && leaves_doubt(problem.status),
             _ => false,
         }
     }
@@ -111,6 +123,8 @@ pub struct Request {
     pub method: Method,
     pub path: String,
     pub header: Option<(HeaderName, HeaderValue)>,
+    /// That of the key in the path, for the node to check that no proxy has rewritten it.
+    pub key_id: Option<Id>,
     pub body: Bytes,
     /// Whether it may change anything, and so must not be sent twice.
     pub is_write: bool,
@@ -126,6 +140,7 @@ impl Request {
             is_write,
             path: path.into(),
             header: None,
+            key_id: None,
             body: Bytes::new(),
             patience: Duration::ZERO,
         }
@@ -161,6 +176,7 @@ struct Node {
     url: String,
     transport: Transport,
     liveness: Liveness,
+    clocks: fence::Clocks,
     lineage: OnceLock<String>,
 }
 
@@ -168,6 +184,7 @@ struct Node {
 pub struct Client {
     nodes: Arc<[Node]>,
     ring: Arc<rings::Chosen>,
+    doubts: Arc<doubt::Doubts>,
     authorization: Option<HeaderValue>,
     timeout: Duration,
 }
@@ -180,6 +197,7 @@ impl Client {
             Ok(Node {
                 url,
                 liveness: Liveness::default(),
+                clocks: Default::default(),
                 lineage: OnceLock::new(),
                 transport: Transport::new(uri, options.ca_file.as_deref(), timeout)?,
             })
@@ -187,6 +205,7 @@ impl Client {
         Ok(Client {
             nodes: nodes.collect::<anyhow::Result<_>>()?,
             ring: Arc::default(),
+            doubts: Arc::default(),
             authorization: authorization(options.token_file.as_deref())?,
             timeout,
         })
@@ -199,10 +218,17 @@ impl Client {
             url: format!("http://{address}"),
             transport: Transport::plain(timeout),
             liveness: Liveness::default(),
+            clocks: Default::default(),
             lineage: OnceLock::new(),
         };
         let authorization = token_file.map(|file| authorization(Some(file))).transpose()?.flatten();
-        Ok(Client { nodes: Arc::new([node]), ring: Arc::default(), authorization, timeout })
+        Ok(Client {
+            nodes: Arc::new([node]),
+            ring: Arc::default(),
+            doubts: Arc::default(),
+            authorization,
+            timeout,
+        })
     }
 
     pub fn timeout(&self) -> Duration {
@@ -250,6 +276,19 @@ impl Client {
     }
 
     async fn send_to(&self, to: &Node, request: &Request) -> Result<Reply, HttpError> {
+        match request.is_write {
+            true => self.write_to(to, request).await,
+            false => self.exchange(to, request, None).await,
+        }
+    }
+
+    async fn exchange(
+        &self,
+        to: &Node,
+        request: &Request,
+        fence: Option<HeaderValue>,
+    ) -> Result<Reply, HttpError> {
+        let asks_for_clock = fence.is_some() || request.path == HEALTH_PATH;
         let node = || to.url.clone();
         let is_write = request.is_write;
         let silent = |cause| HttpError::Silent { node: node(), cause, is_write };
@@ -259,6 +298,16 @@ impl Client {
             .body(Full::new(request.body.clone()))
             .map_err(|error| HttpError::Foreign { node: node(), what: error.to_string() })?;
         message.headers_mut().extend(request.header.clone());
+        if let Some(fence) = fence {
+            message.headers_mut().insert(UNTIL_HEADER, fence);
+        }
+        if let Some(id) = request.key_id {
+            let id = String::from(RingId(id)).try_into().expect("hex digits suit a header");
+            message.headers_mut().insert(KEY_ID_HEADER, id);
+        }
+        if request.method == Method::PUT {
+            message.headers_mut().insert(CONTENT_LENGTH, request.body.len().into());
+        }
         message.headers_mut().extend(self.authorization.clone().map(|token| (AUTHORIZATION, token)));
         if let Some(lineage) = to.lineage.get().and_then(|lineage| HeaderValue::try_from(lineage).ok()) {
             message.headers_mut().insert(LINEAGE_HEADER, lineage);
@@ -271,7 +320,7 @@ impl Client {
         let exchange = async {
             let response = to.transport.send(message).await.map_err(|error| match root_cause(&error) {
                 cause if error.is_connect() => HttpError::Unreachable { node: node(), cause },
-                what if is_not_http(&error) => HttpError::Foreign { node: node(), what },
+                what if is_not_http(&error) && !is_write => HttpError::Foreign { node: node(), what },
                 cause => silent(cause),
             })?;
             let (head, body) = response.into_parts();
@@ -283,6 +332,9 @@ impl Client {
         let (head, body) = timed.map_err(|_| silent(format!("{} s passed", wait.as_secs())))??;
 
         to.liveness.note_answer();
+        if asks_for_clock {
+            to.clocks.note(&head.headers, head.status.is_server_error());
+        }
         let body = match head.headers.get(CONTENT_ENCODING) {
             Some(coding) if coding == "zstd" => {
                 unpack(&body, REPLY_LEN_MAX).map_err(|error| silent(error.to_string()))?
@@ -296,7 +348,9 @@ impl Client {
         Err(match serde_json::from_slice(&body) {
             Ok(problem) => HttpError::Refused { problem, is_write },
             // A reverse proxy's error says nothing of what the node did.
-            Err(_) if head.status.is_server_error() => silent(format!("HTTP {}", head.status)),
+            Err(_) if head.status.is_server_error() || is_write && leaves_doubt(head.status.as_u16()) => {
+                silent(format!("HTTP {}", head.status))
+            }
             Err(_) => HttpError::Foreign { node: node(), what: format!("HTTP {}", head.status) },
         })
     }

@@ -68,7 +68,8 @@ fn tcp(timeout: Duration) -> HttpConnector {
     tcp.enforce_http(false);
     tcp.set_nodelay(true);
     tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
-    // Or the kernel would deliver an abandoned write whenever a cut link came back.
+    // Or the kernel would deliver an abandoned write whenever a cut link came back, even after the command had ended.
+    tcp.set_linger(Some(Duration::ZERO));
     tcp.set_tcp_user_timeout(Some(timeout));
     tcp
 }

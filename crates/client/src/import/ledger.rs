@@ -11,15 +11,13 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::backup::Seen;
+use crate::http::Doubt;
 use crate::retry::backoff;
 
 const HELD_BYTES_MAX: usize = 32 << 20;
 const UNANSWERED_MAX: usize = 500_000;
 /// How far reading may run ahead of the oldest record that is not stored.
 const LEAD_MAX: u64 = 100_000;
-/// How long a write that got no answer is given to land, before a later line may overwrite it.
-/// It is above the nodes' deadline for a request.
-pub const DOUBT_TIME: Duration = Duration::from_secs(15);
 
 /// A place in the input: how many records come before it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -76,7 +74,7 @@ pub struct Ledger {
     newest: u64,
     /// Until when the writes of an earlier run may land.
     inherited_doubt: Option<Instant>,
-    /// By the hash of its key, each record with a write that got no answer.
+    /// By the hash of its key, each record with a write that got no answer from a node that checks no fence.
     unanswered: HashMap<u64, u64>,
     /// The first line that such a write could undo, by landing very late.
     pub line_at_risk: Option<u64>,
@@ -156,14 +154,14 @@ impl Ledger {
     }
 
     /// Schedules another try, and says how long the record has been failing.
-    pub fn handle_failed(&mut self, mut entry: Entry, may_have_applied: bool, now: Instant) -> Duration {
+    pub fn handle_failed(&mut self, mut entry: Entry, doubt: Option<Doubt>, now: Instant) -> Duration {
         let trouble = &mut entry.trouble;
         let since = *trouble.since.get_or_insert(now);
         let due = now + backoff(trouble.failures);
         trouble.failures += 1;
-        if may_have_applied {
-            trouble.doubt = Some(now + DOUBT_TIME);
-            if self.unanswered.len() < UNANSWERED_MAX {
+        if let Some(Doubt { until, is_fenced }) = doubt {
+            trouble.doubt = Some(until);
+            if !is_fenced && self.unanswered.len() < UNANSWERED_MAX {
                 self.unanswered.entry(xxh3_64(&entry.key)).or_insert(entry.mark.records);
             }
         }
@@ -196,6 +194,7 @@ impl Ledger {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::http::DOUBT_TIME;
 
     fn admit(ledger: &mut Ledger, number: u64, key: &'static str) {
         let mark = Mark { records: number };
@@ -230,7 +229,7 @@ mod tests {
         let (mut ledger, start) = (Ledger::default(), Instant::now());
         admit(&mut ledger, 0, "a");
         let first = ledger.take(10, 100).remove(0);
-        ledger.handle_failed(first, true, start);
+        ledger.handle_failed(first, Some(Doubt { until: start + DOUBT_TIME, is_fenced: false }), start);
         ledger.handle_time(start + backoff(0));
         let retried = ledger.take(10, 100).remove(0);
         ledger.handle_stored(&retried, start + backoff(0));

@@ -140,6 +140,7 @@ pub async fn apply(client: Client, source: Source, args: Job, json: bool) -> any
     let feed = Feed::new(source, &args, progress.clone())?;
     let resume = progress.suspend(|| Resume::open(&args, &ring, size.is_some()))?;
     let (start, doubt) = resume.as_ref().map(|resume| (resume.start, resume.doubt)).unwrap_or_default();
+    doubt.inspect(|&until| client.inherit_doubt(until));
     let pump = Pump::new(client, Ledger::resuming(doubt), args.patience.limit(), args.mode == Mode::IfAbsent);
 
     let mut import = Import {
@@ -156,6 +157,7 @@ pub async fn apply(client: Client, source: Source, args: Job, json: bool) -> any
     };
     let (fed, reading) = feed.spawn(start);
     let result = import.drive(fed).await;
+    import.pump.stop().await;
     import.progress.finish();
     if !matches!(result, Ok(Exit::Done)) {
         import.report_stop();
@@ -288,7 +290,7 @@ impl Import {
                         complained = Some(Instant::now());
                     }
                     if let Some(resume) = self.resume.as_ref().filter(|_| saved.elapsed() >= SAVE_INTERVAL) {
-                        resume.save(self.stored())?;
+                        resume.save_running(self.stored(), self.pump.client.longest_doubt() + SAVE_INTERVAL)?;
                         saved = Instant::now();
                     }
                 }
@@ -321,7 +323,8 @@ impl Import {
 
     fn report_stop(&self) {
         let stored = self.stored();
-        let advice = match self.resume.as_ref().map(|resume| resume.save(stored)) {
+        let doubt = self.pump.client.doubt_at_exit().map_or(Duration::ZERO, |it| it.until - Instant::now());
+        let advice = match self.resume.as_ref().map(|resume| resume.save(stored, doubt)) {
             Some(Ok(())) => "The same command carries on from there.".into(),
             Some(Err(error)) => format!("{error:#}"),
             None => "It is safe to run it again.".into(),

@@ -3,8 +3,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
-use ringkeep_json::{BatchDelete, BatchGet, BatchPut, BatchReply, Blob, Delete, Outcome, Put};
+use ringkeep_json::{BatchDelete, BatchGet, BatchPut, BatchReply, Blob, Delete, Outcome, Problem, Put};
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use super::ledger::{Entry, Ledger};
 use super::window::Window;
@@ -18,6 +19,7 @@ const BATCHES_A_WINDOW: usize = 8;
 const BATCHES_IN_FLIGHT_MAX: usize = 64;
 /// In a slow link's queue, a batch must still arrive within the request's timeout.
 const BYTES_A_WINDOW_RECORD: usize = 2048;
+const STOP_WAIT: Duration = Duration::from_secs(5);
 
 const CONDITION_FAILED: u16 = 412;
 
@@ -37,7 +39,7 @@ pub struct Pump {
     /// Lines of an undo file whose records have changed since, until the caller takes them.
     pub outdated: Vec<Entry>,
     if_absent: bool,
-    client: Client,
+    pub client: Client,
     window: Window,
     retry_for: Duration,
     load_in_flight: usize,
@@ -94,6 +96,12 @@ impl Pump {
         }
     }
 
+    /// Sends no more. A batch that is answered meanwhile leaves no doubt to wait out.
+    pub async fn stop(&mut self) {
+        let _ = timeout(STOP_WAIT, async { while self.flights.join_next().await.is_some() {} }).await;
+        self.flights.shutdown().await;
+    }
+
     pub fn handle_landed(&mut self, Flight { entries, sent, reply }: Flight) -> anyhow::Result<()> {
         let (now, load) = (Instant::now(), load(&entries));
         self.load_in_flight -= load;
@@ -147,7 +155,8 @@ impl Pump {
         );
         ensure!(error.is_passing(), "{error}");
         let line = entry.line;
-        let failing_for = self.ledger.handle_failed(entry, error.may_have_applied(), now);
+        let doubt = self.client.doubt().filter(|_| error.may_have_applied());
+        let failing_for = self.ledger.handle_failed(entry, doubt, now);
         ensure!(
             failing_for < self.retry_for,
             "gave up on line {line} after {} s: {error}",
@@ -204,7 +213,7 @@ async fn fly(client: Client, turn: usize, entries: Vec<Entry>, if_absent: bool) 
     let sent = Instant::now();
     let exchange = async {
         let mut reply: BatchReply = client.send_from(turn, &request).await?.json()?;
-        excuse_those_done(&client, turn, &entries, &mut reply.results, if_absent).await?;
+        excuse_those_done(&client, turn, &entries, &mut reply.results, if_absent).await;
         Ok(reply)
     };
     let reply = exchange.await;
@@ -218,23 +227,28 @@ async fn excuse_those_done(
     entries: &[Entry],
     outcomes: &mut [Outcome],
     if_absent: bool,
-) -> Result<(), HttpError> {
+) {
     let refused: Vec<_> = entries
         .iter()
         .zip(outcomes)
         .filter(|(entry, it)| it.status == CONDITION_FAILED && (!if_absent || entry.is_in_doubt()))
         .collect();
     if refused.is_empty() {
-        return Ok(());
+        return;
     }
     let asked: Vec<&Entry> = refused.iter().map(|(entry, _)| *entry).collect();
-    let found = get(client, turn, asked).await?;
-    for ((entry, outcome), found) in refused.into_iter().zip(found.results) {
+    // The failure is of these lines alone. The others have their outcomes, which may be unknown ones.
+    let found = get(client, turn, asked).await.map(|reply| reply.results).unwrap_or_else(|error| {
+        let status = if error.is_passing() { 503 } else { 400 };
+        let problem =
+            Problem { status, title: String::new(), detail: error.to_string(), code: String::new() };
+        vec![Outcome { status, problem: Some(problem), ..Outcome::default() }; refused.len()]
+    });
+    for ((entry, outcome), found) in refused.into_iter().zip(found) {
         if !matches!(found.status, 200 | 404) {
             *outcome = found;
         } else if is_held(entry, &found) {
             *outcome = Outcome { status: 204, ..Outcome::default() };
         }
     }
-    Ok(())
 }

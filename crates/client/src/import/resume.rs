@@ -2,14 +2,15 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::ledger::{DOUBT_TIME, Mark};
+use super::ledger::Mark;
 use super::{Job, Mode};
+use crate::http::DOUBT_TIME;
 use crate::{checkpoint, words};
 
 #[derive(Serialize, Deserialize)]
@@ -18,6 +19,13 @@ struct Saved {
     job: String,
     mark: Mark,
     at: SystemTime,
+    /// For how long after that the run's writes may be begun.
+    #[serde(default = "doubt_time")]
+    doubt: Duration,
+}
+
+fn doubt_time() -> Duration {
+    DOUBT_TIME
 }
 
 pub struct Resume {
@@ -59,7 +67,7 @@ impl Resume {
         };
         if let Some(saved) = saved {
             let age = saved.at.elapsed().unwrap_or_default();
-            resume.doubt = DOUBT_TIME.checked_sub(age).map(|left| Instant::now() + left);
+            resume.doubt = saved.doubt.checked_sub(age).map(|left| Instant::now() + left);
             if saved.job == resume.job && !args.restart {
                 resume.start = saved.mark;
                 words::note(&format!(
@@ -72,12 +80,18 @@ impl Resume {
                 );
             }
         }
-        resume.save(resume.start)?;
+        resume.save_running(resume.start, Duration::ZERO)?;
         Ok(Some(resume))
     }
 
-    pub fn save(&self, mark: Mark) -> anyhow::Result<()> {
-        checkpoint::save(&self.path, &Saved { job: self.job.clone(), mark, at: SystemTime::now() })
+    /// For a run that may yet be killed, with writes that stay in doubt for the `longest` time.
+    pub fn save_running(&self, mark: Mark, longest: Duration) -> anyhow::Result<()> {
+        let inherited = self.doubt.map_or(Duration::ZERO, |until| until - Instant::now());
+        self.save(mark, longest.max(inherited).max(DOUBT_TIME))
+    }
+
+    pub fn save(&self, mark: Mark, doubt: Duration) -> anyhow::Result<()> {
+        checkpoint::save(&self.path, &Saved { job: self.job.clone(), mark, at: SystemTime::now(), doubt })
     }
 
     pub fn finish(&self) -> anyhow::Result<()> {

@@ -1,0 +1,166 @@
+//! The one record of what a command's writes may have done. A write is in doubt from when it is sent, and only a
+//! node's clear answer ends that.
+
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use hyper::Method;
+use serde::Deserialize;
+
+use super::fence::RUNS_MAX;
+use super::{Client, HEALTH_PATH, HttpError, Node, Reply, Request};
+
+/// How long a node that checks no fence is given to begin a write that it has. It is above the default deadline.
+pub const DOUBT_TIME: Duration = Duration::from_secs(15);
+/// With less left than this, a write is not worth sending again.
+const RESEND_TIME_MIN: Duration = Duration::from_secs(1);
+
+/// Of writes that got no clear answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Doubt {
+    /// Until when one may still be begun.
+    pub until: Instant,
+    /// Whether the nodes see to that. If not, it holds only while nothing on the way keeps a write.
+    pub is_fenced: bool,
+}
+
+impl Doubt {
+    fn and(self, other: Option<Doubt>) -> Doubt {
+        let other = other.unwrap_or(self);
+        Doubt { until: self.until.max(other.until), is_fenced: self.is_fenced && other.is_fenced }
+    }
+}
+
+#[derive(Default)]
+pub struct Doubts(Mutex<Writes>);
+
+#[derive(Default)]
+struct Writes {
+    under_way: usize,
+    /// What to fear of those, at worst.
+    sent: Option<Doubt>,
+    unanswered: Option<Doubt>,
+    /// Until when a request with no fence, though given up, may go on leaving this process.
+    leaking_until: Option<Instant>,
+    longest: Duration,
+    has_changed_records: bool,
+}
+
+impl Doubts {
+    fn lock(&self) -> MutexGuard<'_, Writes> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+/// A write that has been sent. Unless it is cleared, it stays in doubt, even if its sender is cancelled.
+struct Sent<'a> {
+    client: &'a Client,
+    fence: Option<Instant>,
+    is_clear: bool,
+}
+
+fn doubt_from_now(fence: Option<Instant>) -> Doubt {
+    Doubt { until: fence.unwrap_or(Instant::now() + DOUBT_TIME), is_fenced: fence.is_some() }
+}
+
+impl Sent<'_> {
+    fn new(client: &Client, fence: Option<Instant>) -> Sent<'_> {
+        let (writes, doubt) = (&mut *client.doubts.lock(), doubt_from_now(fence));
+        writes.under_way += 1;
+        writes.sent = Some(doubt.and(writes.sent));
+        writes.longest = writes.longest.max(doubt.until - Instant::now());
+        Sent { client, fence, is_clear: false }
+    }
+}
+
+impl Drop for Sent<'_> {
+    fn drop(&mut self) {
+        let writes = &mut *self.client.doubts.lock();
+        writes.under_way -= 1;
+        if !self.is_clear {
+            writes.unanswered = Some(doubt_from_now(self.fence).and(writes.unanswered));
+            if self.fence.is_none() {
+                writes.leaking_until = Some(Instant::now() + self.client.timeout);
+            }
+        }
+    }
+}
+
+impl Client {
+    /// Of the writes that have been given up so far.
+    pub fn doubt(&self) -> Option<Doubt> {
+        self.doubts.lock().unanswered
+    }
+
+    /// Of all writes, were the process to end now. That resets its connections.
+    pub fn doubt_at_exit(&self) -> Option<Doubt> {
+        let (writes, now) = (self.doubts.lock(), Instant::now());
+        let under_way = writes.sent.filter(|_| writes.under_way > 0);
+        let leak_ends = under_way.filter(|it| !it.is_fenced).map(|_| now).or(writes.leaking_until);
+        let leaked = leak_ends.map(|end| Doubt { until: end.min(now) + DOUBT_TIME, is_fenced: false });
+        [writes.unanswered, under_way, leaked].into_iter().flatten().reduce(|all, one| one.and(Some(all)))
+    }
+
+    /// The longest that any write so far could have stayed in doubt.
+    pub fn longest_doubt(&self) -> Duration {
+        self.doubts.lock().longest
+    }
+
+    /// Takes over the unanswered writes of an interrupted run.
+    pub fn inherit_doubt(&self, until: Instant) {
+        let writes = &mut *self.doubts.lock();
+        writes.unanswered = Some(Doubt { until, is_fenced: true }.and(writes.unanswered));
+    }
+
+    pub fn has_changed_records(&self) -> bool {
+        self.doubts.lock().has_changed_records
+    }
+
+    pub(super) async fn write_to(&self, to: &Node, request: &Request) -> Result<Reply, HttpError> {
+        let began = Instant::now();
+        if !to.clocks.are_fresh() {
+            match self.exchange(to, &Request::get(HEALTH_PATH), None).await {
+                // A proxy may pass only some paths on. What gives no reply in HTTP gets no write.
+                Err(HttpError::Refused { .. } | HttpError::Foreign { .. }) if to.clocks.are_fresh() => {}
+                result => drop(result?),
+            }
+        }
+        let mut resends = 0..RUNS_MAX;
+        loop {
+            let fence = to.clocks.fence(began, request.body.len(), self.timeout);
+            let until = fence.as_ref().map(|fence| fence.until);
+            let mut sent = Sent::new(self, until);
+            let result = self.exchange(to, request, fence.map(|fence| fence.header)).await;
+            sent.is_clear = self.take_in(request, &result);
+            // The refusal has brought a reading of the clock that it went by, as after a restart.
+            let is_worth_resending = result.as_ref().is_err_and(|error| error.has_code("overdue"))
+                && until.is_some_and(|until| Instant::now() + RESEND_TIME_MIN < until);
+            if !is_worth_resending || resends.next().is_none() {
+                return result;
+            }
+        }
+    }
+
+    /// Returns whether the result says what became of all that the request was to write.
+    fn take_in(&self, request: &Request, result: &Result<Reply, HttpError>) -> bool {
+        #[derive(Deserialize)]
+        struct Item {
+            status: u16,
+        }
+        #[derive(Deserialize)]
+        struct Batch {
+            results: Vec<Item>,
+        }
+        let (has_changed, is_clear) = match result {
+            Err(error) => (false, !error.may_have_applied()),
+            Ok(reply) if request.path.starts_with("/v1/batch/") => {
+                let Ok(Batch { results }) = serde_json::from_slice(&reply.body) else { return false };
+                let is_known = |item: &Item| !super::leaves_doubt(item.status);
+                (results.iter().any(|item| item.status < 300), results.iter().all(is_known))
+            }
+            Ok(_) => (request.method != Method::POST, true),
+        };
+        self.doubts.lock().has_changed_records |= has_changed;
+        is_clear
+    }
+}
