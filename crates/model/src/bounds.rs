@@ -4,7 +4,9 @@
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Bounds {
     pub replicas: u8,
-    /// Nodes beyond the first roster.
+    /// Whether the first roster has one seat, as a founder's or a lone survivor's has.
+    pub starts_alone: bool,
+    /// Nodes beyond that many.
     pub spares: u8,
     pub puts: u8,
     /// At most one, as an absent key doesn't say which delete it is.
@@ -44,6 +46,7 @@ pub struct Scenario {
 
 const ONE_PUT: Bounds = Bounds {
     replicas: 3,
+    starts_alone: false,
     spares: 0,
     puts: 1,
     deletes: 0,
@@ -66,6 +69,9 @@ const OLD_AND_BLANK: Bounds = Bounds { bids: 1, bids_come_last: true, wipes: 1, 
 const DROPPED_COPY: Bounds = Bounds { spares: 1, moves: 1, retirements: 1, ..OLD_AND_BLANK };
 const EXCUSED: Bounds = Bounds { moves: 1, excuses: 1, bids: 1, old_disks: 1, ..ONE_PUT };
 
+const PAIR: Bounds = Bounds { replicas: 2, ..ONE_PUT };
+const LONE_DISK: Bounds = Bounds { starts_alone: true, moves: 1, bids: 1, old_disks: 1, ..PAIR };
+
 const fn quick(name: &'static str, bounds: Bounds) -> Scenario {
     Scenario { name, bounds, is_quick: true }
 }
@@ -87,6 +93,10 @@ pub const SCENARIOS: &[Scenario] = &[
     quick("move-and-bid", Bounds { spares: 1, moves: 1, bids: 1, ..ONE_PUT }),
     quick("own-read", Bounds { bids: 1, sweeps: 1, own_reads: 1, ..ONE_PUT }),
     quick("changed-labels", Bounds { spares: 1, moves: 1, relabellings: 1, ..ONE_PUT }),
+    quick("lone-disk", LONE_DISK),
+    quick("lone-disk-restarts", Bounds { moves: 2, restarts: 1, bids_come_last: true, ..LONE_DISK }),
+    quick("pair-old-beside-blank", Bounds { puts: 2, bids: 1, wipes: 1, old_disks: 1, ..PAIR }),
+    quick("pair-grows-on-one-host", Bounds { spares: 1, moves: 1, relabellings: 1, ..PAIR }),
     long("own-read-move-and-bid", Bounds { spares: 1, moves: 1, bids: 1, own_reads: 1, ..ONE_PUT }),
     long("own-read-and-old-disk", Bounds { bids: 1, old_disks: 1, own_reads: 1, ..ONE_PUT }),
     long("two-bids", Bounds { puts: 2, bids: 2, sweeps: 1, ..ONE_PUT }),

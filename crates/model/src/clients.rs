@@ -89,7 +89,7 @@ impl Clients {
     /// Makes every get that could begin and end at this instant, from each subset of the reports.
     pub fn get_at_once(&mut self, reports: &[KeyState]) {
         let shown_before = self.shown;
-        for subset in (0..1u32 << reports.len()).filter(|subset| subset.count_ones() > 1) {
+        for subset in 1..1u32 << reports.len() {
             let heard = (0..).zip(reports).filter(|(index, _)| subset >> index & 1 == 1);
             self.answer_from(&heard.map(|(_, report)| *report).collect::<Vec<_>>(), shown_before);
         }

@@ -52,9 +52,16 @@ impl Member {
         Member { me: Peer::new(me), disk: Disk { boots: vec![boot], ..Disk::default() } }
     }
 
-    pub fn restart(&mut self, host: String) {
+    pub fn restart(&mut self, host: String, replicas: u8) {
         self.me = Peer::new(PeerInfo { boot: Boot(self.me.boot.0 + 1), host, ..(*self.me).clone() });
         self.disk.boots.push(self.me.boot);
+        self.reopen(replicas);
+    }
+
+    fn reopen(&mut self, replicas: u8) {
+        if let Some(Slot::Held(holding)) = &mut self.disk.slot {
+            holding.reopen(&self.me, replicas);
+        }
     }
 
     pub fn holding(&self) -> Option<&Holding> {
@@ -114,13 +121,14 @@ impl Member {
         Some(vote)
     }
 
-    pub fn learn(&mut self, roster: &Roster) {
+    pub fn learn(&mut self, roster: &Roster, replicas: u8) {
         match (rules::adopt(self.disk.slot.as_ref(), roster, &self.me, &self.disk.boots), &mut self.disk.slot)
         {
             (Some(holding), slot) => *slot = Some(Slot::Held(holding)),
             (None, Some(Slot::Held(old))) if roster.seat_of(self.me.id()).is_none() => old.supersede(roster),
             _ => {}
         }
+        self.reopen(replicas);
     }
 
     pub fn retire(&mut self, roster: &Roster) -> Option<()> {

@@ -10,7 +10,7 @@ use crate::clients::{Clients, Value};
 use crate::member::{Disk, Kind, Member, Proposal};
 use crate::owner::{Chosen, Owner};
 
-const HOSTS_MIN: usize = 3;
+const HOSTS_MIN: u8 = 3;
 
 /// An index into the nodes.
 type Node = usize;
@@ -85,7 +85,8 @@ impl World {
     /// The key has a value, and node 0 owns it.
     pub fn new(bounds: Bounds) -> World {
         let mut members: Vec<Member> = (0..bounds.replicas + bounds.spares).map(Member::new).collect();
-        let seats = members.iter().take(bounds.replicas.into()).map(|member| member.me.clone()).collect();
+        let size = if bounds.starts_alone { 1 } else { bounds.replicas.into() };
+        let seats = members.iter().take(size).map(|member| member.me.clone()).collect();
         let first = RosterInfo {
             epoch: 1,
             nonce: 0,
@@ -96,7 +97,7 @@ impl World {
             recovered_at: 0,
         };
         let roster = Roster::new(first);
-        for member in &mut members[..bounds.replicas.into()] {
+        for member in &mut members[..size] {
             member.disk.slot = Some(Slot::Held(Holding::new(roster.clone(), false)));
             member.disk.value = Some(Value::default());
         }
@@ -133,7 +134,8 @@ impl World {
                 offer(left.relabellings > 0 && other < node, Event::Relabel { node, like: other });
             }
             for seats in (0..1u8 << nodes.len()).filter(|_| is_leading && left.moves > 0) {
-                let is_sound = seats >> node & 1 == 1 && seats.count_ones() <= u32::from(left.replicas);
+                // A roster of two grows before it shrinks.
+                let is_sound = seats >> node & 1 == 1 && seats.count_ones() <= left.replicas.max(3).into();
                 let others =
                     nodes.clone().filter(|it| left.excuses > 0 && *it != node && seats >> it & 1 == 1);
                 for excused in others.map(Some).chain([None]) {
@@ -177,14 +179,17 @@ impl World {
             Event::Put(node) | Event::Delete(node) => {
                 let (owner, is_delete) = (self.owners[node].as_mut()?, event == Event::Delete(node));
                 spend(if is_delete { &mut self.left.deletes } else { &mut self.left.puts })?;
-                let seated = self
-                    .members
-                    .iter()
-                    .map(|member| &member.me)
-                    .filter(|me| owner.roster.seat_of(me.id()).is_some());
-                succession::may_write(seated.clone(), self.left.replicas).then_some(())?;
-                if seated.map(|me| &me.host).collect::<BTreeSet<_>>().len() < HOSTS_MIN {
+                let nodes = self.members.iter().map(|member| &member.me);
+                let seated: Vec<&Peer> = nodes.filter(|me| owner.roster.seat_of(me.id()).is_some()).collect();
+                let may_write = succession::may_write(seated.iter().copied(), self.left.replicas);
+                (may_write && !succession::has_quorum_on_one_host(&seated)).then_some(())?;
+                let hosts: BTreeSet<_> = seated.iter().map(|me| &me.host).collect();
+                let has_most =
+                    |host: &&String| 2 * seated.iter().filter(|me| me.host == **host).count() > seated.len();
+                if self.left.replicas >= HOSTS_MIN && hosts.len() < HOSTS_MIN.into() {
                     self.clients.broken = Some("a write is taken on fewer than three hosts");
+                } else if hosts.len() > 1 && hosts.iter().any(has_most) {
+                    self.clients.broken = Some("one of several hosts could acknowledge a write by itself");
                 }
                 let tip = self.clients.write(owner.tip()?, is_delete);
                 let proposal = owner.propose(&self.clients, tip, Kind::Write);
@@ -198,7 +203,9 @@ impl World {
             }
             Event::Move { owner, seats, excused } => self.seal(owner, seats, excused)?,
             Event::Deliver { proposal, member } => self.deliver(proposal, member)?,
-            Event::Learn { roster, member } => self.members[member].learn(&self.installed[roster]),
+            Event::Learn { roster, member } => {
+                self.members[member].learn(&self.installed[roster], self.left.replicas)
+            }
             Event::Retire { roster, member } => {
                 spend(&mut self.left.retirements)?;
                 self.members[member].retire(&self.installed[roster])?;
@@ -244,7 +251,7 @@ impl World {
 
     fn restart(&mut self, node: Node, on_host_of: Node) {
         let host = self.members[on_host_of].me.host.clone();
-        self.members[node].restart(host);
+        self.members[node].restart(host, self.left.replicas);
         self.owners[node] = None;
     }
 
@@ -312,8 +319,8 @@ impl World {
 
     fn install(&mut self, roster: Roster) {
         match self.installed.iter().find(|other| other.epoch == roster.epoch) {
-            None if roster.seats.len() < HOSTS_MIN => {
-                self.clients.broken = Some("a range has fewer than three copies")
+            None if roster.size() < HOSTS_MIN.min(self.left.replicas) && !self.left.starts_alone => {
+                self.clients.broken = Some("a range has too few copies")
             }
             None => self.installed.push(roster),
             Some(other) if *other != roster => self.clients.broken = Some("one epoch has two rosters"),

@@ -39,6 +39,9 @@ const NEEDED: &[(&str, &[&str])] = &[
     ),
     ("own-read", &["a-page-waits-for-its-ballot", "a-page-waits-for-its-writes"]),
     ("changed-labels", &["three-copies-stay-three", "writes-need-three-hosts"]),
+    ("lone-disk", &["a-restarted-disk-is-no-quorum"]),
+    ("pair-old-beside-blank", &["one-of-two-must-be-fresh"]),
+    ("pair-grows-on-one-host", &["no-host-is-a-quorum"]),
     ("two-bids-and-old-disk", &["a-ballot-names-its-boot"]),
 ];
 

@@ -194,7 +194,10 @@ impl Life {
         let first_roster = (self.folder.state.stage == Stage::Founding).then(|| Node::found(config));
         let opening = spawn_blocking(move || {
             let mut store = storage::open(&data, owner, is_after_fault)?;
-            if let Some(batch) = first_roster {
+            // `state.json` may be from a backup of the first day, put back beside a store that has gone on since.
+            if let Some(batch) = first_roster
+                && Engine(store.reader.clone()).is_empty()?
+            {
                 storage::commit(&mut store.writer, batch.iter())?;
             }
             Ok(store)

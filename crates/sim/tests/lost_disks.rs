@@ -356,9 +356,9 @@ fn a_seal_puts_a_recovery_at_risk_only_if_its_roster_could_have_gone_on_without_
 }
 
 /// One member goes back to before it held anything, when nobody is left who knew it, and so loses its fence unseen.
-/// An hour later machine 1 goes back too, and returns with machine 2, which has been off all along.
+/// Half a minute later machine 1 goes back too, and returns with machine 2, which has been off all along.
 #[test]
-fn an_old_disk_that_has_long_been_healed_does_not_help_the_next_to_revive_a_roster() -> Checked {
+fn an_old_disk_that_has_been_healed_does_not_help_the_next_to_revive_a_roster() -> Checked {
     let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
     let places: Vec<Id> = (0..20).map(|n| Id(ring.world.machines[1].id().0 + n)).collect();
     let early = ring.world.add(places[15], 3);
@@ -390,7 +390,7 @@ fn an_old_disk_that_has_long_been_healed_does_not_help_the_next_to_revive_a_rost
     ring.world.replace_disk(early, first_day);
     ring.world.start(early);
     ring.world.offer_seed(early, entry);
-    ring.run_for(3_600 * SECOND)?;
+    ring.run_for(30 * SECOND)?;
     ring.world.replace_disk(1, backup);
     ring.world.cuts = vec![Cut::Apart(vec![1, 2, early])];
     (1..3).for_each(|m| ring.world.start(m));

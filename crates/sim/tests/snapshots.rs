@@ -96,6 +96,49 @@ fn wall_clocks_that_are_only_set_end_no_run_and_fail_no_request() -> Checked {
 }
 
 #[test]
+fn a_step_of_the_wall_clock_beside_a_dead_minority_ends_no_run() -> Checked {
+    for (replicas, step) in [(3, 3 * SECOND), (3, 3_600 * SECOND), (7, 5 * SECOND)] {
+        let nodes = usize::from(replicas);
+        let mut ring = Ring::formed(1, Settings { replicas, ..Settings::default() }, 0..nodes)?;
+        let key = ring.keys_of(0).next().unwrap();
+        ring.run_for(20 * SECOND)?;
+        (nodes / 2 + 1..nodes).for_each(|m| ring.world.crash(m));
+        ring.run_for(SECOND)?;
+        ring.world.leap_wall_clock(1, step);
+        ring.run_for(3 * SECOND)?;
+        assert!(ring.put(0, &key)?.is_ok(), "{replicas} replicas, {step} microseconds");
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_short_leap_gives_a_reverted_node_away() -> Checked {
+    let (mut ring, key, snapshot) = ring_key_and_snapshot()?;
+    ring.world.cuts = vec![Cut::Apart(vec![1])];
+    assert!(ring.put(0, &key)?.is_ok());
+    ring.world.crash(REVERTED);
+    ring.run_for(3 * SECOND)?;
+    ring.world.cuts = vec![Cut::Apart(vec![0])];
+    ring.world.revert(snapshot, Clocks::WallLeaps);
+    let _unavailable = ring.get(1, &key)?;
+    finish_with_a_new_run(ring)
+}
+
+/// They share a hypervisor, which set both wall clocks as it restored them. The third node could tell, but is cut off.
+#[test]
+fn two_nodes_whose_clocks_leap_together_do_not_vouch_for_each_other() -> Checked {
+    let (mut ring, ..) = ring_key_and_snapshot()?;
+    let boots = |ring: &mut Ring| [1, 2].map(|m| ring.world.machines[m].status().unwrap().me.boot);
+    let before = boots(&mut ring);
+    ring.world.cuts = vec![Cut::Apart(vec![0])];
+    [1, 2].into_iter().for_each(|m| ring.world.leap_wall_clock(m, 60 * SECOND));
+    ring.run_for(2 * SECOND)?;
+    assert!(boots(&mut ring).iter().all(|boot| !before.contains(boot)));
+    ring.finish()
+}
+
+#[test]
 fn a_run_that_ends_on_waking_leaves_none_of_its_inputs_to_the_next() -> Checked {
     let (mut ring, key, snapshot) = ring_key_and_snapshot()?;
     ring.run_for(20 * SECOND)?;

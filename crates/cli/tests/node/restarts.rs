@@ -99,6 +99,24 @@ fn a_founder_that_lost_its_store_does_not_found_again() {
 }
 
 #[test]
+fn a_founder_whose_first_day_is_copied_over_its_folder_keeps_its_store() {
+    let place = Place::founded(3);
+    let first_day = place.read("node0/state.json");
+    let ring = place.ring(3);
+    let records = place.load(0, 300);
+    let epochs =
+        || place.status(0).map(|status| Vec::from_iter(status.ranges.iter().map(|range| range.epoch)));
+    drop(ring);
+    fs::write(place.path("node0/state.json"), first_day).unwrap();
+    let founder = place.node(0);
+    place.until("it runs", || epochs().is_some());
+    assert!(!epochs().unwrap().contains(&1));
+    drop(founder);
+    let _ring = place.ring(3);
+    assert_eq!(place.records(0), records);
+}
+
+#[test]
 fn a_gateway_serves_every_key_and_holds_none() {
     let place = Place::founded(1);
     let _ring = place.ring(2);

@@ -3,10 +3,14 @@
 //! Each handler's effect goes into one atomic batch, and no reply leaves before what it shows is synced.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::replica::env::Env;
 use crate::rules::{self, Cell, Holding, Slot};
-use crate::types::{Ballot, Contact, Id, Notice, Peer, Record, Roster, Span, Stamp, Version, Vote, kept};
+use crate::types::{
+    Ballot, Contact, Features, Id, Notice, Peer, Record, Release, Roster, Span, Stamp, Version, Vote, kept,
+    majority, secs,
+};
 use crate::wire::{
     Accept, Class, Content, Contents, Order, Refusal, Reply, SealState, Surveyed, Sweep, ToEntry, ToMember,
     ToOwner,
@@ -14,6 +18,8 @@ use crate::wire::{
 
 /// How many full buckets of records are set aside in one step.
 const SET_ASIDE_BUCKETS: usize = 32;
+/// How long a packet shows that its sender has not restarted.
+const FRESH_FOR: Duration = secs(5);
 
 pub(super) fn handle(env: &mut Env, from: &Contact, message: ToMember) {
     match message {
@@ -38,6 +44,7 @@ pub(crate) fn check(env: &mut Env, from: &Contact, span: Span, ballot: Ballot) -
     let (mut votes, mut is_refused) = (Vec::new(), false);
     for (part, slot) in env.disk.slots.parts(span) {
         match rules::check(slot.as_ref(), ballot) {
+            Ok(holding) if would_be_miscounted(env, holding, from) => is_refused = true,
             Ok(holding) => votes.extend(holding.vote(&env.cx.me)),
             Err(reason) => {
                 is_refused = true;
@@ -69,6 +76,7 @@ fn check_key(env: &mut Env, from: &Contact, id: Id, order: Order) -> Option<(Vot
     let shared = slot_span.and_then(|span| span.overlap(order.span)).filter(|span| span.contains(id));
     let shared = shared.unwrap_or(Span::point(id));
     match rules::check(slot, order.ballot) {
+        Ok(holding) if would_be_miscounted(env, holding, from) => None,
         Ok(holding) => Some((holding.vote(&env.cx.me)?, shared, holding.clone())),
         Err(reason) => {
             let is_whole = kept("a-refusal-names-the-whole-slot");
@@ -87,6 +95,21 @@ pub(crate) fn admit(env: &mut Env, from: &Contact, span: Span, ballot: Ballot) -
 
 pub(crate) fn promise(env: &mut Env, span: Span, ballot: Ballot) {
     env.disk.slots.update(span, |holding| holding.promise(ballot));
+}
+
+/// Release 0.2.0 lets a blank member complete a quorum that may have an old disk in it: its first build in any roster,
+/// and its second in one of two. So it gets a blank vote only while enough of the others are heard to be fresh.
+fn would_be_miscounted(env: &Env, holding: &Holding, to: &Contact) -> bool {
+    let seats = &holding.roster.seats;
+    let is_older = |seat: &Peer| match env.latest(seat) {
+        peer if seats.len() == 2 => peer.release() < Release(3 << 8),
+        peer => !peer.supports(Features::RARE_BEATS),
+    };
+    let is_fresh =
+        |seat: &&Peer| env.cx.links.heard_within(seat.id(), env.cx.now, FRESH_FOR) == Some(seat.boot);
+    (holding.blank || holding.in_doubt)
+        && seats.iter().any(|seat| seat.id() == to.id() && is_older(seat))
+        && seats.iter().filter(is_fresh).count() < majority(seats.len()).min(seats.len() - 1)
 }
 
 fn prepare(env: &mut Env, from: &Contact, order: Order, roster: &Roster) {
@@ -310,7 +333,7 @@ pub(crate) fn learn_roster(env: &mut Env, span: Span, roster: &Roster) {
         let Some(mut new) = rules::adopt(slot.as_ref(), roster, &env.cx.me, env.disk.history.boots()) else {
             continue;
         };
-        new.reopen(&env.cx.me, env.disk.history.boots(), env.cx.config.replicas);
+        new.reopen(&env.cx.me, env.cx.config.replicas);
         let part = match slot {
             Some(Slot::Held(old)) => vacate(env, part, &old, roster),
             _ => Some(part),
@@ -335,7 +358,7 @@ fn is_in_doubt(env: &Env, old: &Holding, new: &Roster) -> bool {
     let is_on_old_disk = |seat: &Peer| env.old_runs.get(&seat.id()).is_some_and(|old| old.0 == seat.boot);
     let seats_old_disk =
         new.seats.iter().any(|seat| is_on_old_disk(seat) && !old.roster.seats.contains(seat));
-    (old.may_have_forked() || seats_old_disk && !old.is_sealed_into(new.nonce) && !old.hollow)
+    (old.may_have_forked(new, &env.cx.me) || seats_old_disk && !old.is_sealed_into(new.nonce) && !old.hollow)
         && kept("a-doubted-roster-drops-no-record")
 }
 
@@ -356,4 +379,49 @@ fn vacate(env: &mut Env, span: Span, old: &Holding, new: &Roster) -> Option<Span
         env.cx.notify(Notice::SetAside { span, records });
     }
     Some(span)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::env::Bench;
+    use crate::types::{Boot, Lineage, PeerInfo, Profile, RosterInfo, Sender, test_peer};
+
+    /// `boot` is the last member's.
+    fn blank_member_promises(seats: u8, bidder: Profile, boot: Boot) -> bool {
+        let mut bench = Bench::new();
+        let env = &mut bench.env();
+        let peer =
+            |key: u8| Peer::new(PeerInfo { profile: Some(bidder.clone()), ..(*test_peer(key, "b")).clone() });
+        let seats = [env.cx.me.clone()].into_iter().chain((2..=seats).map(peer)).collect();
+        let info =
+            RosterInfo { epoch: 2, nonce: 0, seats, lead: 0, anchor: Id(0), serving: true, recovered_at: 0 };
+        let roster = Roster::new(info);
+        env.archive.join(env.disk, Lineage(1));
+        env.disk
+            .slots
+            .set(Span::ALL, Slot::Held(Holding { blank: true, ..Holding::new(roster.clone(), true) }));
+        let last = &roster.seats[roster.seats.len() - 1];
+        env.cx
+            .links
+            .note_heard_directly(&Sender::new(roster.seats[1].contact, roster.seats[1].boot), env.cx.now);
+        env.cx.links.note_heard_directly(&Sender::new(last.contact, boot), env.cx.now);
+        let ballot = Ballot { epoch: 2, round: 1, seat: 1, boot };
+        prepare(env, &roster.seats[1].contact, Order { span: Span::ALL, ballot, tag: 0 }, &roster);
+        env.disk.slots.holding(Id(0)).is_some_and(|(_, holding)| holding.promised == ballot)
+    }
+
+    #[test]
+    fn a_blank_member_gives_no_promise_to_a_release_that_would_count_it() {
+        let second_build = Profile { release: Release(2 << 8), ..Profile::default() };
+        let first_build = Profile { features: Features::all_of(&[]), ..second_build.clone() };
+        let promises = |seats, boot| {
+            [first_build.clone(), second_build.clone(), Profile::default()]
+                .map(|it| blank_member_promises(seats, it, boot))
+        };
+        let (seated, restarted) = (test_peer(2, "b").boot, Boot(77));
+        assert_eq!(promises(3, restarted), [false, true, true]);
+        assert_eq!(promises(2, restarted), [false, false, true]);
+        assert_eq!([promises(2, seated), promises(3, seated)], [[true; 3]; 2]);
+    }
 }

@@ -176,11 +176,11 @@ impl Holding {
     /// Rule 1, for a roster of one that a new run finds on its disk: nothing there can show that it has not ended.
     /// With one replica that is the usual state, so the seat waits only until the ring has been heard.
     ///
-    /// One that is sealed into a larger roster can only finish that seal. A founder's first roster has nothing to lose
-    /// while it doesn't serve, or until the run after the one that wrote it.
-    pub fn reopen(&mut self, me: &PeerInfo, boots: &[Boot], replicas: u8) {
+    /// One that is sealed into a larger roster can only finish that seal. A founder's first roster that
+    /// doesn't serve has nothing to lose, and no other node takes it in.
+    pub fn reopen(&mut self, me: &PeerInfo, replicas: u8) {
         let is_growing = self.seal_state.seal.as_ref().is_some_and(|next| next.size() > 1);
-        let is_unused = self.roster.epoch == 1 && (!self.roster.serving || boots.len() <= 2);
+        let is_unused = self.roster.epoch == 1 && !self.roster.serving;
         if self.roster.size() == 1
             && self.roster.vote_of(me).is_some_and(|vote| !vote.fresh)
             && !is_growing
@@ -213,10 +213,14 @@ impl Holding {
         }
     }
 
-    /// Whether this disk may have acknowledged writes that a later roster lacks: that one can't have followed a roster
-    /// of one without its seal.
-    pub fn may_have_forked(&self) -> bool {
-        (self.in_doubt || self.roster.size() == 1) && self.seal_state.seal.is_none()
+    /// Whether this disk may have acknowledged writes that a later roster lacks. A roster of one or two ends only by
+    /// every member's seal, and a fresh member would remember that.
+    pub fn may_have_forked(&self, later: &Roster, me: &PeerInfo) -> bool {
+        match self.roster.size() {
+            _ if self.is_sealed_into(later.nonce) => false,
+            2 if self.seal_state.seal.is_none() && self.vote(me).is_some_and(|vote| vote.fresh) => true,
+            size => size == 1 || self.in_doubt,
+        }
     }
 
     /// A key's state: its cell if that is above the floor, and otherwise the cell's value at the floor's stamp.

@@ -69,6 +69,11 @@ pub fn has_quorum_on_one_host(members: &[&Peer]) -> bool {
         && kept("no-host-is-a-quorum")
 }
 
+/// Whether a fence is so far above an epoch that only a recovery explains it. The roster of that epoch has then ended.
+pub fn is_a_recovery_ahead(fence: u64, epoch: u64) -> bool {
+    fence.saturating_sub(epoch) >= 1 << 31 && kept("an-ended-roster-leaps-no-fence")
+}
+
 /// `has_records` says which members of `old` have every record. A recovery is outside this rule.
 pub fn check(
     old: &RosterInfo,

@@ -23,8 +23,6 @@ pub fn old_beside_blank(trial: &mut Trial) -> Result<()> {
     trial.expect(Service::Honest);
     trial.isolate(&[laggard])?;
     let before = trial.snapshot(old)?;
-    // A sync for each, so that the right disk stays ahead of all that the old one syncs in its second life.
-    (0..160).try_for_each(|nth| trial.put_all(&[blank], &keys[nth % 40..][..1]))?;
     trial.put_all(&[blank], &keys[..40])?;
     trial.delete_all(&[blank], &keys[40..])?;
     let after = trial.snapshot(old)?;

@@ -48,6 +48,15 @@ impl Engine {
         })
     }
 
+    pub fn is_empty(&self) -> Result<bool> {
+        let mut is_empty = true;
+        self.0.scan(key(Table::Meta, Id::MIN)..=key(Table::SetAside, Id::MAX), Patience::Full, |_, _| {
+            is_empty = false;
+            ControlFlow::Break(())
+        })?;
+        Ok(is_empty)
+    }
+
     fn read(&self, row: Row, patience: Patience) -> Result<Option<Bytes>> {
         self.0.get(key(row.table, row.id), patience, Bytes::copy_from_slice)
     }

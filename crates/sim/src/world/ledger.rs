@@ -2,7 +2,7 @@
 
 use rangemap::RangeInclusiveMap;
 use ringkeep_core::rules::Holding;
-use ringkeep_core::{Batch, Id, Peer, Roster, Row, Span, Table, hosts_min};
+use ringkeep_core::{Batch, Id, Peer, Roster, Row, Span, Table};
 
 use super::World;
 use crate::Plight;
@@ -56,7 +56,7 @@ impl World {
             if roster.seats.iter().any(|seat| self.is_voteless(seat)) {
                 self.totals.plights.note(Plight::SeatExcused);
             }
-            if roster.serving && roster.seats.len() < hosts_min(self.first_replicas) {
+            if roster.serving && self.first_replicas >= 3 && roster.seats.len() < 3 {
                 self.fail(
                     "promise 8: a range serves with under three copies",
                     format!("{span:?} {roster:?}"),

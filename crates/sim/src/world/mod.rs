@@ -261,7 +261,12 @@ impl World {
         self.enter_rosters(&rows);
         self.machines[m].disk.apply(&rows);
         let first_day = self.machines[m].disk.copy();
-        self.start(m);
+        // A first roster that serves is the founding run's alone. Any later run would find it in doubt.
+        if config.replicas < 3 {
+            self.start_with(m, config)
+        } else {
+            self.start(m)
+        }
         first_day
     }
 

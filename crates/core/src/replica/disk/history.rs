@@ -4,6 +4,7 @@ use minicbor::{Decode, Encode};
 
 use super::rows::Rows;
 use super::{Meta, Slots};
+use crate::rules::succession::is_a_recovery_ahead;
 use crate::types::{Boot, Progress, Span, Table, kept};
 
 /// A seat that was given to a run before these is taken for lost, which costs only a vote.
@@ -24,7 +25,7 @@ struct Life {
 pub(crate) struct History {
     life: Life,
     batches_at_open: u64,
-    /// Only those that changed a slot, a record or a tombstone count. A disk that lacks others has forgotten no vote.
+    /// Only those that changed a key, a roster, a floor or a fence count. A run with no quorum syncs others too.
     batches_synced: u64,
     syncing_counts: bool,
     has_this_run: bool,
@@ -61,7 +62,7 @@ impl History {
     /// Whether a fence shows that a span's roster of that epoch has ended. The first release joined a node's fences
     /// into one with the highest epoch, so one that may date from then shows nothing, unless it is a recovery ahead.
     pub fn shows_ended(&self, fence: u64, epoch: u64) -> bool {
-        let may_be_joined = Some(fence) <= self.life.inherited_fence && fence < epoch.saturating_add(1 << 32);
+        let may_be_joined = Some(fence) <= self.life.inherited_fence && !is_a_recovery_ahead(fence, epoch);
         fence > epoch && !may_be_joined && kept("an-ended-roster-leaps-no-fence")
     }
 
@@ -85,10 +86,9 @@ impl History {
         }
     }
 
-    pub(super) fn count_batch(&mut self, rows: &mut Rows) {
-        self.syncing_counts =
-            [Table::Slots, Table::Records, Table::Tombstones].iter().any(|it| rows.has_open(*it))
-                || !kept("only-votes-are-progress");
+    pub(super) fn count_batch(&mut self, rows: &mut Rows, have_slots_progressed: bool) {
+        let has_keys = rows.has_open(Table::Records) || rows.has_open(Table::Tombstones);
+        self.syncing_counts = has_keys || have_slots_progressed || !kept("only-votes-are-progress");
         if self.syncing_counts {
             rows.put(Table::Meta, Meta::Batches.row(), &(self.batches_synced + 1));
         }

@@ -61,6 +61,8 @@ pub(crate) enum Meta {
     Fellows = 5,
     /// That of the nodes which did so last.
     FormerFellows = 6,
+    /// The spans that this node has been asked to copy.
+    Offers = 7,
     /// Kept so that a restart moves no ranges.
     Position = 16,
 }
@@ -336,7 +338,7 @@ impl Disk {
         }
         self.buckets.write_changes(&mut self.rows);
         if self.has_unbatched() {
-            self.history.count_batch(&mut self.rows);
+            self.history.count_batch(&mut self.rows, self.slots.take_progress());
         }
         self.rows.take_batch()
     }

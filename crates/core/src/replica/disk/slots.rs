@@ -15,6 +15,7 @@ pub(crate) struct Slots {
     written: Arc<BTreeMap<Id, (Id, Slot)>>,
     synced: Arc<BTreeMap<Id, (Id, Slot)>>,
     changed: bool,
+    has_progressed: bool,
     /// Spans whose roster or owner has changed, until someone takes them.
     pub disturbed: Vec<Span>,
     /// Spans that have been let go, until someone takes them.
@@ -30,6 +31,7 @@ impl Slots {
             synced: Arc::clone(&written),
             written,
             changed: false,
+            has_progressed: false,
             disturbed: Vec::new(),
             released: Vec::new(),
         }
@@ -109,20 +111,22 @@ impl Slots {
     pub fn set(&mut self, span: Span, slot: Slot) {
         self.released.extend(matches!(slot, Slot::Fence(_)).then_some(span));
         self.map.insert(span.range(), slot);
-        self.changed = true;
+        (self.changed, self.has_progressed) = (true, true);
         self.disturbed.push(span);
     }
 
     /// Changes the held parts of a span.
     pub fn update(&mut self, span: Span, change: impl Fn(&mut Holding)) {
-        let mut changes = Vec::new();
+        let (mut changes, mut has_progressed) = (Vec::new(), self.has_progressed);
         for (part, old) in self.held(span) {
             let mut new = old.clone();
             change(&mut new);
             if new != *old {
+                has_progressed |= *old != Holding { promised: old.promised, ..new.clone() };
                 changes.push((part, !new.has_same_owner(old), new));
             }
         }
+        self.has_progressed = has_progressed;
         for (part, disturbed, new) in changes {
             self.map.insert(part.range(), Slot::Held(new));
             self.changed = true;
@@ -141,6 +145,12 @@ impl Slots {
     pub fn fence_max(&self, span: Span) -> u64 {
         let fence = |(_, slot): (Span, &Slot)| if let Slot::Fence(epoch) = slot { *epoch } else { 0 };
         self.within(span).map(fence).max().unwrap_or(0)
+    }
+
+    /// Whether more than promises has changed since the last call. A member raises those on hearsay too, and a sweep
+    /// follows every one that wins.
+    pub(super) fn take_progress(&mut self) -> bool {
+        std::mem::take(&mut self.has_progressed)
     }
 
     pub(super) fn has_changed(&self) -> bool {

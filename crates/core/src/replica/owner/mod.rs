@@ -41,6 +41,7 @@ use self::state::phase::Phase;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::Electorate;
+use crate::rules::succession::is_a_recovery_ahead;
 use crate::types::{Contact, Id, Neighbourhood, RecoveryOrder, Sender, Span};
 use crate::wire::{Refusal, Reply, Route, ToMember, ToOwner};
 
@@ -242,6 +243,7 @@ impl Owner {
                 claim.handle_fetched(env, from.id(), (at, tag), vote, (stamp, content, record));
             }
             Reply::Surveyed(surveyed) => claim.handle_surveyed(env, from.id(), tag, surveyed),
+            Reply::Filling { fence, .. } if is_a_recovery_ahead(fence, claim.roster.epoch) => {}
             Reply::Filling { is_done, fence } => {
                 claim.fills.handle_progress(from, tag, is_done, fence, env.cx.now)
             }
@@ -264,6 +266,8 @@ impl Owner {
                     ToMember::Installed { span: claim.span, roster: claim.roster.clone() },
                 );
             }
+            // Only a member of 0.2.0 tells of such a fence.
+            (Refusal::Fenced(fence), _) if is_a_recovery_ahead(fence, epoch) => {}
             (Refusal::Fenced(fence), Some(claim)) => {
                 if let Some(follower) = claim.follower_mut(from.id()) {
                     follower.fenced = follower.fenced.max(Some(fence));

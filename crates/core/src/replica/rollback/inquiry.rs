@@ -45,6 +45,12 @@ fn neighbours_to_ask(env: &Env) -> Vec<Contact> {
     neighbours.iter().flatten().filter(|peer| !env.cx.is_me(peer)).map(|peer| peer.contact).collect()
 }
 
+pub(super) fn addressees(env: &Env) -> FxHashMap<Id, Contact> {
+    let seats = env.disk.slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats);
+    let fellows = seats.filter(|seat| !env.cx.is_me(seat)).map(|seat| env.latest_contact(seat));
+    fellows.chain(neighbours_to_ask(env)).map(|contact| (contact.id(), contact)).collect()
+}
+
 impl Inquiry {
     pub fn new(now: Time, nonce: u32) -> Inquiry {
         let (answered, accusers, deferred) = Default::default();
@@ -66,13 +72,6 @@ impl Inquiry {
             note_once(&mut self.answered, from);
         }
         is_answer
-    }
-
-    pub fn silent(&self, env: &Env) -> FxHashMap<Id, Contact> {
-        let seats = env.disk.slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats);
-        let fellows = seats.filter(|seat| !env.cx.is_me(seat)).map(|seat| env.latest_contact(seat));
-        let all = fellows.chain(neighbours_to_ask(env)).map(|contact| (contact.id(), contact));
-        all.filter(|(id, _)| !self.answered.contains(id)).collect()
     }
 
     /// Those that answer first may be as old as this node, so it waits for the rest too.

@@ -8,6 +8,7 @@
 mod fellow;
 mod former;
 mod inquiry;
+mod offers;
 
 use std::time::Duration;
 
@@ -15,14 +16,15 @@ use rustc_hash::FxHashMap;
 
 use self::fellow::{Farthest, Fellow, run_of};
 use self::former::FormerFellows;
-use self::inquiry::{INQUIRY_TIME_MAX, Inquiry, Leap, note_once};
+use self::inquiry::{INQUIRY_TIME_MAX, Inquiry, Leap, addressees, note_once};
+use self::offers::{HEARD_AFTER, Offers};
 use crate::context::Context;
 use crate::context::pace::RealTime;
 use crate::replica::disk::{Barrier, Disk, Meta};
 use crate::replica::env::Env;
 use crate::rules::Holding;
 use crate::types::{Contact, Event, Features, Id, Notice, Sender, Span, Stop, Time, kept, ms, secs};
-use crate::wire::{Message, Pulse, Reading, Recollection};
+use crate::wire::{Message, Pulse, Reading, Recollection, ToTransfer};
 
 /// How often a pulse joins a packet, when the disk has moved on and when it hasn't.
 const PULSE_INTERVAL_BUSY: Duration = secs(3);
@@ -32,14 +34,13 @@ const SAVE_INTERVAL: Duration = secs(2);
 /// A clock that is further behind what a peer expects has lost time.
 const LAG_MAX_S: u32 = 3;
 const INQUIRY_RESEND: Duration = ms(250);
-/// By then a node that holds nothing has heard of every live roster that names an earlier run of it.
-const HEALED_AFTER: Duration = secs(600);
 const COMPLAIN_AFTER: Duration = secs(5);
 const DEFERRED_MAX: usize = 256;
 
 pub(super) struct Rollback {
     fellows: FxHashMap<Id, Fellow>,
     former: FormerFellows,
+    offers: Offers,
     /// The fellows that this run has yet to hear anything from, in rosters that have yet to seat it.
     unheard: Vec<Id>,
     started: RealTime,
@@ -99,12 +100,13 @@ impl Rollback {
         for (id, life) in env.disk.meta::<Vec<(Id, Farthest)>>(Meta::Fellows).unwrap_or_default() {
             fellows.entry(id).or_default().lives.push(life);
         }
-        let (me, replicas, boots) = (&env.cx.me, env.cx.config.replicas, env.disk.history.boots().to_vec());
-        env.disk.slots.update(Span::ALL, |holding| holding.reopen(me, &boots, replicas));
+        let (me, replicas) = (&env.cx.me, env.cx.config.replicas);
+        env.disk.slots.update(Span::ALL, |holding| holding.reopen(me, replicas));
         let has_restarted = unseated(env).next().is_some();
         let mut rollback = Rollback {
             fellows,
             former: FormerFellows::load(env.disk),
+            offers: Offers::load(env),
             unheard: Vec::new(),
             started: env.cx.pace.real_now(),
             has_restarted,
@@ -137,12 +139,14 @@ impl Rollback {
                 seat.supports(Features::RARE_BEATS);
         }
         self.former.keep(known);
+        self.offers.tidy(env);
         self.unheard.retain(|id| unseated(env).any(|holding| holding.roster.seat_of(*id).is_some()));
         env.old_runs.retain(|id, _| self.fellows.contains_key(id));
         // This disk may be old, and have lost a fence. It must not count as intact beside the next old one.
         let has_heard_of_its_seats = env.disk.slots.holds_any() && kept("a-seated-node-forgets-its-boots")
-            || env.cx.pace.real_now() - self.started > HEALED_AFTER;
-        if has_heard_of_its_seats && unseated(env).next().is_none() {
+            || env.cx.pace.real_now() - self.started > HEARD_AFTER;
+        let may_yet_hear = self.offers.may_seat_an_earlier_run() && kept("an-offered-run-is-remembered");
+        if has_heard_of_its_seats && !may_yet_hear && unseated(env).next().is_none() {
             env.disk.forget_earlier_runs();
         }
     }
@@ -298,22 +302,30 @@ impl Rollback {
         }
     }
 
+    /// Fellows doubt the rosters that seat a run which they have seen on an old disk, until it shows a new life. So they
+    /// are told before that begins if the run may have done harm, and otherwise after.
     fn take_disk_for_old(&mut self, env: &mut Env, from: &Sender) {
-        env.disk.unmask(&env.cx.me, env.cx.rng.u32(..));
         env.cx.notify(Notice::OldDisk(from.contact));
         // A fellow that has cleared this run already speaks of a copy of the folder, which began later.
         let is_of_the_past =
             self.has_restarted && self.fellows.get(&from.id()).is_none_or(|fellow| !fellow.has_cleared_me);
-        let me = &env.cx.me;
-        let is_fresh = |holding: &Holding| holding.vote(me).is_some_and(|vote| vote.fresh);
+        let me = env.cx.me.clone();
+        let is_fresh = |holding: &Holding| holding.vote(&me).is_some_and(|vote| vote.fresh);
         let was_seated = env.disk.slots.held(Span::ALL).any(|(_, holding)| is_fresh(holding));
         if is_of_the_past && was_seated && kept("late-word-unseats-an-old-disk") {
             // Other old disks may have seated it. A run that a seat names can't be blank there, so another must follow.
-            env.disk.slots.update(Span::ALL, |holding| holding.disown(me));
-            return self.end_run(env.disk.full_barrier());
+            self.tell_fellows(env);
+            env.disk.unmask(&me, env.cx.rng.u32(..));
+            env.disk.slots.update(Span::ALL, |holding| holding.disown(&me));
+            self.end_run(env.disk.full_barrier());
+        } else {
+            env.disk.unmask(&me, env.cx.rng.u32(..));
+            self.tell_fellows(env);
         }
-        // Its fellows doubt the rosters that seat this run, until they hear of its new life.
-        for (id, to) in Inquiry::new(env.cx.now, 0).silent(env) {
+    }
+
+    fn tell_fellows(&self, env: &mut Env) {
+        for (id, to) in addressees(env) {
             env.cx.send(&to, Message::Pulse(self.pulse(env, id, None)));
         }
     }
@@ -340,6 +352,11 @@ impl Rollback {
     /// Gives a message back, unless it must wait for an inquiry.
     pub fn defer(&mut self, cx: &Context, from: &Sender, message: Message) -> Option<Message> {
         self.note_heard(cx, from);
+        if let Message::Transfer(ToTransfer::Fill(fill)) = &message
+            && fill.route.roster.seat_of(cx.me.id()).is_none()
+        {
+            self.offers.note(&fill.route, cx.now);
+        }
         let Some(inquiry) = &mut self.inquiry else { return self.ends_after.is_none().then_some(message) };
         if inquiry.deferred.len() < DEFERRED_MAX {
             inquiry.deferred.push((*from, message, cx.backlog.oldest_arrival(cx.pace.real_now())));
@@ -366,7 +383,9 @@ impl Rollback {
             if env.cx.is_due(inquiry.ask_at) {
                 inquiry.ask_at = env.cx.wake_after(INQUIRY_RESEND);
                 let nonce = Some(inquiry.nonce);
-                for (id, to) in inquiry.silent(env) {
+                let mut silent = addressees(env);
+                silent.retain(|id, _| !inquiry.answered.contains(id));
+                for (id, to) in silent {
                     let question = Pulse { is_question: true, nonce, ..self.pulse(env, id, None) };
                     env.cx.send(&to, Message::Pulse(question));
                 }
@@ -389,8 +408,9 @@ impl Rollback {
         Some(inquiry.deferred.into_iter().map(age).collect())
     }
 
-    /// Only along with other rows, so that an idle disk stays idle.
+    /// Fellows' progress goes only along with other rows, so that an idle disk stays idle.
     pub fn save(&mut self, disk: &mut Disk, now: Time) {
+        self.offers.save(disk);
         if self.has_news && now >= self.save_at && disk.has_unbatched() {
             self.former.save(disk);
             let lives = self.fellows.iter().flat_map(|(id, it)| it.lives.iter().map(|life| (*id, *life)));

@@ -1,0 +1,283 @@
+//! Old disks that could decide by themselves: several at once, or one whose roster has no other seat.
+
+use std::ops::Range;
+
+use ringkeep_core::{Failure, Id, RangeStatus, Span};
+use ringkeep_sim::{Checked, Cut, MS, Plight, Ring, Rows, SECOND, Settings, is};
+
+const SITE: Range<usize> = 0..5;
+const FAR: Range<usize> = 5..7;
+
+/// Seven members, a key, and backups of the site's five from before its last writes. The site is down.
+fn site_with_backups() -> Checked<(Ring, String, Vec<Rows>)> {
+    let mut ring = Ring::formed(1, Settings { replicas: 7, ..Settings::default() }, 0..7)?;
+    let key = ring.keys_of(0).next().unwrap();
+    assert!(ring.put(0, &key)?.is_ok());
+    let backups = SITE.map(|m| ring.world.machines[m].disk.copy()).collect();
+    for _ in 0..100 {
+        assert!(ring.put(0, &key)?.is_ok());
+    }
+    ring.run_for(20 * SECOND)?;
+    SITE.for_each(|m| ring.world.crash(m));
+    Ok((ring, key, backups))
+}
+
+fn restore(ring: &mut Ring, backups: &[Rows]) {
+    SITE.for_each(|m| ring.world.replace_disk(m, backups[m].clone()));
+}
+
+/// The far members answer only after the site could have made a quorum, and a client asks meanwhile.
+fn refuse_while_the_far_are_slow(mut ring: Ring, key: &str) -> Checked {
+    FAR.for_each(|m| ring.world.pause(m));
+    ring.world.cuts.clear();
+    SITE.for_each(|m| ring.world.start(m));
+    SITE.for_each(|m| _ = ring.begin_get(m, key));
+    ring.run_for(900 * MS)?;
+    FAR.for_each(|m| ring.world.resume(m));
+    ring.refuse_until_recovered()?;
+    ring.finish()
+}
+
+#[test]
+fn old_disks_wait_for_the_members_that_remember_them() -> Checked {
+    let (mut ring, key, backups) = site_with_backups()?;
+    restore(&mut ring, &backups);
+    refuse_while_the_far_are_slow(ring, &key)
+}
+
+#[test]
+fn old_disks_that_started_with_no_network_ask_again() -> Checked {
+    let (mut ring, key, backups) = site_with_backups()?;
+    restore(&mut ring, &backups);
+    ring.world.cuts = SITE.map(|m| Cut::Apart(vec![m])).collect();
+    SITE.for_each(|m| ring.world.start(m));
+    ring.run_for(3 * SECOND)?;
+    refuse_while_the_far_are_slow(ring, &key)
+}
+
+#[test]
+fn backups_that_are_restored_twice_are_found_old_twice() -> Checked {
+    let (mut ring, key, backups) = site_with_backups()?;
+    restore(&mut ring, &backups);
+    SITE.for_each(|m| ring.world.start(m));
+    ring.run_for(20 * SECOND)?;
+    restore(&mut ring, &backups);
+    refuse_while_the_far_are_slow(ring, &key)
+}
+
+/// Nothing gives them away at first, so they seat each other.
+#[test]
+fn old_disks_stop_when_word_comes_late_and_the_good_copies_are_kept() -> Checked {
+    let (mut ring, key, backups) = site_with_backups()?;
+    restore(&mut ring, &backups);
+    ring.world.cuts = vec![Cut::Apart(FAR.collect())];
+    SITE.for_each(|m| ring.world.start(m));
+    ring.run_for(5 * SECOND)?;
+    ring.world.cuts.clear();
+    ring.run_for(10 * SECOND)?;
+    assert_eq!(ring.get(0, &key)?, Err(Failure::Unavailable));
+    assert!(FAR.into_iter().all(|m| ring.world.machines[m].status().unwrap().has_set_aside));
+    ring.allow_loss();
+    ring.refuse_until_recovered()?;
+    ring.finish()
+}
+
+#[test]
+fn one_old_disk_that_is_found_late_costs_only_its_own_run() -> Checked {
+    let mut ring = Ring::formed(1, Settings { replicas: 5, ..Settings::default() }, 0..5)?;
+    let key = ring.keys_of(0).next().unwrap();
+    let backup = ring.world.machines[1].disk.copy();
+    // Only machine 0 hears how far that disk goes on.
+    ring.world.cuts = (2..5).map(|m| Cut::Pair(1, m)).collect();
+    for _ in 0..20 {
+        assert!(ring.put(0, &key)?.is_ok());
+        ring.run_for(200 * MS)?;
+    }
+    ring.world.cuts = vec![Cut::Apart(vec![0])];
+    ring.world.replace_disk(1, backup);
+    ring.world.start(1);
+    ring.run_for(5 * SECOND)?;
+    assert!(!ring.world.totals().plights.has(Plight::OldDiskFoundOut));
+    ring.finish()?;
+    assert!(ring.world.totals().plights.has(Plight::OldDiskFoundOut));
+    Ok(())
+}
+
+/// It is given a seat in machine 1's range, and restarts before it hears so. So do the two members that stay.
+#[test]
+fn a_newcomer_that_hears_late_of_its_seat_still_has_its_vote() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..6)?;
+    let (key, id) = (ring.keys_of(1).next().unwrap(), ring.world.machines[1].id());
+    let newcomer = ring.join_at(ring.world.machines[3].id().previous(), 6);
+    ring.world.screen([newcomer], is!(Member(Installed { span, .. }) if span.contains(id)));
+    ring.world.screen([newcomer], is!(Member(Prepare { order, .. }) if order.span.contains(id)));
+    ring.world.screen([newcomer], is!(Election(Probe { order, .. }) if order.span.contains(id)));
+    ring.world.screen([newcomer], is!(Election(Announce { route, .. }) if route.span.contains(id)));
+    ring.run_for(5 * SECOND)?;
+    assert!(ring.range_at(newcomer, &key).is_none());
+    for m in [1, 2, newcomer] {
+        ring.world.crash(m);
+        ring.world.start(m);
+    }
+    ring.run_for(10 * SECOND)?;
+    ring.finish()
+}
+
+/// The founder is backed up while it is alone. The ring grows and writes a key. The founder is then restored, and
+/// starts again and again with no network.
+fn founder_restored_offline(replicas: u8) -> Checked<(Ring, String)> {
+    let mut ring = Ring::new(1, Settings { replicas, ..Settings::default() });
+    ring.join_at(Id(1), 0);
+    ring.run_for(SECOND)?;
+    ring.fill(20)?;
+    let backup = ring.world.machines[0].disk.copy();
+    (1..4).for_each(|m| _ = ring.join_at(Id(u128::MAX / 4 * m as u128), m));
+    ring.settle()?;
+    let key = ring.keys_of(2).nth(20).unwrap();
+    assert!(ring.put(2, &key)?.is_ok());
+    ring.world.replace_disk(0, backup);
+    ring.world.cuts = vec![Cut::Apart(vec![0])];
+    for _ in 0..20 {
+        ring.world.crash(0);
+        ring.world.start(0);
+        ring.run_for(2 * SECOND)?;
+    }
+    Ok((ring, key))
+}
+
+#[test]
+fn with_two_copies_the_founders_first_backup_answers_nothing() -> Checked {
+    let (mut ring, key) = founder_restored_offline(2)?;
+    let answer = ring.get(0, &key)?;
+    ring.world.offer_seed(0, 1);
+    ring.finish()?;
+    assert!(answer.is_err());
+    Ok(())
+}
+
+#[test]
+fn with_one_copy_the_founders_first_backup_outranks_no_range_and_keeps_its_records() -> Checked {
+    let (mut ring, key) = founder_restored_offline(1)?;
+    ring.world.cuts.clear();
+    ring.world.offer_seed(0, 1);
+    ring.run_for(30 * SECOND)?;
+    assert!(ring.version(2, &key)?.is_some());
+    assert!(ring.world.machines[0].status().unwrap().has_set_aside);
+    Ok(())
+}
+
+/// Known issue. It knows of no other node and reaches none, so it can't be told from the only node of a ring.
+#[test]
+#[should_panic(expected = "the old disk answered")]
+fn known_issue_with_one_copy_the_founders_first_backup_answers_while_it_has_no_network() {
+    let (mut ring, key) = founder_restored_offline(1).unwrap();
+    assert!(matches!(ring.get(0, &key), Ok(Err(_))), "the old disk answered");
+}
+
+#[test]
+fn the_only_copy_of_a_range_waits_for_its_ring_after_a_restart() -> Checked {
+    let mut ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..3)?;
+    let key = ring.keys_of(1).next().unwrap();
+    assert!(ring.put(1, &key)?.is_ok());
+    ring.run_for(60 * SECOND)?;
+    ring.world.crash(1);
+    ring.world.cuts = vec![Cut::Apart(vec![1])];
+    ring.world.start(1);
+    assert_eq!(ring.get(1, &key)?, Err(Failure::Unavailable));
+    ring.finish()
+}
+
+#[test]
+fn the_last_node_of_a_ring_with_one_copy_waits_for_none_that_has_left() -> Checked {
+    let mut ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..2)?;
+    ring.fill(10)?;
+    ring.run_for(60 * SECOND)?;
+    ring.world.leave(1);
+    ring.run_for(120 * SECOND)?;
+    ring.world.crash(0);
+    ring.finish()
+}
+
+#[test]
+fn a_backup_of_a_lone_survivor_does_not_outrank_the_ring_that_grew_from_it() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
+    ring.fill(20)?;
+    (1..3).for_each(|m| ring.world.destroy(m));
+    ring.run_for(20 * SECOND)?;
+    ring.allow_loss();
+    assert!(ring.recover(0, Span::ALL)?);
+    ring.run_for(5 * SECOND)?;
+    let backup = ring.world.machines[0].disk.copy();
+    let newcomers: Vec<usize> = (0..3).map(|_| ring.join()).collect();
+    ring.settle()?;
+    let keys: Vec<String> = (0..20).map(|n| format!("later{n}")).collect();
+    for key in &keys {
+        assert!(ring.put(newcomers[0], key)?.is_ok());
+    }
+    ring.world.replace_disk(0, backup);
+    ring.world.cuts = vec![Cut::Apart(vec![0])];
+    for _ in 0..20 {
+        ring.world.crash(0);
+        ring.world.start(0);
+        ring.run_for(2 * SECOND)?;
+    }
+    ring.world.offer_seed(0, newcomers[0]);
+    ring.finish()
+}
+
+#[test]
+fn with_two_copies_an_old_disk_beside_an_emptied_one_answers_nothing() -> Checked {
+    let mut ring = Ring::formed(1, Settings { replicas: 2, ..Settings::default() }, 0..2)?;
+    let backup = ring.world.machines[0].disk.copy();
+    assert!(ring.put(0, "k0")?.is_ok());
+    ring.world.replace_disk(0, backup);
+    ring.world.replace_disk(1, Rows::new());
+    (0..2).for_each(|m| ring.world.start(m));
+    ring.world.offer_seed(1, 0);
+    ring.run_for(20 * SECOND)?;
+    assert_eq!(ring.get(0, "k0")?, Err(Failure::Unavailable));
+    ring.allow_loss();
+    ring.refuse_until_recovered()?;
+    ring.finish()
+}
+
+/// Machines 2 and 3 miss a recovery, and keep a quorum of the roster that it ended. Machine 6 serves in the recovered
+/// range and gives way to machine 4, so it has a fence at the live epoch when it meets them.
+#[test]
+fn a_roster_that_has_ended_does_not_leap_over_a_recruits_fence() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..7)?;
+    let key = ring.keys_of(1).next().unwrap();
+    assert!(ring.put(1, &key)?.is_ok());
+    ring.world.crash(4);
+    ring.world.cuts = vec![Cut::Apart(vec![2, 3])];
+    ring.run_for(20 * SECOND)?;
+    let span = Span::new(ring.world.machines[0].id().next(), ring.world.machines[1].id());
+    assert!(ring.recover(1, span)?);
+    ring.wait(|ring| ring.range_at(6, &key).is_some())?;
+    ring.world.start(4);
+    ring.wait(|ring| ring.range_at(6, &key).is_none())?;
+    assert!(ring.put(1, &key)?.is_ok());
+    ring.world.cuts = vec![Cut::Apart(vec![2, 3, 6])];
+    ring.run_for(60 * SECOND)?;
+    ring.finish()
+}
+
+#[test]
+fn members_that_come_to_share_a_host_acknowledge_no_write_by_themselves() -> Checked {
+    let mut ring = Ring::formed(1, Settings { replicas: 5, ..Settings::default() }, 0..7)?;
+    ring.fill(50)?;
+    // Their replacements get no copy.
+    ring.world.screen([6, 0], is!(Transfer(_)));
+    let key = ring.keys_of(1).next().unwrap();
+    for m in [2, 3] {
+        ring.world.crash(m);
+        ring.world.machines[m].host = 1;
+        ring.world.start(m);
+        let beside = |range: RangeStatus| range.members.iter().filter(|member| member.host == "h1").count();
+        ring.wait(|ring| ring.range_at(m, &key).map(beside) == Some(m))?;
+    }
+    ring.world.cuts = vec![Cut::Apart(vec![1, 2, 3])];
+    assert!(ring.version(1, &key)?.is_some());
+    assert!(ring.put(1, &key)?.is_err());
+    ring.finish()
+}
