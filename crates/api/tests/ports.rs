@@ -495,3 +495,50 @@ async fn a_token_that_is_withdrawn_during_an_upload_writes_nothing() {
     stream.read_exact(&mut go_on).await.unwrap();
     assert!(go_on.starts_with(b"HTTP/1.1 401"));
 }
+
+#[tokio::test]
+async fn no_refusal_has_go_redis_send_applied_writes_again() {
+    let ports = start(&[]);
+    let replies = exchange(ports.resp, "GET refused\r\nSET lock 1 NX\r\n").await;
+    assert!(replies.starts_with("-TRYAGAIN\t") && replies.ends_with("+OK\r\n"), "{replies}");
+    for harmless in ["SET refused 1\r\n", "SET refused 1\r\nGET lock\r\n"] {
+        assert!(exchange(ports.resp, harmless).await.starts_with("-TRYAGAIN "));
+    }
+    let mut other = TcpStream::connect(ports.resp).await.unwrap();
+    other.write_all(b"CLIENT SETINFO LIB-NAME redis-py\r\n").await.unwrap();
+    other.read_exact(&mut [0; 5]).await.unwrap();
+    other.write_all(b"GET refused\r\nSET lock 1 NX\r\n").await.unwrap();
+    let mut reply = [0; 10];
+    other.read_exact(&mut reply).await.unwrap();
+    assert_eq!(&reply, b"-TRYAGAIN ");
+}
+
+#[tokio::test]
+async fn no_key_is_touched_after_a_refused_select() {
+    let ports = start(&[]);
+    let replies =
+        exchange(ports.resp, "SELECT 1\r\nSET k v\r\nGET k\r\nSCAN 0\r\nSELECT 0\r\nGET k\r\n").await;
+    assert!(replies.matches("-ERR").count() == 4 && replies.ends_with("+OK\r\n$-1\r\n"), "{replies}");
+}
+
+/// A known issue: nothing tells a library's second try from another client's command.
+#[tokio::test]
+#[should_panic(expected = "the write reported that it did nothing")]
+async fn known_issue_a_write_that_its_client_sends_again_reports_a_false_failure() {
+    let ports = start(&[]);
+    let _lost = exchange(ports.resp, "SET lock me NX\r\n").await;
+    let reply = exchange(ports.resp, "SET lock me NX\r\n").await;
+    assert_ne!(reply, "$-1\r\n", "the write reported that it did nothing");
+}
+
+/// A known issue: the kernel forgets whose a connection was once it has acknowledged its closing.
+#[tokio::test]
+#[should_panic(expected = "the write was refused unseen")]
+async fn known_issue_a_script_that_closes_before_a_busy_node_looks_is_refused() {
+    let ports = start(&[]);
+    std::io::Write::write_all(&mut std::net::TcpStream::connect(ports.resp).unwrap(), b"SET k v\r\n")
+        .unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    assert_eq!(exchange(ports.resp, "GET k\r\n").await, "$1\r\nv\r\n", "the write was refused unseen");
+}

@@ -143,7 +143,12 @@ fn dispatch(session: &mut Session, name: &[u8], args: &[Bytes]) -> Planned {
         return Err(Reply::error("ERR not run, because MULTI is not supported; send DISCARD"));
     }
     session.in_refused_transaction = is("multi");
-    command.ok_or_else(|| refuse(name))?.plan(session, args)
+    match command.ok_or_else(|| refuse(name))?.plan(session, args)? {
+        Plan::Keys(..) | Plan::Scan(_) if session.wants_other_database => {
+            Err(Reply::error("ERR not run, because SELECT was refused; there is only database 0"))
+        }
+        plan => Ok(plan),
+    }
 }
 
 fn describe_commands(_: &mut Session, args: &[Bytes]) -> Planned {

@@ -18,7 +18,7 @@ use tokio::time::{Sleep, sleep};
 use super::commands;
 use super::output::Output;
 use super::parser::Parser;
-use super::pipeline::Pipeline;
+use super::pipeline::{Pipeline, Unpushed};
 use super::plan::Plan;
 use super::reply::Reply;
 use super::session::Session;
@@ -53,6 +53,7 @@ pub(crate) async fn serve(service: Arc<Service>, client: Client) {
         turn: Turn::Unused,
         waited: Duration::ZERO,
         read_size: READ_MIN,
+        was_read_full: false,
         needs_input: true,
         closing: false,
         stall: None,
@@ -93,6 +94,7 @@ struct Connection {
     /// The longest that any part of the command being read has waited for the node. It counts against the deadline.
     waited: Duration,
     read_size: usize,
+    was_read_full: bool,
     /// Whether the parser has taken all that it can.
     needs_input: bool,
     /// No more commands are taken. Those under way still get their replies.
@@ -107,7 +109,8 @@ impl Connection {
         for _ in 0..TURN_ROUNDS {
             let read = self.read(cx)?;
             let parsed = self.parse(&mut commands_left);
-            let answered = self.pipeline.advance(cx, &mut self.output);
+            let resender = self.session.may_resend_pipelines.then(|| self.unpushed());
+            let answered = self.pipeline.advance(cx, &mut self.output, resender);
             let (wrote, flushed) = self.write(cx)?;
             if (parsed || answered) && self.session.right > Right::None {
                 self.client.activity.set_busy(!self.pipeline.is_empty());
@@ -158,7 +161,8 @@ impl Connection {
             }
             return Ok(false);
         };
-        if count >= self.read_size {
+        self.was_read_full = count >= self.read_size;
+        if self.was_read_full {
             self.read_size = READ_MAX;
         }
         (self.needs_input, self.closing) = (false, count == 0);
@@ -209,10 +213,10 @@ impl Connection {
             match self.parser.parse(&mut self.input) {
                 Ok(Some(parsed)) => {
                     let plan = commands::plan(&mut self.session, parsed);
+                    self.closing |= plan.writes() && is_lost;
                     // A read that is late undoes nothing, so its time starts now.
-                    let writes = matches!(&plan, Plan::Keys(shape, _) if shape.writes());
-                    self.closing |= writes && is_lost;
-                    self.push(plan, if writes { read_arrived.min(now - self.waited) } else { now });
+                    let arrived = if plan.writes() { read_arrived.min(now - self.waited) } else { now };
+                    self.push(plan, arrived);
                 }
                 Ok(None) => {
                     self.needs_input = true;
@@ -227,6 +231,13 @@ impl Connection {
             parsed_any = true;
         }
         parsed_any
+    }
+
+    fn unpushed(&self) -> Unpushed {
+        match self.was_read_full || self.parser.is_inside_command() || !self.input.is_empty() {
+            true => Unpushed::Something,
+            false => Unpushed::Nothing,
+        }
     }
 
     fn may_pile_up(&self) -> bool {

@@ -33,6 +33,16 @@ struct Slot {
     progress: Progress,
     dialect: Dialect,
     bytes: usize,
+    writes: bool,
+    /// Whether it found the pipeline empty, as the first of a client's batch does.
+    leads: bool,
+}
+
+/// What is known of the commands that have yet to be pushed, for a client that may send a batch again.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Unpushed {
+    Nothing,
+    Something,
 }
 
 pub(super) struct Pipeline {
@@ -81,6 +91,7 @@ impl Pipeline {
             Plan::Keys(Shape::Value, actions) if self.is_empty() => Some((actions[0].key().clone(), arrived)),
             _ => None,
         };
+        let (writes, leads) = (plan.writes(), self.is_empty());
         let (progress, bytes) = match plan {
             Plan::Reply(reply) | Plan::Quit(reply) => {
                 let bytes = reply.size();
@@ -103,11 +114,11 @@ impl Pipeline {
             }
         };
         self.held_bytes += bytes;
-        self.slots.push_back(Slot { progress, dialect, bytes });
+        self.slots.push_back(Slot { progress, dialect, bytes, writes, leads });
     }
 
     /// Starts what can start, and encodes the replies whose turn has come. Returns whether anything ended.
-    pub fn advance(&mut self, cx: &mut Context<'_>, out: &mut Output) -> bool {
+    pub fn advance(&mut self, cx: &mut Context<'_>, out: &mut Output, resender: Option<Unpushed>) -> bool {
         let mut moved = false;
         while let Poll::Ready(Some(((number, place), answer))) = self.sequencer.poll_answer(cx) {
             moved = true;
@@ -134,18 +145,25 @@ impl Pipeline {
             }
         }
         while let Some(slot) = self.slots.front_mut() {
-            match &mut slot.progress {
-                Progress::Done(reply) => reply.encode(slot.dialect, out),
+            let mut reply = match &mut slot.progress {
+                Progress::Done(reply) => std::mem::replace(reply, Reply::Null),
                 Progress::Alone(command) => match command.poll_unpin(cx) {
-                    Poll::Ready(reply) => reply.encode(slot.dialect, out),
+                    Poll::Ready(reply) => reply,
                     Poll::Pending => break,
                 },
                 Progress::Gathering(_) => break,
-            }
-            moved = true;
-            self.held_bytes -= slot.bytes;
-            self.first += 1;
+            };
+            let Slot { dialect, bytes, leads, .. } = *slot;
             self.slots.pop_front();
+            if let (Some(unpushed), true, Reply::Error(_)) = (resender, leads, &reply)
+                && (unpushed == Unpushed::Something || self.slots.iter().any(|slot| slot.writes))
+            {
+                reply.forestall_resending();
+            }
+            reply.encode(dialect, out);
+            moved = true;
+            self.held_bytes -= bytes;
+            self.first += 1;
         }
         if moved && self.slots.is_empty() {
             self.lone_get = None;

@@ -14,6 +14,12 @@ pub(super) enum Plan {
     Quit(Reply),
 }
 
+impl Plan {
+    pub fn writes(&self) -> bool {
+        matches!(self, Plan::Keys(shape, _) if shape.writes())
+    }
+}
+
 pub(super) type Planned = Result<Plan, Reply>;
 
 pub(super) fn wrong_arity(name: &str) -> Reply {

@@ -38,6 +38,16 @@ impl Reply {
         Reply::Bulk(text.into())
     }
 
+    /// go-redis sends a whole pipeline again, with the writes that were applied, if its first reply starts with
+    /// `TRYAGAIN` and a space.
+    pub fn forestall_resending(&mut self) {
+        if let Reply::Error(text) = self
+            && let Some(reason) = text.strip_prefix("TRYAGAIN ")
+        {
+            *text = format!("TRYAGAIN\t{reason}").into();
+        }
+    }
+
     /// About how much memory it holds.
     pub fn size(&self) -> usize {
         size_of::<Reply>()

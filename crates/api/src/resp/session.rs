@@ -37,6 +37,10 @@ pub(super) struct Session {
     name: Option<Bytes>,
     /// Clients send a transaction whole, without waiting to hear that `MULTI` was refused.
     pub in_refused_transaction: bool,
+    /// Some clients go on after a refused `SELECT`, and would take the one database for their own.
+    pub wants_other_database: bool,
+    /// Whether it may be go-redis, which names itself only in some releases and settings.
+    pub may_resend_pipelines: bool,
 }
 
 impl Session {
@@ -52,6 +56,8 @@ impl Session {
             id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
             name: None,
             in_refused_transaction: false,
+            wants_other_database: false,
+            may_resend_pipelines: true,
             service,
         }
     }
@@ -136,7 +142,9 @@ impl Session {
     }
 
     pub fn select(&mut self, args: &[Bytes]) -> Planned {
-        match parse_number::<i64>(&args[0]) {
+        let database = parse_number::<i64>(&args[0]);
+        self.wants_other_database = database != Some(0);
+        match database {
             Some(0) => Ok(Plan::Reply(OK)),
             Some(_) => Err(Reply::error("ERR DB index is out of range")),
             None => Err(Reply::error("ERR value is not an integer or out of range")),
@@ -147,7 +155,12 @@ impl Session {
         Ok(Plan::Reply(match (&args[0].to_ascii_lowercase()[..], &args[1..]) {
             (b"setname", [name]) => self.set_name(name).map(|()| OK)?,
             (b"getname", []) => self.name.clone().map_or(Reply::Null, Reply::Bulk),
-            (b"setinfo", [_, _]) => OK,
+            (b"setinfo", [attribute, value]) => {
+                if attribute.eq_ignore_ascii_case(b"lib-name") {
+                    self.may_resend_pipelines = value.starts_with(b"go-redis");
+                }
+                OK
+            }
             (b"id", []) => Reply::Integer(self.id),
             _ => unsupported(
                 &args[0],
