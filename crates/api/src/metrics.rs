@@ -207,11 +207,15 @@ impl Snapshot {
             ("disk_room_bytes", "What all disks and caps leave.", ring.disk_room_bytes),
             (
                 "ranges_short_of_copies",
-                "Ranges with a member silent or copying.",
+                "Ranges with a member silent, copying or missing.",
                 ring.ranges_short_of_copies,
             ),
             ("ranges_at_risk", "Ranges that one more loss would stop.", ring.ranges_at_risk),
-            ("ranges_without_quorum", "Ranges that can't be served.", ring.ranges_without_quorum),
+            (
+                "ranges_without_quorum",
+                "Ranges that can't be served.",
+                ring.ranges_without_quorum + ring.ranges_awaiting_hosts,
+            ),
             ("worst_loss_ranges", "Ranges that one failure domain could stop.", worst_loss.unwrap_or(0)),
             (
                 "top_deleter_deletes",

@@ -263,8 +263,8 @@ fn outcome(recovered: usize, check: &Check) -> Vec<String> {
     let mut lines: Vec<String> = check.no_quorum.iter().flat_map(describe_lost).collect();
     if !check.no_quorum.is_empty() {
         lines.push(format!(
-            "{summary}, but not the {} above. A range is left alone if a copy that was listed has gone, or more is at \
-             risk than was said. See `ringkeep check`.",
+            "{summary}, but not the {} above. It leaves a range alone if more is at risk than was agreed to, a \
+             listed copy has gone, or a node must be upgraded first.",
             check.no_quorum.len()
         ));
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Census, Held, Stretch};
-use crate::types::{Peer, RangePhase, RecoveryPlan, Risk, Status};
+use crate::types::{Peer, RangePhase, RecoveryPlan, Risk, Status, kept};
 
 impl Held<'_> {
     /// Release 0.2.0 takes no orders, lends no records, and doesn't say whether it is full.
@@ -77,7 +77,7 @@ impl<'a> Census<'a> {
         if !self.in_the_way(stretch).is_empty() {
             return None;
         }
-        let merges = !stretch.has_full_member();
+        let merges = !stretch.has_full_member() && kept("a-recovery-reads-every-copy");
         let members: Vec<_> = stretch.members.iter().map(|member| member.node.id()).collect();
         let older = stretch.older.iter().filter(|copy| merges && copy.range.keys > 0);
         let lenders: BTreeMap<_, _> = (older.map(|copy| (copy.node, copy.range.keys)))

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 
-use crate::types::{Boot, Contact, Id, Span};
+use crate::types::{Boot, Contact, Id, Span, kept};
 
 /// Far more epochs than the missing members can go through by themselves.
 pub(crate) const RECOVERY_LEAP: u64 = 1 << 32;
@@ -87,7 +87,8 @@ impl RecoveryPlan {
             && self.epoch.saturating_sub(agreed.epoch) < RECOVERY_LEAP
             && agreed.copies().all(|agreed| self.copies().any(|copy| copy == agreed));
         let by_clock = since_1970.as_secs().saturating_sub(LEAPS_BEGAN).min(LEAPS_MAX) * RECOVERY_LEAP;
-        is_agreed.then(|| RecoveryOrder {
+        let by_clock = if kept("a-later-recovery-wins") { by_clock } else { 0 };
+        (is_agreed || !kept("an-order-keeps-to-what-was-shown")).then(|| RecoveryOrder {
             span,
             plan: self.clone(),
             is_intact: agreed.risk == Risk::NoneUnlessRestored,

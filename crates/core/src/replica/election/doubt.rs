@@ -119,7 +119,7 @@ impl Doubt {
         let roster = &self.route.roster;
         let is_present = |member: &Id| roster.seat_of(*member).is_some_and(|seat| present.has(seat));
         let goes_on = !present.is_quorum(roster.size())
-            && order.plan.members.iter().all(is_present)
+            && (order.plan.members.iter().all(is_present) || !kept("a-roll-call-needs-every-listed-member"))
             && (!order.is_intact || present.is_intact_majority(roster.size()))
             && env.cx.now - *ended < ROLL_CALL;
         let electorate = if order.is_intact { Electorate::IntactSurvivors } else { Electorate::Survivors };

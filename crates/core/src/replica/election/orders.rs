@@ -8,7 +8,7 @@ use crate::context::pace::RealTime;
 use crate::replica::env::Env;
 use crate::replica::owner::{Owner, recovered};
 use crate::rules::{Electorate, Holding, Slot};
-use crate::types::{Notice, RecoveryOrder, RosterInfo, Span, secs};
+use crate::types::{Notice, RecoveryOrder, RosterInfo, Span, kept, secs};
 
 /// From when this node was seen. A span that nobody held may have come back since, and left no trace here.
 const ORDER_LIFE: Duration = secs(90);
@@ -21,13 +21,14 @@ fn is_current(env: &Env, order: &RecoveryOrder) -> bool {
         Some(Slot::Fence(epoch)) => plan.members.is_empty() && *epoch < order.epoch_min,
         None => plan.members.is_empty(),
     };
+    let is_unchanged = env.disk.slots.parts(order.span).iter().all(is_as_seen)
+        && env.announced.within(order.span, env.cx.now).all(|(_, roster)| roster.epoch <= plan.epoch);
     boot == env.cx.me.boot
-        && env.cx.pace.real_now() - RealTime::from_micros(seen_at) < ORDER_LIFE
+        && (env.cx.pace.real_now() - RealTime::from_micros(seen_at) < ORDER_LIFE || !kept("an-order-expires"))
         && plan.epoch < order.epoch_min
         && order.epoch_min < RecoveryOrder::EPOCH_MAX
         && env.archive.lineage().is_some()
-        && env.disk.slots.parts(order.span).iter().all(is_as_seen)
-        && env.announced.within(order.span, env.cx.now).all(|(_, roster)| roster.epoch <= plan.epoch)
+        && (is_unchanged || !kept("an-order-names-its-epoch"))
 }
 
 impl Election {
