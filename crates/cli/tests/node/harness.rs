@@ -114,8 +114,12 @@ impl Place {
     }
 
     pub fn http_status(&self, slot: u16, path: &str) -> u16 {
+        self.send(slot, &format!("GET {path}"), "")
+    }
+
+    pub fn send(&self, slot: u16, method_and_path: &str, body: &str) -> u16 {
         let mut stream = std::net::TcpStream::connect(("127.0.0.1", self.base_port + 3 * slot)).unwrap();
-        write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
+        write!(stream, "{method_and_path} HTTP/1.0\r\nContent-Length: {}\r\n\r\n{body}", body.len()).unwrap();
         std::io::read_to_string(stream).unwrap().split(' ').nth(1).unwrap().parse().unwrap()
     }
 

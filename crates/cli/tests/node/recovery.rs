@@ -1,6 +1,8 @@
 use std::time::Duration;
 
-use ringkeep_json::{Check, RecoveryRisk};
+use ringkeep_core::{Boot, RecoveryPlan, Span, codec};
+use ringkeep_json::{Blob, Check, Recover, RecoveryRisk};
+use ringkeep_net::Authority;
 
 use crate::harness::Place;
 
@@ -133,4 +135,22 @@ fn the_count_of_copies_is_not_raised_so_as_to_stop_writes() {
     let _ring = place.ring(2);
     place.fails(&format!("raise-replicas 3 --data node0 {}", place.at(0)), "three hosts");
     assert_eq!(place.status(0).unwrap().replicas, 2);
+}
+
+#[test]
+fn an_order_whose_kind_was_changed_on_the_way_is_refused() {
+    let place = Place::founded(2);
+    let mut ring = place.ring(2);
+    ring.pop();
+    let lost = check(&place).unwrap().no_quorum.remove(0);
+    let plan: RecoveryPlan = codec::decode(&lost.plan.unwrap().0).unwrap();
+    let mut order = plan.order(Span::point(lost.end.0), &plan, Duration::ZERO).unwrap();
+    order.is_intact = true;
+    let authority = Authority::load(&place.path("node0").join(Authority::FILE)).unwrap();
+    let boot = Boot(u64::from_str_radix(&place.status(0).unwrap().boot, 16).unwrap());
+    for (intact, status) in [(false, 403), (true, 202)] {
+        let order = Blob(authority.sign_order(boot, &codec::encode(&order)).into());
+        let body = Recover { first: lost.end, last: lost.end, intact, order };
+        assert_eq!(place.send(0, "POST /v1/recover", &serde_json::to_string(&body).unwrap()), status);
+    }
 }

@@ -55,7 +55,9 @@ impl<'a> Census<'a> {
         let is_mute = |copy: &&Held| {
             copy.is_outdated() && copy.range.phase == RangePhase::NoQuorum && copy.range.stall.is_none()
         };
-        let mute = stretch.members.iter().filter(is_mute).map(|copy| copy.node);
+        let mut stalls = stretch.members.iter().flat_map(|member| &member.range.stall);
+        let seems_intact = stalls.any(|stall| stall.has_every_write);
+        let mute = stretch.members.iter().filter(|copy| seems_intact && is_mute(copy)).map(|copy| copy.node);
         let outdated = self.in_the_way(stretch).into_iter().chain(mute).map(|node| (node.id(), node));
         outdated.collect::<BTreeMap<_, _>>().into_values().collect()
     }

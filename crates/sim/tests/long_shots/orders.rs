@@ -2,7 +2,7 @@
 
 use ringkeep_core::census::{Census, Service};
 use ringkeep_core::{Failure, Id, RangePhase, Risk, Span, Version};
-use ringkeep_sim::{Checked, Ring, Rows, SECOND, Settings, is};
+use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, Rows, SECOND, Settings, is};
 
 /// The keys of machine 1, and their versions.
 struct Range {
@@ -13,7 +13,11 @@ struct Range {
 
 impl Range {
     fn filled(replicas: u8, machines: usize) -> Checked<(Ring, Range)> {
-        let mut ring = Ring::formed(1, Settings { replicas, ..Settings::default() }, 0..machines)?;
+        Range::filled_with(Settings { replicas, ..Settings::default() }, machines)
+    }
+
+    fn filled_with(settings: Settings, machines: usize) -> Checked<(Ring, Range)> {
+        let mut ring = Ring::formed(1, settings, 0..machines)?;
         ring.clear_away()?;
         let span = Span::new(ring.world.machines[0].id().next(), ring.world.machines[1].id());
         let mut range = Range { span, keys: ring.keys_of(1).take(20).collect(), versions: Vec::new() };
@@ -177,4 +181,56 @@ fn of_two_recoveries_that_share_no_node_the_later_wins() -> Checked {
         ring.read_back()?;
     }
     Ok(())
+}
+
+fn far_apart() -> Settings {
+    Settings { latency: Latency::Flat(40 * MS), ..Settings::default() }
+}
+
+/// The range is recovered and written again while all its members are off. They are about to be switched on together.
+fn recovered_without_its_members() -> Checked<(Ring, Range)> {
+    let (mut ring, mut range) = Range::filled_with(far_apart(), 7)?;
+    (1..4).for_each(|m| ring.world.crash(m));
+    ring.run_for(10 * SECOND)?;
+    ring.allow_loss();
+    assert!(ring.recover(0, Span::ALL)?);
+    ring.allow_no_more_loss();
+    range.write(&mut ring)?;
+    Ok((ring, range))
+}
+
+fn read_through_those_that_return(ring: &mut Ring, range: &Range) -> Checked {
+    (1..4).for_each(|m| ring.world.start(m));
+    for key in range.keys.iter().cycle().take(200) {
+        (1..4).for_each(|m| _ = ring.begin_get(m, key));
+        ring.run_for(20 * MS)?;
+    }
+    ring.finish()
+}
+
+/// They see just what they would after a power cut, and must then serve.
+#[test]
+#[should_panic(expected = "not linearizable")]
+fn known_issue_members_that_return_behind_a_cut_serve_what_a_recovery_passed_over() {
+    let (mut ring, range) = recovered_without_its_members().unwrap();
+    ring.world.cuts = vec![Cut::Apart(vec![1, 2, 3])];
+    read_through_those_that_return(&mut ring, &range).unwrap();
+}
+
+/// The survivor's disk is the same whether its last attempt was chosen or void.
+#[test]
+#[should_panic(expected = "versions and values don't pair up")]
+fn known_issue_a_recovery_brings_back_an_attempt_that_was_void() {
+    let (mut ring, range) = Range::filled_with(far_apart(), 7).unwrap();
+    ring.world.snare([1], is!(Owner(Submit(_))));
+    let put = ring.begin_write(0, &range.keys[0], true);
+    let attempt = ring.await_snared(1).unwrap();
+    ring.world.cuts = vec![Cut::Apart(vec![1])];
+    ring.world.deliver(attempt);
+    assert!(ring.wait_for(&[put]).unwrap()[0].is_ok());
+    ring.world.crash(1);
+    (2..4).for_each(|m| ring.world.destroy(m));
+    ring.stop_faults();
+    assert!(ring.recover(0, range.span).unwrap());
+    ring.version(0, &range.keys[0]).unwrap();
 }
