@@ -4,6 +4,6 @@
 
 **Cause.** JSON escapes only what is below U+0020.
 
-**Fix.** On a terminal, these lines get the escapes of `--json`. Files and pipes get the same bytes as before, since exports are compared byte for byte.
+**Fix.** On a terminal, these lines and those of `set-aside` get the escapes of `--json`. Files and pipes get the same bytes as before, since exports are compared byte for byte.
 
 **Test.** `listed_keys_cannot_steer_a_terminal`.

@@ -1,9 +1,10 @@
 //! `ringkeep set-aside`.
 
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufWriter, IsTerminal, Write};
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 
+use ringkeep_client::print_json_lines;
 use ringkeep_json::Blob;
 use ringkeep_node::Folder;
 
@@ -38,10 +39,11 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         return Ok(());
     }
     let (mut out, mut written) = (BufWriter::new(io::stdout().lock()), Ok(()));
+    let is_shown = io::stdout().is_terminal();
     let read = folder.read_set_aside(|record| {
         let line = Line { key: Blob(record.key), value: Blob(record.value) };
-        written =
-            serde_json::to_writer(&mut out, &line).map_err(io::Error::from).and_then(|()| writeln!(out));
+        let line = serde_json::to_string(&line).expect("blobs always serialize") + "\n";
+        written = print_json_lines(&mut out, is_shown, line.as_bytes());
         if written.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });
     written.and_then(|()| out.flush())?;

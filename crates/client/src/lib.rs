@@ -26,7 +26,7 @@ pub use backup::Seen;
 pub use check::{WALK_TIME_MAX, walk};
 pub use http::{Client, ConnectOptions, HttpError, Reply, Request};
 pub use input::{Format, InputOptions, Pair, Parsed, Reader};
-pub use words::describe_peer;
+pub use words::{describe_peer, print_json_lines};
 
 /// For connections to close. Work that blocks, such as a search for a name, is left behind.
 const SHUTDOWN_WAIT: Duration = Duration::from_millis(200);
