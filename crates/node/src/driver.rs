@@ -33,6 +33,7 @@ const COMMANDS_A_ROUND: usize = 512;
 const STATUS_INTERVAL: Duration = Duration::from_secs(10);
 const STRANGER_MEMORY: Duration = Duration::from_secs(600);
 const SHUT_DOWN_WAIT: Duration = Duration::from_secs(3);
+const NOTICE_SAVE_WAIT: Duration = Duration::from_secs(10);
 const EARLY_MAX: Duration = Duration::from_millis(5);
 /// The IPv4 and UDP headers of a datagram, which a provider counts too.
 const HEADERS_LEN: u64 = 28;
@@ -301,7 +302,16 @@ impl<'a> Driver<'a> {
             }
             Command::Notices(reply) => drop(reply.send(self.around.transport.notices())),
             Command::Acquaintances(reply) => drop(reply.send(self.around.transport.acquaintances())),
-            Command::Announce(notice, reply) => drop(reply.send(self.announce(&notice))),
+            Command::Announce(notice, reply) => {
+                let published = self.announce(&notice);
+                let saved = self.around.transport.notices_saved(NOTICE_SAVE_WAIT);
+                tokio::spawn(async move {
+                    // With no reply, the outcome is unknown.
+                    if published.is_err() || saved.await {
+                        drop(reply.send(published));
+                    }
+                });
+            }
         }
     }
 

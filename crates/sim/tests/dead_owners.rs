@@ -4,14 +4,14 @@ use ringkeep_core::{Failure, RangePhase};
 use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings};
 
 const OWNER: usize = 2;
-/// Holds none of the owner's keys, and trusts its table that the owner is alive.
+/// Holds none of the owner's keys, knows its clock, and trusts its table that the owner is alive.
 const ENTRY: usize = 0;
 
 fn ring(seed: u64, settings: Settings) -> Checked<(Ring, String)> {
     let settings = Settings { replicas: 5, table_capacity: 100, latency: Latency::Flat(80 * MS), ..settings };
     let mut ring = Ring::formed(seed, settings, 0..9)?;
     let key = ring.keys_of(OWNER).next().unwrap();
-    assert!(ring.put(1, &key)?.is_ok());
+    assert!(ring.put(ENTRY, &key)?.is_ok());
     ring.run_for(10 * SECOND)?;
     Ok((ring, key))
 }

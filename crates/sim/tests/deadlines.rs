@@ -82,6 +82,17 @@ fn a_write_that_was_held_up_on_the_way_is_not_begun_by_an_owner_whose_wall_clock
     )
 }
 
+/// The owner's wall clock is behind by just as long as the write is held up, so the write looks new by that clock.
+#[test]
+fn a_write_is_not_begun_after_a_delay_on_the_way_that_its_owners_wall_clock_hides() -> Checked {
+    let ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..4)?;
+    let hold = |ring: &mut Ring| {
+        ring.world.set_wall_clock(0, 15 * SECOND);
+        ring.world.snare([1], is!(Owner(Submit(_))));
+    };
+    abandon_a_put(ring, hold, deliver_snared)
+}
+
 /// The owner's wall clock is behind by just as long as the relay sleeps, so the write looks new by that clock.
 #[test]
 fn a_write_that_waited_at_a_paused_relay_is_not_begun() -> Checked {

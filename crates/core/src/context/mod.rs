@@ -3,6 +3,7 @@
 mod activity;
 mod backlog;
 pub(crate) mod budget;
+mod clocks;
 pub(crate) mod config;
 pub(crate) mod links;
 pub(crate) mod pace;
@@ -19,6 +20,7 @@ use rustc_hash::FxHashMap;
 use self::activity::Activity;
 use self::backlog::Backlog;
 use self::budget::Budget;
+use self::clocks::Clocks;
 use self::pace::RealTime;
 use self::parcels::Parcels;
 use crate::context::config::Config;
@@ -42,6 +44,7 @@ pub(crate) struct Context {
     pub config: Config,
     pub rng: fastrand::Rng,
     pub links: Links,
+    pub clocks: Clocks,
     pub counters: Counters,
     pub activity: Activity,
     pub modes: Modes,
@@ -73,6 +76,7 @@ impl Context {
             serial: rng.u64(..1 << 62),
             rng,
             links: Links::new(&config.tuning),
+            clocks: Clocks::default(),
             config,
             modes: Modes::default(),
             counters: Counters::default(),

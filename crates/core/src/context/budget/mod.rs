@@ -14,7 +14,7 @@ use self::gauge::Gauge;
 pub(crate) use self::gauge::NEIGHBOURS;
 use super::Outbox;
 use crate::types::{Contact, Id, Kind, Spending, Time, codec, ms};
-use crate::wire::{Class, Expiry, Message, ToOwner};
+use crate::wire::{Class, Message, ToOwner};
 
 /// What a datagram has besides its messages.
 const HEADERS_LEN: usize = 70;
@@ -218,10 +218,8 @@ impl Budget {
         if crosses_uplink && (is_bulk || len > DATAGRAMS_LEN_MAX) {
             self.unsent_len += len as u64;
         } else if crosses_uplink {
-            // Nothing in it says how long it may wait here.
-            let is_dated = matches!(expiry_of(message), Some(Expiry::OnOwnersClock(_)));
             // A pulse must reach a node that was put back before the requests that follow it.
-            let may_wait = !is_dated && !matches!(message, Message::Pulse(_));
+            let may_wait = !matches!(message, Message::Pulse(_));
             if may_wait && (self.is_holding() || self.overdraft() > 0.0) {
                 return false;
             }
@@ -244,16 +242,24 @@ impl Budget {
         queue.messages.push_back(Waiting { to, message, len, since: self.now });
     }
 
+    /// Drops the copies of a request that has been given up.
+    pub fn withdraw(&mut self, serial: u64) {
+        let is_copy = |it: &mut Waiting| matches!(&it.message, Message::Owner(ToOwner::Submit(submit)) if submit.serial == serial);
+        for (queue, shed) in self.queues.iter_mut().zip(&mut self.spending.shed) {
+            queue.messages.retain_mut(|waiting| {
+                let len = if is_copy(waiting) { waiting.len } else { 0 };
+                (queue.len, *shed) = (queue.len - len, *shed + len as u64);
+                len == 0
+            });
+        }
+    }
+
     fn release(&mut self, outbox: &mut Outbox) {
         self.shed(|age, _| age);
         while self.overdraft() <= 0.0
             && let Some(kind) = self.next_kind()
-            && let Some(Waiting { to, mut message, len, since }) = self.queues[kind as usize].pop()
+            && let Some(Waiting { to, message, len, .. }) = self.queues[kind as usize].pop()
         {
-            if !message.age(self.now - since) {
-                self.spending.shed[kind as usize] += len as u64;
-                continue;
-            }
             self.served = self.queues[kind as usize].served;
             self.queues[kind as usize].served += weight(kind) * len as u64;
             self.charge(len);
@@ -280,12 +286,5 @@ impl Budget {
                 self.queues[at].pop();
             }
         }
-    }
-}
-
-fn expiry_of(message: &Message) -> Option<Expiry> {
-    match message {
-        Message::Owner(ToOwner::Submit(submit)) => submit.expiry,
-        _ => None,
     }
 }

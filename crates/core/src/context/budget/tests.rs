@@ -202,28 +202,27 @@ fn work_that_has_begun_counts_before_its_messages_are_made() {
 }
 
 #[test]
-fn a_write_that_waits_here_has_less_time_left_and_is_not_sent_without_any() {
+fn a_write_that_is_given_up_while_it_waits_here_is_not_sent() {
     let (mut budget, to) = (Budget::default(), test_peer(1, "").contact);
-    let submit = |left_ms| {
-        let (owner, command) = Default::default();
-        let expiry = Some(Expiry::Estimated { left_ms, wall_clock: Default::default() });
-        let command = Command::Get(command);
+    let submit = |serial| {
+        let (owner, command) = (Default::default(), Command::Get(Id::MIN));
         Message::from(ToOwner::Submit(Submit {
-            serial: 1,
+            serial,
             open_from: 1,
             owner,
             command,
             postmark: None,
-            expiry,
+            expiry: None,
         }))
     };
     budget.charge(50_000);
-    let mut outbox = Outbox::from_iter([((to, false), vec![submit(99), submit(1_000)])]);
+    let mut outbox = Outbox::from_iter([((to, false), vec![submit(1), submit(2)])]);
     budget.spend(&mut outbox, true);
     assert!(outbox.is_empty());
+    budget.withdraw(1);
     budget.set_time(Time(0) + ms(100));
     budget.spend(&mut outbox, true);
-    assert_eq!(outbox[&(to, false)], [submit(900)]);
+    assert_eq!(outbox[&(to, false)], [submit(2)]);
 }
 
 #[test]

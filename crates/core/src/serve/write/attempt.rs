@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use super::target::Target;
-use crate::context::pace::RealTime;
 use crate::rules::Votes;
 use crate::serve::{Env, paths};
-use crate::types::{Features, Mark, Postmark, Sender, Time, ms, secs};
+use crate::types::{Features, Postmark, Sender, Time, ms, secs};
 use crate::wire::{Expiry, Report};
 
 const OWNER_SILENCE_MAX: Duration = secs(3);
@@ -19,12 +18,10 @@ pub(super) struct Attempt {
     pub postmark: Postmark,
     /// The members that have told this node directly that they have synced the write.
     pub receipts: Votes,
-    /// The deadline on the owner's own clock, if the owner has given a reading of it.
-    owners_deadline: Option<u64>,
+    /// Only a write has one.
+    pub expiry: Option<Expiry>,
     pub sent_at: Time,
     pub resent_at: Time,
-    /// The first timeout, while the spare copy has yet to go.
-    pub timeout_after_spare: Option<Time>,
     /// When the members were first seen to follow another owner.
     overtaken_at: Option<Time>,
     /// Whether that owner has spoken of this one's writes, and could not rule this one out.
@@ -32,26 +29,17 @@ pub(super) struct Attempt {
 }
 
 impl Attempt {
-    pub fn new(env: &Env, owner: Target, owners_deadline: Option<u64>) -> Attempt {
+    pub fn new(env: &Env, owner: Target, expiry: Option<Expiry>) -> Attempt {
         Attempt {
             postmark: Postmark { mark: env.cx.mark(), ballot: owner.ballot },
             owner,
             receipts: Votes::default(),
-            owners_deadline,
+            expiry,
             sent_at: env.cx.now,
             resent_at: env.cx.now,
-            timeout_after_spare: None,
             overtaken_at: None,
             may_be_inherited: false,
         }
-    }
-
-    /// The deadline, for a copy that is sent now.
-    pub fn expiry(&self, env: &Env, deadline: RealTime) -> Expiry {
-        let left = deadline - env.cx.pace.real_now();
-        let wall_clock = Mark(env.cx.mark().0.saturating_add(left.as_micros() as u64));
-        let estimated = Expiry::Estimated { left_ms: left.as_millis() as u32, wall_clock };
-        self.owners_deadline.map_or(estimated, Expiry::OnOwnersClock)
     }
 
     /// Takes in a member's word on who owns the key. Returns whether it proves this attempt void for ever.

@@ -17,7 +17,7 @@ use crate::types::{
     Answer, Change, Failure, Fitness, Id, Neighbourhood, Response, Sender, Time, Vote, Write, Written, kept,
     ms,
 };
-use crate::wire::{Class, Command, Letter, Message, Outcome, Read, Report, Submit, ToOwner};
+use crate::wire::{Class, Command, Expiry, Letter, Message, Outcome, Read, Report, Submit, ToOwner};
 
 const RETRY_MAX: Duration = ms(500);
 /// A write's way to its owner is the one hop with no spare, so a short one goes twice, this far apart.
@@ -53,7 +53,7 @@ pub(super) enum State {
 pub(super) enum Step {
     Waiting,
     /// An owner has been found. The forward needs a new serial, and then [`Forward::send`].
-    Ready(Target, Option<u64>),
+    Ready(Target, Option<Expiry>),
     ReadBack,
     Done(Answer),
 }
@@ -84,6 +84,10 @@ pub(super) struct Forward {
     /// It may then need the owner's ballot as well as its name.
     was_refused: bool,
     has_met_holder: bool,
+    /// The owner that has been chosen, while a reading of its clock is awaited.
+    undated: Option<Target>,
+    /// The first timeout, while the spare copy of the write, or of the question for that reading, has yet to go.
+    timeout_after_spare: Option<Time>,
 }
 
 impl Timed for Forward {
@@ -113,6 +117,8 @@ impl Forward {
             deferrals: 0,
             was_refused: false,
             has_met_holder: false,
+            undated: None,
+            timeout_after_spare: None,
         };
         let step = forward.set_out(env, tag);
         (forward, step)
@@ -160,7 +166,7 @@ impl Forward {
         }
     }
 
-    fn choose_owner(&self, env: &Env) -> Step {
+    fn choose_owner(&mut self, env: &mut Env) -> Step {
         let State::Seeking { refuser, vouched } = &self.state else { return Step::Waiting };
         let is_untried = |target: &Target| Some(target.id()) != *refuser;
         let stand_in = Target::stand_in(env, self.id).filter(|it| is_untried(it) && it.seems_alive(env));
@@ -168,25 +174,73 @@ impl Forward {
         match (owner, vouched) {
             (Some(mut owner), Some(run)) if owner.is(run) => {
                 owner.follow(run);
-                Step::Ready(owner, None)
+                self.date_for(env, owner)
             }
-            (Some(owner), _) if owner.seems_alive(env) => Step::Ready(owner, None),
+            (Some(owner), _) if owner.seems_alive(env) => self.date_for(env, owner),
             _ => Step::Waiting,
         }
     }
 
+    /// A write goes to an owner only with its deadline on that owner's clock.
+    fn date_for(&mut self, env: &mut Env, owner: Target) -> Step {
+        if !self.is_write() {
+            return Step::Ready(owner, None);
+        }
+        owner.keep_clock_known(env, self.id);
+        match owner.translate(env, self.deadline) {
+            Some(deadline) => {
+                self.undated = None;
+                Step::Ready(owner, Some(Expiry::OnOwnersClock(deadline.as_micros())))
+            }
+            None => {
+                self.undated = Some(owner);
+                Step::Waiting
+            }
+        }
+    }
+
+    pub fn awaits_clock_of(&self, run: &Sender) -> bool {
+        self.undated.as_ref().is_some_and(|owner| owner.is(run))
+    }
+
+    pub fn handle_clock(&mut self, env: &mut Env, from: &Sender) -> Step {
+        let Some(mut owner) = self.undated.take() else { return Step::Waiting };
+        owner.follow(from);
+        self.date_for(env, owner)
+    }
+
     fn seek(&mut self, env: &mut Env, tag: u64) -> Step {
+        self.timeout_after_spare = None;
         let step = self.choose_owner(env);
-        if step == Step::Waiting {
+        if step != Step::Waiting {
+            return step;
+        }
+        if let Some(owner) = self.undated.as_ref().filter(|_| self.tries == 0) {
+            self.wake_at = self.after(env, paths::timeout(env, owner.id()).min(RETRY_MAX));
+            if !paths::is_near(env, owner.id()) {
+                self.timeout_after_spare =
+                    Some(std::mem::replace(&mut self.wake_at, env.cx.now + SPARE_COPY_GAP));
+            }
+        } else {
             self.canvass(env, tag, self.tries > 0);
             self.wake_at = self.after(env, backoff(self.search.timeout(env), self.tries / 16).min(RETRY_MAX));
-            if let Some(owner) = Target::likely_owner(env, self.id).filter(|_| self.tries > 0) {
+            let likely = Target::likely_owner(env, self.id);
+            if let Some(owner) = likely.as_ref().filter(|_| self.tries > 0) {
                 let read = Read::of_route(tag, self.id, false);
                 paths::send_by_relay(env, self.search.answered(), &owner.contact, read);
             }
-            self.tries += 1;
+            if let Some(owner) = self.undated.as_ref().filter(|_| self.tries > 0) {
+                let (relay, question) =
+                    (owner.relay(env, self.id, self.tries), owner.clock_question(env, self.id));
+                paths::send_by_relay(env, relay.into_iter(), &owner.contact, question);
+            }
+            // Its reading can come while the members are asked.
+            if let Some(owner) = likely.filter(|_| self.is_write()) {
+                owner.keep_clock_known(env, self.id);
+            }
         }
-        step
+        self.tries += 1;
+        Step::Waiting
     }
 
     /// Asks the members who the owner is. If it has been silent, that also makes them check on it.
@@ -218,14 +272,14 @@ impl Forward {
         if env.cx.pace.real_now() >= self.deadline {
             return Step::Done(Err(self.failure(env)));
         }
-        (self.state, self.tries) = (State::Sent(attempt), 0);
+        (self.state, self.tries, self.timeout_after_spare) = (State::Sent(attempt), 0, None);
         self.submit(env, serials);
         let wants_spare = self.is_write() && self.submit_len() <= SHORT_LEN_MAX;
-        if let State::Sent(attempt) = &mut self.state
+        if let State::Sent(attempt) = &self.state
             && wants_spare
             && !paths::is_near(env, attempt.owner.id())
         {
-            attempt.timeout_after_spare = Some(self.wake_at);
+            self.timeout_after_spare = Some(self.wake_at);
             self.wake_at = env.cx.now + SPARE_COPY_GAP;
         }
         Step::Waiting
@@ -239,14 +293,14 @@ impl Forward {
         }
     }
 
-    fn compose(&self, env: &Env, attempt: &Attempt, serials: Serials) -> Message {
+    fn compose(&self, attempt: &Attempt, serials: Serials) -> Message {
         let mut submit = Submit {
             serial: serials.own,
             open_from: serials.open_from,
             owner: (attempt.owner.boot, attempt.owner.peer.incarnation),
             command: self.command.clone(),
             postmark: Some(attempt.postmark),
-            expiry: self.is_write().then(|| attempt.expiry(env, self.deadline)),
+            expiry: attempt.expiry,
         };
         // A slow line may never carry the value, and so its node never refuse it.
         if self.parcel.is_some() && self.tries > 0 && attempt.may_be_withdrawn() {
@@ -260,7 +314,7 @@ impl Forward {
         let State::Sent(attempt) = &mut self.state else { return };
         attempt.resent_at = env.cx.now;
         let State::Sent(attempt) = &self.state else { return };
-        let (owner, submit) = (&attempt.owner, self.compose(env, attempt, serials));
+        let (owner, submit) = (&attempt.owner, self.compose(attempt, serials));
         if self.tries == 0 {
             env.cx.send(&owner.contact, submit);
         } else {
@@ -322,6 +376,7 @@ impl Forward {
                 // Each refusal doubles the wait, so a crowd thins out to what the owner can take.
                 let wait = env.cx.jitter(backoff(ms(wait_ms.into()), self.deferrals * u32::from(is_write)));
                 let wait = wait.max(ms(wait_ms.into()));
+                self.timeout_after_spare = None;
                 (self.wake_at, self.deferrals) = (env.cx.now + wait, self.deferrals + 1);
                 let is_hopeless = env.cx.pace.real_now() + wait + 2 * timeout >= self.deadline;
                 if is_hopeless { Step::Done(Err(Failure::Overloaded)) } else { Step::Waiting }
@@ -337,12 +392,10 @@ impl Forward {
                 route.iter().for_each(|route| env.hints.learn(route, env.cx.now));
                 self.start_over(env, tag, None)
             }
-            Outcome::Expired { clock } => {
-                // The owner read its clock before now, so this is no later than the true deadline.
-                let left = self.deadline - env.cx.pace.real_now();
+            Outcome::Expired { .. } => {
                 let owner = attempt.owner.clone();
                 self.state = State::Seeking { refuser: None, vouched: None };
-                Step::Ready(owner, Some(clock.saturating_add(left.as_micros() as u64)))
+                self.date_for(env, owner)
             }
         }
     }
@@ -385,7 +438,7 @@ impl Forward {
             && let State::Seeking { refuser: None, .. } = self.state
             && env.likely_route(self.id).is_none()
         {
-            return Step::Ready(Target::of(successor), None);
+            return self.date_for(env, Target::of(successor));
         }
         self.canvass_the_rest(env, tag);
         Step::Waiting
@@ -417,12 +470,18 @@ impl Forward {
         if env.cx.pace.real_now() >= self.deadline {
             return Step::Done(Err(self.failure(env)));
         }
-        if let State::Sent(attempt) = &mut self.state
-            && let Some(timeout_at) = attempt.timeout_after_spare.take()
-        {
+        if let Some(timeout_at) = self.timeout_after_spare.take() {
             if serials.open <= SPARED_WRITES_MAX && env.cx.budget.has_room(Class::Request) {
-                let attempt = attempt.clone();
-                env.cx.send(&attempt.owner.contact, self.compose(env, &attempt, serials));
+                match (&self.state, &self.undated) {
+                    (State::Sent(attempt), _) => {
+                        env.cx.send(&attempt.owner.contact, self.compose(attempt, serials))
+                    }
+                    (_, Some(owner)) => {
+                        let question = owner.clock_question(env, self.id);
+                        env.cx.send(&owner.contact, question);
+                    }
+                    _ => {}
+                }
             }
             self.wake_at = timeout_at;
             return Step::Waiting;

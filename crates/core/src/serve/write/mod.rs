@@ -77,12 +77,12 @@ impl<Caller> Forwards<Caller> {
     fn follow(&mut self, env: &mut Env, serial: u64, step: Step) {
         match step {
             Step::Waiting => {}
-            Step::Ready(owner, owners_deadline) => {
+            Step::Ready(owner, expiry) => {
                 // The serial is also the version that is written, so no two attempts may share one.
                 let Some(open) = self.open.remove(serial) else { return };
                 let serials = self.serials(env.cx.next_serial());
                 self.open.insert(serials.own, open);
-                let attempt = Attempt::new(env, owner, owners_deadline);
+                let attempt = Attempt::new(env, owner, expiry);
                 self.step(env, serials.own, |forward, env| forward.send(env, attempt, serials));
             }
             Step::ReadBack => {
@@ -92,6 +92,9 @@ impl<Caller> Forwards<Caller> {
             Step::Done(answer) => {
                 let Some((caller, forward)) = self.open.remove(serial) else { return };
                 self.held_len -= forward.command.len();
+                if answer == Err(Failure::OutcomeUnknown) {
+                    env.cx.budget.withdraw(serial);
+                }
                 self.progress.push_back(Progress::Done(caller, answer));
             }
         }
@@ -102,6 +105,13 @@ impl<Caller> Forwards<Caller> {
     }
 
     pub fn handle_outcome(&mut self, env: &mut Env, from: &Sender, serial: u64, outcome: Outcome) {
+        if let Outcome::Expired { clock } = outcome {
+            env.cx.clocks.note((from.id(), from.boot), RealTime::from_micros(clock), env.cx.pace.real_now());
+            let awaiting = self.open.iter().filter(|(_, (_, forward))| forward.awaits_clock_of(from));
+            for serial in awaiting.map(|(serial, _)| serial).collect::<Vec<_>>() {
+                self.step(env, serial, |forward, env| forward.handle_clock(env, from));
+            }
+        }
         self.step(env, serial, |forward, env| forward.handle_outcome(env, serial, from, outcome));
     }
 

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use crate::context::pace::RealTime;
 use crate::placement;
-use crate::serve::Env;
 use crate::serve::search::likely_members;
+use crate::serve::{Env, paths};
 use crate::types::{Ballot, Boot, Contact, Id, Peer, Sender, ms, secs};
-use crate::wire::Route;
+use crate::wire::{Command, Expiry, Route, Submit, ToOwner};
 
 /// A node heard this lately is taken to be there still. On one network, checking costs nothing.
 const NEAR_TRUST: Duration = ms(50);
@@ -69,6 +70,36 @@ impl Target {
         fellows.retain(|fellow| !env.cx.is_me(fellow));
         fellows.sort_by_cached_key(|fellow| env.cx.links.timeout_for(fellow));
         fellows.iter().cycle().nth(tries as usize - 1).map(|fellow| fellow.contact)
+    }
+
+    /// A time that this run's clock will have reached by `deadline`, if its clock is known.
+    pub fn translate(&self, env: &Env, deadline: RealTime) -> Option<RealTime> {
+        if self.boot == env.cx.me.boot {
+            return Some(deadline);
+        }
+        env.cx.clocks.translate((self.id(), self.boot), deadline, env.cx.pace.real_now())
+    }
+
+    /// Asks for a reading if there is none, or the last is growing old.
+    pub fn keep_clock_known(&self, env: &mut Env, key: Id) {
+        let (now, patience) = (env.cx.pace.real_now(), paths::timeout(env, self.id()) / 2);
+        if self.boot != env.cx.me.boot && env.cx.clocks.takes_question((self.id(), self.boot), now, patience)
+        {
+            let question = self.clock_question(env, key);
+            env.cx.send(&self.contact, question);
+        }
+    }
+
+    /// A get that has expired already, which every release answers with its clock.
+    pub fn clock_question(&self, env: &mut Env, key: Id) -> ToOwner {
+        ToOwner::Submit(Submit {
+            serial: env.cx.next_serial(),
+            open_from: 0,
+            owner: (self.boot, self.peer.incarnation),
+            command: Command::Get(key),
+            postmark: None,
+            expiry: Some(Expiry::OnOwnersClock(0)),
+        })
     }
 
     pub fn id(&self) -> Id {

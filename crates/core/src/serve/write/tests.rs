@@ -19,6 +19,7 @@ impl Case {
     /// A write with ten seconds to go, whose owner has just been heard if it `is_known`.
     fn begin(change: Change, is_known: bool) -> Case {
         let (mut bench, mut forwards) = (Bench::new(), Forwards::default());
+        bench.cx.clocks.note((node(0).id(), node(0).boot), RealTime::default(), RealTime::default());
         if is_known {
             bench.cx.links.note_heard_directly(&node(0), Time(0));
         }
@@ -185,8 +186,32 @@ fn a_write_that_is_called_late_goes_again_by_the_owners_clock_while_it_has_time(
     case.hear(node(0), &first, Outcome::Expired { clock: 500 });
     let second = case.submit().unwrap();
     assert!(second.serial > first.serial);
-    assert_eq!(second.expiry, Some(Expiry::OnOwnersClock(6_000_500)));
+    assert_eq!(second.expiry, Some(Expiry::OnOwnersClock(6_000_500 - 6_000_000 / 64)));
     case.bench.go_to(Time(0) + secs(10));
     assert_eq!(case.hear(node(0), &second, Outcome::Expired { clock: 900 }), failed(Failure::Unavailable));
     assert_eq!(case.submit(), None);
+}
+
+#[test]
+fn a_write_waits_for_a_reading_of_its_owners_clock_and_is_not_in_doubt_meanwhile() {
+    for is_answered in [true, false] {
+        let mut case = Case::begin(Change::Delete, true);
+        let Case { bench, forwards } = &mut case;
+        (bench.cx.clocks, *forwards, _) = (Default::default(), Forwards::default(), bench.sent());
+        let write =
+            Write { key: KEY.into(), change: Change::Delete, conditions: Vec::new(), wants_previous: false };
+        forwards.begin(&mut bench.env(), (), Command::Write(write), RealTime::default() + secs(10));
+        let question = case.submit().unwrap();
+        assert!(matches!(question.command, Command::Get(_)));
+        case.hear(Sender { boot: Boot(5), ..node(0) }, &question, Outcome::Expired { clock: 7 });
+        assert_eq!(case.submit(), None, "another run's clock says nothing");
+        if is_answered {
+            case.hear(node(0), &question, Outcome::Expired { clock: 7 });
+            assert!(matches!(case.submit().unwrap().command, Command::Write(_)));
+        }
+        assert_eq!(
+            case.expire(),
+            failed(if is_answered { Failure::OutcomeUnknown } else { Failure::Unavailable })
+        );
+    }
 }

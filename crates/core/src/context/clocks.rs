@@ -1,0 +1,55 @@
+//! Readings of owners' clocks, by which a write carries its deadline.
+//!
+//! An owner can't tell how long a write was on its way, so it begins one only by a time on its own clock. It read that
+//! clock before the reading came here, so a deadline that is reckoned from it is never later than the true one.
+
+use std::time::Duration;
+
+use super::pace::RealTime;
+
+use crate::types::{Boot, Id, Recent, secs};
+
+/// An owner's clock may run slower than this node's by one part in so many.
+const DRIFT_PARTS: u32 = 64;
+/// After this, the allowance for drift would take too much of a write's time.
+const READING_LIFE: Duration = secs(60);
+const RUNS_MAX: usize = 4096;
+
+/// One run of one node. Each has a clock of its own.
+pub(crate) type Run = (Id, Boot);
+
+#[derive(Default)]
+struct Clock {
+    /// What it showed, and when that came here.
+    reading: Option<(RealTime, RealTime)>,
+    ask_at: RealTime,
+}
+
+#[derive(Default)]
+pub(crate) struct Clocks(Recent<Run, Clock>);
+
+impl Clocks {
+    fn of(&mut self, run: Run) -> &mut Clock {
+        self.0.touch(run, RUNS_MAX, Clock::default, |_| 1)
+    }
+
+    pub fn note(&mut self, run: Run, shown: RealTime, now: RealTime) {
+        *self.of(run) = Clock { reading: Some((shown, now)), ask_at: now + READING_LIFE / 2 };
+    }
+
+    /// A time that the run's clock will have reached by `deadline`.
+    pub fn translate(&self, run: Run, deadline: RealTime, now: RealTime) -> Option<RealTime> {
+        let (shown, at) = self.0.peek(&run)?.reading.filter(|(_, at)| now - *at < READING_LIFE)?;
+        Some(shown + ((deadline - at) - (deadline - at) / DRIFT_PARTS))
+    }
+
+    /// Whether to ask for a reading now. If so, no other is due for `patience`.
+    pub fn takes_question(&mut self, run: Run, now: RealTime, patience: Duration) -> bool {
+        let clock = self.of(run);
+        let is_due = now >= clock.ask_at;
+        if is_due {
+            clock.ask_at = now + patience;
+        }
+        is_due
+    }
+}
