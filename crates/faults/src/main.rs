@@ -48,9 +48,9 @@ struct Args {
     /// The program to test [default: `ringkeep`, beside this one]
     #[arg(long)]
     binary: Option<PathBuf>,
-    /// The previous release's program, to upgrade from
+    /// An earlier release's program, to upgrade from. Give it once for each release
     #[arg(long, value_name = "FILE")]
-    previous: Option<PathBuf>,
+    previous: Vec<PathBuf>,
     /// Where the rings live. A failed scenario leaves its report, history, logs and data here
     #[arg(long, default_value = "target/faults")]
     dir: PathBuf,
@@ -94,7 +94,7 @@ fn main() -> Result<ExitCode> {
     println!("Those that passed made {requests} requests and at least {moves} range moves.");
     let is_full = args.filters.is_empty() && !args.short;
     ensure!(!is_full || moves >= RANGE_MOVES_MIN, "the full suite needs {RANGE_MOVES_MIN} range moves");
-    Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if failed + skipped == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn run_all(args: &Args, chosen: &[&Scenario]) -> Result<Vec<Ending>> {
@@ -103,18 +103,24 @@ fn run_all(args: &Args, chosen: &[&Scenario]) -> Result<Vec<Ending>> {
     let run_dir = std::path::absolute(&args.dir)?.join(std::process::id().to_string());
     std::fs::create_dir_all(&run_dir).with_context(|| format!("cannot create {}", run_dir.display()))?;
     let jobs = args.jobs.map_or(std::thread::available_parallelism()?.get().div_ceil(2).max(2), usize::from);
-    let queue =
-        Mutex::new(chosen.iter().flat_map(|scenario| (1..=args.repeat).map(move |run| (scenario, run))));
-    let take = || queue.lock().expect("taking a scenario does not panic").next();
-    let work = |(scenario, run): (&&Scenario, u16)| {
-        let dir = run_dir.join(format!("{}-{run}", scenario.name));
-        let site = Site {
+    let sites_of = |scenario: &Scenario| {
+        let releases = match scenario.need {
+            Some(Need::Previous) if !args.previous.is_empty() => args.previous.iter().map(Some).collect(),
+            _ => vec![None],
+        };
+        let runs = releases.repeat(args.repeat.into()).into_iter().zip(1..);
+        Vec::from_iter(runs.map(|(previous, run): (Option<&PathBuf>, u32)| Site {
             binary: binary.clone(),
-            previous: args.previous.clone(),
-            dir,
+            previous: previous.cloned(),
+            dir: run_dir.join(format!("{}-{run}", scenario.name)),
             base_port: args.base_port,
             short: args.short,
-        };
+        }))
+    };
+    let runs = chosen.iter().flat_map(|&it| sites_of(it).into_iter().map(move |site| (it, site)));
+    let queue = Mutex::new(runs);
+    let take = || queue.lock().expect("taking a scenario does not panic").next();
+    let work = |(scenario, site): (&Scenario, Site)| {
         let start = Instant::now();
         let ending = run_one(scenario, &site);
         print!("{}", describe(scenario, &site, &ending, start.elapsed().as_secs()));
@@ -137,8 +143,8 @@ fn run_one(scenario: &Scenario, site: &Site) -> Ending {
     if let Some(Err(lack)) = scenario.need.map(|need| need.probe(site)) {
         return Ending::Skipped(format!("{lack:#}"));
     }
-    let previous = site.previous.as_ref().filter(|_| scenario.need == Some(Need::Previous));
-    let mut trial = match Trial::found(site, previous.unwrap_or(&site.binary), scenario.replicas) {
+    let founder = site.previous.as_ref().unwrap_or(&site.binary);
+    let mut trial = match Trial::found(site, founder, scenario.replicas) {
         Ok(trial) => trial,
         Err(error) => return Ending::Failed(Figures::default(), format!("{error:#}")),
     };
@@ -150,9 +156,10 @@ fn run_one(scenario: &Scenario, site: &Site) -> Ending {
 }
 
 fn describe(scenario: &Scenario, site: &Site, ending: &Ending, seconds: u64) -> String {
+    let release = site.previous.as_ref().map(|it| format!(", from {}", it.display())).unwrap_or_default();
     let line = |word, Figures { requests, failed, range_moves, slowest_healing }| {
         format!(
-            "{word} {:24} {seconds:4} s {requests:8} requests {failed:6} failed {range_moves:5} moves, healed in {:4.1} s\n",
+            "{word} {:24} {seconds:4} s {requests:8} requests {failed:6} failed {range_moves:5} moves, healed in {:4.1} s{release}\n",
             scenario.name,
             slowest_healing.as_secs_f64(),
         )

@@ -10,12 +10,12 @@ use anyhow::{Context, Result, ensure};
 
 use crate::trial::Site;
 
-/// Something that not every machine has. A scenario that lacks it is skipped.
+/// Something that not every machine has. A scenario that lacks it is skipped, and the suite does not pass.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Need {
     Volume,
     Faketime,
-    /// The previous release, which then founds the ring.
+    /// An earlier release, which then founds the ring.
     Previous,
 }
 

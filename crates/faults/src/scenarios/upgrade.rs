@@ -1,4 +1,4 @@
-//! A ring of the previous release becomes one of this build, while it serves.
+//! A ring of an earlier release becomes one of this build, while it serves.
 
 use std::path::Path;
 use std::time::Duration;
