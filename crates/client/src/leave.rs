@@ -14,6 +14,8 @@ use crate::status::holdings;
 use crate::words::{self, print_json, print_lines};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const SET_ASIDE: &str = "the node's data folder has records that a recovery set aside, which may be their last copy; \
+    with the node stopped, save them with `ringkeep set-aside`, and delete them with its --discard";
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -24,6 +26,7 @@ pub struct Args {
 
 pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
     ensure!(client.node_count() == 1, "name the one node that is to leave with --node");
+    ensure!(!client.status().await?.has_set_aside, "{SET_ASIDE}, and then leave");
     let first: Status = client.send(&Request::new(Method::POST, "/v1/leave")).await?.json()?;
     let (id, name) = (first.id, words::short(first.id));
     words::note(&format!(
@@ -31,7 +34,13 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         holdings(&first.ranges)
     ));
     if !args.no_wait {
-        follow(&client, first).await?;
+        let last = follow(&client, first).await?;
+        ensure!(!last.has_set_aside, "node {name} has left the ring and stopped, but {SET_ASIDE}");
+        if last.problems.iter().any(|problem| problem.contains("store.damaged")) {
+            words::note(
+                "Its damaged store may have the last copy of some records. Keep the data folder, and tell the ring's operator.",
+            );
+        }
     }
     if json {
         print_json(&json!({ "id": id, "left": !args.no_wait }))?;
@@ -41,7 +50,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     Ok(Exit::Done)
 }
 
-async fn follow(client: &Client, mut last: Status) -> anyhow::Result<()> {
+async fn follow(client: &Client, mut last: Status) -> anyhow::Result<Status> {
     let weight = |status: &Status| status.ranges.iter().map(|range| range.bytes + 1).sum::<u64>() as f64;
     let whole = weight(&last).max(1.0);
     let mut progress = Progress::bar();
@@ -63,7 +72,7 @@ async fn follow(client: &Client, mut last: Status) -> anyhow::Result<()> {
                 last = status;
             }
             Err(error) if error.is_passing() && !matches!(error, HttpError::Unreachable { .. }) => {}
-            _ if has_left => return Ok(()),
+            _ if has_left => return Ok(last),
             Ok(_) => bail!("the node restarted before it had left; run `ringkeep leave` again"),
             Err(_) => bail!(
                 "lost touch with the node, which {state}; keep its data, and see its log for whether it left"

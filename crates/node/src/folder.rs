@@ -105,19 +105,27 @@ impl Folder {
         Ok(read_state(path)?.is_some_and(|state| state.stage == Stage::Left))
     }
 
-    /// Visits the records that recoveries passed over.
+    /// Visits the records that recoveries passed over, in the order in which they were set aside.
     pub fn read_set_aside(
         &mut self,
         mut visit: impl FnMut(Record) -> ControlFlow<()>,
     ) -> Result<(), StoreError> {
         let Some(store) = self.open_store_offline()? else { return Ok(()) };
-        let mut decoded = Ok(());
-        Engine(store.reader).scan(Table::SetAside, Span::ALL, &mut |_, row| {
-            decode_set_aside(&row).map(&mut visit).unwrap_or_else(|error| {
-                decoded = Err(error);
-                ControlFlow::Continue(())
-            })
+        let (engine, mut turns, mut decoded) = (Engine(store.reader), Vec::new(), Ok(()));
+        engine.scan(Table::SetAside, Span::ALL, &mut |id, row| {
+            match decode_set_aside(&row) {
+                Ok((turn, _)) => turns.push((turn, id)),
+                Err(error) => decoded = Err(error),
+            }
+            ControlFlow::Continue(())
         })?;
+        turns.sort_unstable();
+        for (_, id) in turns {
+            let row = engine.get(Row { table: Table::SetAside, id })?.unwrap_or_default();
+            if visit(decode_set_aside(&row)?.1).is_break() {
+                break;
+            }
+        }
         decoded
     }
 
@@ -137,10 +145,10 @@ impl Folder {
     }
 
     fn open_store_offline(&mut self) -> Result<Option<ringkeep_store::Store>, StoreError> {
-        if !storage::exists(&self.path) {
+        if !storage::exists(&self.path).map_err(|error| to_core(error.into()))? {
             return Ok(None);
         }
-        if self.is_outdated() {
+        if self.is_outdated()? {
             if let Some(lack) = storage::UpgradeRoom::default().lack(&self.path).map_err(to_core)? {
                 return Err(StoreError::Failed(lack));
             }
@@ -159,8 +167,15 @@ impl Folder {
         (!matches!(self.state.stage, Stage::Joining | Stage::Gateway)).then_some(me)
     }
 
-    pub(crate) fn is_outdated(&self) -> bool {
-        self.state.format < FORMAT
+    /// A save that failed may have reached the disk all the same. If so, the upgraded copy is the store, and must stay.
+    pub(crate) fn is_outdated(&mut self) -> Result<bool, StoreError> {
+        if self.state.format < FORMAT {
+            let saved = read_state(&self.path).map_err(|error| StoreError::Failed(error.to_string()))?;
+            if saved.is_some_and(|saved| saved.format == FORMAT) {
+                self.finish_upgrade()?;
+            }
+        }
+        Ok(self.state.format < FORMAT)
     }
 
     /// Follows [`storage::prepare_upgrade`]. From here on, earlier versions refuse the folder.
@@ -255,5 +270,20 @@ fn read_state_in(folder: &Path, given: &Path) -> Result<Option<State>, Error> {
     match serde_json::from_slice::<Header>(&bytes).map_err(damaged)?.format {
         1..=FORMAT => serde_json::from_slice(&bytes).map_err(damaged),
         found => Err(Error::Format { path: given.into(), found, known: FORMAT }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_upgrade_whose_save_seemed_to_fail_is_not_begun_again() {
+        let data = tempfile::tempdir().unwrap();
+        let mut folder = Folder::open_or_create(data.path()).unwrap();
+        folder.save(|state| state.format = 1).unwrap();
+        assert_eq!(folder.is_outdated(), Ok(true));
+        folder.saving(&State { format: FORMAT, ..folder.state.clone() })().unwrap();
+        assert_eq!(folder.is_outdated(), Ok(false));
     }
 }

@@ -7,6 +7,7 @@
 mod allowance;
 mod args;
 mod courier;
+mod damage;
 mod driver;
 mod error;
 mod folder;

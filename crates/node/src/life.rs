@@ -16,12 +16,12 @@ use tokio::time::sleep;
 use crate::allowance::Allowance;
 use crate::args::Args;
 use crate::courier::Courier;
+use crate::damage;
 use crate::driver::{Driver, Surroundings};
 use crate::error::Error;
 use crate::folder::{Folder, Stage};
 use crate::handle::Inbox;
 use crate::machine;
-use crate::pinned::Pinned;
 use crate::reachability;
 use crate::report::{Board, Topic};
 use crate::seeds::{self, Backoff, Finding};
@@ -34,7 +34,6 @@ pub const DEADLINE_MARGIN: Duration = Duration::from_millis(100);
 /// Leaves room for the raises that the core makes during a boot.
 const INCARNATIONS_A_BOOT: u64 = 1 << 10;
 const ROOM_REVIEW: Duration = Duration::from_secs(5);
-const DAMAGE_REVIEW: Duration = Duration::from_secs(60);
 
 /// A transport, which is good for one boot.
 pub struct Link {
@@ -187,7 +186,7 @@ impl Life {
         config: &Config,
         is_after_fault: bool,
     ) -> Result<(Engine, Disk), StoreError> {
-        if self.folder.is_outdated() {
+        if self.folder.is_outdated()? {
             self.upgrade_store().await?;
         }
         let (data, owner) = (self.folder.path.clone(), self.folder.store_owner(config.me.contact.id()));
@@ -264,8 +263,9 @@ impl Life {
                 found,
             ));
         }
-        if storage::damaged_path(&self.folder.path).exists() {
-            tasks.spawn(discard_once_repaired(self.folder.path.clone(), Arc::clone(board)));
+        if !storage::damaged_stores(&self.folder.path).is_ok_and(|stores| stores.is_empty()) {
+            let (data, boot) = (self.folder.path.clone(), link.transport.boot());
+            tasks.spawn(damage::watch(data, boot, Arc::clone(board)));
         }
         (tasks, findings)
     }
@@ -326,24 +326,6 @@ impl Life {
         self.folder.save(|state| state.stage = Stage::Left).map_err(Error::at(&self.args.data))?;
         tracing::info!("left the ring");
         Ok(())
-    }
-}
-
-/// Until the node's ranges are in step again, the damaged store might hold the last copy of something.
-async fn discard_once_repaired(data: Pinned, board: Arc<Board>) {
-    loop {
-        sleep(DAMAGE_REVIEW).await;
-        let Some(status) = board.report().last_status else { continue };
-        // The damaged store counts against the disk cap, and so may be why the node is given no ranges.
-        let is_passed_over =
-            status.me.intake != Intake::Open && status.replicas >= 3 && status.successors.len() >= 3;
-        if (is_passed_over || !status.ranges.is_empty())
-            && status.ranges.iter().all(|range| range.settled && range.members.len() >= 3)
-        {
-            let _ = spawn_blocking(move || storage::remove_if_present(&storage::damaged_path(&data))).await;
-            board.clear(Topic::Damage);
-            return tracing::info!("repaired from replicas, and removed the damaged store");
-        }
     }
 }
 

@@ -181,6 +181,10 @@ impl Board {
         }
     }
 
+    pub fn is_raised(&self, topic: Topic) -> bool {
+        self.lock().1.contains_key(&topic)
+    }
+
     /// Returns whether there was a problem.
     pub fn clear(&self, topic: Topic) -> bool {
         self.lock().1.remove(&topic).is_some()

@@ -199,6 +199,12 @@ impl Disk {
         rows
     }
 
+    pub(crate) fn is_fenced(&self, id: Id) -> bool {
+        let slots = Row { table: Table::Slots, id: Id::MIN }..=Row { table: Table::Slots, id };
+        let slot = self.reader.read().rows.range(slots).next_back().map(|(_, value)| minicbor::decode(value));
+        matches!(slot, Some(Ok((last, Slot::Fence(_)))) if id <= last)
+    }
+
     /// The spans that it holds, synced or not.
     pub fn holdings(&self) -> Vec<(Span, Holding)> {
         let all = Row { table: Table::Slots, id: Id::MIN }..=Row { table: Table::Slots, id: Id::MAX };

@@ -180,7 +180,8 @@ impl Ring {
             ring.run_for(4 * SECOND)?;
             let audit = Audit::take(&mut ring.world);
             Ok(audit.check_placement().and_then(|()| audit.check_disks(&ring.world)))
-        })
+        })?;
+        self.check_last_copies()
     }
 
     /// The outer error ends the run at once. The inner is what was still wrong at the deadline.

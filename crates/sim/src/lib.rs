@@ -12,6 +12,7 @@ mod disk;
 mod faults;
 mod heal;
 mod history;
+mod last_copies;
 mod line;
 mod machine;
 mod network;

@@ -72,7 +72,7 @@ impl Ring {
     pub fn carry_out(&mut self, entry: usize, agreed: &[RecoveryOrder]) -> Checked<bool> {
         let (mut open, mut given, mut moved_at) = (agreed.to_vec(), Vec::new(), self.world.now);
         let spans: Vec<Span> = agreed.iter().map(|order| order.span).collect();
-        let give_up = self.world.now + 10 * PATIENCE;
+        let (give_up, last_copies) = (self.world.now + 10 * PATIENCE, self.find_last_copies(&spans));
         loop {
             let statuses = self.walk(entry)?;
             let census = Census::take(&statuses);
@@ -86,6 +86,9 @@ impl Ring {
             let has_quorums = with(Service::Lost).next().is_none();
             if has_quorums && !is_filling || self.world.now > give_up.min(moved_at + PATIENCE) {
                 self.give_orders(entry, &given)?;
+                if has_quorums {
+                    self.follow_last_copies(last_copies);
+                }
                 return Ok(has_quorums);
             }
             open.retain(|agreed| !plans(&census, &[agreed.span]).is_empty());

@@ -25,6 +25,8 @@ pub struct Ring {
     /// So much of the promised time to heal must be left over.
     pub(crate) margin: Micros,
     pub(crate) absences: Absences,
+    /// The newest records that recoveries did not serve.
+    pub(crate) passed_over: Vec<crate::last_copies::LastCopy>,
     awaited: FxHashMap<u64, Option<Answer>>,
     next_burst: Micros,
     ticks: u64,
@@ -36,6 +38,7 @@ impl Ring {
         Ring {
             world: World::new(seed, settings),
             workload: None,
+            passed_over: Vec::new(),
             clients: Clients::default(),
             first_day: Rows::new(),
             hosts: 0,

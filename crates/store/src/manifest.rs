@@ -1,8 +1,11 @@
 //! The list of the files that are in use: one row, whose value is JSON. It is replaced atomically.
+//!
+//! A spare copy of the row begins on a later page. Only salvage reads it.
 
 use serde::{Deserialize, Serialize};
 
 use crate::files::{Folder, Name, Patience, reading};
+use crate::journal::PAGE;
 use crate::key::Key;
 use crate::row::Row;
 use crate::table::Listing;
@@ -12,7 +15,7 @@ use crate::{Error, Result};
 pub const NAME: &str = "manifest";
 const DRAFT: &str = "manifest.new";
 /// Enough for some 100,000 tables.
-const LEN_MAX: u64 = 32 << 20;
+pub const LEN_MAX: u64 = 32 << 20;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Facts {
@@ -37,8 +40,16 @@ impl Manifest {
         let file = folder.open(NAME).map_err(reading(NAME))?;
         let mut bytes = vec![0; file.size().map_err(reading(NAME))?.min(LEN_MAX) as usize];
         file.read(0, &mut bytes, Patience::Full).map_err(reading(NAME))?;
-        let manifest = Row::decode(&bytes, 0, 0).and_then(|row| serde_json::from_slice(row.bytes).ok());
-        manifest.ok_or_else(|| Error::Damaged(format!("the {NAME} fails its checksum")))
+        Manifest::decode(&bytes, 0).ok_or_else(|| Error::Damaged(format!("the {NAME} fails its checksum")))
+    }
+
+    /// Whichever copy is sound, among what could be read of the file.
+    pub fn either_copy(bytes: &[u8]) -> Option<Manifest> {
+        (0..bytes.len()).step_by(PAGE).find_map(|offset| Manifest::decode(bytes, offset))
+    }
+
+    fn decode(bytes: &[u8], offset: usize) -> Option<Manifest> {
+        serde_json::from_slice(Row::decode(&bytes[offset..], 0, offset as u64)?.bytes).ok()
     }
 
     /// The view's files must be synced already.
@@ -52,7 +63,10 @@ impl Manifest {
             journals: view.journals.iter().map(|journal| journal.file.name).collect(),
         };
         let (json, mut bytes) = (serde_json::to_vec(&manifest).map_err(std::io::Error::from)?, Vec::new());
-        Row::new(Key::new(Key::OWN_KIND, 0), Some(&json)).encode(&mut bytes, 0, 0);
+        let row = Row::new(Key::new(Key::OWN_KIND, 0), Some(&json));
+        row.encode(&mut bytes, 0, 0);
+        bytes.resize(bytes.len().next_multiple_of(PAGE), 0);
+        row.encode(&mut bytes, 0, 0);
         let draft = folder.create(DRAFT)?;
         draft.append(&bytes)?;
         draft.sync()?;

@@ -2,15 +2,15 @@
 //!
 //! Only the very last batch can have been unsynced in a power cut. So bytes that don't parse are a torn tail if no
 //! later batch follows them, here or in the next journal, and the witness knows of none. Anything else is damage.
-//! A sector that was torn may also fail to read, until it is written again. The same rule holds for it.
+//! A sector that was torn may also fail to read, until it is written again. The same rule holds for one such page in a journal.
+//! More than one could hide any number of batches, so they are never written over.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 
-use crate::files::{Folder, Name, NamedFile};
+use crate::files::{Folder, Name, NamedFile, Patience};
 use crate::journal::{Batch, Journal, PAGE};
 use crate::keeper::Keeper;
 use crate::manifest::{Facts, Manifest};
@@ -65,8 +65,7 @@ fn open_with(
         let tables = listings.into_iter().map(|listing| Table::open(&*folder, listing).map(Arc::new));
         view.runs.push(Run { floor, tables: tables.collect::<Result<_>>()? });
     }
-    let mut replay =
-        Replay { last_batch: facts.flushed, held_back: None, is_final, unreadable_tails: Vec::new() };
+    let mut replay = Replay { last_batch: facts.flushed, held_back: None, is_final, torn_pages: Vec::new() };
     for &name in &journals {
         view.journals.push(Arc::new(Journal::new(NamedFile::open(&*folder, name)?, limits.journal_rows)));
         replay.read(&view.journals[view.journals.len() - 1])?;
@@ -84,8 +83,8 @@ fn open_with(
 
     let witness = if witnessed.is_some() { witness } else { Witness::create(&*folder)? };
     // That mends the sector, and a batch that was given up can't come back with a luckier read.
-    for (journal, pages) in replay.unreadable_tails {
-        pages.step_by(PAGE).try_for_each(|page| journal.file.file.write(page, &[0; PAGE]))?;
+    for (journal, page) in replay.torn_pages {
+        journal.file.file.write(page, &[0; PAGE])?;
         journal.file.file.sync()?;
     }
 
@@ -122,7 +121,8 @@ struct Replay {
     /// committed again, under its own number, as the first of the new journal.
     held_back: Option<(Arc<Journal>, Batch)>,
     is_final: bool,
-    unreadable_tails: Vec<(Arc<Journal>, Range<u64>)>,
+    /// The pages after the last batch that can't be read.
+    torn_pages: Vec<(Arc<Journal>, u64)>,
 }
 
 fn unless_torn<T>(read: Result<T>, is_final: bool) -> Result<Option<T>> {
@@ -136,10 +136,11 @@ impl Replay {
     fn read(&mut self, journal: &Arc<Journal>) -> Result<()> {
         let (file, size) = (&journal.file, journal.file.size()?);
         let mut offset = journal.batch_at(0, size)?.ok_or_else(|| file.damaged(0))?.end();
-        let (is_final, mut is_unreadable) = (self.is_final, false);
+        let (is_final, torn_before) = (self.is_final, self.torn_pages.len());
+        let mut is_unreadable;
         loop {
             let read = unless_torn(journal.batch_at(offset, size), is_final)?;
-            is_unreadable |= read.is_none();
+            is_unreadable = read.is_none();
             let Some(batch) = read.flatten() else { break };
             let is_repeat = batch.number == self.last_batch;
             if !is_repeat && batch.number != self.last_batch + 1 {
@@ -153,14 +154,21 @@ impl Replay {
             }
         }
         for page in (offset..size).step_by(PAGE) {
-            let head = unless_torn(journal.head_at(page, size), is_final)?;
-            is_unreadable |= head.is_none();
+            let bytes = &mut [0; PAGE][..PAGE.min((size - page) as usize)];
+            let read = file.read(page, bytes, Patience::Full).and_then(|()| journal.head_at(page, size));
+            let head = unless_torn(read, is_final)?;
+            self.torn_pages.extend(head.is_none().then(|| (Arc::clone(journal), page)));
             if head.flatten().is_some_and(|(number, _)| page > offset || number > self.last_batch + 1) {
                 return Err(file.damaged(offset));
             }
         }
-        self.unreadable_tails.extend(is_unreadable.then(|| (Arc::clone(journal), offset..size)));
-        Ok(())
+        match self.torn_pages.len() - torn_before {
+            0 if is_unreadable => {
+                Err(Error::Failed(format!("a read of {} failed, and then worked", file.name)))
+            }
+            0 | 1 => Ok(()),
+            count => Err(Error::Unreadable(format!("{}: {count} pages from byte {offset}", file.name))),
+        }
     }
 }
 

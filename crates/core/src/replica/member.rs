@@ -5,19 +5,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::replica::aside;
 use crate::replica::env::Env;
 use crate::rules::{self, Cell, Holding, Slot};
 use crate::types::{
-    Ballot, Contact, Features, Id, Notice, Peer, Record, Release, Roster, Span, Stamp, Version, Vote, kept,
-    majority, secs,
+    Ballot, Contact, Features, Id, Peer, Record, Release, Roster, Span, Stamp, Version, Vote, kept, majority,
+    secs,
 };
 use crate::wire::{
-    Accept, Class, Content, Contents, Order, Refusal, Reply, SealState, Surveyed, Sweep, ToEntry, ToMember,
-    ToOwner,
+    Accept, Class, Content, Contents, Doubtful, Order, Refusal, Reply, SealState, Surveyed, Sweep, ToEntry,
+    ToMember, ToOwner,
 };
 
-/// How many full buckets of records are set aside in one step.
-const SET_ASIDE_BUCKETS: usize = 32;
 /// How long a packet shows that its sender has not restarted.
 const FRESH_FOR: Duration = secs(5);
 
@@ -130,7 +129,7 @@ fn prepare(env: &mut Env, from: &Contact, order: Order, roster: &Roster) {
 
 pub(crate) fn accept(env: &mut Env, from: &Contact, accept: Accept) {
     let Accept { order, id, record, receipts, .. } = accept;
-    let Some((vote, size)) = store_cell(env, from, order, id, record) else { return };
+    let Some((vote, size)) = store_cell(env, from, order, (id, record), None) else { return };
     let barrier = env.disk.key_barrier(id);
     // An entry node of an earlier version would count a blank member's receipt.
     // On a full uplink receipts would hold up the vote, and the owner would send all of it again.
@@ -147,8 +146,8 @@ pub(crate) fn store_cell(
     env: &mut Env,
     from: &Contact,
     order: Order,
-    id: Id,
-    record: Option<Record>,
+    (id, record): (Id, Option<Record>),
+    doubt: Option<Doubtful>,
 ) -> Option<(Vote, u8)> {
     let (vote, shared, holding) = check_key(env, from, id, order)?;
     if holding.seal_state.ballot < order.ballot {
@@ -157,6 +156,7 @@ pub(crate) fn store_cell(
     }
     let old = env.disk.cell(id)?;
     if holding.takes(order.stamp(), old.stamp) {
+        aside::keep_if_doubtful(env, doubt, (id, old.stamp), old.record.as_ref(), record.as_ref());
         env.disk.put_cell(id, old.record.as_ref(), Cell { stamp: order.stamp(), record });
         env.line.note_write();
     }
@@ -165,7 +165,7 @@ pub(crate) fn store_cell(
 }
 
 pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
-    let Sweep { order, contents, seal, .. } = sweep;
+    let Sweep { order, contents, seal, doubt, .. } = sweep;
     if seal.as_ref().is_some_and(|roster| !roster.is_well_formed()) {
         return;
     }
@@ -179,7 +179,7 @@ pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
         },
         Contents::Records { named, full } => {
             let Some(records) = env.disk.records(order.span) else { return };
-            match_records(env, order, records, named, full).map_err(Reply::Lacks)
+            match_records(env, (order, doubt), records, named, full).map_err(Reply::Lacks)
         }
     };
     if let Err(reply) = matched {
@@ -194,7 +194,7 @@ pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
 /// Makes the keys whose state is older than a sweep match it, or changes nothing and lists what is lacking.
 fn match_records(
     env: &mut Env,
-    order: Order,
+    (order, doubt): (Order, Option<Doubtful>),
     records: Vec<(Id, Stamp, Record)>,
     named: Vec<(Id, Version)>,
     full: Vec<Record>,
@@ -233,6 +233,8 @@ fn match_records(
         return Err(lacking);
     }
     for (id, record) in changes {
+        let own_stamp = own.get(&id).map(|(stamp, _)| *stamp).unwrap_or_default();
+        aside::keep_if_doubtful(env, doubt, (id, own_stamp), own_record(id), record.as_ref());
         env.disk.replace_record(id, own_record(id), record.map(|record| (Stamp::default(), record)));
     }
     Ok(())
@@ -251,7 +253,7 @@ fn is_seated(env: &Env, span: Span, epoch: u64) -> bool {
 /// A key's state that counts for nothing, for a recovery under `epoch` that has no better. It denies no key that it
 /// merely lacks. A hollow member's copy and a salvaged record have no stamps, and are taken to be recent.
 fn lent_state(env: &Env, id: Id, cell: &Cell, epoch: u64) -> (Stamp, Content) {
-    let is_stamped = cell.stamp != Stamp::default();
+    let is_stamped = cell.stamp > Stamp::salvaged();
     let stamp = match env.disk.slots.get(id) {
         _ if cell.record.is_none() && !is_stamped => return (cell.stamp, Content::Unknown),
         Some((_, Slot::Held(held))) if !held.hollow => cell.stamp.max(held.floor),
@@ -335,7 +337,7 @@ pub(crate) fn learn_roster(env: &mut Env, span: Span, roster: &Roster) {
         };
         new.reopen(&env.cx.me, env.cx.config.replicas);
         let part = match slot {
-            Some(Slot::Held(old)) => vacate(env, part, &old, roster),
+            Some(Slot::Held(old)) => vacate(env, part, &old, roster, !new.hollow),
             _ => Some(part),
         };
         part.into_iter().for_each(|part| env.disk.slots.set(part, Slot::Held(new.clone())));
@@ -344,12 +346,21 @@ pub(crate) fn learn_roster(env: &mut Env, span: Span, roster: &Roster) {
 
 fn retire(env: &mut Env, span: Span, roster: &Roster) {
     for (part, slot) in env.disk.slots.parts(span) {
-        if let Some(Slot::Held(old)) = slot
-            && let Some(fence) = rules::retire(&old, roster, &env.cx.me)
-            && let Some(part) = vacate(env, part, &old, roster)
-        {
-            env.disk.slots.set(part, fence);
-        }
+        let (fence, part, is_counted) = match slot {
+            Some(Slot::Held(old)) => {
+                let Some(fence) = rules::retire(&old, roster, &env.cx.me) else { continue };
+                (fence, vacate(env, part, &old, roster, false), !old.hollow)
+            }
+            None if env.disk.summary(part).is_some_and(|own| own.count > 0) => {
+                (Slot::Fence(0), Some(part), false)
+            }
+            _ => continue,
+        };
+        // Nothing shows that a salvaged record was there for the recovery to read.
+        let is_spare = is_counted || roster.recovered_at == 0;
+        let sift =
+            |part| if is_spare { Some(part) } else { aside::take(env, Doubtful::Salvaged, part, false) };
+        part.and_then(sift).into_iter().for_each(|part| env.disk.slots.set(part, fence.clone()));
     }
 }
 
@@ -365,20 +376,13 @@ fn is_in_doubt(env: &Env, old: &Holding, new: &Roster) -> bool {
 /// The part of a span that may pass to a new roster now. A recovery that went ahead without this node, or a roster in
 /// doubt, may lack writes that only this node has, so the records are first set aside, a batch's worth at a time.
 /// The rest stays as it was, and its roster is sent again.
-fn vacate(env: &mut Env, span: Span, old: &Holding, new: &Roster) -> Option<Span> {
+fn vacate(env: &mut Env, span: Span, old: &Holding, new: &Roster, is_first_state: bool) -> Option<Span> {
     let took_part =
         old.seal_state.seal.iter().chain([&old.roster]).any(|known| known.recovered_at == new.recovered_at);
     if took_part && !is_in_doubt(env, old, new) {
         return Some(span);
-    } else if env.disk.is_congested() {
-        return None;
     }
-    let limit = SET_ASIDE_BUCKETS * env.cx.config.tuning.bucket_records_max as usize;
-    let (span, records) = env.disk.set_aside(span, limit)?;
-    if records > 0 {
-        env.cx.notify(Notice::SetAside { span, records });
-    }
-    Some(span)
+    aside::take(env, Doubtful::All, span, is_first_state)
 }
 
 #[cfg(test)]

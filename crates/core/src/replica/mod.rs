@@ -3,6 +3,7 @@
 //! This file gives each input to the role that it is for. The ring is only ever asked for hints.
 
 mod archive;
+mod aside;
 mod cold;
 pub(crate) mod disk;
 mod election;
@@ -111,8 +112,9 @@ impl Replica {
         self.election.follow_disturbances(env, &mut self.owner);
     }
 
-    /// A node that is leaving reads rosters as a client would, so some reports are for it.
+    /// A node that is leaving, or has salvaged records, reads rosters as a client would, so some reports are for it.
     pub fn handle_report(&mut self, cx: &mut Context, ring: &mut Overlay, from: &Sender, report: &Report) {
+        self.transfer.handle_report(&mut self.holdings.env(cx, ring), report);
         if let Some(clearance) = self.departure.as_mut().and_then(Departure::clearance) {
             let env = &mut self.holdings.env(cx, ring);
             clearance.handle_report(env, from, report);
@@ -131,6 +133,7 @@ impl Replica {
         let env = &mut self.holdings.env(cx, ring);
         self.owner.handle_found(env, tag, found);
         self.election.handle_found(env, tag, found);
+        self.transfer.handle_found(env, tag, found);
         if let Some(clearance) = self.departure.as_mut().and_then(Departure::clearance) {
             clearance.handle_found(env, tag, found);
         }

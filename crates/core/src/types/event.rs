@@ -26,8 +26,8 @@ pub enum Notice {
     DiskRecovered,
     #[error("recovered {}..={} from its surviving members, on an operator's word", .0.first, .0.last)]
     Recovered(Span),
-    #[error("{}..={} was recovered without this node, whose {records} records of it are set aside", span.first, span.last)]
-    SetAside { span: Span, records: u64 },
+    #[error("set aside this node's records of {}..={}, which their range may lack since a recovery", .0.first, .0.last)]
+    SetAside(Span),
     #[error(
         "the leave waits for the range that holds ID {0}, which may need this node and has no quorum in \
              reach; bring its members back, or run `ringkeep recover` if they are gone for good"

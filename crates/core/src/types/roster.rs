@@ -177,6 +177,11 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    /// That of a record which was salvaged from a damaged store. It is below every epoch's.
+    pub fn salvaged() -> Stamp {
+        Stamp { seq: 1, ..Stamp::default() }
+    }
+
     /// The stamp of the state that an epoch starts with.
     pub fn first(epoch: u64) -> Stamp {
         Stamp { ballot: Ballot::first(epoch), seq: 0 }

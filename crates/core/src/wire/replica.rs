@@ -361,6 +361,20 @@ pub struct Sweep {
     /// The next roster, after which nothing more is written under this one.
     #[n(2)] pub seal: Option<Roster>,
     #[n(3)] pub mark: Option<Mark>,
+    #[n(4)] pub doubt: Option<Doubtful>,
+}
+
+/// Which of the receiver's records a recovery may be passing over. It sets those aside before it replaces them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(index_only)]
+#[rustfmt::skip]
+pub enum Doubtful {
+    /// Those that came from a damaged store, which may date from before the recovery.
+    #[n(0)] Salvaged,
+    /// Those of a hollow or blank member, as their stamps prove nothing.
+    #[n(1)] Uncounted,
+    /// The recovery has not read this member.
+    #[n(2)] All,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
 use crate::types::{Span, Summary};
-use crate::wire::Route;
+use crate::wire::{Doubtful, Route};
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
@@ -52,6 +52,7 @@ pub struct Fill {
     /// Of the owner's copy.
     #[n(3)] pub summary: Summary,
     #[n(4)] pub priority: Priority,
+    #[n(5)] pub doubt: Option<Doubtful>,
 }
 
 /// Asks a source for the records of a span.

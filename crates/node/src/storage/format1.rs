@@ -19,8 +19,8 @@ const LINK: u8 = 0xff;
 const JUMP_MIN: u128 = 1 << 104;
 const ROW_OVERHEAD: u64 = 32;
 
-pub fn is_at(store: &Path) -> bool {
-    store.join("keyspaces").exists()
+pub fn is_at(store: &Path) -> io::Result<bool> {
+    store.join("keyspaces").try_exists()
 }
 
 pub struct OldStore {

@@ -6,6 +6,7 @@ use std::sync::{Mutex, PoisonError};
 
 use ringkeep_store::{CRAMPED_GARBAGE_SHARE, Reader, Reserve, is_full};
 
+use super::damaged::damaged_stores;
 use super::space::{Space, blocks_used};
 use crate::pinned::Pinned;
 
@@ -50,7 +51,11 @@ impl Meter {
     pub fn measure(&self) -> io::Result<Space> {
         let mut owned = self.owned.lock().unwrap_or_else(PoisonError::into_inner);
         let (store, disk, held) = (self.reader.usage(), Space::of_disk(&self.data)?, self.reserve.held());
-        let used = blocks_used(&self.data).saturating_sub(held).max(store.table_bytes + store.journal_bytes);
+        // A node that its damaged store had filled would never catch up, and so never be rid of it.
+        let damaged: u64 = damaged_stores(&self.data)?.iter().map(|store| blocks_used(store)).sum();
+        let used = blocks_used(&self.data)
+            .saturating_sub(held + damaged)
+            .max(store.table_bytes + store.journal_bytes);
         // Deletes add rows until a merge is due.
         let upkeep = store.merge_bytes + store.table_bytes / CRAMPED_GARBAGE_SHARE;
         let reserved = 2 * IN_FLIGHT_BYTES + store.journal_bytes + upkeep;

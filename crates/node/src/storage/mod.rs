@@ -1,5 +1,6 @@
 //! The store, with one thread that syncs batches and one that looks after it.
 
+mod damaged;
 mod engine;
 mod fetcher;
 mod filling;
@@ -21,13 +22,12 @@ use ringkeep_core::{Batch, Fetch, StoreError};
 use ringkeep_store::{Reader, Store, Writer};
 use tokio::sync::mpsc;
 
+pub use damaged::{DAMAGED, damaged_stores, discard_salvaged, set_aside};
 pub use engine::{Engine, commit, to_core};
 use fetcher::Fetcher;
 use meter::Meter;
 pub use meter::reserve_in;
-pub use opening::{
-    DAMAGED, UpgradeRoom, damaged_path, exists, open, prepare_upgrade, remove_if_present, set_aside,
-};
+pub use opening::{UpgradeRoom, exists, open, prepare_upgrade};
 pub use space::{DISK_CAP_MIN, IntakePolicy, Space};
 use upkeep::{Gauges, Upkeep};
 

@@ -3,28 +3,25 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Mutex;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use ringkeep_core::{Id, Table};
+use ringkeep_core::Id;
 use ringkeep_store::{DiskFolder, Error, Limits, Scrub, Store};
 
 use super::Result;
+use super::damaged::{self, DAMAGED, set_aside};
 use super::filling::Filling;
-use super::format1::{self, OldStore};
+use super::format1::OldStore;
 use super::meter::reserve_in;
 use super::space::{Space, blocks_used};
 
-const STORE: &str = "store";
-/// Where the last damaged store waits until the node has caught up again.
-pub const DAMAGED: &str = "store.damaged";
+pub(super) const STORE: &str = "store";
 const DRAFT: &str = "store.new";
 /// A copy in the present format. It is the store from the moment that `state.json` names that format.
 const UPGRADED: &str = "store.upgraded";
-/// Never votes or promises: a missing record under an intact floor would pass for a delete.
-const SALVAGED: [u8; 3] = [Table::Meta as u8, Table::Records as u8, Table::SetAside as u8];
 /// A read that still fails after these waits is damage.
 const REREAD_WAITS: [Duration; 3] =
     [Duration::from_millis(100), Duration::from_millis(500), Duration::from_secs(2)];
@@ -50,7 +47,7 @@ pub fn open(data: &Path, owner: Option<Id>, is_after_fault: bool) -> Result<Stor
         })?;
     }
     drop(turn);
-    if !path.is_dir() {
+    if !is_folder(&path)? {
         return Err(Error::Damaged(format!("{STORE} is not a folder")));
     }
     rereading(|is_last_try| {
@@ -110,49 +107,40 @@ pub fn prepare_upgrade(data: &Path) -> Result<Option<Error>> {
     }
 }
 
-pub fn exists(data: &Path) -> bool {
-    data.join(STORE).exists() || data.join(UPGRADED).exists()
+/// Whether the folder has a store, or one that has yet to be salvaged.
+pub fn exists(data: &Path) -> io::Result<bool> {
+    [STORE, UPGRADED, DAMAGED]
+        .iter()
+        .try_fold(false, |found, name| Ok(found || data.join(name).try_exists()?))
 }
 
-pub fn damaged_path(data: &Path) -> PathBuf {
-    data.join(DAMAGED)
+/// A failed look is no answer.
+pub(super) fn is_folder(path: &Path) -> io::Result<bool> {
+    Ok(path.try_exists()? && path.metadata()?.is_dir())
 }
 
-pub fn set_aside(data: &Path) -> Result<()> {
-    if data.join(STORE).try_exists()? {
-        remove_if_present(&damaged_path(data))?;
-        rename(data, STORE, DAMAGED)?;
+fn create(data: &Path) -> Result<()> {
+    [data.join(DRAFT), reserve_in(data).0].iter().try_for_each(|unneeded| remove_if_present(unneeded))?;
+    let purpose = "rescue the records of its damaged store";
+    if let Some(lack) = lack_of_room(Space::of_disk(data)?, blocks_used(&data.join(DAMAGED)), purpose) {
+        return Err(Error::Failed(lack));
+    }
+    if fill(data, STORE, |new| damaged::salvage(data, new))? {
+        // Without the note the damaged store only stays longer, and its folder may be past writing to.
+        let _ = damaged::note_read_whole(data);
     }
     Ok(())
 }
 
-fn create(data: &Path) -> Result<()> {
-    let damaged = damaged_path(data);
-    [data.join(DRAFT), reserve_in(data).0].iter().try_for_each(|unneeded| remove_if_present(unneeded))?;
-    let purpose = "rescue the records of its damaged store";
-    if let Some(lack) = lack_of_room(Space::of_disk(data)?, blocks_used(&damaged), purpose) {
-        return Err(Error::Failed(lack));
-    }
-    fill(data, STORE, |new| {
-        if format1::is_at(&damaged) {
-            OldStore::salvage(&damaged, &SALVAGED, new)
-        } else if damaged.is_dir() {
-            ringkeep_store::salvage(&DiskFolder::lock(&damaged)?, |key, value| {
-                if SALVAGED.contains(&key.kind()) { new.add(key, value) } else { Ok(()) }
-            })
-        } else {
-            Ok(())
-        }
-    })
-}
-
-fn fill(data: &Path, name: &str, copy: impl FnOnce(&mut Filling) -> Result<()>) -> Result<()> {
+fn fill<T>(data: &Path, name: &str, copy: impl FnOnce(&mut Filling) -> Result<T>) -> Result<T> {
     let draft = data.join(DRAFT);
     remove_if_present(&draft)?;
-    let filled = Filling::begin(&draft).and_then(|mut new| copy(&mut new).and_then(|()| new.finish()));
+    let filled = Filling::begin(&draft)
+        .and_then(|mut new| copy(&mut new).and_then(|done| new.finish().map(|()| done)));
     // A copy that did not fit must not keep the disk full.
-    filled.inspect_err(|_| drop(remove_if_present(&draft)))?;
-    Ok(rename(data, DRAFT, name)?)
+    let done = filled.inspect_err(|_| drop(remove_if_present(&draft)))?;
+    rename(data, DRAFT, name)?;
+    Ok(done)
 }
 
 fn rereading<T>(attempt: impl Fn(bool) -> Result<T>) -> Result<T> {
@@ -173,7 +161,7 @@ pub fn remove_if_present(path: &Path) -> io::Result<()> {
     }
 }
 
-fn rename(data: &Path, from: &str, to: &str) -> io::Result<()> {
+pub(super) fn rename(data: &Path, from: &str, to: &str) -> io::Result<()> {
     fs::rename(data.join(from), data.join(to))?;
     File::open(data)?.sync_all()
 }

@@ -196,3 +196,61 @@ fn blocks_past_a_files_end_are_not_counted() {
     rustix::fs::fallocate(file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, 8 << 20).unwrap();
     assert_eq!(space::blocks_used(data.path()), 1 << 20);
 }
+
+/// A store of 2,000 records whose manifest has gone bad, set aside.
+fn damage(data: &Path) {
+    let mut store = open(data, None, false).unwrap();
+    commit(&mut store.writer, &rows(Table::Records, 0..2000)).unwrap();
+    store.keeper.flush().unwrap();
+    drop(store);
+    flip(&data.join("store/manifest"), 60);
+    set_aside(data).unwrap();
+}
+
+/// Makes a damaged store's files fail to open, as a link to itself does. Returns where each went.
+fn hide(data: &Path, extensions: &[&str]) -> Vec<(PathBuf, PathBuf)> {
+    let files = fs::read_dir(data.join(DAMAGED)).unwrap().map(|file| file.unwrap().path());
+    let files: Vec<_> =
+        files.filter(|file| extensions.iter().any(|end| file.extension() == Some(end.as_ref()))).collect();
+    let hide = |file: PathBuf| {
+        let hidden = data.join(file.file_name().unwrap());
+        fs::rename(&file, &hidden).and_then(|()| std::os::unix::fs::symlink(&file, &file)).unwrap();
+        (hidden, file)
+    };
+    files.into_iter().map(hide).collect()
+}
+
+#[test]
+fn a_salvage_that_can_read_nothing_is_tried_again() {
+    let folder = tempdir().unwrap();
+    let data = folder.path();
+    damage(data);
+    let hidden = hide(data, &["table", "jnl"]);
+    assert!(matches!(open(data, None, true), Err(Error::Failed(_))));
+    assert!(exists(data).unwrap());
+    hidden.iter().for_each(|(hidden, file)| fs::rename(hidden, file).unwrap());
+    assert_eq!(read_all(data)[Table::Records as usize].len(), 2000);
+}
+
+#[test]
+fn a_damaged_store_that_was_not_all_read_outlasts_a_repair_and_a_second_damage() {
+    let folder = tempdir().unwrap();
+    let data = folder.path();
+    damage(data);
+    hide(data, &["jnl"]);
+    damage(data);
+    read_all(data);
+    assert_eq!(damaged_stores(data).unwrap().len(), 2);
+    assert_eq!(discard_salvaged(data).unwrap(), [data.join("store.damaged.1")]);
+}
+
+#[test]
+fn a_damaged_store_does_not_count_against_the_cap() {
+    let folder = tempdir().unwrap();
+    damage(folder.path());
+    fs::write(folder.path().join(DAMAGED).join("long"), vec![1; 4 << 20]).unwrap();
+    let store = open(folder.path(), None, false).unwrap();
+    let space =
+        Meter::new(store.reader, Pinned::open(folder.path()).unwrap(), DISK_CAP_MIN).measure().unwrap();
+    assert!(space.used - space.held < 4 << 20, "{space:?}");
+}

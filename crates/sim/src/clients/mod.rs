@@ -91,6 +91,17 @@ impl Clients {
         })
     }
 
+    /// The keys whose last write is surely their newest: an acknowledged put that began alone.
+    pub fn newest_records(&self) -> impl Iterator<Item = (Id, Version)> {
+        self.keys.iter().filter_map(|key| {
+            let (call, version) =
+                (self.calls.get(key.last_write as usize)?, self.versions.get(&key.last_write)?);
+            let is_its_own = call.key.is_some_and(|number| self.keys[number].id == key.id);
+            (is_its_own && call.alone && call.answered_at.is_some() && !call.has_failed)
+                .then_some((key.id, *version))
+        })
+    }
+
     pub fn key_count(&self) -> usize {
         self.keys.len()
     }

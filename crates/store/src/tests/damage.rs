@@ -41,6 +41,8 @@ fn no_flipped_byte_gives_a_wrong_row() {
     let (mut flips, mut noticed) = (0, 0);
     for name in disk.list().unwrap() {
         let len = disk.state().file(&name).cached.iter().rposition(|byte| *byte != 0).unwrap() + 1;
+        // Only salvage reads the manifest's spare copy.
+        let len = if name == "manifest" { len % PAGE } else { len };
         // Every byte of a file's first header, and a sample of the rest.
         for offset in (0..len).filter(|offset| *offset < 30 || offset % 47 == 0) {
             let disk = disk.after_kill();
@@ -150,4 +152,38 @@ fn salvage_loses_only_the_rows_that_were_hit() {
     let (salvaged, all) = (salvaged(&disk), changed(Rows::new(), &changes(0..6000)));
     assert_eq!(salvaged.len(), 6000 - (2 + 4) - (2 + 5));
     assert!(salvaged.iter().all(|(key, value)| all[key] == *value));
+}
+
+#[test]
+fn a_passing_fault_of_several_pages_erases_no_batch() {
+    for is_witness_unreadable in [true, false] {
+        let (disk, rows) = used_disk();
+        let newest = disk.list().unwrap().into_iter().rfind(|name| name.ends_with(".jnl")).unwrap();
+        // A power cut can leave the witness far behind.
+        disk.state().file("witness").cached.fill(0);
+        disk.state().file("witness").unreadable_page = is_witness_unreadable.then_some(0);
+        disk.state().file(&newest).outage_from = Some(1);
+        assert!(matches!(reopen(&disk), Err(Error::Unreadable(_))));
+        assert!(salvage(&disk, |_, _| Ok(())).unwrap() > 1);
+        disk.state().file(&newest).outage_from = None;
+        assert!(scan(&reopen(&disk).unwrap().reader, ALL).unwrap() == rows);
+    }
+}
+
+#[test]
+fn salvage_in_the_middle_of_a_merge_brings_no_removed_row_back() {
+    for seed in 0..4 {
+        let (mut random, disk, mut rows) = (Rng::with_seed(seed), new_disk(), Rows::new());
+        let mut store = reopen(&disk).unwrap();
+        for batch in 0..150 {
+            let changes = draw_changes(&mut random, 200);
+            commit(&mut store, &changes).unwrap();
+            rows = changed(rows, &changes);
+            store.keeper.flush_if_due().unwrap();
+            store.keeper.merge_if_due(true).unwrap();
+            let damaged = disk.after_kill();
+            damaged.state().file("manifest").cached[60] ^= 1;
+            assert!(salvaged(&damaged) == rows, "seed {seed}, batch {batch}");
+        }
+    }
 }

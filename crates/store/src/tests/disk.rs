@@ -17,6 +17,8 @@ pub struct Inode {
     dirty: BTreeSet<usize>,
     appended: usize,
     pub unreadable_page: Option<usize>,
+    /// A passing fault, of all pages from this one on.
+    pub outage_from: Option<usize>,
 }
 
 /// A name that goes and a name that comes, at once.
@@ -190,7 +192,9 @@ impl File for Open {
         if state.is_cold && patience == Patience::None {
             return Err(ErrorKind::WouldBlock.into());
         }
-        if inode.unreadable_page.is_some_and(|page| (start / PAGE..end.div_ceil(PAGE)).contains(&page)) {
+        if inode.unreadable_page.is_some_and(|page| (start / PAGE..end.div_ceil(PAGE)).contains(&page))
+            || inode.outage_from.is_some_and(|page| end > page * PAGE)
+        {
             return Err(rustix::io::Errno::IO.into());
         }
         into.copy_from_slice(inode.cached.get(start..end).ok_or(ErrorKind::UnexpectedEof)?);

@@ -27,7 +27,6 @@ use crate::types::{
 };
 
 const CACHE_ENTRY_COST: usize = 300;
-const SET_ASIDE_LEN_MAX: usize = 8 << 20;
 
 /// A row of [`Table::Records`] or [`Table::SetAside`].
 #[derive(Clone, Encode, Decode)]
@@ -39,12 +38,15 @@ struct Stored {
     /// The [`Meta::Generation`] in which it was written.
     #[n(2)]
     generation: u32,
+    /// Numbers the records that are set aside.
+    #[n(3)]
+    turn: Option<u64>,
 }
 
 impl Stored {
     /// A salvaged record has lost the promises that went with its stamp, so the stamp is void.
     fn open(self, generation: u32) -> (Stamp, Record) {
-        (if self.generation == generation { self.stamp } else { Stamp::default() }, self.record)
+        (if self.generation == generation { self.stamp } else { Stamp::salvaged() }, self.record)
     }
 }
 
@@ -63,6 +65,8 @@ pub(crate) enum Meta {
     FormerFellows = 6,
     /// The spans that this node has been asked to copy.
     Offers = 7,
+    /// The turn of the last record that was set aside.
+    SetAsideTurn = 15,
     /// Kept so that a restart moves no ranges.
     Position = 16,
 }
@@ -85,15 +89,16 @@ pub(crate) struct Disk {
     cache: Recent<Id, Option<(Stamp, Record)>>,
     tuning: Tuning,
     pub has_set_aside: bool,
+    set_aside_turn: u64,
 }
 
 fn cache_cost(stored: &Option<(Stamp, Record)>) -> usize {
     CACHE_ENTRY_COST + stored.as_ref().map_or(0, |(_, record)| record.len())
 }
 
-/// Reads a row of [`Table::SetAside`].
-pub fn decode_set_aside(row: &[u8]) -> Result<Record, StoreError> {
-    rows::decode(row).map(|stored: Stored| stored.record)
+/// Reads a row of [`Table::SetAside`], with what sorts it after those that were set aside before it.
+pub fn decode_set_aside(row: &[u8]) -> Result<((Option<u64>, Stamp), Record), StoreError> {
+    rows::decode(row).map(|stored: Stored| ((stored.turn, stored.stamp), stored.record))
 }
 
 impl Disk {
@@ -122,6 +127,7 @@ impl Disk {
             cache: Recent::default(),
             tuning: config.tuning.clone(),
             has_set_aside,
+            set_aside_turn: rows.get(Table::Meta, Meta::SetAsideTurn.row()).unwrap_or_default(),
             rows,
         }
     }
@@ -172,7 +178,8 @@ impl Disk {
 
     /// Stores or removes a record, and leaves no tombstone.
     pub fn replace_record(&mut self, id: Id, old: Option<&Record>, new: Option<(Stamp, Record)>) {
-        let new = new.map(|(stamp, record)| Stored { record, stamp, generation: self.generation });
+        let new =
+            new.map(|(stamp, record)| Stored { record, stamp, generation: self.generation, turn: None });
         if self.tombstones.remove(&id).is_some() {
             self.rows.remove(Table::Tombstones, id);
         }
@@ -248,20 +255,13 @@ impl Disk {
         &mut self.rows.fetches
     }
 
-    /// Copies a span's first records, up to `limit`, to where only an operator reads them. Returns the part
-    /// of the span that is done, and how many records that has.
-    pub fn set_aside(&mut self, span: Span, limit: usize) -> Option<(Span, u64)> {
-        let (total, records) =
-            (self.summary(span)?.count, self.records_up_to(span, limit, SET_ASIDE_LEN_MAX)?);
-        let count = records.len() as u64;
-        let last = records.last().filter(|_| count < total).map_or(span.last, |(id, ..)| *id);
-        for (id, stamp, record) in records {
-            // Mixed with the version, so that a later recovery can't overwrite what an earlier one kept.
-            let row = Id(id.0 ^ record.version.bits());
-            self.rows.put(Table::SetAside, row, &Stored { record, stamp, generation: self.generation });
-            self.has_set_aside = true;
-        }
-        Some((Span::new(span.first, last), count))
+    /// Puts a record where only an operator reads it.
+    pub fn set_aside(&mut self, id: Id, stamp: Stamp, record: Record) {
+        (self.has_set_aside, self.set_aside_turn) = (true, self.set_aside_turn + 1);
+        self.rows.put(Table::Meta, Meta::SetAsideTurn.row(), &self.set_aside_turn);
+        // Mixed with the version, so that a later recovery can't overwrite what an earlier one kept.
+        let (row, turn) = (Id(id.0 ^ record.version.bits()), Some(self.set_aside_turn));
+        self.rows.put(Table::SetAside, row, &Stored { record, stamp, generation: self.generation, turn });
     }
 
     pub fn tidy(&mut self) {

@@ -223,13 +223,18 @@ impl Claim {
     /// The cell must have just been read, or it might be cold and the tip not stored.
     fn store_tip(&self, env: &mut Env, id: Id, record: Option<Record>) {
         let (me, tag) = (env.cx.me.contact, env.cx.next_serial());
+        let doubt = self.doubt_about(me.id());
         match self.sealed_into() {
-            None => _ = member::store_cell(env, &me, self.order(self.span, tag), id, record),
+            None => _ = member::store_cell(env, &me, self.order(self.span, tag), (id, record), doubt),
             // A plain write would declare the seal void.
             Some(next) => {
                 let contents = Contents::Records { named: Vec::new(), full: record.into_iter().collect() };
                 let order = self.order(Span::point(id), tag);
-                member::sweep(env, &me, Sweep { order, contents, seal: Some(next.clone()), mark: None });
+                member::sweep(
+                    env,
+                    &me,
+                    Sweep { order, contents, seal: Some(next.clone()), mark: None, doubt },
+                );
             }
         }
     }

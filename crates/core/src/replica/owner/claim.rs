@@ -19,7 +19,7 @@ use crate::types::{
     Ballot, Boot, Contact, Id, Peer, RecoveryOrder, Roster, Sender, Span, Time, VoidProof, Vote, kept, ms,
     secs,
 };
-use crate::wire::{Order, Route, SealState, ToMember};
+use crate::wire::{Doubtful, Order, Route, SealState, ToMember};
 
 const PREPARE_TIME_MAX: Duration = secs(5);
 
@@ -265,6 +265,17 @@ impl Claim {
     pub fn sources(&self) -> impl Iterator<Item = &Contact> {
         let members = (0..).zip(&self.followers).filter(|(seat, _)| self.electorate.reads_from_seat(*seat));
         members.map(|(_, follower)| &follower.peer.contact).chain(&self.witnesses).chain(self.lenders())
+    }
+
+    /// Which records of a node this claim may replace without knowing them to be older.
+    pub fn doubt_about(&self, node: Id) -> Option<Doubtful> {
+        let is_read = self.roster.seat_of(node).is_some_and(|seat| self.electorate.reads_from_seat(seat));
+        if self.electorate.may_lose_writes() {
+            return Some(if is_read { Doubtful::Uncounted } else { Doubtful::All });
+        }
+        // Another owner's recovery is being finished, and whom that read is not known.
+        let found = self.sealed_into().filter(|_| !self.is_recovery());
+        found.is_some_and(|next| next.recovered_at != self.roster.recovered_at).then_some(Doubtful::All)
     }
 
     pub fn is_recovery(&self) -> bool {

@@ -20,6 +20,7 @@ impl Claim {
         let sources: Vec<u8> = (0..).zip(&self.followers).filter(is_source).map(|(seat, _)| seat).collect();
         let (route, may_retire) =
             (self.route(), self.roster.seat_of(peer.id()).is_none() && self.is_in_step());
+        let doubt = self.doubt_about(peer.id());
         let index = self.fills.0.iter().position(|filling| filling.node == peer.id()).unwrap_or_else(|| {
             let (node, tag) = (peer.id(), env.cx.next_serial());
             self.fills.0.push(Filling { node, tag, sources: Vec::new(), asked_at: now, answer: None });
@@ -39,7 +40,7 @@ impl Claim {
                 // It may still hold the span under an earlier roster. The job keeps its records from being purged.
                 env.cx.send(&peer.contact, ToMember::Retire { span: self.span, roster: self.roster.clone() });
             }
-            let fill = Fill { tag: filling.tag, route, sources, summary, priority };
+            let fill = Fill { tag: filling.tag, route, sources, summary, priority, doubt };
             env.cx.send(&peer.contact, ToTransfer::Fill(fill.into()));
         }
         filling.answer.map(|(progress, _)| progress)

@@ -69,8 +69,8 @@ impl Claim {
             let is_urgent = seal.is_some() && self.followers[index].in_step;
             self.followers[index].sweeps.requeue_overdue(env);
             while let Some((span, means, contents)) = self.followers[index].sweeps.next(env, is_urgent) {
-                let mark = Some(self.mark(env));
-                let sweep = Sweep { order: self.order(span, tag), contents, seal: seal.clone(), mark };
+                let (mark, doubt) = (Some(self.mark(env)), self.doubt_about(self.followers[index].peer.id()));
+                let sweep = Sweep { order: self.order(span, tag), contents, seal: seal.clone(), mark, doubt };
                 let follower = &mut self.followers[index];
                 let to = follower.peer.contact;
                 let mut timeout = backoff(env.cx.links.timeout(to.id()) + ms(25), follower.sweeps.timeouts);

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use crate::replica::aside;
 use crate::replica::env::Env;
 use crate::rules::Slot;
 use crate::types::{Id, Record, Span, Stamp, Summary, kept};
+use crate::wire::Doubtful;
 
 /// A short name for one version of one key. If two collide, a record stays wrong until the sweep mends it.
 pub(super) fn fingerprint(id: Id, record: &Record) -> u32 {
@@ -28,17 +30,25 @@ pub(super) fn open_parts(env: &Env, span: Span) -> Vec<(Span, Option<Stamp>)> {
     env.disk.slots.parts(span).into_iter().filter_map(open).collect()
 }
 
-/// Records under no slot pass for salvaged ones, and are kept. A fence that refuses nothing shows, after a restart
-/// too, that these are spare copies.
+/// Records under no slot pass for salvaged ones, and are kept. Where there are none, a fence that refuses nothing
+/// shows, after a restart too, that those to come are spare copies.
 pub(super) fn mark_as_spare(env: &mut Env, span: Span) {
     for (part, _) in env.disk.slots.parts(span).into_iter().filter(|(_, slot)| slot.is_none()) {
-        env.disk.slots.set(part, Slot::Fence(0));
+        if env.disk.summary(part).is_some_and(|own| own.count == 0) {
+            env.disk.slots.set(part, Slot::Fence(0));
+        }
     }
 }
 
 /// Adds `records` to a span and removes those with `stale` fingerprints, wherever that changes nothing that counts.
 /// `None` if its records are cold.
-pub(super) fn store(env: &mut Env, span: Span, records: &[Record], stale: &[u32]) -> Option<()> {
+pub(super) fn store(
+    env: &mut Env,
+    span: Span,
+    records: &[Record],
+    stale: &[u32],
+    doubt: Option<Doubtful>,
+) -> Option<()> {
     let mut arrived: BTreeMap<Id, Record> =
         records.iter().map(|record| (Id::of_key(&record.key), record.clone())).collect();
     for (part, floor) in open_parts(env, span) {
@@ -57,6 +67,7 @@ pub(super) fn store(env: &mut Env, span: Span, records: &[Record], stale: &[u32]
         for (id, new) in changes {
             let (stamp, old) = own.remove(&id).unwrap_or_default();
             if floor.is_none_or(|floor| stamp <= floor) || !kept("a-copy-spares-accepted-writes") {
+                aside::keep_if_doubtful(env, doubt, (id, stamp), old.as_ref(), new.as_ref());
                 env.disk.replace_record(id, old.as_ref(), new.map(|record| (Stamp::default(), record)));
             }
         }
@@ -91,7 +102,7 @@ mod tests {
         env.disk.slots.set(Span::ALL, slot.clone());
         env.disk.put_cell(id, None, own);
         let arrived = if is_deleted { Vec::new() } else { vec![record(2)] };
-        store(env, Span::ALL, &arrived, &[fingerprint(id, &record(1))]);
+        store(env, Span::ALL, &arrived, &[fingerprint(id, &record(1))], None);
         env.disk.cell(id)?.record.map(|record| record.version.serial)
     }
 

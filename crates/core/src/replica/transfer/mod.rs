@@ -9,6 +9,7 @@
 //! Nothing is kept on disk but the records. After any interruption, the chunks that have arrived match by digest.
 
 mod loose;
+mod orphans;
 pub(super) mod pacer;
 mod packing;
 mod puller;
@@ -16,19 +17,21 @@ mod purge;
 mod source;
 mod window;
 
+use self::orphans::Orphans;
 pub(crate) use self::pacer::Lead;
 use self::puller::Puller;
 use self::purge::Purge;
 use self::source::Source;
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::types::Sender;
-use crate::wire::ToTransfer;
+use crate::types::{Neighbourhood, Sender};
+use crate::wire::{Report, ToTransfer};
 
 pub(crate) struct Transfer {
     puller: Puller,
     source: Source,
     purge: Purge,
+    orphans: Orphans,
     is_stirred: bool,
 }
 
@@ -38,6 +41,7 @@ impl Transfer {
             puller: Puller::new(env),
             source: Source::default(),
             purge: Purge::default(),
+            orphans: Orphans::new(env.cx.now),
             is_stirred: false,
         }
     }
@@ -61,6 +65,15 @@ impl Transfer {
     pub fn handle_timer(&mut self, env: &mut Env) {
         self.is_stirred = true;
         self.purge.pursue(env, self.puller.spans());
+        self.orphans.pursue(env);
+    }
+
+    pub fn handle_found(&mut self, env: &mut Env, tag: u64, found: &Option<Neighbourhood>) {
+        self.orphans.handle_found(env, tag, found);
+    }
+
+    pub fn handle_report(&mut self, env: &mut Env, report: &Report) {
+        self.orphans.handle_report(env, report);
     }
 
     /// The puller may have been waiting for the disk.

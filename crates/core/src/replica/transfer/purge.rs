@@ -6,7 +6,7 @@ use rangemap::RangeInclusiveMap;
 
 use crate::replica::env::Env;
 use crate::rules::Slot;
-use crate::types::{Id, Intake, Span, Time, ms, secs};
+use crate::types::{Id, Span, Time, ms, secs};
 
 /// How long loose records are kept, in case their span comes back.
 const DELAY: Duration = secs(30);
@@ -42,15 +42,10 @@ impl Purge {
         for in_use in env.disk.slots.held(Span::ALL).map(|(span, _)| span).chain(filling) {
             self.due.remove(in_use.range());
         }
-        // Records under no slot at all may have been salvaged, and be the only copy until other ranges arrive.
-        // None will arrive at a node that they have filled.
-        let is_crowded = env.cx.me.intake != Intake::Open && env.ring.successors().len() >= 3;
-        let has_spares = env.cx.config.replicas > 1 && (env.disk.slots.holds_any() || is_crowded);
         let due = self.due.iter().filter(|(_, at)| **at <= now);
         let parts: Vec<_> = due.flat_map(|(span, _)| env.disk.slots.parts(span.into())).collect();
-        for (part, _) in
-            parts.into_iter().filter(|(_, slot)| has_spares || matches!(slot, Some(Slot::Fence(_))))
-        {
+        // Only a fence shows that records are spare.
+        for (part, _) in parts.into_iter().filter(|(_, slot)| matches!(slot, Some(Slot::Fence(_)))) {
             let Some(records) = env.disk.records_up_to(part, STEP_RECORDS, STEP_LEN) else {
                 self.look_at = now;
                 return;

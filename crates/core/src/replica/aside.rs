@@ -1,0 +1,65 @@
+//! Which records are set aside before they are replaced.
+//!
+//! A record may be destroyed once its span is known to have it, or a later state of its key, elsewhere. Paxos shows
+//! that for whatever descends from the roster that wrote the record. A recovery breaks the descent.
+
+use crate::replica::env::Env;
+use crate::types::{Id, Notice, Record, Span, Stamp};
+use crate::wire::Doubtful;
+
+/// How many full buckets of records are moved in one step.
+const STEP_BUCKETS: usize = 32;
+const STEP_LEN: usize = 8 << 20;
+
+fn is_doubtful(env: &Env, doubt: Option<Doubtful>, id: Id, stamp: Stamp) -> bool {
+    let holding = env.disk.slots.holding(id).map(|(_, holding)| holding);
+    let is_recovered = holding.is_some_and(|holding| holding.roster.recovered_at != 0);
+    match doubt.or(is_recovered.then_some(Doubtful::Salvaged)) {
+        None => false,
+        Some(Doubtful::Salvaged) => stamp == Stamp::salvaged() && holding.is_none_or(|held| held.hollow),
+        Some(Doubtful::Uncounted) => holding.is_none_or(|held| held.hollow || held.blank),
+        Some(Doubtful::All) => true,
+    }
+}
+
+/// Call it before a key's record gives way to `new`.
+pub(super) fn keep_if_doubtful(
+    env: &mut Env,
+    doubt: Option<Doubtful>,
+    (id, stamp): (Id, Stamp),
+    old: Option<&Record>,
+    new: Option<&Record>,
+) {
+    if let Some(old) = old.filter(|old| new.is_none_or(|new| new.version != old.version))
+        && is_doubtful(env, doubt, id, stamp)
+    {
+        if !env.disk.has_set_aside {
+            env.cx.notify(Notice::SetAside(Span::point(id)));
+        }
+        env.disk.set_aside(id, stamp, old.clone());
+    }
+}
+
+/// Sets the doubtful ones of a span's first records aside, a batch's worth at a time. Returns the part that is done.
+/// They are moved, so that it takes no more room, unless they are `needed` where they are.
+pub(super) fn take(env: &mut Env, doubt: Doubtful, span: Span, needed: bool) -> Option<Span> {
+    if env.disk.is_congested() {
+        return None;
+    }
+    let limit = STEP_BUCKETS * env.cx.config.tuning.bucket_records_max as usize;
+    let (total, mut records) =
+        (env.disk.summary(span)?.count, env.disk.records_up_to(span, limit, STEP_LEN)?);
+    let last = records.last().filter(|_| (records.len() as u64) < total).map_or(span.last, |(id, ..)| *id);
+    let done = Span::new(span.first, last);
+    records.retain(|(id, stamp, _)| is_doubtful(env, Some(doubt), *id, *stamp));
+    if !records.is_empty() {
+        env.cx.notify(Notice::SetAside(done));
+    }
+    for (id, stamp, record) in records {
+        if !needed {
+            env.disk.replace_record(id, Some(&record), None);
+        }
+        env.disk.set_aside(id, stamp, record);
+    }
+    Some(done)
+}

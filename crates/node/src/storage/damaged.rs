@@ -1,0 +1,81 @@
+//! Damaged stores, which are kept for as long as they might hold the last copy of anything.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use ringkeep_core::Table;
+use ringkeep_store::{DiskFolder, Error};
+
+use super::Result;
+use super::filling::Filling;
+use super::format1::{self, OldStore};
+use super::opening::{STORE, is_folder, remove_if_present, rename};
+
+/// The last one. Earlier ones have a number after this.
+pub const DAMAGED: &str = "store.damaged";
+/// In a damaged store, once a salvage has read all of it. Any other may have records that the node lacks.
+const READ_WHOLE: &str = "salvaged";
+/// Never votes or promises: a missing record under an intact floor would pass for a delete.
+const SALVAGED: [u8; 3] = [Table::Meta as u8, Table::Records as u8, Table::SetAside as u8];
+
+pub fn damaged_stores(data: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut stores = Vec::new();
+    for entry in fs::read_dir(data)? {
+        let entry = entry?;
+        stores.extend(entry.file_name().to_string_lossy().starts_with(DAMAGED).then(|| entry.path()));
+    }
+    Ok(stores)
+}
+
+pub fn set_aside(data: &Path) -> Result<()> {
+    if data.join(STORE).try_exists()? {
+        if data.join(DAMAGED).try_exists()? {
+            let taken = damaged_stores(data)?;
+            let mut names = (1..).map(|number| format!("{DAMAGED}.{number}"));
+            let name = names.find(|name| !taken.contains(&data.join(name))).expect("the names never end");
+            rename(data, DAMAGED, &name)?;
+        }
+        rename(data, STORE, DAMAGED)?;
+    }
+    Ok(())
+}
+
+/// Copies the last damaged store's records, and returns whether it read everything. Fails if the disk seems to be
+/// in an outage, so that it is tried again.
+pub(super) fn salvage(data: &Path, new: &mut Filling) -> Result<bool> {
+    let damaged = data.join(DAMAGED);
+    if !is_folder(&damaged)? {
+        return Ok(true);
+    } else if format1::is_at(&damaged)? {
+        // Its engine passes over what it can't read, and doesn't say.
+        return OldStore::salvage(&damaged, &SALVAGED, new).map(|()| false);
+    }
+    let (folder, mut rows) = (DiskFolder::lock(&damaged)?, 0);
+    let failed_reads = ringkeep_store::salvage(&folder, |key, value| {
+        rows += 1;
+        if SALVAGED.contains(&key.kind()) { new.add(key, value) } else { Ok(()) }
+    })?;
+    if failed_reads > 0 && rows == 0 {
+        let cure = format!("to start empty instead, move {DAMAGED} out of the data folder");
+        return Err(Error::Failed(format!("nothing in the damaged store can be read yet ({cure})")));
+    } else if failed_reads > 0 && ringkeep_store::salvage(&folder, |_, _| Ok(()))? < failed_reads {
+        return Err(Error::Failed("more of the damaged store can be read than a moment ago".into()));
+    }
+    Ok(failed_reads == 0)
+}
+
+pub(super) fn note_read_whole(data: &Path) -> io::Result<()> {
+    let damaged = data.join(DAMAGED);
+    if is_folder(&damaged)? { File::create(damaged.join(READ_WHOLE)).map(drop) } else { Ok(()) }
+}
+
+/// For when all that was salvaged has its replicas. Returns the damaged stores that are left.
+pub fn discard_salvaged(data: &Path) -> io::Result<Vec<PathBuf>> {
+    for store in damaged_stores(data)? {
+        if !is_folder(&store)? || store.join(READ_WHOLE).try_exists()? {
+            remove_if_present(&store)?;
+        }
+    }
+    damaged_stores(data)
+}
