@@ -30,7 +30,7 @@ impl Orphans {
         }
         self.ask_at = env.cx.now + INTERVAL;
         for (part, slot) in env.disk.slots.parts(Span::new(self.next, Id::MAX)) {
-            if slot.is_none() {
+            if slot.is_none() && env.disk.summary(part).is_some_and(|own| own.count > 0) {
                 let Some(first) = env.disk.records_up_to(part, 1, usize::MAX) else { return };
                 if let Some((id, ..)) = first.first() {
                     let tag = env.cx.next_serial();
