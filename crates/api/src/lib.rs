@@ -18,6 +18,7 @@ pub mod resp;
 mod sequencer;
 mod server;
 mod service;
+mod swap;
 
 pub use args::Args;
 pub use server::{Server, StartError};

@@ -18,8 +18,10 @@ use smallvec::{SmallVec, smallvec};
 use tokio::task::coop::unconstrained;
 use tokio::time::{Sleep, sleep};
 
+use crate::memory::Pool;
 use crate::metrics::Operation;
 use crate::service::{Service, value_bytes};
+use crate::swap::Swap;
 
 /// About what one request costs to keep track of, here and in the node.
 pub(crate) const BOOKKEEPING_BYTES: usize = 768;
@@ -60,13 +62,6 @@ impl Action {
         matches!(self, Action::Write(Write { change: Change::Put(_), conditions, wants_previous: false, .. })
             if conditions.is_empty())
     }
-
-    fn request(&self) -> Request {
-        match self {
-            Action::Get(key) => Request::Get { key: key.clone() },
-            Action::Write(write) => Request::Write(write.clone()),
-        }
-    }
 }
 
 enum State {
@@ -82,6 +77,17 @@ struct Step {
     state: State,
     /// Whether it started before the step ahead of it had ended.
     overlapped: bool,
+    swap: Option<Box<Swap>>,
+}
+
+impl Step {
+    fn request(&self) -> Request {
+        match (&self.action, &self.swap) {
+            (Action::Get(key), _) => Request::Get { key: key.clone() },
+            (Action::Write(write), Some(swap)) => swap.request(write),
+            (Action::Write(write), None) => Request::Write(write.clone()),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -93,6 +99,7 @@ struct Lane {
 
 pub(crate) struct Sequencer {
     service: Arc<Service>,
+    pool: Pool,
     lanes: HashMap<Bytes, Lane>,
     /// Keys whose lanes may have a step to start.
     due: VecDeque<Bytes>,
@@ -107,9 +114,10 @@ pub(crate) struct Sequencer {
 }
 
 impl Sequencer {
-    pub fn new(service: Arc<Service>) -> Sequencer {
+    pub fn new(service: Arc<Service>, pool: Pool) -> Sequencer {
         Sequencer {
             service,
+            pool,
             lanes: HashMap::new(),
             due: VecDeque::new(),
             running: FuturesUnordered::new(),
@@ -160,6 +168,7 @@ impl Sequencer {
             steps.reserve_exact(1);
         }
         steps.push_back(Step {
+            swap: matches!(action, Action::Write(Write { wants_previous: true, .. })).then(Box::default),
             action,
             tags: smallvec![tag],
             deadline,
@@ -210,7 +219,7 @@ impl Sequencer {
             if matches!(step.state, State::Waiting) && (is_get || place == 0) {
                 self.serial += 1;
                 (step.state, step.overlapped) = (State::Running { serial: self.serial }, place > 0);
-                let call = self.service.node.call_by(step.action.request(), step.deadline);
+                let call = self.service.node.call_by(step.request(), step.deadline);
                 run(&mut self.alarm, &self.running, Running { key: key.clone(), serial: self.serial, call });
             }
             if !is_get {
@@ -226,6 +235,16 @@ impl Sequencer {
         if let Some(step) =
             steps.find(|step| matches!(step.state, State::Running { serial: own } if own == serial))
         {
+            let answer = match (&step.action, &mut step.swap) {
+                (Action::Write(write), Some(swap)) => swap.follow(write, answer, &self.pool),
+                _ => Some(answer),
+            };
+            let Some(answer) = answer else {
+                // It keeps its place in the window.
+                step.state = State::Waiting;
+                return self.start(&key);
+            };
+            self.value_bytes = self.value_bytes.max(value_bytes(&answer));
             step.state = State::Answered(answer);
             self.deliver(key);
         }

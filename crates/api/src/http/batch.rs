@@ -134,7 +134,7 @@ async fn run(
     let Ok(Ok(mut room)) = timeout(service.node.deadline() / WAIT_PARTS, room).await else {
         return Err(Failure::Overloaded.into());
     };
-    let mut sequencer = Sequencer::new(service);
+    let mut sequencer = Sequencer::new(service.clone(), service.pool.clone());
     for (place, action) in actions.enumerate() {
         match action {
             Ok(action) => sequencer.submit((0, place as u32), action, deadline),

@@ -60,7 +60,7 @@ pub(super) struct Pipeline {
 
 impl Pipeline {
     pub fn new(service: Arc<Service>, pool: Pool) -> Pipeline {
-        let (sequencer, lease) = (Sequencer::new(service.clone()), pool.lease());
+        let (sequencer, lease) = (Sequencer::new(service.clone(), pool.clone()), pool.lease());
         Pipeline {
             service,
             sequencer,

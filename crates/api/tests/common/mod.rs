@@ -23,7 +23,7 @@ struct Flags {
     ports: Args,
 }
 
-/// Keys that start with `refused` or `unknown` fail that way.
+/// Keys that start with `refused` or `unknown` fail that way. For those with `far`, a long old value comes too late.
 #[derive(Default)]
 pub struct Archive {
     records: BTreeMap<Id, Record>,
@@ -51,7 +51,13 @@ impl Archive {
             }
             Request::Write(Write { key, .. }) if key.starts_with(b"unknown") => Err(Failure::OutcomeUnknown),
             Request::Get { key } => Ok(Response::Value(self.records.get(&Id::of_key(&key)).cloned())),
-            Request::Write(write) => Ok(Response::Written(self.write(write))),
+            Request::Write(write) => {
+                let (is_far, wants_previous) = (write.key.starts_with(b"far"), write.wants_previous);
+                let mut written = self.write(write);
+                written.previous.take_if(|_| !wants_previous);
+                let is_late = is_far && written.previous.as_ref().is_some_and(|old| old.value.len() > 4000);
+                if is_late { Err(Failure::OutcomeUnknown) } else { Ok(Response::Written(written)) }
+            }
             Request::Scan { span, limit, filter, .. } => {
                 // Like a real range, each sixteenth of the ring ends among the IDs of one SCAN cursor.
                 let range_end = Id((span.first.0.wrapping_add(1 << 60) | u128::MAX >> 4) - (1 << 60));

@@ -1,0 +1,72 @@
+//! A write that returns the old value, which is lost for good if that reply can't be delivered.
+//!
+//! So the key is read first. A long value is held here, and the write then takes effect only on that version.
+
+use ringkeep_core::{
+    Answer, Change, Condition, Failure, Record, Request, Response, VALUE_LEN_MAX, Write, Written,
+};
+
+use crate::memory::{Lease, Pool};
+
+/// Up to this, a value comes back in datagrams, for which its owner makes room. No rival can then hold the write up.
+const SHORT_LEN_MAX: usize = 3000;
+/// What a connection may hold and still be given an old value, when memory is not plentiful.
+const DEBT_MAX: usize = 4 * VALUE_LEN_MAX;
+
+#[derive(Default)]
+pub(crate) enum Swap {
+    #[default]
+    Reading,
+    WritingOverShort,
+    WritingOver {
+        old: Record,
+        _lease: Lease,
+    },
+}
+
+impl Swap {
+    pub fn request(&self, write: &Write) -> Request {
+        match self {
+            Swap::Reading => Request::Get { key: write.key.clone() },
+            Swap::WritingOverShort => Request::Write(write.clone()),
+            Swap::WritingOver { old, .. } => {
+                let conditions = vec![Condition::VersionIn(vec![old.version])];
+                Request::Write(Write { conditions, wants_previous: false, ..write.clone() })
+            }
+        }
+    }
+
+    /// Takes the answer to its request. Returns the client's, or `None` if it has another request.
+    pub fn follow(&mut self, write: &Write, answer: Answer, pool: &Pool) -> Option<Answer> {
+        match (std::mem::take(self), answer) {
+            (Swap::Reading, Ok(Response::Value(old))) => self.follow_read(write, old, pool),
+            (Swap::WritingOver { old, .. }, Ok(Response::Written(written))) => {
+                written.applied.then_some(Ok(Response::Written(Written {
+                    existed: Some(true),
+                    previous: Some(old),
+                    ..written
+                })))
+            }
+            (_, answer) => Some(answer),
+        }
+    }
+
+    fn follow_read(&mut self, write: &Write, old: Option<Record>, pool: &Pool) -> Option<Answer> {
+        let applied = write.conditions.iter().all(|condition| condition.holds(old.as_ref()));
+        if !applied || old.is_none() && write.change == Change::Delete {
+            let (version, existed) = (old.as_ref().map(|old| old.version), Some(old.is_some()));
+            return Some(Ok(Response::Written(Written { applied, version, existed, previous: old })));
+        }
+        let Some(old) = old.filter(|old| old.value.len() > SHORT_LEN_MAX) else {
+            *self = Swap::WritingOverShort;
+            return None;
+        };
+        // A connection that strains the pool is closed, with the replies that it has yet to read.
+        let (may_hold, mut lease) = (pool.is_roomy() || pool.debt().bytes <= DEBT_MAX, pool.lease());
+        if !may_hold || !lease.resize(old.value.len()) {
+            return Some(Err(Failure::Overloaded));
+        }
+        *self = Swap::WritingOver { old, _lease: lease };
+        None
+    }
+}

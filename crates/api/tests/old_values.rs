@@ -1,0 +1,62 @@
+//! `GETDEL`, `GETSET` and `SET ... GET` destroy no value that they don't return.
+
+#[allow(dead_code, reason = "the other tests' binaries use the rest")]
+mod common;
+
+use std::time::Duration;
+
+use common::{exchange, start};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+fn bulk(value: &str) -> String {
+    format!("${}\r\n{value}\r\n", value.len())
+}
+
+#[tokio::test]
+async fn a_long_old_value_is_fetched_before_it_is_destroyed() {
+    let (ports, long) = (start(&[]), "x".repeat(5000));
+    for (command, left) in [
+        ("GETDEL far", "$-1\r\n".into()),
+        ("GETSET far new", bulk("new")),
+        ("SET far new XX GET", bulk("new")),
+        ("SET far new NX GET", bulk(&long)),
+    ] {
+        ports.archive.lock().unwrap().put("far", long.clone());
+        let replies = exchange(ports.resp, format!("{command}\r\nGET far\r\n")).await;
+        assert!(replies == bulk(&long) + &left, "{command}: {replies:.80}");
+    }
+}
+
+#[tokio::test]
+async fn rivals_are_each_given_another_old_value() {
+    let (ports, value) = (start(&["--resp-deadline", "10s"]), |n: usize| n.to_string().repeat(4000));
+    ports.archive.lock().unwrap().put("k", value(0));
+    let swaps = (1..9).map(|n| exchange(ports.resp, format!("GETSET k {}\r\n", value(n))));
+    let mut replies = futures_util::future::join_all(swaps).await;
+    replies.push(exchange(ports.resp, "GET k\r\n").await);
+    replies.sort();
+    assert!(replies.into_iter().eq((0..9).map(|n| bulk(&value(n)))));
+}
+
+#[tokio::test]
+async fn a_pipeline_that_is_read_late_deletes_only_what_it_returns() {
+    const KEYS: usize = 200;
+    let (ports, value) = (start(&[]), bytes::Bytes::from(vec![b'x'; 1 << 20]));
+    (0..KEYS).for_each(|n| _ = ports.archive.lock().unwrap().put(format!("k{n}"), value.clone()));
+    let mut stream = TcpStream::connect(ports.resp).await.unwrap();
+    // Short replies open the connection's window.
+    let short: String = (0..100).map(|n| format!("GET none{n}\r\n")).collect();
+    stream.write_all(short.as_bytes()).await.unwrap();
+    stream.read_exact(&mut [0; 100 * 5]).await.unwrap();
+    let deletes: String = (0..KEYS).map(|n| format!("GETDEL k{n}\r\n")).collect();
+    stream.write_all(deletes.as_bytes()).await.unwrap();
+    stream.shutdown().await.unwrap();
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    let mut replies = String::new();
+    stream.read_to_string(&mut replies).await.unwrap();
+    let returned = replies.matches("$1048576\r\n").count();
+    let keys: String = (0..KEYS).map(|n| format!(" k{n}")).collect();
+    assert!(returned > 0);
+    assert_eq!(exchange(ports.resp, format!("DEL{keys}\r\n")).await, format!(":{}\r\n", KEYS - returned));
+}
