@@ -22,6 +22,8 @@ const MATCH_STEPS_LIGHT: usize = 4096;
 
 /// Clients keep cursors in doubles, which Lua and PHP print with 14 digits.
 const CURSOR_BITS: u32 = 46;
+/// The last of them are zero, which tells these cursors from the short ones among those of 64 bits.
+const MARK_BITS: u32 = 12;
 
 pub(super) struct Scan {
     from: Id,
@@ -32,12 +34,16 @@ pub(super) struct Scan {
 }
 
 fn cursor_of(id: Id) -> u64 {
-    (id.0 >> (u128::BITS - CURSOR_BITS)) as u64
+    ((id.0 >> (u128::BITS - CURSOR_BITS + MARK_BITS)) as u64) << MARK_BITS
 }
 
-/// A longer cursor is from a node of release 0.2.0, which gives 64 bits.
+/// Any other cursor is from a node of 0.2.0, and may have 64 bits. If it has 46, the scan repeats keys, and skips none.
 fn start_of(cursor: u64) -> Id {
-    let bits = if cursor >> CURSOR_BITS == 0 { CURSOR_BITS } else { u64::BITS };
+    let bits = if cursor >> CURSOR_BITS == 0 && cursor.trailing_zeros() >= MARK_BITS {
+        CURSOR_BITS
+    } else {
+        u64::BITS
+    };
     Id(u128::from(cursor) << (u128::BITS - bits))
 }
 
@@ -114,4 +120,11 @@ impl Scan {
         let keys = keys.into_iter().map(Reply::Bulk).collect();
         Ok(Reply::Array(vec![Reply::text(cursor.to_string()), Reply::Array(keys)]))
     }
+}
+
+#[test]
+fn no_cursor_of_64_bits_moves_a_scan_forward_unless_it_bears_the_mark() {
+    let skips = |cursor: &u64| start_of(*cursor) > Id(u128::from(*cursor) << 64);
+    assert!((1..1 << 16).filter(skips).eq((1..16).map(|count| count << MARK_BITS)));
+    assert!(start_of(cursor_of(Id::MAX)) > Id(u128::MAX - (1 << 95)));
 }
