@@ -288,8 +288,12 @@ impl<'a> Driver<'a> {
                 if let ringkeep_core::Request::Inspect(Some(peer)) = &request {
                     self.around.transport.require_credential(peer);
                 }
-                let answer_by = Time(0) + (deadline.answer_by - self.origin);
-                drop(self.replies.insert(self.core.handle_request_by(now, request, answer_by), reply))
+                let [begin_by, answer_by] =
+                    [deadline.begin_by, deadline.answer_by].map(|moment| Time(0) + (moment - self.origin));
+                drop(
+                    self.replies
+                        .insert(self.core.handle_request_by(now, request, begin_by, answer_by), reply),
+                )
             }
             Command::KnownPeers(reply) => drop(reply.send(self.core.known_peers())),
             Command::Leave(reply) => {

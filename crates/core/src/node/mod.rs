@@ -136,12 +136,19 @@ impl Node {
 
     /// Takes a request with the longest deadline, [`Config::deadline`].
     pub fn handle_request(&mut self, now: Time, request: Request) -> Ticket {
-        self.handle_request_by(now, request, Time::NEVER)
+        self.handle_request_by(now, request, Time::NEVER, Time::NEVER)
     }
 
-    /// Exactly one [`Event::Answer`] follows by the deadline, and no node begins a write after it.
-    pub fn handle_request_by(&mut self, now: Time, request: Request, deadline: Time) -> Ticket {
+    /// Exactly one [`Event::Answer`] follows by the deadline, and no node begins a write after that or `begin_by`.
+    pub fn handle_request_by(
+        &mut self,
+        now: Time,
+        request: Request,
+        begin_by: Time,
+        deadline: Time,
+    ) -> Ticket {
         let time_left = (deadline - now).min(self.cx.config.deadline);
+        let time_to_begin = (begin_by - now).min(time_left);
         let now = self.set_time(now);
         self.tickets += 1;
         let ticket = Ticket(self.tickets);
@@ -152,7 +159,10 @@ impl Node {
             _ if self.replica.departure().is_some_and(|departure| departure.refuses_clients(now)) => {
                 Some(Err(Failure::Stopping))
             }
-            request => self.serve(|entry, env| entry.submit(env, ticket, request, time_left)).err().map(Err),
+            request => self
+                .serve(|entry, env| entry.submit(env, ticket, request, time_to_begin, time_left))
+                .err()
+                .map(Err),
         };
         self.cx.events.extend(answer.map(|answer| Event::Answer(ticket, answer)));
         ticket

@@ -102,6 +102,8 @@ pub(super) struct Queued {
     pub ticket: Ticket,
     pub request: Request,
     pub arrived: RealTime,
+    /// For a write. It is no later than the deadline.
+    pub begin_by: RealTime,
     pub deadline: RealTime,
 }
 
@@ -292,8 +294,13 @@ mod tests {
             bench.cx.pace.advance(Time(0) + ms(millis));
             let arrived = bench.cx.pace.real_now();
             for ticket in tickets.by_ref().take(rate_at(millis)).map(Ticket) {
-                let queued =
-                    Queued { ticket, request: Request::Inspect(None), arrived, deadline: arrived + DEADLINE };
+                let queued = Queued {
+                    ticket,
+                    request: Request::Inspect(None),
+                    arrived,
+                    begin_by: arrived + DEADLINE,
+                    deadline: arrived + DEADLINE,
+                };
                 tally.refused_at_once += usize::from(admission.enqueue(queued).is_err());
             }
             while let Some((decision, queued)) = admission.poll(&mut bench.env()) {
@@ -324,7 +331,9 @@ mod tests {
         let arrived = bench.cx.pace.real_now();
         let mut get = |admission: &mut Admission, ticket, time| {
             let (request, deadline) = (Request::Get { key: "k".into() }, arrived + secs(time));
-            admission.enqueue(Queued { ticket: Ticket(ticket), request, arrived, deadline }).unwrap();
+            admission
+                .enqueue(Queued { ticket: Ticket(ticket), request, arrived, begin_by: deadline, deadline })
+                .unwrap();
             std::iter::from_fn(|| admission.poll(&mut bench.env())).count()
         };
         // The fifth must be answered sooner than the third.

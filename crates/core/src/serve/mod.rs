@@ -91,6 +91,7 @@ impl Entry {
         env: &mut Env,
         ticket: Ticket,
         request: Request,
+        time_to_begin: Duration,
         time_left: Duration,
     ) -> Result<(), Failure> {
         validate(&request)?;
@@ -113,7 +114,8 @@ impl Entry {
         }
         let arrived = env.cx.pace.real_now();
         let deadline = arrived + (time_left - DEADLINE_MARGIN.min(time_left / 4));
-        let queued = Queued { ticket, request, arrived, deadline };
+        let begin_by = deadline.min(arrived + time_to_begin);
+        let queued = Queued { ticket, request, arrived, begin_by, deadline };
         if matches!(&queued.request, Request::Get { key } if self.rounds.is_pacing(env, key, self.clients)) {
             if self.clients >= FLOOD_MIN {
                 env.cx.links.note_flood(env.cx.now);
@@ -147,9 +149,10 @@ impl Entry {
         }
     }
 
-    fn start(&mut self, env: &mut Env, Queued { ticket, request, deadline, .. }: Queued, is_counted: bool) {
+    fn start(&mut self, env: &mut Env, queued: Queued, is_counted: bool) {
+        let Queued { ticket, request, begin_by, deadline, .. } = queued;
         let may_batch = is_counted && env.cx.links.policy().batches_gets;
-        let mut forward = |command| self.forwards.begin(env, Forwarder::Client(ticket), command, deadline);
+        let caller = Forwarder::Client(ticket);
         let inquiry = match request {
             Request::Get { key } if may_batch => {
                 return self.batches.add(env, Wanted { ticket, id: Id::of_key(&key), key, deadline });
@@ -162,9 +165,12 @@ impl Entry {
                     deadline,
                 );
             }
-            Request::Write(write) => return forward(Command::Write(write)),
+            Request::Write(write) => {
+                return self.forwards.begin_by(env, caller, Command::Write(write), begin_by, deadline);
+            }
             Request::Scan { span, limit, keys_only, filter } => {
-                return forward(Command::Scan { span, limit, keys_only, filter });
+                let scan = Command::Scan { span, limit, keys_only, filter };
+                return self.forwards.begin(env, caller, scan, deadline);
             }
             Request::Locate { id, by_fingers } => Inquiry::locate(id, by_fingers),
             Request::Inspect(contact) => Inquiry::inspect(contact.unwrap_or(env.cx.me.contact)),

@@ -71,6 +71,7 @@ pub(super) struct Forward {
     pub id: Id,
     pub command: Command,
     parcel: Option<Parcel>,
+    begin_by: RealTime,
     pub deadline: RealTime,
     pub state: State,
     wake_at: Time,
@@ -97,7 +98,13 @@ impl Timed for Forward {
 }
 
 impl Forward {
-    pub fn begin(env: &mut Env, tag: u64, command: Command, deadline: RealTime) -> (Forward, Step) {
+    pub fn begin(
+        env: &mut Env,
+        tag: u64,
+        command: Command,
+        begin_by: RealTime,
+        deadline: RealTime,
+    ) -> (Forward, Step) {
         let (id, now) = (command.id(), env.cx.pace.real_now());
         let parcel = match &command {
             Command::Write(Write { change: Change::Put(value), .. }) => Parcel::new(env.cx, id, value),
@@ -107,6 +114,7 @@ impl Forward {
             id,
             command,
             parcel,
+            begin_by,
             deadline,
             state: State::Held(now + (deadline - now) / HOLD_PARTS),
             wake_at: Time::NEVER,
@@ -187,7 +195,7 @@ impl Forward {
             return Step::Ready(owner, None);
         }
         owner.keep_clock_known(env, self.id);
-        match owner.translate(env, self.deadline) {
+        match owner.translate(env, self.begin_by) {
             Some(deadline) => {
                 self.undated = None;
                 Step::Ready(owner, Some(Expiry::OnOwnersClock(deadline.as_micros())))
@@ -267,9 +275,9 @@ impl Forward {
         self.search.canvass(env, Read::of_route(tag, self.id, false), |member| member.is_unasked());
     }
 
-    /// Begins an attempt, unless the deadline has passed.
+    /// Begins an attempt, unless it is too late to.
     pub fn send(&mut self, env: &mut Env, attempt: Attempt, serials: Serials) -> Step {
-        if env.cx.pace.real_now() >= self.deadline {
+        if env.cx.pace.real_now() >= self.begin_by {
             return Step::Done(Err(self.failure(env)));
         }
         (self.state, self.tries, self.timeout_after_spare) = (State::Sent(attempt), 0, None);

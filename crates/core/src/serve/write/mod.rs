@@ -52,9 +52,21 @@ impl<Caller> Default for Forwards<Caller> {
 
 impl<Caller> Forwards<Caller> {
     pub fn begin(&mut self, env: &mut Env, caller: Caller, command: Command, deadline: RealTime) {
+        self.begin_by(env, caller, command, deadline, deadline);
+    }
+
+    /// For a write that no owner may begin after `begin_by`, which leaves it time to finish.
+    pub fn begin_by(
+        &mut self,
+        env: &mut Env,
+        caller: Caller,
+        command: Command,
+        begin_by: RealTime,
+        deadline: RealTime,
+    ) {
         self.held_len += command.len();
         let tag = env.cx.next_serial();
-        let (forward, step) = Forward::begin(env, tag, command, deadline);
+        let (forward, step) = Forward::begin(env, tag, command, begin_by, deadline);
         self.open.insert(tag, (caller, forward));
         self.follow(env, tag, step);
     }

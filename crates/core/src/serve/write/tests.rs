@@ -215,3 +215,21 @@ fn a_write_waits_for_a_reading_of_its_owners_clock_and_is_not_in_doubt_meanwhile
         );
     }
 }
+
+#[test]
+fn an_owner_is_given_only_the_time_in_which_a_write_may_begin() {
+    let mut case = Case::begin(Change::Delete, true);
+    (case.forwards, _) = (Forwards::default(), case.bench.sent());
+    let write =
+        Write { key: KEY.into(), change: Change::Delete, conditions: Vec::new(), wants_previous: false };
+    let [begin_by, deadline] = [9, 10].map(|time| RealTime::default() + secs(time));
+    case.forwards.begin_by(&mut case.bench.env(), (), Command::Write(write), begin_by, deadline);
+    let submit = case.submit().unwrap();
+    assert!(matches!(submit.expiry, Some(Expiry::OnOwnersClock(8_000_000..=9_000_000))));
+    case.bench.go_to(Time(0) + ms(9200));
+    assert_eq!(
+        case.hear(node(0), &submit, Outcome::Expired { clock: 9_200_000 }),
+        failed(Failure::Unavailable)
+    );
+    assert_eq!(case.submit(), None);
+}
