@@ -208,6 +208,12 @@ fn read_through_those_that_return(ring: &mut Ring, range: &Range) -> Checked {
     ring.finish()
 }
 
+#[test]
+fn members_that_return_together_hear_of_a_recovery_before_they_serve() -> Checked {
+    let (mut ring, range) = recovered_without_its_members()?;
+    read_through_those_that_return(&mut ring, &range)
+}
+
 /// They see just what they would after a power cut, and must then serve.
 #[test]
 #[should_panic(expected = "not linearizable")]

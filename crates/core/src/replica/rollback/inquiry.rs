@@ -6,8 +6,9 @@ use rustc_hash::FxHashMap;
 
 use crate::context::pace::RealTime;
 use crate::replica::env::Env;
-use crate::types::{Contact, Id, Sender, Span, Time, kept, majority, secs};
-use crate::wire::Message;
+use crate::rules::Holding;
+use crate::types::{Contact, Id, Peer, Sender, Span, Time, kept, majority, secs};
+use crate::wire::{Message, Route, ToElection};
 
 /// Peers that are down, or of an earlier version, never answer.
 pub(super) const INQUIRY_TIME_MAX: Duration = secs(1);
@@ -23,6 +24,8 @@ pub(super) struct Inquiry {
     pub deferred: Vec<(Sender, Message, RealTime)>,
     pub ask_at: Time,
     pub end_at: Time,
+    /// Whether it has been prolonged for word of a recovery.
+    is_prolonged: bool,
 }
 
 /// The node's own wall clock has leapt. Answers must show that their senders' clocks are where its memory puts them.
@@ -62,6 +65,7 @@ impl Inquiry {
             deferred,
             ask_at: now,
             end_at: now + INQUIRY_TIME_MAX,
+            is_prolonged: false,
         }
     }
 
@@ -83,6 +87,45 @@ impl Inquiry {
             holding.superseded.is_some() || heard.count() >= least
         });
         has_heard_roster && neighbours_to_ask(env).iter().all(|it| self.answered.contains(&it.id()))
+    }
+
+    /// The spans of which a majority has answered, and no run that the roster names. They may have been recovered
+    /// while all of those were off, which only other nodes can tell.
+    fn wholly_restarted(&self, env: &Env) -> Vec<Route> {
+        let is_wholly_restarted = |(_, holding): &(Span, Holding)| {
+            let seats = &holding.roster.seats;
+            let heard = seats.iter().filter(|seat| env.cx.is_me(seat) || self.answered.contains(&seat.id()));
+            let is_fresh = |seat: &Peer| {
+                seat.boot == env.cx.me.boot || env.cx.links.heard_at(seat.id(), seat.boot).is_some()
+            };
+            holding.superseded.is_none()
+                && holding.roster.serving
+                && heard.count() >= majority(seats.len())
+                && !seats.iter().any(is_fresh)
+                && kept("a-restarted-roster-asks-the-ring")
+        };
+        let pieces = env.disk.slots.pieces(Span::ALL).into_iter().filter(is_wholly_restarted);
+        pieces.map(|(span, holding)| holding.route(span)).collect()
+    }
+
+    /// Announces those spans to the next nodes on the ring, which answer if they know of a later roster. Returns
+    /// whether there are any. Those nodes may have yet to be found, so they get an inquiry's whole time.
+    pub fn ask_for_later_rosters(&mut self, env: &mut Env) -> bool {
+        let (routes, mut questions) = (self.wholly_restarted(env), Vec::new());
+        for route in &routes {
+            let others =
+                env.ring.successors().into_iter().filter(|it| route.roster.seat_of(it.id()).is_none());
+            let question = ToElection::Announce { route: route.clone(), held_epoch: route.roster.epoch };
+            questions.extend(others.take(route.roster.seats.len()).map(|to| (to.contact, question.clone())));
+        }
+        let is_asking = !routes.is_empty();
+        if is_asking && !std::mem::replace(&mut self.is_prolonged, true) {
+            (self.ask_at, self.end_at) = (env.cx.now, env.cx.now + INQUIRY_TIME_MAX);
+        }
+        if env.cx.now >= self.ask_at {
+            questions.into_iter().for_each(|(to, question)| env.cx.send(&to, question));
+        }
+        is_asking
     }
 
     /// Whether the answers so far leave this run's memory in no doubt.

@@ -24,7 +24,7 @@ use crate::replica::disk::{Barrier, Disk, Meta};
 use crate::replica::env::Env;
 use crate::rules::Holding;
 use crate::types::{Contact, Event, Features, Id, Notice, Sender, Span, Stop, Time, kept, ms, secs};
-use crate::wire::{Message, Pulse, Reading, Recollection, ToTransfer};
+use crate::wire::{Message, Pulse, Reading, Recollection, ToMember, ToTransfer};
 
 /// How often a pulse joins a packet, when the disk has moved on and when it hasn't.
 const PULSE_INTERVAL_BUSY: Duration = secs(3);
@@ -358,9 +358,11 @@ impl Rollback {
             self.offers.note(&fill.route, cx.now);
         }
         let Some(inquiry) = &mut self.inquiry else { return self.ends_after.is_none().then_some(message) };
-        if inquiry.deferred.len() < DEFERRED_MAX {
-            inquiry.deferred.push((*from, message, cx.backlog.oldest_arrival(cx.pace.real_now())));
-        }
+        // Word of a recovery must be taken in before any request is answered under the earlier.
+        let is_later = matches!(&message, Message::Member(ToMember::Installed { roster, .. }) if roster.recovered_at > 0);
+        let place = if is_later { 0 } else { inquiry.deferred.len() };
+        inquiry.deferred.insert(place, (*from, message, cx.backlog.oldest_arrival(cx.pace.real_now())));
+        inquiry.deferred.truncate(DEFERRED_MAX);
         None
     }
 
@@ -379,7 +381,8 @@ impl Rollback {
     fn pursue_inquiry(&mut self, env: &mut Env) -> Option<Vec<(Sender, Message)>> {
         let inquiry = self.inquiry.as_mut()?;
         let has_heard_all = inquiry.has_heard_all(env);
-        if !has_heard_all && !env.cx.is_due(inquiry.end_at) {
+        let is_asking = inquiry.ask_for_later_rosters(env);
+        if (is_asking || !has_heard_all) && !env.cx.is_due(inquiry.end_at) {
             if env.cx.is_due(inquiry.ask_at) {
                 inquiry.ask_at = env.cx.wake_after(INQUIRY_RESEND);
                 let nonce = Some(inquiry.nonce);
