@@ -60,7 +60,7 @@ pub enum FaultKind {
     Destroy,
     /// Most of a roster is gone for good, and an operator recovers its range
     Disaster,
-    /// A node restarts from an old copy of its disk
+    /// A node restarts from an old copy of its disk, perhaps many times before its network works
     OldDisk,
     /// A node goes back to a snapshot of its disk and memory
     Revert,
@@ -142,7 +142,7 @@ impl Plan {
             deaf_pairs: 0.0,
         };
         kinds.retain(|kind| !kind.is_noise());
-        let least = if settings.replicas == 1 { 1 } else { 3 };
+        let least = usize::from(settings.replicas).min(3);
         let most = pick(rng, &[3, 4, 5, 6, 8, 8, 12, 20]);
         let mut plan = Plan {
             settings,
@@ -196,7 +196,7 @@ impl Plan {
 fn draw_settings(rng: &mut fastrand::Rng) -> Settings {
     let latencies = [100, 2 * MS, 20 * MS, 80 * MS].map(Latency::Flat);
     Settings {
-        replicas: pick(rng, &[1, 3, 3, 3, 3, 5, 5, 7, 7]),
+        replicas: pick(rng, &[1, 2, 3, 3, 3, 5, 5, 7, 7]),
         table_capacity: pick(rng, &[0, 6, 100_000]),
         copy_rate: pick(rng, &[None, Some(1_000_000), Some(4_000)]),
 

@@ -193,7 +193,11 @@ impl Clients {
             let doubles =
                 roster.seats.len() - roster.seats.iter().map(host_of).collect::<FxHashSet<_>>().len();
             let seats = seated().map(|holder| holder.id()).collect::<FxHashSet<_>>().len();
-            seats.min(hosts + doubles) >= majority(roster.seats.len())
+            // No one host may have them all, once the roster shows where each member is.
+            let is_as_seated =
+                |seat: &Peer| host_of(seat).is_some_and(|host| seat.host == format!("h{host}"));
+            let needs_two = roster.seats.len() - doubles > 1 && roster.seats.iter().all(is_as_seated);
+            seats.min(hosts + doubles) >= majority(roster.seats.len()) && (hosts > 1 || !needs_two)
         };
         let rosters = || world.rosters_since(key.id, call.epoch);
         demand!(

@@ -121,8 +121,21 @@ impl Faults<'_> {
         let Some(Backup { m, rows, .. }) = self.ring.world.rng.choice(&self.backups).cloned() else { return };
         if self.admit_old_disk(m) {
             self.ring.world.replace_disk(m, rows);
-            self.later(Undo::Stop(m));
+            if self.rng().bool() {
+                return self.later(Undo::Stop(m));
+            }
+            self.ring.world.cuts.push(Cut::Apart(vec![m]));
+            let starts = self.rng().u8(1..6);
+            self.start_offline(m, starts);
         }
+    }
+
+    pub(super) fn start_offline(&mut self, m: usize, left: u8) {
+        let Some(left) = left.checked_sub(1) else { return self.undo(Undo::Cut(Cut::Apart(vec![m]))) };
+        let world = &mut self.ring.world;
+        world.crash(m);
+        world.start(m);
+        self.undos.push(world.now + world.rng.u64(100 * MS..2 * SECOND), Undo::OfflineStart(m, left));
     }
 
     pub(super) fn revert(&mut self) {
@@ -134,10 +147,8 @@ impl Faults<'_> {
             && self.admit_old_disk(m)
         {
             self.reverts += 1;
-            // Few runs are as long as the least leap that is doubted, so a third of it is put to the test.
-            let is_long = self.ring.world.now - taken_at > LEAP_DOUBTED_MIN / 3
- // Peers whose clocks all but stood still can't show that time was lost.
- && !self.has(FaultKind::Clock);
+            // Peers whose clocks all but stood still can't show that time was lost.
+            let is_long = self.ring.world.now - taken_at > LEAP_DOUBTED_MIN && !self.has(FaultKind::Clock);
             let clocks = if is_long && self.rng().u8(..4) > 0 {
                 Clocks::WallLeaps
             } else {

@@ -108,7 +108,7 @@ impl Limits {
     }
 
     pub fn admit_old_disk(&mut self, world: &mut World, m: usize) -> bool {
-        world.first_replicas >= 3
+        world.first_replicas >= 2
             && self.admit(world, m, |harm, host, _| {
                 harm.old.insert(host);
                 true
@@ -117,7 +117,7 @@ impl Limits {
 
     /// However many there are, no answer may be wrong. Past a minority, ranges may need an operator.
     pub fn admit_blank_disk(&mut self, world: &mut World, m: usize, past_minority: bool) -> bool {
-        world.first_replicas >= 3
+        world.first_replicas >= 2
             && self.admit(world, m, |harm, host, seats| {
                 harm.blank.insert(host);
                 past_minority || 2 * (&harm.blank | &harm.destroyed).len() < seats

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// As in the real driver.
-const LEAP_DOUBTED_MIN: Micros = 30 * SECOND;
+const LEAP_DOUBTED_MIN: Micros = 2 * SECOND;
 
 /// Runs the same seed again, and gives its world as it was just before the fault with this number.
 pub(crate) type Replay<'a> = &'a dyn Fn(u64) -> World;
@@ -32,6 +32,8 @@ enum Undo {
     /// A starved machine gets its turn, and waits again unless that time has passed.
     Starve(usize, Micros),
     Stop(usize),
+    /// A node that is cut off starts again, so many more times, and then has its network back.
+    OfflineStart(usize, u8),
     SlowDisk(usize),
     FullDisk(usize),
     Clock(usize),
@@ -127,6 +129,7 @@ impl<'a> Faults<'a> {
                 self.starve(m, end);
             }
             Undo::Stop(m) => self.ring.restart_if_stopped(m),
+            Undo::OfflineStart(m, left) => self.start_offline(m, left),
             Undo::SlowDisk(m) => {
                 trace!(world, "{:?} DISK WELL", world.machines[m].id());
                 (world.machines[m].stalled_until, world.machines[m].sync_extra) = (0, 0);
@@ -187,7 +190,8 @@ impl<'a> Faults<'a> {
                 self.later(Undo::FullDisk(m));
             }
             FaultKind::Clock if world.rng.u8(..4) == 0 && !world.machines[m].is_paused() => {
-                world.leap_wall_clock(m, LEAP_DOUBTED_MIN)
+                let leap = log_uniform(&mut world.rng, LEAP_DOUBTED_MIN, 30 * SECOND);
+                world.leap_wall_clock(m, leap)
             }
             FaultKind::Clock => {
                 let percent = pick(&mut world.rng, &[10, 50, 90, 110, 200, 1_000]);
