@@ -23,6 +23,8 @@ const ADVERTISED_REFRESH: Duration = Duration::from_secs(60);
 /// What the background tasks tell the driver.
 pub enum Finding {
     Seed(Contact),
+    /// Every seed is this node, as when all of a ring's nodes are given the founder's address.
+    NoOtherSeed,
     Address(SocketAddr),
     /// Whether peers have long been unable to reach this node.
     Unreachable(bool),
@@ -72,24 +74,23 @@ pub async fn resolve(name: &str, prefers_ipv6: bool, board: &Board) -> SocketAdd
 
 pub enum Miss {
     Silent(String),
+    Itself,
     Refused(Refusal),
 }
 
 async fn greet(transport: Transport, seed: String) -> Result<Contact, Miss> {
     let addrs = look_up(&seed, false).await.map_err(|error| Miss::Silent(error.to_string()))?;
-    let mut reasons = Vec::new();
+    let (mut reasons, mut is_itself) = (Vec::new(), false);
     for addr in addrs {
         match transport.hello(addr).await {
-            Ok(greeting) if greeting.contact.key == transport.contact().key => {
-                reasons.push("it is this node".into())
-            }
+            Ok(greeting) if greeting.contact.key == transport.contact().key => is_itself = true,
             Ok(greeting) => return Ok(greeting.contact),
             Err(HelloError::Unreachable(error)) => reasons.push(error.to_string()),
             Err(error @ HelloError::OtherFamily(_)) => reasons.push(error.to_string()),
             Err(HelloError::Refused(refusal)) => return Err(Miss::Refused(refusal)),
         }
     }
-    Err(Miss::Silent(reasons.join("; ")))
+    Err(if is_itself { Miss::Itself } else { Miss::Silent(reasons.join("; ")) })
 }
 
 /// Greets every seed at once, so that a dead one delays nothing.
@@ -113,6 +114,7 @@ pub async fn first_contact(transport: &Transport, seeds: &[String], board: &Boar
                     return Ok(contact);
                 }
                 Err(Miss::Silent(why)) => reasons.push(format!("{seed}: {why}")),
+                Err(Miss::Itself) => reasons.push(format!("{seed}: it is this node")),
                 Err(Miss::Refused(refusal)) if refusals + 1 == seeds.len() => {
                     return Err(Error::Refused { seed, refusal });
                 }
@@ -143,7 +145,7 @@ pub async fn keep_offering(
     loop {
         let mut is_revoked = false;
         if !std::mem::take(&mut has_just_met) {
-            let mut greetings = greet_all(&transport, &seeds);
+            let (mut greetings, mut others) = (greet_all(&transport, &seeds), seeds.len());
             while let Some(Ok((seed, greeting))) = greetings.join_next().await {
                 match greeting {
                     Ok(contact) => {
@@ -155,8 +157,12 @@ pub async fn keep_offering(
                             board.raise(Topic::Refused, Error::Refused { seed, refusal }.to_string());
                         }
                     }
-                    Err(_) => {}
+                    Err(Miss::Itself) => others -= 1,
+                    Err(Miss::Silent(_)) => {}
                 }
+            }
+            if others == 0 {
+                let _ = findings.send(Finding::NoOtherSeed).await;
             }
         }
         let (offered_at, patience) = (Instant::now(), 0.75 + fastrand::f64() / 2.0);
