@@ -19,7 +19,7 @@ A is fresh, B is blank, and C is excused. Every write is on A, so it seems that 
 ## Members that come to share a host
 
 Counting hosts in place of seats would protect only later writes. Those that were acknowledged before the label or the address changed are already on too few hosts, and only a copy mends that.
-Until it is made, a range on under three hosts takes no writes. A change of label also needs a restart, so that member counts for less.
+Until it is made, a range on under three hosts, or [with most seats on one](a-quorum-on-one-host.md), takes no writes. A change of label also needs a restart, so that member counts for less.
 
 ## No node holds anything
 
@@ -32,5 +32,4 @@ A node with no seed now pings back whoever pings it, and joins the first that ha
 
 ## An old disk that outruns the right one
 
-Peers know a disk by how many batches it has synced. If an old disk runs for long enough and the right one is then put back, it is the right one that they call old.
-That only takes a vote away. `recover --intact` refuses, and in the story a full recovery still finds every write.
+This one [went too](an-old-disk-outran-the-right-one.md).

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use super::*;
-use crate::types::{secs, test_peer};
-use crate::wire::{Command, Read, Submit, ToMember};
+use crate::types::{Progress, secs, test_peer};
+use crate::wire::{Command, Pulse, Read, Reading, Submit, ToMember};
 
 struct Line {
     budget: Budget,
@@ -244,4 +244,23 @@ fn a_neighbour_that_was_deaf_for_a_while_is_no_sign_of_a_full_line() {
             assert!(line.budget.rate() >= gauge::RATE_FIRST as u64);
         }
     }
+}
+
+#[test]
+fn a_pulse_never_waits() {
+    let (mut budget, to) = (Budget::default(), test_peer(1, "").contact);
+    let mine = Reading { progress: Progress { life: 1, batches: 1 }, seconds: 0 };
+    let pulse = Pulse {
+        mine,
+        yours: None,
+        is_question: false,
+        nonce: None,
+        batches_at_open: None,
+        doubts_clock: false,
+    };
+    let mut outbox = Outbox::default();
+    let flood = (0..20_000).map(|_| Message::Relay { to, message: vec![0; 900] });
+    outbox.insert((to, false), flood.chain([Message::Pulse(pulse)]).collect());
+    budget.spend(&mut outbox, true);
+    assert!(budget.is_holding() && outbox[&(to, false)].contains(&Message::Pulse(pulse)));
 }
