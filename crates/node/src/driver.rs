@@ -245,7 +245,6 @@ impl<'a> Driver<'a> {
     fn handle_finding(&mut self, finding: Finding) {
         match finding {
             Finding::Seed(seed) => self.core.handle_seed(self.now(), seed),
-            Finding::NoOtherSeed => self.core.expect_no_seed(),
             Finding::Unreachable(is_unreachable) => self.is_unreachable = is_unreachable,
             Finding::Address(addr) => {
                 self.around.transport.advertise(addr);

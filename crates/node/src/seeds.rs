@@ -22,9 +22,8 @@ const ADVERTISED_REFRESH: Duration = Duration::from_secs(60);
 
 /// What the background tasks tell the driver.
 pub enum Finding {
+    /// This node itself only if it has no other, as when all of a ring's nodes are given the founder's address.
     Seed(Contact),
-    /// Every seed is this node, as when all of a ring's nodes are given the founder's address.
-    NoOtherSeed,
     Address(SocketAddr),
     /// Whether peers have long been unable to reach this node.
     Unreachable(bool),
@@ -162,7 +161,7 @@ pub async fn keep_offering(
                 }
             }
             if others == 0 {
-                let _ = findings.send(Finding::NoOtherSeed).await;
+                let _ = findings.send(Finding::Seed(transport.contact())).await;
             }
         }
         let (offered_at, patience) = (Instant::now(), 0.75 + fastrand::f64() / 2.0);

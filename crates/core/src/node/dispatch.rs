@@ -67,11 +67,6 @@ impl Node {
         self.replica.doubt_clock(&self.cx, leap);
     }
 
-    /// The seeds of [`crate::Config::has_seeds`] have turned out to be this node itself.
-    pub fn expect_no_seed(&mut self) {
-        self.cx.config.has_seeds = false;
-    }
-
     fn is_of_this_archive(&mut self, from: &Sender, theirs: Option<Lineage>) -> bool {
         match (self.replica.lineage(), theirs) {
             (Some(ours), Some(theirs)) if ours != theirs => {

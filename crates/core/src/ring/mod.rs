@@ -101,7 +101,9 @@ impl Overlay {
         self.parts.sync.doubts(id)
     }
 
+    /// A driver offers the node itself to say that it has no other seed.
     pub fn add_seed(&mut self, cx: &mut Context, seed: Contact) {
+        cx.config.has_seeds &= seed.key != cx.me.contact.key;
         self.step(cx, |parts, env| parts.merge.greet(env, seed));
     }
 
