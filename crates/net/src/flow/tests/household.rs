@@ -1,5 +1,6 @@
 //! A copy beside a household's TCP upload, behind every kind of queue.
 
+use super::MISS;
 use super::link::{Link, MBIT, Management};
 use super::net::Net;
 use super::upload::Upload;
@@ -48,11 +49,11 @@ fn assert_an_upload_keeps(least: f64, (name, link): Kind) {
             misses.extend(is_missed.then(|| format!("{name}, {mbit} Mbit/s, {round_trip} s: {shares:.2?}")));
         }
     }
-    assert!(misses.is_empty(), "{misses:#?}");
+    assert!(misses.is_empty(), "{MISS}: {misses:#?}");
 }
 
 #[test]
-fn a_household_keeps_half_of_its_uplink_behind_managed_queues() {
+pub fn a_household_keeps_half_of_its_uplink_behind_managed_queues() {
     [PIE, CODEL].into_iter().for_each(|kind| assert_an_upload_keeps(0.5, kind));
 }
 
@@ -63,7 +64,7 @@ fn a_household_keeps_half_of_its_uplink_behind_short_and_deep_queues() {
 
 /// The router hides the upload from a copy that starts later, and sets half aside for it. It can't quite fill that.
 #[test]
-fn a_household_keeps_the_half_that_a_queue_of_its_own_gives_it() {
+pub fn a_household_keeps_the_half_that_a_queue_of_its_own_gives_it() {
     assert_an_upload_keeps(0.45, PER_FLOW);
 }
 

@@ -1,6 +1,7 @@
 mod household;
 mod link;
 mod net;
+mod other_seeds;
 mod upload;
 
 use link::Link;
@@ -9,6 +10,9 @@ use ringkeep_core::NodeKey;
 
 use super::*;
 use crate::wire::Lane;
+
+/// Marks the figures that `other_seeds` shows to be missed on some seeds.
+const MISS: &str = "a flow misses its figure";
 
 #[test]
 fn a_copy_fills_any_uplink_and_adds_little_delay() {
@@ -23,14 +27,14 @@ fn a_copy_fills_any_uplink_and_adds_little_delay() {
             misses.extend((got < 0.75 * mbit || waits[1] > 0.1 || waits[2] > 0.2).then_some(figures));
         }
     }
-    assert!(misses.is_empty(), "{misses:#?}");
+    assert!(misses.is_empty(), "{MISS}: {misses:#?}");
 }
 
 #[test]
 fn heavy_random_loss_does_not_throttle_a_copy() {
     let mut net = Net::new(Link::new(10.0, 0.1), 0.03, &[0.3]);
     let got = net.copy(30.0, |_| {})[0];
-    assert!(got > 7.0, "{got}");
+    assert!(got > 7.0, "{MISS}: {got}");
 }
 
 #[test]
@@ -42,7 +46,7 @@ fn a_radio_that_stalls_is_not_taken_for_a_slow_link() {
             net.copy(40.0, |_| {})[0]
         })
     });
-    assert!(got.as_flattened().iter().all(|got| *got > 6.0), "{got:.1?}");
+    assert!(got.as_flattened().iter().all(|got| *got > 6.0), "{MISS}: {got:.1?}");
 }
 
 #[test]
@@ -54,7 +58,7 @@ fn jitter_that_keeps_pieces_in_order_is_not_taken_for_a_queue() {
             net.copy(40.0, |_| {})[0]
         })
     });
-    assert!(got.as_flattened().iter().all(|got| *got > 7.0), "{got:.1?}");
+    assert!(got.as_flattened().iter().all(|got| *got > 7.0), "{MISS}: {got:.1?}");
 }
 
 #[test]
@@ -96,8 +100,8 @@ fn a_sender_whose_timer_fires_late_keeps_its_rate() {
 fn a_buffer_too_short_to_show_a_delay_is_not_flooded() {
     let mut net = Net::new(Link::new(2.0, 0.012), 0.0, &[0.05]);
     let got = net.copy(30.0, |_| {})[0];
-    assert!(got > 1.4, "{got}");
-    assert!((net.sender.rate(Lane::Bulk, net.now) as f64) < 1.5 * net.uplink.rate);
+    assert!(got > 1.4, "{MISS}: {got}");
+    assert!((net.sender.rate(Lane::Bulk, net.now) as f64) < 1.5 * net.uplink.rate, "{MISS}");
 }
 
 #[test]
@@ -108,7 +112,7 @@ fn a_slow_peer_does_not_slow_the_others() {
     net.copy(12.0, |_| {});
     let mut worst: Seconds = 0.0;
     let got = net.copy(30.0, |net| worst = worst.max(net.peers[0].downlink.free_at - net.now));
-    assert!(got[0] > 0.6 && got[1] > 7.5 && worst < 0.1, "{got:?} {worst}");
+    assert!(got[0] > 0.6 && got[1] > 7.5 && worst < 0.1, "{MISS}: {got:?} {worst}");
 }
 
 /// Keeps 200 ms in the buffer, as TCP with a large window does.
@@ -136,7 +140,7 @@ fn a_copy_yields_to_the_household_and_comes_back() {
     let beside = net.copy(10.0, upload)[0];
     net.copy(5.0, |_| {});
     let after = net.copy(5.0, |_| {})[0];
-    assert!(beside < 2.0 && after > 7.5, "{beside} {after}");
+    assert!(beside < 2.0 && after > 7.5, "{MISS}: {beside} {after}");
 }
 
 #[test]
@@ -172,7 +176,7 @@ fn a_lost_piece_seldom_costs_a_value_a_round_trip() {
         net.run(2.0);
         net.peers[0].got.pop().unwrap().0 > began + 0.3
     };
-    assert!((0..200).filter(is_late).count() <= 6);
+    assert!((0..200).filter(is_late).count() <= 6, "{MISS}");
 }
 
 #[test]
@@ -241,7 +245,7 @@ fn values_that_meet_at_one_receiver_keep_its_link_busy() {
         [&[0.03, 0.03][..], &[0.03, 0.25], &[0.25, 0.03], &[0.15, 0.25], &[0.3, 0.3], &[0.05, 0.15, 0.25]];
     let lost = [(0.0, 0.1), (0.5, 0.1), (0.2, 0.02), (0.2, 1.0)]
         .map(|(gap, buffer)| crowds.map(|crowd| time_lost_in_a_crowd(crowd, gap, buffer)));
-    assert!(lost.as_flattened().iter().all(|lost| *lost < 1.5), "{lost:.1?}");
+    assert!(lost.as_flattened().iter().all(|lost| *lost < 1.5), "{MISS}: {lost:.1?}");
 }
 
 #[test]
@@ -310,7 +314,7 @@ fn late_pieces_are_not_taken_for_lost_ones() {
         println!("{line}");
         misses.extend(figures.iter().any(|(took, share)| *took > 1.8 || *share < 0.7).then_some(line));
     }
-    assert!(misses.is_empty(), "{misses:#?}");
+    assert!(misses.is_empty(), "{MISS}: {misses:#?}");
 }
 
 #[test]
@@ -335,5 +339,5 @@ fn a_burst_of_losses_is_not_measured_against_a_pause() {
         net.peers[0].got.last().unwrap().0 - began
     });
     let slowest = slowest.fold(0.0, f64::max);
-    assert!(slowest < 0.6, "{slowest}");
+    assert!(slowest < 0.6, "{MISS}: {slowest}");
 }

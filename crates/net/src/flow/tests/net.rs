@@ -1,5 +1,6 @@
 //! One sender and its peers on a model network, in steps of a millisecond.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use ringkeep_core::{Contact, NodeKey};
@@ -53,6 +54,11 @@ pub struct Net {
     jitter_rng: fastrand::Rng,
 }
 
+thread_local! {
+    /// Of each [`Net`] that this test makes.
+    pub static SEED: Cell<u64> = const { Cell::new(0) };
+}
+
 pub fn contact(peer: usize) -> Contact {
     Contact { key: NodeKey([peer as u8; 32]), addr: ([192, 0, 2, peer as u8], 1).into() }
 }
@@ -82,8 +88,8 @@ impl Net {
             packets: BTreeMap::new(),
             serial: 0,
             waits: Vec::new(),
-            rng: fastrand::Rng::with_seed(7),
-            jitter_rng: fastrand::Rng::with_seed(8),
+            rng: fastrand::Rng::with_seed(7 + 1000 * SEED.get()),
+            jitter_rng: fastrand::Rng::with_seed(8 + 1000 * SEED.get()),
         };
         round_trips.iter().for_each(|round_trip| net.add_peer(*round_trip));
         net
