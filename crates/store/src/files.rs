@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use rustix::fs::{AtFlags, Dir, FsWord, Mode, OFlags};
+use rustix::fs::{Advice, AtFlags, Dir, FsWord, Mode, OFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,8 @@ pub trait File: Send + Sync {
     /// Gives back blocks that the file system has set aside past the end, as XFS does while a file grows.
     fn trim(&self) -> io::Result<()>;
     fn sync(&self) -> io::Result<()>;
+    /// Drops its clean pages from memory, so that the next read of each reaches the device.
+    fn uncache(&self) -> io::Result<()>;
 }
 
 /// Until a folder is synced, each change to its names may be lost in a power cut.
@@ -193,6 +195,10 @@ impl File for DiskFile {
 
     fn sync(&self) -> io::Result<()> {
         self.file.sync_data()
+    }
+
+    fn uncache(&self) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?)
     }
 }
 

@@ -82,7 +82,9 @@ impl Keeper {
         let mut is_needed = |key, is_removal| {
             let probe = Probe::of(key);
             let hidden = view.runs.iter().rev().find_map(|run| run.find(key, probe));
-            let hidden = hidden.map(|(table, block)| table.row_len_in(block));
+            // Removals are what must free room, so they are worth a wait for the device.
+            let patience = if is_removal { Patience::Full } else { Patience::None };
+            let hidden = hidden.map(|(table, block)| table.row_len_in(block, key, patience));
             garbage += hidden.map_or(0, |len| len + if is_removal { HEADER_LEN } else { 0 }) as u64;
             hidden.is_some() || !is_removal
         };

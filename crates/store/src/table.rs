@@ -12,7 +12,8 @@ use crate::Result;
 use crate::files::{Folder, Name, NamedFile, Patience};
 use crate::filter::{Filter, Probe};
 use crate::key::Key;
-use crate::row::Row;
+use crate::row::{HEADER_LEN, Row};
+use crate::view::value_in;
 
 /// A row that is longer has a block to itself.
 pub const BLOCK_LEN: usize = 2560;
@@ -84,10 +85,15 @@ impl Table {
         self.offsets[next - 1]..self.offsets.get(next).copied().unwrap_or(self.listing.rows_len)
     }
 
-    /// A guess at the length of a row in `block`, with no read.
-    pub fn row_len_in(&self, block: Range<u32>) -> usize {
-        let mean = (self.listing.rows_len / self.listing.rows) as usize;
-        if block.len() > BLOCK_LEN { block.len() } else { mean.min(block.len()) }
+    /// The length of `key`'s row in `block`. It is a guess where the block can't be read with that patience.
+    pub fn row_len_in(&self, block: Range<u32>, key: Key, patience: Patience) -> usize {
+        let mut bytes = [0; BLOCK_LEN];
+        let Some(bytes) = bytes.get_mut(..block.len()) else { return block.len() };
+        let read = self.file.read(block.start.into(), bytes, patience);
+        match read.and_then(|()| value_in(&self.file, block.start.into(), bytes, key)) {
+            Ok(row) => row.map_or(0, |value| HEADER_LEN + value.map_or(0, <[u8]>::len)),
+            Err(_) => block.len().min((self.listing.rows_len / self.listing.rows) as usize),
+        }
     }
 }
 

@@ -166,7 +166,7 @@ impl Reader {
 }
 
 /// Looks through the rows in `bytes`, which are from `offset`. `Some(None)` is a removal.
-fn value_in<'a>(
+pub(crate) fn value_in<'a>(
     file: &NamedFile,
     offset: u64,
     bytes: &'a [u8],

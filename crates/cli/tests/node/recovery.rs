@@ -34,6 +34,8 @@ fn a_node_that_missed_a_recovery_sets_its_records_aside_until_they_are_discarded
     place.settle(0..3);
     assert_eq!(place.run(&format!("get key7 {}", place.at(1))).status.code(), Some(1));
     assert!(place.status(1).unwrap().problems.concat().contains("aside"));
+    let leave = place.run(&format!("leave {}", place.at(1)));
+    assert!(!leave.status.success() && String::from_utf8_lossy(&leave.stderr).contains("and then leave"));
     assert!(missed.terminate().success());
     let set_aside = place.ok("set-aside --data node1");
     let mut set_aside: Vec<_> = set_aside.lines().collect();

@@ -47,7 +47,10 @@ pub(super) fn salvage(data: &Path, new: &mut Filling) -> Result<bool> {
     let damaged = data.join(DAMAGED);
     if !is_folder(&damaged)? {
         return Ok(true);
-    } else if format1::is_at(&damaged)? {
+    }
+    // A note that an earlier salvage left says nothing of this one.
+    remove_if_present(&damaged.join(READ_WHOLE))?;
+    if format1::is_at(&damaged)? {
         // Its engine passes over what it can't read, and doesn't say.
         return OldStore::salvage(&damaged, &SALVAGED, new).map(|()| false);
     }

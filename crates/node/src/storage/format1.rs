@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, LsmError};
@@ -18,6 +19,9 @@ const LINK: u8 = 0xff;
 /// The first jump over an unreadable stretch of IDs. Each further failure doubles it.
 const JUMP_MIN: u128 = 1 << 104;
 const ROW_OVERHEAD: u64 = 32;
+/// A table ends with six bytes of marks, and then the checksum, offset and length of its list of contents.
+const TRAILER_LEN: usize = 38;
+const CONTENTS_LEN_MAX: u64 = 1 << 20;
 
 pub fn is_at(store: &Path) -> io::Result<bool> {
     store.join("keyspaces").try_exists()
@@ -30,7 +34,7 @@ pub struct OldStore {
 
 impl OldStore {
     fn open(path: &Path) -> Result<OldStore> {
-        verify_manifests(path)?;
+        verify_keyspaces(path)?;
         let builder = Database::builder(path).cache_size(1 << 20).worker_threads(1);
         let db = builder.max_cached_files(Some(64)).open().map_err(classify)?;
         Ok(OldStore { rows: db.keyspace("rows", KeyspaceCreateOptions::default).map_err(classify)?, _db: db })
@@ -121,7 +125,7 @@ fn parse(key: &[u8]) -> Result<Key> {
 }
 
 /// fjall records a checksum of each keyspace's list of tables, but never checks it.
-fn verify_manifests(store: &Path) -> Result<()> {
+fn verify_keyspaces(store: &Path) -> Result<()> {
     let read = |folder: &Path| {
         let mut current = File::open(folder.join("current"))?;
         let (mut version, mut checksum) = ([0; 8], [0; 16]);
@@ -131,11 +135,32 @@ fn verify_manifests(store: &Path) -> Result<()> {
         Ok(xxh3_128(&manifest) == u128::from_le_bytes(checksum))
     };
     for keyspace in fs::read_dir(store.join("keyspaces")).map_err(classify_io)? {
-        if !read(&keyspace?.path()).map_err(classify_io)? {
+        let keyspace = keyspace?.path();
+        if !read(&keyspace).map_err(classify_io)? {
             return Err(Error::Damaged("a manifest fails its checksum".into()));
+        }
+        for table in fs::read_dir(keyspace.join("tables")).map_err(classify_io)? {
+            if has_wrong_contents(&table?.path()).map_err(classify_io)? {
+                return Err(Error::Damaged("a table's list of contents fails its checksum".into()));
+            }
         }
     }
     Ok(())
+}
+
+/// fjall allocates by a count in a table's list of contents before it checks that list, and so may abort.
+/// A table with no trailer is one that it refuses by itself, or has never finished.
+fn has_wrong_contents(table: &Path) -> io::Result<bool> {
+    let (file, mut trailer) = (File::open(table)?, [0; TRAILER_LEN]);
+    let Some(end) = file.metadata()?.len().checked_sub(TRAILER_LEN as u64) else { return Ok(false) };
+    file.read_exact_at(&mut trailer, end)?;
+    if !trailer.starts_with(b"SFA!") {
+        return Ok(false);
+    }
+    let start = u64::from_le_bytes(*trailer[22..].first_chunk().expect("the trailer has an offset"));
+    let mut contents = vec![0; end.saturating_sub(start).min(CONTENTS_LEN_MAX) as usize];
+    file.read_exact_at(&mut contents, start.min(end))?;
+    Ok(xxh3_128(&contents).to_le_bytes() != trailer[6..22])
 }
 
 fn classify(error: fjall::Error) -> Error {

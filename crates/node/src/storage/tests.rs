@@ -254,3 +254,16 @@ fn a_damaged_store_does_not_count_against_the_cap() {
         Meter::new(store.reader, Pinned::open(folder.path()).unwrap(), DISK_CAP_MIN).measure().unwrap();
     assert!(space.used - space.held < 4 << 20, "{space:?}");
 }
+
+#[test]
+fn a_wrong_count_in_a_table_of_format_1_is_refused_before_it_is_used() {
+    let data = folder_of_format_1();
+    let table = data.path().join("store/keyspaces/1/tables/1");
+    let count_ends = fs::read(&table).unwrap().windows(4).rposition(|bytes| bytes == b"TOC!").unwrap() + 7;
+    flip(&table, count_ends as u64);
+    let found = prepare_upgrade(data.path());
+    assert!(
+        matches!(&found, Ok(Some(Error::Damaged(what))) if what.contains("list of contents")),
+        "{found:?}"
+    );
+}

@@ -172,6 +172,10 @@ fn a_passing_fault_of_several_pages_erases_no_batch() {
 
 #[test]
 fn salvage_in_the_middle_of_a_merge_brings_no_removed_row_back() {
+    salvage_during_merges(|disk| disk.state().file("manifest").cached[60] ^= 1);
+}
+
+fn salvage_during_merges(harm: fn(&Disk)) {
     for seed in 0..4 {
         let (mut random, disk, mut rows) = (Rng::with_seed(seed), new_disk(), Rows::new());
         let mut store = reopen(&disk).unwrap();
@@ -182,8 +186,34 @@ fn salvage_in_the_middle_of_a_merge_brings_no_removed_row_back() {
             store.keeper.flush_if_due().unwrap();
             store.keeper.merge_if_due(true).unwrap();
             let damaged = disk.after_kill();
-            damaged.state().file("manifest").cached[60] ^= 1;
-            assert!(salvaged(&damaged) == rows, "seed {seed}, batch {batch}");
+            harm(&damaged);
+            assert!(salvaged(&damaged) == rows, "a removed row is back: seed {seed}, batch {batch}");
         }
     }
+}
+
+#[test]
+fn the_scrub_finds_damage_under_a_sound_page_cache() {
+    let disk = new_disk();
+    let mut store = reopen(&disk).unwrap();
+    commit(&mut store, &(0..60).map(|n| (key(n), Some(vec![1; 300]))).collect()).unwrap();
+    store.keeper.flush().unwrap();
+    disk.state().rereads = true;
+    let pass = || {
+        let mut scrub = Scrub::default();
+        std::iter::repeat_with(|| scrub.step(&store.keeper, 1000)).find(|step| *step != Ok(false)).unwrap()
+    };
+    for name in disk.list().unwrap().iter().filter(|name| name.ends_with(".table") || *name == "manifest") {
+        assert_eq!(pass(), Ok(true));
+        disk.state().file(name).stored[100] ^= 1;
+        assert!(matches!(pass(), Err(Error::Damaged(_))), "{name}");
+        disk.state().file(name).stored[100] ^= 1;
+    }
+}
+
+/// Known issue: only the manifest knows which rows a merge has made void.
+#[test]
+#[should_panic(expected = "a removed row is back")]
+fn known_issue_salvage_in_the_middle_of_a_merge_with_no_manifest_brings_removed_rows_back() {
+    salvage_during_merges(|disk| disk.remove("manifest").unwrap());
 }

@@ -13,7 +13,7 @@ use crate::{File, Folder, Patience};
 #[derive(Clone, Default)]
 pub struct Inode {
     pub cached: Vec<u8>,
-    stored: Vec<u8>,
+    pub stored: Vec<u8>,
     dirty: BTreeSet<usize>,
     appended: usize,
     pub unreadable_page: Option<usize>,
@@ -34,6 +34,8 @@ pub struct State {
     pub calls: usize,
     pub fail_from: Option<usize>,
     pub is_cold: bool,
+    /// Whether the device is read again after [`File::uncache`]. Most tests harm only what is cached.
+    pub rereads: bool,
     pub is_cramped: bool,
 }
 
@@ -221,6 +223,15 @@ impl File for Open {
         inode.cached.resize(inode.cached.len().max(start + bytes.len()), 0);
         inode.cached[start..][..bytes.len()].copy_from_slice(bytes);
         inode.dirty.extend(start / PAGE..(start + bytes.len()).div_ceil(PAGE));
+        Ok(())
+    }
+
+    fn uncache(&self) -> io::Result<()> {
+        let mut state = self.0.state();
+        let (rereads, inode) = (state.rereads, &mut state.inodes[self.1]);
+        if rereads && inode.dirty.is_empty() {
+            inode.cached = inode.stored.clone();
+        }
         Ok(())
     }
 

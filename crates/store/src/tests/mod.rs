@@ -193,3 +193,16 @@ fn another_nodes_store_is_refused_and_left_as_it_is() {
     }
     assert_eq!(disk.state().calls, calls);
 }
+
+#[test]
+fn removing_the_few_long_rows_among_many_short_ones_frees_their_room() {
+    let mut store = open(Box::new(new_disk()), None, Limits::default()).unwrap();
+    let value = |n: u64| vec![1; if n % 9 == 1 { 2000 } else { 60 }];
+    commit(&mut store, &(0..9000).map(|n| (key(n), Some(value(n)))).collect()).unwrap();
+    store.keeper.flush().unwrap();
+    let before = store.reader.usage().table_bytes;
+    commit(&mut store, &(1..9000).step_by(9).map(|n| (key(n), None)).collect()).unwrap();
+    store.keeper.flush().unwrap();
+    while store.keeper.merge_if_due(true).unwrap() {}
+    assert!(store.reader.usage().table_bytes < before / 2);
+}
