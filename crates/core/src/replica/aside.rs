@@ -4,7 +4,7 @@
 //! that for whatever descends from the roster that wrote the record. A recovery breaks the descent.
 
 use crate::replica::env::Env;
-use crate::types::{Id, Notice, Record, Span, Stamp};
+use crate::types::{Id, Intake, Notice, Record, Span, Stamp};
 use crate::wire::Doubtful;
 
 /// How many full buckets of records are moved in one step.
@@ -53,6 +53,10 @@ pub(super) fn take(env: &mut Env, doubt: Doubtful, span: Span, needed: bool) -> 
     let done = Span::new(span.first, last);
     records.retain(|(id, stamp, _)| is_doubtful(env, Some(doubt), *id, *stamp));
     if !records.is_empty() {
+        if env.cx.me.intake == Intake::Spent {
+            // Until the store has merged, a moved record takes room twice.
+            return None;
+        }
         env.cx.notify(Notice::SetAside(done));
     }
     for (id, stamp, record) in records {

@@ -107,3 +107,18 @@ fn records_that_miss_two_recoveries_are_moved_aside_in_order() -> Checked {
     }
     Ok(())
 }
+
+#[test]
+fn a_node_with_no_room_keeps_its_records_in_place_until_it_can_set_them_aside() -> Checked {
+    let (mut ring, _, keys) = filled()?;
+    ring.world.cuts.push(Cut::Apart(vec![1, 2]));
+    ring.run_for(20 * SECOND)?;
+    assert!(ring.recover(0, Span::ALL)?);
+    ring.world.set_intake(1, ringkeep_core::Intake::Spent);
+    ring.world.cuts.clear();
+    ring.run_for(60 * SECOND)?;
+    assert_eq!([count(&ring, 1, Table::Records), count(&ring, 1, Table::SetAside)], [keys.len(), 0]);
+    ring.finish()?;
+    assert_eq!(count(&ring, 1, Table::SetAside), keys.len());
+    Ok(())
+}

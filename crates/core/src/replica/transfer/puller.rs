@@ -283,7 +283,10 @@ impl Puller {
 
     fn may_ask(&self, env: &mut Env, job: &Job) -> bool {
         let ahead = || self.flights.iter().filter(|flight| flight.priority <= job.priority);
-        env.disk.backlog() < DISK_BACKLOG_MAX
+        // Set-aside records have taken the room that the node's seats had.
+        let lacks_room = env.disk.has_set_aside && env.cx.me.intake == Intake::Spent;
+        !lacks_room
+            && env.disk.backlog() < DISK_BACKLOG_MAX
             && self.flights.len() < FLIGHTS_MAX
             && ahead().map(|flight| flight.len).sum::<usize>() < ON_ORDER_MAX
             && (!self.is_gentle(env, job) || self.gentle_pace.permits(env.cx, Lead::Copy))
