@@ -5,8 +5,9 @@ use std::ops::Range;
 use ringkeep_load::clock::{Micros, SECOND};
 use ringkeep_load::{Failure, Record};
 
-/// The nodes' deadline of 10 s, and a second for the answer to be read on a busy machine.
-const DEADLINE: Micros = 11 * SECOND;
+/// The nodes' deadlines of 10 s and 4 s, and a second for the answer to be read on a busy machine.
+const HTTP_DEADLINE: Micros = 11 * SECOND;
+const REDIS_DEADLINE: Micros = 5 * SECOND;
 /// For this long after a fault, a write may meet a silent owner and end with an unknown outcome.
 const TAKEOVER: Micros = 5 * SECOND;
 
@@ -14,6 +15,8 @@ const TAKEOVER: Micros = 5 * SECOND;
 pub const FORCED: u16 = 100;
 /// [`Record::generator`] of a flood. TCP holds it back, so the nodes don't see when it was sent.
 pub const FLOOD: u16 = 101;
+/// From this [`Record::generator`] up, requests go to the Redis port.
+pub const REDIS: u16 = 200;
 
 /// What the ring owes its clients just now, besides right answers in time.
 pub enum Service {
@@ -48,7 +51,8 @@ impl Timeline {
         if record.entry_killed || record.generator == FLOOD || self.silences.iter().any(silent) {
             return None;
         }
-        if Micros::from(record.took) > DEADLINE
+        let deadline = if record.generator >= REDIS { REDIS_DEADLINE } else { HTTP_DEADLINE };
+        if Micros::from(record.took) > deadline
             || matches!(failure?, Failure::TimedOut | Failure::Disconnected)
         {
             return Some("promise 4, an answer by the deadline");
@@ -126,6 +130,11 @@ mod tests {
             };
             let verdict = timeline.broken_by(&record).map(|promise| &promise[.."promise 9".len()]);
             assert_eq!(verdict, broken, "{record:?}");
+            if sent == 10 * SECOND && broken.is_none() {
+                let is_late =
+                    |generator| timeline.broken_by(&Record { generator, took: 6_000_000, ..record });
+                assert!(is_late(0).is_none() && is_late(REDIS).is_some());
+            }
         }
     }
 }

@@ -36,6 +36,9 @@ struct Args {
     /// Fewer and smaller scenarios, for CI
     #[arg(long)]
     short: bool,
+    /// Run only the scenarios with a known issue, and let them fail requests. They must still answer rightly
+    #[arg(long, conflicts_with = "filters")]
+    known_issues: bool,
     /// List the scenarios, and run none
     #[arg(long)]
     list: bool,
@@ -68,6 +71,7 @@ enum Ending {
 fn main() -> Result<ExitCode> {
     let args = Args::parse();
     let is_wanted = |scenario: &&Scenario| match args.filters.as_slice() {
+        [] if args.known_issues => scenario.has_known_issue,
         [] => scenario.in_short || !args.short,
         filters => filters.iter().any(|filter| scenario.name.contains(filter)),
     };
@@ -80,21 +84,32 @@ fn main() -> Result<ExitCode> {
     let start = Instant::now();
     let endings = run_all(&args, &chosen)?;
     let (mut passed, mut failed, mut skipped, mut requests, mut moves) = (0, 0, 0, 0, 0);
+    let mut known = 0;
     for ending in &endings {
         match ending {
             Ending::Passed(figures) => {
                 (passed, requests, moves) =
                     (passed + 1, requests + figures.requests, moves + figures.range_moves);
             }
+            Ending::Failed(_, report) if args.known_issues && costs_only_service(report) => known += 1,
             Ending::Failed(..) => failed += 1,
             Ending::Skipped(_) => skipped += 1,
         }
     }
     println!("\n{passed} passed, {failed} failed, {skipped} skipped, in {:.0?}", start.elapsed());
+    if known > 0 {
+        println!("{known} more failed, as their known issues say.");
+    }
     println!("Those that passed made {requests} requests and at least {moves} range moves.");
-    let is_full = args.filters.is_empty() && !args.short;
+    let is_full = args.filters.is_empty() && !args.short && !args.known_issues;
     ensure!(!is_full || moves >= RANGE_MOVES_MIN, "the full suite needs {RANGE_MOVES_MIN} range moves");
     Ok(if failed + skipped == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Whether a report tells only of requests that failed or were slow. Its indented lines are examples.
+fn costs_only_service(report: &str) -> bool {
+    let kinds = [" ", "promise 9", "promise 4, an answer by the deadline"];
+    report.lines().all(|line| kinds.iter().any(|kind| line.starts_with(kind)))
 }
 
 fn run_all(args: &Args, chosen: &[&Scenario]) -> Result<Vec<Ending>> {

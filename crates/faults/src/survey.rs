@@ -21,6 +21,7 @@ pub struct Peer {
 pub struct Status {
     pub id: Id,
     pub host: String,
+    pub ready: bool,
     pub predecessor: Option<Peer>,
     pub successors: Vec<Peer>,
     pub ranges: Vec<Range>,

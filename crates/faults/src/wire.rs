@@ -35,10 +35,15 @@ fn read_reply(stream: &mut TcpStream) -> Result<(u16, Vec<u8>)> {
 }
 
 /// A request that stays out of the history.
-pub fn exchange(addr: SocketAddr, method: &str, key: &str, value: &[u8]) -> Result<(u16, String)> {
+pub fn exchange_bytes(addr: SocketAddr, method: &str, key: &str, value: &[u8]) -> Result<(u16, Vec<u8>)> {
     let mut stream = TcpStream::connect(addr)?;
     stream.write_all(&key_request(addr, method, key, value))?;
-    read_reply(&mut stream).map(|(status, body)| (status, String::from_utf8_lossy(&body).into_owned()))
+    read_reply(&mut stream)
+}
+
+pub fn exchange(addr: SocketAddr, method: &str, key: &str, value: &[u8]) -> Result<(u16, String)> {
+    let (status, body) = exchange_bytes(addr, method, key, value)?;
+    Ok((status, String::from_utf8_lossy(&body).into_owned()))
 }
 
 /// A get, a put or a delete that has been sent. Its reply is timed as it arrives, however late it is collected.

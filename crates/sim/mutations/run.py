@@ -17,9 +17,10 @@ ROOT = Path(__file__).resolve().parents[3]
 CATCHES = Path(__file__).with_name("catches.md")
 # These run no scripts.
 UNSCRIPTED = {"seeds", "scale"}
-# A script that strays from its story shows nothing.
-STRAYED = re.compile(r'kind: "(a snare never fired|a script)')
+# A script that strays from its story shows nothing, and nor does a known issue that stops showing.
+STRAYED = re.compile(r'kind: "(a snare never fired|a script)| - should panic ')
 FIRST_SEEDS = 64
+# Of processor time, so that a crowded machine cuts no script short.
 SCRIPT_SECONDS_MAX = 20
 
 
@@ -55,7 +56,7 @@ class Simulator:
         """Leaves out those that fail with every clause in place."""
         for name in names:
             # Without a clause, a script may wait for ever.
-            command = ["timeout", str(SCRIPT_SECONDS_MAX), self.scripts[name], "--exact", name]
+            command = ["prlimit", f"--cpu={SCRIPT_SECONDS_MAX}", self.scripts[name], "--exact", name]
             result = run(command, without)
             if (
                 "FAILED" in result.stdout

@@ -1,5 +1,7 @@
 //! One node's line turns bad, and the node stays alive.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Result, ensure};
 use ringkeep_load::ring::BadLine;
 use ringkeep_load::{Record, clock};
@@ -7,7 +9,7 @@ use ringkeep_load::{Record, clock};
 use crate::audit::Service;
 use crate::survey::{id_of_key, is_within};
 use crate::trial::Trial;
-use crate::wire::exchange;
+use crate::wire::{exchange, exchange_bytes};
 
 const SECONDS_TO_GO_ROUND: u64 = 15;
 const P99_MICROS_MAX: u32 = 1_000_000;
@@ -36,6 +38,9 @@ pub fn reordering(trial: &mut Trial) -> Result<()> {
         let value: Vec<u8> = rand::random_iter().take(len).collect();
         let (status, body) = exchange(addr, method, "long", &value)?;
         ensure!(status < 300, "{method} of a long value: {status} {body}");
+        let (status, found) = exchange_bytes(addr, "GET", "long", b"")?;
+        let is_right = if value.is_empty() { status == 404 } else { status == 200 && found == value };
+        ensure!(is_right, "GET after a {method} of a long value: {status}, with {} bytes", found.len());
     }
     Ok(())
 }
@@ -57,7 +62,9 @@ fn go_round(trial: &mut Trial, line: BadLine) -> Result<()> {
     let measured = began..clock::now();
     trial.fault("mend the line");
     trial.ring.emulate(|emulation| emulation.bad_lines.clear())?;
-    trial.run_for(15);
+    let mended = Instant::now();
+    trial.await_healed_among(&trial.members(), Duration::ZERO)?;
+    trial.run_for(SECONDS_TO_GO_ROUND.saturating_sub(mended.elapsed().as_secs()));
     trial.await_healed()?;
     trial.run_for(5);
     trial.stop_traffic();
@@ -72,6 +79,6 @@ fn go_round(trial: &mut Trial, line: BadLine) -> Result<()> {
     ensure!(!waits.is_empty(), "nothing was written to the node's keys");
     let p99 = waits[waits.len() * 99 / 100];
     trial.note(format!("{} writes to its keys, p99 {} ms", waits.len(), p99 / 1000));
-    ensure!(p99 <= P99_MICROS_MAX, "writes to the node's keys have a p99 of {} ms", p99 / 1000);
+    ensure!(p99 <= P99_MICROS_MAX, "promise 9: writes to the node's keys have a p99 of {} ms", p99 / 1000);
     Ok(())
 }

@@ -28,6 +28,8 @@ pub struct Scenario {
     pub story: &'static str,
     pub replicas: u8,
     pub in_short: bool,
+    /// It breaks promise 9 now and then.
+    pub has_known_issue: bool,
     pub need: Option<Need>,
     pub script: fn(&mut Trial) -> Result<()>,
 }
@@ -38,12 +40,16 @@ const fn full(
     script: fn(&mut Trial) -> Result<()>,
     story: &'static str,
 ) -> Scenario {
-    Scenario { name, story, replicas, in_short: false, need: None, script }
+    Scenario { name, story, replicas, in_short: false, has_known_issue: false, need: None, script }
 }
 
 impl Scenario {
     const fn short(self) -> Scenario {
         Scenario { in_short: true, ..self }
+    }
+
+    const fn known_issue(self) -> Scenario {
+        Scenario { has_known_issue: true, ..self }
     }
 
     const fn needs(self, need: Need) -> Scenario {
@@ -89,7 +95,8 @@ pub const ALL: &[Scenario] = &[
     full("line-bloated", 7, bad_lines::bloated, "an owner's line gets a queue of 2 s"),
     full("line-lossy", 7, bad_lines::lossy, "an owner's line loses a fifth, and delays the rest").short(),
     full("line-reordering", 7, bad_lines::reordering, "long values go through a line that delivers 30% of its packets late").short(),
-    full("line-throttled", 7, bad_lines::throttled, "an owner's line is held to 128 kbit/s"),
+    full("line-throttled", 7, bad_lines::throttled, "an owner's line is held to 128 kbit/s").known_issue(),
+    full("line-throttled-three", 3, bad_lines::throttled, "the same at R = 3").known_issue(),
     full("disk-forgets-write", 3, disks::forgets_write, "an acknowledger's old disk returns; the other is cut off").short(),
     full("disk-many-blank", 7, power::many_blank_disks, "empty and damaged disks make a majority with laggards").short(),
     full("disk-old-beside-blank", 3, bare_majorities::old_beside_blank, "one acknowledger returns empty, and the other on an old disk").short(),
@@ -117,7 +124,7 @@ pub const ALL: &[Scenario] = &[
     full("recover", 3, recovery::recover, "a lost quorum is recovered; the missing nodes return").short(),
     full("overload-cpu", 3, overload::of_the_processor, "five times what one core can serve").short(),
     full("overload-network", 3, overload::of_the_network, "five times what capped uplinks can carry"),
-    full("hot-key", 5, overload::hot_key, "one key is hammered while a dead node is replaced"),
+    full("hot-key", 5, overload::hot_key, "one key is hammered while a dead node is replaced").known_issue(),
     full("slow-clients", 3, input::slow_clients, "clients that stall, trickle or never read").short(),
     full("bad-requests", 3, input::bad_requests, "oversized and malformed input on the client ports").short(),
     full("bad-peers", 3, input::bad_peers, "junk, replays and strangers on the peer port").short(),

@@ -3,12 +3,14 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use ringkeep_load::{Generator, Load, LoadOptions, Protocol, Workload, run_script};
+use ringkeep_load::{Failure, Generator, Load, LoadOptions, Protocol, Workload, run_script};
 
 use crate::audit::{FLOOD, Service};
 use crate::trial::Trial;
 
 const MEMORY_MIB_MAX: u64 = 512;
+/// From this age on, the Redis port refuses a write for its deadline alone, which is no quick refusal.
+const REFUSAL_MICROS_MAX: u32 = 3_000_000;
 const FLOOD_TIME: Duration = Duration::from_secs(12);
 
 /// Mostly on keys that don't exist yet, so that writes of unknown outcome don't pile up on any one.
@@ -36,7 +38,16 @@ fn flood(trial: &mut Trial) -> Result<()> {
     let flood = Load::start(&trial.ring.targets(), options).finish();
     let served = flood.records.iter().filter(|record| record.failure().is_none()).count();
     trial.note(format!("{served} of {} served", flood.records.len()));
+    let refused = flood.records.iter().filter(|record| record.failure() == Some(Failure::Refused));
+    let mut waits: Vec<u32> = refused.map(|record| record.took).collect();
+    waits.sort_unstable();
+    let median = waits.get(waits.len() / 2).copied().unwrap_or(0);
     trial.history.extend(flood);
+    ensure!(
+        median < REFUSAL_MICROS_MAX,
+        "promise 11: half of the refusals took {} ms or more",
+        median / 1000
+    );
     let floor = capacity * FLOOD_TIME.as_secs_f64() / 4.0;
     ensure!(
         served as f64 >= floor,

@@ -40,6 +40,7 @@ impl Trial {
         let peer = self.spec(node).peer;
         self.note(format!("start {node} at {peer}"));
         self.counts.remove(&node);
+        self.proven_ready.remove(&node);
         self.ring.restart(node)
     }
 
@@ -115,6 +116,7 @@ impl Trial {
 
     /// The node owes no answers until [`Trial::end_silence`].
     pub fn begin_silence(&mut self, node: usize) {
+        self.proven_ready.remove(&node);
         let port = self.port(node);
         self.timeline.silences.push((port, clock::now()..Micros::MAX));
     }

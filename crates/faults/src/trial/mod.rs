@@ -5,10 +5,10 @@ mod observe;
 mod traffic;
 mod verdict;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{Display, Write as _};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use ringkeep_load::clock::{self, Micros};
@@ -43,6 +43,10 @@ pub struct Trial {
     diary: String,
     /// Each node's count of roster changes when it was last read.
     counts: BTreeMap<usize, u64>,
+    /// Nodes that were ready when the ring last healed, and have not been stopped or started since.
+    proven_ready: BTreeSet<usize>,
+    /// Those of them that then said otherwise, and so turned the load away.
+    shirkers: BTreeSet<usize>,
     /// A lower bound, since a node's count goes with its process.
     pub range_moves: u64,
     slowest_healing: Duration,
@@ -68,6 +72,8 @@ impl Trial {
             started,
             diary: String::new(),
             counts: BTreeMap::new(),
+            proven_ready: BTreeSet::new(),
+            shirkers: BTreeSet::new(),
             range_moves: 0,
             slowest_healing: Duration::ZERO,
         })
@@ -111,8 +117,12 @@ impl Trial {
         self.timeline.services.push((clock::now(), service));
     }
 
-    pub fn run_for(&self, seconds: u64) {
-        std::thread::sleep(Duration::from_secs(seconds));
+    pub fn run_for(&mut self, seconds: u64) {
+        let end = Instant::now() + Duration::from_secs(seconds);
+        while let Some(left) = end.checked_duration_since(Instant::now()) {
+            std::thread::sleep(left.min(Duration::from_secs(1)));
+            self.note_shirkers();
+        }
     }
 
     /// A line for the report of a failure.

@@ -3,7 +3,7 @@
 use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ringkeep_load::http;
 
 use super::Trial;
@@ -118,12 +118,33 @@ impl Trial {
         let start = Instant::now();
         self.within(HEALING, "one ring with true routes (promise 7)", |trial| {
             let survey = trial.survey_of(nodes)?;
+            if let Some(node) = survey.nodes.iter().find(|node| !node.ready) {
+                bail!("{} is not ready", short(&node.id));
+            }
             survey.check_one_ring().and_then(|()| trial.check_routes(nodes, &survey))
         })?;
+        self.proven_ready = nodes.iter().copied().collect();
         let left = (HEALING + copying).saturating_sub(start.elapsed());
         self.await_placement(nodes, left)?;
         self.slowest_healing = self.slowest_healing.max(start.elapsed().saturating_sub(copying));
         Ok(())
+    }
+
+    /// The load asks only the nodes that say that they are ready, so one that wrongly denies it fails no request.
+    pub(super) fn note_shirkers(&mut self) {
+        if !matches!(self.timeline.services.last(), Some((_, Service::Flawless | Service::Available))) {
+            return;
+        }
+        for (endpoint, _) in self.ring.targets().live().into_iter().filter(|(_, is_ready)| !is_ready) {
+            let node =
+                self.proven_ready.iter().find(|&&node| self.ring.nodes[node].spec.endpoint == endpoint);
+            if let Some(&node) = node
+                && self.status(node).is_ok_and(|status| !status.ready)
+                && self.shirkers.insert(node)
+            {
+                self.note(format!("{node} says that it is not ready"));
+            }
+        }
     }
 
     pub fn await_placement(&mut self, nodes: &[usize], limit: Duration) -> Result<()> {

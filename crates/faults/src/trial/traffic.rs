@@ -9,6 +9,7 @@ use ringkeep_load::{
 };
 
 use super::{HEALING, Trial};
+use crate::audit::REDIS;
 use crate::survey::{id_of_key, is_within};
 use crate::wire::Pending;
 
@@ -41,8 +42,8 @@ impl Trial {
 
     pub fn add_traffic(&mut self, protocol: Protocol, keys: Vec<Key>, rate: f64) {
         let workload = Workload { ranking: Some(keys.into()), new_share: 0.0, ..Workload::conditional() };
-        let options =
-            LoadOptions { protocol, generator: self.loads.len() as u16, ..self.load_options(workload, rate) };
+        let generator = self.loads.len() as u16 + if protocol == Protocol::Resp { REDIS } else { 0 };
+        let options = LoadOptions { protocol, generator, ..self.load_options(workload, rate) };
         self.add_load(options);
     }
 
@@ -78,7 +79,11 @@ impl Trial {
     /// Tries each key until it is answered. Whether a try was allowed to fail is judged at the end.
     fn apply_to_all(&mut self, via: &[usize], keys: &[Key], intent: fn() -> Intent) -> Result<()> {
         let targets = Targets::new(via.iter().map(|&node| self.ring.nodes[node].spec.endpoint));
-        let options = LoadOptions { protocol: Protocol::Resp, ..self.load_options(Workload::uniform(), 0.0) };
+        let options = LoadOptions {
+            protocol: Protocol::Resp,
+            generator: REDIS,
+            ..self.load_options(Workload::uniform(), 0.0)
+        };
         let mut left: HashSet<Key> = keys.iter().copied().collect();
         let mut progressed = Instant::now();
         while !left.is_empty() {

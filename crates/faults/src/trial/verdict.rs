@@ -83,6 +83,9 @@ impl Trial {
         if !verdict.passed() {
             let _ = writeln!(report, "promises 1 to 5, a linearizable history: {verdict}");
         }
+        if !self.shirkers.is_empty() {
+            let _ = writeln!(report, "promise 9, no node turns clients away: broken by {:?}", self.shirkers);
+        }
         let mut broken = BTreeMap::<_, Vec<&Record>>::new();
         for record in &self.history.records {
             if let Some(promise) = self.timeline.broken_by(record) {
