@@ -68,9 +68,12 @@ impl World {
         self.snares.push(Snare { to: to.into_iter().collect(), catches: Box::new(catches), unfired: None });
     }
 
-    /// Whether some of what a machine sends or is sent may be held back.
+    /// Whether some of what a machine is sent may be held back, or some of what it has sent is.
     pub(crate) fn is_hidden(&self, m: usize) -> bool {
-        !self.snares.is_empty() || self.is_in_quarantine(m)
+        let id = self.machines[m].id();
+        self.snares.iter().any(|snare| snare.to.contains(&m))
+            || self.snared.iter().any(|snared| snared.from.id() == id)
+            || self.is_in_quarantine(m)
     }
 
     /// Removes every snare, and returns what they hold.
