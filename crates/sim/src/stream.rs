@@ -1,6 +1,6 @@
 //! Requests at a steady rate, whatever becomes of those before, and how long each waits.
 
-use crate::{Checked, MS, Micros, Ring, pick};
+use crate::{Checked, MS, Micros, Ring, SECOND, pick};
 
 pub struct Stream {
     /// Each request takes an entry node and a key from here.
@@ -47,6 +47,15 @@ impl Ring {
             self.run_for(stream.gap)?;
         }
         Ok(tags)
+    }
+
+    /// Stops faults, demands that the ring heal, and judges every history. Unlike [`Ring::finish`], it ends with no
+    /// burst of requests, for stories in which that would be an overload of its own.
+    pub fn finish_quietly(&mut self) -> Checked {
+        self.stop_faults();
+        self.settle()?;
+        self.run_for(15 * SECOND)?;
+        self.clients.check_histories(&self.world)
     }
 
     /// Runs until all of these requests have been answered.

@@ -61,6 +61,7 @@ fn writes_go_round_a_cut_between_their_entry_nodes_and_the_owner() -> Checked {
         let tags = ring.stream(&puts, 30 * SECOND)?;
         let waits = ring.waits(&tags)?;
         assert!(waits.longest() < WAIT_MAX, "seed {seed}: {} µs", waits.longest());
+        ring.finish()?;
     }
     Ok(())
 }
@@ -98,6 +99,7 @@ fn half_of_a_ring_serves_the_ranges_that_it_has_a_quorum_of_though_the_rest_cann
         // In the first three seconds, a write to an owner that has gone deaf may end in doubt.
         let longest = ring.waits(&tags[150..])?.longest();
         assert!(longest < WAIT_MAX, "seed {seed}: {longest} µs");
+        ring.finish()?;
     }
     Ok(())
 }

@@ -167,6 +167,7 @@ fn busy_hubs_are_no_sign_of_a_cut_that_has_just_healed() -> Checked {
             let tags: Vec<u64> = keys.iter().map(|key| ring.begin_get(0, key)).collect();
             assert!(ring.wait_for(&tags)?.iter().all(Result::is_ok), "seed {seed}");
         }
+        ring.finish_quietly()?;
     }
     Ok(())
 }

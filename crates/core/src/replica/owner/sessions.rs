@@ -1,11 +1,13 @@
 //! Applies each write at most once, however often and however late it arrives.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use crate::context::budget::DATAGRAMS_LEN_MAX;
 use crate::replica::env::Env;
-use crate::types::{Boot, Mode, Time, kept};
+use crate::types::{Boot, Mode, Time, Written, kept};
 use crate::wire::{Class, Outcome, Submit};
 
 /// One sender's recent writes. Those below `open_from` are over, and are dropped unanswered.
@@ -33,6 +35,17 @@ pub(super) enum Arrival {
     Again(Option<Outcome>),
 }
 
+/// How long this answer would wait to leave. One with a long value in it waits behind the other values.
+fn queue_time(env: &Env, outcome: &Outcome) -> Duration {
+    let values_len = match outcome {
+        Outcome::Written(Written { previous: Some(record), .. }) if record.len() > DATAGRAMS_LEN_MAX => {
+            env.cx.uplink.values.unsent_bytes
+        }
+        _ => 0,
+    };
+    env.cx.budget.wait(Class::Write) + env.cx.budget.transfer_time(values_len as usize)
+}
+
 impl Sessions {
     pub fn arrive(&mut self, env: &mut Env, sender: Boot, submit: &Submit) -> Arrival {
         let (boot, incarnation) = submit.owner;
@@ -54,8 +67,9 @@ impl Sessions {
         match window.seen.get_mut(&submit.serial) {
             Some(answer) if kept("repeated-requests-are-dropped") => {
                 // The last may still be in the queue. Answering every copy would keep it so long that all are sent again.
-                let (now, wait) = (env.cx.now, env.cx.budget.wait(Class::Write));
-                let answer = answer.as_mut().filter(|(_, sent_at)| now - *sent_at >= 4 * wait);
+                let now = env.cx.now;
+                let answer =
+                    answer.as_mut().filter(|(it, sent_at)| now - *sent_at >= 4 * queue_time(env, it));
                 Arrival::Again(answer.map(|(outcome, sent_at)| {
                     *sent_at = now;
                     outcome.clone()
