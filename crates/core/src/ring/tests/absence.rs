@@ -197,3 +197,18 @@ fn a_run_is_not_held_to_the_farewell_of_an_earlier_one_with_its_incarnation() {
     }
     net.run_until(secs(10), Net::is_converged);
 }
+
+#[test]
+fn a_node_that_joins_while_others_are_cut_off_soon_learns_of_their_return() {
+    for seed in 9..12 {
+        let mut net = large_ring(seed);
+        net.paths = Box::new(|from, to| flat(from, to).filter(|_| from >= 20 && to >= 20));
+        net.run(secs(5));
+        let newcomer = net.join(Some(100), |_| {});
+        net.run(secs(25));
+        net.paths = Box::new(flat);
+        net.run(ms(4000));
+        let known = net.nodes[newcomer].overlay.known_peer_count();
+        assert_eq!(known, NODES + 1, "the newcomer's table, on seed {seed}");
+    }
+}
