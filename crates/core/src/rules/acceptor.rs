@@ -180,11 +180,10 @@ impl Holding {
     /// doesn't serve has nothing to lose, and no other node takes it in.
     pub fn reopen(&mut self, me: &PeerInfo, replicas: u8) {
         let is_growing = self.seal_state.seal.as_ref().is_some_and(|next| next.size() > 1);
-        let is_unused = self.roster.epoch == 1 && !self.roster.serving;
         if self.roster.size() == 1
             && self.roster.vote_of(me).is_some_and(|vote| !vote.fresh)
             && !is_growing
-            && !is_unused
+            && !self.roster.is_founders_first()
             && kept("a-restarted-disk-is-no-quorum")
         {
             self.in_doubt = true;

@@ -48,6 +48,11 @@ impl RosterInfo {
         self.seats.len() as u8
     }
 
+    /// That of a founder which has yet to find enough hosts. It has no records, and no other node takes it in.
+    pub fn is_founders_first(&self) -> bool {
+        self.epoch == 1 && !self.serving
+    }
+
     pub fn seat_of(&self, id: Id) -> Option<u8> {
         self.seats.iter().position(|seat| seat.id() == id).map(|index| index as u8)
     }

@@ -44,8 +44,8 @@ pub(super) struct Rollback {
     /// The fellows that this run has yet to hear anything from, in rosters that have yet to seat it.
     unheard: Vec<Id>,
     started: RealTime,
-    /// Whether the disk had seats when this run began.
-    has_restarted: bool,
+    /// Whether the disk had seats when this run began, other than in a founder's first roster.
+    may_be_old: bool,
     inquiry: Option<Inquiry>,
     /// The last inquiry's accusers, and until when they can't start another. Its own questions draw their word again.
     outvoted: (Vec<Id>, Time),
@@ -109,7 +109,7 @@ impl Rollback {
             offers: Offers::load(env),
             unheard: Vec::new(),
             started: env.cx.pace.real_now(),
-            has_restarted,
+            may_be_old: unseated(env).any(|holding| !holding.roster.is_founders_first()),
             inquiry: has_restarted.then(|| Inquiry::new(env.cx.now, nonce(env.cx))),
             outvoted: Default::default(),
             ends_after: None,
@@ -140,6 +140,7 @@ impl Rollback {
         }
         self.former.keep(known);
         self.offers.tidy(env);
+        self.ask_the_rest(env);
         self.unheard.retain(|id| unseated(env).any(|holding| holding.roster.seat_of(*id).is_some()));
         env.old_runs.retain(|id, _| self.fellows.contains_key(id));
         // This disk may be old, and have lost a fence. It must not count as intact beside the next old one.
@@ -148,6 +149,19 @@ impl Rollback {
         let may_yet_hear = self.offers.may_seat_an_earlier_run() && kept("an-offered-run-is-remembered");
         if has_heard_of_its_seats && !may_yet_hear && unseated(env).next().is_none() {
             env.disk.forget_earlier_runs();
+        }
+    }
+
+    /// A fellow that missed the inquiry is asked as soon as it is back, and not only when the two next have business.
+    fn ask_the_rest(&self, env: &mut Env) {
+        let is_owed = |id: &Id| self.fellows.get(id).is_some_and(|it| it.has_pulses && !it.has_cleared_me);
+        if self.may_be_old && self.inquiry.is_none() && self.fellows.keys().any(is_owed) {
+            for (id, to) in addressees(env) {
+                if is_owed(&id) && env.ring.dead_since(id).is_none() {
+                    env.cx
+                        .send(&to, Message::Pulse(Pulse { is_question: true, ..self.pulse(env, id, None) }));
+                }
+            }
         }
     }
 
@@ -308,7 +322,7 @@ impl Rollback {
         env.cx.notify(Notice::OldDisk(from.contact));
         // A fellow that has cleared this run already speaks of a copy of the folder, which began later.
         let is_of_the_past =
-            self.has_restarted && self.fellows.get(&from.id()).is_none_or(|fellow| !fellow.has_cleared_me);
+            self.may_be_old && self.fellows.get(&from.id()).is_none_or(|fellow| !fellow.has_cleared_me);
         let me = env.cx.me.clone();
         let is_fresh = |holding: &Holding| holding.vote(&me).is_some_and(|vote| vote.fresh);
         let was_seated = env.disk.slots.held(Span::ALL).any(|(_, holding)| is_fresh(holding));

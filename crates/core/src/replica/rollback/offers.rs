@@ -40,7 +40,7 @@ impl Offers {
     /// A founder's first roster covers the whole ring, so a node that holds anything has heard what followed it.
     pub fn note(&mut self, Route { span, roster, .. }: &Route, now: Time) {
         let offer = (*span, roster.epoch);
-        if roster.serving || roster.epoch > 1 {
+        if !roster.is_founders_first() {
             self.has_news |= self.of_this_run.extract_if(.., |(known, _)| *known == offer).count() == 0;
             self.of_this_run.push((offer, now));
             self.of_this_run.drain(..self.of_this_run.len().saturating_sub(OFFERS_MAX));
