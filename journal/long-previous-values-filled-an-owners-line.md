@@ -12,6 +12,6 @@ with the values. Each went about eight times, which delayed the rest, which brou
 
 **The test** is `an_owner_does_not_fill_its_line_with_repeats_of_long_previous_values`.
 
-**What is left.** Our first guess, that this was the only cause, rested on 24 clean seeds. With half as many writes again, 4 of 60 seeds still failed. In the one that we traced, answers were hardly repeated,
-and the owner's values still queued for 9 s. By our reading, an owner admits writes and repeats `Accept`s with no regard to that queue. No fix for that was tried.
-`known_issue_a_burst_of_long_writes_to_one_range_may_leave_some_in_doubt` shows it.
+**A second cause.** Our first guess, that this was the only cause, rested on 24 clean seeds. With half as many writes again, 4 of 60 seeds still failed. In the one that we traced, answers were hardly repeated,
+and the owner's values still queued for 9 s. By our reading, an owner admits writes and repeats `Accept`s with no regard to that queue.
+[That was mended too](long-values-waited-where-nobody-looked.md), and 2,000 seeds then passed. `a_burst_of_long_writes_to_one_range_leaves_none_in_doubt` runs 60.

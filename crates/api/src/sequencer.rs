@@ -8,6 +8,7 @@ use std::collections::{HashMap, VecDeque};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::stream::FuturesUnordered;
@@ -29,6 +30,11 @@ const CALLS_MAX: usize = 1024;
 /// Fewer calls run at once when values are large, so that their answers come to about this much.
 const WINDOW_BYTES: usize = 8 << 20;
 const VALUE_BYTES_FIRST_GUESS: usize = 64 << 10;
+/// No more writes start while those that run have this many bytes, so that one client never fills the node's line.
+const WRITING_BYTES: usize = 256 << 10;
+/// A call that has run for so long is stuck, unless slow ones are being served. It then holds up no other key.
+const STUCK_AFTER: Duration = Duration::from_millis(500);
+const STUCK_LOOKS: u32 = 4;
 
 /// Names a request to whoever submitted it.
 pub(crate) type Tag = (u64, u32);
@@ -51,6 +57,13 @@ impl Action {
         match self {
             Action::Get(_) => Operation::Get,
             Action::Write(write) => Operation::of_write(write),
+        }
+    }
+
+    fn bytes(&self) -> usize {
+        match self {
+            Action::Write(Write { change: Change::Put(value), .. }) => value.len(),
+            _ => 0,
         }
     }
 
@@ -103,14 +116,24 @@ pub(crate) struct Sequencer {
     lanes: HashMap<Bytes, Lane>,
     /// Keys whose lanes may have a step to start.
     due: VecDeque<Bytes>,
+    /// Keys whose writes wait for others' bytes.
+    crowded: VecDeque<Bytes>,
     running: FuturesUnordered<Running>,
-    /// It rings no later than the first of those expires. A timer for each would cost more than its parsing.
+    /// How many of those are stuck, and the bytes of the rest.
+    stuck: usize,
+    writing_bytes: usize,
+    /// The bytes of the writes that have yet to start.
+    waiting_bytes: usize,
+    /// When a call was last served that had taken half the time of a stuck one.
+    slowly_served_at: Moment,
+    /// It rings no later than the first call expires, and in time to find those that are stuck. A timer for each would cost more than its parsing.
     alarm: Option<Alarm>,
     answers: VecDeque<(Tag, Answer)>,
     serial: u64,
     unanswered: usize,
     /// A decaying maximum of the sizes of values read.
     value_bytes: usize,
+    has_read_a_value: bool,
 }
 
 impl Sequencer {
@@ -120,7 +143,13 @@ impl Sequencer {
             pool,
             lanes: HashMap::new(),
             due: VecDeque::new(),
+            crowded: VecDeque::new(),
             running: FuturesUnordered::new(),
+            stuck: 0,
+            writing_bytes: 0,
+            waiting_bytes: 0,
+            slowly_served_at: Moment::now(),
+            has_read_a_value: false,
             alarm: None,
             answers: VecDeque::new(),
             serial: 0,
@@ -131,7 +160,7 @@ impl Sequencer {
 
     /// Whether a request for a new key would start at once.
     pub fn has_room(&self) -> bool {
-        self.unanswered < self.window()
+        self.unanswered - self.stuck < self.window() && self.waiting_bytes < WRITING_BYTES
     }
 
     fn window(&self) -> usize {
@@ -142,6 +171,7 @@ impl Sequencer {
     pub fn shrink(&mut self, kept: usize) {
         self.lanes.shrink_to(kept);
         self.due.shrink_to(kept);
+        self.crowded.shrink_to(kept);
         self.answers.shrink_to(kept);
     }
 
@@ -154,12 +184,13 @@ impl Sequencer {
             self.service.metrics.record(action.operation(), &refusal, deadline.arrived.elapsed());
             return self.answers.push_back((tag, refusal));
         }
+        self.waiting_bytes += action.bytes();
         let steps = &mut self.lanes.entry(action.key().clone()).or_default().steps;
         if let Some(last @ Step { state: State::Waiting, .. }) = steps.back_mut()
             && (last.action.is_get() && action.is_get()
                 || last.action.is_plain_put() && action.is_plain_put())
         {
-            last.action = action;
+            self.waiting_bytes -= std::mem::replace(&mut last.action, action).bytes();
             last.tags.push(tag);
             return;
         }
@@ -184,14 +215,17 @@ impl Sequencer {
                 self.unanswered -= 1;
                 return Poll::Ready(Some(answer));
             }
-            while self.running.len() < self.window()
-                && let Some(key) = self.due.pop_front()
+            while self.running.len() - self.stuck < self.window()
+                && let Some(key) = self
+                    .crowded
+                    .pop_front_if(|_| self.writing_bytes < WRITING_BYTES)
+                    .or_else(|| self.due.pop_front())
             {
                 self.start(&key);
             }
             // Tokio's task budget would make a large set of ready calls spin, and the socket already yields.
             match unconstrained(self.running.next()).poll_unpin(cx) {
-                Poll::Ready(Some((key, serial, answer))) => self.finish(key, serial, answer),
+                Poll::Ready(Some((ran, answer))) => self.finish(ran, answer),
                 Poll::Ready(None) => return Poll::Ready(None),
                 Poll::Pending => ready!(self.poll_expiries(cx)),
             }
@@ -207,7 +241,14 @@ impl Sequencer {
             if running.call.expiry() <= now {
                 running.call.give_up();
             }
-            run(&mut self.alarm, &self.running, running);
+            let ran = &mut running.ran;
+            if !ran.is_stuck && now - ran.since.max(self.slowly_served_at) >= STUCK_AFTER {
+                (ran.is_stuck, self.stuck) = (true, self.stuck + 1);
+                self.writing_bytes -= ran.bytes;
+                // Gets that bring nothing must not keep the window as narrow as the first guess.
+                self.value_bytes *= usize::from(self.has_read_a_value);
+            }
+            run(&mut self.alarm, &self.running, running, now);
         }
         Poll::Ready(())
     }
@@ -217,10 +258,18 @@ impl Sequencer {
         for (place, step) in lane.steps.iter_mut().enumerate() {
             let is_get = step.action.is_get();
             if matches!(step.state, State::Waiting) && (is_get || place == 0) {
+                let bytes = step.action.bytes();
+                if bytes > 0 && self.writing_bytes >= WRITING_BYTES {
+                    return self.crowded.push_back(key.clone());
+                }
                 self.serial += 1;
+                self.waiting_bytes -= bytes;
+                self.writing_bytes += bytes;
                 (step.state, step.overlapped) = (State::Running { serial: self.serial }, place > 0);
                 let call = self.service.node.call_by(step.request(), step.deadline);
-                run(&mut self.alarm, &self.running, Running { key: key.clone(), serial: self.serial, call });
+                let since = Moment::now();
+                let ran = Ran { key: key.clone(), serial: self.serial, since, bytes, is_stuck: false };
+                run(&mut self.alarm, &self.running, Running { ran, call }, since);
             }
             if !is_get {
                 break;
@@ -228,7 +277,15 @@ impl Sequencer {
         }
     }
 
-    fn finish(&mut self, key: Bytes, serial: u64, answer: Answer) {
+    fn finish(&mut self, Ran { key, serial, since, bytes, is_stuck }: Ran, answer: Answer) {
+        match is_stuck {
+            true => self.stuck -= 1,
+            false => self.writing_bytes -= bytes,
+        }
+        if answer.is_ok() && since.elapsed() > STUCK_AFTER / 2 {
+            self.slowly_served_at = Moment::now();
+        }
+        self.has_read_a_value |= value_bytes(&answer) > 0;
         self.service.lookout.note(&key, &answer);
         self.value_bytes = value_bytes(&answer).max(self.value_bytes - self.value_bytes / 8);
         let mut steps = self.lanes.get_mut(&key).into_iter().flat_map(|lane| &mut lane.steps);
@@ -242,6 +299,7 @@ impl Sequencer {
             let Some(answer) = answer else {
                 // It keeps its place in the window.
                 step.state = State::Waiting;
+                self.waiting_bytes += bytes;
                 return self.start(&key);
             };
             self.value_bytes = self.value_bytes.max(value_bytes(&answer));
@@ -288,14 +346,23 @@ impl Sequencer {
     }
 }
 
-struct Running {
+#[derive(Clone)]
+struct Ran {
     key: Bytes,
     serial: u64,
+    since: Moment,
+    bytes: usize,
+    is_stuck: bool,
+}
+
+struct Running {
+    ran: Ran,
     call: Call,
 }
 
-fn run(alarm: &mut Option<Alarm>, all: &FuturesUnordered<Running>, one: Running) {
-    let expiry = one.call.expiry();
+fn run(alarm: &mut Option<Alarm>, all: &FuturesUnordered<Running>, one: Running, now: Moment) {
+    let look_at = if one.ran.is_stuck { one.call.expiry() } else { now + STUCK_AFTER / STUCK_LOOKS };
+    let expiry = one.call.expiry().min(look_at);
     if alarm.as_ref().is_none_or(|(at, _)| expiry < *at) {
         *alarm = Some((expiry, Box::pin(sleep(expiry.left()))));
     }
@@ -303,10 +370,10 @@ fn run(alarm: &mut Option<Alarm>, all: &FuturesUnordered<Running>, one: Running)
 }
 
 impl Future for Running {
-    type Output = (Bytes, u64, Answer);
+    type Output = (Ran, Answer);
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
         let answer = ready!(self.call.poll_untimed(cx));
-        Poll::Ready((std::mem::take(&mut self.key), self.serial, answer))
+        Poll::Ready((self.ran.clone(), answer))
     }
 }

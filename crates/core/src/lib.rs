@@ -28,7 +28,7 @@ mod types;
 pub mod wire;
 
 pub use context::config::{Config, REPLICAS_DEFAULT, REPLICAS_MAX};
-pub use context::uplink::{Queue, Uplink};
+pub use context::uplink::{Outflow, Queue, Unsent, Uplink, Way};
 pub use node::Node;
 pub use replica::disk::decode_set_aside;
 pub use replica::founding::{PlacedRange, found_ranges};

@@ -5,7 +5,7 @@
 
 use std::net::SocketAddr;
 
-use ringkeep_core::{Contact, Id};
+use ringkeep_core::{Contact, Id, Outflow, Unsent, Way};
 use rustc_hash::FxHashSet;
 
 use crate::network::serial_of;
@@ -76,8 +76,8 @@ pub(crate) struct Uplink {
     pub met: FxHashSet<u32>,
     /// By lane, when all that it holds will have left.
     free_at: [Micros; 3],
-    /// The peers that values are leaving for, and until when.
-    receivers: Vec<(Id, Micros)>,
+    /// The values that are leaving: for whom, their bytes on the line, and until when.
+    values: Vec<(Id, usize, Micros)>,
 }
 
 impl Uplink {
@@ -117,8 +117,8 @@ impl Uplink {
         }
         let left = self.free_at[lane as usize];
         if lane == Lane::Value {
-            self.receivers.retain(|(id, until)| *until > now && *id != to.id());
-            self.receivers.push((to.id(), left));
+            self.values.retain(|(.., until)| *until > now);
+            self.values.push((to.id(), bytes, left));
         }
         Some(self.delay + left)
     }
@@ -135,16 +135,24 @@ impl Uplink {
         self.datagrams += datagrams as u64;
     }
 
-    /// What the transport tells the core: what waits, and the cap on copies. The line's rate is the core's to learn.
+    /// What the transport tells the core: what waits, the rate at which values leave, and the cap on copies.
     pub fn reading(&self, now: Micros, copy_rate: Option<u64>) -> ringkeep_core::Uplink {
         let rate = (self.mbit_s * 125_000.0) as u64;
         let [datagrams, values, copies] = self.free_at.map(|at| at.saturating_sub(now));
         let mut reading = ringkeep_core::Uplink::default();
+        reading.values.rate = rate;
         reading.values.unsent_bytes = (values - datagrams) * rate / SECOND;
+        for &(to, left, until) in self.values.iter().filter(|(.., until)| *until > now) {
+            // Here no value passes another, so each counts as the shortest.
+            let value = Unsent { len: 0, left: left.min(((until - now) * rate / SECOND) as usize) };
+            match reading.outflows.iter_mut().find(|it| it.to == to) {
+                Some(outflow) => outflow.values.push(value),
+                None => reading.outflows.push(Outflow { to, way: Way::Uplink, values: vec![value] }),
+            }
+        }
         let rate = copy_rate.filter(|cap| rate == 0 || *cap < rate).unwrap_or(rate);
         reading.copies.unsent_bytes = (copies - values) * rate / SECOND;
         reading.copies.rate = copy_rate.unwrap_or(0);
-        reading.receivers.extend(self.receivers.iter().filter(|(_, until)| *until > now).map(|(id, _)| *id));
         reading
     }
 }

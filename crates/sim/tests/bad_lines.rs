@@ -133,9 +133,8 @@ fn an_owner_does_not_fill_its_line_with_repeats_of_long_previous_values() -> Che
 
 /// The burst is the story's closing round of writes, each through a random node.
 #[test]
-#[should_panic(expected = "misses its figures")]
-fn known_issue_a_burst_of_long_writes_to_one_range_may_leave_some_in_doubt() {
-    assert_every_seed(|seed| {
+fn a_burst_of_long_writes_to_one_range_leaves_none_in_doubt() -> Checked {
+    let story: Story = |seed| {
         let (mut ring, puts) = ring_and_puts(seed)?;
         ring.pad_values(40_000);
         ring.stream(&Stream { gap: SECOND, ..puts }, 130 * SECOND)?;
@@ -145,7 +144,8 @@ fn known_issue_a_burst_of_long_writes_to_one_range_may_leave_some_in_doubt() {
             }
             ending => ending.map(|()| true),
         }
-    });
+    };
+    assert_most_seeds(story, 60, 0)
 }
 
 /// Node 0's range then takes more than one such uplink can send, and every member has other work too.

@@ -8,19 +8,30 @@ use std::time::Duration;
 
 use futures_util::stream::{self, FuturesUnordered, StreamExt};
 use ringkeep_core::census::Census;
-use ringkeep_core::{Failure, Id, Located, Lost, Peer, PeerInfo, Request, Status};
+use ringkeep_core::{Answer, Contact, Failure, Id, Located, Lost, Peer, PeerInfo, Request, Status};
 use ringkeep_node::Handle;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::expected::expect;
 
 const CALLS_MAX: usize = 256;
 const CALL_WAIT: Duration = Duration::from_secs(3);
+const BUSY_PAUSE: Duration = Duration::from_millis(50);
 /// About how many nodes lie between two starting points.
 const STRETCH: u128 = 64;
 /// The size of the ring, to a node that has no successors to judge it by, such as a gateway.
 const NODES_GUESSED: u128 = 16_384;
 const LOOKUPS_MAX: u128 = 1024;
+
+/// This node's own refusal to ask says nothing of the other.
+async fn inspect(node: Handle, other: Option<Contact>) -> Answer {
+    loop {
+        match node.call(Request::Inspect(other)).await {
+            Err(Failure::Overloaded) => sleep(BUSY_PAUSE).await,
+            answer => return answer,
+        }
+    }
+}
 
 pub(super) struct Seen {
     pub status: Status,
@@ -93,7 +104,7 @@ impl Walk {
                 && let Some(id) = self.to_ask.pop_front()
             {
                 let contact = self.named[&id].contact;
-                let call = self.node.call(Request::Inspect((id != self.own_id).then_some(contact)));
+                let call = inspect(self.node.clone(), (id != self.own_id).then_some(contact));
                 calls.push(async move { (id, timeout(CALL_WAIT, call).await) });
             }
             let Some((id, answer)) = calls.next().await else { return };

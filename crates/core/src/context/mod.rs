@@ -168,6 +168,35 @@ impl Context {
         self.route(to, message.into(), false);
     }
 
+    /// For a message that carries so many bytes of a value.
+    pub fn send_value(&mut self, to: &Contact, len: usize, message: impl Into<Message>) {
+        self.note_value(to, len);
+        self.send(to, message);
+    }
+
+    pub fn note_value(&mut self, to: &Contact, len: usize) {
+        if to.key != self.me.contact.key {
+            self.uplink.note(to, len);
+            self.links.detour(to.id(), self.now).iter().for_each(|via| self.uplink.note(via, len));
+        }
+    }
+
+    /// Whether an answer may carry so many bytes of a value. If not, it would come too late, and make others late.
+    pub fn has_room_for_value(&self, to: &Contact, len: usize) -> bool {
+        to.key == self.me.contact.key || self.uplink.has_room(to, len)
+    }
+
+    /// What to allow, before sending them again, for copies of a message that have just been sent.
+    pub fn time_to_send(&self, each_len: usize, copies: usize) -> Duration {
+        // The budget assumes a slow line, and would leave no time on a fast one to make good a lost answer.
+        let queued =
+            if each_len > uplink::DATAGRAMS_LEN_MAX { self.uplink.wait_for(0) } else { Duration::ZERO };
+        self.budget
+            .transfer_time(each_len * copies)
+            .min(uplink::QUEUE_TIME_MAX)
+            .max(queued.min(2 * uplink::QUEUE_TIME_MAX))
+    }
+
     pub fn send_bulk(&mut self, to: &Contact, message: impl Into<Message>) {
         self.route(to, message.into(), true);
     }

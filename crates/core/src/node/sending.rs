@@ -17,7 +17,7 @@ impl Node {
             queue.rate = self.cx.budget.rate();
         }
         self.cx.budget.note_unsent(uplink.values.unsent_bytes + uplink.copies.unsent_bytes);
-        self.cx.uplink = uplink;
+        self.cx.uplink.update(uplink);
     }
 
     /// How long the driver's rounds take while it is short of processor time, and otherwise zero. Every input waits about
@@ -39,6 +39,7 @@ impl Node {
 
     pub fn poll_transmits(&mut self) -> Vec<Transmit> {
         self.trace.note_outbox(&self.cx);
+        self.cx.uplink.note_taken();
         let crosses_uplink = self.cx.links.policy().meters_uplink;
         self.cx.budget.spend(&mut self.cx.outbox, crosses_uplink);
         let ping = if crosses_uplink && self.cx.budget.wants_ping() { self.ping() } else { None };

@@ -4,14 +4,16 @@
 //! Work that waits here costs nothing, and can still be refused honestly.
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::context::pace::RealTime;
 use crate::serve::Env;
-use crate::types::{Change, Failure, Request, Ticket, Write, ms};
+use crate::serve::stuck::Stuck;
+use crate::types::{Change, Failure, Id, Request, Ticket, Write, ms};
 use crate::wire::Class;
 
 /// The window holds what the ring finishes in this time and so many round trips.
@@ -31,6 +33,10 @@ const EXPECTED_WAIT_MAX: Duration = ms(1000);
 const EXPECTED_WAIT_PARTS: u32 = 3;
 /// It is refused if it has not begun within this part, so that the rest is enough to learn its outcome.
 const WAIT_PARTS: u32 = 2;
+/// A key with so many writes under way is busy, and more of them never join the line.
+const BUSY_KEY_WRITES: usize = 8;
+/// One key's writes may take one part in so many of the node's requests.
+const KEY_PARTS: usize = 16;
 
 /// The requests that wait to begin.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,9 +62,10 @@ impl Line {
     }
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Period {
-    first_ticket: u64,
+    number: u64,
+    served: Vec<Id>,
     in_flight: usize,
     /// What left the queue by starting.
     started: usize,
@@ -67,7 +74,25 @@ struct Period {
     slow: usize,
 }
 
-/// A request counts against the window for two periods at most, so a range that is stuck blocks no other.
+/// What a request that has begun counts against.
+#[derive(Clone, Copy, PartialEq)]
+enum Room {
+    Window,
+    FurtherWrites,
+    Operators,
+    StuckRange,
+}
+
+struct Begun {
+    room: Room,
+    period: u64,
+    key: Option<Id>,
+    len: usize,
+    /// Across an internet, where an owner combines a key's writes.
+    is_combinable: bool,
+}
+
+/// A request counts against the window for two periods at most.
 #[derive(Default)]
 pub(super) struct Admission {
     queue: VecDeque<Queued>,
@@ -77,14 +102,14 @@ pub(super) struct Admission {
     current: Period,
     period: Duration,
     period_ends: RealTime,
-    next_ticket: u64,
     /// How often the window's fixed part has been halved, as requests were slow.
     halvings: u32,
-    /// Across an internet, the one write of each key that counts against the window.
-    counted_writes: FxHashMap<Ticket, Bytes>,
-    written_keys: FxHashSet<Bytes>,
-    /// What has begun outside the window.
-    passed: FxHashSet<Ticket>,
+    open: FxHashMap<Ticket, Begun>,
+    /// How many of those are each key's combinable writes.
+    writes: FxHashMap<Id, usize>,
+    further_writes: usize,
+    operators: usize,
+    stuck: Stuck,
     /// Whether the queue has had to wait since it was last empty.
     is_blocked: bool,
     /// Each key's latest get that joined a blocked queue and is still there, and its deadline.
@@ -112,6 +137,13 @@ impl Queued {
         if let Request::Get { key } = &self.request { Some(key) } else { None }
     }
 
+    fn key(&self) -> Option<Id> {
+        match &self.request {
+            Request::Get { key } | Request::Write(Write { key, .. }) => Some(Id::of_key(key)),
+            _ => None,
+        }
+    }
+
     fn begin_by(&self) -> RealTime {
         self.arrived + (self.deadline - self.arrived) / WAIT_PARTS
     }
@@ -133,17 +165,46 @@ impl Admission {
         Line { len: self.queue.len() as u32, gap_nanos: gap.as_nanos().try_into().unwrap_or(u32::MAX) }
     }
 
-    /// A few requests neither wait nor count: an operator's, and further writes of a key, which its owner combines.
-    /// A hot key's would otherwise fill the window.
-    pub fn lets_pass(&mut self, env: &Env, queued: &Queued) -> bool {
-        let may_pass = match &queued.request {
-            Request::Write(write) => self.written_keys.contains(&write.key),
-            Request::Get { .. } | Request::Scan { .. } => false,
-            _ => true,
+    /// Some requests neither wait nor count against the window: an operator's, those of a [`Stuck`] range, and further
+    /// writes of a key, which its owner combines. The excess of one key or range is refused, or it would fill the line.
+    pub fn lets_pass(&mut self, env: &Env, queued: &Queued) -> Result<bool, Failure> {
+        self.keep_period(env);
+        let (key, few) = (queued.key(), env.cx.config.tuning.admission_window);
+        let writes = key.and_then(|id| self.writes.get(&id).copied()).unwrap_or(0);
+        let room = match (&queued.request, key) {
+            (Request::Write(_), _) if writes >= env.cx.config.requests_max / KEY_PARTS => {
+                return Err(Failure::Overloaded);
+            }
+            (request, Some(id)) if self.stuck.take(env, id, value_len(request))? => Room::StuckRange,
+            (Request::Write(_), _)
+                if writes >= BUSY_KEY_WRITES || writes > 0 && self.further_writes < few =>
+            {
+                Room::FurtherWrites
+            }
+            (Request::Get { .. } | Request::Write(_) | Request::Scan { .. }, _) => return Ok(false),
+            _ if self.operators < few => Room::Operators,
+            _ => return Ok(false),
         };
-        may_pass
-            && self.passed.len() < env.cx.config.tuning.admission_window
-            && self.passed.insert(queued.ticket)
+        self.note_begun(env, queued, key, room);
+        Ok(true)
+    }
+
+    fn note_begun(&mut self, env: &Env, queued: &Queued, key: Option<Id>, room: Room) {
+        let is_combinable = matches!(queued.request, Request::Write(_)) && env.cx.links.policy().paces_writes;
+        if let Some(id) = key.filter(|_| is_combinable) {
+            *self.writes.entry(id).or_default() += 1;
+        }
+        match room {
+            Room::Window => {
+                self.current.in_flight += 1;
+                self.current.started += 1;
+            }
+            Room::FurtherWrites => self.further_writes += 1,
+            Room::Operators => self.operators += 1,
+            Room::StuckRange => {}
+        }
+        let (period, len) = (self.current.number, value_len(&queued.request));
+        self.open.insert(queued.ticket, Begun { room, period, key, len, is_combinable });
     }
 
     /// A hot key takes one place in the queue, however many get it.
@@ -193,7 +254,10 @@ impl Admission {
         late.iter().inspect(|queued| self.note_gone(queued)).map(|queued| queued.ticket).collect()
     }
 
-    fn begin_period(&mut self, env: &Env) {
+    fn keep_period(&mut self, env: &Env) {
+        if env.cx.pace.real_now() < self.period_ends {
+            return;
+        }
         let Period { finished, slow, .. } = self.current;
         self.halvings = match 4 * slow > finished {
             true => (self.halvings + 1).min(HALVINGS_MAX),
@@ -201,7 +265,11 @@ impl Admission {
         };
         self.period = WINDOW_TIME + WINDOW_ROUND_TRIPS * env.cx.links.usual_round_trip() + PERIOD_SLACK;
         self.period_ends = env.cx.pace.real_now() + self.period;
-        let next = Period { first_ticket: self.next_ticket, ..Period::default() };
+        let overdue = self.open.values().filter(|it| it.period < self.current.number).filter_map(|it| it.key);
+        let served = self.previous.served.iter().chain(&self.current.served).copied();
+        let open = self.open.values().filter_map(|it| Some((it.key?, it.len)));
+        self.stuck = Stuck::find(env, overdue, served, open);
+        let next = Period { number: self.current.number + 1, ..Period::default() };
         self.previous = std::mem::replace(&mut self.current, next);
     }
 
@@ -218,12 +286,15 @@ impl Admission {
     /// Decides the oldest request, if it can be.
     pub fn poll(&mut self, env: &mut Env) -> Option<(Decision, Queued)> {
         let (first, now) = (self.queue.front()?, env.cx.pace.real_now());
-        let (ticket, begin_by, len) = (first.ticket, first.begin_by(), value_len(&first.request));
-        if now >= self.period_ends {
-            self.begin_period(env);
-        }
+        let (key, begin_by, len) = (first.key(), first.begin_by(), value_len(&first.request));
+        self.keep_period(env);
         if now >= begin_by {
             return self.pop(Decision::Refuse(Failure::Overloaded));
+        }
+        match key.map(|id| self.stuck.take(env, id, len)) {
+            Some(Ok(true)) => return self.start(env, key, Room::StuckRange),
+            Some(Err(failure)) => return self.pop(Decision::Refuse(failure)),
+            _ => {}
         }
         let uplink_wait = env.cx.budget.wait(Class::Request);
         let in_flight = self.previous.in_flight + self.current.in_flight;
@@ -234,34 +305,46 @@ impl Admission {
         } else if in_flight < self.window(env) {
             if env.cx.links.policy().meters_uplink {
                 env.cx.budget.expect(REQUEST_LEN + len.min(UNPACED_LEN_MAX));
-                if let Request::Write(Write { key, .. }) = &self.queue[0].request
-                    && self.written_keys.insert(key.clone())
-                {
-                    self.counted_writes.insert(ticket, key.clone());
-                }
             }
-            self.current.in_flight += 1;
-            self.current.started += 1;
-            self.next_ticket = ticket.0 + 1;
-            return self.pop(Decision::Start);
+            return self.start(env, key, Room::Window);
         }
         env.cx.has_passed(self.period_ends.min(begin_by));
         self.is_blocked = true;
         None
     }
 
+    fn start(&mut self, env: &Env, key: Option<Id>, room: Room) -> Option<(Decision, Queued)> {
+        self.pop(Decision::Start).inspect(|(_, queued)| self.note_begun(env, queued, key, room))
+    }
+
     pub fn note_finished(&mut self, ticket: Ticket, is_served: bool) {
-        if self.passed.remove(&ticket) {
-            return;
+        let Some(Begun { room, period, key, len, is_combinable }) = self.open.remove(&ticket) else { return };
+        if let Some(id) = key {
+            if is_combinable && let Entry::Occupied(mut writes) = self.writes.entry(id) {
+                *writes.get_mut() -= 1;
+                if *writes.get() == 0 {
+                    writes.remove();
+                }
+            }
+            if is_served {
+                self.current.served.push(id);
+                self.stuck.note_served(id);
+            } else {
+                self.stuck.note_failed(id, len);
+            }
         }
-        self.counted_writes.remove(&ticket).inspect(|key| _ = self.written_keys.remove(key));
-        self.current.finished += usize::from(is_served);
-        if ticket.0 >= self.current.first_ticket {
-            self.current.in_flight -= 1;
-        } else if ticket.0 >= self.previous.first_ticket {
-            self.previous.in_flight -= 1;
-        } else {
-            self.current.slow += usize::from(is_served);
+        match room {
+            Room::Window => {
+                self.current.finished += usize::from(is_served);
+                match self.current.number - period {
+                    0 => self.current.in_flight -= 1,
+                    1 => self.previous.in_flight -= 1,
+                    _ => self.current.slow += usize::from(is_served),
+                }
+            }
+            Room::FurtherWrites => self.further_writes -= 1,
+            Room::Operators => self.operators -= 1,
+            Room::StuckRange => {}
         }
     }
 }

@@ -18,6 +18,7 @@ mod paths;
 mod read;
 mod rounds;
 mod search;
+mod stuck;
 mod write;
 
 use std::time::Duration;
@@ -42,6 +43,7 @@ use crate::wire::{Command, Report, ToEntry};
 const DEADLINE_MARGIN: Duration = ms(100);
 /// With fewer requests open, a key that has most of them is no flood.
 const FLOOD_MIN: usize = 16;
+const SHORT_VALUE_LEN_MAX: usize = 16 << 10;
 
 /// Who has had a request forwarded to its key's owner.
 enum Forwarder {
@@ -103,13 +105,17 @@ impl Entry {
             env.ring.stand_alone_if_only_node(env.cx);
         }
         let held_len = self.admission.held_len + self.forwards.held_len;
+        // Long values leave room for short ones, and what has no value adds nothing.
+        let held_len_max = match admission::value_len(&request) {
+            0 => usize::MAX,
+            1..=SHORT_VALUE_LEN_MAX => 2 * env.cx.config.tuning.entry_held_len_max,
+            _ => env.cx.config.tuning.entry_held_len_max,
+        };
         if !env.ring.is_joined() {
             return Err(Failure::NotJoined);
         } else if needs_archive && !env.replica.has_lineage() {
             return Err(Failure::TooFewHosts);
-        } else if self.clients >= env.cx.config.requests_max
-            || held_len > env.cx.config.tuning.entry_held_len_max
-        {
+        } else if self.clients >= env.cx.config.requests_max || held_len > held_len_max {
             return Err(Failure::Overloaded);
         }
         let arrived = env.cx.pace.real_now();
@@ -122,7 +128,7 @@ impl Entry {
             }
             // It costs the ring nothing, and must not take the place of a request for another key.
             self.start(env, queued, false);
-        } else if self.admission.lets_pass(env, &queued) {
+        } else if self.admission.lets_pass(env, &queued)? {
             self.start(env, queued, true);
         } else {
             self.admission.enqueue(queued)?;

@@ -3,7 +3,7 @@
 //! The uplink's rate is learned once and outlives every flow, so a value for a stranger leaves at full speed. A path
 //! has a rate of its own only after a queue that other paths did not meet.
 
-use ringkeep_core::{Contact, NodeKey};
+use ringkeep_core::{Contact, NodeKey, Outflow, Unsent, Way};
 
 use super::findings::Findings;
 use super::gauge::{Delivery, Mark, Verdict};
@@ -365,8 +365,20 @@ impl Sender {
         messages.filter(|it| it.lane == lane).map(|it| (it.pieces_due() * PIECE_LEN) as u64).sum()
     }
 
-    /// The peers that have yet to acknowledge a value.
-    pub fn receivers_of_values(&self) -> impl Iterator<Item = &Contact> {
-        self.paths.iter().filter(|path| path.first_lane() == Lane::Requests).map(|path| &path.to)
+    /// The values that peers have yet to acknowledge.
+    pub fn outflows(&self, now: Seconds) -> impl Iterator<Item = Outflow> {
+        let uplink = self.value_rate(now);
+        self.paths.iter().filter(|path| path.first_lane() == Lane::Requests).map(move |path| {
+            let own = if path.probes > 0 { 0.0 } else { path.pacer.rate }.max(VALUE_RATE_MIN);
+            let is_held_back = path.probes > 0 || MUCH_MORE * own < uplink;
+            let values = path.messages.iter().filter(|it| it.lane == Lane::Requests);
+            Outflow {
+                to: path.to.id(),
+                way: if is_held_back { Way::HeldBack(own as u64) } else { Way::Uplink },
+                values: values
+                    .map(|it| Unsent { len: it.bytes.len(), left: it.pieces_due() * PIECE_LEN })
+                    .collect(),
+            }
+        })
     }
 }

@@ -32,9 +32,11 @@ impl Flows {
     pub fn uplink(&self, now: Seconds) -> Uplink {
         let queue =
             |lane| Queue { rate: self.sender.rate(lane, now), unsent_bytes: self.sender.unsent(lane) };
-        let receivers = self.sender.receivers_of_values().map(Contact::id).collect();
-        let is_rate_in_doubt = self.sender.is_rate_in_doubt(now);
-        Uplink { values: queue(Lane::Requests), is_rate_in_doubt, copies: queue(Lane::Bulk), receivers }
+        let mut uplink = Uplink::default();
+        (uplink.values, uplink.copies) = (queue(Lane::Requests), queue(Lane::Bulk));
+        uplink.is_rate_in_doubt = self.sender.is_rate_in_doubt(now);
+        uplink.outflows.extend(self.sender.outflows(now));
+        uplink
     }
 }
 

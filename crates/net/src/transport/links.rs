@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ringkeep_core::{Contact, codec};
+use ringkeep_core::{Contact, Outflow, Unsent, Way, codec};
 use rustc_hash::FxHashMap;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -57,6 +57,13 @@ pub struct Links {
 }
 
 impl Links {
+    pub fn outflows(&self) -> impl Iterator<Item = Outflow> {
+        self.links.iter().filter(|((_, lane), _)| *lane == Lane::Requests).map(|((to, _), link)| {
+            let values = link.queue.iter().map(|it| Unsent { len: it.payload.len(), left: it.payload.len() });
+            Outflow { to: to.id(), way: Way::Local, values: values.collect() }
+        })
+    }
+
     fn claimed(&mut self, claim: &Claim) -> Option<&mut Link> {
         self.links.get_mut(&(claim.to, claim.lane)).filter(|link| Arc::ptr_eq(&link.wake, &claim.wake))
     }

@@ -338,7 +338,11 @@ impl Transport {
     }
 
     pub fn uplink(&self) -> Uplink {
-        self.shared.state.lock().flows.uplink(self.shared.seconds())
+        let state = self.shared.state.lock();
+        let mut uplink = state.flows.uplink(self.shared.seconds());
+        uplink.outflows.extend(state.links.outflows());
+        uplink.is_loopback_local = self.shared.is_on_this_machine((std::net::Ipv4Addr::LOCALHOST, 0).into());
+        uplink
     }
 
     /// Members that it lists need show no credential. It should be replaced every few seconds.

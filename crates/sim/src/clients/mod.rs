@@ -115,7 +115,9 @@ impl Clients {
     /// Names its request, so that no two puts write the same.
     fn value(&self, value: Value) -> Bytes {
         let len = (value as usize).wrapping_mul(7919) % (self.value_len_max + 1);
-        format!("{:.<len$}", format!("v{value};")).into()
+        let mut bytes = format!("v{value};").into_bytes();
+        bytes.resize(len.max(bytes.len()), b'.');
+        bytes.into()
     }
 
     pub fn get(&mut self, world: &mut World, entry: usize, key: usize) -> u64 {

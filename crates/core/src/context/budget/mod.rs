@@ -13,13 +13,12 @@ use std::time::Duration;
 use self::gauge::Gauge;
 pub(crate) use self::gauge::NEIGHBOURS;
 use super::Outbox;
+use super::uplink::DATAGRAMS_LEN_MAX;
 use crate::types::{Contact, Id, Kind, Spending, Time, codec, ms};
 use crate::wire::{Class, Message, ToOwner};
 
 /// What a datagram has besides its messages.
 const HEADERS_LEN: usize = 70;
-/// A longer message is paced by the transport, behind all datagrams, as copies are.
-pub(crate) const DATAGRAMS_LEN_MAX: usize = 3_500;
 /// What may go at once after a rest: this much time's worth, and a few writes on any line.
 const BURST: Duration = ms(20);
 const BURST_LEN_MIN: f64 = 16_000.0;

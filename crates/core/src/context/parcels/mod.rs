@@ -66,14 +66,8 @@ fn indices(pieces: u64) -> impl DoubleEndedIterator<Item = u32> {
 
 impl Parcel {
     pub fn new(cx: &Context, key: Id, value: &Bytes) -> Option<Parcel> {
-        let (len, piece_len) = (value.len() as u32, cx.config.tuning.piece_len);
-        (len > piece_len && cx.links.policy().sends_parcels).then(|| {
-            let piece_len = match Parcel::is_light(cx, value.len()) {
-                true => piece_len.div_ceil(2),
-                false => piece_len.max(len.div_ceil(PIECES_MAX)),
-            };
-            Parcel { label: Label { key, digest: Id::of_key(value), len, piece_len }, value: value.clone() }
-        })
+        let (len, piece_len) = (value.len() as u32, Parcel::piece_len(cx, value.len())?);
+        Some(Parcel { label: Label { key, digest: Id::of_key(value), len, piece_len }, value: value.clone() })
     }
 
     /// Whether that many bytes leave without waiting for heavy values.
@@ -85,10 +79,26 @@ impl Parcel {
         self.value.len()
     }
 
+    /// About the length of each message that carries a value of that length.
+    pub fn message_len(cx: &Context, len: usize) -> usize {
+        Parcel::piece_len(cx, len).map_or(len, |piece_len| piece_len as usize)
+    }
+
+    fn piece_len(cx: &Context, len: usize) -> Option<u32> {
+        let piece_len = cx.config.tuning.piece_len;
+        (len > piece_len as usize && cx.links.policy().sends_parcels).then(|| {
+            match Parcel::is_light(cx, len) {
+                true => piece_len.div_ceil(2),
+                false => piece_len.max((len as u32).div_ceil(PIECES_MAX)),
+            }
+        })
+    }
+
     /// Sends it to those of the recipients that it hasn't reached, the first of them first, and returns how long
     /// that should take.
     pub fn spread(&self, cx: &mut Context, recipients: &[Peer]) -> Duration {
         let (label, me) = (self.label, cx.me.contact);
+        cx.parcels.make_room(label, cx.now, cx.config.tuning.parcels_len_max);
         let held =
             cx.parcels.0.entry(label).or_insert_with(|| Held::new(Contents::Whole(self.value.clone())));
         (held.contents, held.used_at) = (Contents::Whole(self.value.clone()), cx.now);
@@ -133,9 +143,7 @@ fn send_pieces(
 ) {
     for index in indices(pieces & label.all_pieces()) {
         let bytes = value.slice(label.bytes_of(index));
-        // The next put may be decided before the transport has counted this one.
-        cx.uplink.values.unsent_bytes += bytes.len() as u64;
-        cx.send(to, ToParcels::Piece { label, index, bytes, chains: chains.cloned() });
+        cx.send_value(to, bytes.len(), ToParcels::Piece { label, index, bytes, chains: chains.cloned() });
     }
 }
 
@@ -166,9 +174,8 @@ impl Parcels {
         self.0.retain(|_, held| now - held.used_at < LIFE);
     }
 
-    /// The parcel with that label, begun if need be. Whole ones make room for it, the oldest first.
-    fn open(&mut self, label: Label, now: Time, len_max: usize) -> Option<&mut Held> {
-        label.is_well_formed().then_some(())?;
+    /// Whole parcels make room for a new one, the oldest first. `None` if that is not enough.
+    fn make_room(&mut self, label: Label, now: Time, len_max: usize) -> Option<()> {
         if !self.0.contains_key(&label) {
             self.tidy(now);
             let cost = |label: &Label| (label.len as usize).max(len_max / 1024);
@@ -178,6 +185,13 @@ impl Parcels {
                 self.0.remove(&oldest);
             }
         }
+        Some(())
+    }
+
+    /// The parcel with that label, begun if need be.
+    fn open(&mut self, label: Label, now: Time, len_max: usize) -> Option<&mut Held> {
+        label.is_well_formed().then_some(())?;
+        self.make_room(label, now, len_max)?;
         let held = self.0.entry(label).or_insert_with(|| {
             let (buffer, missing) = (vec![0; label.len as usize], label.all_pieces());
             let letters = Vec::new();
@@ -269,7 +283,11 @@ fn take_piece(
             let own = chains.nodes.iter().position(|node| node.key == cx.me.contact.key);
             if let Some(&next) = own.and_then(|own| chains.nodes.get(own + usize::from(chains.count.max(1))))
             {
-                cx.send(&next, ToParcels::Piece { label, index, bytes, chains: Some(chains) });
+                cx.send_value(
+                    &next,
+                    bytes.len(),
+                    ToParcels::Piece { label, index, bytes, chains: Some(chains) },
+                );
             }
         }
         None => {

@@ -120,3 +120,12 @@ fn unfinished_parcels_take_bounded_room() {
     assert!(parcels.open(label(9), Time(0) + LIFE, len_max).is_some());
     assert!(parcels.open(Label { piece_len: 0, ..label(10) }, Time(0) + LIFE, len_max).is_none());
 }
+
+#[test]
+fn a_node_keeps_only_so_many_of_the_values_that_it_has_put() {
+    let cx = &mut Net::new(None).nodes[0];
+    cx.config.tuning.parcels_len_max = 4 * LEN;
+    let value = value();
+    (0..10).for_each(|key| _ = Parcel::new(cx, Id(key), &value).unwrap().spread(cx, &[]));
+    assert_eq!(cx.parcels.0.len(), 4);
+}

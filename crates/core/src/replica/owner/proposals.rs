@@ -88,15 +88,16 @@ impl Proposal {
             }
             timeouts.push(env.cx.links.timeout(seat.id()));
             let (member, accept) = (env.latest(seat), Letter::Accept(self.accept.clone().into()));
-            env.cx.send(&env.latest_contact(seat), Parcel::wrap(self.parcel.as_ref(), accept));
+            let len = if self.parcel.is_some() { 0 } else { self.len - OVERHEAD };
+            env.cx.send_value(&env.latest_contact(seat), len, Parcel::wrap(self.parcel.as_ref(), accept));
             match self.parcel.is_some() {
                 true => covered.push(member),
                 false => whole_copies += 1,
             }
         }
-        let whole_len = whole_copies * (self.len - OVERHEAD);
+        let copying = env.cx.time_to_send(self.len - OVERHEAD, whole_copies);
         let spreading = self.parcel.as_ref().map_or(Duration::ZERO, |parcel| parcel.spread(env.cx, &covered));
-        let transfer = spreading + env.cx.budget.transfer_time(whole_len) + env.cx.budget.wait(Class::Write);
+        let transfer = spreading + copying + env.cx.budget.wait(Class::Write);
         // Until it is chosen, a write waits for no member that a quorum can do without.
         timeouts.sort_unstable();
         let spare = if self.is_chosen() { 0 } else { self.roster.seats.len().saturating_sub(3) / 2 };
@@ -162,6 +163,12 @@ impl Proposals {
         }
         self.held_len += proposal.len;
         self.by_seq.insert(seq, proposal);
+    }
+
+    /// When the key's latest state was, or will be, first sent.
+    pub fn next_turn(&self, id: Id) -> Time {
+        let latest = self.latest.get(&id).and_then(|seq| self.by_seq.get(seq));
+        latest.map_or(Time::default(), |latest| latest.sent_at)
     }
 
     fn combine(&mut self, env: &mut Env, previous_seq: u64, next: &mut Proposal) {

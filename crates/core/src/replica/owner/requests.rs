@@ -9,20 +9,29 @@ use super::claim::Claim;
 use super::expiry::expires_at;
 use super::pages::{self, PagePacer, Query};
 use super::proposals::{Client, OVERHEAD, Proposals, Trouble};
-use super::sessions::{Arrival, Sessions};
+use super::sessions::{Arrival, Sessions, carried_len};
 use crate::context::pace::RealTime;
+use crate::context::parcels::Parcel;
+use crate::context::uplink::{DATAGRAMS_LEN_MAX, QUEUE_TIME_MAX};
 use crate::placement;
 use crate::replica::env::Env;
 use crate::rules::proof::owners_copy_stands;
 use crate::types::{
-    Ballot, Change, Filter, Id, Mode, PAGE_LEN_MAX, Page, Postmark, Record, Sender, Span, Time, Version,
-    Vote, Write, Written, codec, kept, ms, secs,
+    Ballot, Change, Filter, Id, Mode, PAGE_LEN_MAX, Page, Peer, Postmark, Record, Sender, Span, Time,
+    Version, Vote, Write, Written, codec, kept, majority, ms, secs,
 };
 use crate::wire::{Accept, Class, Command, Expiry, Outcome, ReceiptOrder, Route, Submit, ToEntry};
 
 /// A request that has waited this long is refused, while that can still be said.
 const WAIT_MAX: Duration = secs(2);
 const UPLINK_WAIT_MAX: Duration = ms(100);
+/// A write that has been applied may wait to be sent for one part in so many of the time that it has left.
+const QUEUE_PARTS: u32 = 5;
+const UNCHANGED_PARTS: u32 = 4;
+/// A key takes no more writes while its latest will not be sent for so long.
+const TURN_WAIT_MAX: Duration = ms(500);
+/// One sender's old values may take one part in so many of the memory for requests.
+const KEPT_PARTS: usize = 3;
 /// A shorter page comes as soon as word of it would.
 const ANNOUNCED_PAGE_LEN_MIN: usize = 1024;
 
@@ -103,7 +112,8 @@ impl Requests {
 
     fn answer(&mut self, env: &mut Env, client: Client, outcome: Outcome) {
         self.sessions.finish(client.sender.boot, client.serial, &outcome, env.cx.now);
-        env.cx.send(&client.sender.contact, ToEntry::Outcome { serial: client.serial, outcome });
+        let len = carried_len(&outcome);
+        env.cx.send_value(&client.sender.contact, len, ToEntry::Outcome { serial: client.serial, outcome });
     }
 
     fn refuse(&mut self, env: &mut Env, client: Client, id: Id) {
@@ -116,11 +126,45 @@ impl Requests {
     }
 
     /// When to come back, if a write that began now would wait long for the uplink, the disk or memory.
-    fn busy_for(&self, env: &Env) -> Option<Duration> {
+    fn busy_for(&self, env: &Env, job: &Job) -> Option<Duration> {
         let wait = env.cx.budget.wait(Class::Write);
-        let is_full = self.held_len + self.proposals.held_len >= env.cx.config.tuning.owner_held_len_max;
+        // Long values that wait for one range leave room for others' short ones.
+        let len_max = env.cx.config.tuning.owner_held_len_max
+            * if job.len > OVERHEAD + DATAGRAMS_LEN_MAX { 1 } else { 2 };
+        let is_full = self.held_len + self.proposals.held_len >= len_max;
         (wait > UPLINK_WAIT_MAX || is_full || self.proposals.is_stalled || env.disk.is_congested())
             .then_some(wait.max(UPLINK_WAIT_MAX))
+    }
+
+    /// Whether the key's next state would soon leave for a quorum, and its old value for the client. Once a write
+    /// has been applied, a wait can only make it end in doubt.
+    fn has_room_for(&self, env: &Env, claim: &Claim, job: &Job, tip: Option<&Record>) -> bool {
+        let (sender, old_len) = (job.client.sender, tip.map_or(0, Record::len));
+        let write = if let Command::Write(write) = &job.command { Some(write) } else { None };
+        let is_change = write.is_some_and(|write| write.conditions.iter().all(|it| it.holds(tip)));
+        let sent_len = Parcel::message_len(env.cx, if is_change { job.len - OVERHEAD } else { old_len });
+        let returned_len = if write.is_none_or(|write| write.wants_previous) { old_len } else { 0 };
+        let time_max = (job.expires_at - env.cx.pace.real_now()) / QUEUE_PARTS;
+        // To write a record again costs its client nothing, so that must leave room for what does.
+        let wait_max =
+            time_max.min(if is_change { QUEUE_TIME_MAX } else { QUEUE_TIME_MAX / UNCHANGED_PARTS });
+        let is_soon = |seat: &&Peer| {
+            env.cx.is_me(seat) || env.cx.uplink.wait_before(&seat.contact, sent_len) <= wait_max
+        };
+        let can_return = returned_len <= DATAGRAMS_LEN_MAX
+            || env.cx.has_room_for_value(&sender.contact, returned_len)
+                && self.sessions.kept_len(sender.boot) < env.cx.config.tuning.owner_held_len_max / KEPT_PARTS;
+        can_return
+            && claim.roster.seats.iter().filter(is_soon).count() >= majority(claim.roster.seats.len())
+            && self.proposals.next_turn(job.id) - env.cx.now <= time_max.min(TURN_WAIT_MAX)
+    }
+
+    fn put_off(&mut self, env: &mut Env, Client { sender, serial }: Client, wait: Duration) {
+        env.cx.modes.note(Mode::OwnerFull);
+        // Release 0.2.0 ignores this for a write, and sends it again. That copy is refused outright.
+        self.sessions.finish(sender.boot, serial, &Outcome::Refused(None), env.cx.now);
+        let outcome = Outcome::Later { wait_ms: wait.as_millis() as u32 };
+        env.cx.send(&sender.contact, ToEntry::Outcome { serial, outcome });
     }
 
     /// Runs a job under the claim on its key, or makes it wait for that claim, or refuses it.
@@ -135,7 +179,11 @@ impl Requests {
             return true;
         }
         let may_wait = env.cx.now < job.refuse_at;
-        if claim.is_none() && may_wait && is_due_to_stand_in(env, job.id) && self.busy_for(env).is_none() {
+        if claim.is_none()
+            && may_wait
+            && is_due_to_stand_in(env, job.id)
+            && self.busy_for(env, &job).is_none()
+        {
             self.hold(env, job);
             return true;
         }
@@ -144,15 +192,11 @@ impl Requests {
             self.refuse(env, job.client, job.id);
             return true;
         };
-        if let Some(wait) = self.busy_for(env) {
-            env.cx.modes.note(Mode::OwnerFull);
+        if let Some(wait) = self.busy_for(env, &job) {
             if env.cx.budget.wait(Class::Write) > UPLINK_WAIT_MAX {
                 env.line.note_refusal(env.cx);
             }
-            let (Client { sender, serial }, wait_ms) = (job.client, wait.as_millis() as u32);
-            // Release 0.2.0 ignores this for a write, and sends it again. That copy is refused outright.
-            self.sessions.finish(sender.boot, serial, &Outcome::Refused(None), env.cx.now);
-            env.cx.send(&sender.contact, ToEntry::Outcome { serial, outcome: Outcome::Later { wait_ms } });
+            self.put_off(env, job.client, wait);
             return true;
         }
         let is_open = claim.takes_requests() && !claim.is_out_of_touch(env);
@@ -187,7 +231,10 @@ impl Requests {
                     && (claim.catch_up.knows(job.id) || !kept("fetch-before-the-first-write"))
                     && let Some(tip) = env.disk.cell(job.id) =>
             {
-                self.propose(env, claim, job, tip.record);
+                match self.has_room_for(env, claim, &job, tip.record.as_ref()) {
+                    true => self.propose(env, claim, job, tip.record),
+                    false => self.put_off(env, job.client, UPLINK_WAIT_MAX),
+                }
                 return true;
             }
             _ => {

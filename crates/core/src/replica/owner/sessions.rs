@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::context::budget::DATAGRAMS_LEN_MAX;
+use crate::context::uplink::DATAGRAMS_LEN_MAX;
 use crate::replica::env::Env;
-use crate::types::{Boot, Mode, Time, Written, kept};
+use crate::types::{Boot, Mode, Record, Time, Written, kept};
 use crate::wire::{Class, Outcome, Submit};
 
 /// One sender's recent writes. Those below `open_from` are over, and are dropped unanswered.
@@ -37,16 +37,26 @@ pub(super) enum Arrival {
 
 /// How long this answer would wait to leave. One with a long value in it waits behind the other values.
 fn queue_time(env: &Env, outcome: &Outcome) -> Duration {
-    let values_len = match outcome {
-        Outcome::Written(Written { previous: Some(record), .. }) if record.len() > DATAGRAMS_LEN_MAX => {
-            env.cx.uplink.values.unsent_bytes
-        }
-        _ => 0,
-    };
+    let values_len =
+        if carried_len(outcome) > DATAGRAMS_LEN_MAX { env.cx.uplink.values.unsent_bytes } else { 0 };
     env.cx.budget.wait(Class::Write) + env.cx.budget.transfer_time(values_len as usize)
 }
 
+/// The bytes of the old value in an answer.
+pub(super) fn carried_len(outcome: &Outcome) -> usize {
+    match outcome {
+        Outcome::Written(Written { previous, .. }) => previous.as_ref().map_or(0, Record::len),
+        _ => 0,
+    }
+}
+
 impl Sessions {
+    /// The bytes of the old values that are kept for one sender's repeats.
+    pub fn kept_len(&self, sender: Boot) -> usize {
+        let seen = self.newer.get(&sender).into_iter().flat_map(|window| window.seen.values().flatten());
+        seen.map(|(outcome, _)| carried_len(outcome)).sum()
+    }
+
     pub fn arrive(&mut self, env: &mut Env, sender: Boot, submit: &Submit) -> Arrival {
         let (boot, incarnation) = submit.owner;
         if boot != env.cx.me.boot && kept("a-write-names-the-owners-boot")

@@ -84,6 +84,9 @@ impl Reads {
             report.record = read.want.and_then(|it| self.versions.get(read.id, it)).or(report.record);
         }
         report.record.take_if(|record| Some(record.version) == read.have || record.len() > len_max as usize);
+        // The reader asks again, of this member or another.
+        report.record.take_if(|record| !env.cx.has_room_for_value(from, record.len()));
+        report.record.iter().for_each(|record| env.cx.note_value(from, record.len()));
         if is_metered {
             self.heat.charge(env.cx, &read, &report);
             self.rereads.note(&env.disk.slots, from, (read, &report), env.cx.now);

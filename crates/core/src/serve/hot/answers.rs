@@ -40,7 +40,7 @@ impl Answers {
         let share = env.cx.budget.rate() as f32 / env.cx.config.tuning.hot_share_parts as f32;
         let paid_at = self.paid_at.max(env.cx.now) + Duration::from_secs_f32(len as f32 / share.max(1.0));
         self.paid_at = paid_at.min(env.cx.now + 4 * DEBT_MAX);
-        env.cx.send(to, message);
+        env.cx.send_value(to, len, message);
     }
 
     pub fn is_busy(&self, now: Time) -> bool {
@@ -64,7 +64,9 @@ impl Answers {
     pub fn tell(&mut self, env: &mut Env, asker: Asker, record: Option<&Record>, direct: Option<u8>) {
         let answer = |told| ToEntry::Told { tag: asker.tag, told, is_hot: direct.is_some(), direct };
         let brief = record.map_or(Told::Value(None), |record| Told::Version(record.version));
-        let news = record.filter(|record| Some(record.version) != asker.have);
+        let news = record.filter(|record| {
+            Some(record.version) != asker.have && env.cx.has_room_for_value(&asker.contact, record.len())
+        });
         // A long record is sent again by the transport, and would be overtaken.
         if news.is_none_or(|record| env.cx.config.tuning.is_short(record)) {
             self.echoes.push_back((env.cx.now + ECHO_DELAY, asker.contact, answer(brief.clone())));

@@ -172,6 +172,7 @@ impl Evidence {
 
     /// Whether there are reports enough for a proof, so that only their disagreement stands in its way.
     pub fn is_contested(&self) -> bool {
-        self.states.first().is_some_and(|state| self.heard >= majority(state.size.into()))
+        self.proven.is_empty()
+            && self.states.first().is_some_and(|state| self.heard >= majority(state.size.into()))
     }
 }

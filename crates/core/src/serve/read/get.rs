@@ -14,13 +14,15 @@ use crate::serve::grants::Turn;
 use crate::serve::paths::{Fanout, Path};
 use crate::serve::search::{Candidate, Search};
 use crate::serve::{Env, paths};
-use crate::types::{Contact, Id, Mode, Neighbourhood, Record, Sender, Time, secs};
+use crate::types::{Contact, Id, Mode, Neighbourhood, Record, Sender, Time, ms, secs};
 use crate::wire::{Class, Content, Read, Report, Route};
 
 /// Duplicate reports must not each bring on another request for the record.
 const FETCHES_MAX: u8 = 2;
 /// The most members that are asked for the record because others are late with it.
 const SOURCES_MAX: usize = 3;
+/// How long members that have left a record out get to make room for it.
+const ROOM_WAIT: Duration = ms(200);
 const RETRY_MAX: Duration = secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -321,13 +323,20 @@ impl Get {
                     sources = sources.into_iter().take(1).chain(others.into_iter().take(1)).collect()
                 }
                 (true, _) => sources.extend(others),
-                (false, _) => sources.truncate(if is_short { 2 } else { 1 }),
+                (false, _) => {
+                    // One that has left a long record out has no room for it.
+                    sources.sort_by_key(|holder| !is_short && self.sources.contains(holder));
+                    sources.truncate(if is_short { 2 } else { 1 });
+                }
             }
             (self.state, self.sources) = (State::Fetching { fetches: fetches + 1 }, sources.clone());
             self.ask(env, |_, member| sources.contains(&member.id()));
         }
-        self.timeout_at =
-            self.asked_at + self.search.timeout(env) + env.cx.budget.transfer_time(2 * len as usize);
+        let mut transfer = env.cx.budget.transfer_time(2 * len as usize);
+        if !self.awaits_source(env) {
+            transfer = transfer.min(ROOM_WAIT);
+        }
+        self.timeout_at = self.asked_at + self.search.timeout(env) + transfer;
         Step::Waiting
     }
 

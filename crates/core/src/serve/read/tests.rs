@@ -235,3 +235,10 @@ fn long_records_are_asked_for_no_faster_than_the_driver_passes_them_on() {
     }
     assert_eq!(done, 100);
 }
+
+#[test]
+fn a_proven_get_waits_for_its_bytes_and_never_goes_to_the_owner() {
+    let (mut bench, mut get) = begin(None);
+    hear(&mut bench, &mut get, &[0, 1, 2, 3], 1);
+    assert!((0..6).all(|_| time_out(&mut bench, &mut get) == Step::Waiting));
+}

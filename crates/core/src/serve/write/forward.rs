@@ -10,12 +10,13 @@ use super::target::Target;
 use crate::context::links::backoff;
 use crate::context::pace::RealTime;
 use crate::context::parcels::Parcel;
+use crate::context::uplink::QUEUE_TIME_MAX;
 use crate::serve::agenda::Timed;
 use crate::serve::search::Search;
 use crate::serve::{Env, paths};
 use crate::types::{
-    Answer, Change, Failure, Fitness, Id, Neighbourhood, Response, Sender, Time, Vote, Write, Written, kept,
-    ms,
+    Answer, Change, Contact, Failure, Fitness, Id, Neighbourhood, Response, Sender, Time, Vote, Write,
+    Written, kept, ms,
 };
 use crate::wire::{Class, Command, Expiry, Letter, Message, Outcome, Read, Report, Submit, ToOwner};
 
@@ -28,14 +29,16 @@ const CANVASSES_PER_IDLE_LOOKUP: u32 = 10;
 const SHORT_LEN_MAX: usize = 3000;
 /// The rest is for the members to get the value and sync it.
 const UPLINK_SHARE_OF_DEADLINE: f32 = 0.7;
-/// A long put waits this part of its time for a rate that is in doubt to grow, and looks again so often.
+/// A light put may wait in the transport for this part of the time that it has left.
+const QUEUE_PARTS: u32 = 6;
+/// A put waits this part of its time for room, or for a rate that is in doubt to grow, and looks again so often.
 const HOLD_PARTS: u32 = 4;
 const HOLD_STEP: Duration = ms(50);
 
 #[derive(Debug)]
 pub(super) enum State {
-    /// Nothing has been sent, as the uplink seems too slow. At this time it is refused.
-    Held(RealTime),
+    /// No attempt is open, and the uplink is too full or seems too slow for one.
+    Held,
     /// No attempt is open, so giving up means "not applied".
     Seeking {
         /// The node that refused the last attempt. It is not asked again before the next timeout.
@@ -73,6 +76,8 @@ pub(super) struct Forward {
     parcel: Option<Parcel>,
     begin_by: RealTime,
     pub deadline: RealTime,
+    /// From then on it is refused instead of being held.
+    hold_until: RealTime,
     pub state: State,
     wake_at: Time,
     search: Search,
@@ -116,7 +121,8 @@ impl Forward {
             parcel,
             begin_by,
             deadline,
-            state: State::Held(now + (deadline - now) / HOLD_PARTS),
+            hold_until: now + (deadline - now) / HOLD_PARTS,
+            state: State::Held,
             wake_at: Time::NEVER,
             search: Search::default(),
             tries: 0,
@@ -137,13 +143,24 @@ impl Forward {
             (self.state, self.began) = (State::Seeking { refuser: None, vouched: None }, env.cx.now);
             return self.seek(env, tag);
         }
+        if env.cx.uplink.is_rate_in_doubt { self.hold(env) } else { Step::Done(Err(Failure::Overloaded)) }
+    }
+
+    fn hold(&mut self, env: &Env) -> Step {
+        (self.state, self.tries, self.timeout_after_spare) = (State::Held, 0, None);
         self.wake_at = env.cx.now + HOLD_STEP;
-        let may_wait = matches!(self.state, State::Held(until) if env.cx.pace.real_now() < until);
-        if may_wait && env.cx.uplink.is_rate_in_doubt {
+        if env.cx.pace.real_now() < self.hold_until {
             Step::Waiting
         } else {
             Step::Done(Err(Failure::Overloaded))
         }
+    }
+
+    /// Whether a light put would soon leave. It is asked as the put is sent, since a burst sets out all at once.
+    fn has_room(&self, env: &Env, owner: &Contact) -> bool {
+        let (len, left) = (self.command.len(), self.deadline - env.cx.pace.real_now());
+        let wait = env.cx.uplink.wait_before(owner, Parcel::message_len(env.cx, len));
+        !Parcel::is_light(env.cx, len) || wait <= QUEUE_TIME_MAX.min(left / QUEUE_PARTS)
     }
 
     /// A long value that would still be on the uplink at its deadline could only end in doubt.
@@ -280,6 +297,9 @@ impl Forward {
         if env.cx.pace.real_now() >= self.begin_by {
             return Step::Done(Err(self.failure(env)));
         }
+        if !self.has_room(env, &attempt.owner.contact) {
+            return self.hold(env);
+        }
         (self.state, self.tries, self.timeout_after_spare) = (State::Sent(attempt), 0, None);
         self.submit(env, serials);
         let wants_spare = self.is_write() && self.submit_len() <= SHORT_LEN_MAX;
@@ -324,10 +344,13 @@ impl Forward {
         let State::Sent(attempt) = &self.state else { return };
         let (owner, submit) = (&attempt.owner, self.compose(attempt, serials));
         if self.tries == 0 {
-            env.cx.send(&owner.contact, submit);
+            env.cx.send_value(&owner.contact, self.submit_len(), submit);
         } else {
             // The transport may be trying for nothing, which a short question finds out as well as a long copy would.
+            // But it may be busy with other writes, and only a copy has the owner repeat an answer that was lost.
             let is_on_its_way = self.submit_len() > SHORT_LEN_MAX
+                && (self.tries % 2 == 1
+                    || env.cx.uplink.wait_before(&owner.contact, self.submit_len()) > QUEUE_TIME_MAX)
                 && env.cx.uplink.is_sending_to(owner.id())
                 && env.cx.links.detour(owner.id(), env.cx.now).is_none();
             let message =
@@ -342,7 +365,7 @@ impl Forward {
         }
         let transfer = match &self.parcel {
             Some(parcel) => parcel.spread(env.cx, &owner.with_fellows(env, self.id)),
-            None => env.cx.budget.transfer_time(self.command.len()) * u32::from(env.cx.config.replicas),
+            None => env.cx.time_to_send(self.command.len(), env.cx.config.replicas.into()),
         };
         let timeout = env.cx.links.write_timeout(owner.id());
         self.wake_at =
@@ -470,7 +493,7 @@ impl Forward {
                 true => self.start_over(env, report.tag, Some(*from)),
                 false => Step::Waiting,
             },
-            State::Held(_) | State::ReadingBack(_) => Step::Waiting,
+            State::Held | State::ReadingBack(_) => Step::Waiting,
         }
     }
 
@@ -498,7 +521,7 @@ impl Forward {
             return Step::Waiting;
         }
         match &mut self.state {
-            State::Held(_) => self.set_out(env, serials.own),
+            State::Held => self.set_out(env, serials.own),
             State::Seeking { .. } if self.search.is_out_of_reach(env, self.canvasses) => {
                 Step::Done(Err(self.failure(env)))
             }

@@ -164,7 +164,7 @@ fn values_for_strangers_leave_one_after_another_at_full_speed() {
     let ends: Vec<Seconds> = net.peers.iter().map(|peer| peer.got[0].0 - 1.0).collect();
     assert!(ends[0] < 1.3 && ends[1] < 2.4 && ends[2] < 3.4 && ends[3] < 0.8, "{ends:?}");
     assert!(net.wait_at(1.0) < 0.08, "{}", net.wait_at(1.0));
-    assert_eq!(net.sender.receivers_of_values().count(), 0);
+    assert_eq!(net.sender.outflows(0.0).count(), 0);
 }
 
 #[test]

@@ -1,0 +1,30 @@
+//! How much of one client's work runs at once.
+
+#[allow(dead_code, reason = "the other tests' binaries use the rest")]
+mod common;
+
+use std::time::{Duration, Instant};
+
+use common::{exchange, start};
+use tokio::time::sleep;
+
+#[tokio::test]
+async fn stuck_keys_fail_no_sound_key_behind_them() {
+    let ports = start(&[]);
+    let keys = (0..200).map(|n| format!("stuck{n}")).chain((0..100).map(|n| format!("sound{n}")));
+    let commands: String = keys.map(|key| format!("SET {key} v\r\n")).collect();
+    assert_eq!(exchange(ports.resp, commands).await.matches("+OK").count(), 100);
+}
+
+#[tokio::test]
+async fn a_pipeline_of_long_puts_begins_only_a_few_at_a_time() {
+    let (ports, value, began) = (start(&[]), "x".repeat(30_000), Instant::now());
+    let commands: String = (0..100).map(|n| format!("SET stuck{n} {value}\r\n")).collect();
+    tokio::spawn(exchange(ports.resp, commands));
+    let begun = || ports.archive.lock().unwrap().stuck.len() as u128;
+    while begun() <= 9 {
+        sleep(Duration::from_millis(10)).await;
+    }
+    // Nine at first, and nine more each time that those have been stuck for half a second.
+    assert!(begun() <= 9 + 9 * (began.elapsed().as_millis() / 500));
+}

@@ -1,0 +1,54 @@
+//! More long values than the lines can carry: the excess is refused before it is applied, and the trouble ends with it.
+
+use ringkeep_core::{Answer, Failure};
+use ringkeep_sim::{Checked, MS, Micros, Ring, SECOND, Settings, Stream};
+
+const NODES: usize = 10;
+
+fn ring(mbit_s: f64, value_len_max: usize) -> Checked<Ring> {
+    let settings =
+        Settings { replicas: 7, table_capacity: 100, uplink_mbit_s: Some(mbit_s), ..Settings::default() };
+    let mut ring = Ring::formed(1, settings, 0..NODES)?;
+    ring.pad_values(value_len_max);
+    Ok(ring)
+}
+
+fn assert_served_or_refused(answers: &[Answer]) {
+    let served = answers.iter().filter(|answer| answer.is_ok()).count();
+    let unknown = answers.iter().filter(|answer| **answer == Err(Failure::OutcomeUnknown)).count();
+    assert!(served >= 20 && served < answers.len() && unknown == 0, "{served} served, {unknown} unknown");
+}
+
+#[test]
+fn an_entry_node_begins_no_more_puts_than_its_line_can_carry() -> Checked {
+    let mut ring = ring(10.0, 100_000)?;
+    let tags: Vec<u64> = (0..300).map(|n| ring.begin_write(0, &format!("k{n}"), true)).collect();
+    assert_served_or_refused(&ring.wait_for(&tags)?);
+    Ok(())
+}
+
+#[test]
+fn an_owner_applies_no_more_puts_than_its_line_can_carry() -> Checked {
+    let mut ring = ring(4.0, 16_000)?;
+    let puts = ring.keys_of(0).zip((1..NODES).cycle()).take(300);
+    let tags: Vec<u64> = puts.map(|(key, entry)| ring.begin_write(entry, &key, true)).collect();
+    assert_served_or_refused(&ring.wait_for(&tags)?);
+    Ok(())
+}
+
+#[test]
+fn long_values_are_readable_soon_after_a_crowd_has_asked_for_them() -> Checked {
+    let mut ring = ring(4.0, 400_000)?;
+    let keys: Vec<String> = ring.keys_of(0).take(30).collect();
+    for key in &keys {
+        assert!(ring.put(0, key)?.is_ok());
+    }
+    // These three are no members of that range.
+    let gets = |gap| Stream { put_percent: 0, ..Stream::of_puts(&[7, 8, 9], &keys, gap) };
+    ring.stream(&gets(10 * MS), 10 * SECOND)?;
+    ring.stream(&gets(SECOND), 15 * SECOND)?;
+    let tags = ring.stream(&gets(SECOND), 15 * SECOND)?;
+    let longest: Micros = ring.waits(&tags)?.longest();
+    assert!(longest < 3 * SECOND, "{longest}");
+    Ok(())
+}
