@@ -19,6 +19,8 @@ This made needless all that took waits off a write's estimated time: at relays, 
 - Dated writes used to skip the send budget, being rare. With every write dated, a test of three narrow uplinks failed. They now wait like the rest.
 - Without the ageing, the budget then sent writes after their deadline, which the simulator's judge caught in three stories. The owner would have refused
   them, but the judge stays as it was: a write that is given up is taken out of the queue.
+  At first that was done only for an unknown outcome. An independent run of many seeds then saw a copy leave late once in about a hundred runs of one story.
+  Every attempt that ends is now taken out. That story was not rerun on those seeds.
 - The ordeal of 60 nodes then failed on its own seed, with 0.117% of one stage's requests over 1 s against a bound of 0.1%; twelve other seeds passed.
   A lost question cost a whole timeout, so it now has a spare copy, as the write has. That took the mean p99 of writes over those seeds from 753 to 722 ms.
   Their count of writes over 1 s did not fall, so that the test now passes is partly chance.

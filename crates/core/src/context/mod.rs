@@ -1,7 +1,6 @@
 //! What every part of a node shares: the time, randomness, and the way out.
 
 mod activity;
-mod backlog;
 pub(crate) mod budget;
 mod clocks;
 pub(crate) mod config;
@@ -18,7 +17,6 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use self::activity::Activity;
-use self::backlog::Backlog;
 use self::budget::Budget;
 use self::clocks::Clocks;
 use self::pace::RealTime;
@@ -38,7 +36,6 @@ pub(crate) struct Context {
     /// By the protocol's own clock.
     pub now: Time,
     pub pace: Pace,
-    pub backlog: Backlog,
     /// This node as it is now. Only the overlay replaces it.
     pub me: Peer,
     pub config: Config,
@@ -70,7 +67,6 @@ impl Context {
         Context {
             now,
             pace: Pace::new(now),
-            backlog: Backlog::default(),
             me: Peer::new(config.me.clone()),
             // A random start keeps a late reply to an earlier run from matching a request of this one.
             serial: rng.u64(..1 << 62),

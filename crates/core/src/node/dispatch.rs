@@ -30,11 +30,7 @@ impl Node {
         for message in packet.messages {
             match message {
                 Message::Relay { to, message } if to.key != self.cx.me.contact.key => {
-                    let (mut relayed, now) = (Message::Relayed { from, message }, self.cx.pace.real_now());
-                    let wait = now - self.cx.backlog.oldest_arrival(now);
-                    if wait.is_zero() || relayed.age(wait) {
-                        self.cx.send_direct(&to, relayed);
-                    }
+                    self.cx.send_direct(&to, Message::Relayed { from, message })
                 }
                 Message::Relay { message, .. } => {
                     minicbor::decode(&message).into_iter().for_each(|it| self.handle_message(&from, it))

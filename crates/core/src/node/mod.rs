@@ -105,11 +105,9 @@ impl Node {
 
     /// Takes the driver's time, and gives the protocol's.
     fn set_time(&mut self, real: Time) -> Time {
-        let awake_at = self.cx.pace.real_now();
         let has_pace_changed = self.cx.pace.advance(real);
         let now = self.cx.pace.now();
         if now > self.cx.now.max(self.next_tick()) + PAUSE_MIN {
-            self.cx.backlog.note_pause(awake_at, self.cx.pace.real_now());
             self.replica.note_pause();
             self.cx.budget.note_pause();
         }

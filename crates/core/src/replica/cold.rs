@@ -7,7 +7,6 @@ use rustc_hash::FxHashMap;
 use super::Replica;
 use super::disk::Disk;
 use crate::context::Context;
-use crate::context::pace::RealTime;
 use crate::ring::Overlay;
 use crate::types::{Fetch, Id, Sender, codec};
 use crate::wire::{Command, Contents, Message, Sweep, ToMember, ToOwner, ToTransfer};
@@ -29,7 +28,6 @@ struct Waiting {
     from: Sender,
     message: Message,
     len: usize,
-    since: RealTime,
 }
 
 impl Cold {
@@ -47,9 +45,8 @@ impl Cold {
         if self.count < WAITING_MAX && self.len < WAITING_LEN_MAX || from.contact.key == cx.me.contact.key {
             let len = codec::encoded_len(&message);
             self.len += len;
-            let since = cx.backlog.oldest_arrival(cx.pace.real_now());
             self.count += 1;
-            let waiting = Waiting { from: *from, message, len, since };
+            let waiting = Waiting { from: *from, message, len };
             match disk.fetches().awaited {
                 Some(span) => self.for_fetch.entry(span.first).or_default().push(waiting),
                 None => self.for_room.push_back(waiting),
@@ -63,12 +60,11 @@ impl Replica {
     pub fn handle_fetched(&mut self, cx: &mut Context, ring: &mut Overlay, fetch: Fetch) {
         self.holdings.disk.fetches().note_done(fetch);
         let mut due = self.cold.for_fetch.remove(&fetch.span.first).unwrap_or_default().into_iter();
-        while let Some(mut waiting) = due
+        while let Some(waiting) = due
             .next()
             .or_else(|| self.cold.for_room.pop_front_if(|_| self.holdings.disk.fetches().has_room()))
         {
             (self.cold.count, self.cold.len) = (self.cold.count - 1, self.cold.len - waiting.len);
-            waiting.message.age(cx.pace.real_now() - waiting.since);
             self.handle_message(cx, ring, &waiting.from, waiting.message);
         }
     }

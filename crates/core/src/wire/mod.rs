@@ -10,8 +10,6 @@ mod sounding;
 mod tests;
 mod transfer;
 
-use std::time::Duration;
-
 use minicbor::{Decode, Decoder, Encode};
 
 pub use self::kind::*;
@@ -20,7 +18,7 @@ pub use self::pulse::*;
 pub use self::replica::*;
 pub use self::sounding::*;
 pub use self::transfer::*;
-use crate::types::{Contact, Lineage, Mark, Sender, Writer, codec};
+use crate::types::{Contact, Lineage, Mark, Sender, Writer};
 use crate::wire::ring::OverlayMessage;
 
 /// Room for this much a message spares most packets from being copied as they grow.
@@ -69,37 +67,7 @@ pub enum Message {
     Sounding(#[n(0)] Sounding),
 }
 
-/// Anything but a write keeps its bytes, which may have fields that this release does not know.
-fn age_relayed(bytes: &mut Vec<u8>, wait: Duration) -> bool {
-    let Ok(mut message @ (Message::Owner(ToOwner::Submit(_)) | Message::Parcel(ToParcels::Cover { .. }))) =
-        minicbor::decode(bytes)
-    else {
-        return true;
-    };
-    let has_time = message.age(wait);
-    *bytes = codec::encode(&message);
-    has_time
-}
-
 impl Message {
-    /// Takes a wait in this node off the time that a write has left. Returns false if that leaves it none.
-    pub(crate) fn age(&mut self, wait: Duration) -> bool {
-        let submit = match self {
-            Message::Owner(ToOwner::Submit(submit)) => submit,
-            Message::Parcel(ToParcels::Cover { letter, .. }) => match &mut **letter {
-                Letter::Submit(submit) => submit,
-                Letter::Accept(_) => return true,
-            },
-            Message::Relay { message, .. } | Message::Relayed { message, .. } => {
-                return age_relayed(message, wait);
-            }
-            _ => return true,
-        };
-        let Some(Expiry::Estimated { left_ms, .. }) = &mut submit.expiry else { return true };
-        *left_ms = left_ms.saturating_sub(wait.as_millis().try_into().unwrap_or(u32::MAX));
-        *left_ms > 0
-    }
-
     /// The mark of the owner that sent it.
     pub(crate) fn mark(&self) -> Option<Mark> {
         match self {

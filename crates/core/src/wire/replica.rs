@@ -281,7 +281,7 @@ pub struct Submit {
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
 pub enum Expiry {
-    /// The time that was left when this copy was sent, and the deadline by the sender's wall clock.
+    /// How release 0.2.0 dates a first attempt. It is refused, with a reading of the owner's clock.
     #[n(0)] Estimated { #[n(0)] left_ms: u32, #[n(1)] wall_clock: Mark },
     /// Reckoned from the reading in an [`Outcome::Expired`].
     #[n(1)] OnOwnersClock(#[n(0)] u64),

@@ -241,7 +241,7 @@ impl Budget {
         queue.messages.push_back(Waiting { to, message, len, since: self.now });
     }
 
-    /// Drops the copies of a request that has been given up.
+    /// Drops the copies of an attempt that has ended.
     pub fn withdraw(&mut self, serial: u64) {
         let is_copy = |it: &mut Waiting| matches!(&it.message, Message::Owner(ToOwner::Submit(submit)) if submit.serial == serial);
         for (queue, shed) in self.queues.iter_mut().zip(&mut self.spending.shed) {

@@ -17,9 +17,8 @@ use rustc_hash::FxHashMap;
 
 use super::Context;
 use super::links::backoff;
-use super::pace::RealTime;
 use crate::types::{Contact, Fitness, Id, Mode, NodeKey, Peer, Sender, Time, secs};
-use crate::wire::{Chains, Expiry, Label, Letter, Message, PIECES_MAX, Submit, ToParcels};
+use crate::wire::{Chains, Label, Letter, Message, PIECES_MAX, ToParcels};
 
 /// A value of up to this many pieces is light. It goes down as many chains as come to that, which is quicker, and
 /// in pieces of half the length, which the transport sends ahead of a heavy value's.
@@ -54,7 +53,7 @@ struct Arriving {
     buffer: Vec<u8>,
     missing: u64,
     /// The latest from each sender, with when it arrived.
-    letters: Vec<(Sender, Letter, RealTime)>,
+    letters: Vec<(Sender, Letter)>,
     asked: u64,
     ask_at: Time,
     tries: u32,
@@ -243,7 +242,7 @@ fn take_cover(cx: &mut Context, from: &Sender, label: Label, mut letter: Letter)
         }
     };
     arriving.letters.retain(|(sender, ..)| sender.contact.key != from.contact.key);
-    arriving.letters.push((*from, letter, cx.backlog.oldest_arrival(cx.pace.real_now())));
+    arriving.letters.push((*from, letter));
     // One piece shows whether the rest are merely queued, as it has to wait behind them.
     let mut pieces = 0;
     if now >= arriving.ask_at {
@@ -313,10 +312,7 @@ fn finish(cx: &mut Context, label: Label) -> Option<Vec<(Sender, Message)>> {
         return None;
     }
     held.contents = Contents::Whole(value.clone());
-    let open = |(sender, mut letter, arrived): (Sender, Letter, RealTime)| {
-        if let Letter::Submit(Submit { expiry: Some(Expiry::Estimated { left_ms, .. }), .. }) = &mut letter {
-            *left_ms = left_ms.saturating_sub((cx.pace.real_now() - arrived).as_millis() as u32);
-        }
+    let open = |(sender, mut letter): (Sender, Letter)| {
         letter.set_value(value.clone());
         (sender, letter.into())
     };

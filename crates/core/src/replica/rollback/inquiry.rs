@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use crate::context::pace::RealTime;
 use crate::replica::env::Env;
 use crate::rules::Holding;
 use crate::types::{Contact, Id, Peer, Sender, Span, Time, kept, majority, secs};
@@ -20,8 +19,7 @@ pub(super) struct Inquiry {
     /// Those that find this node's clock behind.
     pub accusers: Vec<Id>,
     pub leap: Option<Leap>,
-    /// Each with when it arrived.
-    pub deferred: Vec<(Sender, Message, RealTime)>,
+    pub deferred: Vec<(Sender, Message)>,
     pub ask_at: Time,
     pub end_at: Time,
     /// Whether it has been prolonged for word of a recovery.

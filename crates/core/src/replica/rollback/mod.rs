@@ -375,7 +375,7 @@ impl Rollback {
         // Word of a recovery must be taken in before any request is answered under the earlier.
         let is_later = matches!(&message, Message::Member(ToMember::Installed { roster, .. }) if roster.recovered_at > 0);
         let place = if is_later { 0 } else { inquiry.deferred.len() };
-        inquiry.deferred.insert(place, (*from, message, cx.backlog.oldest_arrival(cx.pace.real_now())));
+        inquiry.deferred.insert(place, (*from, message));
         inquiry.deferred.truncate(DEFERRED_MAX);
         None
     }
@@ -418,11 +418,7 @@ impl Rollback {
             restore_sole_votes(env);
         }
         self.outvoted = (inquiry.accusers, env.cx.now + INQUIRY_RESEND);
-        let age = |(from, mut message, since): (Sender, Message, RealTime)| {
-            message.age(env.cx.pace.real_now() - since);
-            (from, message)
-        };
-        Some(inquiry.deferred.into_iter().map(age).collect())
+        Some(inquiry.deferred)
     }
 
     /// Fellows' progress goes only along with other rows, so that an idle disk stays idle.

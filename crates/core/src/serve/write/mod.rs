@@ -92,6 +92,7 @@ impl<Caller> Forwards<Caller> {
             Step::Ready(owner, expiry) => {
                 // The serial is also the version that is written, so no two attempts may share one.
                 let Some(open) = self.open.remove(serial) else { return };
+                env.cx.budget.withdraw(serial);
                 let serials = self.serials(env.cx.next_serial());
                 self.open.insert(serials.own, open);
                 let attempt = Attempt::new(env, owner, expiry);
@@ -104,9 +105,7 @@ impl<Caller> Forwards<Caller> {
             Step::Done(answer) => {
                 let Some((caller, forward)) = self.open.remove(serial) else { return };
                 self.held_len -= forward.command.len();
-                if answer == Err(Failure::OutcomeUnknown) {
-                    env.cx.budget.withdraw(serial);
-                }
+                env.cx.budget.withdraw(serial);
                 self.progress.push_back(Progress::Done(caller, answer));
             }
         }
