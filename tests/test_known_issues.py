@@ -1,0 +1,404 @@
+"""Open bugs. Each test asserts the right behaviour last, and is expected to fail there.
+
+The mark is not strict, since a race may not show. `pytest --runxfail` shows how each one fails.
+"""
+
+import hashlib
+import http.client
+import json
+import os
+import re
+import socket
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import ExitStack, closing, suppress
+from functools import partial
+from itertools import count, islice
+from pathlib import Path
+
+import pytest
+from harness import MIB, RINGKEEP, Node, free_ports, run, running, wait_for
+
+pytestmark = pytest.mark.xfail(strict=False, reason="known issue")
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
+
+
+class Lab:
+    """A ring of three copies, built node by node on an emulated network. `stack` clears it away."""
+
+    def __init__(self, folder: Path, stack: ExitStack) -> None:
+        self.folder, self.stack = folder, stack
+        self.nodes: list[Node] = []
+        self.processes: list[subprocess.Popen[bytes]] = []
+        self.founder, self.invitation = folder / "n0", folder / "ring.invite"
+        stack.callback(run, "rm", "-rf", folder)
+        run(RINGKEEP, "init", "--data", self.founder, "--replicas=3")
+        run(RINGKEEP, "invite", "--data", self.founder, "--out", self.invitation)
+        self.emulate()
+
+    def emulate(self, **network: object) -> None:
+        draft = self.folder / "network.new"
+        draft.write_text(json.dumps({"watch": True, **network}))
+        draft.rename(self.folder / "network.json")
+        time.sleep(0.2)
+
+    def start(self, index: int, *flags: object) -> subprocess.Popen[bytes]:
+        node, data = self.nodes[index], self.folder / f"n{index}"
+        command = [
+            *("env", f"RINGKEEP_EMULATE={self.folder / 'network.json'}", RINGKEEP, "node"),
+            *(f"--data={data}", f"--host=h{index}", f"--listen={node.peer_addr}"),
+            *(f"--http=127.0.0.1:{node.http_port}", f"--resp=127.0.0.1:{node.resp_port}", *flags),
+        ]
+        process = self.stack.enter_context(running(command, data.with_suffix(".log")))
+        self.stack.callback(process.kill)
+        return process
+
+    def add(self, *flags: object) -> Node:
+        index, node = len(self.nodes), Node(free_ports(3))
+        self.nodes.append(node)
+        join = [f"--invite={self.invitation}", f"--join={self.nodes[0].peer_addr}"] if index else []
+        self.processes.append(self.start(index, *join, *flags))
+        wait_for(lambda: is_listening(node), "a node's port", 20)
+        return node
+
+    def form(self, nodes: int, *flags: object) -> list[Node]:
+        for _ in range(nodes):
+            self.add(*flags)
+        wait_for(lambda: all(node.is_ready() for node in self.nodes), "the nodes", 30)
+        wait_for(lambda: is_sound(self.nodes[0], nodes), "a sound ring", 30)
+        return self.nodes
+
+
+def is_listening(node: Node) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", node.http_port)) == 0
+
+
+def is_sound(node: Node, nodes: int) -> bool:
+    check = node.http("GET", "/v1/check").json
+    return bool(check.get("ok") and check["nodes"] == nodes)
+
+
+def internet(round_trip_ms: int, uplink_mbit_s: int) -> dict[str, object]:
+    lossless = {"regions": ["a"], "share": [1], "jitter_ms": 0, "loss_percent": 0}
+    return {**lossless, "round_trip_ms": [[round_trip_ms]], "uplink_mbit_s": uplink_mbit_s}
+
+
+def fill(node: Node, keys: list[str], value: bytes) -> None:
+    with closing(node.redis(socket_timeout=30)) as client:
+        for key in keys:
+            assert client.set(key, value)
+
+
+def errors_of(node: Node, *commands: tuple[object, ...]) -> list[str]:
+    """Sends the commands as one Redis pipeline."""
+    with closing(node.redis(socket_timeout=30)) as client:
+        pipeline = client.pipeline(transaction=False)
+        for command in commands:
+            pipeline.execute_command(*command)
+        replies = pipeline.execute(raise_on_error=False)
+    return [str(reply) for reply in replies if isinstance(reply, Exception)]
+
+
+def dry_run(table: Path) -> subprocess.CompletedProcess[bytes]:
+    command = [str(RINGKEEP), "import", str(table), "--key-field=id", "--dry-run"]
+    return subprocess.run(command, capture_output=True, timeout=30)
+
+
+def connect(port: int) -> socket.socket:
+    return socket.create_connection(("127.0.0.1", port), 15)
+
+
+@pytest.fixture
+def stack() -> Iterator[ExitStack]:
+    with ExitStack() as opened:
+        yield opened
+
+
+@pytest.fixture
+def lab(tmp_path: Path, stack: ExitStack) -> Lab:
+    return Lab(tmp_path, stack)
+
+
+@pytest.fixture(scope="module")
+def plain(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Node]:
+    """A node of a ring that is shared by the tests that leave it sound."""
+    with ExitStack() as opened:
+        yield Lab(tmp_path_factory.mktemp("plain"), opened).form(3)[0]
+
+
+def test_a_batch_get_of_zero_bytes_is_served(plain: Node) -> None:
+    keys = [f"block/{index}" for index in range(300)]
+    fill(plain, keys, bytes(65536))
+    reply = plain.http("POST", "/v1/batch/get", {"keys": keys})
+    assert reply.status == 200, reply.body
+
+
+def test_exists_answers_for_long_values(lab: Lab) -> None:
+    keys = [f"cover/{index}" for index in range(100)]
+    fill(lab.form(3)[0], keys, os.urandom(500_000))
+    gateway = lab.add("--gateway")
+    wait_for(gateway.is_ready, "the gateway", 30)
+    lab.emulate(wan=internet(50, 10))
+    assert errors_of(gateway, ("EXISTS", *keys)) == []
+
+
+def test_a_full_port_closes_an_idle_connection_before_an_upload(lab: Lab, stack: ExitStack) -> None:
+    node = lab.form(3, "--max-clients=50")[0]
+
+    def visit() -> None:
+        client = http.client.HTTPConnection("127.0.0.1", node.http_port, timeout=15)
+        stack.enter_context(closing(client)).request("GET", "/v1/keys/book")
+        client.getresponse().read()
+
+    for _ in range(50):
+        visit()
+    time.sleep(2)
+    reply = b"closed"
+    with connect(node.http_port) as upload, suppress(ConnectionError):
+        upload.sendall(b"PUT /v1/keys/cover HTTP/1.1\r\nHost: localhost\r\nContent-Length: 300000\r\n\r\n")
+        for part in range(30):
+            upload.sendall(bytes(10_000))
+            time.sleep(0.1)
+            if part % 5 == 4:
+                visit()
+        reply = upload.recv(12)
+    assert reply == b"HTTP/1.1 201"
+
+
+def test_revoking_an_invitation_names_only_those_who_joined(lab: Lab) -> None:
+    seed = lab.form(3)[0]
+    said = run(RINGKEEP, "revoke", "invitation", lab.invitation, "--data", lab.founder, "--node", seed.url)
+    assert not re.findall(r"(?m)^  gateway.*", said.decode())
+
+
+def test_one_more_notice_does_not_cost_the_whole_list(lab: Lab) -> None:
+    seed = lab.form(3)[0]
+
+    def revoke(number: int) -> None:
+        flags = ["--unseen", "--data", lab.founder, "--node", seed.url]
+        run(RINGKEEP, "revoke", "invitation", f"{number:016x}", *flags)
+
+    def sent() -> float:
+        metrics = seed.http("GET", "/metrics").body.decode()
+        return float(re.findall(r"(?m)^ringkeep_peer_sent_bytes_total (.+)", metrics)[0])
+
+    def cost_of(numbers: range) -> float:
+        before = sent()
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(revoke, numbers))
+        time.sleep(1)
+        return sent() - before
+
+    cost_of(range(1, 400))
+    wait_for(lambda: cost_of(range(0)) < 10_000, "a quiet second", 20)
+    assert cost_of(range(400, 401)) < 20_000
+
+
+def test_a_short_pipeline_on_one_key_is_served(lab: Lab) -> None:
+    node = lab.form(3)[0]
+    lab.emulate(wan=internet(40, 1000))
+    pairs = [(("SET", "k", index), ("GET", "k")) for index in range(100)]
+    assert errors_of(node, *(command for pair in pairs for command in pair)) == []
+
+
+def test_a_pipeline_of_images_is_slowed_and_not_refused(lab: Lab) -> None:
+    node = lab.form(3)[0]
+    lab.emulate(wan=internet(50, 10))
+    errors = errors_of(node, *(("SET", f"cover/{index}", os.urandom(30_000)) for index in range(200)))
+    assert errors == []
+
+
+def test_scan_is_served_beside_an_export(lab: Lab, stack: ExitStack) -> None:
+    # On loopback only this flag gives the cap that other networks have by default.
+    nodes = lab.form(3, "--max-upload=8")
+    fill(nodes[0], [f"short/{index}" for index in range(200)], b"v")
+    fill(nodes[0], [f"long/{index}" for index in range(60)], os.urandom(MIB))
+    export = [RINGKEEP, "export", "--node", nodes[1].url]
+    stack.callback(stack.enter_context(running(export, lab.folder / "export")).kill)
+    until = time.monotonic() + 12
+    with ThreadPoolExecutor(3) as pool:
+        while time.monotonic() < until:
+            errors = pool.map(lambda node: errors_of(node, ("SCAN", 0, "COUNT", 1000)), nodes)
+            assert list(errors) == [[], [], []]
+            time.sleep(0.1)
+
+
+def test_a_put_whose_body_is_late_and_has_no_length_keeps_the_record(plain: Node) -> None:
+    fill(plain, ["late"], b"old")
+    with connect(plain.http_port) as connection:
+        connection.sendall(b"PUT /v1/keys/late HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        time.sleep(0.5)
+        connection.sendall(b"new")
+        connection.recv(100)
+    assert plain.http("GET", "/v1/keys/late").body in (b"old", b"new")
+
+
+def mount(stack: ExitStack, folder: Path, kind: str, options: str) -> Path:
+    folder.mkdir()
+    run("mount", "-t", kind, "-o", options, kind, folder)
+    stack.callback(run, "umount", "--lazy", folder)
+    return folder
+
+
+def on_overlayfs(base: Path, stack: ExitStack) -> Lab:
+    """Its nodes keep their folders as in a container with no volume."""
+    stack.callback(run, "rm", "-rf", base)
+    layers = ["lowerdir", "upperdir", "workdir"]
+    for layer in layers:
+        (base / layer).mkdir()
+    options = ",".join(f"{layer}={base / layer}" for layer in layers)
+    folder = mount(stack, base / "disk", "overlay", options) / "ring"
+    folder.mkdir()
+    return Lab(folder, stack)
+
+
+@needs_root
+def test_gets_and_deletes_go_on_with_no_inode_left(tmp_path: Path, stack: ExitStack) -> None:
+    folder = mount(stack, tmp_path / "disk", "tmpfs", "size=3G,nr_inodes=256") / "ring"
+    folder.mkdir()
+    node = Lab(folder, stack).form(3)[0]
+    assert errors_of(node, *(("SET", f"k{index}", bytes(500)) for index in range(3000))) == []
+    time.sleep(6)
+    names = count()
+    for first in range(1, 3000, 300):
+        with suppress(OSError):
+            while True:
+                (folder / f"junk{next(names)}").touch()
+        errors = errors_of(node, *(("DEL", f"k{first + index}") for index in range(300)), ("GET", "k0"))
+        assert not errors, node.http("GET", "/v1/status").json["problems"]
+        time.sleep(3)
+
+
+@needs_root
+def test_an_owner_on_overlayfs_rests_after_a_long_mget(tmp_path: Path, stack: ExitStack) -> None:
+    lab = on_overlayfs(tmp_path, stack)
+    nodes = lab.form(3)
+    ids = sorted((int(node.http("GET", "/v1/status").json["id"], 16), at) for at, node in enumerate(nodes))
+    (start, _), (end, at) = max(ids[:2], ids[1:], key=lambda pair: pair[1][0] - pair[0][0])
+    names = (f"k{index}" for index in count())
+    owned = (key for key in names if start < int(hashlib.sha256(key.encode()).hexdigest()[:32], 16) <= end)
+    keys = list(islice(owned, 64))
+    fill(nodes[at], keys, os.urandom(1_000_000))
+    time.sleep(6)
+    errors_of(nodes[at - 1], ("MGET", *keys))
+
+    def is_at_rest() -> bool:
+        counters = Path(f"/proc/{lab.processes[at].pid}/io")
+        before = int(counters.read_text().split()[1])
+        time.sleep(1)
+        return int(counters.read_text().split()[1]) - before < 20 * MIB
+
+    wait_for(is_at_rest, "the owner to stop reading", 6)
+
+
+@needs_root
+def test_a_join_on_overlayfs_settles(tmp_path: Path, stack: ExitStack) -> None:
+    lab = on_overlayfs(tmp_path, stack)
+    node = lab.form(3)[0]
+    fill(node, [f"k{index}" for index in range(240)], os.urandom(1_000_000))
+    time.sleep(6)
+    for nodes in (4, 5, 6):
+        lab.add()
+        wait_for(partial(is_sound, node, nodes), "the join to settle", 15)
+
+
+def test_two_stray_quotes_in_csv_swallow_no_rows_unless_import_fails(tmp_path: Path) -> None:
+    table = tmp_path / "books.csv"
+    table.write_text('id,title\n1,"Open\n2,Plain\n3,Single 7"\n4,Last\n')
+    done = dry_run(table)
+    assert done.returncode != 0 or len(done.stdout.splitlines()) == 4
+
+
+def test_the_lines_of_a_cell_with_a_lone_quote_are_not_rows(tmp_path: Path) -> None:
+    table = tmp_path / "books.csv"
+    table.write_text('id,notes\n1,"A 7" single\nsleeve,torn\nlabel,red"\n2,Plain\n')
+    assert "sleeve" not in [json.loads(line)["key"] for line in dry_run(table).stdout.splitlines()]
+
+
+def test_changes_on_a_disk_that_is_away_protect_their_base(plain: Node, tmp_path: Path) -> None:
+    base, disk = tmp_path / "base.jsonl", tmp_path / "disk"
+    disk.mkdir()
+    export = [RINGKEEP, "export", "--node", plain.url, "--prefix=chain/", "--out"]
+    fill(plain, ["chain/1"], b"v")
+    run(*export, base)
+    fill(plain, ["chain/2"], b"v")
+    run(*export, disk / "changes.jsonl", "--since", base)
+    before = base.read_bytes()
+    disk.rename(tmp_path / "unmounted")
+    with suppress(subprocess.CalledProcessError):
+        run(*export, base)
+    assert base.read_bytes() == before
+
+
+def read_slowly(folder: Path, stack: ExitStack) -> None:
+    """Asks for 600 values, and takes one a second for 35 s and then the rest."""
+    node, value = Lab(folder, stack).form(3)[0], bytes(20_000)
+    fill(node, ["scan"], value)
+    reply, began = b"$20000\r\n" + value + b"\r\n", time.monotonic()
+    with connect(node.resp_port) as connection, connection.makefile("rb") as replies:
+        connection.sendall(b"GET scan\r\n" * 600)
+        for taken in range(600):
+            is_whole = replies.read(len(reply)) == reply
+            assert is_whole, f"cut off after {taken} replies"
+            if time.monotonic() - began < 35:
+                time.sleep(1)
+
+
+def bring_back_the_founder(folder: Path, stack: ExitStack) -> None:
+    """While it is down, every member that it knows gives way to one invited with a second key."""
+    lab = Lab(folder, stack)
+    old = lab.form(4)[1:]
+    lab.processes[0].kill()
+    second, lab.invitation = lab.folder / "second", lab.folder / "second.invite"
+    wait_for(lambda: is_sound(old[0], 3), "the ring to heal", 60)
+    run(RINGKEEP, "authority", "add", "--data", lab.founder, "--out", second, "--node", old[0].url)
+    run(RINGKEEP, "invite", "--data", second, "--out", lab.invitation)
+    new = [lab.add("--join", old[0].peer_addr) for _ in range(3)]
+    wait_for(lambda: is_sound(new[0], 6), "the joins", 30)
+    for node in old:
+        run(RINGKEEP, "leave", "--node", node.url)
+    wait_for(lambda: is_sound(new[0], 3), "the leaves", 30)
+    lab.start(0)
+    wait_for(lambda: is_sound(new[0], 4), "the founder to rejoin", 30)
+
+
+def check_a_ring_at_rest(folder: Path, stack: ExitStack) -> None:
+    node = on_overlayfs(folder, stack).form(4)[0]
+    fill(node, [f"k{index}" for index in range(6000)], bytes(500))
+    time.sleep(13)
+    for _ in range(5):
+        time.sleep(7)
+        assert node.http("GET", "/v1/check").json["problems"] == []
+
+
+Story = Callable[[Path, ExitStack], None]
+Stories = dict[Story, Future[None]]
+
+
+@pytest.fixture(scope="module", autouse=True)
+def stories(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Stories]:
+    """These mostly wait, so they run beside the other tests."""
+
+    def play(story: Story, folder: Path) -> None:
+        with ExitStack() as opened:
+            story(folder, opened)
+
+    long = [read_slowly, bring_back_the_founder, check_a_ring_at_rest]
+    with ThreadPoolExecutor(len(long)) as pool:
+        yield {story: pool.submit(play, story, tmp_path_factory.mktemp("story")) for story in long}
+
+
+def test_a_client_that_reads_slowly_gets_every_reply(stories: Stories) -> None:
+    stories[read_slowly].result()
+
+
+def test_a_founder_rejoins_members_that_a_newer_key_invited(stories: Stories) -> None:
+    stories[bring_back_the_founder].result()
+
+
+@needs_root
+def test_a_ring_at_rest_on_overlayfs_is_reported_as_settled(stories: Stories) -> None:
+    stories[check_a_ring_at_rest].result()
