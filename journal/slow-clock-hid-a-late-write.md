@@ -25,6 +25,8 @@ This made needless all that took waits off a write's estimated time: at relays, 
   A lost question cost a whole timeout, so it now has a spare copy, as the write has. That took the mean p99 of writes over those seeds from 753 to 722 ms.
   Their count of writes over 1 s did not fall, so that the test now passes is partly chance.
 - The stories of dead owners had their entry node write for the first time after the death, which now never reaches the owner. It now writes once before.
+- Three more stories went on passing with their clause taken out, as they now held back or lost the question in place of the write. The run of
+  mutations showed that. Their entry nodes write once first too.
 
 **Cost.** One more round trip for a write to an owner that its entry node has not written to in the last minute, and for every write that a node of
 0.2.0 sends to an upgraded owner. In a large ring that is nearly every write. On 60 simulated nodes across an internet

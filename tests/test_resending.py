@@ -40,11 +40,20 @@ def own_ring(tmp_path: Path) -> Iterator[Ring]:
         yield started
 
 
+def is_stopped(pid: int) -> bool:
+    try:
+        return all(") T " in stat.read_text() for stat in Path(f"/proc/{pid}/task").glob("*/stat"))
+    except OSError:
+        return False
+
+
 @contextmanager
 def paused(pids: list[int]) -> Iterator[None]:
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
     try:
+        # A signal stops a process only once one of its threads has run, and the others serve until then.
+        wait_for(lambda: all(map(is_stopped, pids)), "the pause")
         yield
     finally:
         for pid in pids:

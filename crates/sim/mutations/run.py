@@ -19,7 +19,7 @@ CATCHES = Path(__file__).with_name("catches.md")
 UNSCRIPTED = {"seeds", "scale"}
 # A script that strays from its story shows nothing, and nor does a known issue that stops showing.
 STRAYED = re.compile(r'kind: "(a snare never fired|a script)| - should panic ')
-FIRST_SEEDS = 64
+FIRST_SEEDS = 256
 # Of processor time, so that a crowded machine cuts no script short.
 SCRIPT_SECONDS_MAX = 20
 
@@ -100,7 +100,9 @@ def build(profile: str) -> Simulator:
     tests.sort(key=lambda it: "/clauses-" not in it)
     listed = ((re.findall(r"^(\S+): test$", run([it, "--list"]).stdout, re.M), it) for it in tests)
     # The ring's own tests have no replicas in them.
-    scripts = {name: it for names, it in listed for name in names if not name.startswith("ring::")}
+    scripts = {
+        name: it for names, it in listed for name in names if not re.search("^ring::|known_issue_", name)
+    }
     return Simulator(program, scripts)
 
 

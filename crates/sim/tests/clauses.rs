@@ -325,6 +325,8 @@ fn a_write_is_not_void_while_a_later_owner_could_still_inherit_it() -> Checked {
 /// put's mark. The owner is back, with the put not yet overdue, once the key has been deleted.
 fn deliver_a_put_to_an_owner_that_has_been_away(ahead: Micros) -> Checked {
     let (mut ring, key, _) = wide_ring_and_key(5)?;
+    // Machine 0 then knows the owner's clock, so its next `Submit` is the write itself.
+    assert!(ring.put(0, &key)?.is_ok());
     ring.world.set_wall_clock(0, ahead);
     ring.world.snare([1], is!(Owner(Submit(_))));
     ring.begin_write(0, &key, true);

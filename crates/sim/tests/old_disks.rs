@@ -45,6 +45,33 @@ fn old_disks_wait_for_the_members_that_remember_them() -> Checked {
     refuse_while_the_far_are_slow(ring, &key)
 }
 
+/// One that the roster names answers at once, so nothing suggests a recovery. It has seen none of the later writes.
+#[test]
+fn old_disks_beside_a_laggard_wait_for_the_members_that_remember_them() -> Checked {
+    const LAGGARD: usize = 4;
+    let mut ring = Ring::formed(1, Settings { replicas: 7, ..Settings::default() }, 0..7)?;
+    let key = ring.keys_of(0).next().unwrap();
+    assert!(ring.put(0, &key)?.is_ok());
+    let backups: Vec<Rows> = (0..LAGGARD).map(|m| ring.world.machines[m].disk.copy()).collect();
+    ring.world.cuts = vec![Cut::Apart(vec![LAGGARD])];
+    for _ in 0..100 {
+        assert!(ring.put(0, &key)?.is_ok());
+    }
+    ring.run_for(12 * SECOND)?;
+    FAR.for_each(|m| ring.world.pause(m));
+    for (m, backup) in backups.into_iter().enumerate() {
+        ring.world.crash(m);
+        ring.world.replace_disk(m, backup);
+        ring.world.start(m);
+    }
+    ring.world.cuts.clear();
+    SITE.for_each(|m| _ = ring.begin_get(m, &key));
+    ring.run_for(900 * MS)?;
+    FAR.for_each(|m| ring.world.resume(m));
+    ring.refuse_until_recovered()?;
+    ring.finish()
+}
+
 #[test]
 fn old_disks_that_started_with_no_network_ask_again() -> Checked {
     let (mut ring, key, backups) = site_with_backups()?;
