@@ -1,0 +1,168 @@
+//! Bugs that are still open. Each story fails at its last assertion, and a fix removes its `should_panic`.
+
+use ringkeep_core::{Failure, Intake, RangePhase, Request, Span};
+use ringkeep_sim::{Checked, Cut, MS, Ring, Rows, SECOND, Settings};
+
+/// An error in the set-up panics with words that no test expects.
+fn tell(story: impl FnOnce() -> Checked) {
+    story().expect("the set-up failed");
+}
+
+/// A ring with records, and a key that machine 0 owns.
+fn filled(hosts: usize, keys: usize, settings: Settings) -> Checked<(Ring, String)> {
+    let mut ring = Ring::formed(1, settings, 0..hosts)?;
+    ring.fill(keys)?;
+    ring.run_for(10 * SECOND)?;
+    let key = ring.keys_of(0).next().unwrap();
+    Ok((ring, key))
+}
+
+fn await_copying(ring: &mut Ring, m: usize, key: &str) -> Checked {
+    ring.wait(|ring| ring.range_at(m, key).is_some_and(|range| range.phase == RangePhase::Copying))?;
+    ring.run_for(4 * SECOND)
+}
+
+/// Three hosts, of which machine 1 has died. Machine 3 has its seat, and is being copied to.
+fn three_in_a_copy() -> Checked<(Ring, String)> {
+    let (mut ring, key) =
+        filled(3, 3_000, Settings { replicas: 7, copy_rate: Some(100), ..Settings::default() })?;
+    ring.world.destroy(1);
+    let newcomer = ring.join_at(ring.world.machines[1].id().previous(), 3);
+    await_copying(&mut ring, newcomer, &key)?;
+    Ok((ring, key))
+}
+
+fn restart(ring: &mut Ring, m: usize) {
+    ring.world.crash(m);
+    ring.world.start(m);
+}
+
+#[test]
+#[should_panic(expected = "neither leave has ended")]
+fn known_issue_two_leaves_at_once_never_end() {
+    tell(|| {
+        let (mut ring, _) = filled(4, 100, Settings::default())?;
+        ring.world.leave(0);
+        ring.world.leave(2);
+        ring.run_for(60 * SECOND)?;
+        assert!(
+            !ring.world.machines[0].is_leaving() || !ring.world.machines[2].is_leaving(),
+            "neither leave has ended"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "refused with every member back")]
+fn known_issue_an_emptied_disk_beside_an_excused_seat_stops_the_range() {
+    tell(|| {
+        let (mut ring, key) = filled(3, 20, Settings::default())?;
+        ring.world.cuts = vec![Cut::Apart(vec![2])];
+        ring.run_for(30 * SECOND)?;
+        assert!(ring.put(0, &key)?.is_ok());
+        ring.world.crash(1);
+        ring.world.replace_disk(1, Rows::default());
+        ring.world.start(1);
+        ring.world.cuts.clear();
+        ring.run_for(60 * SECOND)?;
+        assert!(ring.get(0, &key)?.is_ok(), "refused with every member back");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "refused with three of five seats up")]
+fn known_issue_an_unchosen_seal_shrinks_a_roster_to_the_dead() {
+    tell(|| {
+        // The moment is about a second wide.
+        for deaths_at in (4_500..7_000).step_by(250) {
+            let (mut ring, key) = filled(5, 20, Settings { replicas: 7, ..Settings::default() })?;
+            ring.world.cuts = vec![Cut::Apart(vec![3, 4])];
+            ring.run_for(deaths_at * MS)?;
+            ring.world.crash(1);
+            ring.world.crash(2);
+            ring.run_for(4 * SECOND)?;
+            if ring.range_at(0, &key).unwrap().members.len() == 5 {
+                ring.world.cuts.clear();
+                ring.run_for(40 * SECOND)?;
+                assert!(ring.get(0, &key)?.is_ok(), "refused with three of five seats up");
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the long-dead member still counts")]
+fn known_issue_no_seat_is_excused_during_a_copy() {
+    tell(|| {
+        let (mut ring, key) = three_in_a_copy()?;
+        ring.world.crash(2);
+        ring.run_for(40 * SECOND)?;
+        assert!(ring.put(0, &key)?.is_ok());
+        restart(&mut ring, 3);
+        ring.run_for(45 * SECOND)?;
+        assert!(ring.get(0, &key)?.is_ok(), "the long-dead member still counts");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "a listing is refused")]
+fn known_issue_a_restart_during_a_copy_stops_listings() {
+    tell(|| {
+        let (mut ring, key) = three_in_a_copy()?;
+        let listing = || Request::Scan { span: Span::ALL, limit: 1, keys_only: true, filter: <_>::default() };
+        assert!(ring.ask(0, listing())?.is_ok());
+        restart(&mut ring, 2);
+        ring.run_for(25 * SECOND)?;
+        ring.version(0, &key)?;
+        assert!(ring.ask(0, listing())?.is_ok(), "a listing is refused");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the leave has neither ended nor been refused")]
+fn known_issue_a_leave_waits_for_full_nodes() {
+    tell(|| {
+        let (mut ring, _) = filled(4, 100, Settings::default())?;
+        (0..3).for_each(|m| ring.world.set_intake(m, Intake::Full));
+        ring.run_for(3 * SECOND)?;
+        ring.world.leave(3);
+        ring.run_for(90 * SECOND)?;
+        assert!(!ring.world.machines[3].is_leaving(), "the leave has neither ended nor been refused");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "a put to a dead owner ends unknown")]
+fn known_issue_one_write_from_a_clock_that_is_ahead_spoils_void_proofs() {
+    tell(|| {
+        let (mut ring, key) = filled(5, 20, Settings::default())?;
+        ring.world.set_wall_clock(4, 24 * 3_600 * SECOND);
+        assert!(ring.put(4, &key)?.is_ok());
+        ring.world.destroy(4);
+        ring.run_for(30 * SECOND)?;
+        ring.world.destroy(0);
+        ring.run_for(500 * MS)?;
+        assert!(ring.put(3, &key)? != Err(Failure::OutcomeUnknown), "a put to a dead owner ends unknown");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "two of three members refuse")]
+fn known_issue_a_member_that_was_cut_off_makes_no_quorum_after_a_second_cut() {
+    tell(|| {
+        let (mut ring, key) = filled(3, 20, Settings::default())?;
+        ring.world.cuts = vec![Cut::Apart(vec![2])];
+        ring.run_for(30 * SECOND)?;
+        ring.world.cuts = vec![Cut::Apart(vec![0])];
+        ring.run_for(30 * SECOND)?;
+        assert!(ring.get(1, &key)?.is_ok(), "two of three members refuse");
+        Ok(())
+    });
+}
