@@ -60,3 +60,13 @@ async fn a_pipeline_that_is_read_late_deletes_only_what_it_returns() {
     assert!(returned > 0);
     assert_eq!(exchange(ports.resp, format!("DEL{keys}\r\n")).await, format!(":{}\r\n", KEYS - returned));
 }
+
+#[tokio::test]
+#[should_panic(expected = "neither returned nor kept")]
+async fn known_issue_a_long_value_that_is_put_after_the_read_is_destroyed() {
+    let (ports, long) = (start(&[]), "x".repeat(5000));
+    ports.archive.lock().unwrap().put("far", "short");
+    ports.archive.lock().unwrap().rival = Some(long.clone().into());
+    let replies = exchange(ports.resp, "GETDEL far\r\nGET far\r\n").await;
+    assert!(replies.contains(&long), "neither returned nor kept: {replies}");
+}

@@ -33,6 +33,8 @@ pub struct Archive {
     pub unlistable: Option<Id>,
     /// Calls for the keys that start with `stuck`, which are never answered.
     pub stuck: Vec<oneshot::Sender<Answer>>,
+    /// A value that another client puts just after the next get, under its key.
+    pub rival: Option<Bytes>,
 }
 
 impl Archive {
@@ -50,7 +52,13 @@ impl Archive {
                 Err(Failure::Unavailable)
             }
             Request::Write(Write { key, .. }) if key.starts_with(b"unknown") => Err(Failure::OutcomeUnknown),
-            Request::Get { key } => Ok(Response::Value(self.records.get(&Id::of_key(&key)).cloned())),
+            Request::Get { key } => {
+                let found = self.records.get(&Id::of_key(&key)).cloned();
+                if let Some(value) = self.rival.take() {
+                    self.put(key, value);
+                }
+                Ok(Response::Value(found))
+            }
             Request::Write(write) => {
                 let (is_far, wants_previous) = (write.key.starts_with(b"far"), write.wants_previous);
                 let mut written = self.write(write);
