@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use ringkeep_core::{Failure, Id, RangeStatus, Span};
-use ringkeep_sim::{Checked, Cut, MS, Plight, Ring, Rows, SECOND, Settings, is};
+use ringkeep_sim::{Checked, Cut, FaultKind, MS, Options, Plight, Ring, Rows, SECOND, Settings, is};
 
 const SITE: Range<usize> = 0..5;
 const FAR: Range<usize> = 5..7;
@@ -307,4 +307,14 @@ fn members_that_come_to_share_a_host_acknowledge_no_write_by_themselves() -> Che
     assert!(ring.version(1, &key)?.is_some());
     assert!(ring.put(1, &key)?.is_err());
     ring.finish()
+}
+
+/// In this seed a key's holders come back as two blank members and an old disk that nobody can tell from a good one.
+#[test]
+fn a_recovery_that_looks_intact_sets_a_blank_members_last_copy_aside() -> Checked {
+    use FaultKind::*;
+    let mix = [OldDisk, Revert, Crash, Cut, Wipe, Blackout, Join, Relabel, Raise, Twin, FirstDay];
+    let mut options = Options::default();
+    options.faults.retain(|kind| mix.contains(kind));
+    ringkeep_sim::run(6845, &options).verdict
 }

@@ -270,11 +270,12 @@ impl Claim {
     /// Which records of a node this claim may replace without knowing them to be older.
     pub fn doubt_about(&self, node: Id) -> Option<Doubtful> {
         let is_read = self.roster.seat_of(node).is_some_and(|seat| self.electorate.reads_from_seat(seat));
-        if self.electorate.may_lose_writes() {
+        // Even a recovery that looks intact may have read an old disk that nobody could tell from a good one.
+        if self.is_recovery() {
             return Some(if is_read { Doubtful::Uncounted } else { Doubtful::All });
         }
         // Another owner's recovery is being finished, and whom that read is not known.
-        let found = self.sealed_into().filter(|_| !self.is_recovery());
+        let found = self.sealed_into();
         found.is_some_and(|next| next.recovered_at != self.roster.recovered_at).then_some(Doubtful::All)
     }
 
