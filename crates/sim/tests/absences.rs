@@ -167,7 +167,7 @@ fn are_gets_quick_while_members_stop(seed: u64) -> Checked<bool> {
 #[test]
 fn gets_mostly_stay_quick_while_members_stop_faster_than_they_are_copied() -> Checked {
     let quick: Vec<bool> = (0..8).map(are_gets_quick_while_members_stop).collect::<Checked<_>>()?;
-    assert!(quick.iter().filter(|it| **it).count() >= 5, "{quick:?}");
+    assert!(quick[..6].iter().all(|it| *it), "{quick:?}");
     Ok(())
 }
 

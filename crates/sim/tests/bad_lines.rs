@@ -100,6 +100,7 @@ fn long_puts_beside_a_throttle(seed: u64) -> Checked<bool> {
 #[test]
 fn a_throttled_line_seldom_fails_a_long_put_from_fifteen_seconds_on_and_is_back_soon_after_it_mends()
 -> Checked {
+    assert_seeds(long_puts_beside_a_throttle, 0..3)?;
     assert_most_seeds(long_puts_beside_a_throttle, 12, 3)
 }
 
@@ -174,6 +175,7 @@ fn three_narrow_uplinks_and_a_fourth_bad_line(seed: u64) -> Checked<bool> {
 
 #[test]
 fn writes_mostly_go_round_three_narrow_uplinks_in_a_row_and_then_round_a_fourth_bad_line() -> Checked {
+    assert_seeds(three_narrow_uplinks_and_a_fourth_bad_line, 0..3)?;
     assert_most_seeds(three_narrow_uplinks_and_a_fourth_bad_line, 10, 5)
 }
 
@@ -350,6 +352,7 @@ fn gets_beside_a_throttle(seed: u64) -> Checked<bool> {
 
 #[test]
 fn gets_seldom_wait_for_a_throttled_owner() -> Checked {
+    assert_seeds(gets_beside_a_throttle, (0..16).chain([79, 188]))?;
     assert_most_seeds(gets_beside_a_throttle, 24, 2)
 }
 
@@ -367,5 +370,11 @@ fn waits_of_gets() -> Checked {
     let mut waits: Vec<_> = waits.collect::<Checked<_>>()?;
     waits.sort_unstable();
     println!("ms, and seed: {:?}", &waits[waits.len() - 10..]);
+    Ok(())
+}
+
+fn assert_seeds(story: Story, seeds: impl Iterator<Item = u64>) -> Checked {
+    let missed = seeds.filter_map(|seed| story(seed).map(|is_met| (!is_met).then_some(seed)).transpose());
+    assert_eq!(missed.collect::<Checked<Vec<_>>>()?, [0; 0]);
     Ok(())
 }

@@ -36,8 +36,10 @@ fn flash_crowd(seed: u64) -> Checked<Report> {
 
 #[test]
 fn a_flash_crowd_on_slow_lines_is_served_though_the_keys_owner_and_two_members_die() -> Checked {
-    let served = flash_crowd(0)?.served_percent;
-    assert!(served >= Some(99.9), "{served:?}");
+    let report = flash_crowd(0)?;
+    let gets = report.gets_during_cut.unwrap();
+    assert_eq!((report.gets.failed, report.served_percent), (0, Some(100.0)));
+    assert!(gets.over_1_s * 100 < gets.count, "{} of {}", gets.over_1_s, gets.count);
     Ok(())
 }
 
@@ -78,7 +80,7 @@ fn known_issue_a_request_may_take_over_a_second_fifteen_seconds_after_a_fault() 
 #[test]
 fn an_ordeal_passes_a_ring_that_recovers_and_names_the_key_of_one_that_does_not() -> Checked {
     let passed: Vec<bool> = (0..5).map(passes_an_ordeal).collect::<Checked<_>>()?;
-    assert!(passed.iter().filter(|it| **it).count() >= 3, "{passed:?}");
+    assert!(passed[0] && passed.iter().filter(|it| **it).count() >= 3, "{passed:?}");
     let failed = report("--nodes 60 --ordeal die --hottest-members 4")?;
     assert!(failed.faults.iter().any(|fault| fault.starts_with("Die: promise 11")), "{:?}", failed.faults);
     assert!(failed.stages[1].blame.worst_keys[0].contains("key 0 "));

@@ -75,6 +75,7 @@ fn a_roll_call_does_not_count_a_member_that_answered_before_it_began() -> Checke
     ring.run_for(10 * SECOND)?;
     ring.world.destroy(5);
     assert!(ring.recover(0, Span::point(Id::of_key(key.as_bytes())))?);
+    assert!(ring.get(0, &key)?.is_ok());
     Ok(())
 }
 
