@@ -8,8 +8,10 @@ import http.client
 import json
 import os
 import re
+import signal
 import socket
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -316,6 +318,51 @@ def test_the_lines_of_a_cell_with_a_lone_quote_are_not_rows(tmp_path: Path) -> N
     table = tmp_path / "books.csv"
     table.write_text('id,notes\n1,"A 7" single\nsleeve,torn\nlabel,red"\n2,Plain\n')
     assert "sleeve" not in [json.loads(line)["key"] for line in dry_run(table).stdout.splitlines()]
+
+
+def test_a_sound_cell_of_many_lines_is_imported(tmp_path: Path) -> None:
+    table, poem = tmp_path / "poems.csv", "\n".join(f"Line {number}," for number in range(14))
+    table.write_text(f'id,text\nsonnet,"{poem}"\nplain,x\n')
+    assert len(dry_run(table).stdout.splitlines()) == 2
+
+
+def test_a_resumed_import_puts_no_key_back_to_an_earlier_line(plain: Node, tmp_path: Path) -> None:
+    records = [("twice", "first"), *((f"filler/{number}", "v") for number in range(5000)), ("twice", "last")]
+    lines = [json.dumps({"key": key, "value": value}).encode() + b"\n" for key, value in records]
+    command = [str(RINGKEEP), "import", "-", "--node", plain.url, f"--checkpoint={tmp_path / 'checkpoint'}"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE) as first:
+        assert first.stdin
+        first.stdin.write(b"".join(lines + lines[1:-1]))
+        first.stdin.flush()
+        wait_for(lambda: plain.http("GET", "/v1/keys/twice").body == b"last", "the last line", 20)
+        first.send_signal(signal.SIGINT)
+        first.wait(30)
+    subprocess.run(command, input=b"".join(lines[:100]), timeout=60, check=False)
+    assert plain.http("GET", "/v1/keys/twice").body == b"last"
+
+
+def test_a_slow_upload_is_stored_within_its_timeout(plain: Node, stack: ExitStack) -> None:
+    def relay(source: socket.socket, sink: socket.socket) -> None:
+        """Passes 14 KB a second."""
+        source.settimeout(None)
+        with suppress(OSError):
+            while chunk := source.recv(1400):
+                sink.sendall(chunk)
+                time.sleep(0.1)
+            sink.shutdown(socket.SHUT_WR)
+
+    def serve(door: socket.socket) -> None:
+        with suppress(OSError):
+            while True:
+                ends = [stack.enter_context(it) for it in (door.accept()[0], connect(plain.http_port))]
+                for pair in (ends, ends[::-1]):
+                    threading.Thread(target=relay, args=pair, daemon=True).start()
+
+    door = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+    stack.callback(door.shutdown, socket.SHUT_RDWR)
+    threading.Thread(target=serve, args=[door], daemon=True).start()
+    url = f"http://127.0.0.1:{door.getsockname()[1]}"
+    run(RINGKEEP, "put", "slow", "--timeout=120", "--node", url, stdin=bytes(280_000))
 
 
 def test_changes_on_a_disk_that_is_away_protect_their_base(plain: Node, tmp_path: Path) -> None:
