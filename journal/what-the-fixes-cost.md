@@ -1,0 +1,21 @@
+# What the fixes of 0.3.0 cost
+
+a18be24 against 7ab575c, in turn, three runs each, on an idle machine of 32 AMD EPYC cores. Every history was linearizable. Commands follow `ringkeep-load bench`.
+
+| `t1 --nodes 100 --seconds 20 --keys 10000`, in ms | a18be24 | 7ab575c |
+| --- | --- | --- |
+| Gets, median | 130, 135, 135 | 130, 130, 128 |
+| Gets, p99 | 295, 248, 248 | 248, 249, 294 |
+| Writes, median | 183, 203, 194 | 229, 206, 233 |
+| Writes, p99 | 354, 478, 357 | 677, 534, 612 |
+
+| `throughput --seconds 3 --rate 200000` | a18be24 | 7ab575c |
+| --- | --- | --- |
+| Thousands of requests a second, to within 10% | 259, 238, 336 | 283, 238, 283 |
+| Microseconds of processor time a request, at 200,000 | 23.9, 24.0, 24.5 | 24.2, 26.7, 24.9 |
+| Thousands of requests that failed at 400,000 | 0, 192, 0 | 60, 338, 142 |
+
+Each p99 of writes rests on about eight of them. No fix was timed alone, but the slower writes fit [the reading of the owner's clock](slow-clock-hid-a-late-write.md).
+Among 100 nodes many writes find that clock known. Among 20,000 hardly any will, so the median there should rise by a whole round trip, about 134 ms. That was not measured.
+
+More requests failed under overload in each pair. The later commit's runs also waited longer for their host's processors, so the cause is not known.
