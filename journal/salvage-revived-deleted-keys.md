@@ -8,8 +8,15 @@
 
 **Fix.** Salvage obeys the manifest's floors, and passes over the older files that it doesn't list. The manifest's file has a spare copy on a later page.
 
-**Weighed and left.** Keeping removals, or the newer inputs, until the merge ends needs no manifest. But it takes room that a full node must be able to do without.
+**With no manifest** that was not enough. A key is void in every file that is older than the oldest run in which it can be read, which is one age and one key for each floor.
+The store writes that as the name of an empty file, after the manifest and before it removes anything (`voids.rs`). The statement stays true for ever, so a name that an earlier release leaves behind does no harm.
 
-**Cost.** The manifest is one page longer, or more. Earlier releases read only the first copy. If both copies are lost in the middle of a merge, deleted keys can still return.
+**The same mistake elsewhere.** A flush of two journals dropped a removal whose row was in the first, and a power cut could bring back the first alone. The removal is now kept.
 
-**Test.** `salvage_in_the_middle_of_a_merge_brings_no_removed_row_back` (store).
+**Weighed and left.** Keeping removals, or the newer inputs, until the merge ends takes room that a full node must be able to do without. So does a floor at each table's end, at a page a step.
+
+**Cost.** The manifest is one page longer, or more. A merge of all runs syncs the folder once more at each step. Earlier releases ignore both additions.
+A removal whose own bytes are damaged is lost like any row, so salvage then has the key's older one.
+
+**Tests** (store). `salvage_in_the_middle_of_a_merge_brings_no_removed_row_back`, the same `with_no_manifest`, `whatever_a_crash_leaves_of_a_flush_or_a_merge_is_salvaged_rightly_with_no_manifest`
+and `a_flushed_journal_that_outlives_a_later_one_brings_no_removed_row_back`.

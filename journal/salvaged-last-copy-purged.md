@@ -14,5 +14,5 @@ gone to others. So the node looks each such span up and announces itself to the 
 
 **Cost.** Disk: the records of a range that never comes back stay. A node that is damaged again before it is repaired keeps a store for each time.
 
-**Tests.** `salvaged_records_of_a_lost_range_wait_for_the_operator` (sim, `long_shots/last_copies.rs`), and
-`a_damaged_store_that_was_not_all_read_outlasts_a_repair_and_a_second_damage` (node).
+**Tests.** `salvaged_records_of_a_lost_range_wait_for_the_operator` (sim, `long_shots/last_copies.rs`). In node,
+`a_damaged_store_that_was_not_all_read_outlasts_a_repair_and_a_second_damage` and `a_damaged_store_stays_while_any_salvaged_record_may_lack_its_copies`.

@@ -14,5 +14,4 @@
 
 **Test.** `a_passing_fault_of_several_pages_erases_no_batch` (store).
 
-**Still possible.** A witness with wrong bytes looks like one that a power cut tore, so a journal cut short beside it passes. That takes two faults on one disk, and
-to the ring it is an old disk.
+**The same mistake elsewhere** is in [a-bad-witness-hid-a-cut-journal.md](a-bad-witness-hid-a-cut-journal.md).

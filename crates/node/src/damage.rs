@@ -50,3 +50,40 @@ pub async fn watch(data: Pinned, boot: Boot, board: Arc<Board>) {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ringkeep_core::{Config, Contact, Node, NodeKey, PeerInfo, Span, Time};
+
+    use super::*;
+
+    /// A founder's, as if two more members had joined and were in step.
+    fn repaired() -> Status {
+        let data = tempfile::tempdir().unwrap();
+        let contact = Contact { key: NodeKey([1; 32]), addr: ([192, 0, 2, 1], 1).into() };
+        let config = Config::new(PeerInfo::new(contact, Boot(1), "host"), 3, 1);
+        let mut store = storage::open(data.path(), None, false).unwrap();
+        storage::commit(&mut store.writer, Node::found(&config).iter()).unwrap();
+        let mut status =
+            Node::new(config, Box::new(storage::Engine(store.reader)), Time(0)).unwrap().status();
+        (status.ranges[0].settled, status.ranges[0].members) = (true, vec![status.me.clone(); 3]);
+        status
+    }
+
+    #[test]
+    fn a_damaged_store_stays_while_any_salvaged_record_may_lack_its_copies() {
+        assert!(is_repaired(&repaired()));
+        let doubts: [fn(&mut Status); 5] = [
+            |status| status.stock.as_mut().unwrap().loose.push((Span::ALL, 1)),
+            |status| status.stock = None,
+            |status| status.ranges[0].settled = false,
+            |status| status.ranges[0].members.truncate(2),
+            |status| (status.replicas, status.ranges) = (2, Vec::new()),
+        ];
+        for (nth, doubt) in doubts.into_iter().enumerate() {
+            let mut status = repaired();
+            doubt(&mut status);
+            assert!(!is_repaired(&status), "doubt {nth}");
+        }
+    }
+}

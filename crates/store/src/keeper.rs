@@ -20,7 +20,7 @@ use crate::row::HEADER_LEN;
 use crate::table::{Builder, Table};
 use crate::view::{Reader, Run, View};
 use crate::writer::Tail;
-use crate::{Error, Result, witness};
+use crate::{Error, Result, voids, witness};
 
 /// Its output is the run just after its inputs.
 pub(crate) struct Merge {
@@ -86,7 +86,11 @@ impl Keeper {
             let patience = if is_removal { Patience::Full } else { Patience::None };
             let hidden = hidden.map(|(table, block)| table.row_len_in(block, key, patience));
             garbage += hidden.map_or(0, |len| len + if is_removal { HEADER_LEN } else { 0 }) as u64;
-            hidden.is_some() || !is_removal
+            // A power cut may bring back an earlier journal without the later, and salvage would read it.
+            let is_in_two = || sealed.iter().filter(|journal| journal.find(key, probe).is_some()).count() > 1;
+            let is_last_guard = is_removal && hidden.is_none() && is_in_two();
+            garbage += if is_last_guard { HEADER_LEN as u64 } else { 0 };
+            hidden.is_some() || !is_removal || is_last_guard
         };
         let len = sealed.iter().map(|journal| journal.index.read().rows_len).sum();
         while let Some(table) = self.write_table(&mut cursor, age, len, &mut is_needed)? {
@@ -176,6 +180,7 @@ impl Keeper {
     /// Makes `view` the store, on the disk and then for readers, and removes the files that it no longer has.
     fn publish(&mut self, view: View) -> Result<()> {
         Manifest::write(&*self.folder, &self.facts, &view)?;
+        voids::mark(&*self.folder, &view)?;
         let (kept, view) = (view.names().collect::<BTreeSet<_>>(), Arc::new(view));
         let old = std::mem::replace(&mut *self.reader.view.write(), view);
         for file in old.files().filter(|file| !kept.contains(&file.name)) {

@@ -24,6 +24,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod view;
+mod voids;
 mod witness;
 mod writer;
 

@@ -19,7 +19,7 @@ use crate::table::Table;
 use crate::view::{Reader, Run, View};
 use crate::witness::Witness;
 use crate::writer::{Tail, Writer};
-use crate::{Error, Result};
+use crate::{Error, Result, voids};
 
 /// With less than this, the store would fail again at once.
 const FREE_BYTES_MIN: u64 = 1 << 20;
@@ -71,8 +71,9 @@ fn open_with(
         replay.read(&view.journals[view.journals.len() - 1])?;
     }
     let witness = Witness::open(&*folder)?;
-    let (last_batch, witnessed) = (replay.last_batch, unless_torn(witness.last_synced(), is_final)?);
-    if let Some(last_synced) = witnessed.filter(|last_synced| last_batch < *last_synced) {
+    let last_batch = replay.last_batch;
+    let witnessed = unless_torn(witness.batch_after(last_batch), is_final)?;
+    if let Some(Some(last_synced)) = witnessed {
         return Err(Error::Damaged(format!("the journal ends at batch {last_batch} of {last_synced}")));
     }
 
@@ -175,6 +176,7 @@ impl Replay {
 fn remove_unlisted(folder: &dyn Folder, view: &View) -> Result<()> {
     // Or a power cut could bring back an earlier manifest, which lists them.
     folder.sync()?;
+    voids::mark(folder, view)?;
     let listed: BTreeSet<_> = view.names().collect();
     for name in folder.list()? {
         if Name::parse(&name).is_some_and(|name| !listed.contains(&name)) {

@@ -7,6 +7,7 @@ use crate::journal::PAGE;
 use crate::key::Key;
 use crate::manifest::{self, Manifest};
 use crate::row::{HEADER_LEN, Header};
+use crate::voids::Void;
 use crate::{Error, Result};
 
 const READ_LEN: usize = 256 * PAGE;
@@ -18,8 +19,11 @@ const READ_LEN: usize = 256 * PAGE;
 pub fn salvage(folder: &dyn Folder, mut visit: impl FnMut(Key, Option<&[u8]>) -> Result<()>) -> Result<u64> {
     let mut salvage = Salvage { folder, failed_reads: 0 };
     let names = salvage.unless_lost(folder.list().map_err(reading("the damaged store")))?.unwrap_or_default();
+    let voids: Vec<_> = names.iter().filter_map(|name| Void::parse(name)).collect();
+    let floor_at = |age| voids.iter().filter(|void| age < void.age).map(|void| void.below).max();
+    let files = names.iter().filter_map(|name| Name::parse(name));
     let mut floors: BTreeMap<_, _> =
-        names.iter().filter_map(|name| Some((Name::parse(name)?, Key::MIN))).collect();
+        files.map(|name| (name, floor_at(name.age).unwrap_or(Key::MIN))).collect();
     if let Some(manifest) = salvage.manifest()? {
         leave_out_void_rows(&mut floors, manifest);
     }

@@ -8,6 +8,8 @@ use crate::files::{File, Folder, Patience, reading};
 
 pub const NAME: &str = "witness";
 const DRAFT: &str = "witness.new";
+/// Over three years of 10,000 syncs a second.
+const BATCHES_MAX: u64 = 1 << 40;
 
 pub struct Witness(Box<dyn File>);
 
@@ -25,12 +27,17 @@ impl Witness {
         folder.open(NAME).map(Witness).map_err(reading(NAME))
     }
 
-    /// Anything but a number and its complement was torn by a power cut, and says nothing.
-    pub fn last_synced(&self) -> Result<u64> {
+    /// The batch that it knows to be synced, if that is after the journals' `last_batch`.
+    ///
+    /// It has the number twice, once as its complement. A word that can be no batch's number is noise from a power cut.
+    /// If the two differ, either may be the right one.
+    pub fn batch_after(&self, last_batch: u64) -> Result<Option<u64>> {
         let mut words = [[0; 8]; 2];
         self.0.read(0, words.as_flattened_mut(), Patience::Full).map_err(reading(NAME))?;
         let [number, complement] = words.map(u64::from_be_bytes);
-        Ok(if number == !complement { number } else { 0 })
+        let numbers = [number, !complement];
+        let latest = numbers.into_iter().filter(|it| number == !complement || *it < BATCHES_MAX).max();
+        Ok(latest.filter(|latest| *latest > last_batch && !numbers.contains(&last_batch)))
     }
 
     pub fn note(&self, batch: u64) -> Result<()> {

@@ -267,3 +267,17 @@ fn a_wrong_count_in_a_table_of_format_1_is_refused_before_it_is_used() {
         "{found:?}"
     );
 }
+
+#[test]
+fn a_damaged_store_of_format_1_outlasts_a_repair_whatever_was_salvaged() {
+    for (file, offset) in [("keyspaces/1/tables/1", 60_000), ("keyspaces/1/current", 10)] {
+        let folder = folder_of_format_1();
+        let data = folder.path();
+        flip(&data.join("store").join(file), offset);
+        let table = fs::read(data.join("store/keyspaces/1/tables/1")).unwrap();
+        assert!(matches!(prepare_upgrade(data), Ok(Some(Error::Damaged(_)))), "{file}");
+        read_all(data);
+        assert_eq!(discard_salvaged(data).unwrap(), [data.join(DAMAGED)], "{file}");
+        assert!(fs::read(data.join(DAMAGED).join("keyspaces/1/tables/1")).unwrap() == table, "{file}");
+    }
+}

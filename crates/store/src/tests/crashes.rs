@@ -87,3 +87,43 @@ fn fail_again_and_again(is_cramped: bool) {
         expected.settle(&reopen(&disk).unwrap());
     }
 }
+
+#[test]
+fn whatever_a_crash_leaves_of_a_flush_or_a_merge_is_salvaged_rightly_with_no_manifest() {
+    for seed in 0..60 {
+        fastrand::seed(seed);
+        let (mut random, mut disk, mut expected) = (Rng::with_seed(seed), new_disk(), Expected::default());
+        disk.state().is_cramped = seed % 2 == 0;
+        let mut ever_unsure = Vec::new();
+        for _ in 0..25 {
+            is_stopped(&disk, random.usize(..120), random.u64(..), 10, &mut expected);
+            disk = if random.bool() { disk.after_kill() } else { disk.after_power_cut(&mut random) };
+            ever_unsure.extend(expected.unsure.keys().copied());
+            let damaged = disk.after_kill();
+            damaged.remove("manifest").unwrap();
+            // Salvage may take any part of a batch that was never synced.
+            let is_sure = |(key, _): &(&Key, &Vec<u8>)| !ever_unsure.contains(*key);
+            let salvaged = damage::salvaged(&damaged);
+            assert!(salvaged.iter().filter(is_sure).eq(expected.rows.iter().filter(is_sure)), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_flushed_journal_that_outlives_a_later_one_brings_no_removed_row_back() {
+    let disk = new_disk();
+    let mut store = reopen(&disk).unwrap();
+    commit(&mut store, &[(key(1), Some(vec![1]))].into()).unwrap();
+    store.keeper.flush().unwrap();
+    for number in [2, 3] {
+        commit(&mut store, &[(key(number), Some(vec![1]))].into()).unwrap();
+    }
+    store = reopen(&disk).unwrap();
+    commit(&mut store, &[(key(2), None)].into()).unwrap();
+    store.keeper.flush().unwrap();
+    for seed in 0..20 {
+        let damaged = disk.after_power_cut(&mut Rng::with_seed(seed));
+        damaged.remove("manifest").unwrap();
+        assert!(!damage::salvaged(&damaged).contains_key(&key(2)), "seed {seed}");
+    }
+}

@@ -21,6 +21,10 @@ fn used_disk() -> (Disk, Rows) {
     (disk, rows)
 }
 
+fn files_with_bytes(disk: &Disk) -> impl Iterator<Item = String> {
+    disk.list().unwrap().into_iter().filter(|name| !name.ends_with(".void"))
+}
+
 /// Whether the harm was noticed, on opening or by the scrub. No read may be wrong meanwhile.
 fn is_noticed(disk: &Disk, rows: &Rows) -> bool {
     let outcome = reopen(disk).and_then(|store| {
@@ -39,7 +43,7 @@ fn is_noticed(disk: &Disk, rows: &Rows) -> bool {
 fn no_flipped_byte_gives_a_wrong_row() {
     let (disk, rows) = used_disk();
     let (mut flips, mut noticed) = (0, 0);
-    for name in disk.list().unwrap() {
+    for name in files_with_bytes(&disk) {
         let len = disk.state().file(&name).cached.iter().rposition(|byte| *byte != 0).unwrap() + 1;
         // Only salvage reads the manifest's spare copy.
         let len = if name == "manifest" { len % PAGE } else { len };
@@ -64,7 +68,7 @@ fn a_file_that_is_missing_empty_cut_zeroed_or_unreadable_is_noticed() {
         |disk, name| disk.state().file(name).cached.fill(0),
         |disk, name| disk.state().file(name).unreadable_page = Some(0),
     ];
-    for name in disk.list().unwrap() {
+    for name in files_with_bytes(&disk) {
         for (nth, harm) in harms.iter().enumerate() {
             let disk = disk.after_kill();
             harm(&disk, &name);
@@ -114,7 +118,7 @@ fn an_unreadable_page_is_damage_in_a_synced_batch_and_a_torn_write_after_the_las
     }
 }
 
-fn salvaged(disk: &Disk) -> Rows {
+pub(super) fn salvaged(disk: &Disk) -> Rows {
     let mut changes = Changes::new();
     let keep = |key, value: Option<&[u8]>| {
         changes.insert(key, value.map(<[u8]>::to_vec));
@@ -211,9 +215,21 @@ fn the_scrub_finds_damage_under_a_sound_page_cache() {
     }
 }
 
-/// Known issue: only the manifest knows which rows a merge has made void.
 #[test]
-#[should_panic(expected = "a removed row is back")]
-fn known_issue_salvage_in_the_middle_of_a_merge_with_no_manifest_brings_removed_rows_back() {
+fn salvage_in_the_middle_of_a_merge_with_no_manifest_brings_no_removed_row_back() {
     salvage_during_merges(|disk| disk.remove("manifest").unwrap());
+}
+
+#[test]
+fn a_flipped_bit_in_the_witness_hides_no_cut_and_harms_no_whole_journal() {
+    let (disk, rows) = used_disk();
+    let newest = disk.list().unwrap().into_iter().rfind(|name| name.ends_with(".jnl")).unwrap();
+    for bit in 0..128 {
+        let whole = disk.after_kill();
+        whole.state().file("witness").cached[bit / 8] ^= 1 << (bit % 8);
+        let cut = whole.after_kill();
+        cut.state().file(&newest).cached.truncate(PAGE);
+        assert!(matches!(reopen(&cut), Err(Error::Damaged(_))), "bit {bit}");
+        assert!(scan(&reopen(&whole).unwrap().reader, ALL).unwrap() == rows, "bit {bit}");
+    }
 }
