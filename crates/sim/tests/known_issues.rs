@@ -173,12 +173,6 @@ fn replay(seed: u64) {
 }
 
 #[test]
-#[should_panic(expected = "not linearizable")]
-fn known_issue_seed_with_two_copies_loses_a_put() {
-    replay(20270107055022);
-}
-
-#[test]
 #[should_panic(expected = "on too few disks")]
 fn known_issue_seed_with_two_copies_acknowledges_a_write_on_one_disk() {
     replay(20270107044663);
@@ -194,10 +188,4 @@ fn known_issue_seed_in_which_a_recovery_destroys_a_last_copy() {
 #[should_panic(expected = "not what the ring calls for")]
 fn known_issue_seed_that_does_not_settle() {
     replay(20270107007777);
-}
-
-#[test]
-#[should_panic(expected = "a healed ring fails a request")]
-fn known_issue_seed_that_fails_a_request_once_healed() {
-    replay(20270107002950);
 }

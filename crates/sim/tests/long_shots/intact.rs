@@ -49,7 +49,9 @@ fn recover(ring: &mut Ring, key: &str) -> Checked<bool> {
     orders.iter_mut().for_each(|order| order.is_intact = true);
     ring.give_orders(0, &orders)?;
     ring.run_for(15 * SECOND)?;
-    ring.recover_intact(0, span_of(key))
+    let is_recovered = ring.recover_intact(0, span_of(key))?;
+    assert!(is_recovered || !orders.is_empty(), "no order was there to refuse");
+    Ok(is_recovered)
 }
 
 #[test]
@@ -125,6 +127,28 @@ fn it_finishes_a_change_of_members_that_the_power_cut_interrupted() -> Checked {
     (2..4).for_each(|m| ring.world.start(m));
     wipe(&mut ring, 1);
     ring.run_for(10 * SECOND)?;
+    assert!(recover(&mut ring, &key)?);
+    ring.version(0, &key)?;
+    assert!(ring.recover(0, Span::ALL)?);
+    ring.finish()
+}
+
+/// Machine 2 is briefly up before the owner hears that machine 3 was emptied, and then has its disk of before. A seal
+/// that named that brief run would have to be finished, and would leave machine 2 with no vote.
+#[test]
+fn an_owner_with_no_quorum_seats_no_run_that_would_cost_a_vote() -> Checked {
+    let (mut ring, key) = ring_and_key()?;
+    (2..4).for_each(|m| ring.world.crash(m));
+    let disk = ring.world.machines[2].disk.copy();
+    ring.world.snare([3], is!(Election(_)));
+    wipe(&mut ring, 3);
+    ring.world.start(2);
+    ring.run_for(1500 * MS)?;
+    ring.world.lift_snares();
+    ring.world.crash(2);
+    ring.world.replace_disk(2, disk);
+    ring.world.start(2);
+    ring.run_for(15 * SECOND)?;
     assert!(recover(&mut ring, &key)?);
     ring.version(0, &key)?;
     assert!(ring.recover(0, Span::ALL)?);

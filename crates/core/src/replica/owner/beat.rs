@@ -76,7 +76,7 @@ impl Claim {
             let patience = env.cx.links.timeout(latest.id());
             let is_overdue = follower.unanswered_since.is_some_and(|since| env.cx.now - since > patience);
             if is_newer && (latest.boot == follower.peer.boot || is_overdue) {
-                follower.update(latest, self.span);
+                follower.update(latest, self.span, env.cx.now);
             } else if follower.is_silent(env) {
                 env.ring.suspect(env.cx, &follower.peer);
             } else if is_newer || env.ring.dead_since(follower.peer.id()).is_some() {
@@ -133,7 +133,7 @@ impl Claim {
         (follower.unanswered_since, follower.is_blank, follower.fenced) = (None, vote.blank, None);
         if let Some(peer) = peer.filter(|peer| peer.id() == from.id()) {
             env.ring.learn(env.cx, &peer);
-            follower.update(peer, span);
+            follower.update(peer, span, env.cx.now);
         }
         if !self.beat.votes.has(vote.seat) {
             env.cx.note_reply(from, self.beat.started);

@@ -50,6 +50,8 @@ pub(super) struct Claim {
 #[derive(Clone, Debug)]
 pub(super) struct Follower {
     pub peer: Peer,
+    /// When this run of it took the place of another.
+    pub restarted_at: Option<Time>,
     /// When the oldest beat that it has not answered was sent.
     pub unanswered_since: Option<Time>,
     /// Whether this run of it has acknowledged a sweep of every key.
@@ -73,8 +75,9 @@ impl Follower {
     }
 
     /// Takes a newer record. What an earlier run acknowledged says nothing of a later run's disk.
-    pub fn update(&mut self, peer: Peer, span: Span) {
+    pub fn update(&mut self, peer: Peer, span: Span, now: Time) {
         if peer.boot != self.peer.boot {
+            self.restarted_at = Some(now);
             self.fall_out_of_step(span);
         }
         self.peer = peer;
@@ -90,6 +93,7 @@ impl Claim {
     fn new(env: &Env, span: Span, roster: Roster, ballot: Ballot, phase: Phase, catch_up: CatchUp) -> Claim {
         let follower = |seat: &Peer| Follower {
             peer: env.latest(seat),
+            restarted_at: None,
             unanswered_since: None,
             in_step: false,
             sweeps: Sweeps::of(span),

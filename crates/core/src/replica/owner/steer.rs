@@ -212,9 +212,10 @@ impl Claim {
         };
         let is_newcomer = |seat: &Peer| self.roster.seat_of(seat.id()).is_none();
         let is_intact = members.iter().all(|member| !member.is_broken);
+        let is_new_run = |seat: &Peer| self.roster.vote_of(seat).is_some_and(|vote| !vote.fresh);
+        let needs_word = |seat: &Peer| is_intact && is_newcomer(seat) || is_new_run(seat);
         match next_seats {
-            Some(seats) if is_intact && seats.iter().any(is_newcomer) && !self.has_just_heard_quorum(env) => {
-            }
+            Some(seats) if seats.iter().any(needs_word) && !self.has_just_heard_quorum(env) => {}
             Some(seats) => self.seal_with(env, seats, anchor, serving),
             None => {
                 self.bearings.is_at_rest = is_whole
@@ -235,9 +236,11 @@ impl Claim {
     }
 
     /// If not, it asks. Members that hear a seal and are not heard finish it by themselves, and may have no quorum in
-    /// the next roster, while the rest never learn of it. Such a cut may be just what has brought a newcomer in reach.
+    /// the next roster, while the rest never learn of it. Such a cut may be just what has brought a newcomer in reach,
+    /// and what restarted one member may have stopped the rest.
     fn has_just_heard_quorum(&mut self, env: &Env) -> bool {
-        let is_recent = env.cx.now - self.beat.started < QUORUM_WORD_LIFE + 2 * self.timeout(env);
+        let is_recent = env.cx.now - self.beat.started < QUORUM_WORD_LIFE + 2 * self.timeout(env)
+            && self.followers.iter().all(|follower| follower.restarted_at < Some(self.beat.started));
         if !is_recent {
             self.beat.hurry();
         }
