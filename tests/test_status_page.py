@@ -129,6 +129,34 @@ def test_an_outage_shows_steadily_on_nodes_that_it_does_not_touch(page: Page, tm
         expect(page.locator("#state")).to_have_text("Ready")
 
 
+def test_a_narrow_outage_shows_within_15_s_and_at_once_after_a_check(page: Page, tmp_path: Path) -> None:
+    with dev_ring(tmp_path, 14, 3, "--id-choices=1") as ring:
+        ring.wait_until_sound(14)
+        statuses = [node.http("GET", "/v1/status").json for node in ring.nodes]
+        ids = [status["id"] for status in statuses]
+        ranges = [held for status in statuses for held in status["ranges"]]
+        narrowest = min(ranges, key=lambda held: (int(held["end"], 16) - int(held["start"], 16)) % 2**128)
+        # Its first and last members share no other range.
+        members = {member["id"] for member in narrowest["members"]}
+        first, _, last = sorted(members, key=lambda id: (int(id, 16) - int(narrowest["end"], 16)) % 2**128)
+        watched, checked, *_ = (node for node, id in zip(ring.nodes, ids, strict=True) if id not in members)
+        pids = [ring.pids()[ids.index(id)] for id in (first, last)]
+        page.goto(watched.url)
+        expect(page.locator("#state")).to_have_text("Ready")
+        try:
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+            expect(page.locator("#state")).to_have_text("Ranges have no quorum", timeout=15_000)
+            assert checked.http("GET", "/v1/check").json["no_quorum"]
+            for node in [checked, watched] * 4:
+                assert node.http("GET", "/v1/status").json["process"]["outage"] == "no_quorum"
+                page.wait_for_timeout(700)
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+        expect(page.locator("#state")).to_have_text("Ready")
+
+
 def test_copies_and_caps_are_true_and_a_leave_ends_well(page: Page, tmp_path: Path) -> None:
     caps = ["--max-upload=2", "--max-disk=5GB", "--max-traffic=3GiB"]
     with dev_ring(tmp_path, nodes=3, replicas=5) as ring, ring.joined("newcomer", *caps) as (node, _):

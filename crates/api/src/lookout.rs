@@ -1,18 +1,21 @@
 //! Finds out whether some ranges have no quorum, for a node that holds none of them and so can't tell from its own state.
 //!
-//! It reads only when someone looks, or a client's request has failed. Keys that failed are read until they answer,
+//! It reads only when someone looks, or a client's request has failed. Reads that failed are repeated until they answer,
 //! so the verdict holds for as long as the outage does, however few keys that hits.
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::{join_all, select_ok};
-use ringkeep_core::{Answer, Contact, Failure, Id, Request};
-use ringkeep_json::Outage;
+use ringkeep_core::{Answer, Contact, Failure, Filter, Id, Request, Span};
+use ringkeep_json::{Check, Outage};
 use ringkeep_node::{Deadline, Handle};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
+
+use crate::check;
 
 const READ_WAIT: Duration = Duration::from_secs(3);
 const PEER_WAIT: Duration = Duration::from_millis(1500);
@@ -20,15 +23,18 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// How often an outage is confirmed while nobody looks.
 const UNWATCHED_PAUSE: Duration = Duration::from_secs(20);
 /// A sweep reads one key in each of this many equal parts of the ring. Between sweeps, a look reads one key.
-const SWEEP_KEYS: usize = 32;
-const SWEEP_INTERVAL: Duration = Duration::from_secs(10);
-const FAILING_KEYS_MAX: usize = 2;
+/// A ring of no more nodes than this is also walked, which costs as little and misses no narrow range.
+pub(crate) const SWEEP_KEYS: usize = 32;
+const SWEEP_INTERVAL: Duration = Duration::from_secs(8);
+const FAILING_MAX: usize = 2;
 const PEERS_ASKED: usize = 8;
 
 #[derive(Default)]
 struct Errands {
     is_look_wanted: bool,
     suspect: Option<Bytes>,
+    /// Reads of the ranges that a check has just found lost.
+    lost: Vec<Request>,
 }
 
 #[derive(Default)]
@@ -38,6 +44,7 @@ pub(crate) struct Lookout {
     outage: watch::Sender<Option<Outage>>,
     /// When the last look ended.
     looked: watch::Sender<Option<Instant>>,
+    has_served: AtomicBool,
 }
 
 impl Lookout {
@@ -52,8 +59,26 @@ impl Lookout {
     }
 
     pub fn note(&self, key: &Bytes, answer: &Answer) {
-        if matches!(answer, Err(Failure::Unavailable)) {
-            self.order(|errands| errands.suspect = Some(key.clone()));
+        match answer {
+            Ok(_) if !self.has_served.load(Ordering::Relaxed) => {
+                self.has_served.store(true, Ordering::Relaxed)
+            }
+            Err(Failure::Unavailable) => self.order(|errands| errands.suspect = Some(key.clone())),
+            _ => {}
+        }
+    }
+
+    /// Whether a client's request has been served since this was last asked.
+    pub fn take_served(&self) -> bool {
+        self.has_served.swap(false, Ordering::Relaxed)
+    }
+
+    pub fn note_check(&self, check: &Check) {
+        if !check.no_quorum.is_empty() {
+            self.order(|errands| {
+                errands.lost = reads_of_lost(check);
+                self.outage.send_modify(|outage| *outage = outage.or(Some(Outage::NoQuorum)));
+            });
         }
     }
 
@@ -71,39 +96,50 @@ impl Lookout {
     }
 
     fn order(&self, change: impl FnOnce(&mut Errands)) {
-        change(&mut self.errands.lock().unwrap_or_else(PoisonError::into_inner));
+        change(&mut self.errands());
         self.wake.notify_one();
     }
 
+    fn errands(&self) -> MutexGuard<'_, Errands> {
+        self.errands.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     async fn run(self: Arc<Self>, node: Handle) {
-        let (mut failing, mut sweep_at, mut witness) = (Vec::new(), Instant::now(), None);
+        let (mut failing, mut sweep_at, mut witness) = (Vec::<Request>::new(), Instant::now(), None);
         loop {
             if failing.is_empty() {
                 self.wake.notified().await;
             } else {
                 let _ = timeout(UNWATCHED_PAUSE, self.wake.notified()).await;
             }
-            let Errands { is_look_wanted, suspect } =
-                std::mem::take(&mut *self.errands.lock().unwrap_or_else(PoisonError::into_inner));
+            let Errands { is_look_wanted, suspect, lost } = std::mem::take(&mut *self.errands());
+            failing.extend(lost);
             let was_failing = !failing.is_empty();
-            if was_failing {
-                failing = unanswered(&node, failing).await;
-            }
+            failing = unanswered(&node, failing, READ_WAIT).await;
             if failing.is_empty() {
                 let is_sweep = was_failing || is_look_wanted && Instant::now() >= sweep_at;
                 if is_sweep {
                     sweep_at = Instant::now() + SWEEP_INTERVAL;
                 }
                 let sample = spread_keys(if is_sweep { SWEEP_KEYS } else { is_look_wanted.into() });
-                failing = unanswered(&node, suspect.into_iter().chain(sample).collect()).await;
-            }
-            self.outage.send_replace(match failing.is_empty() {
-                true => None,
-                false => {
-                    witness = find_witness(&node, witness).await;
-                    Some(if witness.is_some() { Outage::NoQuorum } else { Outage::CutOff })
+                let gets = suspect.into_iter().chain(sample).map(|key| Request::Get { key });
+                failing = unanswered(&node, gets.collect(), READ_WAIT).await;
+                if failing.is_empty() && is_sweep {
+                    failing = find_narrow_outage(&node).await;
                 }
-            });
+            }
+            if failing.is_empty() {
+                // A check may have found what this look missed.
+                let errands = self.errands();
+                self.outage.send_modify(|outage| *outage = outage.filter(|_| !errands.lost.is_empty()));
+            } else {
+                witness = find_witness(&node, witness).await;
+                self.outage.send_replace(Some(if witness.is_some() {
+                    Outage::NoQuorum
+                } else {
+                    Outage::CutOff
+                }));
+            }
             if is_look_wanted || was_failing || !failing.is_empty() {
                 self.looked.send_replace(Some(Instant::now()));
             }
@@ -113,7 +149,7 @@ impl Lookout {
 }
 
 /// One random key in each of `parts` equal parts of the ring.
-fn spread_keys(parts: usize) -> Vec<Bytes> {
+pub(crate) fn spread_keys(parts: usize) -> Vec<Bytes> {
     let mut keys = vec![None; parts];
     while keys.contains(&None) {
         let key = Bytes::from(format!("lookout/{:x}", fastrand::u64(..)));
@@ -122,14 +158,34 @@ fn spread_keys(parts: usize) -> Vec<Bytes> {
     keys.into_iter().flatten().collect()
 }
 
-/// A node that is starting, stopping or busy says nothing about the ring by refusing.
-async fn unanswered(node: &Handle, keys: Vec<Bytes>) -> Vec<Bytes> {
-    let read = async |key: Bytes| {
-        let answer = node.call_by(Request::Get { key: key.clone() }, Deadline::within(READ_WAIT)).await;
-        matches!(answer, Err(Failure::Unavailable)).then_some(key)
+/// A range may be too narrow for any key that could be found, so its last ID is listed.
+fn reads_of_lost(check: &Check) -> Vec<Request> {
+    let read = |end: Id| Request::Scan {
+        span: Span::point(end),
+        limit: 1,
+        keys_only: true,
+        filter: Filter::default(),
     };
-    let failed = join_all(keys.into_iter().filter(|_| node.is_ready()).map(read)).await;
-    failed.into_iter().flatten().filter(|_| node.is_ready()).take(FAILING_KEYS_MAX).collect()
+    check.no_quorum.iter().take(FAILING_MAX).map(|range| read(range.end.0)).collect()
+}
+
+/// Nodes are seen at different moments, so a range that looks lost counts only if it doesn't answer either.
+async fn find_narrow_outage(node: &Handle) -> Vec<Request> {
+    if !node.is_ready() || node.known_peers().await.len() > SWEEP_KEYS {
+        return Vec::new();
+    }
+    let suspects = check::glance(node).await.map(|check| reads_of_lost(&check));
+    unanswered(node, suspects.unwrap_or_default(), PEER_WAIT).await
+}
+
+/// A node that is starting, stopping or busy says nothing about the ring by refusing.
+async fn unanswered(node: &Handle, reads: Vec<Request>, wait: Duration) -> Vec<Request> {
+    let read = async |request: Request| {
+        let answer = node.call_by(request.clone(), Deadline::within(wait)).await;
+        matches!(answer, Err(Failure::Unavailable)).then_some(request)
+    };
+    let failed = join_all(reads.into_iter().filter(|_| node.is_ready()).map(read)).await;
+    failed.into_iter().flatten().filter(|_| node.is_ready()).take(FAILING_MAX).collect()
 }
 
 /// A node on another host that answers, and so shows that this one's network works.

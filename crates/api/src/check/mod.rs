@@ -80,6 +80,11 @@ impl Checker {
     }
 }
 
+/// One look at a small ring, with no second at what seems wrong.
+pub(crate) async fn glance(node: &Handle) -> Result<Check, Failure> {
+    Ok(judge(&Walk::whole_ring(node.clone()).await?))
+}
+
 async fn walk_and_judge(node: &Handle, began: Instant) -> Result<(Check, Walk), Failure> {
     let mut walk = Walk::whole_ring(node.clone()).await?;
     let mut looks = 1;

@@ -1,5 +1,6 @@
 //! Questions about the ring, and the operator's commands.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::rejection::{PathRejection, QueryRejection};
@@ -22,6 +23,7 @@ use super::keys::key_of;
 use super::refusal::Refusal;
 use super::refusal::parse_json;
 use super::{Due, Shared};
+use crate::check::Findings;
 use crate::expected::expect;
 use crate::service::Service;
 
@@ -102,6 +104,10 @@ async fn locate(
         hops: located.hops,
         range_start: RingId(located.predecessor),
     }))
+}
+
+async fn walk(service: &Service) -> Result<Arc<Findings>, Failure> {
+    service.checker.walk(&service.node).await.inspect(|findings| service.lookout.note_check(&findings.check))
 }
 
 /// This node's state. With a failed disk that is the last one seen, and the report says what is wrong.
@@ -214,7 +220,7 @@ pub(super) async fn peer_status(
 #[utoipa::path(get, path = "/v1/check", tag = "ring",
     responses((status = 200, description = "What the walk found, good or bad.", body = Check)))]
 pub(super) async fn check(State(service): Shared) -> Result<Json<Check>, Refusal> {
-    Ok(Json(service.checker.walk(&service.node).await?.check.clone()))
+    Ok(Json(walk(&service).await?.check.clone()))
 }
 
 /// Sum up the whole ring
@@ -223,7 +229,7 @@ pub(super) async fn check(State(service): Shared) -> Result<Json<Check>, Refusal
 #[utoipa::path(get, path = "/v1/ring", tag = "ring",
     responses((status = 200, description = "Versions, space, ranges at risk, rates and more.", body = Ring)))]
 pub(super) async fn ring(State(service): Shared) -> Result<Json<Ring>, Refusal> {
-    Ok(Json(service.checker.walk(&service.node).await?.ring.clone()))
+    Ok(Json(walk(&service).await?.ring.clone()))
 }
 
 /// List who joined with each invitation
@@ -232,7 +238,7 @@ pub(super) async fn ring(State(service): Shared) -> Result<Json<Ring>, Refusal> 
 #[utoipa::path(get, path = "/v1/invitations", tag = "ring",
     responses((status = 200, description = "The nodes and gateways of each invitation.", body = Vec<Invitees>)))]
 pub(super) async fn invitations(State(service): Shared) -> Result<Json<Vec<Invitees>>, Refusal> {
-    Ok(Json(service.checker.walk(&service.node).await?.invitees.clone()))
+    Ok(Json(walk(&service).await?.invitees.clone()))
 }
 
 /// Leave the ring
@@ -286,7 +292,7 @@ pub(super) async fn metrics(
     let Query(query) = query.map_err(Refusal::bad_request)?;
     if query.ring && service.checker.is_walk_due() {
         let service = service.clone();
-        let walk = tokio::spawn(async move { drop(service.checker.walk(&service.node).await) });
+        let walk = tokio::spawn(async move { drop(walk(&service).await) });
         let _ = tokio::time::timeout(SCRAPE_WALK_WAIT, walk).await;
     }
     let findings = service.checker.latest().filter(|_| query.ring);

@@ -77,7 +77,7 @@ pub(super) async fn readyz(
     let is_local = query?.local;
     let detail = if !service.node.is_ready() {
         "this node takes no requests now; `ringkeep status` says why"
-    } else if !is_local && !service.readiness.reaches_a_quorum(&service.node).await {
+    } else if !is_local && !service.readiness.reaches_a_quorum(&service.node, &service.lookout).await {
         "this node reaches no range's quorum; check its network, and run `ringkeep check` on another node"
     } else {
         return Ok("ready\n");
