@@ -1,15 +1,14 @@
 //! A write that returns the old value, which is lost for good if that reply can't be delivered.
 //!
 //! So the key is read first. A long value is held here, and the write then takes effect only on that version.
+//! A short one comes back with the write, which takes effect on any short value, so that rivals can't starve it.
 
 use ringkeep_core::{
-    Answer, Change, Condition, Failure, Record, Request, Response, VALUE_LEN_MAX, Write, Written,
+    Answer, Change, Condition, Failure, Record, Request, Response, VALUE_LEN_MAX, Version, Write, Written,
 };
 
 use crate::memory::{Lease, Pool};
 
-/// Up to this, a value comes back in datagrams, for which its owner makes room. No rival can then hold the write up.
-const SHORT_LEN_MAX: usize = 3000;
 /// What a connection may hold and still be given an old value, when memory is not plentiful.
 const DEBT_MAX: usize = 4 * VALUE_LEN_MAX;
 
@@ -17,7 +16,9 @@ const DEBT_MAX: usize = 4 * VALUE_LEN_MAX;
 pub(crate) enum Swap {
     #[default]
     Reading,
-    WritingOverShort,
+    WritingOverShort {
+        read: Option<Version>,
+    },
     WritingOver {
         old: Record,
         _lease: Lease,
@@ -28,7 +29,11 @@ impl Swap {
     pub fn request(&self, write: &Write) -> Request {
         match self {
             Swap::Reading => Request::Get { key: write.key.clone() },
-            Swap::WritingOverShort => Request::Write(write.clone()),
+            Swap::WritingOverShort { read } => {
+                let as_read = read.map_or(Condition::Absent, |version| Condition::VersionIn(vec![version]));
+                let if_short = Some(write.conditions.clone());
+                Request::Write(Write { conditions: vec![as_read], if_short, ..write.clone() })
+            }
             Swap::WritingOver { old, .. } => {
                 let conditions = vec![Condition::VersionIn(vec![old.version])];
                 Request::Write(Write { conditions, wants_previous: false, ..write.clone() })
@@ -40,25 +45,23 @@ impl Swap {
     pub fn follow(&mut self, write: &Write, answer: Answer, pool: &Pool) -> Option<Answer> {
         match (std::mem::take(self), answer) {
             (Swap::Reading, Ok(Response::Value(old))) => self.follow_read(write, old, pool),
+            (_, Ok(Response::Written(Written { applied: false, .. }))) => None,
             (Swap::WritingOver { old, .. }, Ok(Response::Written(written))) => {
-                written.applied.then_some(Ok(Response::Written(Written {
-                    existed: Some(true),
-                    previous: Some(old),
-                    ..written
-                })))
+                Some(Ok(Response::Written(Written { existed: Some(true), previous: Some(old), ..written })))
             }
             (_, answer) => Some(answer),
         }
     }
 
     fn follow_read(&mut self, write: &Write, old: Option<Record>, pool: &Pool) -> Option<Answer> {
-        let applied = write.conditions.iter().all(|condition| condition.holds(old.as_ref()));
+        let applied = write.applies_to(old.as_ref());
+        let version = old.as_ref().map(|old| old.version);
         if !applied || old.is_none() && write.change == Change::Delete {
-            let (version, existed) = (old.as_ref().map(|old| old.version), Some(old.is_some()));
+            let existed = Some(old.is_some());
             return Some(Ok(Response::Written(Written { applied, version, existed, previous: old })));
         }
-        let Some(old) = old.filter(|old| old.value.len() > SHORT_LEN_MAX) else {
-            *self = Swap::WritingOverShort;
+        let Some(old) = old.filter(|old| !old.is_short()) else {
+            *self = Swap::WritingOverShort { read: version };
             return None;
         };
         // A connection that strains the pool is closed, with the replies that it has yet to read.

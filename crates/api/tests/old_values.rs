@@ -62,11 +62,43 @@ async fn a_pipeline_that_is_read_late_deletes_only_what_it_returns() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "neither returned nor kept")]
-async fn known_issue_a_long_value_that_is_put_after_the_read_is_destroyed() {
+async fn a_long_value_that_is_put_after_the_read_is_returned() {
     let (ports, long) = (start(&[]), "x".repeat(5000));
-    ports.archive.lock().unwrap().put("far", "short");
-    ports.archive.lock().unwrap().rival = Some(long.clone().into());
+    for (before, command, left) in [
+        ("SET far short", "GETDEL far", "$-1\r\n".into()),
+        ("SET far short", "GETSET far new", bulk("new")),
+        ("DEL far", "GETSET far new", bulk("new")),
+        ("DEL far", "SET far new NX GET", bulk(&long)),
+    ] {
+        exchange(ports.resp, format!("{before}\r\n")).await;
+        ports.archive.lock().unwrap().rivals = vec![long.clone().into()];
+        let replies = exchange(ports.resp, format!("{command}\r\nGET far\r\n")).await;
+        assert!(replies == bulk(&long) + &left, "{command}: {replies:.80}");
+    }
+}
+
+#[tokio::test]
+async fn an_owner_of_0_2_0_destroys_only_the_version_that_was_read() {
+    let (ports, long) = (start(&[]), "x".repeat(5000));
+    exchange(ports.resp, "SET far short\r\n").await;
+    ports.archive.lock().unwrap().is_of_0_2_0 = true;
+    ports.archive.lock().unwrap().rivals = vec![long.clone().into()];
     let replies = exchange(ports.resp, "GETDEL far\r\nGET far\r\n").await;
     assert!(replies.contains(&long), "neither returned nor kept: {replies}");
+}
+
+#[tokio::test]
+async fn rivals_with_short_values_hold_no_swap_up() {
+    let ports = start(&[]);
+    ports.archive.lock().unwrap().rivals = vec!["second".into(), "first".into()];
+    assert_eq!(exchange(ports.resp, "GETSET k new\r\n").await, bulk("first"));
+}
+
+#[tokio::test]
+#[should_panic(expected = "neither returned nor kept")]
+async fn known_issue_a_getdel_whose_answer_is_lost_loses_its_value() {
+    let ports = start(&[]);
+    ports.archive.lock().unwrap().put("unheard", "only copy");
+    let replies = exchange(ports.resp, "GETDEL unheard\r\nGET unheard\r\n").await;
+    assert!(replies.contains("only copy"), "neither returned nor kept: {replies}");
 }

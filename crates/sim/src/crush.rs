@@ -64,6 +64,7 @@ impl Ring {
                             change: Change::Delete,
                             conditions: Vec::new(),
                             wants_previous: false,
+                            if_short: None,
                         }),
                     };
                     self.world.request(entry, ABANDONED, request);

@@ -24,6 +24,7 @@ struct Flags {
 }
 
 /// Keys that start with `refused` or `unknown` fail that way. For those with `far`, a long old value comes too late.
+/// A write to one with `unheard` is applied, and its answer is lost.
 #[derive(Default)]
 pub struct Archive {
     records: BTreeMap<Id, Record>,
@@ -33,8 +34,9 @@ pub struct Archive {
     pub unlistable: Option<Id>,
     /// Calls for the keys that start with `stuck`, which are never answered.
     pub stuck: Vec<oneshot::Sender<Answer>>,
-    /// A value that another client puts just after the next get, under its key.
-    pub rival: Option<Bytes>,
+    /// Values that another client puts, one just after each get, under its key.
+    pub rivals: Vec<Bytes>,
+    pub is_of_0_2_0: bool,
 }
 
 impl Archive {
@@ -54,17 +56,21 @@ impl Archive {
             Request::Write(Write { key, .. }) if key.starts_with(b"unknown") => Err(Failure::OutcomeUnknown),
             Request::Get { key } => {
                 let found = self.records.get(&Id::of_key(&key)).cloned();
-                if let Some(value) = self.rival.take() {
+                if let Some(value) = self.rivals.pop() {
                     self.put(key, value);
                 }
                 Ok(Response::Value(found))
             }
             Request::Write(write) => {
-                let (is_far, wants_previous) = (write.key.starts_with(b"far"), write.wants_previous);
-                let mut written = self.write(write);
-                written.previous.take_if(|_| !wants_previous);
+                let [is_far, is_unheard] = ["far", "unheard"].map(|it| write.key.starts_with(it.as_bytes()));
+                let written =
+                    self.write(Write { if_short: write.if_short.filter(|_| !self.is_of_0_2_0), ..write });
                 let is_late = is_far && written.previous.as_ref().is_some_and(|old| old.value.len() > 4000);
-                if is_late { Err(Failure::OutcomeUnknown) } else { Ok(Response::Written(written)) }
+                if is_late || is_unheard {
+                    Err(Failure::OutcomeUnknown)
+                } else {
+                    Ok(Response::Written(written))
+                }
             }
             Request::Scan { span, limit, filter, .. } => {
                 // Like a real range, each sixteenth of the ring ends among the IDs of one SCAN cursor.
@@ -84,15 +90,15 @@ impl Archive {
         }
     }
 
-    fn write(&mut self, Write { key, change, conditions, .. }: Write) -> Written {
-        let previous = self.records.get(&Id::of_key(&key)).cloned();
-        let applied = conditions.iter().all(|condition| condition.holds(previous.as_ref()));
-        let version = match change {
-            _ if !applied => previous.as_ref().map(|record| record.version),
-            Change::Put(value) => Some(self.put(key, value)),
-            Change::Delete => self.records.remove(&Id::of_key(&key)).and(None),
+    fn write(&mut self, write: Write) -> Written {
+        let old = self.records.get(&Id::of_key(&write.key)).cloned();
+        let (applied, previous) = (write.applies_to(old.as_ref()), write.previous(old.as_ref()).cloned());
+        let version = match write.change {
+            _ if !applied => old.as_ref().map(|record| record.version),
+            Change::Put(value) => Some(self.put(write.key, value)),
+            Change::Delete => self.records.remove(&Id::of_key(&write.key)).and(None),
         };
-        Written { applied, version, existed: Some(previous.is_some()), previous }
+        Written { applied, version, existed: Some(old.is_some()), previous }
     }
 }
 

@@ -11,6 +11,7 @@ use crate::types::{Boot, Contact, Filter, Id, LeftOut, Peer, RecoveryOrder, Span
 
 pub const KEY_LEN_MAX: usize = 1024;
 pub const VALUE_LEN_MAX: usize = 1 << 20;
+const SHORT_VALUE_LEN_MAX: usize = 3000;
 
 /// Names the request that wrote a value. It is the record's ETag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
@@ -68,6 +69,11 @@ impl Record {
     pub(crate) fn len(&self) -> usize {
         self.key.len() + self.value.len()
     }
+
+    /// Whether its value travels in datagrams, for which an owner makes room.
+    pub fn is_short(&self) -> bool {
+        self.value.len() <= SHORT_VALUE_LEN_MAX
+    }
 }
 
 /// What must hold of a key for a write to be applied.
@@ -121,6 +127,22 @@ pub struct Write {
     pub conditions: Vec<Condition>,
     #[n(3)]
     pub wants_previous: bool,
+    /// Takes the place of `conditions` while the key's value is short or absent. Only a short value is then
+    /// returned. Release 0.2.0 skips this, so `conditions` must be at least as strict.
+    #[n(4)]
+    pub if_short: Option<Vec<Condition>>,
+}
+
+impl Write {
+    pub fn applies_to(&self, current: Option<&Record>) -> bool {
+        let lenient = self.if_short.as_ref().filter(|_| current.is_none_or(Record::is_short));
+        lenient.unwrap_or(&self.conditions).iter().all(|condition| condition.holds(current))
+    }
+
+    /// The record that its answer carries.
+    pub fn previous<'a>(&self, current: Option<&'a Record>) -> Option<&'a Record> {
+        current.filter(|record| self.wants_previous && (self.if_short.is_none() || record.is_short()))
+    }
 }
 
 /// A page ends with the record that takes it to this length.

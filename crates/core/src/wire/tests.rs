@@ -71,8 +71,13 @@ fn a_get() {
 fn a_put() {
     let Record { key, value, .. } = record();
     let conditions = vec![Condition::VersionIn(vec![VERSION])];
-    let command =
-        Command::Write(Write { key, change: Change::Put(value), conditions, wants_previous: false });
+    let command = Command::Write(Write {
+        key,
+        change: Change::Put(value),
+        conditions,
+        wants_previous: false,
+        if_short: None,
+    });
     let submit =
         Submit { serial: 9, open_from: 8, owner: (Boot(5), 1), command, postmark: None, expiry: None };
     let accept = Accept { order: order(), id: ID, record: Some(record()), receipts: Vec::new(), mark: None };
@@ -90,6 +95,21 @@ fn a_put() {
         "02820982008183f5821b112233445566778809f4",
     ];
     assert_means(&frozen, messages);
+}
+
+#[test]
+fn a_swap_is_strict_for_an_owner_that_knows_no_leniency() {
+    #[derive(minicbor::Decode)]
+    struct OldWrite {
+        #[n(2)]
+        conditions: Vec<Condition>,
+    }
+
+    let (conditions, if_short) = (vec![Condition::Absent], Some(Vec::new()));
+    let write =
+        Write { key: "key".into(), change: Change::Delete, conditions, wants_previous: true, if_short };
+    let old: OldWrite = minicbor::decode(&crate::types::codec::encode(&write)).unwrap();
+    assert_eq!(old.conditions, write.conditions);
 }
 
 #[test]

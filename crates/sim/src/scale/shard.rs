@@ -101,7 +101,13 @@ impl Shard {
         };
         let name = self.dataset.name(key);
         let write = |key, change| {
-            Request::Write(Write { key, change, conditions: Vec::new(), wants_previous: false })
+            Request::Write(Write {
+                key,
+                change,
+                conditions: Vec::new(),
+                wants_previous: false,
+                if_short: None,
+            })
         };
         let request = match action {
             Action::Get => Request::Get { key: name.into() },

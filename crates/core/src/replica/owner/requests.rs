@@ -141,9 +141,9 @@ impl Requests {
     fn has_room_for(&self, env: &Env, claim: &Claim, job: &Job, tip: Option<&Record>) -> bool {
         let (sender, old_len) = (job.client.sender, tip.map_or(0, Record::len));
         let write = if let Command::Write(write) = &job.command { Some(write) } else { None };
-        let is_change = write.is_some_and(|write| write.conditions.iter().all(|it| it.holds(tip)));
+        let is_change = write.is_some_and(|write| write.applies_to(tip));
         let sent_len = Parcel::message_len(env.cx, if is_change { job.len - OVERHEAD } else { old_len });
-        let returned_len = if write.is_none_or(|write| write.wants_previous) { old_len } else { 0 };
+        let returned_len = write.map_or(tip, |write| write.previous(tip)).map_or(0, Record::len);
         let time_max = (job.expires_at - env.cx.pace.real_now()) / QUEUE_PARTS;
         // To write a record again costs its client nothing, so that must leave room for what does.
         let wait_max =
@@ -430,8 +430,8 @@ fn apply(command: Command, client: Client, tip: Option<Record>) -> (Option<Recor
     let existed = Some(tip.is_some());
     let (applied, previous, next) = match command {
         Command::Write(write) => {
-            let previous = tip.clone().filter(|_| write.wants_previous);
-            let applied = write.conditions.iter().all(|condition| condition.holds(tip.as_ref()));
+            let previous = write.previous(tip.as_ref()).cloned();
+            let applied = write.applies_to(tip.as_ref());
             let version = Version { boot: client.sender.boot, serial: client.serial };
             let next = match write.change {
                 _ if !applied => tip,

@@ -191,8 +191,13 @@ fn a_write_from_a_read_only_node_is_refused_and_never_proposed() {
 
     for is_read_only in [true, false] {
         let mut case = Case::leading();
-        let write =
-            Write { key: "k".into(), change: Change::Delete, conditions: Vec::new(), wants_previous: false };
+        let write = Write {
+            key: "k".into(),
+            change: Change::Delete,
+            conditions: Vec::new(),
+            wants_previous: false,
+            if_short: None,
+        };
         let (me, command) = (&case.bench.cx.me, Command::Write(write));
         let submit = Submit {
             serial: 1,
