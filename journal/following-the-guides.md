@@ -11,7 +11,7 @@ The service moved to the new binary by itself, and kept its cap. Inside the unit
 A Podman container read its invitation. Both came back after a reboot, and both left. All 501 records were there after a second reboot, with the container idle.
 
 The first try seemed to show an upgrade that did not restart the node. That was the image's own `policy-rc.d`, left by an unfinished `debootstrap`.
-One who leaves and skips the guide's `systemctl disable` gets a unit that fails every 10 s after the next boot, since the node refuses its old folder. We left that.
+One who leaves and skips the guide's `systemctl disable` gets a unit that fails every 10 s after the next boot, since the node refuses its old folder. [That was mended later](the-unit-failed-after-a-leave.md).
 
 ## "Sending copies: 4.8 of 2 Mbit/s"
 

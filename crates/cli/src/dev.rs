@@ -109,7 +109,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         if !founder.exists() {
             Folder::init(&founder, replicas)?;
         }
-        ring::load_authority(&founder)?.invite(ring::terms_of(&founder, None)?).save(&invitation)?;
+        let authority = ring::load_authority(&founder)?;
+        authority.invite(ring::terms_of(&authority, &founder, None)?).save(&invitation)?;
     }
 
     let life = async {

@@ -27,6 +27,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Exit code 1 is for a missing key.
 const FAILURE: u8 = 2;
+/// No restart can help a node that has left, and the systemd unit knows this code.
+const HAS_LEFT: u8 = 6;
 
 #[derive(Parser)]
 #[command(
@@ -90,7 +92,8 @@ fn main() -> ExitCode {
     process::use_built_in_name_services();
     run().unwrap_or_else(|error| {
         let _ = writeln!(io::stderr(), "error: {error:#}");
-        ExitCode::from(FAILURE)
+        let has_left = matches!(error.downcast_ref(), Some(ringkeep_node::Error::Left(_)));
+        ExitCode::from(if has_left { HAS_LEFT } else { FAILURE })
     })
 }
 

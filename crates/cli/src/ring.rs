@@ -5,13 +5,13 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
-use ringkeep_client::ConnectOptions;
+use ringkeep_client::{Client, ConnectOptions};
 use ringkeep_core::{Lineage, REPLICAS_DEFAULT, REPLICAS_MAX};
 use ringkeep_net::{Authority, Decree, Identity, Invitation, Terms};
 use ringkeep_node::Folder;
 
 use crate::process::say;
-use crate::signer::{Signer, SignerArgs};
+use crate::signer::Signer;
 use crate::{account, issued};
 
 pub fn replicas_parser() -> impl clap::builder::TypedValueParser<Value = u8> {
@@ -88,12 +88,15 @@ pub async fn invite(args: InviteArgs) -> anyhow::Result<()> {
         args.out.display()
     );
     let expires = args.expires.0.map(|lifetime| SystemTime::now() + lifetime);
-    let (authority, mut terms) = (load_authority(&args.data)?, terms_of(&args.data, expires)?);
+    let mut authority = load_authority(&args.data)?;
+    let mut terms = terms_of(&authority, &args.data, expires)?;
     if terms.lineage.is_none() && !args.data.join(Identity::FILE).exists() {
-        terms.lineage = Some(learn_lineage(&args).await.context(
+        let signer = Signer { authority, client: Client::new(&args.connect)? };
+        terms.lineage = Some(learn_lineage(&signer, &args.data).await.context(
             "this copy of the key does not know the ring's lineage, without which an invitation could lead into a \
              second archive; name a node of the ring with --node",
         )?);
+        authority = signer.authority;
     }
     let invitation = if args.read_only { authority.invite_read_only(terms) } else { authority.invite(terms) };
     invitation.save(&args.out)?;
@@ -108,18 +111,14 @@ pub async fn invite(args: InviteArgs) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub fn terms_of(data: &Path, expires: Option<SystemTime>) -> anyhow::Result<Terms> {
+pub fn terms_of(authority: &Authority, data: &Path, expires: Option<SystemTime>) -> anyhow::Result<Terms> {
     let identity = data.join(Identity::FILE);
-    let replicas = if identity.exists() {
-        Identity::load(&identity)?.replicas()
-    } else {
-        Authority::load(&data.join(Authority::FILE))?.replicas()
-    };
+    let replicas =
+        if identity.exists() { Identity::load(&identity)?.replicas() } else { authority.replicas() };
     Ok(Terms { replicas, lineage: Folder::lineage(data)?, expires })
 }
 
-async fn learn_lineage(args: &InviteArgs) -> anyhow::Result<Lineage> {
-    let signer = Signer::new(&SignerArgs { data: args.data.clone(), connect: args.connect.clone() })?;
+async fn learn_lineage(signer: &Signer, data: &Path) -> anyhow::Result<Lineage> {
     ensure!(signer.client.node_count() == 1, "name only one");
     // This lowers nothing, and only a node of this key's ring takes it.
     signer.decree(Decree::RaiseReplicas(signer.authority.replicas())).await?;
@@ -127,8 +126,8 @@ async fn learn_lineage(args: &InviteArgs) -> anyhow::Result<Lineage> {
     let lineage = lineage.context("the ring has none yet, so invite from the founder's folder")?;
     let lineage = Lineage(u64::from_str_radix(&lineage, 16)?);
     // On a stick that can't be written to, the next invitation asks again.
-    if Folder::mark_as_key_folder(&args.data, Some(lineage)).is_ok() {
-        account::give_to_owner_of(&args.data, &args.data.join("state.json"));
+    if Folder::mark_as_key_folder(data, Some(lineage)).is_ok() {
+        account::give_to_owner_of(data, &data.join("state.json"));
     }
     Ok(lineage)
 }

@@ -25,6 +25,10 @@ fn using_an_authority_key_that_others_can_read_gets_a_warning() {
         assert!(output.status.success());
         assert_eq!(String::from_utf8_lossy(&output.stderr).contains("chmod 600"), is_warned);
     }
+    fs::create_dir(place.path("stick")).unwrap();
+    fs::copy(place.path("node0/authority.key"), place.path("stick/authority.key")).unwrap();
+    let output = place.run(&format!("invite --data stick --out invite {}", place.at(0)));
+    assert_eq!(String::from_utf8_lossy(&output.stderr).matches("chmod 600").count(), 1);
 }
 
 #[test]

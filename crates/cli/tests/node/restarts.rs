@@ -21,7 +21,10 @@ fn a_node_comes_back_at_a_new_address_after_its_seed_has_left() {
     let records = place.load(1, 200);
     place.ok(&format!("leave {}", place.at(0)));
     assert!(ring[0].wait().success());
-    place.fails(&place.node_line(0, 0), "has left the ring");
+    let code = place.spawn(&place.node_line(0, 0), "left").wait().code().unwrap();
+    assert!(code != 0 && place.read("left.log").contains("has left the ring"));
+    let unit = include_str!("../../../../packaging/ringkeep.service");
+    assert!(unit.contains(&format!("\nSuccessExitStatus={code}\n")), "systemd would start it again");
 
     let id = place.status(3).unwrap().id;
     assert!(ring[3].terminate().success());
