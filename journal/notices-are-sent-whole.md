@@ -1,9 +1,14 @@
-# Notices are sent as a whole list
+# Notices were sent as a whole list
 
-**Found by** an independent test of access control. Idle traffic grows with every revocation. With 1,000 notices the seed of 20 nodes sends 80 KB/s, and one more notice costs each node 500 KB.
+**Found by** an independent test of access control, on real processes.
 
-**Cause,** from reading the code. Every welcome carries the whole list, and news is pushed as the whole list too.
+**How it showed.** With 1,000 notices the idle seed of 20 nodes sent 80 KB/s, and one more notice cost each node 500 KB.
 
-**Not fixed.** No fix was tried.
+**Cause.** Every welcome carried the whole list. So did every push of news, and every answer to a digest that differed, from the node that was behind too.
 
-**Test.** `test_one_more_notice_does_not_cost_the_whole_list` in `tests/test_known_issues.py`, which is expected to fail.
+**Fix.** News is pushed alone. A node remembers each digest that its list has had, and sends a peer with one of those only what came after, in a welcome too.
+To a digest that it doesn't know it answers with a ping, so that a peer that is ahead does the same. The whole list goes only if they still differ after 2 s.
+
+**Cost.** One optional field in a hello. Lists that have forked meet 2 s later. A newcomer, and a caller of 0.2.0, still get the whole list.
+
+**Test.** `neither_a_hello_nor_one_more_notice_costs_the_whole_list`, in crates/net/tests/transport/membership.rs.

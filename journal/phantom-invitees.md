@@ -1,9 +1,14 @@
-# An invitation's users include some that never existed
+# An invitation's users included some that never existed
 
-**Found by** an independent test of access control. For 30 minutes after a node joins, `revoke invitation` also lists a "gateway or former node" for it, which looks like a stranger's use of the file.
+**Found by** an independent test of access control, on real processes.
 
-**Cause,** from reading the code. A joiner chooses its ID as a gateway, under a key that it then throws away. The nodes that met that key list it.
+**How it showed.** For 30 minutes after a node joined, `revoke invitation` also listed a "gateway or former node" for it, which looked like a stranger's use of the file.
 
-**Not fixed.** No fix was tried.
+**Cause.** A joiner chooses its ID as a gateway, under a key that it then throws away. The nodes that met that key listed it.
 
-**Test.** `test_revoking_an_invitation_names_only_those_who_joined` in `tests/test_known_issues.py`, which is expected to fail.
+**Fix.** The joiner tells each node that it called, twice, that it is done with the key. A key that is heard again is listed again, so one in use can't hide.
+If both datagrams are lost, as they are under an emulated delay, the key is listed as before: that errs towards naming too many.
+
+**Cost.** One new control message, which 0.2.0 skips.
+
+**Tests.** `revoking_an_invitation_names_only_those_who_joined` in crates/cli/tests/node/invitations.rs, and `a_key_that_was_thrown_away` in crates/net/tests/transport/membership.rs.

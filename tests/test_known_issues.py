@@ -7,7 +7,6 @@ import hashlib
 import http.client
 import json
 import os
-import re
 import signal
 import socket
 import subprocess
@@ -168,35 +167,6 @@ def test_a_full_port_closes_an_idle_connection_before_an_upload(lab: Lab, stack:
                 visit()
         reply = upload.recv(12)
     assert reply == b"HTTP/1.1 201"
-
-
-def test_revoking_an_invitation_names_only_those_who_joined(lab: Lab) -> None:
-    seed = lab.form(3)[0]
-    said = run(RINGKEEP, "revoke", "invitation", lab.invitation, "--data", lab.founder, "--node", seed.url)
-    assert not re.findall(r"(?m)^  gateway.*", said.decode())
-
-
-def test_one_more_notice_does_not_cost_the_whole_list(lab: Lab) -> None:
-    seed = lab.form(3)[0]
-
-    def revoke(number: int) -> None:
-        flags = ["--unseen", "--data", lab.founder, "--node", seed.url]
-        run(RINGKEEP, "revoke", "invitation", f"{number:016x}", *flags)
-
-    def sent() -> float:
-        metrics = seed.http("GET", "/metrics").body.decode()
-        return float(re.findall(r"(?m)^ringkeep_peer_sent_bytes_total (.+)", metrics)[0])
-
-    def cost_of(numbers: range) -> float:
-        before = sent()
-        with ThreadPoolExecutor(4) as pool:
-            list(pool.map(revoke, numbers))
-        time.sleep(1)
-        return sent() - before
-
-    cost_of(range(1, 400))
-    wait_for(lambda: cost_of(range(0)) < 10_000, "a quiet second", 20)
-    assert cost_of(range(400, 401)) < 20_000
 
 
 def test_a_short_pipeline_on_one_key_is_served(lab: Lab) -> None:
@@ -394,24 +364,6 @@ def read_slowly(folder: Path, stack: ExitStack) -> None:
                 time.sleep(1)
 
 
-def bring_back_the_founder(folder: Path, stack: ExitStack) -> None:
-    """While it is down, every member that it knows gives way to one invited with a second key."""
-    lab = Lab(folder, stack)
-    old = lab.form(4)[1:]
-    lab.processes[0].kill()
-    second, lab.invitation = lab.folder / "second", lab.folder / "second.invite"
-    wait_for(lambda: is_sound(old[0], 3), "the ring to heal", 60)
-    run(RINGKEEP, "authority", "add", "--data", lab.founder, "--out", second, "--node", old[0].url)
-    run(RINGKEEP, "invite", "--data", second, "--out", lab.invitation)
-    new = [lab.add("--join", old[0].peer_addr) for _ in range(3)]
-    wait_for(lambda: is_sound(new[0], 6), "the joins", 30)
-    for node in old:
-        run(RINGKEEP, "leave", "--node", node.url)
-    wait_for(lambda: is_sound(new[0], 3), "the leaves", 30)
-    lab.start(0)
-    wait_for(lambda: is_sound(new[0], 4), "the founder to rejoin", 30)
-
-
 def check_a_ring_at_rest(folder: Path, stack: ExitStack) -> None:
     node = on_overlayfs(folder, stack).form(4)[0]
     fill(node, [f"k{index}" for index in range(6000)], bytes(500))
@@ -433,17 +385,13 @@ def stories(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Stories]:
         with ExitStack() as opened:
             story(folder, opened)
 
-    long = [read_slowly, bring_back_the_founder, check_a_ring_at_rest]
+    long = [read_slowly, check_a_ring_at_rest]
     with ThreadPoolExecutor(len(long)) as pool:
         yield {story: pool.submit(play, story, tmp_path_factory.mktemp("story")) for story in long}
 
 
 def test_a_client_that_reads_slowly_gets_every_reply(stories: Stories) -> None:
     stories[read_slowly].result()
-
-
-def test_a_founder_rejoins_members_that_a_newer_key_invited(stories: Stories) -> None:
-    stories[bring_back_the_founder].result()
 
 
 @needs_root

@@ -46,6 +46,16 @@ pub enum Control {
     Knocking(#[n(0)] u64),
     #[n(8)]
     ShowCredential,
+    /// The sender only looked for a place on the ring, and is throwing its key away.
+    #[n(9)]
+    DoneScouting,
+}
+
+impl Control {
+    /// A probe says only that it has arrived, so a forged one can do no harm.
+    pub fn is_probe(kind: u8, payload: &[u8]) -> bool {
+        kind == frame::CONTROL && matches!(minicbor::decode(payload), Ok(Control::Probe(_)))
+    }
 }
 
 /// The classes of long messages. A request never waits behind a copy.

@@ -123,3 +123,11 @@ fn a_folder_from_mkdir_becomes_private_and_its_invitations_are_its_owners() {
         assert_eq!(file.metadata().unwrap().uid(), folder.uid(), "{file:?}");
     }
 }
+
+#[test]
+fn revoking_an_invitation_names_only_those_who_joined() {
+    let place = Place::founded(3);
+    let _ring = place.ring(3);
+    let said = place.ok(&format!("revoke invitation invite --data node0 {}", place.at(0)));
+    assert!(said.contains(" on host ") && !said.contains("gateway or former node"), "{said}");
+}

@@ -34,7 +34,8 @@ pub struct Ledger {
     has_shut_out: bool,
     replicas: u8,
     release_min: Option<Release>,
-    digest: u32,
+    /// Of the first so many notices, from none to all.
+    digests: Vec<u32>,
 }
 
 impl Ledger {
@@ -50,7 +51,7 @@ impl Ledger {
             has_shut_out: false,
             replicas: 0,
             release_min: None,
-            digest: 0,
+            digests: vec![0],
         }
     }
 
@@ -108,7 +109,7 @@ impl Ledger {
             _ => {}
         }
         self.decrees.extend(decree);
-        self.digest ^= u32::from_be_bytes(prefix(&id));
+        self.digests.push(self.digest() ^ u32::from_be_bytes(prefix(&id)));
         self.ids.insert(id);
         self.notices.push(notice);
     }
@@ -124,7 +125,24 @@ impl Ledger {
 
     /// Equal on nodes that hold the same notices.
     pub fn digest(&self) -> u32 {
-        self.digest
+        self.digests[self.notices.len()]
+    }
+
+    /// What a node with that digest lacks, if it holds just what this one once did.
+    pub fn notices_after(&self, digest: u32) -> Option<&[Notice]> {
+        self.digests.iter().rposition(|earlier| *earlier == digest).map(|count| &self.notices[count..])
+    }
+
+    /// The notices that lead from the founder's key to this one.
+    pub fn pedigree_of(&self, mut key: AuthorityId) -> Vec<Notice> {
+        let (mut pedigree, mut earlier) = (Vec::new(), &self.notices[..]);
+        while key != self.ring.founder()
+            && let Some(place) = earlier.iter().position(|it| it.decree() == Some(Decree::AddAuthority(key)))
+        {
+            pedigree.insert(0, earlier[place].clone());
+            (key, earlier) = (earlier[place].signer(), &earlier[..place]);
+        }
+        pedigree
     }
 
     pub fn replicas(&self) -> u8 {

@@ -102,6 +102,16 @@ impl Membership {
         self.identity.ledger.digest()
     }
 
+    pub fn notices_after(&self, digest: u32) -> Option<&[Notice]> {
+        self.identity.ledger.notices_after(digest)
+    }
+
+    /// The notices without which this node's credential can't be verified.
+    pub fn pedigree(&mut self) -> Vec<Notice> {
+        self.signer_of(&self.credential())
+            .map_or(Vec::new(), |signer| self.identity.ledger.pedigree_of(signer))
+    }
+
     pub fn ring_secret(&self) -> Option<Secret> {
         self.identity.ring_secret
     }

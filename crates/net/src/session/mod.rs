@@ -59,6 +59,8 @@ pub struct Sessions {
     pub own_link: OwnLink,
     /// The last node of release 0.1.0 that called, and when.
     pub outdated: Option<(SocketAddr, Tick)>,
+    /// Where a node listens that has the ring's secret, and whose credential did not hold.
+    pub unverified: Option<SocketAddr>,
     /// When a datagram last came from a peer that no NAT would have expected.
     pub stranger_called_at: Option<Tick>,
     soundings: Soundings,
@@ -87,6 +89,7 @@ impl Sessions {
             missed: 0,
             own_link: OwnLink::default(),
             outdated: None,
+            unverified: None,
             stranger_called_at: None,
             soundings: Soundings::default(),
             directory: Directory::default(),

@@ -50,6 +50,8 @@ pub(super) struct Authentic<'a> {
     /// Whether datagrams from its source may be parked, waiting for this one.
     pub ends_doubt: bool,
     pub is_proof: bool,
+    /// Whether AES-GCM sealed it. A sender that was put back with its memory has given that key away.
+    pub is_forgeable: bool,
     /// The digest of notices, the frame's kind and the payload.
     pub plain: &'a [u8],
 }
@@ -133,7 +135,11 @@ impl Sessions {
                 return Some(doubt(self));
             }
             announced = Some(*addr);
-            self.admit(credential, now)?.key
+            let Some(peer) = self.admit(credential, now) else {
+                self.unverified = Some(SocketAddr::new(source.ip(), addr.port()));
+                return None;
+            };
+            peer.key
         } else if let Some(peer) = held.filter(|peer| was_proven && (may_vouch || peer.invitation.is_some()))
         {
             let key = peer.key;
@@ -171,7 +177,7 @@ impl Sessions {
         peer.is_acknowledged |= header.form == Form::Short;
         let finding = peer.width.note_received(len, *plain.get(size_of::<u32>())?, now);
         finding.into_iter().for_each(|finding| self.own_link.note(finding, source, peer.shares_ip, now));
-        (peer.heard, peer.heard_from) = (now, addr_bytes(source));
+        (peer.heard, peer.heard_from, peer.is_done_scouting) = (now, addr_bytes(source), false);
         if is_stranger && !peer.shares_ip {
             self.stranger_called_at = Some(now);
         }
@@ -187,6 +193,7 @@ impl Sessions {
             counter: header.counter,
             ends_doubt: !was_proven || header.credential.is_some(),
             is_proof: header.cookie.is_some(),
+            is_forgeable: false,
             plain,
         }))
     }
@@ -214,11 +221,11 @@ impl Sessions {
                 self.open(parked.source, &parked.bytes, now, &mut frames_only);
             }
             if authentic.is_proof {
-                let seen = codec::encode(&Control::Seen(source.ip()));
-                let emit = |bytes: &[u8]| out(Output::Datagram { to: source, bytes });
-                let room = self.prepare(&from.contact, DATAGRAM_LEN_MAX, now)?;
-                self.seal(&from.contact, (frame::CONTROL, &seen), room, now, emit);
+                self.tell(&from.contact, &Control::Seen(source.ip()), now, out)?;
             }
+        }
+        if authentic.is_forgeable && !Control::is_probe(kind, plain) {
+            return self.tell(&from.contact, &Control::Ping, now, out);
         }
         if kind == frame::ACK {
             self.hear_sounding(&from.contact, plain, now);
@@ -232,6 +239,18 @@ impl Sessions {
             out(Output::Frame { from, shared_ip_port, kind, payload: &whole, digest });
         }
         Some(())
+    }
+
+    fn tell(
+        &mut self,
+        to: &Contact,
+        control: &Control,
+        now: Tick,
+        out: &mut dyn FnMut(Output),
+    ) -> Option<()> {
+        let room = self.prepare(to, DATAGRAM_LEN_MAX, now)?;
+        let emit = |bytes: &[u8]| out(Output::Datagram { to: to.addr, bytes });
+        self.seal(to, (frame::CONTROL, &codec::encode(control)), room, now, emit)
     }
 
     /// The proof goes to where we were sending, not to the challenge's source, and at most once a tick.

@@ -28,6 +28,8 @@ pub struct Peer {
     /// Set once the peer's credential has been checked.
     pub invitation: Option<InvitationId>,
     pub is_read_only: bool,
+    /// Whether its last word was that its key is thrown away.
+    pub is_done_scouting: bool,
 
     /// Our session to the peer.
     pub session: SessionId,
@@ -81,6 +83,7 @@ impl Sessions {
                 secret: self.membership.pair_secret(key)?,
                 invitation: None,
                 is_read_only: false,
+                is_done_scouting: false,
                 session: 0,
                 counter: 0,
                 is_acknowledged: false,
@@ -186,8 +189,13 @@ impl Sessions {
         self.known(key)?.invitation
     }
 
+    pub fn note_done_scouting(&mut self, key: &NodeKey, now: Tick) {
+        self.peer(key, now).into_iter().for_each(|peer| peer.is_done_scouting = true);
+    }
+
     pub fn acquaintances(&self) -> Vec<Acquaintance> {
-        let met = self.peers.used_since(0).filter_map(|peer| Some((peer.key, peer.invitation?)));
+        let peers = self.peers.used_since(0).filter(|peer| !peer.is_done_scouting);
+        let met = peers.filter_map(|peer| Some((peer.key, peer.invitation?)));
         let nodes = met.chain([(self.me.key, self.membership.credential().invitation())]);
         let describe = |(key, invitation): (NodeKey, _)| Acquaintance {
             id: key.id(),

@@ -527,11 +527,12 @@ fn recorded_from(release: &str) -> (Sessions, Outcome) {
 
 /// Pins the layout and the key derivation.
 #[test]
-fn a_first_datagram_of_release_0_2_0_opens_and_is_answered_in_version_2() {
-    let (mut receiver, heard) = recorded_from("0.2.0");
-    assert_eq!(heard.payloads(), [b"frozen"]);
-    assert_eq!(heard.packets[0].0.boot, Boot(5));
-    assert_eq!(receiver.one(heard.packets[0].0.contact, b"")[0], Form::Introduced as u8);
+fn a_first_datagram_of_release_0_2_0_is_not_believed_and_is_answered_in_version_2() {
+    let (receiver, heard) = recorded_from("0.2.0");
+    assert!(!heard.is_rejected && heard.packets.is_empty());
+    let [(_, answer)] = &heard.sent[..] else { panic!("expected one answer") };
+    assert_eq!(answer[0], Form::Introduced as u8);
+    assert_eq!(receiver.peers.used_since(0).map(|peer| peer.boot).collect::<Vec<_>>(), [Boot(5)]);
 }
 
 #[test]

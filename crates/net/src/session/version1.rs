@@ -1,6 +1,7 @@
 //! Reads datagrams of wire version 1, in which release 0.2.0 opens to a peer that its table lacks.
 //!
-//! None is sent: the first answer, in version 2, moves the sender on. Release 0.1.0 knows no other, and is refused.
+//! None is sent, and none is believed but a probe. The answer, in version 2, moves the sender on.
+//! Release 0.1.0 knows no other, and is refused.
 
 use std::net::SocketAddr;
 
@@ -141,6 +142,7 @@ impl Sessions {
             counter: header.counter,
             ends_doubt: !was_proven,
             is_proof: header.cookie.is_some(),
+            is_forgeable: true,
             plain,
         }))
     }

@@ -227,6 +227,9 @@ impl Shared {
             }
         });
         meter.counts.rejected += u64::from(opened.is_none());
+        if let Some(caller) = sessions.unverified.take() {
+            self.ask_for_notices(state, caller);
+        }
         if let Some((peer, digest)) = differing {
             self.compare_notices(state, peer, digest);
         }
@@ -245,6 +248,7 @@ impl Shared {
                 state.sessions.offer_credential(&from.contact.key, self.now());
                 self.send_control(state, from.contact, &Control::Ping);
             }
+            Control::DoneScouting => state.sessions.note_done_scouting(&from.contact.key, self.now()),
             Control::Knocking(number) => state.probes.note(number, |it| it.knockers += 1),
         }
     }

@@ -26,6 +26,8 @@ use crate::session::{TICKS_A_SECOND, Tick};
 use crate::wire::{WIRE_VERSION, canonical};
 
 const HELLO_LEN_MAX: usize = 4096;
+/// So many notices fit in a hello.
+const PEDIGREE_MAX: usize = 16;
 const OUTSIDERS_MAX: usize = 3;
 const OUTSIDER_LIFE: Tick = 30 * TICKS_A_SECOND;
 
@@ -64,6 +66,12 @@ struct Hello {
     nonce: ByteArray<16>,
     #[n(3)]
     probe: Option<ProbeRequest>,
+    /// Of the caller's notices. Release 0.2.0 sends neither this nor the next.
+    #[n(4)]
+    digest: Option<u32>,
+    /// For a seed that has not heard of the key that invited the caller.
+    #[n(5)]
+    pedigree: Option<Vec<Notice>>,
 }
 
 #[derive(Encode, Decode)]
@@ -98,6 +106,7 @@ struct Welcome {
     ring_secret: ByteArray<32>,
     #[n(1)]
     seen: IpAddr,
+    /// Those that the caller may lack.
     #[n(2)]
     notices: Vec<Notice>,
     /// Only release 0.1.0 gives none.
@@ -181,9 +190,12 @@ impl Shared {
             return Err(HelloError::OtherFamily(seed));
         }
         let request = {
-            let membership = &self.state.lock().sessions.membership;
+            let membership = &mut self.state.lock().sessions.membership;
             let (ring, credential) = (membership.identity().ring(), own_credential(membership));
-            let hello = codec::encode(&Hello { ring, credential, nonce: random().into(), probe });
+            let digest = Some(membership.digest());
+            let pedigree = membership.pedigree().rchunks(PEDIGREE_MAX).next().map(<[Notice]>::to_vec);
+            let hello =
+                codec::encode(&Hello { ring, credential, nonce: random().into(), probe, digest, pedigree });
             let mac = membership.ring_mac().map(|key| key.mac(Purpose::Admitted, &[&hello]).into());
             Request { hello: hello.into(), mac }
         };
@@ -289,13 +301,16 @@ impl Shared {
         };
         let is_member =
             request.mac.is_some_and(|mac| ring_mac.matches(Purpose::Admitted, &[&request.hello], &*mac));
+        self.learn(state, hello.pedigree.filter(|_| is_member).unwrap_or_default()).unwrap_or_default();
+        let membership = &mut state.sessions.membership;
         if let Err(refusal) = membership.judge(&caller, is_member, SystemTime::now()) {
             return Ok(Reply::Refused(refusal));
         }
 
         let secret =
             membership.welcome_secret(&caller.node()).ok_or_else(|| invalid("a key of small order"))?;
-        let notices = membership.identity().notices().to_vec();
+        let lacked = hello.digest.and_then(|digest| membership.notices_after(digest));
+        let notices = lacked.unwrap_or(membership.identity().notices()).to_vec();
         let (ring_secret, replicas) = (ring_secret.0.into(), Some(membership.identity().replicas()));
         let welcome = codec::encode(&Welcome { ring_secret, seen: ip, notices, directions, replicas });
         let mut sealed = [&request.hello[..], &welcome].concat();

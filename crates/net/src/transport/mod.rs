@@ -138,7 +138,7 @@ struct State {
     probes: reach::Probes,
     trains: line::Trains,
     streams_seen: Recent<()>,
-    notices_due: Tick,
+    repairs: notices::Repairs,
     tidy_due: Tick,
     batch: udp::Batch,
     /// Whether the last read left the socket empty, which spares the next.
@@ -199,7 +199,7 @@ impl Transport {
             probes: reach::Probes::default(),
             trains: line::Trains::default(),
             streams_seen: Recent::new(streams::REMEMBERED_MAX),
-            notices_due: 0,
+            repairs: notices::Repairs::default(),
             tidy_due: 0,
             batch: udp::Batch::default(),
             is_drained: false,
@@ -374,6 +374,15 @@ impl Transport {
             && state.sessions.require_credential(&peer.key, self.shared.now())
         {
             self.shared.send_control(state, *peer, &crate::wire::Control::ShowCredential);
+        }
+    }
+
+    /// Tells those that it has called to list this key no more, as it is about to be thrown away.
+    pub fn end_scouting(&self) {
+        let state = &mut *self.shared.state.lock();
+        // Twice, as nothing answers it.
+        for peer in state.sessions.called_since(0).collect::<Vec<_>>().repeat(2) {
+            self.shared.send_control(state, peer, &crate::wire::Control::DoneScouting);
         }
     }
 

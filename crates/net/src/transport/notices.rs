@@ -1,5 +1,6 @@
 //! Spreads notices. News is pushed to a few peers, and the digest in every datagram finds those it missed.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,12 +10,15 @@ use tokio::time::{sleep, timeout};
 
 use super::{Incoming, Shared, State};
 use crate::keys::{Decree, Notice, Unauthorized};
-use crate::session::Tick;
+use crate::session::{TICKS_A_SECOND, Tick};
 use crate::wire::{Control, frame};
 
 const FANOUT: usize = 3;
 /// Repairs take at most 20 KB a second.
 const REPAIR_BYTES_A_TICK: usize = 2000;
+/// How long news has to spread before a difference is mended with the whole list.
+const SPREAD_TIME: Tick = 2 * TICKS_A_SECOND;
+const ASK_INTERVAL: Tick = 10 * TICKS_A_SECOND;
 
 const SAVE_RETRY: Duration = Duration::from_secs(1);
 
@@ -23,6 +27,14 @@ const SAVE_RETRY: Duration = Duration::from_secs(1);
 pub(super) struct Versions {
     learned: u64,
     saved: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Repairs {
+    push_due: Tick,
+    ask_due: Tick,
+    /// Since when some peer has held notices that this node lacks.
+    behind_since: Option<Tick>,
 }
 
 impl Shared {
@@ -58,9 +70,8 @@ impl Shared {
         let (was_revoked, replicas) = (membership.identity().is_revoked(), membership.identity().replicas());
         let (mut news, mut result) = (Vec::new(), Ok(()));
         for notice in notices {
-            let decree = notice.decree();
-            match membership.learn(notice) {
-                Ok(is_news) => news.extend(is_news.then_some(decree)),
+            match membership.learn(notice.clone()) {
+                Ok(is_news) => news.extend(is_news.then_some(notice)),
                 Err(refusal) => result = Err(refusal),
             }
         }
@@ -78,29 +89,45 @@ impl Shared {
             state.inbox.push(Incoming::ReplicasRaised(membership.identity().replicas()));
         }
         let peers = state.sessions.live_peers(self.now());
-        if news.iter().any(|decree| matches!(decree, Some(Decree::RetireAuthority(_)))) {
+        if news.iter().any(|notice| matches!(notice.decree(), Some(Decree::RetireAuthority(_)))) {
             // It may have dropped a key that the retired one added, and with it that key's members.
             state.sessions.forget_all();
         }
+        state.repairs.behind_since = None;
+        let news = Control::Notices(news);
         for peer in peers.into_iter().take(FANOUT) {
-            self.push_notices(state, peer);
+            self.send_control(state, peer, &news);
         }
         result
     }
 
+    /// For a peer whose digest is not this node's.
     pub fn compare_notices(self: &Arc<Self>, state: &mut State, peer: Contact, digest: u32) {
-        let now = self.now();
-        if digest != state.sessions.membership.digest() && now >= state.notices_due {
-            state.notices_due = now + self.push_notices(state, peer).div_ceil(REPAIR_BYTES_A_TICK) as Tick;
+        let (now, membership, repairs) = (self.now(), &state.sessions.membership, &mut state.repairs);
+        if now < repairs.push_due {
+            return;
         }
+        let control = match (membership.notices_after(digest), repairs.behind_since) {
+            (Some(lacked), _) => Control::Notices(lacked.to_vec()),
+            // A peer that is only ahead sends the rest once it sees this node's digest.
+            (None, None) => {
+                repairs.behind_since = Some(now);
+                return self.send_control(state, peer, &Control::Ping);
+            }
+            (None, Some(since)) if now < since + SPREAD_TIME => return,
+            (None, Some(_)) => Control::Notices(membership.identity().notices().to_vec()),
+        };
+        let payload = codec::encode(&control);
+        repairs.push_due = now + payload.len().div_ceil(REPAIR_BYTES_A_TICK) as Tick;
+        self.send_frame(state, peer, frame::CONTROL, payload);
     }
 
-    /// Returns how many bytes that took.
-    fn push_notices(self: &Arc<Self>, state: &mut State, to: Contact) -> usize {
-        let payload =
-            codec::encode(&Control::Notices(state.sessions.membership.identity().notices().to_vec()));
-        let len = payload.len();
-        self.send_frame(state, to, frame::CONTROL, payload);
-        len
+    /// Greets a caller that may have been invited with a key of which this node has not heard.
+    pub fn ask_for_notices(self: &Arc<Self>, state: &mut State, caller: SocketAddr) {
+        if self.now() >= state.repairs.ask_due {
+            state.repairs.ask_due = self.now() + ASK_INTERVAL;
+            let shared = self.clone();
+            self.spawn(async move { drop(shared.hello(caller, None).await) });
+        }
     }
 }

@@ -247,3 +247,64 @@ async fn a_notice_that_cannot_be_saved_is_in_force_and_is_saved_once_it_can_be()
     assert!(ring.founder.notices_saved(crate::ring::PATIENCE).await);
     assert_eq!(Identity::load(path).unwrap().notices().len(), count + 1);
 }
+
+/// A member that was invited with a key that the founder has not heard of, by way of another such key.
+async fn member_of_a_newer_key(ring: &Ring) -> Node {
+    let (second, third, seed) = (ring.authority.another(), ring.authority.another(), ring.join().await);
+    decree(&ring.authority, &seed, Decree::AddAuthority(second.id())).unwrap();
+    decree(&second, &seed, Decree::AddAuthority(third.id())).unwrap();
+    let member = ring.newcomer(&third.invite(FOR_EVER), |_| {});
+    assert_eq!(refusal(&member, &seed).await, None);
+    member
+}
+
+#[tokio::test]
+async fn a_seed_learns_of_a_newer_key_from_the_hello_of_its_member() {
+    let ring = Ring::found();
+    let member = member_of_a_newer_key(&ring).await;
+    assert_eq!(refusal(&member, &ring.founder).await, None);
+    member.deliver(&ring.founder, &packet(10)).await;
+}
+
+#[tokio::test]
+async fn a_node_learns_of_a_newer_key_from_the_datagrams_of_its_member() {
+    let ring = Ring::found();
+    let member = member_of_a_newer_key(&ring).await;
+    member.tell(ring.founder.contact(), &packet(10));
+    run_until(&[&ring.founder], || ring.founder.notices() == member.notices()).await;
+}
+
+#[tokio::test]
+async fn neither_a_hello_nor_one_more_notice_costs_the_whole_list() {
+    let ring = Ring::found();
+    let revoke = |at: &Node| {
+        decree(&ring.authority, at, Decree::RevokeInvitation(ring.authority.invite(FOR_EVER).id())).unwrap()
+    };
+    (0..200).for_each(|_| revoke(&ring.founder));
+    let (near, away) = (ring.join().await, ring.join().await);
+    near.deliver(&ring.founder, &packet(1)).await;
+    let all = [&ring.founder, &near, &away];
+    let sent = || all.iter().map(|node| node.traffic().bytes_sent).sum::<u64>();
+    let before = sent();
+
+    assert_eq!(refusal(&near, &ring.founder).await, None);
+    revoke(&ring.founder);
+    run_until(&all, || near.notices() == ring.founder.notices()).await;
+    // The push missed this one, so only its digest shows that it is behind.
+    near.tell(away.contact(), &packet(1));
+    run_until(&all, || away.notices() == ring.founder.notices()).await;
+    assert!(sent() - before < 10_000, "{} bytes", sent() - before);
+}
+
+#[tokio::test]
+async fn a_key_that_was_thrown_away_is_not_listed_unless_it_is_used_again() {
+    let ring = Ring::found();
+    let scout = ring.join().await;
+    let is_listed = || ring.founder.acquaintances().iter().any(|met| met.id == scout.contact().id());
+    scout.deliver(&ring.founder, &packet(1)).await;
+    assert!(is_listed());
+    scout.end_scouting();
+    run_until(&[&ring.founder], || !is_listed()).await;
+    scout.deliver(&ring.founder, &packet(1)).await;
+    assert!(is_listed());
+}
