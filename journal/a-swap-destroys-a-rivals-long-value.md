@@ -7,7 +7,7 @@ value, and answered `-UNKNOWN`. That took no fault, only lines of 1 Mbit/s and a
 
 **Cause.** `Swap::WritingOverShort` sent the write with no condition on what was read, so that rivals could not starve it.
 
-**Fix.** The write is on condition of the version that was read, and has a new field, `if_short`: the client's own conditions, which the owner uses instead while
+**Fix.** The write is on condition of the version that was read, and has a new field, `spares_long`, by which the owner waives that condition while
 the value is short or absent. Over a long value it is not applied, and the port reads again.
 
 **Not chosen.** The version alone would have let plain puts starve a swap. A new kind of condition can't be read by an owner of 0.2.0, which does skip a new field.

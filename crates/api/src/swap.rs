@@ -31,8 +31,8 @@ impl Swap {
             Swap::Reading => Request::Get { key: write.key.clone() },
             Swap::WritingOverShort { read } => {
                 let as_read = read.map_or(Condition::Absent, |version| Condition::VersionIn(vec![version]));
-                let if_short = Some(write.conditions.clone());
-                Request::Write(Write { conditions: vec![as_read], if_short, ..write.clone() })
+                let conditions = [&[as_read], &write.conditions[..]].concat();
+                Request::Write(Write { conditions, spares_long: true, ..write.clone() })
             }
             Swap::WritingOver { old, .. } => {
                 let conditions = vec![Condition::VersionIn(vec![old.version])];

@@ -180,7 +180,13 @@ impl Ring {
 fn request(serial: usize) -> Request {
     let key = Bytes::from(vec![(serial % 23) as u8]);
     let write = |change, conditions| {
-        Request::Write(Write { key: key.clone(), change, conditions, wants_previous: true, if_short: None })
+        Request::Write(Write {
+            key: key.clone(),
+            change,
+            conditions,
+            wants_previous: true,
+            spares_long: false,
+        })
     };
     match serial % 7 {
         0 | 1 => write(Change::Put(key.clone()), Vec::new()),

@@ -317,7 +317,7 @@ mod tests {
             change: Change::Delete,
             conditions: vec![],
             wants_previous: false,
-            if_short: None,
+            spares_long: false,
         })
     }
 

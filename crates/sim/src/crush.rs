@@ -64,7 +64,7 @@ impl Ring {
                             change: Change::Delete,
                             conditions: Vec::new(),
                             wants_previous: false,
-                            if_short: None,
+                            spares_long: false,
                         }),
                     };
                     self.world.request(entry, ABANDONED, request);

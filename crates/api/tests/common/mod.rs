@@ -64,7 +64,7 @@ impl Archive {
             Request::Write(write) => {
                 let [is_far, is_unheard] = ["far", "unheard"].map(|it| write.key.starts_with(it.as_bytes()));
                 let written =
-                    self.write(Write { if_short: write.if_short.filter(|_| !self.is_of_0_2_0), ..write });
+                    self.write(Write { spares_long: write.spares_long && !self.is_of_0_2_0, ..write });
                 let is_late = is_far && written.previous.as_ref().is_some_and(|old| old.value.len() > 4000);
                 if is_late || is_unheard {
                     Err(Failure::OutcomeUnknown)

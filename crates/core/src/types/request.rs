@@ -127,21 +127,21 @@ pub struct Write {
     pub conditions: Vec<Condition>,
     #[n(3)]
     pub wants_previous: bool,
-    /// Takes the place of `conditions` while the key's value is short or absent. Only a short value is then
-    /// returned. Release 0.2.0 skips this, so `conditions` must be at least as strict.
-    #[n(4)]
-    pub if_short: Option<Vec<Condition>>,
+    /// The first condition counts only against a long value, and only a short one is returned. Release 0.2.0 skips
+    /// this, and so is stricter.
+    #[cbor(n(4), default, skip_if = "crate::types::codec::is_false")]
+    pub spares_long: bool,
 }
 
 impl Write {
     pub fn applies_to(&self, current: Option<&Record>) -> bool {
-        let lenient = self.if_short.as_ref().filter(|_| current.is_none_or(Record::is_short));
-        lenient.unwrap_or(&self.conditions).iter().all(|condition| condition.holds(current))
+        let is_waived = self.spares_long && current.is_none_or(Record::is_short);
+        self.conditions.iter().skip(is_waived.into()).all(|condition| condition.holds(current))
     }
 
     /// The record that its answer carries.
     pub fn previous<'a>(&self, current: Option<&'a Record>) -> Option<&'a Record> {
-        current.filter(|record| self.wants_previous && (self.if_short.is_none() || record.is_short()))
+        current.filter(|record| self.wants_previous && (!self.spares_long || record.is_short()))
     }
 }
 

@@ -76,7 +76,7 @@ fn a_put() {
         change: Change::Put(value),
         conditions,
         wants_previous: false,
-        if_short: None,
+        spares_long: false,
     });
     let submit =
         Submit { serial: 9, open_from: 8, owner: (Boot(5), 1), command, postmark: None, expiry: None };
@@ -105,10 +105,17 @@ fn a_swap_is_strict_for_an_owner_that_knows_no_leniency() {
         conditions: Vec<Condition>,
     }
 
-    let (conditions, if_short) = (vec![Condition::Absent], Some(Vec::new()));
-    let write =
-        Write { key: "key".into(), change: Change::Delete, conditions, wants_previous: true, if_short };
-    let old: OldWrite = minicbor::decode(&crate::types::codec::encode(&write)).unwrap();
+    let conditions = vec![Condition::Absent];
+    let write = Write {
+        key: "key".into(),
+        change: Change::Delete,
+        conditions,
+        wants_previous: true,
+        spares_long: true,
+    };
+    let bytes = crate::types::codec::encode(&write);
+    let old: OldWrite = minicbor::decode(&bytes).unwrap();
+    assert_eq!(minicbor::decode::<Write>(&bytes).unwrap(), write);
     assert_eq!(old.conditions, write.conditions);
 }
 

@@ -140,7 +140,7 @@ impl Clients {
             change: value.map_or(Change::Delete, |value| Change::Put(self.value(value))),
             conditions: tests.iter().map(condition).collect(),
             wants_previous: world.rng.u8(..4) == 0,
-            if_short: None,
+            spares_long: false,
         });
         let step = Step { writes: Some(value), conditions: tests.to_vec(), ..Step::default() };
         self.call(world, entry, request, Some(key), step)

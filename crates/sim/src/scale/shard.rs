@@ -106,7 +106,7 @@ impl Shard {
                 change,
                 conditions: Vec::new(),
                 wants_previous: false,
-                if_short: None,
+                spares_long: false,
             })
         };
         let request = match action {

@@ -196,7 +196,7 @@ fn a_write_from_a_read_only_node_is_refused_and_never_proposed() {
             change: Change::Delete,
             conditions: Vec::new(),
             wants_previous: false,
-            if_short: None,
+            spares_long: false,
         };
         let (me, command) = (&case.bench.cx.me, Command::Write(write));
         let submit = Submit {
