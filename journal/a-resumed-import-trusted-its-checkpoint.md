@@ -5,10 +5,9 @@ The second import "carried on" past records that the first had just put back. Bo
 
 **Cause.** A checkpoint says what was stored once, and was taken to say what the ring holds.
 
-**Fix.** A resumed import gets each record that it had stored, and writes those that differ. These go through the same ledger as any line, so a key's last line
-still wins. Ignoring checkpoints only for changes would have left every other import open to the same loss. The hash of the skipped input had no more use, and is gone.
-`--restart` now keeps the checkpoint's note of writes that may still land.
+**Fix.** A resumed import compares each record that it had stored with the ring. At first it wrote those that differ, which [undid later writes](a-resumed-import-undoes-later-writes.md); that page has the present rule.
+Ignoring checkpoints only for changes would have left every other import open to the same loss. `--restart` now keeps the checkpoint's note of writes that may still land.
 
-**Cost.** Resuming reads the stored part back from the ring, and overwrites what others wrote to those keys in between, as a fresh import does.
+**Cost.** Resuming reads the stored part back from the ring.
 
 **Test.** `a_restore_that_is_run_again_from_the_top_gives_the_same_ring`.

@@ -7,7 +7,6 @@ import hashlib
 import http.client
 import json
 import os
-import signal
 import socket
 import subprocess
 import threading
@@ -294,21 +293,6 @@ def test_a_sound_cell_of_many_lines_is_imported(tmp_path: Path) -> None:
     table, poem = tmp_path / "poems.csv", "\n".join(f"Line {number}," for number in range(14))
     table.write_text(f'id,text\nsonnet,"{poem}"\nplain,x\n')
     assert len(dry_run(table).stdout.splitlines()) == 2
-
-
-def test_a_resumed_import_puts_no_key_back_to_an_earlier_line(plain: Node, tmp_path: Path) -> None:
-    records = [("twice", "first"), *((f"filler/{number}", "v") for number in range(5000)), ("twice", "last")]
-    lines = [json.dumps({"key": key, "value": value}).encode() + b"\n" for key, value in records]
-    command = [str(RINGKEEP), "import", "-", "--node", plain.url, f"--checkpoint={tmp_path / 'checkpoint'}"]
-    with subprocess.Popen(command, stdin=subprocess.PIPE) as first:
-        assert first.stdin
-        first.stdin.write(b"".join(lines + lines[1:-1]))
-        first.stdin.flush()
-        wait_for(lambda: plain.http("GET", "/v1/keys/twice").body == b"last", "the last line", 20)
-        first.send_signal(signal.SIGINT)
-        first.wait(30)
-    subprocess.run(command, input=b"".join(lines[:100]), timeout=60, check=False)
-    assert plain.http("GET", "/v1/keys/twice").body == b"last"
 
 
 def test_a_slow_upload_is_stored_within_its_timeout(plain: Node, stack: ExitStack) -> None:

@@ -3,7 +3,7 @@ use std::time::{Duration, SystemTime};
 
 use ringkeep_core::Id;
 
-use crate::shell::{Ran, records, sorted, wait_until};
+use crate::shell::{Ran, Shell, records, sorted, wait_until};
 use crate::stand_in::StandIn;
 
 #[test]
@@ -44,21 +44,22 @@ fn bad_lines_are_named_and_the_rest_are_stored() {
 }
 
 #[test]
-fn a_killed_import_carries_on_from_its_first_unstored_record() {
+fn a_killed_import_carries_on_with_the_records_that_it_has_not_stored() {
     let (node, shell) = StandIn::start();
     shell.write("in.jsonl", records("k", 5000));
     node.world().refuse_put = Some(|_, put| (put.key.0 == "k4000").then_some(503));
     let import = shell.spawn("import in.jsonl --checkpoint mark");
     wait_until("progress was saved", || {
-        fs::read_to_string(shell.path("mark")).is_ok_and(|mark| mark.contains("\"records\":4000"))
+        fs::read_to_string(shell.path("mark"))
+            .is_ok_and(|mark| mark.contains("\"records\":5000") && mark.contains("[4000]"))
     });
     drop(import);
 
     node.world().refuse_put = None;
     node.world().puts = 0;
-    shell.run("import in.jsonl --checkpoint mark").exits(0).says("Carrying on after 4,000 records");
+    shell.run("import in.jsonl --checkpoint mark").exits(0).says("Carrying on after 4,999 records");
     assert_eq!(node.world().records.len(), 5000);
-    assert!(node.world().puts < 1010);
+    assert_eq!(node.world().puts, 1);
     assert!(!shell.path("mark").exists());
 }
 
@@ -81,8 +82,44 @@ fn an_import_resumes_only_with_the_same_input_and_ring() {
     fail_at_the_end("import --checkpoint mark", &records("k", 100));
     shell.run_with_input("import --checkpoint mark", records("k", 100)).exits(0).says("after 99 records");
     fail_at_the_end("import --checkpoint mark", &records("k", 100));
-    shell.run_with_input("import --checkpoint mark", records("other", 100)).exits(0);
-    assert_eq!(node.world().records.len(), 200);
+    for other in [records("other", 100), records("k", 50)] {
+        shell.run_with_input("import --checkpoint mark", other).exits(2).says("--restart");
+    }
+    assert_eq!(node.world().records.len(), 100);
+}
+
+/// Every line is stored but that of the key `stuck`.
+fn import_all_but_one(node: &StandIn, shell: &Shell, line: &str) {
+    node.world().refuse_put = Some(|_, put| (put.key.0 == "stuck").then_some(503));
+    shell.run(&format!("{line} --retry-for 2")).exits(3).says("gave up");
+    node.world().refuse_put = None;
+    node.world().puts = 0;
+}
+
+#[test]
+fn a_resumed_import_undoes_no_edit_or_delete_and_names_them() {
+    for (flag, altered) in [("", 4), (" --if-absent", 2)] {
+        let (node, shell) = StandIn::start();
+        shell.write("in.csv", "key,value\na,1\nb,1\nstuck,1\nc,1\nd,1\ne,1\n");
+        let line = format!("import in.csv --json{flag}");
+        import_all_but_one(&node, &shell, &line);
+        shell.run_with_input("import", "key,value\na,edited\nc,edited").exits(0);
+        shell.run_with_input("delete --from -", "b\nd").exits(0);
+        assert_eq!(shell.run(&line).exits(4).says("line 6 is left out").json()["outdated"], altered);
+        let values = ["a", "b", "stuck", "c", "d", "e"].map(|key| node.value(key));
+        assert_eq!(values, ["edited", "", "1", "edited", "", "1"]);
+    }
+}
+
+#[test]
+fn a_resumed_import_puts_no_key_back_to_an_earlier_line() {
+    let (node, shell) = StandIn::start();
+    let filler: String = (0..500).map(|number| format!("k{number},v\n")).collect();
+    shell.write("in.csv", format!("key,value\ntwice,first\n{filler}twice,last\nstuck,v\n"));
+    import_all_but_one(&node, &shell, "import in.csv");
+    shell.run("import in.csv").exits(0);
+    assert_eq!(node.value("twice"), "last");
+    assert_eq!(node.world().puts, 1);
 }
 
 #[test]

@@ -412,3 +412,25 @@ fn listed_keys_cannot_steer_a_terminal() {
         crate::shell::Ran::of(&mut on_terminal).exits(0).says(r"a\u009b\u007f\u202e");
     }
 }
+
+#[test]
+fn resumed_changes_leave_the_records_that_they_added_as_others_have_left_them() {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", line("old", "sunday")).exits(0);
+    shell.run("export --out full").exits(0);
+    shell
+        .run_with_input("import", ["old", "a", "b", "stuck"].map(|key| line(key, "monday")).concat())
+        .exits(0);
+    shell.run("export --out monday --since full").exits(0);
+    node.world().records.clear();
+
+    shell.run("import full").exits(0);
+    node.world().refuse_put = Some(|_, put| (put.key.0 == "stuck").then_some(503));
+    shell.run("import monday --retry-for 2").exits(3);
+    node.world().refuse_put = None;
+    shell.run_with_input("import", line("a", "edited")).exits(0);
+    shell.run_with_input("delete --from -", "b").exits(0);
+    shell.run("import full").exits(0);
+    shell.run("import monday").exits(4).says("Left 2 keys");
+    assert_eq!(["old", "a", "b", "stuck"].map(|key| node.value(key)), ["monday", "edited", "", "monday"]);
+}

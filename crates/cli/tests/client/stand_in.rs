@@ -82,6 +82,12 @@ impl StandIn {
         (StandIn { world, socket, _runtime: runtime }, shell)
     }
 
+    /// Empty for a missing key.
+    pub fn value(&self, key: &str) -> String {
+        let value = self.world().records.get(&Id::of_key(key.as_bytes())).map(|put| put.value.0.to_vec());
+        String::from_utf8(value.unwrap_or_default()).unwrap()
+    }
+
     pub fn world(&self) -> MutexGuard<'_, World> {
         self.world.lock().unwrap()
     }

@@ -11,10 +11,11 @@ use std::thread::JoinHandle;
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use tokio::sync::mpsc;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::audit::Audit;
 use super::ledger::{Entry, Mark, Trouble};
+use super::resume::Done;
 use super::{Job, Mode};
 use crate::backup::{Pinned, STRETCHES_MAX, Seam, Seen};
 use crate::compression::{WINDOW_MAX, unpacked};
@@ -45,6 +46,8 @@ pub struct Source {
     /// Unknown for a pipe.
     pub size: Option<u64>,
     pub tally: Arc<Tally>,
+    /// Whether it holds changes, and the ring was found to hold what they build on.
+    pub is_base_checked: bool,
     /// Given for an export, whose keys don't repeat. It is in ID order, so read from the top it would go to one
     /// owner at a time.
     seams: Option<(Pinned, Vec<Seam>)>,
@@ -63,7 +66,13 @@ impl Source {
     }
 
     pub fn piped(bytes: impl Read + Send + 'static) -> Source {
-        Source { bytes: Box::new(bytes), size: None, tally: Arc::default(), seams: None }
+        Source {
+            bytes: Box::new(bytes),
+            size: None,
+            tally: Arc::default(),
+            is_base_checked: false,
+            seams: None,
+        }
     }
 
     /// Reads the very bytes that were checked against a manifest.
@@ -105,13 +114,18 @@ pub struct Feed {
     writes: VecDeque<(Vec<u8>, Option<Vec<u8>>)>,
     /// The latest line's condition.
     seen: Option<Seen>,
+    /// Whether the latest line replaces a record of a base that the ring has just been compared with. It then undoes
+    /// no edit, and is written even if an interrupted run stored it: the base may have been imported again since.
+    replaces_base: bool,
+    is_base_checked: bool,
     mark: Mark,
+    start: Done,
     pub audit: Audit,
 }
 
 impl Feed {
     pub fn new(source: Source, job: &Job, progress: Progress) -> anyhow::Result<Feed> {
-        let tally = Arc::clone(&source.tally);
+        let (tally, is_base_checked) = (Arc::clone(&source.tally), source.is_base_checked);
         let readers = source.readers(job).with_context(|| format!("can't read {}", job.file.display()))?;
         let (mode, prefix, audit) = (job.mode, job.prefix.clone().unwrap_or_default().0, Audit::new(job));
         Ok(Feed {
@@ -123,7 +137,10 @@ impl Feed {
             line: 0,
             writes: VecDeque::new(),
             seen: None,
+            replaces_base: false,
+            is_base_checked,
             mark: Mark::default(),
+            start: Done::default(),
             audit,
         })
     }
@@ -148,9 +165,10 @@ impl Feed {
                 continue;
             }
             self.tally.deletions.fetch_add(value.is_none().into(), Ordering::Relaxed);
-            let (line, mark) = (self.line, self.mark);
-            self.audit.add(line, &key, value.as_deref().map_or(0, xxh3_64), &self.progress);
-            self.mark.records += 1;
+            let (line, mark, value_hash) = (self.line, self.mark, value.as_deref().map_or(0, xxh3_64));
+            self.audit.add(line, &key, value_hash, &self.progress);
+            let hash = xxh3_64_with_seed(&key, mark.hash ^ value_hash);
+            self.mark = Mark { records: mark.records + 1, hash };
             let (key, value) = (key.into(), value.map(Bytes::from));
             return Ok(Some(Entry {
                 key,
@@ -158,14 +176,14 @@ impl Feed {
                 seen: self.seen.take(),
                 line,
                 mark,
-                was_stored: false,
+                was_stored: self.start.has(mark) && !self.replaces_base,
                 trouble: Trouble::default(),
             }));
         }
     }
 
     fn take_line(&mut self, line: u64, parsed: Parsed) {
-        (self.line, self.seen) = (line, None);
+        (self.line, self.seen, self.replaces_base) = (line, None, false);
         let (counter, named_max, verdict, why) = match parsed {
             Parsed::Records(pairs) => {
                 return self.writes.extend(pairs.into_iter().map(|Pair { key, value }| (key, Some(value))));
@@ -193,7 +211,8 @@ impl Feed {
                 "it applies only while its record is missing".into(),
             ),
             Parsed::Deletion(key) => return self.writes.push_back((key, None)),
-            Parsed::Change { key, value, seen } => {
+            Parsed::Change { key, value, seen, is_addition } => {
+                self.replaces_base = self.is_base_checked && !is_addition;
                 self.tally.bare_changes.fetch_add(seen.is_none().into(), Ordering::Relaxed);
                 // Under `--if-absent`, all that matters is whether the record is missing now.
                 self.seen = seen.filter(|_| self.mode != Mode::IfAbsent);
@@ -209,18 +228,21 @@ impl Feed {
         }
     }
 
-    /// Passes on all the records. An interrupted run has stored those before `start`.
-    pub fn spawn(mut self, start: Mark) -> (mpsc::Receiver<anyhow::Result<Fed>>, JoinHandle<Audit>) {
+    /// Passes on all the records, for as long as they are those of which an interrupted run has done `start`.
+    pub fn spawn(mut self, start: Done) -> (mpsc::Receiver<anyhow::Result<Fed>>, JoinHandle<Audit>) {
         let (sender, receiver) = mpsc::channel(QUEUED_RECORDS_MAX);
+        self.start = start;
         let reading = std::thread::spawn(move || {
-            let mut feed = || {
-                while let Some(entry) = self.next()? {
-                    let (entry, after) = (Entry { was_stored: entry.mark < start, ..entry }, self.mark);
-                    if sender.blocking_send(Ok(Fed { entry, after })).is_err() {
-                        break;
-                    }
+            let mut feed = || loop {
+                let next = self.next()?;
+                ensure!(
+                    self.start.fits(self.mark, next.is_none()),
+                    "this input does not begin like the one whose import was interrupted; pass --restart"
+                );
+                let Some(entry) = next else { return Ok(()) };
+                if sender.blocking_send(Ok(Fed { entry, after: self.mark })).is_err() {
+                    return Ok(());
                 }
-                anyhow::Ok(())
             };
             if let Err(error) = feed() {
                 let _ = sender.blocking_send(Err(error));

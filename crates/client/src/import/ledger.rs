@@ -19,10 +19,11 @@ const UNANSWERED_MAX: usize = 500_000;
 /// How far reading may run ahead of the oldest record that is not stored.
 const LEAD_MAX: u64 = 100_000;
 
-/// A place in the input: how many records come before it.
+/// A place in the input: how many records come before it, and a hash of them all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Mark {
     pub records: u64,
+    pub hash: u64,
 }
 
 #[derive(Debug)]
@@ -34,7 +35,7 @@ pub struct Entry {
     pub line: u64,
     /// The place just before this record.
     pub mark: Mark,
-    /// An interrupted run has stored it, so it is written only if the ring no longer holds it.
+    /// An interrupted run has stored it, so it is only compared with the ring.
     pub was_stored: bool,
     pub trouble: Trouble,
 }
@@ -91,13 +92,13 @@ impl Ledger {
             && self.oldest().is_none_or(|oldest| self.newest - oldest.records < LEAD_MAX)
     }
 
-    /// Everything before this is stored, or replaced by a line after it.
-    pub fn oldest(&self) -> Option<Mark> {
+    fn oldest(&self) -> Option<Mark> {
         self.unstored.first().copied()
     }
 
-    pub fn unstored(&self) -> u64 {
-        self.unstored.len() as u64
+    /// Every other record that was admitted is stored, or replaced by a line after it.
+    pub fn unstored(&self) -> impl ExactSizeIterator<Item = Mark> {
+        self.unstored.iter().copied()
     }
 
     pub fn ready(&self) -> usize {
@@ -148,11 +149,6 @@ impl Ledger {
         }
     }
 
-    /// The ring does not hold what an interrupted run had stored.
-    pub fn handle_undone(&mut self, entry: Entry) {
-        self.ready.push_front(Entry { was_stored: false, ..entry });
-    }
-
     /// Schedules another try, and says how long the record has been failing.
     pub fn handle_failed(&mut self, mut entry: Entry, doubt: Option<Doubt>, now: Instant) -> Duration {
         let trouble = &mut entry.trouble;
@@ -197,7 +193,7 @@ mod tests {
     use crate::http::DOUBT_TIME;
 
     fn admit(ledger: &mut Ledger, number: u64, key: &'static str) {
-        let mark = Mark { records: number };
+        let mark = Mark { records: number, hash: 0 };
         ledger.admit(Entry {
             key: key.into(),
             value: None,

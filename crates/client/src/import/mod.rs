@@ -1,5 +1,6 @@
 //! `import`: a [`feed`] reads records, a [`ledger`] orders them, and a [`pump`] stores them.
 
+mod altered;
 mod audit;
 mod base;
 mod feed;
@@ -34,7 +35,7 @@ pub use feed::Source;
 use feed::{Fed, Feed, Tally};
 use ledger::{Entry, Ledger, Mark};
 use pump::Pump;
-use resume::Resume;
+use resume::{Done, Resume};
 
 const FLUSH_INTERVAL: Duration = Duration::from_millis(20);
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -115,6 +116,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         if wants_base && manifest.since.is_some() {
             client.ring().await?;
             base::check(&client, &job, manifest).await.map_err(refusal)?;
+            source.is_base_checked = true;
         }
     }
     let tally = Arc::clone(&source.tally);
@@ -139,7 +141,8 @@ pub async fn apply(client: Client, source: Source, args: Job, json: bool) -> any
     let progress = if size.is_some() { Progress::bar() } else { Progress::spinner() };
     let feed = Feed::new(source, &args, progress.clone())?;
     let resume = progress.suspend(|| Resume::open(&args, &ring, size.is_some()))?;
-    let (start, doubt) = resume.as_ref().map(|resume| (resume.start, resume.doubt)).unwrap_or_default();
+    let (start, doubt) =
+        resume.as_ref().map(|resume| (resume.start.clone(), resume.doubt)).unwrap_or_default();
     doubt.inspect(|&until| client.inherit_doubt(until));
     let pump = Pump::new(client, Ledger::resuming(doubt), args.patience.limit(), args.mode == Mode::IfAbsent);
 
@@ -155,27 +158,30 @@ pub async fn apply(client: Client, source: Source, args: Job, json: bool) -> any
         began: Instant::now(),
         outdated: 0,
     };
-    let (fed, reading) = feed.spawn(start);
+    let (fed, reading) = feed.spawn(import.start.clone());
     let result = import.drive(fed).await;
     import.pump.stop().await;
+    import.report_outdated();
     import.progress.finish();
     if !matches!(result, Ok(Exit::Done)) {
         import.report_stop();
         return result;
     }
+    let altered = import.pump.altered.report()?;
     import.resume.as_ref().map(Resume::finish).transpose()?;
     let findings = reading.join().expect("the reader has ended well").report();
     // An unanswered write can undo only a later line for its key.
     let may_repeat = findings.repeats.as_ref().is_none_or(|found| found.lost > 0);
     let line_at_risk = import.pump.ledger.line_at_risk.filter(|_| may_repeat);
-    import.report(json, &findings, line_at_risk)?;
-    let exit = verdict(&import.tally, import.read.records);
     if import.outdated > 0 {
         let lines = count(import.outdated, "line");
         words::note(&format!(
             "Left out {lines}, named above. Another `diff` shows what those records hold now."
         ));
     }
+    import.outdated += altered;
+    import.report(json, &findings, line_at_risk)?;
+    let exit = verdict(&import.tally, import.read.records);
     Ok(match (line_at_risk, import.outdated) {
         (Some(_), _) => Exit::OutcomeUnknown,
         (None, 1..) => Exit::Problems,
@@ -239,10 +245,10 @@ struct Import {
     progress: Progress,
     tally: Arc<Tally>,
     size: Option<u64>,
-    start: Mark,
+    start: Done,
     read: Mark,
     began: Instant,
-    /// Lines whose conditions failed.
+    /// Lines whose records have changed since their diff, or since an interrupted run.
     outdated: u64,
 }
 
@@ -256,7 +262,7 @@ impl Import {
         // Set once reading has ended. What was read before an error is still stored.
         let mut ending = None;
         loop {
-            if let Some(ending) = ending.take_if(|_| self.pump.ledger.unstored() == 0) {
+            if let Some(ending) = ending.take_if(|_| self.pump.ledger.unstored().len() == 0) {
                 return ending;
             }
             tokio::select! {
@@ -307,8 +313,8 @@ impl Import {
         }
     }
 
-    fn stored(&self) -> Mark {
-        self.pump.ledger.oldest().unwrap_or(self.read).max(self.start)
+    fn stored(&self) -> Done {
+        self.start.and(self.read, self.pump.ledger.unstored())
     }
 
     fn rate(&self, records: u64) -> HumanCount {
@@ -316,20 +322,21 @@ impl Import {
     }
 
     fn show_progress(&mut self) {
-        let records = self.read.records - self.pump.ledger.unstored();
+        let records = self.read.records - self.pump.ledger.unstored().len() as u64;
         let share = self.size.map(|size| self.tally.bytes.load(Relaxed) as f64 / size.max(1) as f64);
         self.progress.update(share, format!("{}, {} a second", count(records, "record"), self.rate(records)));
     }
 
     fn report_stop(&self) {
         let stored = self.stored();
+        let done = count(stored.count(), "record");
         let doubt = self.pump.client.doubt_at_exit().map_or(Duration::ZERO, |it| it.until - Instant::now());
         let advice = match self.resume.as_ref().map(|resume| resume.save(stored, doubt)) {
             Some(Ok(())) => "The same command carries on from there.".into(),
             Some(Err(error)) => format!("{error:#}"),
             None => "It is safe to run it again.".into(),
         };
-        words::note(&format!("Stopped with the first {} done. {advice}", count(stored.records, "record")));
+        words::note(&format!("Stopped with {done} done. {advice}"));
     }
 
     fn report(&self, json: bool, findings: &Findings, line_at_risk: Option<u64>) -> io::Result<()> {
@@ -377,7 +384,7 @@ impl Import {
             "passed_over": self.tally.passed_over.load(Relaxed),
             "collisions": findings.repeats.as_ref().map(|found| found.lost),
             "odd_keys": findings.odd_keys,
-            "resumed_after": self.start.records,
+            "resumed_after": self.start.count(),
             "bad_lines": self.tally.bad_lines.load(Relaxed),
             "skipped_lines": self.tally.skipped_lines.load(Relaxed) + self.tally.keyless_lines.load(Relaxed),
             "line_at_risk": line_at_risk,

@@ -2,11 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use ringkeep_json::{BatchDelete, BatchGet, BatchPut, BatchReply, Blob, Delete, Outcome, Problem, Put};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use super::altered::Altered;
 use super::ledger::{Entry, Ledger};
 use super::window::Window;
 use crate::backup::Seen;
@@ -38,6 +39,7 @@ pub struct Pump {
     pub kept: u64,
     /// Lines of an undo file whose records have changed since, until the caller takes them.
     pub outdated: Vec<Entry>,
+    pub altered: Altered,
     if_absent: bool,
     pub client: Client,
     window: Window,
@@ -61,6 +63,7 @@ impl Pump {
             trouble: None,
             kept: 0,
             outdated: Vec::new(),
+            altered: Altered::default(),
             if_absent,
             client,
             window,
@@ -96,9 +99,14 @@ impl Pump {
         }
     }
 
-    /// Sends no more. A batch that is answered meanwhile leaves no doubt to wait out.
+    /// Sends no more. A batch that is answered meanwhile leaves no doubt to wait out, and is not sent by the next run.
     pub async fn stop(&mut self) {
-        let _ = timeout(STOP_WAIT, async { while self.flights.join_next().await.is_some() {} }).await;
+        let land = async {
+            while let Some(Ok(flight)) = self.flights.join_next().await {
+                let _ = self.handle_landed(flight);
+            }
+        };
+        let _ = timeout(STOP_WAIT, land).await;
         self.flights.shutdown().await;
     }
 
@@ -118,32 +126,40 @@ impl Pump {
             results.len(),
             entries.len()
         );
-        let mut is_overloaded = false;
-        for (entry, outcome) in entries.into_iter().zip(results) {
-            match outcome.problem {
-                _ if entry.was_stored && is_held(&entry, &outcome) => self.ledger.handle_stored(&entry, now),
-                _ if entry.was_stored => self.ledger.handle_undone(entry),
-                Some(_) if self.if_absent && outcome.status == CONDITION_FAILED => {
-                    self.kept += 1;
-                    self.ledger.handle_stored(&entry, now);
-                }
-                Some(_) if outcome.status == CONDITION_FAILED => {
-                    self.ledger.handle_stored(&entry, now);
-                    self.outdated.push(entry);
-                }
-                Some(problem) => {
-                    let error = HttpError::Refused { problem, is_write: true };
-                    is_overloaded |= error.has_code("overloaded");
-                    self.retry(entry, &error, now)?;
-                }
-                None if (200..300).contains(&outcome.status) => self.ledger.handle_stored(&entry, now),
-                None => bail!("line {}: the node answered {}", entry.line, outcome.status),
-            }
-        }
-        if is_overloaded {
+        if results.iter().flat_map(|it| &it.problem).any(|problem| problem.code == "overloaded") {
             self.window.handle_overload(sent, now);
         } else {
             self.window.handle_stored(load, sent, now);
+        }
+        // One line's failure must not hide that the others are stored.
+        let mut result = Ok(());
+        for (entry, outcome) in entries.into_iter().zip(results) {
+            result = result.and(self.handle_outcome(entry, outcome, now));
+        }
+        result
+    }
+
+    fn handle_outcome(&mut self, entry: Entry, outcome: Outcome, now: Instant) -> anyhow::Result<()> {
+        let is_refused = outcome.status == CONDITION_FAILED;
+        let is_altered = match outcome.problem {
+            _ if entry.was_stored && self.if_absent && outcome.status == 200 => false,
+            _ if entry.was_stored && matches!(outcome.status, 200 | 404) => !is_held(&entry, &outcome),
+            Some(_) if is_refused => false,
+            Some(problem) => {
+                let error = HttpError::Refused { problem, is_write: !entry.was_stored };
+                return self.retry(entry, &error, now);
+            }
+            None if (200..300).contains(&outcome.status) => false,
+            None => bail!("line {}: the node answered {}", entry.line, outcome.status),
+        };
+        self.ledger.handle_stored(&entry, now);
+        self.altered
+            .note(&entry, is_altered)
+            .context("can't note which records have changed; is there room in TMPDIR?")?;
+        match (is_refused, self.if_absent) {
+            (true, true) => self.kept += 1,
+            (true, false) => self.outdated.push(entry),
+            (false, _) => {}
         }
         Ok(())
     }

@@ -26,6 +26,13 @@ struct Pile {
     spilled: Range<u64>,
 }
 
+/// As many of a pile's keys as fit in memory.
+struct Share {
+    /// Its line, and the hash of its value.
+    last_of_key: HashMap<Box<[u8]>, (u64, u64)>,
+    replaced: u64,
+}
+
 pub struct Repeats {
     seed: u64,
     piles: Vec<Pile>,
@@ -88,16 +95,47 @@ impl Repeats {
     }
 
     fn find_within(&self, memory_max: usize, found: &mut Found) -> io::Result<()> {
+        self.each_share(memory_max, &mut |repeats, pile, Share { last_of_key, replaced }| {
+            found.replaced += replaced;
+            if replaced == 0 {
+                return Ok(());
+            }
+            repeats.each_record(pile, |line, key, value_hash| {
+                if let Some(&(last_line, _)) =
+                    last_of_key.get(key).filter(|(_, last_hash)| *last_hash != value_hash)
+                {
+                    found.note_lost(line, last_line, key);
+                }
+                Ok(())
+            })
+        })
+    }
+
+    /// Gives each key's last record, in no order.
+    pub fn each_last(&self, take: &mut impl FnMut(u64, &[u8], u64)) -> io::Result<()> {
+        self.each_share(MEMORY_MAX, &mut |_, _, share| {
+            share.last_of_key.iter().for_each(|(key, &(line, value_hash))| take(line, key, value_hash));
+            Ok(())
+        })
+    }
+
+    fn each_share(
+        &self,
+        memory_max: usize,
+        take: &mut impl FnMut(&Repeats, &Pile, Share) -> io::Result<()>,
+    ) -> io::Result<()> {
         for pile in &self.piles {
-            if let Some(overflow) = self.count(pile, memory_max, found)? {
-                overflow.find_within(memory_max, found)?;
+            let (share, overflow) = self.count(pile, memory_max)?;
+            take(self, pile, share)?;
+            if let Some(overflow) = overflow {
+                overflow.each_share(memory_max, take)?;
             }
         }
         Ok(())
     }
 
-    /// Counts the repeats of as many keys as fit, and returns the records of the others.
-    fn count(&self, pile: &Pile, memory_max: usize, found: &mut Found) -> io::Result<Option<Repeats>> {
+    /// Counts the repeats of as many keys as fit, and returns the records of the others too.
+    fn count(&self, pile: &Pile, memory_max: usize) -> io::Result<(Share, Option<Repeats>)> {
         let mut last_of_key = HashMap::<Box<[u8]>, (u64, u64)>::new();
         let (mut memory, mut replaced, mut overflow) = (0, 0, None);
         self.each_record(pile, |line, key, value_hash| {
@@ -114,18 +152,7 @@ impl Repeats {
             }
             Ok(())
         })?;
-        found.replaced += replaced;
-        if replaced > 0 {
-            self.each_record(pile, |line, key, value_hash| {
-                if let Some(&(last_line, _)) =
-                    last_of_key.get(key).filter(|(_, last_hash)| *last_hash != value_hash)
-                {
-                    found.note_lost(line, last_line, key);
-                }
-                Ok(())
-            })?;
-        }
-        Ok(overflow)
+        Ok((Share { last_of_key, replaced }, overflow))
     }
 
     fn each_record(
@@ -187,7 +214,7 @@ mod tests {
             repeats.add(line, format!("key{}", line % 50_000).as_bytes(), line / 50_000 % 2).unwrap();
         }
         let memory_max = 20 * ENTRY_BYTES;
-        assert!(repeats.count(&repeats.piles[0], memory_max, &mut Found::default()).unwrap().is_some());
+        assert!(repeats.count(&repeats.piles[0], memory_max).unwrap().1.is_some());
         let mut found = Found::default();
         repeats.find_within(memory_max, &mut found).unwrap();
         let example = |n: u64| Example {
@@ -207,10 +234,9 @@ mod tests {
         for line in 0..100_000_u64 {
             repeats.add(line, b"same", line).unwrap();
         }
+        assert!(repeats.piles.iter().all(|pile| repeats.count(pile, 1).unwrap().1.is_none()));
         let mut found = Found::default();
-        for pile in &repeats.piles {
-            assert!(repeats.count(pile, 1, &mut found).unwrap().is_none());
-        }
+        repeats.find_within(1, &mut found).unwrap();
         assert_eq!((found.replaced, found.lost), (99_999, 99_999));
     }
 }

@@ -1,5 +1,6 @@
 //! Where an import notes how far it has got.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
@@ -13,11 +14,53 @@ use super::{Job, Mode};
 use crate::http::DOUBT_TIME;
 use crate::{checkpoint, words};
 
+/// Which records of the input are done.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Done {
+    /// All before this.
+    mark: Mark,
+    /// And all before this, but for the gaps.
+    #[serde(default)]
+    read: Mark,
+    #[serde(default)]
+    gaps: BTreeSet<u64>,
+}
+
+impl Done {
+    pub fn has(&self, record: Mark) -> bool {
+        record.records < self.end() && !self.gaps.contains(&record.records)
+    }
+
+    pub fn count(&self) -> u64 {
+        self.end() - self.gaps.len() as u64
+    }
+
+    fn end(&self) -> u64 {
+        self.mark.records.max(self.read.records)
+    }
+
+    /// Whether an input that comes to this place, and perhaps ends there, can be the interrupted one.
+    pub fn fits(&self, place: Mark, is_the_end: bool) -> bool {
+        let agrees = |known: Mark| known.records != place.records || known == place;
+        agrees(self.mark) && agrees(self.read) && !(is_the_end && place.records < self.end())
+    }
+
+    /// With the work of a later run, once that is known to have the same input.
+    pub fn and(&self, read: Mark, unstored: impl Iterator<Item = Mark>) -> Done {
+        if read.records < self.end() {
+            return self.clone();
+        }
+        let mut gaps = unstored.filter(|&record| !self.has(record)).peekable();
+        Done { mark: *gaps.peek().unwrap_or(&read), read, gaps: gaps.map(|gap| gap.records).collect() }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct Saved {
     /// The ring, the options and the file's size and date. If any differs, the import starts over.
     job: String,
-    mark: Mark,
+    #[serde(flatten)]
+    done: Done,
     at: SystemTime,
     /// For how long after that the run's writes may be begun.
     #[serde(default = "doubt_time")]
@@ -31,7 +74,7 @@ fn doubt_time() -> Duration {
 pub struct Resume {
     path: PathBuf,
     job: String,
-    pub start: Mark,
+    pub start: Done,
     /// Until when the interrupted run's last writes may land.
     pub doubt: Option<Instant>,
 }
@@ -59,7 +102,7 @@ impl Resume {
                 }
             },
         };
-        let mut resume = Resume { path, job, start: Mark::default(), doubt: None };
+        let mut resume = Resume { path, job, start: Done::default(), doubt: None };
         let saved: Option<Saved> = if args.restart {
             checkpoint::load_if_sound(&resume.path)?
         } else {
@@ -69,29 +112,26 @@ impl Resume {
             let age = saved.at.elapsed().unwrap_or_default();
             resume.doubt = saved.doubt.checked_sub(age).map(|left| Instant::now() + left);
             if saved.job == resume.job && !args.restart {
-                resume.start = saved.mark;
-                words::note(&format!(
-                    "Carrying on after {}, and writing again any of those that the ring no longer holds.",
-                    words::count(saved.mark.records, "record")
-                ));
+                words::note(&format!("Carrying on after {}.", words::count(saved.done.count(), "record")));
+                resume.start = saved.done;
             } else if !args.restart {
                 words::note(
                     "Starting over: the file, the options or the ring differ from the interrupted import's.",
                 );
             }
         }
-        resume.save_running(resume.start, Duration::ZERO)?;
+        resume.save_running(resume.start.clone(), Duration::ZERO)?;
         Ok(Some(resume))
     }
 
     /// For a run that may yet be killed, with writes that stay in doubt for the `longest` time.
-    pub fn save_running(&self, mark: Mark, longest: Duration) -> anyhow::Result<()> {
+    pub fn save_running(&self, done: Done, longest: Duration) -> anyhow::Result<()> {
         let inherited = self.doubt.map_or(Duration::ZERO, |until| until - Instant::now());
-        self.save(mark, longest.max(inherited).max(DOUBT_TIME))
+        self.save(done, longest.max(inherited).max(DOUBT_TIME))
     }
 
-    pub fn save(&self, mark: Mark, doubt: Duration) -> anyhow::Result<()> {
-        checkpoint::save(&self.path, &Saved { job: self.job.clone(), mark, at: SystemTime::now(), doubt })
+    pub fn save(&self, done: Done, doubt: Duration) -> anyhow::Result<()> {
+        checkpoint::save(&self.path, &Saved { job: self.job.clone(), done, at: SystemTime::now(), doubt })
     }
 
     pub fn finish(&self) -> anyhow::Result<()> {

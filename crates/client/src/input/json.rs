@@ -48,7 +48,9 @@ pub fn key_and_value(text: &str, wants_keys: bool) -> Result<Parsed, String> {
         return Err(would_be_lost(&name.0));
     }
     Ok(match value {
-        _ if change.is_some() => Parsed::Change { key, value, seen },
+        _ if change.is_some() => {
+            Parsed::Change { key, value, seen, is_addition: change == Some(Change::Added) }
+        }
         Some(value) => Parsed::Records(vec![Pair { key, value }]),
         None => Parsed::Deletion(key),
     })

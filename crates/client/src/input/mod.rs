@@ -87,6 +87,7 @@ pub enum Parsed {
         key: Vec<u8>,
         value: Option<Vec<u8>>,
         seen: Option<Seen>,
+        is_addition: bool,
     },
     /// A sound record with no key, such as an edition with no ISBN.
     Keyless(String),
