@@ -1,14 +1,29 @@
-# A sole copy that restarts stops its range (open)
+# A sole copy that restarts stops its range
 
-**Found by** an independent test of quorums on real processes. The range refuses requests until `ringkeep recover`; no write was lost.
+**Found by** an independent test of quorums on real processes, and ten seeds of the simulator. The range refuses requests until `ringkeep recover`; no write was lost.
 
-| How it shows | Cause |
+## Fixed: the last node at R = 1
+
+**Cause.** A restarted node waited for any node that it remembered or was told to join. After a recovery, or a leave that ended while it was down, those never answer.
+
+**Fix.** A node that holds the whole ring by itself gives its seeds 5 s, and then serves in the same epoch (`is_last_node` in `replica/rollback`). A founder that still has its first roster
+and is given `--join` goes on waiting, as only a restored one has a ring to join.
+
+**Cost.** A backup from a time when a node held the whole ring answers until a peer reaches it. That was already so if the backup remembered no node.
+
+**Tests.** The `with_one_copy_*` stories in crates/sim/tests/sole_copies.rs.
+
+## Open: a sole copy in a ring that keeps more
+
+A lone founder at R = 2, a recovery's lone survivor, and a node that is down while R is raised from 1 each have a twin story, in which every node has the same disk and hears the same:
+
+| what happened | what may have happened instead |
 | --- | --- |
-| With two copies, a founder restarts before a second host has joined. | `Holding::reopen` makes a restarted roster of one blank if the ring keeps more than one copy, as it can't be told from an old disk. |
-| A recovery's lone survivor restarts before new hosts have joined. | The same. |
-| With one copy, a node is down or restarts while copies are raised. | The same, and `note_ring_heard`, whatever the ring answered. |
-| With one copy, the last node restarts after a recovery, each time. | Its dead peer stays a remembered seed, so `ask_the_ring` never finds it alone. |
+| The founder restarts, alone. | It is a backup of that time, out of its ring's reach. |
+| The survivor restarts, and two new nodes join. | The range grew onto those two and took writes. They were emptied, and the survivor was restored. |
+| The node was down while R was raised. | It was up, its range grew onto nodes that are now emptied or cut off, and it was restored. |
 
-**Not fixed,** and no fix was tried. These are the price of [one restarted disk being no quorum](one-restarted-disk-was-a-quorum.md). A fix could restore the vote once the successors know of no later roster, and have a recovery forget dead seeds.
+Each twin has one old disk beside emptied ones, which promise 1 covers, so all six must refuse. Restoring the vote once the successors know of no later roster would answer wrongly in the last two.
 
-**Tests.** The four in `crates/sim/tests/sole_copies.rs`, expected to fail.
+**Tests.** Three `known_issue_*` in crates/sim/tests/sole_copies.rs. The twins are `a_backup_of_a_lone_survivor_answers_nothing_beside_emptied_disks` there, and
+`with_two_copies_the_founders_first_backup_answers_nothing`.

@@ -7,7 +7,7 @@ after `raise-replicas`, and an old disk beside an emptied one at R = 2. Each ans
 nobody, until its epoch was the highest.
 
 **Fix.**
-- Two seats: both are intact, or both answer and one is fresh.
+- Two seats: both are intact. One fresh member was [not enough](a-pair-counted-a-blank-member.md).
 - One seat, R above 1: a restarted member is blank.
 - One seat, R = 1: it votes blank until it has asked its ring neighbours. One that remembers no node and was given none to join serves after a second,
   and takes its seat again within the same epoch.

@@ -41,7 +41,7 @@ const NEEDED: &[(&str, &[&str])] = &[
     ("changed-labels", &["three-copies-stay-three"]),
     ("all-on-one-host", &["writes-need-three-hosts"]),
     ("lone-disk", &["a-restarted-disk-is-no-quorum"]),
-    ("pair-old-beside-blank", &["one-of-two-must-be-fresh"]),
+    ("pair-old-beside-blank", &["a-bare-majority-must-be-fresh"]),
     ("pair-grows-on-one-host", &["no-host-is-a-quorum"]),
     ("two-bids-and-old-disk", &["a-ballot-names-its-boot"]),
 ];

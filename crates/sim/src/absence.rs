@@ -132,7 +132,7 @@ impl Ring {
     /// though it was long dead holds nobody back, though it then stands in for nobody either.
     pub(crate) fn lost_quorum(&self, seats: &[Peer]) -> Option<bool> {
         let world = &self.world;
-        let (mut voters, mut left, mut intact, mut fresh) = (0, 0, 0, 0);
+        let (mut voters, mut intact, mut fresh) = (0, 0, 0);
         let (mut long_dead, mut intact_long_dead) = (0, 0);
         for seat in seats {
             let machines = world.select(|machine| machine.id() == seat.id());
@@ -149,7 +149,6 @@ impl Ring {
                 continue;
             }
             let seat = if is_voteless { world.last_voting_seat(seat.id()).unwrap_or(seat) } else { seat };
-            left += 1;
             let is_intact = world.remembers(seat);
             intact += usize::from(is_intact);
             intact_long_dead += usize::from(is_intact && was_long_dead);
@@ -160,10 +159,12 @@ impl Ring {
         let has_quorum = fresh >= majority
             || share_two(intact, voters)
             || share_two(intact - intact_long_dead, voters - long_dead)
-            || seats.len() == 2 && left == 2 && fresh > 0
+            || seats.len() == 2 && intact == 2
             || seats.len() == 1 && intact == 1 && world.settings.replicas == 1;
         let had_old_disk = seats.iter().any(|seat| world.given_old_disks.contains(&seat.id()));
-        (!has_quorum).then_some(intact < majority || had_old_disk)
+        // Each of two members has every write.
+        let has_every_write = intact >= majority || seats.len() == 2 && fresh > 0;
+        (!has_quorum).then_some(!has_every_write || had_old_disk)
     }
 }
 

@@ -16,6 +16,7 @@ const LOOK_EVERY: Micros = 500 * MS;
 const PATIENCE: Micros = 15 * SECOND;
 const PULSES_GO_ROUND: Micros = 20 * SECOND;
 const CLEAR_AWAY: Micros = 120 * SECOND;
+const FAILS_HEALED: &str = "promise 9: a healed ring fails a request";
 
 impl Ring {
     /// Ends every fault, starts every node that is down, and adds hosts if too few are left.
@@ -137,6 +138,26 @@ impl Ring {
         }
     }
 
+    /// As [`Ring::read_back`], which may begin well before the time to heal is over. An old disk that is found out
+    /// within that time may end its run and cost requests, and the ring must then be whole again by the same deadline.
+    pub(crate) fn read_back_after_faults(&mut self, stopped_at: Micros) -> Checked {
+        let runs_on_old_disks = |ring: &Ring| -> u64 {
+            let machines = ring.world.machines.iter();
+            machines.filter(|it| ring.world.given_old_disks.contains(&it.id())).map(|it| it.starts).sum()
+        };
+        let (runs, deadline) = (runs_on_old_disks(self), stopped_at + self.heal_time());
+        match self.read_back() {
+            Err(it)
+                if it.kind == FAILS_HEALED && runs_on_old_disks(self) > runs && self.world.now < deadline =>
+            {
+                self.insist(deadline, Ring::check_routing)?;
+                self.insist(deadline, Ring::check_replicas)?;
+                self.read_back()
+            }
+            verdict => verdict,
+        }
+    }
+
     /// Stops the clients, reads and writes every key, and judges every history.
     pub fn read_back(&mut self) -> Checked {
         self.workload = None;
@@ -159,7 +180,7 @@ impl Ring {
                 let tags: Vec<u64> =
                     keys.iter().map(|key| self.touch(*key, writes)).collect::<Checked<_>>()?;
                 for (tag, answer) in tags.iter().zip(self.wait_for(&tags)?) {
-                    demand!(answer.is_ok(), "promise 9: a healed ring fails a request", "#{tag}: {answer:?}");
+                    demand!(answer.is_ok(), FAILS_HEALED, "#{tag}: {answer:?}");
                 }
             }
         }

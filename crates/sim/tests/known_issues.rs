@@ -166,26 +166,3 @@ fn known_issue_a_member_that_was_cut_off_makes_no_quorum_after_a_second_cut() {
         Ok(())
     });
 }
-
-/// These are not traced yet. A change of the protocol may make a seed tell another story, which is no fix.
-fn replay(seed: u64) {
-    ringkeep_sim::run(seed, &ringkeep_sim::Options::default()).verdict.unwrap();
-}
-
-#[test]
-#[should_panic(expected = "on too few disks")]
-fn known_issue_seed_with_two_copies_acknowledges_a_write_on_one_disk() {
-    replay(20270107044663);
-}
-
-#[test]
-#[should_panic(expected = "destroys a last copy")]
-fn known_issue_seed_in_which_a_recovery_destroys_a_last_copy() {
-    replay(20270107018999);
-}
-
-#[test]
-#[should_panic(expected = "not what the ring calls for")]
-fn known_issue_seed_that_does_not_settle() {
-    replay(20270107007777);
-}

@@ -177,6 +177,7 @@ fn with_two_copies_the_founders_first_backup_answers_nothing() -> Checked {
     let (mut ring, key) = founder_restored_offline(2)?;
     let answer = ring.get(0, &key)?;
     ring.world.offer_seed(0, 1);
+    ring.refuse_until_recovered()?;
     ring.finish()?;
     assert!(answer.is_err());
     Ok(())
@@ -317,4 +318,58 @@ fn a_recovery_that_looks_intact_sets_a_blank_members_last_copy_aside() -> Checke
     let mut options = Options::default();
     options.faults.retain(|kind| mix.contains(kind));
     ringkeep_sim::run(6845, &options).verdict
+}
+
+fn pair() -> Checked<(Ring, String)> {
+    let mut ring = Ring::formed(1, Settings { replicas: 2, ..Settings::default() }, 0..2)?;
+    let key = ring.keys_of(0).next().unwrap();
+    assert!(ring.put(0, &key)?.is_ok());
+    Ok((ring, key))
+}
+
+fn empty_and_start(ring: &mut Ring, m: usize, seed: usize) {
+    ring.world.replace_disk(m, Rows::new());
+    ring.world.start(m);
+    ring.world.offer_seed(m, seed);
+}
+
+/// Machine 0 is still the run that the roster names, and can't tell that its copy took a write with machine 1.
+#[test]
+fn with_two_copies_a_member_whose_copy_has_served_answers_nothing_beside_an_emptied_disk() -> Checked {
+    let (mut ring, key) = pair()?;
+    ring.world.cuts = vec![Cut::Apart(vec![0])];
+    let twin = ring.world.copy_folder(0);
+    ring.world.start(twin);
+    ring.run_for(5 * SECOND)?;
+    assert!(ring.put(twin, &key)?.is_ok());
+    ring.world.cuts = vec![Cut::Apart(vec![twin])];
+    empty_and_start(&mut ring, 1, 0);
+    ring.run_for(10 * SECOND)?;
+    assert_eq!(ring.get(0, &key)?, Err(Failure::Unavailable));
+    Ok(())
+}
+
+/// The other member has been swept and has said that it is blank. It gets neither the next write nor a seal.
+#[test]
+fn with_two_copies_a_blank_members_word_acknowledges_no_write() -> Checked {
+    let (mut ring, key) = pair()?;
+    ring.world.snare([0], is!(Owner(Reply { reply: Swept(_), .. })));
+    empty_and_start(&mut ring, 1, 0);
+    ring.run_for(SECOND)?;
+    let swept = ring.world.lift_snares();
+    ring.world.screen([1], is!(Member(Accept(_) | Sweep(_))));
+    let put = ring.begin_write(0, &key, true);
+    ring.run_for(10 * MS)?;
+    ring.world.deliver(swept);
+    assert!(ring.wait_for(&[put])?[0].is_err());
+    Ok(())
+}
+
+#[test]
+fn with_two_copies_an_emptied_disk_waits_for_a_recovery_that_loses_nothing() -> Checked {
+    let (mut ring, _) = pair()?;
+    ring.fill(20)?;
+    empty_and_start(&mut ring, 1, 0);
+    ring.refuse_until_recovered()?;
+    ring.finish()
 }

@@ -127,23 +127,26 @@ fn a_founder_that_has_let_two_hundred_ranges_go_refuses_no_seat() -> Checked {
 
 #[test]
 fn a_quorum_in_which_nobody_has_the_records_shows_as_lost_and_is_recovered() -> Checked {
-    let mut ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..3)?;
+    let mut ring = Ring::formed(1, Settings::default(), 0..6)?;
     ring.fill(30)?;
-    let key = ring.keys_of(1).next().unwrap();
-    let newcomer = ring.join_at(ring.world.machines[1].id().previous(), 3);
-    ring.world.snare([newcomer], is!(Member(Sweep(_))));
+    let (key, start) = (ring.keys_of(1).next().unwrap(), ring.world.machines[0].id().next());
+    // Only machines 1 and 3 take the seal that gives machine 3's seat to the newcomer.
+    let newcomer = ring.join_at(ring.world.machines[3].id().previous(), 6);
+    ring.world.snare([2, newcomer], is!(Member(Sweep(it)) if it.order.span.first == start));
     ring.run_for(3 * SECOND)?;
     assert_eq!(ring.range_at(newcomer, &key).unwrap().phase, RangePhase::Copying);
-    ring.world.replace_disk(1, Default::default());
     ring.world.lift_snares();
-    ring.world.start(1);
-    ring.introduce(1);
+    for m in [1, 3] {
+        ring.world.replace_disk(m, Default::default());
+        ring.world.start(m);
+        ring.world.offer_seed(m, 0);
+    }
     ring.allow_loss();
 
     let mut has_shown_as_lost = false;
     for _ in 0..20 {
         ring.run_for(SECOND)?;
-        let phases = [1, newcomer].map(|m| ring.range_at(m, &key).map(|range| range.phase));
+        let phases = [1, 2, newcomer].map(|m| ring.range_at(m, &key).map(|range| range.phase));
         assert!(Census::take(&ring.walk(0)?).with(Service::Lost).any(|it| it.voters.are_quorum()));
         has_shown_as_lost |= phases.contains(&Some(RangePhase::NoQuorum));
     }

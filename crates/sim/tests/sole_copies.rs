@@ -1,7 +1,7 @@
-//! Known issues: a roster of one that restarts on its own good disk stops until it is recovered.
+//! A roster of one that restarts on its own good disk. If the ring keeps more copies, it stops until it is recovered.
 
-use ringkeep_core::{Id, Span};
-use ringkeep_sim::{Checked, Ring, SECOND, Settings};
+use ringkeep_core::{Failure, Id, Span, Status};
+use ringkeep_sim::{Checked, Ring, Rows, SECOND, Settings};
 
 fn restart(ring: &mut Ring, m: usize) -> Checked {
     ring.world.crash(m);
@@ -24,12 +24,71 @@ fn lone_survivor(replicas: u8, nodes: usize) -> Checked<(Ring, String)> {
 }
 
 #[test]
-#[should_panic(expected = "the range has stopped")]
-fn known_issue_with_one_copy_a_recovered_last_node_stops_at_a_restart() {
-    let (mut ring, key) = lone_survivor(1, 2).unwrap();
-    assert!(ring.get(0, &key).unwrap().is_ok());
-    restart(&mut ring, 0).unwrap();
-    assert!(ring.get(0, &key).unwrap().is_ok(), "the range has stopped");
+fn with_one_copy_a_recovered_last_node_serves_after_each_restart() -> Checked {
+    let (mut ring, key) = lone_survivor(1, 2)?;
+    for _ in 0..2 {
+        restart(&mut ring, 0)?;
+        assert!(ring.version(0, &key)?.is_some());
+    }
+    Ok(())
+}
+
+#[test]
+fn with_one_copy_the_last_node_waits_for_none_that_left_while_it_was_down() -> Checked {
+    let mut ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..2)?;
+    ring.fill(10)?;
+    ring.run_for(10 * SECOND)?;
+    ring.world.leave(0);
+    let is_alone =
+        |status: Status| status.ranges.iter().all(|it| it.members.len() == 1 && it.start == it.end);
+    ring.wait(|ring| ring.world.machines[1].status().is_some_and(is_alone))?;
+    ring.run_for(SECOND / 100)?;
+    ring.world.crash(1);
+    ring.world.destroy(0);
+    ring.finish()
+}
+
+#[test]
+fn with_one_copy_the_last_node_waits_for_no_dead_node_that_it_is_told_to_join() -> Checked {
+    let mut ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..2)?;
+    ring.fill(10)?;
+    ring.world.leave(0);
+    ring.run_for(120 * SECOND)?;
+    ring.world.crash(1);
+    ring.world.start_with_silent_seeds(1);
+    ring.finish()
+}
+
+/// Only a founder that was put back has a ring to join, and its first roster still.
+#[test]
+fn with_one_copy_a_founder_that_is_told_to_join_waits_for_its_ring() -> Checked {
+    let mut ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..1)?;
+    assert!(ring.put(0, "k0")?.is_ok());
+    ring.world.crash(0);
+    ring.world.start_with_silent_seeds(0);
+    ring.run_for(20 * SECOND)?;
+    assert_eq!(ring.get(0, "k0")?, Err(Failure::Unavailable));
+    Ok(())
+}
+
+/// Why a lone survivor that restarts can't go on when others join: to each node, this story is the same.
+#[test]
+fn a_backup_of_a_lone_survivor_answers_nothing_beside_emptied_disks() -> Checked {
+    let (mut ring, key) = lone_survivor(Settings::default().replicas, 3)?;
+    let backup = ring.world.machines[0].disk.copy();
+    let newcomers = [ring.join(), ring.join()];
+    ring.settle()?;
+    assert!(ring.put(0, &key)?.is_ok());
+    ring.world.replace_disk(0, backup);
+    ring.world.start(0);
+    for m in newcomers {
+        ring.world.replace_disk(m, Rows::new());
+        ring.world.start(m);
+        ring.world.offer_seed(m, 0);
+    }
+    ring.run_for(30 * SECOND)?;
+    assert!(ring.get(0, &key)?.is_err());
+    Ok(())
 }
 
 #[test]

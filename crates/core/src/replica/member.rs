@@ -108,7 +108,7 @@ fn would_be_miscounted(env: &Env, holding: &Holding, to: &Contact) -> bool {
         |seat: &&Peer| env.cx.links.heard_within(seat.id(), env.cx.now, FRESH_FOR) == Some(seat.boot);
     (holding.blank || holding.in_doubt)
         && seats.iter().any(|seat| seat.id() == to.id() && is_older(seat))
-        && seats.iter().filter(is_fresh).count() < majority(seats.len()).min(seats.len() - 1)
+        && seats.iter().filter(is_fresh).count() < majority(seats.len())
 }
 
 fn prepare(env: &mut Env, from: &Contact, order: Order, roster: &Roster) {
@@ -426,6 +426,6 @@ mod tests {
         let (seated, restarted) = (test_peer(2, "b").boot, Boot(77));
         assert_eq!(promises(3, restarted), [false, true, true]);
         assert_eq!(promises(2, restarted), [false, false, true]);
-        assert_eq!([promises(2, seated), promises(3, seated)], [[true; 3]; 2]);
+        assert_eq!([promises(2, seated), promises(3, seated)], [[false, false, true], [true; 3]]);
     }
 }

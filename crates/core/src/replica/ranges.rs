@@ -5,7 +5,7 @@ use rangemap::RangeInclusiveSet;
 use crate::replica::election::Election;
 use crate::replica::env::Env;
 use crate::replica::owner::Owner;
-use crate::types::{Id, RangePhase, RangeStatus, Roster, Span, Standing, Stock, is_excused, majority};
+use crate::types::{Id, Peer, RangePhase, RangeStatus, Roster, Span, Standing, Stock, is_excused, majority};
 
 pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<RangeStatus> {
     let mut ranges: Vec<(Roster, RangeStatus)> = Vec::new();
@@ -92,6 +92,12 @@ fn may_have_written(next: &Roster, is_behind: impl Fn(Id) -> bool) -> bool {
     others.count() >= majority(next.seats.len())
 }
 
+/// A range shows one list of members, and a census judges all of its quorum by the runs there.
+fn seats_same_runs(roster: &Roster, other: &Roster) -> bool {
+    let is_seated = |seat: &Peer| other.vote_of(seat).is_some_and(|vote| vote.fresh);
+    roster.size() == other.size() && roster.seats.iter().all(is_seated)
+}
+
 fn continues((roster, range): &(Roster, RangeStatus), (next_roster, next): &(Roster, RangeStatus)) -> bool {
     let is_apart = |phase| matches!(phase, RangePhase::HandingOver | RangePhase::NoQuorum);
     let heir = |range: &RangeStatus| Some(range.standing.as_ref()?.superseded_by.as_ref()?.epoch);
@@ -99,7 +105,7 @@ fn continues((roster, range): &(Roster, RangeStatus), (next_roster, next): &(Ros
         && heir(range) == heir(next)
         && range.end != roster.anchor
         && roster.anchor == next_roster.anchor
-        && roster.has_same_members(next_roster)
+        && seats_same_runs(roster, next_roster)
         && (range.phase == next.phase || !is_apart(range.phase) && !is_apart(next.phase))
 }
 

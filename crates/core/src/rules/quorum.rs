@@ -51,11 +51,12 @@ impl Votes {
         let intact = self.intact.count_ones();
         let voters = seats.saturating_sub(self.has_excused.into());
         let shares_two = self.is_intact_majority(size) && intact + majority >= voters + 2;
-        // Each of two members has every write, so one that is fresh will do. A sole member says if it is in doubt.
-        let is_all_there_is = self.answered.count_ones() >= seats
-            && 2 * intact >= seats.max(1)
-            && (size != 2 || self.fresh != 0 || !kept("one-of-two-must-be-fresh"))
-            && (size <= 2 || !kept("a-bare-majority-must-be-fresh"));
+        // Each of two members has every write, and a sole member says if it is in doubt. One that is fresh won't do for
+        // a pair: a copy of its folder may have served with the other.
+        let is_all_there_is = intact >= seats.max(1)
+            || self.answered.count_ones() >= seats
+                && 2 * intact >= seats.max(1)
+                && !kept("a-bare-majority-must-be-fresh");
         self.fresh.count_ones() >= fresh_min || shares_two || is_all_there_is
     }
 }
@@ -136,8 +137,8 @@ mod tests {
     }
 
     #[test]
-    fn two_members_are_a_quorum_if_both_are_intact_or_one_is_fresh() {
-        assert!(votes(2, 0b11, 0b11, 0).is_quorum(2) && votes(2, 0b11, 0, 0b01).is_quorum(2));
-        assert!(!votes(2, 0b01, 0, 0).is_quorum(2));
+    fn two_members_are_a_quorum_only_if_both_are_intact() {
+        assert!(votes(2, 0b11, 0b11, 0).is_quorum(2));
+        assert!(!votes(2, 0b01, 0, 0).is_quorum(2) && !votes(2, 0b11, 0, 0b01).is_quorum(2));
     }
 }

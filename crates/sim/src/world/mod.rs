@@ -276,6 +276,12 @@ impl World {
         self.start_with(m, config);
     }
 
+    /// As with `--join` and an address at which nobody answers.
+    pub fn start_with_silent_seeds(&mut self, m: usize) {
+        let config = Config { has_seeds: true, ..self.config(m) };
+        self.start_with(m, config);
+    }
+
     pub(crate) fn start_with(&mut self, m: usize, config: Config) {
         if self.machines[m].is_running() || self.machines[m].fate != Fate::Present {
             return;

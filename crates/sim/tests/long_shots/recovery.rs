@@ -1,7 +1,8 @@
 //! A recovery must find every survivor, and end by its deadline.
 
+use ringkeep_core::census::{Census, Service};
 use ringkeep_core::{Id, RangePhase, Span, Table, Tuning};
-use ringkeep_sim::{Checked, Cut, Ring, SECOND, Settings, is};
+use ringkeep_sim::{Checked, Cut, Ring, Rows, SECOND, Settings, is};
 
 #[test]
 fn records_that_a_recovery_passed_over_are_all_set_aside_a_few_at_a_time() -> Checked {
@@ -96,5 +97,25 @@ fn a_recovery_whose_survivors_are_all_hollow_reads_from_a_former_member() -> Che
     ring.world.crash(newcomer);
     ring.world.lift_snares();
     ring.refuse_until_recovered()?;
+    ring.finish()
+}
+
+/// The range across zero is two spans, each with its own roster. One is recovered, and the other is still at it.
+#[test]
+fn a_range_that_is_half_recovered_is_not_reported_as_served() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
+    ring.fill(20)?;
+    ring.world.replace_disk(1, Rows::new());
+    ring.world.crash(2);
+    [1, 2].into_iter().for_each(|m| ring.world.start(m));
+    ring.world.offer_seed(1, 0);
+    ring.run_for(10 * SECOND)?;
+    let orders = ring.draft_orders(0, &[Span::ALL])?;
+    ring.world.snare(0..3, is!(Member(Sweep(it)) if it.order.span.contains(Id::MIN)));
+    ring.give_orders(0, &orders)?;
+    ring.run_for(6 * SECOND)?;
+    let statuses = ring.walk(0)?;
+    let lost: Vec<Span> = Census::take(&statuses).with(Service::Lost).flat_map(|it| it.spans()).collect();
+    assert_eq!(lost, [Span::new(Id::MIN, ring.world.machines[0].id())]);
     ring.finish()
 }

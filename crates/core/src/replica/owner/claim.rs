@@ -287,13 +287,10 @@ impl Claim {
         self.electorate.survivors().is_some()
     }
 
-    /// A blank member need only have said so. Waiting for it to be filled would hold up the roster that ends
-    /// its blankness.
     pub fn votes_of(&self, counts: impl Fn(&Follower) -> bool) -> Votes {
         let vote = |follower: &Follower| {
             let vote = self.roster.vote_of(&follower.peer)?;
-            let blank = follower.is_blank && !vote.fresh;
-            (counts(follower) || blank && !self.is_recovery()).then_some(Vote { blank, ..vote })
+            counts(follower).then_some(Vote { blank: follower.is_blank && !vote.fresh, ..vote })
         };
         self.followers.iter().filter_map(vote).collect()
     }

@@ -22,7 +22,7 @@ use crate::context::Context;
 use crate::context::pace::RealTime;
 use crate::replica::disk::{Barrier, Disk, Meta};
 use crate::replica::env::Env;
-use crate::rules::Holding;
+use crate::rules::{Holding, Slot};
 use crate::types::{Contact, Event, Features, Id, Notice, Sender, Span, Stop, Time, kept, ms, secs};
 use crate::wire::{Message, Pulse, Reading, Recollection, ToMember, ToTransfer};
 
@@ -34,7 +34,7 @@ const SAVE_INTERVAL: Duration = secs(2);
 /// A clock that is further behind what a peer expects has lost time.
 const LAG_MAX_S: u32 = 3;
 const INQUIRY_RESEND: Duration = ms(250);
-const COMPLAIN_AFTER: Duration = secs(5);
+const SEEDS_WAIT: Duration = secs(5);
 const DEFERRED_MAX: usize = 256;
 
 pub(super) struct Rollback {
@@ -55,8 +55,8 @@ pub(super) struct Rollback {
     has_news: bool,
     save_at: Time,
     follow_at: Time,
-    alone_at: Time,
-    complain_at: Option<Time>,
+    opened_at: Time,
+    has_complained: bool,
 }
 
 impl super::Replica {
@@ -90,6 +90,16 @@ fn awaits_the_ring(env: &Env) -> bool {
     env.disk.slots.held(Span::ALL).any(|(_, holding)| holding.awaits_the_ring())
 }
 
+/// Whether every other node has left or been given up, so that its seeds may be silent for good. A founder that still
+/// has its first roster has no reason to join a ring, unless it was put back.
+fn is_last_node(env: &Env) -> bool {
+    env.disk.slots.parts(Span::ALL).into_iter().all(|(_, slot)| {
+        matches!(slot, Some(Slot::Held(held)) if held.roster.size() == 1
+            && held.superseded.is_none()
+            && (held.roster.epoch > 1 || !env.cx.config.has_seeds))
+    })
+}
+
 fn nonce(cx: &Context) -> u32 {
     run_of(cx.me.boot) ^ cx.now.0 as u32
 }
@@ -116,8 +126,8 @@ impl Rollback {
             has_news: false,
             save_at: env.cx.now,
             follow_at: env.cx.now,
-            alone_at: env.cx.now + INQUIRY_TIME_MAX,
-            complain_at: Some(env.cx.now + COMPLAIN_AFTER),
+            opened_at: env.cx.now,
+            has_complained: false,
         };
         rollback.follow_rosters(env);
         rollback.unheard.extend(rollback.fellows.keys());
@@ -165,23 +175,23 @@ impl Rollback {
         }
     }
 
-    /// The only copy of a range has its vote back once the ring has been asked, or if it knows of no ring to ask.
+    /// The only copy of a range has its vote back once the ring has been asked, or if there may be no ring to ask.
     fn ask_the_ring(&mut self, env: &mut Env) {
         if self.inquiry.is_some() || !awaits_the_ring(env) {
             return;
         }
-        let is_alone = !env.ring.has_seeds() && !env.cx.config.has_seeds;
+        // A ring that remembers this node may yet find it, and its seeds may yet answer.
+        let has_seeds = env.ring.has_seeds() || env.cx.config.has_seeds;
+        let has_waited =
+            env.cx.is_due(self.opened_at + if has_seeds { SEEDS_WAIT } else { INQUIRY_TIME_MAX });
         if env.ring.successors().iter().any(|peer| !env.cx.is_me(peer)) {
             self.inquiry = Some(Inquiry::new(env.cx.now, nonce(env.cx)));
-        } else if !is_alone {
-            if self.complain_at.take_if(|at| env.cx.now >= *at).is_some() {
-                env.cx.notify(Notice::AwaitsTheRing);
-            }
-        // A ring that remembers this node may yet find it.
-        } else if env.cx.is_due(self.alone_at) {
+        } else if has_waited && (!has_seeds || is_last_node(env)) {
             let me = &env.cx.me;
             env.disk.slots.update(Span::ALL, |holding| holding.resume_alone(me));
             restore_sole_votes(env);
+        } else if has_waited && !std::mem::replace(&mut self.has_complained, true) {
+            env.cx.notify(Notice::AwaitsTheRing);
         }
     }
 
