@@ -1,6 +1,7 @@
 //! The commands that run and govern nodes, tried on real processes.
 
 mod authority;
+mod first_day;
 mod fleets;
 mod folders;
 mod formats;

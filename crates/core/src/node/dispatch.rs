@@ -66,6 +66,7 @@ impl Node {
     fn is_of_this_archive(&mut self, from: &Sender, theirs: Option<Lineage>) -> bool {
         match (self.replica.lineage(), theirs) {
             (Some(ours), Some(theirs)) if ours != theirs => {
+                self.replica.note_other_archive();
                 if self.cx.now >= self.complain_at {
                     self.complain_at = self.cx.now + COMPLAINT_INTERVAL;
                     self.cx.notify(Notice::OtherArchive { peer: from.contact, theirs, ours });

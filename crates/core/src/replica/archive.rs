@@ -2,13 +2,26 @@
 
 use crate::context::Context;
 use crate::replica::disk::{Barrier, Disk, Meta};
-use crate::types::{Lineage, Notice};
+use crate::rules::Slot;
+use crate::types::{Lineage, Notice, Span};
 
 pub(crate) struct Archive {
     /// With the batch that stores it.
     lineage: Option<(Lineage, Barrier)>,
     /// Whether this run drew the lineage, as its founder.
     is_founding: bool,
+}
+
+impl super::Replica {
+    /// A node of this ring's authority has another lineage, so a founder has started twice. If this node is all of its
+    /// archive, it is the likely one. It keeps its records, and leaves the rest to an operator.
+    pub fn note_other_archive(&mut self) {
+        let slots = &mut self.holdings.disk.slots;
+        let is_sole = |(_, slot): &(Span, Option<Slot>)| matches!(slot, Some(Slot::Held(held)) if held.roster.size() == 1 && held.superseded.is_none());
+        if slots.parts(Span::ALL).iter().all(is_sole) {
+            slots.update(Span::ALL, |holding| (holding.blank, holding.in_doubt) = (true, true));
+        }
+    }
 }
 
 impl Archive {

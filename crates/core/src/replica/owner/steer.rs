@@ -247,10 +247,12 @@ impl Claim {
         is_recent && self.beat.is_confirmed() || !kept("a-quorum-is-heard-before-a-swap")
     }
 
-    /// A founder's first seal also founds the archive, so it waits until there are hosts enough.
+    /// A founder's first seal also founds the archive, so it waits until there are hosts enough, and for its seeds.
     fn seal_with(&mut self, env: &mut Env, mut seats: Vec<Peer>, anchor: Id, serving: bool) {
         if env.archive.lineage().is_none() {
-            if seats.len() < hosts_min(env.cx.config.replicas) {
+            let awaits_seeds =
+                env.cx.config.has_seeds && env.ring.successors().iter().all(|it| env.cx.is_me(it));
+            if seats.len() < hosts_min(env.cx.config.replicas) || awaits_seeds {
                 return;
             }
             env.archive.found(env.cx, env.disk);
