@@ -7,7 +7,9 @@ use std::pin::pin;
 use std::task::{Context, Poll};
 use std::time::{Duration, UNIX_EPOCH};
 
-use ringkeep_core::{Answer, Config, Event, Intake, Node, Notice, Release, Stop, StoreError, Ticket, Time};
+use ringkeep_core::{
+    Answer, Config, Event, Failure, Intake, Node, Notice, Release, Request, Stop, StoreError, Ticket, Time,
+};
 use ringkeep_net::{Incoming, Transport};
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -67,6 +69,8 @@ pub struct Driver<'a> {
     /// What the transport had sent when the allowance was last told.
     counted_bytes: u64,
     is_revoked: bool,
+    /// It hears nothing from the ring, which may have recovered its ranges.
+    is_put_out: bool,
     is_unreachable: bool,
     stranger_met_at: Time,
     next_status: Time,
@@ -91,6 +95,7 @@ impl<'a> Driver<'a> {
             intake,
             counted_bytes: 0,
             is_revoked: false,
+            is_put_out: false,
             is_unreachable: false,
             stranger_met_at: Time(0),
             next_status: Time(0),
@@ -108,6 +113,8 @@ impl<'a> Driver<'a> {
         mut stop: watch::Receiver<bool>,
     ) -> ControlFlow<Stop, Infallible> {
         self.read_wall_clock();
+        self.set_put_out(self.around.transport.is_put_out());
+        self.around.transport.ask_if_put_out(self.core.seeds());
         let waker = self.sleeper.waker();
         let (cx, mut stopped) = (&mut Context::from_waker(&waker), pin!(stop.wait_for(|stop| *stop)));
         loop {
@@ -274,9 +281,12 @@ impl<'a> Driver<'a> {
 
     fn handle_incoming(&mut self, now: Time, incoming: Incoming) {
         match incoming {
+            // Others that were put out with it must not count on its vote.
+            Incoming::Packet(..) if self.is_put_out => {}
             Incoming::Packet(from, packet) => self.core.handle_packet(now, from, packet),
             Incoming::AddressChanged(addr) => self.move_to(addr),
             Incoming::ReplicasRaised(replicas) => self.core.set_replicas(now, replicas),
+            Incoming::PutOut(is_put_out) => self.set_put_out(is_put_out),
             Incoming::Revoked => self.leave_as_revoked(),
         }
     }
@@ -284,8 +294,11 @@ impl<'a> Driver<'a> {
     fn handle_command(&mut self, now: Time, command: Command) {
         let Some(command) = command.unless_overdue() else { return };
         match command {
+            Command::Call(request, _, reply) if self.is_put_out && request != Request::Inspect(None) => {
+                drop(reply.send(Err(Failure::NotJoined)))
+            }
             Command::Call(request, deadline, reply) => {
-                if let ringkeep_core::Request::Inspect(Some(peer)) = &request {
+                if let Request::Inspect(Some(peer)) = &request {
                     self.around.transport.require_credential(peer);
                 }
                 let [begin_by, answer_by] =
@@ -348,6 +361,16 @@ impl<'a> Driver<'a> {
         tracing::info!("peers now reach this node at {addr}");
         self.core.set_address(self.now(), addr);
         self.remember(|state| state.public_ip = Some(addr.ip()));
+    }
+
+    fn set_put_out(&mut self, is_put_out: bool) {
+        self.is_put_out = is_put_out;
+        let board = &self.around.inbox.board;
+        match is_put_out {
+            true => board
+                .raise(Topic::PutOut, "this node was revoked and is shut out, so it serves nothing".into()),
+            false => _ = board.clear(Topic::PutOut),
+        }
     }
 
     fn leave_as_revoked(&mut self) {

@@ -83,6 +83,7 @@ pub(crate) enum Topic {
     Folder,
     Space,
     Traffic,
+    PutOut,
     Revoked,
     Refused,
     Release,
@@ -150,7 +151,9 @@ impl Board {
         let (report, problems) = &*self.lock();
         Report {
             uptime: self.started.elapsed(),
-            is_turned_away: [Topic::Revoked, Topic::Refused].iter().any(|it| problems.contains_key(it)),
+            is_turned_away: [Topic::PutOut, Topic::Revoked, Topic::Refused]
+                .iter()
+                .any(|it| problems.contains_key(it)),
             problems: self.in_words(problems),
             ..report.clone()
         }

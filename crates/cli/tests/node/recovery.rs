@@ -50,6 +50,21 @@ fn a_node_that_missed_a_recovery_sets_its_records_aside_until_they_are_discarded
 }
 
 #[test]
+fn a_node_that_was_revoked_while_it_was_off_learns_so_with_no_seed_and_serves_nothing() {
+    let place = Place::founded(1);
+    let mut ring = place.ring(2);
+    let (id, at) = (place.status(1).unwrap().id, place.at(0));
+    place.load(0, 100);
+    ring.pop();
+    place.ok(&format!("recover --data node0 --yes {at}"));
+    place.ok(&format!("revoke node {id} --data node0 --unseen --now {at}"));
+    let _revoked = place.spawn(place.node_line(1, 1).split(" --join").next().unwrap(), "node1");
+    place
+        .until("it knows", || place.status(1).is_some_and(|it| it.problems.concat().contains("is shut out")));
+    assert!((0..100).all(|n| place.http_status(1, &format!("/v1/keys/key{n}")) == 503));
+}
+
+#[test]
 fn the_only_node_of_a_ring_is_recovered_from_what_its_damaged_store_still_yields() {
     let place = Place::founded(1);
     let _ring = place.ring(1);

@@ -132,6 +132,11 @@ impl Node {
         self.ring.add_seed(&mut self.cx, seed);
     }
 
+    /// The nodes through which it seeks its ring. At the start, those that it remembers.
+    pub fn seeds(&self) -> Vec<Contact> {
+        self.ring.seeds()
+    }
+
     /// Takes a request with the longest deadline, [`Config::deadline`].
     pub fn handle_request(&mut self, now: Time, request: Request) -> Ticket {
         self.handle_request_by(now, request, Time::NEVER, Time::NEVER)

@@ -91,6 +91,10 @@ impl Merge {
         self.seeds.push_back(contact);
     }
 
+    pub fn seeds(&self) -> Vec<Contact> {
+        self.seeds.iter().copied().collect()
+    }
+
     pub fn has_seeds(&self) -> bool {
         !self.seeds.is_empty()
     }

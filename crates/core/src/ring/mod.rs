@@ -107,6 +107,10 @@ impl Overlay {
         self.step(cx, |parts, env| parts.merge.greet(env, seed));
     }
 
+    pub fn seeds(&self) -> Vec<Contact> {
+        self.parts.merge.seeds()
+    }
+
     /// Whether it has been given, or remembers, a node that it has yet to find in its ring.
     pub fn has_seeds(&self) -> bool {
         self.parts.merge.has_seeds()

@@ -166,6 +166,12 @@ impl Membership {
         self.identity.ledger.is_unwanted(node.id(), invitation)
     }
 
+    /// Whether the ring would turn this very node away.
+    pub fn is_put_out(&mut self) -> bool {
+        let own = self.identity.credential;
+        self.judge(&own, true, SystemTime::UNIX_EPOCH) == Err(Refusal::NodeRevoked)
+    }
+
     /// Whether a node that says hello may come in.
     pub fn judge(
         &mut self,

@@ -86,8 +86,9 @@ struct Request {
 
 #[derive(Encode, Decode)]
 enum Reply {
+    /// A member that is put out gets the notices that it lacks, which prove it.
     #[n(0)]
-    Refused(#[n(0)] Refusal),
+    Refused(#[n(0)] Refusal, #[n(1)] Option<Vec<Notice>>),
     #[n(1)]
     Welcome {
         #[n(0)]
@@ -200,7 +201,10 @@ impl Shared {
             Request { hello: hello.into(), mac }
         };
         match decode(&within(OPENING_TIMEOUT, self.exchange(seed, &request)).await?)? {
-            Reply::Refused(refusal) => Err(refusal.into()),
+            Reply::Refused(refusal, notices) => {
+                self.learn(&mut self.state.lock(), notices.unwrap_or_default()).unwrap_or_default();
+                Err(refusal.into())
+            }
             Reply::Welcome { credential, nonce, mut sealed } => {
                 let (state, credential) = (&mut *self.state.lock(), read_credential(&credential)?);
                 let (key, me) = (credential.node(), state.sessions.me.key);
@@ -294,7 +298,7 @@ impl Shared {
         let directions = Some(self.directions_for(state, ip));
         let (me, membership) = (state.sessions.me, &mut state.sessions.membership);
         if hello.ring != membership.identity().ring() {
-            return Ok(Reply::Refused(Refusal::AnotherRing));
+            return Ok(Reply::Refused(Refusal::AnotherRing, None));
         }
         let (Some(ring_secret), Some(ring_mac)) = (membership.ring_secret(), membership.ring_mac()) else {
             return Err(io::Error::other("this node is not admitted itself"));
@@ -303,14 +307,16 @@ impl Shared {
             request.mac.is_some_and(|mac| ring_mac.matches(Purpose::Admitted, &[&request.hello], &*mac));
         self.learn(state, hello.pedigree.filter(|_| is_member).unwrap_or_default()).unwrap_or_default();
         let membership = &mut state.sessions.membership;
-        if let Err(refusal) = membership.judge(&caller, is_member, SystemTime::now()) {
-            return Ok(Reply::Refused(refusal));
+        let verdict = membership.judge(&caller, is_member, SystemTime::now());
+        let lacked = hello.digest.and_then(|digest| membership.notices_after(digest));
+        let notices = lacked.unwrap_or(membership.identity().notices()).to_vec();
+        if let Err(refusal) = verdict {
+            let proof = (refusal == Refusal::NodeRevoked).then_some(notices);
+            return Ok(Reply::Refused(refusal, proof));
         }
 
         let secret =
             membership.welcome_secret(&caller.node()).ok_or_else(|| invalid("a key of small order"))?;
-        let lacked = hello.digest.and_then(|digest| membership.notices_after(digest));
-        let notices = lacked.unwrap_or(membership.identity().notices()).to_vec();
         let (ring_secret, replicas) = (ring_secret.0.into(), Some(membership.identity().replicas()));
         let welcome = codec::encode(&Welcome { ring_secret, seen: ip, notices, directions, replicas });
         let mut sealed = [&request.hello[..], &welcome].concat();

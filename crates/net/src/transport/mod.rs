@@ -100,6 +100,8 @@ pub enum Incoming {
     AddressChanged(SocketAddr),
     /// This node was revoked, and should leave. Repeated at every start.
     Revoked,
+    /// [`Transport::is_put_out`] has changed. A later retirement may keep an invitation that had lapsed.
+    PutOut(bool),
     ReplicasRaised(u8),
 }
 
@@ -295,6 +297,20 @@ impl Transport {
     /// Learns a seed's key, and has it admit this node if it is new. Needs no `recv`.
     pub async fn hello(&self, seed: SocketAddr) -> Result<Greeting, HelloError> {
         self.shared.greet_ring(seed, false).await
+    }
+
+    /// Greets peers in the background. They would drop this node's datagrams unanswered if it had been put out while
+    /// it was off, but they answer a hello with the notice.
+    pub fn ask_if_put_out(&self, peers: impl IntoIterator<Item = Contact>) {
+        for peer in peers {
+            let shared = self.shared.clone();
+            self.shared.spawn(async move { drop(shared.hello(peer.addr, None).await) });
+        }
+    }
+
+    /// Whether no peer that has heard the notices accepts this node.
+    pub fn is_put_out(&self) -> bool {
+        self.shared.state.lock().sessions.membership.is_put_out()
     }
 
     /// The address that this node dials for a peer, which for one behind the same router is on the LAN.

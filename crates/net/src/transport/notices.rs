@@ -68,6 +68,7 @@ impl Shared {
     pub fn learn(self: &Arc<Self>, state: &mut State, notices: Vec<Notice>) -> Result<(), Unauthorized> {
         let membership = &mut state.sessions.membership;
         let (was_revoked, replicas) = (membership.identity().is_revoked(), membership.identity().replicas());
+        let was_put_out = membership.is_put_out();
         let (mut news, mut result) = (Vec::new(), Ok(()));
         for notice in notices {
             match membership.learn(notice.clone()) {
@@ -84,6 +85,9 @@ impl Shared {
         }
         if membership.identity().is_revoked() && !was_revoked {
             state.inbox.push(Incoming::Revoked);
+        }
+        if membership.is_put_out() != was_put_out {
+            state.inbox.push(Incoming::PutOut(!was_put_out));
         }
         if membership.identity().replicas() > replicas {
             state.inbox.push(Incoming::ReplicasRaised(membership.identity().replicas()));

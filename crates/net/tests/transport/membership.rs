@@ -113,6 +113,7 @@ async fn notices_spread_with_ordinary_traffic_and_outlive_a_restart() {
     });
     for (got, node) in got.await.iter().zip(&nodes) {
         assert_eq!(got.iter().filter(|incoming| **incoming == Incoming::ReplicasRaised(9)).count(), 1);
+        assert!(node.notices_saved(crate::ring::PATIENCE).await);
         assert_eq!(Identity::load(&node.path).unwrap().replicas(), 9);
         assert!(node.traffic().bytes_received > 10_000);
     }
@@ -189,6 +190,7 @@ async fn a_retired_keys_unlisted_invitations_lapse_even_for_one_who_has_the_ring
     retire(old, &new, &ring.founder, &[Identity::load(&ring.founder.path).unwrap().invitation()]).unwrap();
 
     assert_eq!(refusal(&insider, &ring.founder).await, Some(Refusal::NodeRevoked));
+    assert_eq!(insider.next().await, Incoming::PutOut(true));
     // The second goes on the stream that is already open.
     for len in [10, 100_000] {
         let rejected = ring.founder.traffic().rejected;
@@ -200,6 +202,7 @@ async fn a_retired_keys_unlisted_invitations_lapse_even_for_one_who_has_the_ring
     retire(old, &new, &ring.founder, &[unlisted.id()]).unwrap();
     let insider = insider.restart().await;
     assert_eq!(refusal(&insider, &ring.founder).await, None);
+    assert_eq!(insider.next().await, Incoming::PutOut(false));
     insider.deliver(&ring.founder, &packet(10)).await;
 }
 
