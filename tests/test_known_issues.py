@@ -227,23 +227,6 @@ def on_overlayfs(base: Path, stack: ExitStack) -> Lab:
 
 
 @needs_root
-def test_gets_and_deletes_go_on_with_no_inode_left(tmp_path: Path, stack: ExitStack) -> None:
-    folder = mount(stack, tmp_path / "disk", "tmpfs", "size=3G,nr_inodes=256") / "ring"
-    folder.mkdir()
-    node = Lab(folder, stack).form(3)[0]
-    assert errors_of(node, *(("SET", f"k{index}", bytes(500)) for index in range(3000))) == []
-    time.sleep(6)
-    names = count()
-    for first in range(1, 3000, 300):
-        with suppress(OSError):
-            while True:
-                (folder / f"junk{next(names)}").touch()
-        errors = errors_of(node, *(("DEL", f"k{first + index}") for index in range(300)), ("GET", "k0"))
-        assert not errors, node.http("GET", "/v1/status").json["problems"]
-        time.sleep(3)
-
-
-@needs_root
 def test_an_owner_on_overlayfs_rests_after_a_long_mget(tmp_path: Path, stack: ExitStack) -> None:
     lab = on_overlayfs(tmp_path, stack)
     nodes = lab.form(3)

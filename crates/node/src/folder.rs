@@ -206,8 +206,9 @@ impl Folder {
                 return Ok(());
             }
             *saved = change;
-            storage::reserve_in(&path).spend(0, || {
-                let mut draft = File::create(path.join(STATE_DRAFT))?;
+            let reserve = storage::reserve_in(&path);
+            reserve.spend(0, || {
+                let (mut draft, _) = reserve.create(&path.folder, STATE_DRAFT)?;
                 draft.write_all(&serde_json::to_vec_pretty(&state)?)?;
                 draft.sync_all()?;
                 fs::rename(path.join(STATE_DRAFT), path.join(STATE_FILE))

@@ -6,10 +6,10 @@ use std::io::{self, ErrorKind, IoSliceMut};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use rustix::fs::{Advice, AtFlags, Dir, FsWord, Mode, OFlags};
+use rustix::fs::{Advice, AtFlags, Dir, FsWord, Mode, OFlags, RenameFlags};
 use rustix::io::{Errno, ReadWriteFlags};
 use serde::{Deserialize, Serialize};
 
@@ -61,25 +61,29 @@ pub trait Folder: Send {
 }
 
 /// A real folder, locked and held open, so that nothing mounted or moved onto its path can take its place.
-pub struct DiskFolder(fs::File, Reserve, Arc<Fetched>);
+pub struct DiskFolder {
+    folder: fs::File,
+    reserve: Reserve,
+    fetched: Arc<Fetched>,
+    /// Whether the disk has been out of inodes. From then on none is freed, as another program would take it.
+    has_borrowed: AtomicBool,
+}
 
 impl DiskFolder {
     /// Waits until the folder's last user has let go of it.
     pub fn lock(path: &Path) -> io::Result<DiskFolder> {
-        Ok(DiskFolder(open_locked(path)?, Reserve::default(), Arc::default()))
+        let (reserve, fetched, has_borrowed) = Default::default();
+        Ok(DiskFolder { folder: open_locked(path)?, reserve, fetched, has_borrowed })
     }
 
     pub fn drawing_on(self, reserve: Reserve) -> DiskFolder {
-        DiskFolder(self.0, reserve, self.2)
+        DiskFolder { reserve, ..self }
     }
 
-    fn open_with(&self, name: &str, flags: OFlags) -> io::Result<Box<dyn File>> {
-        let flags = flags | OFlags::RDWR | OFlags::CLOEXEC;
-        let open = || with_descriptor(|| rustix::fs::openat(&self.0, name, flags, Mode::from(0o666)));
-        let file = self.1.spend(0, open)?.into();
-        let is_in_memory = rustix::fs::fstatfs(&self.0)?.f_type == TMPFS_MAGIC;
+    fn wrap(&self, file: fs::File) -> io::Result<Box<dyn File>> {
+        let is_in_memory = rustix::fs::fstatfs(&self.folder)?.f_type == TMPFS_MAGIC;
         let (number, appended, reserve, fetched) =
-            (fastrand::u64(..), AtomicU64::new(0), self.1.clone(), self.2.clone());
+            (fastrand::u64(..), AtomicU64::new(0), self.reserve.clone(), self.fetched.clone());
         Ok(Box::new(DiskFile { file, number, is_in_memory, appended, reserve, fetched }))
     }
 }
@@ -91,7 +95,7 @@ pub(crate) fn open_locked(folder: &Path) -> io::Result<fs::File> {
 }
 
 /// A lack of descriptors is no fault of the disk's, and reads and commits need none. So the caller waits for one.
-fn with_descriptor<T>(open: impl Fn() -> rustix::io::Result<T>) -> io::Result<T> {
+pub(crate) fn with_descriptor<T>(open: impl Fn() -> rustix::io::Result<T>) -> io::Result<T> {
     loop {
         match open() {
             Err(Errno::MFILE | Errno::NFILE) => std::thread::sleep(DESCRIPTOR_POLL),
@@ -102,45 +106,63 @@ fn with_descriptor<T>(open: impl Fn() -> rustix::io::Result<T>) -> io::Result<T>
 
 impl Folder for DiskFolder {
     fn list(&self) -> io::Result<Vec<String>> {
-        let entries = with_descriptor(|| Dir::read_from(&self.0))?;
+        let entries = with_descriptor(|| Dir::read_from(&self.folder))?;
         entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        let disk = rustix::fs::fstatvfs(&self.0)?;
-        Ok(disk.f_bavail * disk.f_frsize + self.1.held())
+        let disk = rustix::fs::fstatvfs(&self.folder)?;
+        Ok(disk.f_bavail * disk.f_frsize + self.reserve.held())
     }
 
     fn create(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.open_with(name, OFlags::CREATE | OFlags::TRUNC)
+        let (file, is_lent) = self.reserve.create(&self.folder, name)?;
+        self.has_borrowed.fetch_or(is_lent, Ordering::Relaxed);
+        self.wrap(file)
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
-        self.open_with(name, OFlags::empty())
+        let flags = OFlags::RDWR | OFlags::CLOEXEC;
+        let open = || with_descriptor(|| rustix::fs::openat(&self.folder, name, flags, Mode::empty()));
+        self.wrap(self.reserve.spend(0, open)?.into())
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.1.spend(0, || Ok(rustix::fs::renameat(&self.0, from, &self.0, to)?))
+        let rename = |flags| rustix::fs::renameat_with(&self.folder, from, &self.folder, to, flags);
+        if self.has_borrowed.load(Ordering::Relaxed) && rename(RenameFlags::EXCHANGE).is_ok() {
+            // The replaced file must not be written over while a power cut could give it its name back.
+            return self.sync().and_then(|()| self.recycle(from));
+        }
+        self.reserve.spend(0, || Ok(rustix::fs::renameat(&self.folder, from, &self.folder, to)?))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        Ok(rustix::fs::unlinkat(&self.0, name, AtFlags::empty())?)
+        // Readers may still have any file that is not empty.
+        let is_empty =
+            || rustix::fs::statat(&self.folder, name, AtFlags::empty()).is_ok_and(|file| file.st_size == 0);
+        if self.has_borrowed.load(Ordering::Relaxed)
+            && is_empty()
+            && self.reserve.keep(&self.folder, name).is_ok()
+        {
+            return Ok(());
+        }
+        Ok(rustix::fs::unlinkat(&self.folder, name, AtFlags::empty())?)
     }
 
     fn recycle(&self, name: &str) -> io::Result<()> {
-        self.1.keep(&self.0, name).or_else(|_| self.remove(name))
+        self.reserve.keep(&self.folder, name).or_else(|_| self.remove(name))
     }
 
     fn reuse(&self, name: &str, len_max: u64) -> io::Result<Box<dyn File>> {
-        if self.1.give(&self.0, name, len_max)? { self.open(name) } else { self.create(name) }
+        if self.reserve.give(&self.folder, name, len_max)? { self.open(name) } else { self.create(name) }
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_all()
+        self.folder.sync_all()
     }
 
     fn age_fetched(&self) {
-        self.2.age();
+        self.fetched.age();
     }
 }
 

@@ -8,6 +8,18 @@ use ringkeep_store::{DiskFolder, Key, Limits, Store};
 use super::Result;
 
 const BATCH_BYTES: usize = 1 << 20;
+/// Its journals and tables are at most this share of what it will hold, so that it needs little room besides.
+const FILES_A_STORE: u64 = 64;
+
+fn limits(rows_len: u64) -> Limits {
+    let (usual, len) = (Limits::default(), (rows_len / FILES_A_STORE).max(BATCH_BYTES as u64));
+    Limits { journal_len: usual.journal_len.min(len), table_len_min: usual.table_len_min.min(len), ..usual }
+}
+
+/// The most that a new store takes on its way: its rows, a table for each run of a merge, and a journal twice.
+pub fn room_to_fill(rows_len: u64) -> u64 {
+    rows_len + rows_len / 8 + 2 * (limits(rows_len).journal_len + BATCH_BYTES as u64)
+}
 
 pub struct Filling {
     store: Store,
@@ -16,12 +28,12 @@ pub struct Filling {
 }
 
 impl Filling {
-    /// Makes the folder, which must not exist.
-    pub fn begin(path: &Path) -> Result<Filling> {
+    /// Makes the folder, which must not exist, for about `rows_len` bytes.
+    pub fn begin(path: &Path, rows_len: u64) -> Result<Filling> {
         fs::create_dir(path)?;
         let folder = DiskFolder::lock(path)?;
         ringkeep_store::create(&folder)?;
-        let store = ringkeep_store::open(Box::new(folder), None, Limits::default())?;
+        let store = ringkeep_store::open(Box::new(folder), None, limits(rows_len))?;
         Ok(Filling { store, batch: Vec::new(), batch_bytes: 0 })
     }
 

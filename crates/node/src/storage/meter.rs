@@ -44,7 +44,8 @@ impl Meter {
     /// Whether the disk has filled or emptied, or the folder has moved, so that `space` is worth taking again.
     pub fn has_changed_since(&self, space: Space) -> io::Result<bool> {
         let now = Space::of_disk(&self.data)?;
-        Ok(now.free.abs_diff(space.free) > now.margin() / 16
+        Ok(space.lacks_files
+            || now.free.abs_diff(space.free) > now.margin() / 16
             || self.data.is_displaced() != space.is_displaced)
     }
 
@@ -72,12 +73,13 @@ impl Meter {
         let target = wanted.min(room.saturating_sub(disk.margin() / 2).max(room.min(*owned)));
         // A file system that can't hold room goes without. One that refuses is full, as under a quota.
         let is_refused = target != held && self.reserve.hold(target).is_err_and(|error| is_full(&error));
+        let lacks_files = self.reserve.hold_blanks().is_err_and(|error| is_full(&error));
         let held = self.reserve.held();
         *owned = wanted.min(held.max(*owned));
 
         let free = if is_refused { 0 } else { room.saturating_sub(held) };
-        let space =
-            Space { used: used + held, reserved, held, free, is_displaced: self.data.is_displaced(), ..disk };
+        let is_displaced = self.data.is_displaced();
+        let space = Space { used: used + held, reserved, held, free, lacks_files, is_displaced, ..disk };
         self.reader.set_cramped(space.is_cramped(self.cap));
         Ok(space)
     }

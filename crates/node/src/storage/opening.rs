@@ -13,7 +13,7 @@ use ringkeep_store::{DiskFolder, Error, Limits, Scrub, Store};
 
 use super::Result;
 use super::damaged::{self, DAMAGED, set_aside};
-use super::filling::Filling;
+use super::filling::{Filling, room_to_fill};
 use super::format1::OldStore;
 use super::meter::reserve_in;
 use super::space::{Space, blocks_used};
@@ -26,8 +26,8 @@ const UPGRADED: &str = "store.upgraded";
 const REREAD_WAITS: [Duration; 3] =
     [Duration::from_millis(100), Duration::from_millis(500), Duration::from_secs(2)];
 
-/// A new store's journal, the tables that it becomes, and a merge.
-const WORKSPACE_MAX: u64 = 96 << 20;
+/// What a store of format 1 may write when it is opened.
+const OLD_FLUSH_MAX: u64 = 96 << 20;
 
 /// A boot that is stopped leaves its opening running, and the next must not make the same store beside it.
 static TURN: Mutex<()> = Mutex::new(());
@@ -75,7 +75,7 @@ impl UpgradeRoom {
         [DRAFT, UPGRADED].iter().try_for_each(|leftover| remove_if_present(&data.join(leftover)))?;
         let (disk, files_len) = (Space::of_disk(data)?, blocks_used(&store));
         // Opening it may flush its journals. A store that can't be read is for the copy to deal with.
-        if self.rows_len.is_none() && disk.free > files_len.min(WORKSPACE_MAX) + disk.margin() {
+        if self.rows_len.is_none() && disk.free > files_len.min(OLD_FLUSH_MAX) + disk.margin() {
             self.rows_len = OldStore::rows_len(&store).ok().or(Some(0));
         }
         Ok(lack_of_room(
@@ -87,7 +87,7 @@ impl UpgradeRoom {
 }
 
 pub(super) fn lack_of_room(disk: Space, rows_len: u64, purpose: &str) -> Option<String> {
-    let need = rows_len + rows_len / 8 + rows_len.min(WORKSPACE_MAX) + disk.margin();
+    let need = room_to_fill(rows_len) + disk.margin();
     let [need_text, free] = [need, disk.free].map(|bytes| ByteSize(bytes).display().si());
     (rows_len > 0 && disk.free < need).then(|| {
         format!("this node needs {need_text} of free disk space for a while, to {purpose}, and has {free}")
@@ -101,7 +101,7 @@ pub fn prepare_upgrade(data: &Path) -> Result<Option<Error>> {
     if !data.join(STORE).try_exists()? {
         return Ok(None);
     }
-    match rereading(|_| fill(data, UPGRADED, |new| OldStore::copy(&data.join(STORE), new))) {
+    match rereading(|_| fill(data, (STORE, UPGRADED), |new| OldStore::copy(&data.join(STORE), new))) {
         Err(damage @ Error::Damaged(_)) => set_aside(data).map(|()| Some(damage)),
         copied => copied.map(|()| None),
     }
@@ -125,17 +125,21 @@ fn create(data: &Path) -> Result<()> {
     if let Some(lack) = lack_of_room(Space::of_disk(data)?, blocks_used(&data.join(DAMAGED)), purpose) {
         return Err(Error::Failed(lack));
     }
-    if fill(data, STORE, |new| damaged::salvage(data, new))? {
+    if fill(data, (DAMAGED, STORE), |new| damaged::salvage(data, new))? {
         // Without the note the damaged store only stays longer, and its folder may be past writing to.
         let _ = damaged::note_read_whole(data);
     }
     Ok(())
 }
 
-fn fill<T>(data: &Path, name: &str, copy: impl FnOnce(&mut Filling) -> Result<T>) -> Result<T> {
+fn fill<T>(
+    data: &Path,
+    (source, name): (&str, &str),
+    copy: impl FnOnce(&mut Filling) -> Result<T>,
+) -> Result<T> {
     let draft = data.join(DRAFT);
     remove_if_present(&draft)?;
-    let filled = Filling::begin(&draft)
+    let filled = Filling::begin(&draft, blocks_used(&data.join(source)))
         .and_then(|mut new| copy(&mut new).and_then(|done| new.finish().map(|()| done)));
     // A copy that did not fit must not keep the disk full.
     let done = filled.inspect_err(|_| drop(remove_if_present(&draft)))?;

@@ -26,6 +26,8 @@ pub struct Space {
     pub held: u64,
     pub free: u64,
     pub total: u64,
+    /// The disk refuses even an empty file, as when it has no inode left.
+    pub lacks_files: bool,
     /// The data folder is no longer at its path.
     pub is_displaced: bool,
 }
@@ -50,7 +52,7 @@ impl Space {
     }
 
     fn has_fewer_margins(self, margins: u64) -> bool {
-        self.free < self.reserved.saturating_sub(self.held) + self.margin() * margins
+        self.lacks_files || self.free < self.reserved.saturating_sub(self.held) + self.margin() * margins
     }
 
     /// Whether a node that refuses puts would go on doing so.
@@ -122,6 +124,11 @@ impl IntakePolicy {
             Intake::Closed => "is handing its ranges to others",
             Intake::Spent => "is full, and refuses puts to the ranges that no other node has room for",
         };
+        if space.lacks_files && space.free > space.margin() {
+            return Some(format!(
+                "the disk has no inode left, so this node {effect}; delete some files on it"
+            ));
+        }
         let [used, reserved, cap, free] = [space.used - space.held, space.reserved, self.cap, space.free]
             .map(|bytes| ByteSize(bytes).display().si());
         Some(format!(

@@ -281,3 +281,21 @@ fn a_damaged_store_of_format_1_outlasts_a_repair_whatever_was_salvaged() {
         assert!(fs::read(data.join(DAMAGED).join("keyspaces/1/tables/1")).unwrap() == table, "{file}");
     }
 }
+
+#[test]
+fn a_copy_needs_little_more_room_than_its_rows_and_takes_no_more_than_it_asks_for() {
+    let disk = Space { free: 150_000_000, total: 500_000_000, ..Space::default() };
+    assert_eq!(opening::lack_of_room(disk, 115_000_000, "upgrade"), None);
+
+    let (data, value, rows_len) = (tempdir().unwrap(), vec![1; 10_000], 50_000_000);
+    let draft = data.path().join("store.new");
+    let taken_max = std::thread::scope(|threads| {
+        let filling = threads.spawn(|| {
+            let mut new = filling::Filling::begin(&draft, rows_len).unwrap();
+            let key = |number: u32| ringkeep_store::Key::new(4, Id::of_key(&number.to_be_bytes()).0);
+            (0..5000).for_each(|number| new.add(key(number), Some(&value)).unwrap());
+        });
+        std::iter::from_fn(|| (!filling.is_finished()).then(|| space::blocks_used(&draft))).max()
+    });
+    assert!(taken_max <= Some(filling::room_to_fill(rows_len)), "{taken_max:?}");
+}
