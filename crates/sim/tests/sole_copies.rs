@@ -1,7 +1,7 @@
 //! A roster of one that restarts on its own good disk. If the ring keeps more copies, it stops until it is recovered.
 
 use ringkeep_core::{Failure, Id, Span, Status};
-use ringkeep_sim::{Checked, Ring, Rows, SECOND, Settings};
+use ringkeep_sim::{Checked, Latency, Ring, Rows, SECOND, Settings};
 
 fn restart(ring: &mut Ring, m: usize) -> Checked {
     ring.world.crash(m);
@@ -125,4 +125,18 @@ fn known_issue_an_only_copy_that_is_down_while_copies_are_raised_stops() {
     ring.world.start(1);
     ring.run_for(60 * SECOND).unwrap();
     assert!(ring.get(1, &key).unwrap().is_ok(), "the range has stopped");
+}
+
+/// Each hears the other's farewell, and no roster names both. Peers are saved every 3 s.
+#[test]
+fn with_one_copy_two_nodes_that_shut_down_together_meet_again() -> Checked {
+    for tenths in 0..30 {
+        let settings = Settings { replicas: 1, latency: Latency::Flat(SECOND / 5), ..Settings::default() };
+        let mut ring = Ring::formed(1, settings, 0..2)?;
+        ring.run_for(10 * SECOND + tenths * SECOND / 10)?;
+        (0..2).for_each(|m| ring.world.shut_down(m));
+        ring.run_for(5 * SECOND)?;
+        ring.finish()?;
+    }
+    Ok(())
 }

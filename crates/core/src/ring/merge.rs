@@ -215,8 +215,7 @@ impl Merge {
             }
         }
         let new = contacts.iter().filter(|contact| !self.remembered.contains(contact)).count();
-        // The last node of a ring must not wait, at its next start, for those that have left.
-        if 4 * new > contacts.len() || contacts.is_empty() && !self.remembered.is_empty() {
+        if 4 * new > contacts.len() {
             self.remembered.clone_from(&contacts);
             self.to_remember = Some(contacts);
         }
