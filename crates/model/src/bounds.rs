@@ -20,6 +20,8 @@ pub struct Bounds {
     pub moves: u8,
     /// Those of them that may excuse a seat.
     pub excuses: u8,
+    /// Seals that their drawers take back.
+    pub withdrawals: u8,
     /// Copies dropped by former members.
     pub retirements: u8,
     pub restarts: u8,
@@ -55,6 +57,7 @@ const ONE_PUT: Bounds = Bounds {
     bids_come_last: false,
     moves: 0,
     excuses: 0,
+    withdrawals: 0,
     retirements: 0,
     restarts: 0,
     wipes: 0,
@@ -68,6 +71,7 @@ const ONE_PUT: Bounds = Bounds {
 const OLD_AND_BLANK: Bounds = Bounds { bids: 1, bids_come_last: true, wipes: 1, old_disks: 1, ..ONE_PUT };
 const DROPPED_COPY: Bounds = Bounds { spares: 1, moves: 1, retirements: 1, ..OLD_AND_BLANK };
 const EXCUSED: Bounds = Bounds { moves: 1, excuses: 1, bids: 1, old_disks: 1, ..ONE_PUT };
+const WITHDRAWN: Bounds = Bounds { moves: 1, withdrawals: 1, bids: 1, ..ONE_PUT };
 
 const PAIR: Bounds = Bounds { replicas: 2, ..ONE_PUT };
 const LONE_DISK: Bounds = Bounds { starts_alone: true, moves: 1, bids: 1, old_disks: 1, ..PAIR };
@@ -98,7 +102,13 @@ pub const SCENARIOS: &[Scenario] = &[
     quick("lone-disk-restarts", Bounds { moves: 2, restarts: 1, bids_come_last: true, ..LONE_DISK }),
     quick("pair-old-beside-blank", Bounds { puts: 2, bids: 1, wipes: 1, old_disks: 1, ..PAIR }),
     quick("pair-grows-on-one-host", Bounds { spares: 1, moves: 1, relabellings: 1, ..PAIR }),
+    quick("withdrawn-seal", Bounds { spares: 1, ..WITHDRAWN }),
+    long("withdrawn-seal-and-rival", Bounds { bids: 2, ..WITHDRAWN }),
+    long("withdrawn-seal-and-old-disk", Bounds { old_disks: 1, ..WITHDRAWN }),
+    long("withdrawn-seal-and-another", Bounds { moves: 2, ..WITHDRAWN }),
+    long("withdrawn-seal-of-a-pair", Bounds { replicas: 2, bids: 2, old_disks: 1, ..WITHDRAWN }),
     long("own-read-move-and-bid", Bounds { spares: 1, moves: 1, bids: 1, own_reads: 1, ..ONE_PUT }),
+    long("own-read-move-and-restart", Bounds { spares: 1, moves: 1, restarts: 1, own_reads: 1, ..ONE_PUT }),
     long("own-read-and-old-disk", Bounds { bids: 1, old_disks: 1, own_reads: 1, ..ONE_PUT }),
     long("two-bids", Bounds { puts: 2, bids: 2, sweeps: 1, ..ONE_PUT }),
     long("two-bids-and-old-disk", Bounds { puts: 2, bids: 2, old_disks: 1, ..ONE_PUT }),

@@ -2,7 +2,7 @@
 
 use std::hash::{Hash, Hasher};
 
-use ringkeep_core::rules::{self, Cell, Holding, Slot};
+use ringkeep_core::rules::{self, Cell, Holding, Slot, Withdrawal};
 use ringkeep_core::wire::{Content, KeyState, SealState};
 use ringkeep_core::{Ballot, Boot, Contact, NodeKey, Peer, PeerInfo, Roster, Stamp, Vote};
 
@@ -34,11 +34,13 @@ pub enum Kind {
 pub struct Member {
     pub me: Peer,
     pub disk: Disk,
+    /// In memory only.
+    pub withdrawn: Option<Withdrawal>,
 }
 
 impl Hash for Member {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (self.me.boot, &self.me.host, &self.disk).hash(state);
+        (self.me.boot, &self.me.host, &self.disk, self.withdrawn).hash(state);
     }
 }
 
@@ -49,18 +51,26 @@ impl Member {
         let boot = Boot(100 * u64::from(index + 1));
         let me =
             PeerInfo { incarnation: 0, profile: None, ..PeerInfo::new(contact, boot, index.to_string()) };
-        Member { me: Peer::new(me), disk: Disk { boots: vec![boot], ..Disk::default() } }
+        Member { me: Peer::new(me), disk: Disk { boots: vec![boot], ..Disk::default() }, withdrawn: None }
     }
 
     pub fn restart(&mut self, host: String, replicas: u8) {
         self.me = Peer::new(PeerInfo { boot: Boot(self.me.boot.0 + 1), host, ..(*self.me).clone() });
         self.disk.boots.push(self.me.boot);
+        self.withdrawn = None;
         self.reopen(replicas);
     }
 
     fn reopen(&mut self, replicas: u8) {
         if let Some(Slot::Held(holding)) = &mut self.disk.slot {
             holding.reopen(&self.me, replicas);
+        }
+    }
+
+    pub fn withdraw(&mut self, withdrawal: Withdrawal) {
+        self.withdrawn = Some(withdrawal);
+        if let Some(Slot::Held(holding)) = &mut self.disk.slot {
+            withdrawal.void(&mut holding.seal_state);
         }
     }
 

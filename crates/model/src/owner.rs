@@ -2,7 +2,7 @@
 //!
 //! Unlike the real owner it never hears that it has been deposed, which only allows it more.
 
-use ringkeep_core::rules::{self, Electorate, Promises, Recall, Votes};
+use ringkeep_core::rules::{self, Electorate, Promises, Recall, Votes, Withdrawal};
 use ringkeep_core::{Ballot, Roster, Span, Stamp, Vote};
 
 use crate::clients::{Clients, Value};
@@ -19,6 +19,8 @@ pub struct Owner {
     chosen: Option<u64>,
     phase: Phase,
     read: Option<OwnRead>,
+    /// A seal that this run took back before it bid.
+    withdrawn: Option<Withdrawal>,
 }
 
 /// A read of the owner's own copy, which waits for a round of heartbeats.
@@ -48,12 +50,18 @@ impl Owner {
     /// For the run that drew the roster up.
     pub fn inaugurate(roster: Roster, tip: Value) -> Owner {
         let ballot = Ballot::first(roster.epoch);
-        Owner { chosen: Some(0), phase: Phase::Leading(tip), ..Owner::bid(roster, ballot) }
+        Owner { chosen: Some(0), phase: Phase::Leading(tip), ..Owner::bid(roster, ballot, None) }
     }
 
-    pub fn bid(roster: Roster, ballot: Ballot) -> Owner {
+    pub fn bid(roster: Roster, ballot: Ballot, withdrawn: Option<Withdrawal>) -> Owner {
         let phase = Phase::Preparing(Promises::default());
-        Owner { roster, ballot, seq: 0, votes: Votes::default(), chosen: None, phase, read: None }
+        Owner { roster, ballot, seq: 0, votes: Votes::default(), chosen: None, phase, read: None, withdrawn }
+    }
+
+    /// An owner that installs its own seal is replaced at once, so this one has not.
+    pub fn withdrawal(&self) -> Option<Withdrawal> {
+        let Phase::Sealing { next, is_own: true, .. } = &self.phase else { return None };
+        Some(Withdrawal { ballot: self.ballot, nonce: next.nonce })
     }
 
     pub fn read_own_copy(&mut self, clients: &Clients) -> Option<()> {
@@ -91,7 +99,8 @@ impl Owner {
     pub fn ask(&mut self, member: &mut Member) -> Option<()> {
         match &mut self.phase {
             Phase::Preparing(promises) => {
-                let (vote, seal_state) = member.prepare(self.ballot)?;
+                let (vote, mut seal_state) = member.prepare(self.ballot)?;
+                self.withdrawn.into_iter().for_each(|withdrawal| withdrawal.void(&mut seal_state));
                 promises.add(member.me.boot, vote, vec![(Span::ALL, seal_state)]);
             }
             Phase::Recalling { electorate, recall, .. } => {

@@ -35,6 +35,7 @@ pub enum Event {
         seats: u8,
         excused: Option<Node>,
     },
+    Withdraw(Node),
     Deliver {
         proposal: usize,
         member: Node,
@@ -125,6 +126,7 @@ impl World {
             offer(is_leading && left.deletes > 0, Event::Delete(node));
             offer(is_leading && left.sweeps > 0, Event::Sweep(node));
             offer(is_asking, Event::Conclude(node));
+            offer(self.owners[node].is_some() && left.withdrawals > 0, Event::Withdraw(node));
             offer(is_leading && left.own_reads > 0, Event::ReadOwnCopy(node));
             offer(is_reading, Event::AnswerFromOwnCopy(node));
             self.rounds(node).for_each(|round| offer(may_bid, Event::Bid { node, round }));
@@ -202,6 +204,10 @@ impl World {
                 self.send(proposal);
             }
             Event::Move { owner, seats, excused } => self.seal(owner, seats, excused)?,
+            Event::Withdraw(node) => {
+                spend(&mut self.left.withdrawals)?;
+                self.members[node].withdraw(self.owners[node].take()?.withdrawal()?);
+            }
             Event::Deliver { proposal, member } => self.deliver(proposal, member)?,
             Event::Learn { roster, member } => {
                 self.members[member].learn(&self.installed[roster], self.left.replicas)
@@ -271,7 +277,7 @@ impl World {
             boot: member.me.boot,
         };
         member.prepare(ballot)?;
-        self.owners[node] = Some(Owner::bid(roster, ballot));
+        self.owners[node] = Some(Owner::bid(roster, ballot, member.withdrawn));
         Some(())
     }
 
@@ -332,7 +338,7 @@ impl World {
     pub fn is_complete(&self) -> bool {
         let Bounds { puts, deletes, sweeps, bids, moves, restarts, wipes, old_disks, relabellings, .. } =
             self.left;
-        let is_spent = self.left.excuses == 0
+        let is_spent = self.left.excuses + self.left.withdrawals == 0
             && [puts, deletes, sweeps, bids, moves, restarts, old_disks, relabellings, wipes] == [0; 9];
         let newest = self.installed.last().map(|roster| roster.epoch);
         let reports = self.members.iter().filter_map(Member::report);

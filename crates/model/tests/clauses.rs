@@ -37,6 +37,7 @@ const NEEDED: &[(&str, &[&str])] = &[
         "move-and-old-disk",
         &["one-run-speaks-for-a-seat", "restarted-members-count-for-less", "sealers-are-read-by-run"],
     ),
+    ("withdrawn-seal-and-rival", &["a-rivals-seal-is-not-withdrawn"]),
     ("own-read", &["a-page-waits-for-its-ballot", "a-page-waits-for-its-writes"]),
     ("changed-labels", &["three-copies-stay-three"]),
     ("all-on-one-host", &["writes-need-three-hosts"]),

@@ -1,7 +1,7 @@
 //! Bugs that are still open. Each story fails at its last assertion, and a fix removes its `should_panic`.
 
-use ringkeep_core::{Failure, Intake, RangePhase, Request, Span};
-use ringkeep_sim::{Checked, Cut, MS, Ring, Rows, SECOND, Settings};
+use ringkeep_core::{Failure, Id, Intake, RangePhase, Request, Span};
+use ringkeep_sim::{Checked, Cut, MS, Ring, Rows, SECOND, Settings, is};
 
 /// An error in the set-up panics with words that no test expects.
 fn tell(story: impl FnOnce() -> Checked) {
@@ -72,28 +72,6 @@ fn known_issue_an_emptied_disk_beside_an_excused_seat_stops_the_range() {
 }
 
 #[test]
-#[should_panic(expected = "refused with three of five seats up")]
-fn known_issue_an_unchosen_seal_shrinks_a_roster_to_the_dead() {
-    tell(|| {
-        // The moment is about a second wide.
-        for deaths_at in (4_500..7_000).step_by(250) {
-            let (mut ring, key) = filled(5, 20, Settings { replicas: 7, ..Settings::default() })?;
-            ring.world.cuts = vec![Cut::Apart(vec![3, 4])];
-            ring.run_for(deaths_at * MS)?;
-            ring.world.crash(1);
-            ring.world.crash(2);
-            ring.run_for(4 * SECOND)?;
-            if ring.range_at(0, &key).unwrap().members.len() == 5 {
-                ring.world.cuts.clear();
-                ring.run_for(40 * SECOND)?;
-                assert!(ring.get(0, &key)?.is_ok(), "refused with three of five seats up");
-            }
-        }
-        Ok(())
-    });
-}
-
-#[test]
 #[should_panic(expected = "the long-dead member still counts")]
 fn known_issue_no_seat_is_excused_during_a_copy() {
     tell(|| {
@@ -109,13 +87,41 @@ fn known_issue_no_seat_is_excused_during_a_copy() {
 }
 
 #[test]
+#[should_panic(expected = "the seal holds requests")]
+fn known_issue_a_seal_that_is_found_waits_for_a_copy() {
+    tell(|| {
+        let (mut ring, key) =
+            filled(5, 5_000, Settings { replicas: 7, copy_rate: Some(50), ..Settings::default() })?;
+        ring.world.destroy(4);
+        let newcomer = ring.join_at(ring.world.machines[4].id().previous(), 5);
+        await_copying(&mut ring, newcomer, &key)?;
+        // Only machine 1 and the owner take the seal that seats machine 3's new run.
+        let id = Id::of_key(key.as_bytes());
+        ring.world.snare([2, 3], is!(Member(Sweep(it)) if it.seal.is_some() && it.order.span.contains(id)));
+        restart(&mut ring, 3);
+        ring.wait(|ring| {
+            ring.world.machines[1]
+                .disk
+                .holdings()
+                .iter()
+                .any(|(span, held)| span.contains(id) && held.seal_state.seal.is_some())
+        })?;
+        ring.world.crash(0);
+        ring.world.lift_snares();
+        ring.run_for(20 * SECOND)?;
+        assert!(ring.get(1, &key)?.is_ok(), "the seal holds requests");
+        Ok(())
+    });
+}
+
+#[test]
 #[should_panic(expected = "a listing is refused")]
-fn known_issue_a_restart_during_a_copy_stops_listings() {
+fn known_issue_a_new_owner_lists_nothing_during_a_copy() {
     tell(|| {
         let (mut ring, key) = three_in_a_copy()?;
         let listing = || Request::Scan { span: Span::ALL, limit: 1, keys_only: true, filter: <_>::default() };
         assert!(ring.ask(0, listing())?.is_ok());
-        restart(&mut ring, 2);
+        restart(&mut ring, 0);
         ring.run_for(25 * SECOND)?;
         ring.version(0, &key)?;
         assert!(ring.ask(0, listing())?.is_ok(), "a listing is refused");

@@ -303,20 +303,25 @@ fn survey(env: &mut Env, from: &Contact, order: Order, (nonce, borrows): (u64, b
             .collect();
         full = filled.iter().map(Span::from).collect();
     }
+    let counts = |stamp: Stamp| borrows || vote.is_some() && stamp.ballot.epoch == order.ballot.epoch;
+    // Where this node is full, a key that it doesn't list is absent already.
+    let is_news = |(id, stamp): &(Id, Stamp)| counts(*stamp) && !full.iter().any(|part| part.contains(*id));
+    let deleted: Vec<Id> = env.disk.tombstones(order.span).filter(is_news).map(|(id, _)| id).collect();
     let mut listing = Vec::new();
     if list {
-        let counts = |stamp: Stamp| borrows || vote.is_some() && stamp.ballot.epoch == order.ballot.epoch;
         let Some(records) = env.disk.records(order.span) else { return };
         for (id, stamp, record) in records {
             if counts(stamp) || full.iter().any(|part| part.contains(id)) {
                 listing.push((id, Some(record.version)));
             }
         }
-        listing.extend(
-            env.disk.tombstones(order.span).filter(|(_, stamp)| counts(*stamp)).map(|(id, _)| (id, None)),
-        );
+        listing.extend(deleted.iter().map(|id| (*id, None)));
     }
-    let Some(summary) = env.disk.summary(order.span) else { return };
+    let Some(mut summary) = env.disk.summary(order.span) else { return };
+    // The owner divides a span by its counts, until a listing fits in a packet.
+    if deleted.len() as u64 > env.cx.config.tuning.bucket_records_max {
+        summary.count += deleted.len() as u64;
+    }
     let surveyed = Surveyed { vote, summary, full, listing };
     env.send_synced(env.disk.full_barrier(), from, order.answer(Reply::Surveyed(surveyed)));
 }

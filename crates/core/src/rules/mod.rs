@@ -13,6 +13,6 @@ mod recall;
 pub mod succession;
 
 pub use self::acceptor::{Cell, Holding, Slot, adopt, check, retire};
-pub use self::promises::{Electorate, Promises};
+pub use self::promises::{Electorate, Promises, Withdrawal};
 pub use self::quorum::Votes;
 pub use self::recall::Recall;

@@ -5,7 +5,7 @@
 use rangemap::RangeInclusiveMap;
 
 use super::Votes;
-use crate::types::{Boot, Id, Roster, Span, Vote, kept};
+use crate::types::{Ballot, Boot, Id, Roster, Span, Vote, kept};
 use crate::wire::SealState;
 
 /// Whose word an owner needs.
@@ -72,6 +72,23 @@ impl Electorate {
 
     pub fn may_lose_writes(&self) -> bool {
         matches!(self, Electorate::Survivors(_))
+    }
+}
+
+/// Rule 16: a seal that the run which drew it has given up, and never installed.
+///
+/// Under that ballot nobody else can install it, so it has had no effect, however many members took it. An owner that
+/// found it sealed again under its own ballot before it installed anything, and that seal stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Withdrawal {
+    pub ballot: Ballot,
+    pub nonce: u64,
+}
+
+impl Withdrawal {
+    pub fn void(self, state: &mut SealState) {
+        let is_untouched = state.ballot == self.ballot || !kept("a-rivals-seal-is-not-withdrawn");
+        state.seal.take_if(|seal| seal.nonce == self.nonce && is_untouched);
     }
 }
 

@@ -40,8 +40,8 @@ pub fn proven(reports: &[KeyState]) -> impl Iterator<Item = Content> {
         .map(|report| report.content)
 }
 
-/// Rule 12: whether what an owner read from its own copy may be shown. The owner had a quorum in step with it,
-/// and took the sequence number `read_at`.
+/// Rule 12: whether what an owner read from its own copy may be shown. The owner has had a quorum in step with it,
+/// or drew the roster up, and took the sequence number `read_at`.
 ///
 /// `confirmed` is the number of the latest round of heartbeats that a quorum answered. One that began after the
 /// read shows that no other ballot had written anything. The owner's own writes are in its copy before they are

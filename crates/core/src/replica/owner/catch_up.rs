@@ -7,19 +7,21 @@ use std::time::Duration;
 
 use rangemap::RangeInclusiveSet;
 
-use super::claim::Claim;
+use super::claim::{Claim, Follower};
 use super::state::catch_up::{Fetch, Survey};
 use super::state::phase::Phase;
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::rules::{Cell, Votes};
+use crate::rules::{Cell, Electorate, Votes};
 use crate::types::{Contact, Id, Record, Span, Stamp, Time, Vote, kept, ms, secs};
 use crate::wire::{Content, Contents, Surveyed, Sweep, ToMember};
 
 const STALL_MAX: Duration = secs(10);
 /// By then, two seconds on or more, any witness has announced itself.
 const SOURCELESS_TRIES: u32 = 5;
+/// A survey is sent so often before a hollow member's word must do.
+const AGREEMENT_TRIES: u32 = 2;
 /// A recovery waits so long for a witness to announce itself and answer, before it does without the records.
 const WITNESS_WAIT: Duration = ms(2500);
 const WITNESS_POLL: Duration = ms(300);
@@ -118,6 +120,10 @@ impl Claim {
 
     pub fn handle_surveyed(&mut self, env: &mut Env, from: Id, tag: u64, mut reply: Surveyed) {
         let Some(index) = self.catch_up.surveys.iter().position(|survey| survey.tag == tag) else { return };
+        if reply.vote.is_some() {
+            let is_full = is_covered(self.catch_up.surveys[index].span, [&reply].into_iter());
+            *self.catch_up.is_full.entry(from).or_insert(true) &= is_full;
+        }
         if reply.vote.is_some_and(|vote| !self.electorate.heeds(vote)) {
             // What it holds neither disputes the owner's copy nor vouches for any of it.
             let summary = self.catch_up.surveys[index].own;
@@ -143,7 +149,10 @@ impl Claim {
                 survey.span,
                 survey.replies.iter().filter(|reply| reply.summary == survey.own),
             );
-        if !agrees && !self.suffices(env.cx.now, survey.span, survey.replies.iter()) {
+        if !agrees
+            && (!self.suffices(env.cx.now, survey.span, survey.replies.iter())
+                || self.may_yet_agree(env, survey))
+        {
             return;
         }
         let disputed =
@@ -169,6 +178,23 @@ impl Claim {
             false => vec![(survey.span, true)],
         };
         parts.into_iter().for_each(|part| self.catch_up.unsurveyed.push_front(part));
+    }
+
+    /// Whether only hollow members differ, and others that are due to answer would make a quorum without them.
+    /// A hollow member differs everywhere, so going by it would list every key.
+    fn may_yet_agree(&self, env: &Env, survey: &Survey) -> bool {
+        let is_hollow = |reply: &Surveyed| !is_covered(survey.span, [reply].into_iter());
+        let is_due = |it: &&Follower| {
+            let id = it.peer.id();
+            !survey.summaries.contains_key(&id) && !it.is_silent(env) && env.ring.dead_since(id).is_none()
+        };
+        let due = self.followers.iter().filter(is_due).filter_map(|it| self.roster.vote_of(&it.peer));
+        let alike = survey.replies.iter().filter(|reply| reply.summary == survey.own);
+        !survey.list
+            && survey.tries <= AGREEMENT_TRIES
+            && survey.replies.iter().all(|reply| reply.summary == survey.own || is_hollow(reply))
+            && self.electorate == Electorate::AnyQuorum
+            && self.has_written(alike.filter_map(|reply| reply.vote).chain(due).collect())
     }
 
     /// The keys, not yet known, for which some listing differs from this node's own copy.

@@ -67,11 +67,16 @@ pub(super) struct Checks {
 }
 
 impl Claim {
+    /// Rule 12: whether no earlier owner's unchosen write can be in this node's copy.
+    pub fn has_chosen_copy(&self) -> bool {
+        self.catch_up.is_chosen || self.is_in_step()
+    }
+
     fn vouches_for_its_copy(&self, env: &Env) -> bool {
         self.roster.serving
             && self.takes_requests()
             && !self.is_out_of_touch(env)
-            && (self.is_in_step() || !kept("a-shared-check-needs-a-quorum-in-step"))
+            && (self.has_chosen_copy() || !kept("a-shared-check-needs-a-quorum-in-step"))
     }
 }
 

@@ -5,17 +5,36 @@ use std::time::Duration;
 use super::claim::{Claim, Follower};
 use super::state::fills::{ANSWER_LIFE, Filling, Progress};
 use crate::replica::env::Env;
+use crate::rules::Electorate;
 use crate::types::{Peer, ms, secs};
 use crate::wire::{Fill, Priority, ToMember, ToTransfer};
 
 const REPEAT_INTERVAL: Duration = secs(1);
 
 impl Claim {
+    fn has_shown(&self, member: &Follower, is_full: bool) -> bool {
+        self.catch_up.is_full.get(&member.peer.id()) == Some(&is_full)
+    }
+
+    /// A catch-up beside a hollow member may list every key. The member's job would lapse before the first sweep.
+    pub fn keep_copies_going(&mut self, env: &mut Env) {
+        let has_records = self.catch_up.is_full.get(&env.cx.me.id()) == Some(&true);
+        if self.catch_up.is_done() || !has_records || self.electorate != Electorate::AnyQuorum {
+            return;
+        }
+        let hollow = self.followers.iter().filter(|member| self.has_shown(member, false));
+        let copies = self.followers.iter().filter(|member| self.has_shown(member, true)).count();
+        for (ahead, peer) in hollow.map(|member| member.peer.clone()).enumerate().collect::<Vec<_>>() {
+            self.fill(env, &peer, self.repair_priority(env, copies + ahead));
+        }
+    }
+
     /// Keeps a node pulling the span's records, and returns its latest word. Call it for as long as that is wanted.
     pub fn fill(&mut self, env: &mut Env, peer: &Peer, priority: Priority) -> Option<Progress> {
         let now = env.cx.now;
         let is_source = |(_, member): &(u8, &Follower)| {
-            member.in_step && !member.is_silent(env) && member.peer.id() != peer.id()
+            let is_full = member.in_step || !self.catch_up.is_done() && self.has_shown(member, true);
+            is_full && !member.is_silent(env) && member.peer.id() != peer.id()
         };
         let sources: Vec<u8> = (0..).zip(&self.followers).filter(is_source).map(|(seat, _)| seat).collect();
         let (route, may_retire) =

@@ -25,6 +25,7 @@ mod steer;
 mod sweeps;
 #[cfg(test)]
 mod tests;
+mod withdrawal;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -38,6 +39,7 @@ use self::proposals::Trouble;
 use self::requests::{Job, Requests};
 pub(crate) use self::seal::recovered;
 use self::state::phase::Phase;
+use self::withdrawal::Withdrawals;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::Electorate;
@@ -54,6 +56,7 @@ pub(crate) struct Owner {
     requests: Requests,
     checks: Checks,
     candidates: Candidates,
+    withdrawals: Withdrawals,
     /// Claims to advance before the node next sleeps, each by some ID in it.
     stirred: Vec<Id>,
     /// Hands every claim to any member that can take it, and makes no new ones.
@@ -146,6 +149,13 @@ impl Owner {
         lost.into_iter().for_each(|span| self.relinquish(env, span));
     }
 
+    /// A claim that takes its seal back bids again at once, as any other owner would finish that seal.
+    fn give_up(&mut self, env: &mut Env, span: Span) {
+        let withdrawn = self.claims.remove(&span.first).and_then(|claim| self.withdrawals.end(env, claim));
+        self.relinquish(env, span);
+        withdrawn.into_iter().for_each(|route| self.claim(env, route, Electorate::AnyQuorum));
+    }
+
     pub fn relinquish(&mut self, env: &mut Env, span: Span) {
         let firsts: Vec<Id> = self.overlapping(span).map(|claim| claim.span.first).collect();
         for first in firsts {
@@ -229,7 +239,7 @@ impl Owner {
         match reply {
             Reply::Alive { vote, peer } => claim.handle_alive(env, from, tag, vote, peer),
             Reply::Promised { vote, seal_states, .. } => {
-                let first = claim.span.first;
+                let (first, seal_states) = (claim.span.first, self.withdrawals.sift(seal_states));
                 if let Some(parts) = claim.handle_promise((from.boot, tag), vote, seal_states) {
                     env.cx.counters.claims += 1;
                     claim.summon_the_rest(env);
@@ -337,6 +347,7 @@ impl Owner {
     pub fn tidy(&mut self, env: &mut Env) {
         self.requests.sessions.tidy(env);
         self.candidates.tidy(env.cx.now);
+        self.withdrawals.tidy(env);
         self.claims.values_mut().for_each(|claim| claim.fills.forget_idle(env.cx.now));
     }
 
@@ -350,8 +361,13 @@ impl Owner {
         for first in firsts {
             let Some(claim) = self.claims.get_mut(&first) else { continue };
             let (span, is_resigning) = (claim.span, self.is_resigning);
-            let common =
-                Common { requests: &mut self.requests, candidates: &mut self.candidates, is_resigning };
+            let (requests, candidates) = (&mut self.requests, &mut self.candidates);
+            let common = Common {
+                requests,
+                candidates,
+                is_resigning,
+                seal_patience: self.withdrawals.patience(claim),
+            };
             match claim.advance(env, common) {
                 Fate::GoesOn => {}
                 Fate::Replaced(successors) => {
@@ -359,10 +375,7 @@ impl Owner {
                     self.requests.refuse_orphaned_pages(env, span, &successors);
                     successors.into_iter().for_each(|claim| self.insert(claim));
                 }
-                Fate::GivenUp => {
-                    self.claims.remove(&first);
-                    self.relinquish(env, span);
-                }
+                Fate::GivenUp => self.give_up(env, span),
             }
             self.release(env, span);
             if let Some(claim) = self.claims.get_mut(&first).filter(|claim| claim.takes_requests()) {

@@ -5,7 +5,7 @@
 //! | `Preparing` | Gathers promises. | `Leading`; `Sealing` if they show a seal; `Recovering` on an operator's word |
 //! | `Leading` | Orders writes, and steers toward the roster that the ring calls for. | `Sealing`, `HandingOver` |
 //! | `Recovering` | Gives the survivors their newest state. | `Sealing` |
-//! | `Sealing` | Holds requests, and sweeps with the next roster's name. | A new claim under that roster |
+//! | `Sealing` | Holds requests, and sweeps with the next roster's name. | A new claim under that roster; a new bid if the seal is withdrawn |
 //! | `HandingOver` | Finishes its writes, and asks an heir to claim. | Outbid by the heir; `Leading` if it declines or is silent |
 //!
 //! A higher ballot, or a long silence of the members, ends a claim in any phase. After `Preparing`, the owner first
@@ -44,6 +44,7 @@ pub(super) struct Common<'a> {
     pub requests: &'a mut Requests,
     pub candidates: &'a mut Candidates,
     pub is_resigning: bool,
+    pub seal_patience: Duration,
 }
 
 impl Claim {
@@ -61,11 +62,15 @@ impl Claim {
         } else if !self.pursue_catch_up(env) {
             return Fate::GivenUp;
         }
+        self.keep_copies_going(env);
         self.make_way_if_slow(env);
         if self.catch_up.is_done()
             && let Some(successors) = self.act(env, &mut common)
         {
             return Fate::Replaced(successors);
+        }
+        if self.is_stuck_in_seal(env, common.seal_patience) {
+            return Fate::GivenUp;
         }
         self.pursue_handover(env, common.requests);
         if self.keep_beating(env) { Fate::GoesOn } else { Fate::GivenUp }
@@ -74,6 +79,7 @@ impl Claim {
     /// For an owner whose copy is the newest. Returns the claims that replace this one, if any do.
     fn act(&mut self, env: &mut Env, common: &mut Common) -> Option<Vec<Claim>> {
         env.marks.note_owned(self.span);
+        self.catch_up.is_chosen = self.has_chosen_copy();
         self.publish_void_proof(env);
         match self.phase {
             Phase::Leading if common.is_resigning => self.resign(env),

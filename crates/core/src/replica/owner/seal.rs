@@ -76,20 +76,20 @@ impl Claim {
             debug_assert!(false, "{next:?} may not follow {:?}: {verdict:?}", self.roster);
             return;
         }
-        self.enter(Phase::Sealing(Seal { next, is_own: true, chosen_at: None }));
+        self.enter(Phase::Sealing(Seal { next, drawn_at: Some(env.cx.now), chosen_at: None }));
         self.bearings.is_at_rest = false;
         self.followers.iter_mut().for_each(|follower| follower.sweeps = Sweeps::of(self.span));
     }
 
     /// Rule 16: whether a quorum has acknowledged the seal. It then waits a little for a majority of the next
-    /// roster to have done so, as those members need no copy.
+    /// roster to have done so, as those members need no copy. If they haven't, they must at least answer.
     pub fn is_ready_to_install(&mut self, env: &mut Env) -> bool {
         if self.sealed_into().is_none() {
             return false;
         }
         let has_sealed = |follower: &Follower| follower.sweeps.is_done();
         let is_chosen = self.has_written(self.votes_of(has_sealed)) || !kept("install-after-a-quorum");
-        let patience = 2 * self.timeout(env);
+        let (patience, must_wait) = (2 * self.timeout(env), self.may_seal_into_the_dead());
         let Phase::Sealing(seal) = &mut self.phase else { return false };
         if !is_chosen && seal.chosen_at.is_none() {
             return false;
@@ -98,19 +98,19 @@ impl Claim {
             || self.followers.iter().filter(|follower| seal.next.seat_of(follower.peer.id()).is_some());
         let enough = majority(seal.next.seats.len()).min(staying().count());
         staying().filter(|follower| has_sealed(follower)).count() >= enough
-            || env.cx.is_due(*seal.chosen_at.get_or_insert(env.cx.now) + patience)
+            || env.cx.is_due(*seal.chosen_at.get_or_insert(env.cx.now) + patience) && !must_wait
     }
 
     /// Tells old and new members of the next roster, and returns this node's claim under it, if any.
     pub fn install(&mut self, env: &mut Env) -> Option<Claim> {
-        let Phase::Sealing(Seal { next, is_own, .. }) = self.phase.clone() else { return None };
+        let Phase::Sealing(Seal { next, drawn_at, .. }) = self.phase.clone() else { return None };
         let newcomers = next.seats.iter().filter(|seat| self.roster.seat_of(seat.id()).is_none());
         for peer in self.followers.iter().map(|follower| &follower.peer).chain(newcomers) {
             env.cx.send(&peer.contact, ToMember::Installed { span: self.span, roster: next.clone() });
         }
         member::learn_roster(env, self.span, &next);
         env.cx.counters.roster_changes += 1;
-        let mut claim = match is_own {
+        let mut claim = match drawn_at.is_some() {
             true => Claim::inaugurate(env, self.span, next),
             false => {
                 let route = env.disk.slots.holding(self.span.first)?.1.route(self.span);

@@ -20,6 +20,10 @@ pub struct CatchUp {
     pub began: Time,
     /// The keys that some member or witness has said that it holds in full.
     pub held: RangeInclusiveSet<Id>,
+    /// For each member that has answered a survey, whether it has had every record.
+    pub is_full: BTreeMap<Id, bool>,
+    /// Whether each tip is chosen, apart from the claim's own writes in flight. That lasts as long as the ballot.
+    pub is_chosen: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -50,8 +54,9 @@ impl CatchUp {
         CatchUp { unsurveyed: [(span, false)].into(), progress_at: now, began: now, ..CatchUp::default() }
     }
 
+    /// For a copy that a quorum has acknowledged already, by a seal or by sweeps.
     pub fn done(span: Span) -> CatchUp {
-        CatchUp { known: [span.range()].into(), ..CatchUp::default() }
+        CatchUp { known: [span.range()].into(), is_chosen: true, ..CatchUp::default() }
     }
 
     pub fn knows(&self, id: Id) -> bool {

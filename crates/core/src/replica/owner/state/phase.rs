@@ -27,7 +27,7 @@ pub struct Handover {
 }
 
 impl Phase {
-    /// Nothing follows a seal: members may have taken it, so it can only be seen through.
+    /// Nothing follows a seal: members may have taken it, so only a higher ballot may write again.
     pub fn may_become(&self, next: &Phase) -> bool {
         use Phase::*;
         matches!(
@@ -43,15 +43,15 @@ impl Phase {
 #[derive(Clone, Debug)]
 pub struct Seal {
     pub next: Roster,
-    /// Whether this claim drew the roster up, and did not just find it.
-    pub is_own: bool,
+    /// When this claim drew the roster up, unless it just found it.
+    pub drawn_at: Option<Time>,
     pub chosen_at: Option<Time>,
 }
 
 impl Seal {
     /// One that an earlier owner began.
     pub fn found(next: Roster) -> Seal {
-        Seal { next, is_own: false, chosen_at: None }
+        Seal { next, drawn_at: None, chosen_at: None }
     }
 }
 

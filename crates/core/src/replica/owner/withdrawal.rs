@@ -1,0 +1,107 @@
+//! Taking back a seal that would hold requests up for long, or lead to a roster with no quorum.
+//!
+//! Nobody acts on a seal until some owner has installed it, so this is safe at any moment before that
+//! ([`Withdrawal`]). The rest of this file only says when it is wise.
+
+use std::time::Duration;
+
+use rangemap::RangeInclusiveMap;
+
+use super::claim::{Claim, Follower};
+use super::state::phase::{Phase, Seal};
+use super::state::sweeps::Pulling;
+use crate::replica::env::Env;
+use crate::rules::Withdrawal;
+use crate::types::{Id, Span, kept, majority, ms};
+use crate::wire::{Route, SealState};
+
+/// How long a seal stands at least. It doubles with each one that is withdrawn in an epoch, so that members which
+/// are only slow have time in the end.
+const PATIENCE: Duration = ms(500);
+const DOUBLINGS_MAX: u32 = 6;
+
+/// For each span: the last seal that this run withdrew, and how many it has in that epoch.
+#[derive(Default)]
+pub(super) struct Withdrawals(RangeInclusiveMap<Id, (Withdrawal, u32)>);
+
+impl Withdrawals {
+    fn count(&self, claim: &Claim) -> u32 {
+        let earlier = self.0.overlapping(claim.span.range()).map(|(_, entry)| entry);
+        let in_epoch = earlier.filter(|(withdrawal, _)| withdrawal.ballot.epoch == claim.ballot.epoch);
+        in_epoch.map(|(_, count)| *count).max().unwrap_or(0)
+    }
+
+    pub fn patience(&self, claim: &Claim) -> Duration {
+        PATIENCE * (1 << self.count(claim).min(DOUBLINGS_MAX))
+    }
+
+    /// Ends a claim, and takes back the seal that it drew, if any. It then returns the claim's route.
+    pub fn end(&mut self, env: &mut Env, claim: Claim) -> Option<Route> {
+        let seal = claim.withdrawable_seal()?;
+        let withdrawal = Withdrawal { ballot: claim.ballot, nonce: seal.next.nonce };
+        env.disk.slots.update(claim.span, |holding| withdrawal.void(&mut holding.seal_state));
+        self.0.insert(claim.span.range(), (withdrawal, self.count(&claim) + 1));
+        Some(claim.route())
+    }
+
+    /// What a promise shows, less the seals that were withdrawn.
+    pub fn sift(&self, seal_states: Vec<(Span, SealState)>) -> Vec<(Span, SealState)> {
+        let mut sifted = RangeInclusiveMap::new();
+        for (span, state) in seal_states {
+            sifted.insert(span.range(), state.clone());
+            for (range, (withdrawal, _)) in self.0.overlapping(span.range()) {
+                let mut state = state.clone();
+                withdrawal.void(&mut state);
+                sifted.extend(span.overlap(range.into()).map(|part| (part.range(), state)));
+            }
+        }
+        sifted.into_iter().map(|(range, state)| ((&range).into(), state)).collect()
+    }
+
+    pub fn tidy(&mut self, env: &Env) {
+        let matters = |(range, (withdrawal, _)): &(_, (Withdrawal, u32))| {
+            let mut held = env.disk.slots.held(Span::from(range));
+            held.any(|(_, holding)| holding.roster.epoch == withdrawal.ballot.epoch)
+        };
+        self.0 = std::mem::take(&mut self.0).into_iter().filter(matters).collect();
+    }
+}
+
+impl Claim {
+    /// One that was found may have been installed by its drawer. A recovery's would need a new order.
+    fn withdrawable_seal(&self) -> Option<&Seal> {
+        let Phase::Sealing(seal) = &self.phase else { return None };
+        (seal.drawn_at.is_some() && !self.is_recovery() && kept("a-stuck-seal-is-withdrawn")).then_some(seal)
+    }
+
+    /// Whether newcomers and such members are most of the next roster.
+    fn would_be_manned(&self, seal: &Seal, is_there: impl Fn(&Follower) -> bool) -> bool {
+        let missing = self.followers.iter().filter(|follower| !is_there(follower));
+        let vacancies = missing.filter(|follower| seal.next.seat_of(follower.peer.id()).is_some()).count();
+        seal.next.seats.len() - vacancies >= majority(seal.next.seats.len())
+    }
+
+    /// Whether the next roster's majority has yet to be heard since the seal was drawn, and it can still be taken back.
+    pub fn may_seal_into_the_dead(&self) -> bool {
+        self.withdrawable_seal().is_some_and(|seal| {
+            let has_asked = Some(self.beat.started) >= seal.drawn_at;
+            !self
+                .would_be_manned(seal, |it| it.sweeps.is_done() || has_asked && it.unanswered_since.is_none())
+        })
+    }
+
+    /// Whether a quorum could serve, but is held up by a seal that waits for a copy or for the dead. Once a sweep is
+    /// late, it asks who is there.
+    pub fn is_stuck_in_seal(&mut self, env: &mut Env, patience: Duration) -> bool {
+        let Some(drawn_at) = self.withdrawable_seal().and_then(|seal| seal.drawn_at) else { return false };
+        if self.beat.started < drawn_at && self.followers.iter().any(|it| it.sweeps.timeouts > 0) {
+            self.beat.hurry();
+        }
+        let answers = |it: &Follower| !it.is_silent(env);
+        let may_seal =
+            |it: &Follower| it.sweeps.is_done() || answers(it) && it.sweeps.pulling != Pulling::UnderWay;
+        let may_end_well = self.has_written(self.votes_of(may_seal))
+            && self.withdrawable_seal().is_some_and(|seal| self.would_be_manned(seal, answers));
+        !may_end_well && self.has_written(self.votes_of(answers)) && env.cx.is_due(drawn_at + patience)
+    }
+}

@@ -1,0 +1,128 @@
+//! Ranges that have a quorum and none to spare, or only with a member that is still being copied to.
+
+use ringkeep_core::{Id, RangePhase, Request, Span, Tuning};
+use ringkeep_sim::{Checked, Cut, MS, Ring, SECOND, Settings, is};
+
+/// A ring with records, and a key that machine 0 owns.
+fn filled(hosts: usize, keys: usize, settings: Settings) -> Checked<(Ring, String)> {
+    let mut ring = Ring::formed(1, Settings { replicas: 7, ..settings }, 0..hosts)?;
+    ring.fill(keys)?;
+    ring.run_for(10 * SECOND)?;
+    let key = ring.keys_of(0).next().unwrap();
+    Ok((ring, key))
+}
+
+/// The last machine has died. One more has its seat, and will be copied to for minutes.
+fn in_a_copy(hosts: usize, tuning: Tuning) -> Checked<(Ring, String)> {
+    let (mut ring, key) =
+        filled(hosts, 1_000 * hosts, Settings { copy_rate: Some(50), tuning, ..Settings::default() })?;
+    ring.world.destroy(hosts - 1);
+    let newcomer = ring.join_at(ring.world.machines[hosts - 1].id().previous(), hosts);
+    ring.wait(|ring| ring.range_at(newcomer, &key).is_some_and(|range| range.phase == RangePhase::Copying))?;
+    ring.run_for(4 * SECOND)?;
+    Ok((ring, key))
+}
+
+fn restart(ring: &mut Ring, m: usize) {
+    ring.world.crash(m);
+    ring.world.start(m);
+}
+
+fn lists(ring: &mut Ring, entry: usize, key: &str) -> Checked<bool> {
+    let span = Span::point(Id::of_key(key.as_bytes()));
+    Ok(ring.ask(entry, Request::Scan { span, limit: 1, keys_only: true, filter: <_>::default() })?.is_ok())
+}
+
+#[test]
+fn a_roster_does_not_shrink_to_members_that_died_before_its_seal() -> Checked {
+    // The moment is about a second wide.
+    for deaths_at in (4_500..7_000).step_by(250) {
+        for cut_lasts in [SECOND, 4 * SECOND, 20 * SECOND] {
+            let (mut ring, key) = filled(5, 20, Settings::default())?;
+            ring.world.cuts = vec![Cut::Apart(vec![3, 4])];
+            ring.run_for(deaths_at * MS)?;
+            ring.world.crash(1);
+            ring.world.crash(2);
+            ring.run_for(cut_lasts)?;
+            ring.world.cuts.clear();
+            ring.run_for(20 * SECOND)?;
+            assert!(ring.get(0, &key)?.is_ok(), "{deaths_at} ms, {cut_lasts} us");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_seal_that_needs_a_hollow_member_holds_no_requests_for_its_copy() -> Checked {
+    let (mut ring, key) = in_a_copy(7, Tuning::default())?;
+    // The owner seals, to seat the new run. Two members die before they hear of that.
+    let (id, owner) = (Id::of_key(key.as_bytes()), 0);
+    ring.world.snare([1, 2], is!(Member(Sweep(it)) if it.seal.is_some() && it.order.span.contains(id)));
+    restart(&mut ring, 3);
+    ring.await_snared(1)?;
+    ring.world.crash(1);
+    ring.world.crash(2);
+    ring.run_for(4 * SECOND)?;
+    assert!(ring.put(owner, &key)?.is_ok());
+    ring.version(4, &key)?;
+    assert_eq!(ring.range_at(7, &key).unwrap().phase, RangePhase::Copying);
+    Ok(())
+}
+
+/// A listing of every key takes as many round trips as that of a real range.
+fn small_buckets() -> Tuning {
+    Tuning { bucket_records_max: 2, surveys_in_flight_max: 1, ..Tuning::default() }
+}
+
+#[test]
+fn a_new_owner_goes_by_the_full_members_though_a_hollow_one_answers_first() -> Checked {
+    let (mut ring, key) = in_a_copy(7, small_buckets())?;
+    let is_full_reply = is!(Owner(Reply { reply: Surveyed(it), .. }) if it.vote.is_some_and(|vote| (4..6).contains(&vote.seat)));
+    ring.world.snare([1], is_full_reply);
+    ring.world.destroy(0);
+    let late = ring.await_snared(1)?;
+    ring.world.snare([1], is!(Owner(Reply { reply: Surveyed(it), .. }) if !it.listing.is_empty()));
+    ring.run_for(20 * MS)?;
+    ring.world.deliver(late);
+    ring.run_for(SECOND)?;
+    assert!(lists(&mut ring, 1, &key)?);
+    Ok(())
+}
+
+#[test]
+fn a_copy_goes_on_while_a_new_owner_lists_every_key() -> Checked {
+    let (mut ring, _) = in_a_copy(3, small_buckets())?;
+    ring.world.settings.latency = ringkeep_sim::Latency::Flat(200 * MS);
+    (0..2).for_each(|m| restart(&mut ring, m));
+    ring.run_for(15 * SECOND)?;
+    let received = |ring: &mut Ring| ring.world.machines[3].status().unwrap().counters.copied_bytes_received;
+    let before = received(&mut ring);
+    ring.run_for(15 * SECOND)?;
+    assert!(received(&mut ring) > before);
+    Ok(())
+}
+
+#[test]
+fn no_listing_for_a_new_owner_grows_with_the_tombstones() -> Checked {
+    for has_hollow_member in [false, true] {
+        let tuning = Tuning { bucket_records_max: 8, ..Tuning::default() };
+        let (mut ring, key) = match has_hollow_member {
+            true => in_a_copy(3, tuning)?,
+            false => filled(3, 10, Settings { tuning, ..Settings::default() })?,
+        };
+        let absent: Vec<String> = ring.keys_of(0).skip(2_000).take(2_000).collect();
+        ring.world.screen(0..4, is!(Member(Sweep(_))));
+        let tags: Vec<u64> = absent.iter().map(|key| ring.begin_write(0, key, false)).collect();
+        ring.wait_for(&tags)?;
+        // The members must differ, or no key is listed.
+        ring.world.snare([1], is!(Member(Accept(_))));
+        assert!(ring.put(0, &key)?.is_ok());
+        ring.world.crash(0);
+        ring.world.lift_snares();
+        ring.world.screen(0..4, is!(Owner(Reply { reply: Surveyed(it), .. }) if it.listing.len() > 16));
+        ring.world.start(0);
+        ring.run_for(20 * SECOND)?;
+        assert_eq!(ring.world.lift_snares().len(), 0, "with a hollow member: {has_hollow_member}");
+    }
+    Ok(())
+}

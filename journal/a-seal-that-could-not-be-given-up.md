@@ -1,0 +1,29 @@
+# A seal could not be given up
+
+**Found by** an independent test of quorums, on real processes.
+
+- Of five members, two were cut off and two others died. The owner sealed a roster of itself and the dead. Only its own disk had that seal, yet the two who came back finished it, and the range needed `recover`.
+- Of seven, one was hollow and two died as a seal began. The seal then needed the hollow member, and held every request for its whole copy.
+
+**Cause.** A seal was always seen through, as some quorum might have taken it.
+
+**Fix.** The run that drew a seal may withdraw it until it installs it (`owner/withdrawal.rs`). It clears the seal from its own disk, bids again at once, and
+passes over that seal in the promises. It does so when the seal waits for a copy, when most of the next roster is silent, or when it gives the claim up.
+It also no longer installs a roster of which it has not heard a majority since the seal began.
+
+**Why that is safe.** A seal does nothing until someone installs it: members that took it only stop reporting. Under its ballot only the drawer can install it,
+and the drawer's claim has ended. Any other owner seals again under its own ballot, and installs only once a quorum has taken that. Every later quorum of promises then shows
+the higher ballot, which is not passed over. So a withdrawn seal is like one that reached nobody, which rule 8 already voids. The note of it is in memory, so a new run
+finishes whatever it finds. Members of 0.2.0 see only an ordinary bid.
+
+**Tried and dropped.**
+
+- Going back to writing under the same ballot. A rival could then take the seal from one member and later writes from another, and seal other contents under the same nonce.
+- Bidding again only while a quorum answers. Members that came back just as the owner gave up had taken the seal, and one of them finished it.
+- A fixed time for a seal. On slow disks none would ever finish, so the time doubles.
+
+**Still open.** A seal that a new owner finds must be finished, and may wait for a copy.
+
+**Cost.** A withdrawal holds requests for about a second, and a new ballot follows. No format changes.
+
+**Tests.** `a_roster_does_not_shrink_to_*` and `a_seal_that_needs_a_hollow_member_*` in `crates/sim/tests/bare_quorums.rs`, and the model's five `withdrawn-seal*` scenarios (6.7 million states).
