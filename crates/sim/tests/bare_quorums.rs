@@ -69,6 +69,15 @@ fn a_seal_that_needs_a_hollow_member_holds_no_requests_for_its_copy() -> Checked
     Ok(())
 }
 
+#[test]
+fn listings_go_on_when_a_member_restarts_during_a_copy() -> Checked {
+    let (mut ring, key) = in_a_copy(3, Tuning::default())?;
+    restart(&mut ring, 1);
+    ring.run_for(15 * SECOND)?;
+    assert!(lists(&mut ring, 1, &key)?);
+    Ok(())
+}
+
 /// A listing of every key takes as many round trips as that of a real range.
 fn small_buckets() -> Tuning {
     Tuning { bucket_records_max: 2, surveys_in_flight_max: 1, ..Tuning::default() }

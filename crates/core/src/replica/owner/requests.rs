@@ -206,7 +206,7 @@ impl Requests {
         match job.command {
             Command::Scan { span, limit, keys_only, ref filter }
                 if is_open
-                    && claim.is_in_step()
+                    && claim.has_chosen_copy()
                     && self
                         .snapshot(env, claim, job.client, span, (limit, keys_only), filter.clone())
                         .is_some() => {}
