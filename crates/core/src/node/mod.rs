@@ -26,6 +26,8 @@ const TICK_MAX: Duration = ms(500);
 const TICK_MIN: Duration = ms(5);
 /// A timer this late means that the process was not running, for long enough to have been replaced.
 const PAUSE_MIN: Duration = ms(120);
+/// No recovery takes less, from when a node falls silent.
+const SLEEP_MIN: Duration = secs(4);
 const REMEMBERED_MIN: usize = 4;
 const TIDY_INTERVAL: Duration = secs(15);
 /// A sync that takes longer than this makes the node give up its ranges.
@@ -105,6 +107,7 @@ impl Node {
 
     /// Takes the driver's time, and gives the protocol's.
     fn set_time(&mut self, real: Time) -> Time {
+        let last_ran = self.cx.pace.real_now();
         let has_pace_changed = self.cx.pace.advance(real);
         let now = self.cx.pace.now();
         if now > self.cx.now.max(self.next_tick()) + PAUSE_MIN {
@@ -113,6 +116,9 @@ impl Node {
         }
         self.cx.budget.set_time(Time(self.cx.pace.real_now().as_micros()));
         self.cx.now = now;
+        if self.cx.pace.real_now() - last_ran > SLEEP_MIN && self.replica.disk().slots.holds_any() {
+            self.replica.note_sleep(&self.cx);
+        }
         if has_pace_changed {
             // The alarms for clients' deadlines were set by the old pace.
             self.cx.wake_after(Duration::ZERO);

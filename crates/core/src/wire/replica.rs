@@ -60,6 +60,8 @@ pub enum ToElection {
     #[n(4)] Handover { #[n(0)] span: Span, #[n(1)] ballot: Ballot },
     /// An operator's order. Release 0.2.0 sends kinds 5 and 9, which name only a span, and are skipped.
     #[n(10)] Recover { #[n(0)] tag: u64, #[n(1)] order: Box<RecoveryOrder> },
+    /// Answers an announcement with a fence that is a recovery ahead of it, for want of the later roster.
+    #[n(11)] Recovered { #[n(0)] span: Span, #[n(1)] fence: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

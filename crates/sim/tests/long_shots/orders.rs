@@ -2,7 +2,7 @@
 
 use ringkeep_core::census::{Census, Service};
 use ringkeep_core::{Failure, Id, RangePhase, Risk, Span, Version};
-use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, Rows, SECOND, Settings, is};
+use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, Rows, SECOND, Settings, World, is};
 
 /// The keys of machine 1, and their versions.
 struct Range {
@@ -187,10 +187,10 @@ fn far_apart() -> Settings {
     Settings { latency: Latency::Flat(40 * MS), ..Settings::default() }
 }
 
-/// The range is recovered and written again while all its members are off. They are about to be switched on together.
-fn recovered_without_its_members() -> Checked<(Ring, Range)> {
+/// The range is recovered and written again while all its members are away. They are about to return together.
+fn recovered_without_its_members(stop: fn(&mut World, usize)) -> Checked<(Ring, Range)> {
     let (mut ring, mut range) = Range::filled_with(far_apart(), 7)?;
-    (1..4).for_each(|m| ring.world.crash(m));
+    (1..4).for_each(|m| stop(&mut ring.world, m));
     ring.run_for(10 * SECOND)?;
     ring.allow_loss();
     assert!(ring.recover(0, Span::ALL)?);
@@ -199,8 +199,8 @@ fn recovered_without_its_members() -> Checked<(Ring, Range)> {
     Ok((ring, range))
 }
 
-fn read_through_those_that_return(ring: &mut Ring, range: &Range) -> Checked {
-    (1..4).for_each(|m| ring.world.start(m));
+fn read_through_those_that_return(ring: &mut Ring, range: &Range, start: fn(&mut World, usize)) -> Checked {
+    (1..4).for_each(|m| start(&mut ring.world, m));
     for key in range.keys.iter().cycle().take(200) {
         (1..4).for_each(|m| _ = ring.begin_get(m, key));
         ring.run_for(20 * MS)?;
@@ -210,17 +210,34 @@ fn read_through_those_that_return(ring: &mut Ring, range: &Range) -> Checked {
 
 #[test]
 fn members_that_return_together_hear_of_a_recovery_before_they_serve() -> Checked {
-    let (mut ring, range) = recovered_without_its_members()?;
-    read_through_those_that_return(&mut ring, &range)
+    let (mut ring, range) = recovered_without_its_members(World::crash)?;
+    read_through_those_that_return(&mut ring, &range, World::start)
+}
+
+#[test]
+fn members_that_wake_together_hear_of_a_recovery_before_they_serve() -> Checked {
+    let (mut ring, range) = recovered_without_its_members(World::pause)?;
+    read_through_those_that_return(&mut ring, &range, World::resume)
+}
+
+/// The nodes that they know then have only fences there.
+#[test]
+fn members_that_return_hear_of_a_recovery_though_its_range_has_moved_to_strangers() -> Checked {
+    let (mut ring, range) = recovered_without_its_members(World::crash)?;
+    (1..=12).for_each(|n| _ = ring.join_at(Id(range.span.last.0 + n), 6 + n as usize));
+    ring.run_for(120 * SECOND)?;
+    // Otherwise it would be a race between finding them and serving.
+    ring.world.cuts = vec![Cut::Apart((7..19).collect())];
+    read_through_those_that_return(&mut ring, &range, World::start)
 }
 
 /// They see just what they would after a power cut, and must then serve.
 #[test]
 #[should_panic(expected = "not linearizable")]
 fn known_issue_members_that_return_behind_a_cut_serve_what_a_recovery_passed_over() {
-    let (mut ring, range) = recovered_without_its_members().unwrap();
+    let (mut ring, range) = recovered_without_its_members(World::crash).unwrap();
     ring.world.cuts = vec![Cut::Apart(vec![1, 2, 3])];
-    read_through_those_that_return(&mut ring, &range).unwrap();
+    read_through_those_that_return(&mut ring, &range, World::start).unwrap();
 }
 
 /// The survivor's disk is the same whether its last attempt was chosen or void.

@@ -66,6 +66,11 @@ impl History {
         fence > epoch && !may_be_joined && kept("an-ended-roster-leaps-no-fence")
     }
 
+    /// Whether a fence shows that this very span was recovered since that epoch.
+    pub fn shows_recovered(&self, fence: u64, epoch: u64) -> bool {
+        Some(fence) > self.life.inherited_fence && is_a_recovery_ahead(fence, epoch)
+    }
+
     pub fn progress(&self) -> Progress {
         Progress { life: self.life.id, batches: self.batches_synced }
     }

@@ -15,7 +15,8 @@ use self::doubt::{Doubt, patience};
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::replica::owner::{BEAT_INTERVAL, Owner, beat_interval};
-use crate::rules::Electorate;
+use crate::rules::succession::is_a_recovery_ahead;
+use crate::rules::{Electorate, Slot};
 use crate::types::{
     Contact, Id, Mark, Neighbourhood, Peer, Roster, Sender, Span, Stall, Time, kept, ms, secs,
 };
@@ -182,8 +183,20 @@ impl Election {
                         );
                     }
                 }
+                for (span, slot) in env.disk.slots.parts(route.span) {
+                    if let Some(Slot::Fence(fence)) = slot
+                        && env.disk.history.shows_recovered(fence, route.roster.epoch)
+                    {
+                        env.cx.send(&from.contact, ToElection::Recovered { span, fence });
+                    }
+                }
                 owner.handle_announcement(env, &from.contact, route.span, held_epoch);
             }
+            ToElection::Recovered { span, fence } => env.disk.slots.update(span, |holding| {
+                if is_a_recovery_ahead(fence, holding.roster.epoch) && holding.superseded.is_none() {
+                    holding.blank = true;
+                }
+            }),
             ToElection::Handover { span, ballot } if self.is_unwilling(env, owner) => {
                 let refusal = ToOwner::Refused { span, epoch: ballot.epoch, reason: Refusal::Unwilling };
                 env.cx.send(&from.contact, refusal);

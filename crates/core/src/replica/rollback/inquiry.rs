@@ -5,8 +5,8 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use crate::replica::env::Env;
-use crate::rules::Holding;
-use crate::types::{Contact, Id, Peer, Sender, Span, Time, kept, majority, secs};
+use crate::rules::{Holding, Votes};
+use crate::types::{Contact, Id, Peer, Sender, Span, Time, Vote, kept, majority, secs};
 use crate::wire::{Message, Route, ToElection};
 
 /// Peers that are down, or of an earlier version, never answer.
@@ -22,6 +22,8 @@ pub(super) struct Inquiry {
     pub deferred: Vec<(Sender, Message)>,
     pub ask_at: Time,
     pub end_at: Time,
+    /// Whether the node has just woken from a pause in which its ranges may have been recovered.
+    has_slept: bool,
     /// Whether it has been prolonged for word of a recovery.
     is_prolonged: bool,
 }
@@ -63,6 +65,7 @@ impl Inquiry {
             deferred,
             ask_at: now,
             end_at: now + INQUIRY_TIME_MAX,
+            has_slept: false,
             is_prolonged: false,
         }
     }
@@ -87,29 +90,31 @@ impl Inquiry {
         has_heard_roster && neighbours_to_ask(env).iter().all(|it| self.answered.contains(&it.id()))
     }
 
-    /// The spans of which a majority has answered, and no run that the roster names. They may have been recovered
-    /// while all of those were off, which only other nodes can tell.
-    fn wholly_restarted(&self, env: &Env) -> Vec<Route> {
-        let is_wholly_restarted = |(_, holding): &(Span, Holding)| {
-            let seats = &holding.roster.seats;
-            let heard = seats.iter().filter(|seat| env.cx.is_me(seat) || self.answered.contains(&seat.id()));
-            let is_fresh = |seat: &Peer| {
-                seat.boot == env.cx.me.boot || env.cx.links.heard_at(seat.id(), seat.boot).is_some()
-            };
+    /// The spans that may have been recovered while a quorum was off or asleep, which only other nodes can tell.
+    fn maybe_recovered(&self, env: &Env) -> Vec<Route> {
+        let has_restarted = |seat: &&Peer| match env.cx.is_me(seat) {
+            true => seat.boot != env.cx.me.boot,
+            false => {
+                self.answered.contains(&seat.id()) && env.cx.links.heard_at(seat.id(), seat.boot).is_none()
+            }
+        };
+        let was_away = |(_, holding): &(Span, Holding)| {
+            let roster = &holding.roster;
+            let votes = roster.seats.iter().filter(has_restarted).filter_map(|seat| roster.vote_of(seat));
+            let restarted: Votes = votes.map(|vote| Vote { fresh: false, ..vote }).collect();
             holding.superseded.is_none()
-                && holding.roster.serving
-                && heard.count() >= majority(seats.len())
-                && !seats.iter().any(is_fresh)
+                && roster.serving
+                && (self.has_slept || restarted.is_quorum(roster.size()))
                 && kept("a-restarted-roster-asks-the-ring")
         };
-        let pieces = env.disk.slots.pieces(Span::ALL).into_iter().filter(is_wholly_restarted);
+        let pieces = env.disk.slots.pieces(Span::ALL).into_iter().filter(was_away);
         pieces.map(|(span, holding)| holding.route(span)).collect()
     }
 
-    /// Announces those spans to the next nodes on the ring, which answer if they know of a later roster. Returns
+    /// Announces those spans to the next nodes on the ring, which answer if they know of a recovery. Returns
     /// whether there are any. Those nodes may have yet to be found, so they get an inquiry's whole time.
     pub fn ask_for_later_rosters(&mut self, env: &mut Env) -> bool {
-        let (routes, mut questions) = (self.wholly_restarted(env), Vec::new());
+        let (routes, mut questions) = (self.maybe_recovered(env), Vec::new());
         for route in &routes {
             let others =
                 env.ring.successors().into_iter().filter(|it| route.roster.seat_of(it.id()).is_none());
@@ -124,6 +129,21 @@ impl Inquiry {
             questions.into_iter().for_each(|(to, question)| env.cx.send(&to, question));
         }
         is_asking
+    }
+
+    /// A node that doubts its clock exchanges only pulses. Once that is cleared, it has still to ask the ring, unless
+    /// some fellow was awake.
+    pub fn goes_on_after_leap(&mut self, now: Time) -> bool {
+        let Some(leap) = self.leap.take() else { return false };
+        if self.has_slept || leap.vouchers.iter().all(|is_in_doubt| *is_in_doubt) {
+            self.note_sleep(now);
+        }
+        self.has_slept
+    }
+
+    pub fn note_sleep(&mut self, now: Time) {
+        (self.has_slept, self.is_prolonged) = (true, false);
+        (self.ask_at, self.end_at) = (now, now + INQUIRY_TIME_MAX);
     }
 
     /// Whether the answers so far leave this run's memory in no doubt.

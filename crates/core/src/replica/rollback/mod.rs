@@ -24,7 +24,7 @@ use crate::replica::disk::{Barrier, Disk, Meta};
 use crate::replica::env::Env;
 use crate::rules::{Holding, Slot};
 use crate::types::{Contact, Event, Features, Id, Notice, Sender, Span, Stop, Time, kept, ms, secs};
-use crate::wire::{Message, Pulse, Reading, Recollection, ToMember, ToTransfer};
+use crate::wire::{Message, Pulse, Reading, Recollection, ToElection, ToMember, ToTransfer};
 
 /// How often a pulse joins a packet, when the disk has moved on and when it hasn't.
 const PULSE_INTERVAL_BUSY: Duration = secs(3);
@@ -68,6 +68,12 @@ impl super::Replica {
             (cx.mark().0 as u32, Some(Leap { lead_max_ms, vouchers: Vec::new() }));
         (inquiry.ask_at, inquiry.end_at) = (cx.now, cx.now + INQUIRY_TIME_MAX);
         inquiry.answered.clear();
+    }
+
+    /// The process has not run for so long that an operator may have recovered its ranges.
+    pub fn note_sleep(&mut self, cx: &Context) {
+        let inquiry = self.rollback.inquiry.get_or_insert_with(|| Inquiry::new(cx.now, nonce(cx)));
+        inquiry.note_sleep(cx.now);
     }
 
     /// Whether the node may have been put back, and so must exchange nothing but pulses.
@@ -383,7 +389,8 @@ impl Rollback {
         }
         let Some(inquiry) = &mut self.inquiry else { return self.ends_after.is_none().then_some(message) };
         // Word of a recovery must be taken in before any request is answered under the earlier.
-        let is_later = matches!(&message, Message::Member(ToMember::Installed { roster, .. }) if roster.recovered_at > 0);
+        let is_later = matches!(&message, Message::Member(ToMember::Installed { roster, .. }) if roster.recovered_at > 0)
+            || matches!(&message, Message::Election(ToElection::Recovered { .. }));
         let place = if is_later { 0 } else { inquiry.deferred.len() };
         inquiry.deferred.insert(place, (*from, message));
         inquiry.deferred.truncate(DEFERRED_MAX);
@@ -419,10 +426,13 @@ impl Rollback {
             }
             return None;
         }
-        let inquiry = self.inquiry.take()?;
+        let mut inquiry = self.inquiry.take()?;
         if !inquiry.clears(has_heard_all) {
             self.end_run(Barrier::default());
             return None;
+        } else if inquiry.goes_on_after_leap(env.cx.now) {
+            self.inquiry = Some(inquiry);
+            return self.pursue_inquiry(env);
         }
         if env.ring.successors().iter().any(|peer| inquiry.answered.contains(&peer.id())) {
             restore_sole_votes(env);
