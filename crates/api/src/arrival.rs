@@ -165,10 +165,6 @@ impl Dated {
         self.lock().date_latest_read()
     }
 
-    pub fn has_unread_bytes(&self) -> bool {
-        self.lock().waiting() != Some(0)
-    }
-
     /// Since when all that it brings has counted as overdue, if it does.
     pub fn behind_since(&self) -> Option<Moment> {
         self.lock().behind.as_ref().map(|behind| behind.since)

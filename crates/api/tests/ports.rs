@@ -445,10 +445,14 @@ async fn codings_and_queries_that_the_node_would_not_heed_are_refused() {
 async fn a_fragment_in_a_target_reaches_no_other_key() {
     let ports = start(&[]);
     ports.archive.lock().unwrap().put("lang/C", "kept");
-    let requests = "PUT /v1/keys/lang/C# HTTP/1.1\r\n\r\nDELETE /v1/keys/lang/C#7 HTTP/1.1\r\n\r\n\
-                    GET /v1/keys?prefix=lang#x HTTP/1.1\r\n\r\nGET /v1/keys/lang/C HTTP/1.1\r\n\r\n";
-    let replies = exchange(ports.http, requests).await;
-    assert!(replies.matches("HTTP/1.1 400").count() == 3 && replies.ends_with("kept"), "{replies}");
+    let sound = "GET /v1/keys/lang/C HTTP/1.1\r\n\r\n";
+    for line in ["PUT /v1/keys/lang/C#", "DELETE /v1/keys/lang/C#7", "GET /v1/keys?prefix=lang#x"] {
+        let request = format!("{line} HTTP/1.1\r\nContent-Length: 0\r\n\r\n");
+        assert!(exchange(ports.http, request.clone()).await.starts_with("HTTP/1.1 400"));
+        let replies = exchange(ports.http, format!("{sound}{request}")).await;
+        assert!(replies.contains("HTTP/1.1 400") && replies.contains("connection: close"), "{replies}");
+        assert!(exchange(ports.http, sound).await.ends_with("kept"));
+    }
 }
 
 #[tokio::test]
@@ -469,11 +473,15 @@ async fn a_batch_with_a_condition_in_its_head_is_refused() {
 #[tokio::test]
 async fn a_body_that_would_go_unread_is_refused() {
     let ports = start(&[]);
-    assert!(exchange(ports.http, "PUT /v1/keys/k HTTP/1.1\r\n\r\nnew").await.starts_with("HTTP/1.1 411"));
+    for body in ["new", "", "DELETE /v1/keys/k HTTP/1.1\r\n\r\n"] {
+        let reply = exchange(ports.http, format!("PUT /v1/keys/k HTTP/1.1\r\n\r\n{body}")).await;
+        assert!(reply.starts_with("HTTP/1.1 411"), "{reply}");
+    }
     let delete = "DELETE /v1/keys/k HTTP/1.1\r\nContent-Length: 18\r\n\r\n{\"if_version\":\"a\"}";
     assert!(exchange(ports.http, delete).await.starts_with("HTTP/1.1 400"));
     assert_eq!(ports.archive.lock().unwrap().calls, 0);
-    assert!(exchange(ports.http, "PUT /v1/keys/k HTTP/1.1\r\n\r\n").await.starts_with("HTTP/1.1 201"));
+    let empty = "PUT /v1/keys/k HTTP/1.1\r\nContent-Length: 0\r\n\r\n";
+    assert!(exchange(ports.http, empty).await.starts_with("HTTP/1.1 201"));
 }
 
 #[tokio::test]

@@ -1,7 +1,8 @@
 //! Notices a `#` in a request's target. Hyper cuts it off unseen, so a request for the key `a#b` would reach `a`.
 //!
-//! This looks at the raw bytes, and doesn't know where a body ends. So a body that quotes such a request line gets the
-//! next request for that very target refused, once. That errs on the safe side, and needs no second HTTP parser.
+//! This looks at the raw bytes, and doesn't know where a body ends, or which of the requests read so far is being served.
+//! So the first request for that very target is refused, and ends its connection. That errs on the safe side, and needs
+//! no second HTTP parser.
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
@@ -30,7 +31,6 @@ struct Seen {
     /// The hashes of targets, as hyper will have cut them.
     cut: VecDeque<u64>,
     hasher: RandomState,
-    last_bytes: [u8; 3],
 }
 
 impl Fragments {
@@ -38,23 +38,14 @@ impl Fragments {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Whether a request came with a fragment after this target.
-    pub fn take(&self, target: &Uri) -> bool {
-        let Seen { cut, hasher, .. } = &mut *self.lock();
-        let hash = (!cut.is_empty()).then(|| hasher.hash_one(target));
-        cut.iter().position(|&cut| Some(cut) == hash).and_then(|place| cut.remove(place)).is_some()
-    }
-
-    /// Whether what has been read ends as a head does.
-    pub fn ends_in_a_blank_line(&self) -> bool {
-        matches!(self.lock().last_bytes, [b'\n', b'\r', b'\n'] | [_, b'\n', b'\n'])
+    /// Whether a request on this connection came with a fragment after this target.
+    pub fn follow(&self, target: &Uri) -> bool {
+        let Seen { cut, hasher, .. } = &*self.lock();
+        !cut.is_empty() && cut.contains(&hasher.hash_one(target))
     }
 
     fn scan(&self, bytes: &[u8]) {
-        let Seen { tail, cut, hasher, last_bytes } = &mut *self.lock();
-        for &byte in &bytes[bytes.len().saturating_sub(last_bytes.len())..] {
-            *last_bytes = [last_bytes[1], last_bytes[2], byte];
-        }
+        let Seen { tail, cut, hasher } = &mut *self.lock();
         tail.extend_from_slice(bytes);
         let mut start = 0;
         for end in memmem::find_iter(tail, AFTER_TARGET) {
@@ -102,7 +93,7 @@ fn a_fragment_is_seen_however_its_line_is_split() {
     for size in 1..=bytes.len() {
         let fragments = Fragments::default();
         bytes.chunks(size).for_each(|chunk| fragments.scan(chunk));
-        let seen = ["/a", "/c?d", "/f", "/f"].map(|target| fragments.take(&Uri::from_static(target)));
-        assert_eq!(seen, [false, true, true, false], "{size}");
+        let seen = ["/a", "/c?d", "/f", "/f", "/c"].map(|target| fragments.follow(&Uri::from_static(target)));
+        assert_eq!(seen, [false, true, true, true, false], "{size}");
     }
 }

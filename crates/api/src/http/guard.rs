@@ -16,7 +16,7 @@ use ringkeep_core::{Failure, Status, VALUE_LEN_MAX};
 use ringkeep_json::fence::UNTIL_HEADER;
 use ringkeep_json::{BATCH_BODY_MAX, LINEAGE_HEADER};
 use ringkeep_node::{Deadline, Moment};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::fragments::Fragments;
 use super::refusal::Refusal;
@@ -26,8 +26,6 @@ use crate::arrival::Dated;
 use crate::expected::expect;
 use crate::listener::{Activity, PATIENCE};
 use crate::memory::{ALLOWANCE, Lease};
-
-const UNANNOUNCED_BODY_WAIT: Duration = Duration::from_millis(100);
 
 /// Unless a handler says otherwise, a browser may not run, embed or keep a reply.
 static SAFE_HEADERS: [(HeaderName, HeaderValue); 4] = [
@@ -52,12 +50,17 @@ pub(super) async fn handle(
     request: Request<Incoming>,
 ) -> Response {
     let wants_clock = request.headers().contains_key(UNTIL_HEADER) || request.uri().path() == "/healthz";
-    let mut response = pass(port, caller, lease, request).await.unwrap_or_else(Refusal::into_response);
+    let had_fragment = caller.fragments.follow(request.uri());
+    let mut response =
+        pass(port, caller, lease, request, had_fragment).await.unwrap_or_else(Refusal::into_response);
     if wants_clock {
         port.clock.tell(port.service.node.deadline(), response.headers_mut());
     }
     // A connection that has fallen behind begins no more writes, so its client should start afresh.
-    if response.status() == StatusCode::SERVICE_UNAVAILABLE && caller.arrival.behind_since().is_some() {
+    let is_behind =
+        response.status() == StatusCode::SERVICE_UNAVAILABLE && caller.arrival.behind_since().is_some();
+    // A value with no length must not be read as requests.
+    if is_behind || had_fragment || response.status() == StatusCode::LENGTH_REQUIRED {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
     for (name, value) in &SAFE_HEADERS {
@@ -71,21 +74,14 @@ async fn pass(
     caller: &Caller,
     mut lease: Lease,
     request: Request<Incoming>,
+    had_fragment: bool,
 ) -> Result<Response, Refusal> {
     let (head, body) = request.into_parts();
     let needs = right_needed(&head.method, head.uri.path());
-    let had_fragment = caller.fragments.take(&head.uri);
     let admit =
         || admit(port, caller, &head.headers, needs).inspect_err(|_| port.service.metrics.denied.inc());
     admit()?;
     refuse_unread_parts(&head, had_fragment)?;
-
-    if head.method == Method::PUT
-        && body.is_end_stream()
-        && !head.headers.contains_key(header::CONTENT_LENGTH)
-    {
-        Box::pin(refuse_unannounced_body(caller)).await?;
-    }
 
     let (limit, arrival) = (port.service.http_limit, &caller.arrival);
     let (body, arrived) = match head.method {
@@ -150,6 +146,13 @@ fn refuse_unread_parts(head: &Parts, had_fragment: bool) -> Result<(), Refusal> 
             "If-Match and If-None-Match are for one key; give each item of a batch its if_version or if_absent",
         ));
     }
+    // HTTP gives such a put an empty value, but its sender may only have forgotten the length.
+    let has_length =
+        [header::CONTENT_LENGTH, header::TRANSFER_ENCODING].iter().any(|it| head.headers.contains_key(it));
+    if head.method == Method::PUT && !has_length {
+        let detail = "send the value with its Content-Length, which is 0 for an empty one";
+        return Err(Refusal::new(StatusCode::LENGTH_REQUIRED, "length_required", detail));
+    }
     // A request meant for the key `a?b` would reach `a`.
     if head.uri.query().is_some() && (!head.method.is_safe() || head.uri.path().starts_with(keys::PATH)) {
         return Err(Refusal::bad_request("this request takes no query; write a ? in a key as %3F"));
@@ -169,19 +172,6 @@ fn refuse_unread_parts(head: &Parts, had_fragment: bool) -> Result<(), Refusal> 
         return Err(Refusal::new(StatusCode::NOT_IMPLEMENTED, "bad_encoding", detail));
     }
     Ok(())
-}
-
-/// A put with no length has an empty value, and clients send that. But one that forgot the length would empty a record.
-async fn refuse_unannounced_body(caller: &Caller) -> Result<(), Refusal> {
-    sleep(UNANNOUNCED_BODY_WAIT).await;
-    if caller.fragments.ends_in_a_blank_line() && !caller.arrival.has_unread_bytes() {
-        return Ok(());
-    }
-    Err(Refusal::new(
-        StatusCode::LENGTH_REQUIRED,
-        "length_required",
-        "send the value with its Content-Length",
-    ))
 }
 
 /// Nearly all requests are for one key, and the router would cost those a dozen allocations.
