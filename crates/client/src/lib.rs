@@ -173,6 +173,11 @@ fn settle(client: &Client, exit: Exit) -> Exit {
     }
     match exit {
         Exit::Failed if doubt.is_some() || client.has_changed_records() => Exit::OutcomeUnknown,
+        // A copy that another node applied may be why.
+        Exit::ConditionFailed if doubt.is_some() => {
+            words::note("Another node behind that address may have applied the write; get the key to see.");
+            Exit::OutcomeUnknown
+        }
         exit => exit,
     }
 }

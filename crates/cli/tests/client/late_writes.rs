@@ -1,10 +1,11 @@
 //! Nothing that a command sent lands once the command has ended, and its exit code says what became of its writes.
 
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::thread;
+use std::time::Duration;
 
 use crate::ring::Ring;
 use crate::shell::{Ran, records, wait_until};
@@ -60,11 +61,91 @@ impl Holders {
     /// Returns the status that the write gets.
     fn release(&self) -> String {
         let (node, write) = self.held.lock().unwrap().clone().expect("a write came to a proxy");
-        let (mut node, mut status) = (TcpStream::connect(node).unwrap(), [0; 12]);
-        node.write_all(write.as_bytes()).unwrap();
-        node.read_exact(&mut status).unwrap();
-        String::from_utf8_lossy(&status[9..]).into()
+        ask(&node, &write)[9..12].into()
     }
+}
+
+/// One request or reply, which has a length if it has a body.
+fn read_message(stream: &mut impl BufRead) -> Option<String> {
+    let mut message = String::new();
+    while !message.ends_with("\r\n\r\n") {
+        stream.read_line(&mut message).ok().filter(|&len| len > 0)?;
+    }
+    let len = message.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+    stream.take(len.unwrap_or(0)).read_to_string(&mut message).ok()?;
+    Some(message)
+}
+
+fn ask(node: &str, request: &str) -> String {
+    let mut node = TcpStream::connect(node).unwrap();
+    node.write_all(request.as_bytes()).unwrap();
+    read_message(&mut BufReader::new(node)).unwrap()
+}
+
+/// Gives each request the reply that `answer` makes. Returns its address.
+fn balancer(answer: impl Fn(&str) -> String + Clone + Send + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let (mut near, answer) = (BufReader::new(near), answer.clone());
+            thread::spawn(move || {
+                while let Some(request) = read_message(&mut near) {
+                    let _ = near.get_mut().write_all(answer(&request).as_bytes());
+                }
+            });
+        }
+    });
+    address
+}
+
+#[test]
+fn a_write_that_a_balancer_gave_to_two_nodes_undoes_no_later_one() {
+    let ring = Ring::start(3);
+    let shell = &ring.shell;
+    shell.write("in.csv", "key,value\nb,older\nb,later\n");
+    shell.run("put c taken").exits(0);
+    let commands = [("a", "put a older", 0), ("b", "import in.csv", 0), ("c", "put c older --if-absent", 3)];
+    thread::scope(|scope| {
+        for (key, line, code) in commands {
+            // The first node keeps each write unread, and the second is asked too.
+            let (first, second, held) =
+                (ring.http(0), ring.http(1), Arc::new(Mutex::new(Vec::<String>::new())));
+            let (slow, copies) = (first.clone(), held.clone());
+            let address = balancer(move |request| {
+                if request.starts_with("GET") {
+                    return ask(&first, request);
+                }
+                let held = &mut *held.lock().unwrap();
+                if request.contains("later") {
+                    let older = held.iter().filter(|copy| copy.contains("older"));
+                    older.for_each(|copy| assert!(ask(&first, copy).contains("overdue")));
+                }
+                held.push(request.into());
+                ask(&second, request)
+            });
+            scope.spawn(move || {
+                shell.run(&format!("{line} --node {address}")).exits(code);
+                shell.run(&format!("put {key} newer")).exits(0);
+                copies.lock().unwrap().iter().for_each(|copy| assert!(ask(&slow, copy).contains("overdue")));
+                assert_eq!(shell.run(&format!("get {key}")).exits(0).text(), "newer");
+            });
+        }
+    });
+}
+
+#[test]
+fn an_upload_that_outlasts_its_fence_is_given_a_longer_one() {
+    let ring = Ring::start(3);
+    let node = ring.http(0);
+    let slow_line = balancer(move |request| {
+        if request.starts_with("PUT") {
+            thread::sleep(Duration::from_secs(11));
+        }
+        ask(&node, request)
+    });
+    ring.shell.run_with_input(&format!("put k --timeout 120 --node {slow_line}"), [b'v'; 10_000]).exits(0);
+    assert_eq!(ring.shell.run("get k").exits(0).bytes().len(), 10_000);
 }
 
 #[test]

@@ -1,5 +1,5 @@
 //! The one record of what a command's writes may have done. A write is in doubt from when it is sent, and only a
-//! node's clear answer ends that.
+//! clear answer from the one run of a node that could begin it ends that.
 
 use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -14,6 +14,10 @@ use super::{Client, HEALTH_PATH, HttpError, Node, Reply, Request};
 pub const DOUBT_TIME: Duration = Duration::from_secs(15);
 /// With less left than this, a write is not worth sending again.
 const RESEND_TIME_MIN: Duration = Duration::from_secs(1);
+/// A write's body is first given time at this rate.
+const SLOW_BYTES_A_SECOND: f64 = 32_000.0;
+/// A shorter body is not what makes a write late.
+const SLOW_BODY_LEN_MIN: usize = 8 << 10;
 
 /// Of writes that got no clear answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +44,8 @@ struct Writes {
     /// What to fear of those, at worst.
     sent: Option<Doubt>,
     unanswered: Option<Doubt>,
+    /// Until when a copy of a write that one node has answered may be begun by another.
+    copies_until: Option<Instant>,
     /// Until when a request with no fence, though given up, may go on leaving this process.
     leaking_until: Option<Instant>,
     longest: Duration,
@@ -92,6 +98,11 @@ impl Client {
         self.doubts.lock().unanswered
     }
 
+    /// Until when a write may be begun once more, though it has been answered.
+    pub fn copies_until(&self) -> Option<Instant> {
+        self.doubts.lock().copies_until
+    }
+
     /// Of all writes, were the process to end now. That resets its connections.
     pub fn doubt_at_exit(&self) -> Option<Doubt> {
         let (writes, now) = (self.doubts.lock(), Instant::now());
@@ -117,26 +128,38 @@ impl Client {
     }
 
     pub(super) async fn write_to(&self, to: &Node, request: &Request) -> Result<Reply, HttpError> {
-        let began = Instant::now();
+        let mut began = Instant::now();
         if !to.clocks.are_fresh() {
-            match self.exchange(to, &Request::get(HEALTH_PATH), None).await {
+            match self.exchange(to, &Request::get(HEALTH_PATH), None, &mut None).await {
                 // A proxy may pass only some paths on. What gives no reply in HTTP gets no write.
                 Err(HttpError::Refused { .. } | HttpError::Foreign { .. }) if to.clocks.are_fresh() => {}
                 result => drop(result?),
             }
         }
+        let mut upload = Duration::from_secs_f64(request.body.len() as f64 / SLOW_BYTES_A_SECOND);
         let mut resends = 0..RUNS_MAX;
         loop {
-            let fence = to.clocks.fence(began, request.body.len(), self.timeout);
-            let until = fence.as_ref().map(|fence| fence.until);
-            let mut sent = Sent::new(self, until);
-            let result = self.exchange(to, request, fence.map(|fence| fence.header)).await;
+            let (fence, mut run) = (to.clocks.fence(began, upload, self.timeout), None);
+            let mut sent = Sent::new(self, fence.as_ref().map(|fence| fence.until));
+            let header = fence.as_ref().map(|fence| fence.header.clone());
+            let result = self.exchange(to, request, header, &mut run).await;
             sent.is_clear = self.take_in(request, &result);
-            // The refusal has brought a reading of the clock that it went by, as after a restart.
-            let is_worth_resending = result.as_ref().is_err_and(|error| error.has_code("overdue"))
-                && until.is_some_and(|until| Instant::now() + RESEND_TIME_MIN < until);
-            if !is_worth_resending || resends.next().is_none() {
+            let Some(fence) = fence else { return result };
+            if matches!(result, Ok(_) | Err(HttpError::Refused { .. })) && fence.outlives(run) {
+                sent.is_clear = false;
+                let writes = &mut *self.doubts.lock();
+                writes.copies_until = writes.copies_until.max(Some(fence.until));
+            }
+            if !result.as_ref().is_err_and(|error| error.has_code("overdue")) || resends.next().is_none() {
                 return result;
+            }
+            // With time left, the refusal has brought a reading of the clock that it went by, as after a restart.
+            // With none, it has shown how slow the line is.
+            if Instant::now() + RESEND_TIME_MIN >= fence.until {
+                if request.body.len() < SLOW_BODY_LEN_MIN || fence.until - began >= self.timeout {
+                    return result;
+                }
+                (began, upload) = (Instant::now(), 2 * began.elapsed());
             }
         }
     }

@@ -278,15 +278,17 @@ impl Client {
     async fn send_to(&self, to: &Node, request: &Request) -> Result<Reply, HttpError> {
         match request.is_write {
             true => self.write_to(to, request).await,
-            false => self.exchange(to, request, None).await,
+            false => self.exchange(to, request, None, &mut None).await,
         }
     }
 
+    /// Sets `run` to that of the node which answers, if it tells its clock.
     async fn exchange(
         &self,
         to: &Node,
         request: &Request,
         fence: Option<HeaderValue>,
+        run: &mut Option<u64>,
     ) -> Result<Reply, HttpError> {
         let asks_for_clock = fence.is_some() || request.path == HEALTH_PATH;
         let node = || to.url.clone();
@@ -333,7 +335,7 @@ impl Client {
 
         to.liveness.note_answer();
         if asks_for_clock {
-            to.clocks.note(&head.headers, head.status.is_server_error());
+            *run = to.clocks.note(&head.headers, head.status.is_server_error());
         }
         let body = match head.headers.get(CONTENT_ENCODING) {
             Some(coding) if coding == "zstd" => {

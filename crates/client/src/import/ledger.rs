@@ -73,8 +73,8 @@ pub struct Ledger {
     unstored: BTreeSet<Mark>,
     held_bytes: usize,
     newest: u64,
-    /// Until when the writes of an earlier run may land.
-    inherited_doubt: Option<Instant>,
+    /// Until when any key may be written once more: by an earlier run, or by a copy of an answered write.
+    common_doubt: Option<Instant>,
     /// By the hash of its key, each record with a write that got no answer from a node that checks no fence.
     unanswered: HashMap<u64, u64>,
     /// The first line that such a write could undo, by landing very late.
@@ -84,7 +84,11 @@ pub struct Ledger {
 impl Ledger {
     /// For a run that follows one whose last writes may land until `doubt`.
     pub fn resuming(doubt: Option<Instant>) -> Ledger {
-        Ledger { inherited_doubt: doubt, ..Ledger::default() }
+        Ledger { common_doubt: doubt, ..Ledger::default() }
+    }
+
+    pub fn handle_copies(&mut self, until: Option<Instant>) {
+        self.common_doubt = self.common_doubt.max(until);
     }
 
     pub fn has_room(&self) -> bool {
@@ -141,7 +145,7 @@ impl Ledger {
         {
             self.line_at_risk.get_or_insert(entry.line);
         }
-        match entry.trouble.doubt.max(self.inherited_doubt).filter(|&until| now < until) {
+        match entry.trouble.doubt.max(self.common_doubt).filter(|&until| now < until) {
             Some(until) => {
                 drop(self.timers.insert((until, entry.mark.records), Timer::Release(entry.key.clone())))
             }

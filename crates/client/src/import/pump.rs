@@ -113,6 +113,7 @@ impl Pump {
     pub fn handle_landed(&mut self, Flight { entries, sent, reply }: Flight) -> anyhow::Result<()> {
         let (now, load) = (Instant::now(), load(&entries));
         self.load_in_flight -= load;
+        self.ledger.handle_copies(self.client.copies_until());
         let results = match reply {
             Ok(reply) => reply.results,
             Err(error) => {
