@@ -5,11 +5,16 @@
 **Cause.** The reader gave up on a quoted cell at a bad byte or a limit, trusted any closing quote, and chose the delimiter by the first line alone.
 
 **Fix.** A row's end is found by its quotes, whatever its bytes or length; lines that may have to be read again wait in a temporary file. The delimiter is chosen by the whole first row, and a stray quote or a title there is refused.
-A cell whose lines are mostly whole rows makes its row bad, and the message gives the first and last line. Reading them as rows would be a guess, and a silent one.
-In CSV such a cell is valid, and a short list of names looks the same, so up to nine lines are stored and named.
 
-A quoted cell of several lines that also has a lone quote inside can't be told from a stray quote. Its first line is named as bad, and the others are read as rows.
+Two stray quotes in CSV are byte for byte a valid cell of several lines, so no reader can be right about both. A first rule went by the cell's length: it passed short accidents with exit 0,
+and [refused long sound cells](sound-cells-refused-as-rows.md). Now a valid row is stored, and if its lines would be whole rows too, it is named and the exit code is 4.
+A doubled quote in the cell, or LF inside it and CRLF after, shows that a CSV writer made it, so files from Excel raise no doubt. In TSV, or if the cell is the key, a doubtful row is left out.
 
-**Cost.** A valid TSV cell, or a CSV cell of ten lines or more, that looks like rows of its own table must come in as JSON Lines.
+A second test found that the lines of a cell with a lone quote inside were stored as rows. A row with a broken quote now runs to the last quote that could close it, short of the next whole row with quotes of its own.
+To stop the import there would be simpler, but would break the promise that a stray quote costs one row.
+
+**Cost.** An import of valid CSV with LF throughout can exit 4, with everything stored. In a file with no quoting, the rows between a title that starts with a quote and one that ends in an inch mark are left out, until `--no-quotes` is passed.
+
+**Still open.** If no quote can close the cell, as in a file that is cut off inside it, its lines are just what follows a stray quote. They are read as rows, and the exit code is 4.
 
 **Test.** `crates/client/src/input/tests.rs`, from `the_lines_inside_a_bad_row_are_not_rows` on.

@@ -278,3 +278,11 @@ fn a_bad_setting_is_reported_with_its_file_and_line() {
         shell.run("node --config node.toml").exits(2).says("node.toml, line 3").says(cause);
     }
 }
+
+#[test]
+fn two_quotes_that_may_be_stray_ones_are_no_success() {
+    let (_node, shell) = StandIn::start();
+    let table = "key,value\n1,\"Open\n2,Plain\n3,Single 7\"\n4,Last\n";
+    shell.run_with_input("import", table).exits(4).says("lines 2 to 4 are one row");
+    shell.run_with_input("import --no-quotes", table).exits(0).says("4 records");
+}

@@ -32,6 +32,8 @@ const KEYLESS_NAMED_MAX: u64 = 3;
 pub struct Tally {
     pub bytes: AtomicU64,
     pub bad_lines: AtomicU64,
+    /// Rows that are stored as their quotes have them, though those may be stray ones.
+    pub doubtful_rows: AtomicU64,
     pub skipped_lines: AtomicU64,
     pub keyless_lines: AtomicU64,
     /// Records that are not under `--prefix`.
@@ -198,10 +200,10 @@ impl Feed {
                 return self.writes.push_back((key, Some(value)));
             }
             Parsed::Spanning(Pair { key, value }, last) => {
-                let oddity = format!(
-                    "is in a row whose quotes run to line {last}; if those lines are rows, pass --no-quotes"
-                );
-                self.audit.note_oddity(line, &key, &oddity, &self.progress);
+                self.tally.doubtful_rows.fetch_add(1, Ordering::Relaxed);
+                self.progress.note(&format!(
+                    "lines {line} to {last} are one row, by their quotes; if they are several, mend the quotes or pass --no-quotes"
+                ));
                 return self.writes.push_back((key, Some(value)));
             }
             Parsed::Change { seen: Some(Seen::Absent), .. } if self.mode == Mode::Delete => (

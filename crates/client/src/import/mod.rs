@@ -227,7 +227,12 @@ fn verdict(tally: &Tally, records: u64) -> Exit {
     } else if records == 0 {
         words::note("The input holds no records.");
     }
+    let doubtful = tally.doubtful_rows.load(Relaxed);
+    if doubtful > 0 {
+        words::note(&format!("Took {} that may each be several, named above.", count(doubtful, "row")));
+    }
     match tally.bad_lines.load(Relaxed) {
+        0 if doubtful > 0 => Exit::Problems,
         // Most likely --key-field is misspelt.
         0 if keyless > 0 && records + passed_over == 0 => Exit::Problems,
         0 => Exit::Done,

@@ -1,7 +1,7 @@
 //! Splits CSV and TSV rows into cells.
 //!
 //! A lenient reader lets one stray quote swallow the rows after it. This one calls that row bad,
-//! and carries on from the next line. A cell that is properly closed is one cell, whatever is wrong inside it.
+//! and carries on from the next line that can't be inside it. A cell that is properly closed is one cell, whatever is wrong inside it.
 
 use std::io;
 
@@ -43,8 +43,24 @@ pub struct Row {
     pub later_lines: Vec<Line>,
     /// The number of the last of those, even if they were too long to keep.
     pub last_line: Option<u64>,
+    /// Whether a quote opens a cell that is not properly closed.
+    pub has_loose_start: bool,
+    /// Whether a quote ends a cell that no quote opens.
+    has_loose_end: bool,
+    /// Whether a cell has a quote at each end.
+    has_pair: bool,
     /// Of the later lines.
     len: usize,
+}
+
+impl Row {
+    /// Of a cell that is taken as it stands.
+    fn note_quotes(&mut self, (cell, end): (String, usize)) -> (String, usize) {
+        if let Some(inside) = cell.trim_end_matches(' ').strip_suffix('"') {
+            *if inside.starts_with('"') { &mut self.has_pair } else { &mut self.has_loose_end } = true;
+        }
+        (cell, end)
+    }
 }
 
 /// A quoted cell, and the text that follows it on its last line.
@@ -78,19 +94,23 @@ impl Dialect {
             }
             let opened = text[at..].strip_prefix('"').filter(|_| self.quotes);
             let (cell, end) = match opened.map(|inside| (inside, self.close(inside))) {
-                Some((inside, Close::At(quote, end))) => (unquoted(&inside[..quote]), at + 1 + end),
+                Some((inside, Close::At(quote, end))) => {
+                    row.has_pair = true;
+                    (unquoted(&inside[..quote]), at + 1 + end)
+                }
                 Some((inside, Close::Later))
                     if let Some((cell, rest)) = self.read_on(inside, lines, &mut row)? =>
                 {
-                    text = rest;
+                    (text, row.has_pair) = (rest, true);
                     (cell, 0)
                 }
                 // Few programs quote TSV, so there a cell such as `"Heroes" and others` is plain text.
                 Some(_) if self.delimiter != '\t' => {
                     row.fault.get_or_insert(Fault::StrayQuote(row.cells.len() + 1));
-                    self.plain(&text, at)
+                    row.has_loose_start = true;
+                    row.note_quotes(self.plain(&text, at))
                 }
-                _ => self.plain(&text, at),
+                _ => row.note_quotes(self.plain(&text, at)),
             };
             if row.len <= ROW_LEN_MAX {
                 row.cells.push(cell);
@@ -100,6 +120,31 @@ impl Dialect {
             }
             at = end + self.delimiter.len_utf8();
         }
+    }
+
+    /// For the lines after a row with a loose start: takes those that may be the rest of its cell, and returns the last one's
+    /// number. They run to the last quote that could close it, short of a row of `width` whose quotes are its own.
+    /// No such quote is in the lines after those, up to `searched`.
+    pub fn take_rest(self, width: usize, lines: &mut Lines, searched: &mut u64) -> io::Result<Option<u64>> {
+        let (mut last, mut undecided, mut len) = (None, Taken::default(), 0);
+        while len <= SEARCH_LEN_MAX
+            && let Some(line) = lines.next()?
+        {
+            let row = self.split(&line.text, lines)?;
+            for line in std::iter::once(&line).chain(&row.later_lines) {
+                undecided.push(line)?;
+                len += line.text.len() + LINE_COST;
+            }
+            *searched = row.last_line.unwrap_or(line.number);
+            let is_whole = row.cells.len() >= width && !row.has_loose_end;
+            if row.len > ROW_LEN_MAX || !is_whole && (row.has_pair || row.has_loose_end) {
+                (last, undecided, len) = (Some(*searched), Taken::default(), 0);
+            } else if row.has_pair {
+                break;
+            }
+        }
+        lines.put_back_taken(undecided)?;
+        Ok(last)
     }
 
     fn plain(self, row: &str, start: usize) -> (String, usize) {

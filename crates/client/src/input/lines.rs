@@ -15,6 +15,8 @@ pub struct Line {
     /// With a flaw, it only serves to find the end of the line's row.
     pub text: String,
     pub flaw: Option<Flaw>,
+    /// Whether it ends in CR or CRLF.
+    pub has_return: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, thiserror::Error)]
@@ -128,7 +130,7 @@ impl Lines {
             // An odd number of quotes opens a cell, or closes one.
             _ => ("\"".repeat((count_quotes(&bytes) + quotes_unkept) % 2), Some(Flaw::TooLong)),
         };
-        Ok(Some(Line { number: self.count, text, flaw }))
+        Ok(Some(Line { number: self.count, text, flaw, has_return: self.after_carriage_return }))
     }
 }
 

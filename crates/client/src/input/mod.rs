@@ -150,7 +150,7 @@ impl Reader {
         let marks_len = line.text.len() - line.text.trim_start_matches('\u{feff}').len();
         line.text.drain(..marks_len);
         let (number, text, options) = (line.number, line.text.as_str(), &self.options);
-        let parsed = match (line.flaw, &self.layout, options.key_field.as_deref()) {
+        let parsed = match (line.flaw, &mut self.layout, options.key_field.as_deref()) {
             (_, Layout::Table(table), _) => Ok(table.parse(&line, &mut self.lines)?),
             (Some(flaw), ..) => Err(flaw.to_string()),
             (_, Layout::Keys, _) if marks_len > 0 => {

@@ -10,8 +10,6 @@ use super::lines::{Line, Lines};
 use super::{InputOptions, Pair, Parsed};
 
 const TITLE_LINES_MAX: usize = 20;
-/// CSV quotes every cell that has a comma, and a few lines of names or of an address may pass for rows.
-const ROWS_IN_A_CSV_CELL_MAX: usize = 9;
 
 pub struct Table {
     dialect: Dialect,
@@ -25,6 +23,8 @@ pub struct Table {
     is_index: bool,
     /// The header's line number. Lines above it are a title.
     header_line: u64,
+    /// No quote before this line can close a cell that was left open.
+    searched: u64,
 }
 
 impl Table {
@@ -84,7 +84,16 @@ impl Table {
             let is_index = options.value_field.is_some();
             let padded = cells.len() > 1 && cells[1..].iter().all(|cell| cell.starts_with(' '));
             let dialect = Dialect { padded, ..dialect };
-            Some(Table { dialect, width: names.len(), names, key, value, is_index, header_line: line })
+            Some(Table {
+                dialect,
+                width: names.len(),
+                names,
+                key,
+                value,
+                is_index,
+                header_line: line,
+                searched: 0,
+            })
         });
         let Some(table) = readings.next() else { return Ok(None) };
         let named: Vec<&String> = table.names.iter().filter(|name| !name.is_empty()).collect();
@@ -157,10 +166,11 @@ impl Table {
             value,
             is_index,
             header_line: 0,
+            searched: 0,
         })
     }
 
-    pub fn parse(&self, line: &Line, lines: &mut Lines) -> io::Result<Parsed> {
+    pub fn parse(&mut self, line: &Line, lines: &mut Lines) -> io::Result<Parsed> {
         if line.number < self.header_line {
             return Ok(match line.flaw {
                 Some(flaw) => Parsed::Bad(flaw.to_string()),
@@ -168,11 +178,15 @@ impl Table {
             });
         }
         let row = self.dialect.split(&line.text, lines)?;
-        let (swallowed, Row { cells, fault, last_line, .. }) = (self.rows_inside(line, &row), row);
-        let is_tsv = self.dialect.delimiter == '\t';
+        let may_be_rows = self.may_be_rows(line, &row);
+        let Row { cells, fault, mut last_line, has_loose_start, .. } = row;
+        if has_loose_start && last_line.unwrap_or(line.number) >= self.searched {
+            last_line = self.dialect.take_rest(self.width, lines, &mut self.searched)?.or(last_line);
+        }
         let parsed = match line.flaw.map(Fault::Flaw).or(fault) {
             Some(fault) => Parsed::Bad(fault.to_string()),
-            None if swallowed > if is_tsv { 0 } else { ROWS_IN_A_CSV_CELL_MAX } => Parsed::Bad(
+            // Few programs quote TSV, and few keys have line breaks.
+            None if may_be_rows && (self.dialect.delimiter == '\t' || cells.get(self.key).is_some_and(|key| key.contains('\n'))) => Parsed::Bad(
                 "a pair of quotes makes one cell of what look like rows; mend them, or pass --no-quotes if quotes \
                  are plain text in this file"
                     .into(),
@@ -186,28 +200,33 @@ impl Table {
             (Parsed::Bad(why), Some(last)) => {
                 Parsed::Bad(format!("{why}. The row ends in line {last}, and all of it is left out"))
             }
-            (Parsed::Records(mut pairs), Some(last)) if swallowed > 0 => {
+            (Parsed::Records(mut pairs), Some(last)) if may_be_rows => {
                 Parsed::Spanning(pairs.remove(0), last)
             }
+            (Parsed::Totals(pair), Some(last)) if may_be_rows => Parsed::Spanning(pair, last),
             (parsed, _) => parsed,
         })
     }
 
-    /// How many rows this one would be if its quotes were stray ones, or 0 if its lines don't look like rows.
-    fn rows_inside(&self, first: &Line, row: &Row) -> usize {
-        let delimiter = self.dialect.delimiter;
-        let may_hold_rows =
-            |cell: &String| cell.contains('\n') && (cell.contains(delimiter) || self.width == 1);
-        if !row.cells.iter().any(may_hold_rows) {
-            return 0;
-        }
-        let is_row = |line: &&Line| {
-            let filled = line.text.trim_end_matches([delimiter, ' ']);
-            (filled.split(delimiter).count()..=line.text.split(delimiter).count()).contains(&self.width)
+    /// Whether a sound row of several lines reads as well as whole rows with two stray quotes.
+    fn may_be_rows(&self, first: &Line, row: &Row) -> bool {
+        let (delimiter, Some(last)) = (self.dialect.delimiter, row.later_lines.last()) else { return false };
+        // A spreadsheet ends its rows otherwise than the lines inside a cell, and doubles the quotes there.
+        let has_doubled_quotes = |cell: &String| {
+            cell.contains('\n')
+                && cell.split([delimiter, '\n']).any(|text| text.len() > 1 && text.contains('"'))
         };
+        if last.has_return && !first.has_return || row.cells.iter().any(has_doubled_quotes) {
+            return false;
+        }
+        // As one row, its empty columns at the end are there once.
+        let widths = [self.width, row.cells.len()];
+        let is_row = |line: &&Line| widths.contains(&line.text.split(delimiter).count());
         let lines = || std::iter::once(first).chain(&row.later_lines).filter(|line| !is_blank(&line.text));
-        let rows = lines().filter(is_row).count();
-        if 2 * rows > lines().count() && (delimiter == '\t' || is_row(&first)) { rows } else { 0 }
+        let holds_delimiter = |cell: &String| cell.contains('\n') && cell.contains(delimiter);
+        (self.width == 1 || row.cells.iter().any(holds_delimiter))
+            && (delimiter == '\t' || is_row(&first))
+            && 2 * lines().filter(is_row).count() > lines().count()
     }
 
     fn is_header(&self, cells: &[String]) -> bool {
@@ -312,7 +331,7 @@ fn excerpt(text: &str) -> String {
 
 fn no_header(first: Option<&Line>, options: &InputOptions) -> anyhow::Error {
     let first = match first {
-        Some(Line { number, text, flaw: None }) => format!("line {number} is {}", excerpt(text)),
+        Some(Line { number, text, flaw: None, .. }) => format!("line {number} is {}", excerpt(text)),
         Some(Line { number, flaw: Some(why), .. }) => return anyhow::anyhow!("line {number}: {why}"),
         None => "the file is empty".into(),
     };

@@ -317,7 +317,7 @@ fn two_stray_quotes_do_not_swallow_rows_unseen() {
     assert_eq!(read("a.tsv", table(0)), ["2 bad", "d=4"]);
     assert_eq!(read("a.tsv", "key\tvalue\na\t\"\nb\t\"\nd\t4"), ["2 bad", "d=4"]);
     assert_eq!(read("a.csv", table(1).replace('\t', ",")), ["2 spans to 4", "d=4"]);
-    assert_eq!(read("a.csv", table(50).replace('\t', ",")), ["2 bad", "d=4"]);
+    assert_eq!(read("a.csv", table(50).replace('\t', ",")), ["2 spans to 53", "d=4"]);
     assert_eq!(read("a.tsv", "key\tvalue\t\na\t\"one\ntwo\"\t"), ["a=one\ntwo"]);
     assert_eq!(read("a.csv", "key,value\na,\"1,2\n3,4\""), ["a=1,2\n3,4"]);
 }
@@ -366,4 +366,52 @@ fn the_keys_to_delete_are_those_that_an_import_would_store() {
     assert_eq!(read("\u{feff}\"a,1\n\nb\"\n\u{feff}c", &keys), ["-\"a,1", "-b\"", "4 bad"]);
     let lines = "{\"key\":\"a\"}\n{\"key\":\"b\",\"value\":null}\n{\"key\":\"c\",\"title\":\"x\"}";
     assert_eq!(read(lines, &keys), ["-a", "2 bad", "3 bad"]);
+}
+
+#[test]
+fn the_lines_of_a_cell_with_a_lone_quote_are_not_rows() {
+    for cell in [
+        "A 7\" single\nsleeve,torn\nlabel,red",
+        "Singles:\na,7\" disc\nsleeve,torn\nlabel,red",
+        "He said \"no\"\nsleeve,torn\nsize,12\"\nlabel,red\n",
+        "A 7\" single\nsleeve,torn\n\"Well\" she said\nlabel,",
+    ] {
+        let seen = read("a.csv", format!("key,value\n1,\"{cell}\"\n2,Plain\n3,\"a,\nb\"\n4,12\""));
+        assert_eq!(seen, ["2 bad", "2=Plain", "3=a,\nb", "4=12\""], "{cell}");
+    }
+    let single_lines = "key,value\n1,\"A 7\" disc\"\n2,Plain\n3,\"Heroes\" II\n4,\"A 12\" disc\"\n5,Last";
+    assert_eq!(read("a.csv", single_lines), ["2 bad", "2=Plain", "4 bad", "5 bad", "5=Last"]);
+    assert_eq!(read("a.csv", format!("key,value\n{}", "a,\"Heroes\" II\n".repeat(50_000))).len(), 50_000);
+}
+
+#[test]
+fn a_sound_cell_of_many_lines_is_one_record() {
+    let poem: String = (0..14).map(|number| format!("Line {number},\n")).collect();
+    let json = format!("{{\n{}}}", "  \"field\": 1,\n".repeat(12));
+    for cell in [poem, json] {
+        let file = format!("key,value\na,\"{}\"\nb,2\n", cell.replace('"', "\"\""));
+        assert_eq!(read("a.csv", file), [format!("a={cell}"), "b=2".into()]);
+    }
+}
+
+#[test]
+fn whatever_a_spreadsheet_saves_is_read_back() {
+    let mut random = fastrand::Rng::with_seed(1);
+    for (name, delimiter) in [("a.csv", ","), ("a.csv", ";"), ("a.tsv", "\t")] {
+        let (mut file, mut expected) = (format!("key{delimiter}value\r\n"), Vec::new());
+        for key in 0..20_000 {
+            let pieces = ["x", "x", "\n", "\n", delimiter, delimiter, "\"", " "];
+            let cell: String =
+                (0..random.usize(..12)).map(|_| pieces[random.usize(..pieces.len())]).collect();
+            file += &format!("{key}{delimiter}\"{}\"\r\n", cell.replace('"', "\"\""));
+            expected.push(format!("{key}={cell}"));
+        }
+        assert!(read(name, file) == expected, "{delimiter:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "read as rows")]
+fn known_issue_the_lines_of_a_cell_that_is_cut_off_are_read_as_rows() {
+    assert_eq!(read("a.csv", "key,value\n3,\"Contents:\n1,Arrival\n"), ["2 bad"], "read as rows");
 }
