@@ -8,7 +8,8 @@ of its records in the wrong ring, and `export` wrote a backup that lacked half. 
 **Fix.** A node is chosen only once it has named its ring, and a command stops when two have named different ones. Dropping the silent nodes
 for the whole run was the simpler rule, but an export of days would then depend on those that were up in its first second. The requests also name the ring
 in a header, which the node checks: that covers one address that comes to lead elsewhere.
+Nodes of 0.2.0 ignore the header, so a node is also asked again after a failed request or a second's silence.
 
-**Cost.** With several nodes, one more round trip before the first request. Nodes of 0.2.0 ignore the header.
+**Cost.** With several nodes, one more round trip before the first request, and one after each such break. A proxy that switches to a ring of 0.2.0 with no break still goes unnoticed.
 
 **Tests.** `crates/cli/tests/client/other_rings.rs`.

@@ -83,3 +83,24 @@ fn a_ring_that_takes_over_an_address_refuses_the_rest_of_an_import() {
     });
     assert_eq!(other.shell.run("export").exits(0).text(), "");
 }
+
+#[test]
+fn a_ring_that_checks_no_header_and_takes_over_an_address_is_noticed() {
+    let ((node, shell), (stranger, elsewhere), switch) = (StandIn::start(), StandIn::start(), Switch::new());
+    stranger.world().lineage = 1;
+    switch.lead_to(&shell.node);
+    let (input, mut pipe) = io::pipe().unwrap();
+    let mut import = shell.command(["import", "--node", &switch.address]);
+    std::thread::scope(|scope| {
+        let import = scope.spawn(|| Ran::of(import.stdin(input)));
+        io::Write::write_all(&mut pipe, records("early", 1).as_bytes()).unwrap();
+        wait_until("the import had begun", || node.world().puts > 0);
+        // The time between one node's end and another's start.
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        switch.lead_to(&elsewhere.node);
+        io::Write::write_all(&mut pipe, records("late", 1).as_bytes()).unwrap();
+        drop(pipe);
+        import.join().unwrap().exits(3).says("different rings");
+    });
+    assert_eq!(stranger.world().puts, 0);
+}

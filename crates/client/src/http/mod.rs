@@ -20,7 +20,7 @@ use hyper::header::{
     ACCEPT_ENCODING, AUTHORIZATION, CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE, ETAG, HeaderName,
     HeaderValue,
 };
-use hyper::{Method, Uri};
+use hyper::{Method, StatusCode, Uri};
 use ringkeep_core::Id;
 use ringkeep_json::fence::UNTIL_HEADER;
 use ringkeep_json::{KEY_ID_HEADER, LINEAGE_HEADER, Problem, RingId, Status};
@@ -178,6 +178,7 @@ struct Node {
     liveness: Liveness,
     clocks: fence::Clocks,
     lineage: OnceLock<String>,
+    contact: rings::Contact,
 }
 
 #[derive(Clone)]
@@ -199,6 +200,7 @@ impl Client {
                 liveness: Liveness::default(),
                 clocks: Default::default(),
                 lineage: OnceLock::new(),
+                contact: Default::default(),
                 transport: Transport::new(uri, options.ca_file.as_deref(), timeout)?,
             })
         });
@@ -220,6 +222,7 @@ impl Client {
             liveness: Liveness::default(),
             clocks: Default::default(),
             lineage: OnceLock::new(),
+            contact: Default::default(),
         };
         let authorization = token_file.map(|file| authorization(Some(file))).transpose()?.flatten();
         Ok(Client {
@@ -276,6 +279,9 @@ impl Client {
     }
 
     async fn send_to(&self, to: &Node, request: &Request) -> Result<Reply, HttpError> {
+        if request.path != HEALTH_PATH && !request.path.starts_with(STATUS_PATH) {
+            self.confirm_ring(to).await?;
+        }
         match request.is_write {
             true => self.write_to(to, request).await,
             false => self.exchange(to, request, None, &mut None).await,
@@ -331,6 +337,7 @@ impl Client {
         };
         let wait = self.timeout + request.patience;
         let timed = tokio::time::timeout(wait, exchange).await;
+        to.contact.note(matches!(&timed, Ok(Ok((head, _))) if head.status != StatusCode::BAD_GATEWAY));
         let (head, body) = timed.map_err(|_| silent(format!("{} s passed", wait.as_secs())))??;
 
         to.liveness.note_answer();

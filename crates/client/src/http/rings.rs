@@ -1,6 +1,7 @@
 //! Keeping a command to one ring, whichever of its nodes answer, and whenever they do.
 
-use std::sync::OnceLock;
+use std::sync::{Mutex, MutexGuard, OnceLock};
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures_util::future::join_all;
@@ -20,6 +21,27 @@ impl Chosen {
     }
 }
 
+/// No other node takes over an address within this time, unless a request fails meanwhile.
+const GAP_MAX: Duration = Duration::from_secs(1);
+
+/// When a node last answered, if it has done so with no break since it named its ring. After a break the address
+/// may lead to a node of release 0.2.0, which serves requests that are meant for any ring.
+#[derive(Default)]
+pub struct Contact(Mutex<Option<Instant>>);
+
+impl Contact {
+    fn lock(&self) -> MutexGuard<'_, Option<Instant>> {
+        let mut last = self.0.lock().expect("nothing panics under this lock");
+        last.take_if(|at| at.elapsed() >= GAP_MAX);
+        last
+    }
+
+    pub fn note(&self, is_answered: bool) {
+        let last = &mut *self.lock();
+        *last = last.filter(|_| is_answered).map(|_| Instant::now());
+    }
+}
+
 impl Client {
     /// The lasting name of the ring. From here on, no node of another is used.
     pub async fn ring(&self) -> anyhow::Result<String> {
@@ -31,14 +53,28 @@ impl Client {
     }
 
     pub(super) async fn learn_ring(&self, node: &Node) -> Result<(), HttpError> {
-        if node.lineage.get().is_none() {
-            let status: Status = self.send_to(node, &Request::get(STATUS_PATH)).await?.json()?;
-            let Some(lineage) = status.lineage else {
-                return Err(HttpError::Ringless { node: node.url.clone(), why: status.problems.join(" ") });
-            };
-            self.ring.0.get_or_init(|| lineage.clone());
-            node.lineage.get_or_init(|| lineage);
+        match node.lineage.get() {
+            Some(_) => Ok(()),
+            None => self.ask_ring(node).await,
         }
+    }
+
+    pub(super) async fn confirm_ring(&self, node: &Node) -> Result<(), HttpError> {
+        let has_broken = node.lineage.get().is_some() && node.contact.lock().is_none();
+        if has_broken { self.ask_ring(node).await } else { Ok(()) }
+    }
+
+    async fn ask_ring(&self, node: &Node) -> Result<(), HttpError> {
+        let status: Status =
+            self.exchange(node, &Request::get(STATUS_PATH), None, &mut None).await?.json()?;
+        let Some(lineage) = status.lineage else {
+            return Err(HttpError::Ringless { node: node.url.clone(), why: status.problems.join(" ") });
+        };
+        self.ring.0.get_or_init(|| lineage.clone());
+        if *node.lineage.get_or_init(|| lineage.clone()) != lineage {
+            return Err(HttpError::MixedRings);
+        }
+        *node.contact.lock() = Some(Instant::now());
         Ok(())
     }
 
