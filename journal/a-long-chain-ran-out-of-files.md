@@ -6,6 +6,6 @@
 
 **Fix.** Files of changes are opened for each read. They are merged by halves, and not each on top of the last. Raising the limit would only have moved it.
 
-**Cost.** Each file still has a decoder in memory: 5,000 small `.zst` files took 890 MiB, and about a second.
+Each file then still had a decoder in memory: 5,000 small `.zst` files took 890 MiB. A short stretch is now unpacked at once, and its decoder dropped.
 
-**Test.** `a_chain_may_have_more_files_than_can_be_open`.
+**Tests.** `a_chain_may_have_more_files_than_can_be_open` and `a_long_chain_of_short_files_takes_little_memory`.

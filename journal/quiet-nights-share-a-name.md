@@ -6,7 +6,7 @@
 
 **Fix.** A manifest names its base by a hash of that file and all that it builds on. It is made of contents alone, so copies of a chain stay interchangeable, and it can be worked out for older chains.
 Older manifests have no such name. For them, a file is never its own base, nor is one that was begun later, and of two that fit, the one where the base was made wins unless the other is its copy.
-If that one is gone and a namesake was begun in the same second or earlier, only the count of records can tell.
+If that one is gone, nothing tells a quiet namesake from the file itself, moved. The chain is then refused, until the file is put back or `--ignore-manifest` vouches for it.
 
 The random test passed on the old code at first, with three names in four folders. With two names in eight it fails there.
 

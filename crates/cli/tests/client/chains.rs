@@ -67,6 +67,52 @@ fn a_quiet_namesake_is_not_taken_for_the_base() {
 }
 
 #[test]
+fn a_quiet_namesake_from_an_earlier_night_does_not_stand_in_for_a_released_base() {
+    let (_node, shell) = start(&["1", "2"]);
+    shell.run("export --out 2/full").exits(0);
+    shell.run("export --out 2/sunday --since 2/full").exits(0);
+    shell.run_with_input("import", line("k1", "edited")).exits(0);
+    shell.run("export --out 1/full").exits(0);
+    shell.run("export --out 1/sunday --since 1/full").exits(0);
+    shell.run("export --out 2/monday --since 1/sunday").exits(0);
+    ["1/sunday", "2/monday", "2/sunday"].iter().for_each(|file| as_released(&shell, file));
+    shell.run("verify 2/monday").exits(0);
+    fs::remove_dir_all(shell.path("1")).unwrap();
+    shell.run("verify 2/monday").exits(4).says("which is gone");
+}
+
+#[test]
+fn a_long_chain_of_short_files_takes_little_memory() {
+    let (_node, shell) = start(&[]);
+    shell.run("export --out 0.zst").exits(0);
+    shell.run_with_input("import", line("k1", "edited")).exits(0);
+    shell.run("export --out 1.zst --since 0.zst").exits(0);
+    shell.run_with_input("import", line("k1", "again")).exits(0);
+    shell.run("export --out 2.zst --since 1.zst").exits(0);
+    // Each further night makes the same change.
+    for night in 3..=1000 {
+        let name = format!("{night}.zst");
+        fs::copy(shell.path("2.zst"), shell.path(&name)).unwrap();
+        shell.write(&format!("{name}.manifest"), shell.read("2.zst.manifest"));
+        edit_manifest(&shell, &name, |manifest| {
+            manifest["since"]["file"] = format!("{}.zst", night - 1).into();
+            manifest["since"]["sha256"] = manifest["sha256"].clone();
+            manifest["since"]["chain"] = Value::Null;
+        });
+    }
+    let (mut verify, mut peak_kib) = (shell.command(["verify", "1000.zst"]).spawn().unwrap(), 0);
+    while verify.try_wait().unwrap().is_none() {
+        let status = fs::read_to_string(format!("/proc/{}/status", verify.id())).unwrap_or_default();
+        let kib = status
+            .lines()
+            .find_map(|line| line.strip_prefix("VmHWM:")?.trim_end_matches("kB").trim().parse().ok());
+        peak_kib = kib.unwrap_or(peak_kib);
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+    assert!(verify.wait().unwrap().success() && peak_kib < 80_000, "{peak_kib} KiB");
+}
+
+#[test]
 fn a_chain_may_have_more_files_than_can_be_open() {
     let (node, shell) = start(&[]);
     let run = |line: String| {

@@ -56,6 +56,23 @@ fn no_changes_are_made_from_a_base_whose_mark_fails() {
     let (_node, shell, mark) = unmarked();
     fs::create_dir(mark).unwrap();
     shell.run("export --out nightly/tuesday --since full").exits(2).says("can't be marked");
+    shell.run("export --out nightly/tuesday --since full --allow-orphans").exits(0).says("Take care");
+}
+
+#[test]
+fn changes_on_a_disk_that_is_away_protect_their_base_and_deleted_ones_do_not() {
+    let (_node, shell) = with_backup(10);
+    fs::create_dir(shell.path("disk")).unwrap();
+    shell.run("export --out disk/monday --since full").exits(0);
+    fs::rename(shell.path("disk"), shell.path("away")).unwrap();
+    shell.run("export --out full").exits(2).says("not mounted");
+    fs::create_dir(shell.path("disk")).unwrap();
+    shell.run("export --out full").exits(2).says("not mounted");
+    (0..2).for_each(|_| drop(shell.run("export --out unrelated").exits(0)));
+
+    fs::rename(shell.path("away"), shell.path("disk")).unwrap();
+    fs::remove_file(shell.path("disk/monday")).unwrap();
+    shell.run("export --out full").exits(0);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! What the ring held when an export was made: that file, merged with those that it builds on.
 
 use std::collections::HashSet;
-use std::io::{BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader, Cursor, Read};
 use std::path::Path;
 
 use anyhow::{Context, anyhow, bail, ensure};
@@ -10,12 +10,14 @@ use ringkeep_core::{Checksum, Id, Span};
 use tokio::sync::mpsc;
 
 use super::manifest::chain_name;
-use super::{Change, Line, Manifest, Pinned, Scope, Trust};
+use super::{Change, Earlier, Line, Manifest, Pinned, Scope, Trust};
 use crate::compression::{WINDOW_MAX, unpacked};
 use crate::input::LINE_LEN_MAX;
 use crate::words::count;
 
 const BATCH_BYTES_MAX: usize = 256 << 10;
+/// Less than a decoder takes.
+const SHORT_STRETCH_LEN: usize = 64 << 10;
 const BATCHES_AHEAD: usize = 8;
 
 /// A record of the backup.
@@ -81,14 +83,14 @@ impl Link {
         let seams = self.checked_manifest().map_or(&[][..], |it| &it.seams);
         let stretches = self.file.stretches(seams).with_context(|| format!("can't read {name}"))?;
         let mut stretches = stretches.into_iter().map(|(_, stretch)| unpacked(stretch, WINDOW_MAX));
-        let mut reader: BufReader<Box<dyn Read + Send>> = BufReader::new(Box::new(std::io::empty()));
+        let mut reader: BufReader<Box<dyn Read + Send>> = BufReader::new(Box::new(io::empty()));
         let buffer_len = if holds_changes { 1 << 12 } else { 1 << 16 };
         let (mut text, mut previous) = (Vec::new(), None);
         let mut next = move || {
             text.clear();
             while reader.by_ref().take(LINE_LEN_MAX as u64).read_until(b'\n', &mut text)? == 0 {
                 let Some(stretch) = stretches.next() else { return Ok(None) };
-                reader = BufReader::with_capacity(buffer_len, stretch?);
+                reader = BufReader::with_capacity(buffer_len, without_decoder_if_short(stretch?)?);
             }
             let line: Line =
                 serde_json::from_slice(&text).context("this is not a line that `export` wrote")?;
@@ -129,6 +131,21 @@ impl Backup {
                 "{} as it was then; it has been replaced",
                 later.needs(&path)
             );
+            // Release 0.2.0 knew a base by its contents alone, which all quiet nights share.
+            let is_quiet =
+                link.manifest.as_ref().is_some_and(|base| base.since.is_some() && base.records == 0);
+            let is_gone = |earlier: &&Earlier| {
+                earlier.chain.is_none() && earlier.file.is_absolute() && !earlier.file.exists()
+            };
+            if let Some(earlier) =
+                manifest.since.as_ref().filter(is_gone).filter(|_| is_quiet && !trust.ignore_manifest)
+            {
+                bail!(
+                    "{}, which is gone. If {} is that very file, and not another night with no changes, put it back or pass --ignore-manifest",
+                    later.needs(&earlier.file),
+                    path.display()
+                );
+            }
             files.push(link);
         }
         for at in (1..files.len()).rev() {
@@ -242,6 +259,14 @@ impl Backup {
         });
         Ok(receiver)
     }
+}
+
+/// All the files of a chain are read side by side, and most are short.
+fn without_decoder_if_short(mut text: Box<dyn Read + Send>) -> io::Result<Box<dyn Read + Send>> {
+    let mut head = Vec::new();
+    let is_short = text.by_ref().take(SHORT_STRETCH_LEN as u64).read_to_end(&mut head)? < SHORT_STRETCH_LEN;
+    head.shrink_to_fit();
+    Ok(if is_short { Box::new(Cursor::new(head)) } else { Box::new(Cursor::new(head).chain(text)) })
 }
 
 /// The newest first. By halves, since a call for each file of a long chain would overflow the stack.

@@ -3,24 +3,56 @@
 //! Finished ones are found by their manifests. One that is being written holds a shared lock on its base.
 
 use std::collections::BTreeSet;
-use std::ffi::OsString;
+use std::ffi::OsStr;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::os::unix::ffi::OsStringExt;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::Manifest;
+use super::{Manifest, Pinned};
 use crate::checkpoint::{self, folder_of};
 
-/// In a folder of exports, each file whose name starts so names another folder that holds changes to them. There is
-/// one for each, so that exports which run side by side lose none.
+/// In a folder of exports, each file whose name starts so is a [`Mark`]. There is one for each base and folder, so that
+/// exports which run side by side lose none.
 const MARK_PREFIX: &str = ".ringkeep-changes-";
 /// Where release 0.2.0 lists them all.
 const LIST_NAME: &str = ".ringkeep-changes";
+/// In a folder that a mark names. It tells changes that were deleted from a disk that is not mounted.
+const TOKEN_NAME: &str = ".ringkeep-has-changes";
+
+/// Says that another folder holds changes to one export. Its parts are saved with NULs between.
+struct Mark<'a> {
+    folder: &'a Path,
+    base_name: &'a [u8],
+    base_sha256: &'a [u8],
+}
+
+impl Mark<'_> {
+    fn parse(bytes: &[u8]) -> Mark<'_> {
+        let mut parts = bytes.split(|&byte| byte == 0);
+        let [folder, base_name, base_sha256] = [(); 3].map(|()| parts.next().unwrap_or_default());
+        Mark { folder: OsStr::from_bytes(folder).as_ref(), base_name, base_sha256 }
+    }
+
+    fn is_of(&self, export: &Path) -> anyhow::Result<bool> {
+        if self.base_name != name_of(export) {
+            return Ok(false);
+        }
+        let sha256 = match Manifest::load(export) {
+            Ok(Some(manifest)) => manifest.sha256,
+            _ => Pinned::open(export)?.sha256()?,
+        };
+        Ok(self.base_sha256 == sha256.as_bytes())
+    }
+}
+
+fn name_of(file: &Path) -> &[u8] {
+    file.file_name().unwrap_or_default().as_bytes()
+}
 
 /// A folder that is gone has none.
 fn files_in(folder: &Path) -> anyhow::Result<Vec<PathBuf>> {
@@ -32,22 +64,39 @@ fn files_in(folder: &Path) -> anyhow::Result<Vec<PathBuf>> {
     }
 }
 
-fn folders_named_by(file: &Path) -> io::Result<Vec<PathBuf>> {
+/// Fails if `file` says that changes to `export` are in a folder that is not there to be searched.
+fn folders_named_by(file: &Path, export: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    let read = || fs::read(file).with_context(|| format!("can't read {}", file.display()));
     Ok(match file.file_name().and_then(|name| name.to_str()) {
-        Some(LIST_NAME) => serde_json::from_slice(&fs::read(file)?)?,
-        Some(name) if name.starts_with(MARK_PREFIX) => vec![OsString::from_vec(fs::read(file)?).into()],
+        Some(LIST_NAME) => {
+            serde_json::from_slice(&read()?).with_context(|| format!("can't read {}", file.display()))?
+        }
+        Some(name) if name.starts_with(MARK_PREFIX) => {
+            let bytes = read()?;
+            let mark = Mark::parse(&bytes);
+            ensure!(
+                mark.folder.join(TOKEN_NAME).exists() || !mark.is_of(export)?,
+                "some were exported to {}, which is moved, removed or not mounted. If it is gone for good, delete {}",
+                mark.folder.display(),
+                file.display()
+            );
+            vec![mark.folder.into()]
+        }
         _ => Vec::new(),
     })
 }
 
 /// Lets [`of`] find the changes in `folder`, wherever that is.
-pub fn register(folder: &Path, earlier: &Path) -> anyhow::Result<()> {
+pub fn register(folder: &Path, earlier: &Path, sha256: &str) -> anyhow::Result<()> {
     let (away, earlier) = (folder.canonicalize()?, earlier.canonicalize()?);
-    let (home, text) = (folder_of(&earlier), away.as_os_str().as_encoded_bytes());
-    let mark = home.join(format!("{MARK_PREFIX}{:016x}", xxh3_64(text)));
-    if away != home && fs::read(&mark).ok().as_deref() != Some(text) {
-        checkpoint::replace(&mark, text)?;
-        File::open(home)?.sync_all()?;
+    let (home, pair) = (folder_of(&earlier), [away.as_os_str().as_bytes(), name_of(&earlier)].join(&0));
+    let (mark, text) =
+        (home.join(format!("{MARK_PREFIX}{:016x}", xxh3_64(&pair))), [&pair, sha256.as_bytes()].join(&0));
+    for (file, text) in [(away.join(TOKEN_NAME), Vec::new()), (mark, text)] {
+        if away != home && fs::read(&file).ok().as_ref() != Some(&text) {
+            checkpoint::replace(&file, &text)?;
+            File::open(folder_of(&file))?.sync_all()?;
+        }
     }
     Ok(())
 }
@@ -56,7 +105,7 @@ pub fn of(export: &Path) -> anyhow::Result<BTreeSet<PathBuf>> {
     let Ok(target) = export.canonicalize() else { return Ok(BTreeSet::new()) };
     let mut folders = BTreeSet::from([folder_of(&target).to_owned()]);
     for file in files_in(folder_of(&target))? {
-        folders.extend(folders_named_by(&file).with_context(|| format!("can't read {}", file.display()))?);
+        folders.extend(folders_named_by(&file, &target)?);
     }
     let mut dependents = BTreeSet::new();
     for file in folders.iter().map(|folder| files_in(folder)).collect::<anyhow::Result<Vec<_>>>()?.concat() {

@@ -75,7 +75,8 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     let earlier = base.map(|base| refer_to(base, name.as_deref())).transpose()?;
     args.manifest.iter().try_for_each(|manifest| spare_others(manifest, backup.as_ref()))?;
     if let Some(base) = base {
-        protect(base, name.as_deref().or(args.manifest.as_deref()))?;
+        let may_go_unmarked = args.safeguards.allow_orphans || name.is_none();
+        protect(base, name.as_deref().or(args.manifest.as_deref()), may_go_unmarked)?;
     }
     let (form, contents) = match base {
         Some(base) => (Form::Changes, format!("changes since {}", base.newest().chain)),
@@ -167,18 +168,15 @@ fn spare_others(manifest: &Path, backup: Option<&Backup>) -> anyhow::Result<()> 
 }
 
 /// Lets a later export see what would be lost if it replaced one of the files of `base`.
-fn protect(base: &Backup, later: Option<&Path>) -> anyhow::Result<()> {
+fn protect(base: &Backup, later: Option<&Path>, may_go_unmarked: bool) -> anyhow::Result<()> {
     let mut folder = later.map(|later| folder_of(later).to_owned());
-    for file in base.files.iter().map(|file| file.path()) {
-        if let Some(Err(error)) = folder.map(|folder| dependents::register(&folder, file)) {
-            // Who can't write there can't replace it either. The older files were marked on their own nights.
-            let is_read_only = error.downcast_ref().map(io::Error::kind).is_some_and(|kind| {
-                matches!(kind, io::ErrorKind::PermissionDenied | io::ErrorKind::ReadOnlyFilesystem)
-            });
+    for (file, sha256) in base.files.iter().map(|link| (link.path(), &link.sha256)) {
+        if let Some(Err(error)) = folder.map(|folder| dependents::register(&folder, file, sha256)) {
             let name = file.display();
+            // The older files were marked on their own nights.
             ensure!(
-                is_read_only || file != base.newest().path(),
-                "{name} can't be marked as needed by these changes: {error:#}"
+                may_go_unmarked || file != base.newest().path(),
+                "{name} can't be marked as needed by these changes: {error:#}. If nobody will replace it, pass --allow-orphans"
             );
             words::note(&format!("Take care not to replace {name}, which can't be marked: {error:#}"));
         }

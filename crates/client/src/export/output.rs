@@ -30,9 +30,10 @@ pub struct Safeguards {
     /// Replace FILE even with an export that is empty, under half its size, or of only keys, changes or a share of its records
     #[arg(long, requires = "out")]
     allow_shrink: bool,
-    /// Replace FILE even if files of changes build on it, which can then never be restored
+    /// Replace FILE even if files of changes build on it, which can then never be restored; or make changes to a file that
+    /// can't be marked as needed
     #[arg(long, requires = "out")]
-    allow_orphans: bool,
+    pub allow_orphans: bool,
 }
 
 impl Safeguards {
