@@ -1,14 +1,18 @@
-# A balancer's retry leaves a write that outlives its command
-
-**Open.** No fix has been tried.
+# A balancer's retry left a write that outlived its command
 
 **Found by** an independent test of the fixes to the commands, on real processes. a18be24 has it too.
 
 **How it shows.** nginx stands before two nodes, with `proxy_read_timeout 2s` and its default retry. The first node is paused for 3 s with a put in its socket.
 The put exits 0 through the second, and a newer put is acknowledged. The first node wakes inside the fence, and its copy undoes the newer one. With `proxy_next_upstream off` it passes.
 
-**Cause.** crates/client/src/http/doubt.rs takes any clear answer for the end of every copy of the request. Here that is the second node's `overdue`, while the copy at the run that the fence names is still valid.
+**Cause.** crates/client/src/http/doubt.rs took any clear answer for the end of every copy of the request. Here that is the second node's `overdue`, while the copy at the run that the fence names is still valid.
 
-**A fix must** keep the doubt until the fence has passed, whenever the run that answers is not the only one that the fence names.
+**Fix.** An answer ends the doubt only if it comes from the one run that the fence names. Otherwise the command waits for the fence to pass, a later line of an import waits too,
+and a failed condition exits 3, since the other copy may be what made it fail.
 
-**Test.** None yet.
+**Cost.** A command can't tell a balancer's retry from its first choice. So behind one that spreads a command's requests over nodes, every command that writes takes about 10 s, and `put --if-absent` exits 3 where it exited 5.
+An import that spans a node's restart waits as long at its end. A list in `--node`, or a balancer that keeps a client on one node, costs nothing.
+
+**Still open.** A proxy may send a write twice to the same node, and hold one copy. To close that, a node must remember each write until its fence has passed. That was not built.
+
+**Test.** `a_write_that_a_balancer_gave_to_two_nodes_undoes_no_later_one`, in `crates/cli/tests/client/late_writes.rs`.

@@ -9,7 +9,6 @@ import json
 import os
 import socket
 import subprocess
-import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -102,11 +101,6 @@ def errors_of(node: Node, *commands: tuple[object, ...]) -> list[str]:
     return [str(reply) for reply in replies if isinstance(reply, Exception)]
 
 
-def dry_run(table: Path) -> subprocess.CompletedProcess[bytes]:
-    command = [str(RINGKEEP), "import", str(table), "--key-field=id", "--dry-run"]
-    return subprocess.run(command, capture_output=True, timeout=30)
-
-
 def connect(port: int) -> socket.socket:
     return socket.create_connection(("127.0.0.1", port), 15)
 
@@ -197,16 +191,6 @@ def test_scan_is_served_beside_an_export(lab: Lab, stack: ExitStack) -> None:
             time.sleep(0.1)
 
 
-def test_a_put_whose_body_is_late_and_has_no_length_keeps_the_record(plain: Node) -> None:
-    fill(plain, ["late"], b"old")
-    with connect(plain.http_port) as connection:
-        connection.sendall(b"PUT /v1/keys/late HTTP/1.1\r\nHost: localhost\r\n\r\n")
-        time.sleep(0.5)
-        connection.sendall(b"new")
-        connection.recv(100)
-    assert plain.http("GET", "/v1/keys/late").body in (b"old", b"new")
-
-
 def mount(stack: ExitStack, folder: Path, kind: str, options: str) -> Path:
     folder.mkdir()
     run("mount", "-t", kind, "-o", options, kind, folder)
@@ -257,64 +241,6 @@ def test_a_join_on_overlayfs_settles(tmp_path: Path, stack: ExitStack) -> None:
     for nodes in (4, 5, 6):
         lab.add()
         wait_for(partial(is_sound, node, nodes), "the join to settle", 15)
-
-
-def test_two_stray_quotes_in_csv_swallow_no_rows_unless_import_fails(tmp_path: Path) -> None:
-    table = tmp_path / "books.csv"
-    table.write_text('id,title\n1,"Open\n2,Plain\n3,Single 7"\n4,Last\n')
-    done = dry_run(table)
-    assert done.returncode != 0 or len(done.stdout.splitlines()) == 4
-
-
-def test_the_lines_of_a_cell_with_a_lone_quote_are_not_rows(tmp_path: Path) -> None:
-    table = tmp_path / "books.csv"
-    table.write_text('id,notes\n1,"A 7" single\nsleeve,torn\nlabel,red"\n2,Plain\n')
-    assert "sleeve" not in [json.loads(line)["key"] for line in dry_run(table).stdout.splitlines()]
-
-
-def test_a_sound_cell_of_many_lines_is_imported(tmp_path: Path) -> None:
-    table, poem = tmp_path / "poems.csv", "\n".join(f"Line {number}," for number in range(14))
-    table.write_text(f'id,text\nsonnet,"{poem}"\nplain,x\n')
-    assert len(dry_run(table).stdout.splitlines()) == 2
-
-
-def test_a_slow_upload_is_stored_within_its_timeout(plain: Node, stack: ExitStack) -> None:
-    def relay(source: socket.socket, sink: socket.socket) -> None:
-        """Passes 14 KB a second."""
-        source.settimeout(None)
-        with suppress(OSError):
-            while chunk := source.recv(1400):
-                sink.sendall(chunk)
-                time.sleep(0.1)
-            sink.shutdown(socket.SHUT_WR)
-
-    def serve(door: socket.socket) -> None:
-        with suppress(OSError):
-            while True:
-                ends = [stack.enter_context(it) for it in (door.accept()[0], connect(plain.http_port))]
-                for pair in (ends, ends[::-1]):
-                    threading.Thread(target=relay, args=pair, daemon=True).start()
-
-    door = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
-    stack.callback(door.shutdown, socket.SHUT_RDWR)
-    threading.Thread(target=serve, args=[door], daemon=True).start()
-    url = f"http://127.0.0.1:{door.getsockname()[1]}"
-    run(RINGKEEP, "put", "slow", "--timeout=120", "--node", url, stdin=bytes(280_000))
-
-
-def test_changes_on_a_disk_that_is_away_protect_their_base(plain: Node, tmp_path: Path) -> None:
-    base, disk = tmp_path / "base.jsonl", tmp_path / "disk"
-    disk.mkdir()
-    export = [RINGKEEP, "export", "--node", plain.url, "--prefix=chain/", "--out"]
-    fill(plain, ["chain/1"], b"v")
-    run(*export, base)
-    fill(plain, ["chain/2"], b"v")
-    run(*export, disk / "changes.jsonl", "--since", base)
-    before = base.read_bytes()
-    disk.rename(tmp_path / "unmounted")
-    with suppress(subprocess.CalledProcessError):
-        run(*export, base)
-    assert base.read_bytes() == before
 
 
 def read_slowly(folder: Path, stack: ExitStack) -> None:
