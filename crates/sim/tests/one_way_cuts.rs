@@ -68,17 +68,22 @@ fn writes_go_round_a_cut_between_their_entry_nodes_and_the_owner() -> Checked {
 
 #[test]
 fn an_owner_that_is_heard_and_hears_nobody_is_replaced_as_soon_as_a_dead_one() -> Checked {
-    let mut ring = ring_of(1, Latency::Flat(200), 8)?;
-    let keys: Vec<String> = ring.keys_of(4).take(20).collect();
-    // These then know its clock, and send it their writes.
-    assert!(ring.put(0, &keys[0])?.is_ok() && ring.put(3, &keys[0])?.is_ok());
-    ring.world.cuts = vec![Cut::Deaf(vec![4])];
-    // Its own client's write has no quorum, which starts a round of heartbeats that never ends.
-    ring.begin_write(4, &keys[0], true);
-    ring.run_for(SECOND)?;
-    let tags = ring.stream(&Stream::of_puts(&[0, 3], &keys, 50 * MS), 3 * SECOND)?;
-    assert!(ring.waits(&tags)?.longest() < WAIT_MAX);
-    ring.finish()
+    for knowing in [&[][..], &[0, 3]] {
+        let mut ring = ring_of(1, Latency::Flat(200), 8)?;
+        let keys: Vec<String> = ring.keys_of(4).take(20).collect();
+        // An entry node that knows its clock sends it writes, and any other must first ask.
+        for &entry in knowing {
+            assert!(ring.put(entry, &keys[0])?.is_ok());
+        }
+        ring.world.cuts = vec![Cut::Deaf(vec![4])];
+        // Its own client's write has no quorum, which starts a round of heartbeats that never ends.
+        ring.begin_write(4, &keys[0], true);
+        ring.run_for(SECOND)?;
+        let tags = ring.stream(&Stream::of_puts(&[0, 3], &keys, 50 * MS), 3 * SECOND)?;
+        assert!(ring.waits(&tags)?.longest() < WAIT_MAX);
+        ring.finish()?;
+    }
+    Ok(())
 }
 
 #[test]

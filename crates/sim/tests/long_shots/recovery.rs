@@ -64,7 +64,9 @@ fn a_recovery_of_several_ranges_that_nobody_holds_ends_by_its_deadline() -> Chec
     }
     ring.run_for(15 * SECOND)?;
     ring.allow_loss();
-    assert!(ring.recover(0, Span::new(start.next(), end))?);
+    let (orders, began) = (ring.draft_orders(0, &[Span::new(start.next(), end)])?, ring.world.now);
+    assert!(ring.carry_out(0, &orders)?);
+    assert!(ring.world.now - began < 10 * SECOND, "{} µs", ring.world.now - began);
     ring.finish()
 }
 
