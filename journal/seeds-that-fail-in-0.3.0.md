@@ -8,6 +8,10 @@
 | A recovery destroys a last copy | 18999 | Fixed: [a half-recovered range looked served](a-half-recovered-range-looked-served.md). |
 | A roster is not what the ring calls for | 07777, 08995, 09058, 28342, 36579, 42331, 43593, 49527, 61364, 62553 | Fixed: [the last node at R = 1 waited for nodes that had left](a-restarted-sole-copy-stops.md). |
 | A healed ring fails a request | 02950, 03864, 40074, 54232, 57195 | The judge. About 2 s after the faults, a node was found to be on an old disk and began a new run, as it should. The read-back had begun, though 28 s of the time to heal were left. It is now repeated in that case. |
-| A range is not settled | 05181 | Open. The last of many leaves ended 28 s after the faults. |
-| Records stay on a former holder | 09758 | Open. The range was still moving between its best places. |
-| A request fails with no fault under way | 46784 | Open. One node's line was still full of lookups 15 s after a crush. |
+| A range is not settled | 05181 | Open. Ten nodes began to leave while the ring was forming. The last went 28 s after the faults, and its range was still being sealed at 30 s. |
+| Records stay on a former holder | 09758 | Open. The range changed between its best places four times in the two idle minutes, the last too late for the purge. |
+| A request fails with no fault under way | 46784 | Open. One node had a third of the ring, and still missed lookups 15 s after a crush. |
+
+In 13,000 further seeds on 2b156e2, 20270107109318 kept a dead member seated. It had shut down at R = 7, and its next run was destroyed after 40 ms. The ring seems to have waited for a reboot, which the judge allows only if no run followed.
+
+The open ones have no test, as any change of the protocol makes a seed tell another story.

@@ -1,7 +1,7 @@
 //! Requests that meet the death of their key's owner.
 
-use ringkeep_core::{Failure, RangePhase};
-use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings};
+use ringkeep_core::{Failure, Id, RangePhase, Span};
+use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, is};
 
 const OWNER: usize = 2;
 /// Holds none of the owner's keys, knows its clock, and trusts its table that the owner is alive.
@@ -116,5 +116,32 @@ fn gets_of_a_quiet_key_wait_out_no_timeout_while_its_owner_is_replaced() -> Chec
         }
         ring.finish()?;
     }
+    Ok(())
+}
+
+/// The owner is cut off just as it stores a put. That attempt is shown void, and no other is made in time.
+#[test]
+fn a_write_that_a_recovery_brings_back_was_not_reported_as_refused() -> Checked {
+    let settings = Settings { table_capacity: 100, latency: Latency::Flat(80 * MS), ..Settings::default() };
+    let mut ring = Ring::formed(1, settings, 0..7)?;
+    ring.clear_away()?;
+    let key = ring.keys_of(OWNER).next().unwrap();
+    assert!(ring.put(ENTRY, &key)?.is_ok());
+    let before = ring.version(ENTRY, &key)?;
+    ring.world.snare([OWNER], is!(Owner(Submit(_))));
+    let put = ring.begin_write(ENTRY, &key, true);
+    let attempt = ring.await_snared(OWNER)?;
+    ring.world.cuts = vec![Cut::Apart(vec![OWNER])];
+    ring.world.deliver(attempt);
+    // The next owner is never heard to say what its clock reads.
+    ring.world.snare([ENTRY], is!(Entry(Outcome { .. })));
+    ring.world.screen([0, 1, 5, 6], is!(Member(Invite)));
+    let answer = ring.wait_for(&[put])?.remove(0);
+    ring.world.crash(OWNER);
+    (OWNER + 1..OWNER + 3).for_each(|m| ring.world.destroy(m));
+    ring.stop_faults();
+    assert!(ring.recover(ENTRY, Span::point(Id::of_key(key.as_bytes())))?);
+    assert_ne!(ring.version(ENTRY, &key)?, before);
+    assert_eq!(answer, Err(Failure::OutcomeUnknown));
     Ok(())
 }

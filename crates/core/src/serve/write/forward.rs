@@ -90,6 +90,8 @@ pub(super) struct Forward {
     /// It may then need the owner's ballot as well as its name.
     was_refused: bool,
     has_met_holder: bool,
+    /// Whether an attempt was shown void. Its owner's disk may have it still, and a recovery bring it back.
+    has_left_attempt: bool,
     /// The owner that has been chosen, while a reading of its clock is awaited.
     undated: Option<Target>,
     /// The first timeout, while the spare copy of the write, or of the question for that reading, has yet to go.
@@ -131,6 +133,7 @@ impl Forward {
             deferrals: 0,
             was_refused: false,
             has_met_holder: false,
+            has_left_attempt: false,
             undated: None,
             timeout_after_spare: None,
         };
@@ -189,6 +192,12 @@ impl Forward {
             State::Sent(_) | State::ReadingBack(_) if self.is_write() => Failure::OutcomeUnknown,
             _ => env.why_unavailable(self.id),
         }
+    }
+
+    /// "Not applied" must hold for ever, so it is not said of a write that may be on some disk.
+    pub fn qualify(&self, answer: Answer) -> Answer {
+        let is_applied = matches!(answer, Ok(Response::Written(Written { applied: true, .. })));
+        if self.has_left_attempt && !is_applied { Err(Failure::OutcomeUnknown) } else { answer }
     }
 
     fn choose_owner(&mut self, env: &mut Env) -> Step {
@@ -490,7 +499,10 @@ impl Forward {
                 self.choose_owner(env)
             }
             State::Sent(attempt) => match attempt.handle_report(env, from, report) {
-                true => self.start_over(env, report.tag, Some(*from)),
+                true => {
+                    self.has_left_attempt = self.is_write();
+                    self.start_over(env, report.tag, Some(*from))
+                }
                 false => Step::Waiting,
             },
             State::Held | State::ReadingBack(_) => Step::Waiting,

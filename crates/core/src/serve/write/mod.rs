@@ -106,7 +106,7 @@ impl<Caller> Forwards<Caller> {
                 let Some((caller, forward)) = self.open.remove(serial) else { return };
                 self.held_len -= forward.command.len();
                 env.cx.budget.withdraw(serial);
-                self.progress.push_back(Progress::Done(caller, answer));
+                self.progress.push_back(Progress::Done(caller, forward.qualify(answer)));
             }
         }
     }
