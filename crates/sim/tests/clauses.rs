@@ -220,6 +220,21 @@ fn sealed_members_that_hear_no_more_give_no_stale_answer() -> Checked {
 }
 
 #[test]
+fn members_that_answer_beats_and_miss_a_seal_give_no_stale_answer() -> Checked {
+    let (mut ring, key, start) = ring_and_key(1, 4)?;
+    let seal = || is!(Member(Sweep(it)) if it.seal.is_some() && it.order.span.first == start);
+    ring.join_at(ring.world.machines[3].id().previous(), 4);
+    ring.world.snare(2..4, seal());
+    ring.await_snared(3)?;
+    ring.world.screen(2..4, seal());
+    ring.world.screen(2..4, is!(Member(Installed { span, .. }) if span.first == start));
+    ring.run_for(SECOND)?;
+    isolate(&mut ring, &[2, 3]);
+    let _unavailable = (ring.put(1, &key)?, ring.get(3, &key)?);
+    ring.finish()
+}
+
+#[test]
 fn a_former_member_keeps_its_copy_while_only_the_owner_has_another() -> Checked {
     let (mut ring, key, start) = ring_and_key(1, 4)?;
     let newcomer = ring.join_at(ring.world.machines[3].id().previous(), 4);
