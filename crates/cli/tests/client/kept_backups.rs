@@ -83,6 +83,15 @@ fn the_folders_that_a_release_listed_are_still_searched() {
 }
 
 #[test]
+#[should_panic(expected = "Exported")]
+fn known_issue_changes_of_a_release_on_a_disk_that_is_away_lose_their_base() {
+    let (_node, shell, _) = unmarked();
+    shell.write(".ringkeep-changes", serde_json::json!([shell.path("nightly")]).to_string());
+    fs::rename(shell.path("nightly"), shell.path("away")).unwrap();
+    shell.run("export --out full").exits(2);
+}
+
+#[test]
 fn a_base_is_kept_while_changes_are_made_from_it_or_else_they_fail() {
     let ((node, shell), (other, elsewhere)) = (with_backup(300), with_backup(299));
     for (flag, weekly, nightly) in [("", 2, 0), (" --allow-orphans", 0, 2)] {

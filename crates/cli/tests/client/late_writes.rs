@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crate::ring::Ring;
 use crate::shell::{Ran, records, wait_until};
@@ -135,6 +135,32 @@ fn a_write_that_a_balancer_gave_to_two_nodes_undoes_no_later_one() {
 }
 
 #[test]
+fn an_import_that_starts_over_is_not_undone_by_the_one_that_was_killed() {
+    let ring = Ring::start(3);
+    let (shell, node, held) = (&ring.shell, ring.http(0), Arc::new(Mutex::new(None::<String>)));
+    let kept = held.clone();
+    let address = balancer(move |request| {
+        if request.contains("older") {
+            *kept.lock().unwrap() = Some(request.into());
+            return String::new();
+        }
+        let reply = ask(&node, request);
+        if request.contains("mended") {
+            ask(&node, kept.lock().unwrap().as_ref().unwrap());
+        }
+        reply
+    });
+    let line = format!("import in.csv --node {address}");
+    shell.write("in.csv", "key,value\na,older\n");
+    let killed = shell.spawn(&line);
+    wait_until("its write was held", || held.lock().unwrap().is_some());
+    drop(killed);
+    shell.write("in.csv", "key,value\na,mended\n");
+    shell.run(&line).exits(0).says("Starting over");
+    assert_eq!(shell.run("get a").exits(0).text(), "mended");
+}
+
+#[test]
 fn an_upload_that_outlasts_its_fence_is_given_a_longer_one() {
     let ring = Ring::start(3);
     let node = ring.http(0);
@@ -205,4 +231,22 @@ fn a_proxy_that_tidies_paths_gets_no_other_key_touched() {
         ring.shell.run(&format!("{line} --node {tidy}")).exits(2).says("proxy");
     }
     assert_eq!(ring.shell.run(&format!("get a/b --node {tidy}")).exits(0).text(), "kept");
+}
+
+#[test]
+#[should_panic(expected = "landed late")]
+fn known_issue_a_second_copy_for_the_same_node_lands_late() {
+    let ring = Ring::start(3);
+    let (node, last) = (ring.http(0), Arc::new(Mutex::new(String::new())));
+    let copy = last.clone();
+    let address = balancer(move |request| {
+        *last.lock().unwrap() = request.into();
+        ask(&node, request)
+    });
+    let began = Instant::now();
+    ring.shell.run(&format!("put a older --node {address}")).exits(0);
+    ring.shell.run("put a newer").exits(0);
+    ask(&ring.http(0), &copy.lock().unwrap());
+    assert!(began.elapsed() < Duration::from_secs(8), "too slow to tell whether it landed late");
+    assert_eq!(ring.shell.run("get a").exits(0).text(), "newer", "landed late");
 }

@@ -144,6 +144,11 @@ pub async fn apply(client: Client, source: Source, args: Job, json: bool) -> any
     let (start, doubt) =
         resume.as_ref().map(|resume| (resume.start.clone(), resume.doubt)).unwrap_or_default();
     doubt.inspect(|&until| client.inherit_doubt(until));
+    // The interrupted run may have had another input, whose lines would then undo these.
+    if let Some(until) = doubt.filter(|_| start.count() == 0) {
+        progress.note("Waiting until no write of the interrupted import can still begin.");
+        tokio::time::sleep_until(until.into()).await;
+    }
     let pump = Pump::new(client, Ledger::resuming(doubt), args.patience.limit(), args.mode == Mode::IfAbsent);
 
     let mut import = Import {
