@@ -196,7 +196,7 @@ impl Plan {
 fn draw_settings(rng: &mut fastrand::Rng) -> Settings {
     let latencies = [100, 2 * MS, 20 * MS, 80 * MS].map(Latency::Flat);
     Settings {
-        replicas: pick(rng, &[1, 2, 3, 3, 3, 5, 5, 7, 7]),
+        replicas: pick(rng, &[1, 2, 3, 3, 3, 3, 5, 5, 7, 7]),
         table_capacity: pick(rng, &[0, 6, 100_000]),
         copy_rate: pick(rng, &[None, Some(1_000_000), Some(4_000)]),
 
