@@ -140,3 +140,28 @@ fn with_one_copy_two_nodes_that_shut_down_together_meet_again() -> Checked {
     }
     Ok(())
 }
+
+/// The seal names a run that is gone. The next takes its seat within the epoch, and then finds that seal.
+#[test]
+fn with_one_copy_the_last_node_keeps_its_vote_in_a_seal_that_an_earlier_run_left() -> Checked {
+    let is_sealed_alone = |ring: &Ring| {
+        let holdings = ring.world.machines[1].disk.holdings();
+        holdings.iter().all(|(_, held)| held.roster.size() == 1)
+            && holdings.iter().any(|(_, held)| held.seal_state.seal.is_some())
+    };
+    let mut was_staged = false;
+    for seed in 0..16 {
+        let settings = Settings { replicas: 1, sync: SECOND / 10, ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..2)?;
+        ring.fill(10)?;
+        ring.run_for(10 * SECOND)?;
+        ring.world.leave(0);
+        ring.wait(|ring| is_sealed_alone(ring) || !ring.world.machines[0].is_running())?;
+        ring.world.crash(1);
+        ring.world.destroy(0);
+        was_staged |= is_sealed_alone(&ring);
+        ring.finish()?;
+    }
+    assert!(was_staged, "no crash came between a seal and its roster");
+    Ok(())
+}

@@ -92,6 +92,12 @@ fn unseated<'a>(env: &'a Env) -> impl Iterator<Item = &'a Holding> {
     holdings.filter(|holding| holding.vote(&env.cx.me).is_some_and(|vote| !vote.fresh))
 }
 
+/// A lone node takes its seat again within the epoch, and may only then install what an earlier run drew up.
+fn has_sealed_an_earlier_run(env: &Env) -> bool {
+    let mut seals = env.disk.slots.held(Span::ALL).flat_map(|(_, holding)| &holding.seal_state.seal);
+    seals.any(|next| next.vote_of(&env.cx.me).is_some_and(|vote| !vote.fresh))
+}
+
 fn awaits_the_ring(env: &Env) -> bool {
     env.disk.slots.held(Span::ALL).any(|(_, holding)| holding.awaits_the_ring())
 }
@@ -162,7 +168,8 @@ impl Rollback {
         // This disk may be old, and have lost a fence. It must not count as intact beside the next old one.
         let has_heard_of_its_seats = env.disk.slots.holds_any() && kept("a-seated-node-forgets-its-boots")
             || env.cx.pace.real_now() - self.started > HEARD_AFTER;
-        let may_yet_hear = self.offers.may_seat_an_earlier_run() && kept("an-offered-run-is-remembered");
+        let may_yet_hear = self.offers.may_seat_an_earlier_run() && kept("an-offered-run-is-remembered")
+            || has_sealed_an_earlier_run(env);
         if has_heard_of_its_seats && !may_yet_hear && unseated(env).next().is_none() {
             env.disk.forget_earlier_runs();
         }
