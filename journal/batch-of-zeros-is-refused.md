@@ -1,9 +1,11 @@
-# A batch get of zero bytes is always refused
+# A batch get of zero bytes was always refused
 
-**Found by** an independent test of the clients. A batch get of about 15 MB or more of values that are mostly zero bytes or control characters gets 503 `overloaded` at every try. Ask for fewer keys.
+**Found by** an independent test of the clients, on real processes.
 
-**Cause,** from reading the code. The reply is capped by the length of its values. JSON writes each such byte as six, and the reply then passes the most memory that one request may hold.
+**How it showed.** A batch get of 300 values of 64 KiB of zeros got 503 `overloaded` at every try.
 
-**Not fixed.** No fix was tried.
+**Cause.** The reply was capped by the length of its values. JSON writes each such byte as six, and the reply then passed the most memory that one request may hold.
 
-**Test.** `test_a_batch_get_of_zero_bytes_is_served` in `tests/test_known_issues.py`, which is expected to fail.
+**Fix.** A value whose escapes make it longer than base64 counts for that much more. The items past the cap get `reply_full`, as ever. To send such text as base64 would have changed the documented form.
+
+**Test.** `a_batch_get_of_zero_bytes_is_served_until_its_reply_is_full`, in crates/api/tests/room.rs.

@@ -1,9 +1,14 @@
-# `EXISTS` fetches whole values
+# `EXISTS` fetched whole values
 
-**Found by** an independent test of the clients. `EXISTS` of many long values (100 of 500 KB, on lines of 10 Mbit/s) gets `-TRYAGAIN` at every try, since it fetches them all. Ask for fewer keys.
+**Found by** an independent test of the clients, on real processes.
 
-**Cause,** from reading the code. `EXISTS`, `STRLEN` and `TYPE` are plain gets whose value is dropped at the port, and the keys of a command share one deadline.
+**How it showed.** `EXISTS` of 100 values of 500 KB, on lines of 10 Mbit/s, got `-TRYAGAIN` at every try.
 
-**Not fixed.** No fix was tried.
+**Cause.** `EXISTS`, `STRLEN`, `TYPE` and `HEAD` were plain gets whose value was dropped at the port, and the keys of a command share one deadline.
 
-**Test.** `test_exists_answers_for_long_values` in `tests/test_known_issues.py`, which is expected to fail.
+**Fix.** They are `Request::Measure`: a get that asks for no long record, and ends where the members' reports prove its version and length. The proof and the messages are a get's own.
+A round that it shares with a get, or that goes to a hub or the owner, still brings the value.
+
+**Cost.** On one network these no longer share an owner's batches. For a long record, the key is matched by its 128-bit ID alone.
+
+**Tests.** `long_values_are_measured_without_crossing_a_line` in crates/sim/tests/long_values.rs, and `a_long_value_is_measured_without_being_fetched` in crates/api/tests/room.rs.

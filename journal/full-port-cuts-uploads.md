@@ -1,9 +1,11 @@
-# A full port closes uploads before idle connections
+# A full port closed uploads before idle connections
 
-**Found by** an independent test of the clients. With `--max-clients` connections open, an upload on a new connection that takes over a second is closed when another client arrives, while idle connections stay.
+**Found by** an independent test of the clients, on real processes.
 
-**Cause,** from reading the code. A connection counts as never served until its whole body has been read, and those are closed first.
+**How it showed.** With `--max-clients` connections open, an upload on a new connection that took over a second was closed when another client arrived, while idle connections stayed.
 
-**Not fixed.** No fix was tried.
+**Cause.** A connection counted as never served until its whole body had been read, and those are closed first. Bytes that moved did not count as use.
 
-**Test.** `test_a_full_port_closes_an_idle_connection_before_an_upload` in `tests/test_known_issues.py`, which is expected to fail.
+**Fix.** Once a request has shown its right, its connection is idle only since bytes last went either way. That spares a long reply too. Silent and tokenless ones still go first.
+
+**Test.** `a_full_port_closes_an_idle_connection_before_an_upload`, in crates/api/tests/room.rs.

@@ -9,7 +9,7 @@ every later reload, so that a write token that was removed afterwards still wrot
 so an empty file had to be an error, and any error dropped the whole reload.
 
 **Fix.** Comments are skipped. A port needs tokens because of its flags, so a reload may leave it with none, and it then admits nobody.
-Tokens and the certificate are reloaded apart. A file with no token is still an error at the start.
+Tokens and the certificate are reloaded apart. [The start had to follow](an-emptied-token-file-stopped-a-restart.md).
 
 **Cost.** A reload of an emptied file now locks clients out, where it kept the old tokens.
 

@@ -161,7 +161,6 @@ def test_tls_on_both_ports(small_ring: Ring, token_flags: list[str], tmp_path: P
         ({"RINGKEEP_RESP": "[::]:0"}, "add --token-file"),
         ({"RINGKEEP_HTTP": "0.0.0.0:0", "RINGKEEP_TOKEN_FILE": "long"}, "--allow-plaintext"),
         ({"RINGKEEP_RESP": "0.0.0.0:0", "RINGKEEP_READ_TOKEN_FILE": "short"}, "line 2 is too short"),
-        ({"RINGKEEP_TOKEN_FILE": os.devnull}, "it is empty"),
         ({"RINGKEEP_TLS_CERT": os.devnull, "RINGKEEP_TLS_KEY": os.devnull}, "for TLS"),
     ],
 )

@@ -4,7 +4,6 @@ The mark is not strict, since a race may not show. `pytest --runxfail` shows how
 """
 
 import hashlib
-import http.client
 import json
 import os
 import socket
@@ -12,7 +11,7 @@ import subprocess
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack, closing
 from functools import partial
 from itertools import count, islice
 from pathlib import Path
@@ -123,72 +122,11 @@ def plain(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Node]:
         yield Lab(tmp_path_factory.mktemp("plain"), opened).form(3)[0]
 
 
-def test_a_batch_get_of_zero_bytes_is_served(plain: Node) -> None:
-    keys = [f"block/{index}" for index in range(300)]
-    fill(plain, keys, bytes(65536))
-    reply = plain.http("POST", "/v1/batch/get", {"keys": keys})
-    assert reply.status == 200, reply.body
-
-
-def test_exists_answers_for_long_values(lab: Lab) -> None:
-    keys = [f"cover/{index}" for index in range(100)]
-    fill(lab.form(3)[0], keys, os.urandom(500_000))
-    gateway = lab.add("--gateway")
-    wait_for(gateway.is_ready, "the gateway", 30)
-    lab.emulate(wan=internet(50, 10))
-    assert errors_of(gateway, ("EXISTS", *keys)) == []
-
-
-def test_a_full_port_closes_an_idle_connection_before_an_upload(lab: Lab, stack: ExitStack) -> None:
-    node = lab.form(3, "--max-clients=50")[0]
-
-    def visit() -> None:
-        client = http.client.HTTPConnection("127.0.0.1", node.http_port, timeout=15)
-        stack.enter_context(closing(client)).request("GET", "/v1/keys/book")
-        client.getresponse().read()
-
-    for _ in range(50):
-        visit()
-    time.sleep(2)
-    reply = b"closed"
-    with connect(node.http_port) as upload, suppress(ConnectionError):
-        upload.sendall(b"PUT /v1/keys/cover HTTP/1.1\r\nHost: localhost\r\nContent-Length: 300000\r\n\r\n")
-        for part in range(30):
-            upload.sendall(bytes(10_000))
-            time.sleep(0.1)
-            if part % 5 == 4:
-                visit()
-        reply = upload.recv(12)
-    assert reply == b"HTTP/1.1 201"
-
-
 def test_a_short_pipeline_on_one_key_is_served(lab: Lab) -> None:
     node = lab.form(3)[0]
     lab.emulate(wan=internet(40, 1000))
     pairs = [(("SET", "k", index), ("GET", "k")) for index in range(100)]
     assert errors_of(node, *(command for pair in pairs for command in pair)) == []
-
-
-def test_a_pipeline_of_images_is_slowed_and_not_refused(lab: Lab) -> None:
-    node = lab.form(3)[0]
-    lab.emulate(wan=internet(50, 10))
-    errors = errors_of(node, *(("SET", f"cover/{index}", os.urandom(30_000)) for index in range(200)))
-    assert errors == []
-
-
-def test_scan_is_served_beside_an_export(lab: Lab, stack: ExitStack) -> None:
-    # On loopback only this flag gives the cap that other networks have by default.
-    nodes = lab.form(3, "--max-upload=8")
-    fill(nodes[0], [f"short/{index}" for index in range(200)], b"v")
-    fill(nodes[0], [f"long/{index}" for index in range(60)], os.urandom(MIB))
-    export = [RINGKEEP, "export", "--node", nodes[1].url]
-    stack.callback(stack.enter_context(running(export, lab.folder / "export")).kill)
-    until = time.monotonic() + 12
-    with ThreadPoolExecutor(3) as pool:
-        while time.monotonic() < until:
-            errors = pool.map(lambda node: errors_of(node, ("SCAN", 0, "COUNT", 1000)), nodes)
-            assert list(errors) == [[], [], []]
-            time.sleep(0.1)
 
 
 def mount(stack: ExitStack, folder: Path, kind: str, options: str) -> Path:
@@ -243,20 +181,6 @@ def test_a_join_on_overlayfs_settles(tmp_path: Path, stack: ExitStack) -> None:
         wait_for(partial(is_sound, node, nodes), "the join to settle", 15)
 
 
-def read_slowly(folder: Path, stack: ExitStack) -> None:
-    """Asks for 600 values, and takes one a second for 35 s and then the rest."""
-    node, value = Lab(folder, stack).form(3)[0], bytes(20_000)
-    fill(node, ["scan"], value)
-    reply, began = b"$20000\r\n" + value + b"\r\n", time.monotonic()
-    with connect(node.resp_port) as connection, connection.makefile("rb") as replies:
-        connection.sendall(b"GET scan\r\n" * 600)
-        for taken in range(600):
-            is_whole = replies.read(len(reply)) == reply
-            assert is_whole, f"cut off after {taken} replies"
-            if time.monotonic() - began < 35:
-                time.sleep(1)
-
-
 def check_a_ring_at_rest(folder: Path, stack: ExitStack) -> None:
     node = on_overlayfs(folder, stack).form(4)[0]
     fill(node, [f"k{index}" for index in range(6000)], bytes(500))
@@ -278,13 +202,9 @@ def stories(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Stories]:
         with ExitStack() as opened:
             story(folder, opened)
 
-    long = [read_slowly, check_a_ring_at_rest]
+    long = [check_a_ring_at_rest]
     with ThreadPoolExecutor(len(long)) as pool:
         yield {story: pool.submit(play, story, tmp_path_factory.mktemp("story")) for story in long}
-
-
-def test_a_client_that_reads_slowly_gets_every_reply(stories: Stories) -> None:
-    stories[read_slowly].result()
 
 
 @needs_root

@@ -18,6 +18,7 @@ use ringkeep_node::Moment;
 use rustix::event::{PollFd, PollFlags, Timespec};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::Instant;
 
 /// The connections that may wait to be accepted. The kernel allows one more.
 pub(crate) const BACKLOG: u16 = 1024;
@@ -100,6 +101,7 @@ impl Entrance {
             wait_max: self.wait_max,
             latest_read: (0, connected),
             behind: None,
+            moved_at: Instant::now(),
         };
         socket.mark();
         Dated(Arc::new(Mutex::new(socket)))
@@ -113,6 +115,7 @@ struct Socket {
     /// The place and the date of its first byte.
     latest_read: (u64, Moment),
     behind: Option<Behind>,
+    moved_at: Instant,
 }
 
 struct Behind {
@@ -133,6 +136,15 @@ impl Socket {
         let Some(waiting) = self.waiting() else { return };
         self.marks.mark(now, waiting);
         self.behind.take_if(|behind| waiting == 0 && now - behind.read_at > self.wait_max);
+    }
+
+    fn write(
+        &mut self,
+        write: impl FnOnce(Pin<&mut TcpStream>) -> Poll<io::Result<usize>>,
+    ) -> Poll<io::Result<usize>> {
+        let count = ready!(write(Pin::new(&mut self.stream)));
+        self.moved_at = Instant::now();
+        Poll::Ready(count)
     }
 
     fn date_latest_read(&mut self) -> Moment {
@@ -165,6 +177,11 @@ impl Dated {
         self.lock().date_latest_read()
     }
 
+    /// When bytes last went either way.
+    pub fn moved_at(&self) -> Instant {
+        self.lock().moved_at
+    }
+
     /// Since when all that it brings has counted as overdue, if it does.
     pub fn behind_since(&self) -> Option<Moment> {
         self.lock().behind.as_ref().map(|behind| behind.since)
@@ -177,6 +194,7 @@ impl AsyncRead for Dated {
         ready!(Pin::new(&mut socket.stream).poll_read(cx, buf))?;
         socket.latest_read = (socket.marks.taken, socket.marks.take((buf.filled().len() - filled) as u64));
         socket.date_latest_read();
+        socket.moved_at = Instant::now();
         if let Some(behind) = &mut socket.behind {
             behind.read_at = Moment::now();
         }
@@ -189,7 +207,7 @@ impl AsyncRead for Dated {
 
 impl AsyncWrite for Dated {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context, buf: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.lock().stream).poll_write(cx, buf)
+        self.lock().write(|stream| stream.poll_write(cx, buf))
     }
 
     fn poll_write_vectored(
@@ -197,7 +215,7 @@ impl AsyncWrite for Dated {
         cx: &mut Context,
         bufs: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.lock().stream).poll_write_vectored(cx, bufs)
+        self.lock().write(|stream| stream.poll_write_vectored(cx, bufs))
     }
 
     fn is_write_vectored(&self) -> bool {

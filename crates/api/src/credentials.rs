@@ -31,17 +31,16 @@ pub(crate) struct Current(Arc<(Source, ArcSwap<Credentials>)>);
 
 impl Source {
     pub fn read(&self) -> Result<Credentials, StartError> {
-        Ok(Credentials { tokens: self.read_tokens(false)?, tls: self.read_tls()? })
+        Ok(Credentials { tokens: self.read_tokens()?, tls: self.read_tls()? })
     }
 
-    /// At the start, an empty file is a mistake. Later it is how the last token is withdrawn.
-    fn read_tokens(&self, may_be_empty: bool) -> Result<Tokens, StartError> {
+    fn read_tokens(&self) -> Result<Tokens, StartError> {
         let (args, token_len_min) = (&self.args, if self.is_exposed { TOKEN_LEN_MIN } else { 1 });
         let mut tokens = Tokens::default();
         for (path, right) in [(&args.token_file, Right::Write), (&args.read_token_file, Right::Read)] {
             let Some(path) = path else { continue };
             tokens.require();
-            read_tokens(path, right, token_len_min, may_be_empty, &mut tokens)
+            read_tokens(path, right, token_len_min, &mut tokens)
                 .map_err(|cause| StartError::Tokens { path: path.clone(), cause })?;
         }
         Ok(tokens)
@@ -65,7 +64,7 @@ impl Current {
     /// A bad certificate keeps no token alive, and a bad token file holds no certificate back.
     pub fn reload(&self) -> Result<(), StartError> {
         let ((source, current), old) = (&*self.0, self.get());
-        let (tokens, tls) = (source.read_tokens(true), source.read_tls());
+        let (tokens, tls) = (source.read_tokens(), source.read_tls());
         current.store(Arc::new(Credentials {
             tokens: tokens.as_ref().unwrap_or(&old.tokens).clone(),
             tls: tls.as_ref().unwrap_or(&old.tls).clone(),
@@ -74,18 +73,15 @@ impl Current {
     }
 }
 
-fn read_tokens(
-    path: &Path,
-    right: Right,
-    len_min: usize,
-    may_be_empty: bool,
-    tokens: &mut Tokens,
-) -> Result<(), String> {
+fn read_tokens(path: &Path, right: Right, len_min: usize, tokens: &mut Tokens) -> Result<(), String> {
     let text = std::fs::read_to_string(path).map_err(|error| error.to_string())?;
     let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim).zip(1..);
     let mut lines = lines.filter(|(token, _)| !token.is_empty() && !token.starts_with('#')).peekable();
-    if lines.peek().is_none() && !may_be_empty {
-        return Err("it is empty; write a token to it, such as the output of `openssl rand -hex 32`".into());
+    // That is how the last token is withdrawn.
+    if lines.peek().is_none() {
+        let cure =
+            "to change that, write one to it, such as the output of `openssl rand -hex 32`, and send SIGHUP";
+        tracing::warn!("{} has no token, and admits nobody; {cure}", path.display());
     }
     for (token, line) in lines {
         if !token.bytes().all(|byte| byte.is_ascii_graphic()) {

@@ -19,6 +19,7 @@ mod sequencer;
 mod server;
 mod service;
 mod swap;
+mod write_window;
 
 pub use args::Args;
 pub use server::{Server, StartError};

@@ -1,7 +1,7 @@
 //! Accepts clients, and keeps their number bounded.
 //!
 //! A full port makes room by closing its idlest connection, so silent clients can't lock others out.
-//! When memory runs short, those that sit on it are closed likewise.
+//! When memory runs short, those that sit on it are closed likewise. Neither befalls one that is owed old values.
 
 use std::collections::HashMap;
 use std::future::poll_fn;
@@ -81,6 +81,13 @@ impl Activity {
     pub fn set_busy(&self, busy: bool) {
         let state = if busy { Use::Busy } else { Use::Idle(Instant::now()) };
         *self.0.lock().unwrap_or_else(PoisonError::into_inner) = state;
+    }
+
+    /// Its client has shown a right to the port, so it no longer goes first, and its bytes count as use.
+    pub fn note_admitted(&self) {
+        if let Use::NeverServed(_) = self.get() {
+            self.set_busy(false);
+        }
     }
 
     fn get(&self) -> Use {
@@ -185,7 +192,11 @@ impl Listener {
 /// A search looks at every connection, so one that finds none is not repeated before `search_at`.
 fn close_idlest(open: &mut Open, search_at: &mut Instant) -> Option<()> {
     let now = Some(Instant::now()).filter(|now| now >= search_at)?;
-    let idle = open.iter().map(|(id, connection)| (connection.activity.get(), *id));
+    let closable = open.iter().filter(|(_, connection)| !connection.pool.debt().has_old_values);
+    let idle = closable.map(|(id, connection)| match connection.activity.get() {
+        Use::Idle(since) => (Use::Idle(since.max(connection.socket.moved_at())), *id),
+        state => (state, *id),
+    });
     let found =
         idle.filter(|(state, _)| state.idle_since().is_some_and(|since| now - since >= IDLE_MIN)).min();
     if found.is_none() {
@@ -199,7 +210,8 @@ fn close_hoarders(open: &mut Open, mut excess: usize) -> u64 {
     let hoarding = |(id, connection): (&task::Id, &Connection)| {
         let debt = *connection.pool.debt();
         let since = debt.since?.max(connection.activity.get().idle_since()?);
-        (!debt.is_waiting && since.elapsed() >= HOARDING_MIN).then_some((since, *id, debt.bytes))
+        (!debt.is_waiting && !debt.has_old_values && since.elapsed() >= HOARDING_MIN)
+            .then_some((since, *id, debt.bytes))
     };
     let mut hoarders: Vec<_> = open.iter().filter_map(hoarding).collect();
     hoarders.sort_unstable();

@@ -36,6 +36,8 @@ pub(crate) struct Debt {
     pub bytes: usize,
     pub since: Option<Instant>,
     pub is_waiting: bool,
+    /// Whether some of it may be the only copy of a value that a write has destroyed.
+    pub has_old_values: bool,
 }
 
 #[derive(Clone, Default)]

@@ -19,10 +19,12 @@ use smallvec::{SmallVec, smallvec};
 use tokio::task::coop::unconstrained;
 use tokio::time::{Sleep, sleep};
 
+use crate::expected::Measure;
 use crate::memory::Pool;
 use crate::metrics::Operation;
 use crate::service::{Service, value_bytes};
 use crate::swap::Swap;
+use crate::write_window::WriteWindow;
 
 /// About what one request costs to keep track of, here and in the node.
 pub(crate) const BOOKKEEPING_BYTES: usize = 768;
@@ -30,8 +32,6 @@ const CALLS_MAX: usize = 1024;
 /// Fewer calls run at once when values are large, so that their answers come to about this much.
 const WINDOW_BYTES: usize = 8 << 20;
 const VALUE_BYTES_FIRST_GUESS: usize = 64 << 10;
-/// No more writes start while those that run have this many bytes, so that one client never fills the node's line.
-const WRITING_BYTES: usize = 256 << 10;
 /// A call that has run for so long is stuck, unless slow ones are being served. It then holds up no other key.
 const STUCK_AFTER: Duration = Duration::from_millis(500);
 const STUCK_LOOKS: u32 = 4;
@@ -43,19 +43,21 @@ type Alarm = (Moment, Pin<Box<Sleep>>);
 
 pub(crate) enum Action {
     Get(Bytes),
+    /// A get that can do without the value.
+    Measure(Bytes),
     Write(Write),
 }
 
 impl Action {
     pub fn key(&self) -> &Bytes {
         match self {
-            Action::Get(key) | Action::Write(Write { key, .. }) => key,
+            Action::Get(key) | Action::Measure(key) | Action::Write(Write { key, .. }) => key,
         }
     }
 
     fn operation(&self) -> Operation {
         match self {
-            Action::Get(_) => Operation::Get,
+            Action::Get(_) | Action::Measure(_) => Operation::Get,
             Action::Write(write) => Operation::of_write(write),
         }
     }
@@ -68,7 +70,14 @@ impl Action {
     }
 
     fn is_get(&self) -> bool {
-        matches!(self, Action::Get(_))
+        matches!(self, Action::Get(_) | Action::Measure(_))
+    }
+
+    /// Comes to stand for a later one too: a get for another, or a plain put for another.
+    fn absorb(&mut self, later: Action) {
+        if !matches!(later, Action::Measure(_)) {
+            *self = later;
+        }
     }
 
     fn is_plain_put(&self) -> bool {
@@ -97,6 +106,7 @@ impl Step {
     fn request(&self) -> Request {
         match (&self.action, &self.swap) {
             (Action::Get(key), _) => Request::Get { key: key.clone() },
+            (Action::Measure(key), _) => Request::Measure { key: key.clone() },
             (Action::Write(write), Some(swap)) => swap.request(write),
             (Action::Write(write), None) => Request::Write(write.clone()),
         }
@@ -122,6 +132,8 @@ pub(crate) struct Sequencer {
     /// How many of those are stuck, and the bytes of the rest.
     stuck: usize,
     writing_bytes: usize,
+    /// No more writes start while those fill it, so that one client never fills the node's line.
+    write_window: WriteWindow,
     /// The bytes of the writes that have yet to start.
     waiting_bytes: usize,
     /// When a call was last served that had taken half the time of a stuck one.
@@ -147,6 +159,7 @@ impl Sequencer {
             running: FuturesUnordered::new(),
             stuck: 0,
             writing_bytes: 0,
+            write_window: WriteWindow::default(),
             waiting_bytes: 0,
             slowly_served_at: Moment::now(),
             has_read_a_value: false,
@@ -160,7 +173,7 @@ impl Sequencer {
 
     /// Whether a request for a new key would start at once.
     pub fn has_room(&self) -> bool {
-        self.unanswered - self.stuck < self.window() && self.waiting_bytes < WRITING_BYTES
+        self.unanswered - self.stuck < self.window() && self.waiting_bytes < self.write_window.bytes
     }
 
     fn window(&self) -> usize {
@@ -169,6 +182,7 @@ impl Sequencer {
 
     /// Gives back the room that a burst took.
     pub fn shrink(&mut self, kept: usize) {
+        self.write_window = WriteWindow::default();
         self.lanes.shrink_to(kept);
         self.due.shrink_to(kept);
         self.crowded.shrink_to(kept);
@@ -190,7 +204,8 @@ impl Sequencer {
             && (last.action.is_get() && action.is_get()
                 || last.action.is_plain_put() && action.is_plain_put())
         {
-            self.waiting_bytes -= std::mem::replace(&mut last.action, action).bytes();
+            self.waiting_bytes -= last.action.bytes();
+            last.action.absorb(action);
             last.tags.push(tag);
             return;
         }
@@ -218,7 +233,7 @@ impl Sequencer {
             while self.running.len() - self.stuck < self.window()
                 && let Some(key) = self
                     .crowded
-                    .pop_front_if(|_| self.writing_bytes < WRITING_BYTES)
+                    .pop_front_if(|_| self.writing_bytes < self.write_window.bytes)
                     .or_else(|| self.due.pop_front())
             {
                 self.start(&key);
@@ -259,7 +274,7 @@ impl Sequencer {
             let is_get = step.action.is_get();
             if matches!(step.state, State::Waiting) && (is_get || place == 0) {
                 let bytes = step.action.bytes();
-                if bytes > 0 && self.writing_bytes >= WRITING_BYTES {
+                if bytes > 0 && self.writing_bytes >= self.write_window.bytes {
                     return self.crowded.push_back(key.clone());
                 }
                 self.serial += 1;
@@ -282,6 +297,7 @@ impl Sequencer {
             true => self.stuck -= 1,
             false => self.writing_bytes -= bytes,
         }
+        self.write_window.note(bytes, since.elapsed(), answer.is_ok(), !self.crowded.is_empty());
         if answer.is_ok() && since.elapsed() > STUCK_AFTER / 2 {
             self.slowly_served_at = Moment::now();
         }
@@ -313,12 +329,13 @@ impl Sequencer {
         let Some(lane) = self.lanes.get_mut(&key) else { return };
         while let Some(mut step) = lane.steps.pop_front_if(|step| matches!(step.state, State::Answered(_))) {
             let State::Answered(answer) = std::mem::replace(&mut step.state, State::Waiting) else { break };
-            if let Ok(Response::Value(record)) = &answer {
-                let read = record.as_ref().map(|record| record.version);
+            if let Some(measure) = answer.as_ref().ok().and_then(Measure::of) {
+                let read = measure.map(|it| it.version);
                 if step.overlapped && lane.last_read.is_some_and(|earlier| earlier != read) {
                     // One new read serves every get behind it too, or a busy key would never catch up.
                     while let Some(later) = lane.steps.pop_front_if(|step| step.action.is_get()) {
                         step.tags.extend(later.tags);
+                        step.action.absorb(later.action);
                     }
                     lane.steps.push_front(step);
                     break;

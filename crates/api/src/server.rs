@@ -179,6 +179,10 @@ fn resolve(flag: &'static str, addr: &str) -> Result<Option<(&'static str, Socke
     Ok(Some((flag, addr)))
 }
 
+/// Linux wakes a writer only once much of what waits has gone. With megabytes waiting, a slow reader would seem to take none.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES_MAX: u32 = 256 << 10;
+
 fn listen(addr: SocketAddr, socket_bytes: Option<usize>) -> io::Result<TcpListener> {
     let socket = Socket::new(Domain::for_address(addr), Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
@@ -186,8 +190,31 @@ fn listen(addr: SocketAddr, socket_bytes: Option<usize>) -> io::Result<TcpListen
     // Accepted sockets inherit these.
     socket.set_tcp_nodelay(true)?;
     socket.set_keepalive(true)?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
     socket_bytes.map(|bytes| socket.set_recv_buffer_size(bytes)).transpose()?;
     socket.bind(&addr.into())?;
     socket.listen(BACKLOG.into())?;
     Ok(socket.into())
+}
+
+/// A connection is closed once a write has been blocked for 30 s.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_reader_of_20_kb_a_second_unblocks_its_writer_in_time() {
+    use std::io::Read;
+    use std::time::Duration;
+
+    let listener =
+        tokio::net::TcpListener::from_std(listen(([127, 0, 0, 1], 0).into(), None).unwrap()).unwrap();
+    let mut reader = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let (writer, _) = listener.accept().await.unwrap();
+    let is_writable = async |wait| tokio::time::timeout(wait, writer.writable()).await.is_ok();
+    while is_writable(Duration::from_millis(200)).await {
+        while writer.try_write(&[0; 20_000]).is_ok() {}
+    }
+    // It may run dry first.
+    reader.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+    let _ = reader.read_exact(&mut vec![0; 25 * 20_000]);
+    assert!(is_writable(Duration::from_secs(5)).await);
 }

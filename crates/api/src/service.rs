@@ -96,10 +96,7 @@ impl Service {
     /// Makes a request for a client, and counts it.
     pub async fn call<T: Expected>(&self, request: Request, deadline: Deadline) -> Result<T, Failure> {
         let (operation, started) = (Operation::of(&request), Moment::now());
-        let key = match &request {
-            Request::Get { key } | Request::Write(Write { key, .. }) => Some(key.clone()),
-            _ => None,
-        };
+        let key = request.key().cloned();
         let answer = match self.room_for(&request, deadline).await {
             Ok(_room) => self.node.call_by(request, deadline).await,
             Err(failure) => Err(failure),
@@ -120,9 +117,7 @@ impl Service {
         request: &Request,
         deadline: Deadline,
     ) -> Result<Option<SemaphorePermit<'_>>, Failure> {
-        let is_for_records =
-            matches!(request, Request::Get { .. } | Request::Write(_) | Request::Scan { .. });
-        if is_for_records && self.node.is_too_busy_for(&deadline) {
+        if request.is_for_records() && self.node.is_too_busy_for(&deadline) {
             return Err(Failure::Overloaded);
         }
         let &Request::Scan { limit, keys_only, .. } = request else { return Ok(None) };

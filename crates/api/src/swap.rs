@@ -64,7 +64,7 @@ impl Swap {
             *self = Swap::WritingOverShort { read: version };
             return None;
         };
-        // A connection that strains the pool is closed, with the replies that it has yet to read.
+        // Such a connection is never closed to free memory, so it must leave room for others.
         let (may_hold, mut lease) = (pool.is_roomy() || pool.debt().bytes <= DEBT_MAX, pool.lease());
         if !may_hold || !lease.resize(old.value.len()) {
             return Some(Err(Failure::Overloaded));

@@ -102,3 +102,23 @@ async fn known_issue_a_getdel_whose_answer_is_lost_loses_its_value() {
     let replies = exchange(ports.resp, "GETDEL unheard\r\nGET unheard\r\n").await;
     assert!(replies.contains("only copy"), "neither returned nor kept: {replies}");
 }
+
+#[tokio::test]
+async fn a_connection_that_is_owed_old_values_is_not_closed_to_free_memory() {
+    const KEYS: usize = 40;
+    let (ports, value) = (start(&[]), bytes::Bytes::from(vec![b'x'; 1 << 20]));
+    (0..=KEYS).for_each(|n| _ = ports.archive.lock().unwrap().put(format!("k{n}"), value.clone()));
+    let [mut taker, mut hog] =
+        [TcpStream::connect(ports.resp).await.unwrap(), TcpStream::connect(ports.resp).await.unwrap()];
+    let deletes: String = (0..KEYS).map(|n| format!("GETDEL k{n}\r\n")).collect();
+    taker.write_all(deletes.as_bytes()).await.unwrap();
+    taker.shutdown().await.unwrap();
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    hog.write_all(format!("MGET{}\r\n", format!(" k{KEYS}").repeat(32)).as_bytes()).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let mut replies = String::new();
+    taker.read_to_string(&mut replies).await.unwrap();
+    let returned = replies.matches("x\r\n").count();
+    let keys: String = (0..KEYS).map(|n| format!(" k{n}")).collect();
+    assert_eq!(exchange(ports.resp, format!("DEL{keys}\r\n")).await, format!(":{}\r\n", KEYS - returned));
+}

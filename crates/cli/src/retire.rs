@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use ringkeep_client::walk;
 use ringkeep_net::{AuthorityId, Decree, Notice};
 
@@ -55,6 +55,15 @@ pub async fn run(Args { id, keep, now, signer }: Args) -> anyhow::Result<()> {
     for file_or_id in &keep {
         kept.push(invitation_id(file_or_id, &signer)?);
     }
+    // What is left out is void for good, and the node may have lagged until the walk had it meet every other.
+    // It answers a notice that it already has once a neighbour's are the same as its own.
+    if let Some(known) = notices.last().filter(|_| !now) {
+        signer
+            .announce(known)
+            .await
+            .context("nothing was retired, as the node at --node may lack some notices")?;
+    }
+    let notices = signer.notices().await?;
     signer.announce(&signer.authority.sign_retirement(id, &notices, kept.clone())).await?;
 
     // What an earlier retirement kept stays too, and a thief may have signed that one.

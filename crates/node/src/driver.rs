@@ -8,7 +8,8 @@ use std::task::{Context, Poll};
 use std::time::{Duration, UNIX_EPOCH};
 
 use ringkeep_core::{
-    Answer, Config, Event, Failure, Intake, Node, Notice, Release, Request, Stop, StoreError, Ticket, Time,
+    Answer, Config, Contact, Event, Failure, Intake, Node, Notice, Release, Request, Stop, StoreError,
+    Ticket, Time,
 };
 use ringkeep_net::{Incoming, Transport};
 use rustc_hash::FxHashMap;
@@ -35,6 +36,7 @@ const COMMANDS_A_ROUND: usize = 512;
 const STATUS_INTERVAL: Duration = Duration::from_secs(10);
 const STRANGER_MEMORY: Duration = Duration::from_secs(600);
 const SHUT_DOWN_WAIT: Duration = Duration::from_secs(3);
+const NOTICE_CONFIRM_WAIT: Duration = Duration::from_secs(6);
 const NOTICE_SAVE_WAIT: Duration = Duration::from_secs(10);
 const EARLY_MAX: Duration = Duration::from_millis(5);
 /// The IPv4 and UDP headers of a datagram, which a provider counts too.
@@ -320,12 +322,15 @@ impl<'a> Driver<'a> {
             Command::Notices(reply) => drop(reply.send(self.around.transport.notices())),
             Command::Acquaintances(reply) => drop(reply.send(self.around.transport.acquaintances())),
             Command::Announce(notice, reply) => {
-                let published = self.announce(&notice);
+                if let Err(refusal) = self.announce(&notice) {
+                    return drop(reply.send(Err(refusal)));
+                }
                 let saved = self.around.transport.notices_saved(NOTICE_SAVE_WAIT);
+                let confirmed = self.confirm_notices();
                 tokio::spawn(async move {
                     // With no reply, the outcome is unknown.
-                    if published.is_err() || saved.await {
-                        drop(reply.send(published));
+                    if saved.await {
+                        drop(reply.send(confirmed.await.then_some(()).ok_or(OrderError::Unconfirmed)));
                     }
                 });
             }
@@ -355,6 +360,21 @@ impl<'a> Driver<'a> {
             .transport
             .publish(serde_json::from_slice(notice).map_err(unauthorized)?)
             .map_err(unauthorized)
+    }
+
+    /// Whether another node of the ring comes to have this one's notices, unless this one is the whole ring.
+    fn confirm_notices(&mut self) -> impl Future<Output = bool> + use<> {
+        let (status, transport) = (self.core.status(), self.around.transport);
+        let others =
+            status.successors.iter().chain(&status.predecessor).chain(status.lost.iter().map(|it| &it.peer));
+        let is_other = |peer: &Contact| peer.key != status.me.contact.key && !transport.is_shut_out(peer);
+        let others: Vec<_> = others.map(|peer| peer.contact).filter(is_other).collect();
+        let is_alone = others.is_empty() && !status.ranges.is_empty();
+        let confirmed = (!is_alone).then(|| transport.notices_confirmed(others, NOTICE_CONFIRM_WAIT));
+        async {
+            let Some(confirmed) = confirmed else { return true };
+            confirmed.await
+        }
     }
 
     fn move_to(&mut self, addr: SocketAddr) {

@@ -69,6 +69,10 @@ pub enum OrderError {
         "the range is not as the order describes it, or the order is over 90 s old, so it was left alone"
     )]
     RangeChanged,
+    #[error(
+        "this node has taken the order, but no node of the ring has confirmed it; send it through another node too"
+    )]
+    Unconfirmed,
     #[error(transparent)]
     Failed(#[from] Failure),
 }

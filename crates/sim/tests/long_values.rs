@@ -1,6 +1,6 @@
 //! More long values than the lines can carry: the excess is refused before it is applied, and the trouble ends with it.
 
-use ringkeep_core::{Answer, Failure};
+use ringkeep_core::{Answer, Failure, Id, Request, Response, Span};
 use ringkeep_sim::{Checked, MS, Micros, Ring, SECOND, Settings, Stream};
 
 const NODES: usize = 10;
@@ -50,5 +50,46 @@ fn long_values_are_readable_soon_after_a_crowd_has_asked_for_them() -> Checked {
     let tags = ring.stream(&gets(SECOND), 15 * SECOND)?;
     let longest: Micros = ring.waits(&tags)?.longest();
     assert!(longest < 3 * SECOND, "{longest}");
+    Ok(())
+}
+
+#[test]
+fn a_page_of_keys_does_not_wait_for_an_export_of_long_values() -> Checked {
+    let mut ring = Ring::formed(1, Settings { copy_rate: Some(200_000), ..Settings::default() }, 0..4)?;
+    ring.pad_values(1_000_000);
+    let key = ring.keys_of(0).next().unwrap();
+    let span = Span::point(Id::of_key(key.as_bytes()));
+    let scan = |keys_only| Request::Scan { span, limit: 1, keys_only, filter: Default::default() };
+    while !matches!(ring.get(0, &key)?, Ok(Response::Value(Some(record))) if record.value.len() > 500_000) {
+        assert!(ring.put(0, &key)?.is_ok());
+    }
+    assert!(ring.ask(1, scan(false))?.is_ok());
+    let tag = ring.begin(2, scan(true));
+    let longest = ring.waits(&[tag])?.longest();
+    assert!(longest < 500 * MS, "{longest}");
+    Ok(())
+}
+
+#[test]
+fn long_values_are_measured_without_crossing_a_line() -> Checked {
+    let mut ring = ring(10.0, 1_000_000)?;
+    let (keys, mut expected) = (Vec::from_iter(ring.keys_of(0).take(20)), Vec::new());
+    for key in &keys {
+        assert!(ring.put(0, key)?.is_ok());
+        let Ok(Response::Value(Some(record))) = ring.get(0, key)? else { panic!("{key} is not served") };
+        expected.push((record.version, record.value.len()));
+        ring.run_for(5 * SECOND)?;
+    }
+    let tags =
+        Vec::from_iter(keys.iter().map(|key| ring.begin(9, Request::Measure { key: key.clone().into() })));
+    let measured = ring.wait_for(&tags)?.into_iter().map(|answer| match answer {
+        Ok(Response::Long { version, len }) => (version, len),
+        Ok(Response::Value(Some(record))) => (record.version, record.value.len()),
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(Vec::from_iter(measured), expected);
+    assert!(expected.iter().map(|(_, len)| len).sum::<usize>() > 3_000_000);
+    let longest = ring.waits(&tags)?.longest();
+    assert!(longest < 500 * MS, "{longest}");
     Ok(())
 }

@@ -268,7 +268,7 @@ pub(super) async fn recover(State(service): Shared, body: Bytes) -> Result<Statu
 
 /// Spread an order that the authority signed
 #[utoipa::path(post, path = "/v1/announce", tag = "operations", request_body = Order,
-    responses((status = 204, description = "This node has applied it, and is passing it on.")))]
+    responses((status = 204, description = "This node has saved it, and another of the ring has it too, if there is any.")))]
 pub(super) async fn announce(State(service): Shared, body: Bytes) -> Result<StatusCode, Refusal> {
     let Order { order } = parse_json(&body)?;
     service.node.announce(order.0.into()).await?;

@@ -29,8 +29,8 @@ const WAIT_PARTS: u32 = 4;
 
 /// Read many records
 ///
-/// Each key is read on its own, so the values are not a snapshot. Once they pass 16 MiB, the
-/// remaining items get 503 and can be asked for again.
+/// Each key is read on its own, so the values are not a snapshot. Once they pass 16 MiB, or less if they are
+/// full of control characters, the remaining items get 503 and can be asked for again.
 #[utoipa::path(post, path = "/v1/batch/get", operation_id = "batch_get", tag = "records", request_body = BatchGet,
     responses((status = 200, description = "An outcome for each key.", body = BatchReply)))]
 pub(super) async fn get(
@@ -39,22 +39,34 @@ pub(super) async fn get(
     body: Bytes,
 ) -> Result<Json<BatchReply>, Refusal> {
     let BatchGet { keys } = parse_json(&body)?;
-    let (mut lease, mut held) = (service.pool.lease(), 0);
+    let (mut lease, mut held, mut weighed) = (service.pool.lease(), 0, 0);
     let actions = keys.into_iter().map(|Blob(key)| valid_key(key).map(Action::Get));
     run(service, deadline, actions, |answer| {
         let record = expect::<Option<Record>>(answer)?.ok_or_else(Refusal::no_such_key)?;
-        if held + record.value.len() > REPLY_VALUE_BYTES_MAX {
+        let weight = weight(&record.value);
+        if weighed + weight > REPLY_VALUE_BYTES_MAX {
             let detail = "the reply is full; ask for this key again";
             return Err(Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "reply_full", detail));
         }
         if !lease.resize(held + record.value.len()) {
             return Err(Failure::Overloaded.into());
         }
-        held += record.value.len();
+        (held, weighed) = (held + record.value.len(), weighed + weight);
         let (value, version) = (Some(Blob(record.value)), Some(record.version.to_string()));
         Ok(Outcome { status: StatusCode::OK.as_u16(), value, version, problem: None })
     })
     .await
+}
+
+/// A value's length, or more if JSON's escapes make it longer than base64 would.
+fn weight(value: &[u8]) -> usize {
+    let escaped_len = |byte| match byte {
+        b'"' | b'\\' | b'\n' | b'\r' | b'\t' => 2,
+        ..b' ' => r"\u0000".len(),
+        _ => 1,
+    };
+    let text_len: usize = str::from_utf8(value).map_or(0, |text| text.bytes().map(escaped_len).sum());
+    value.len().max(text_len * 3 / 4)
 }
 
 /// Write many records

@@ -81,6 +81,9 @@ async fn pass(
     let admit =
         || admit(port, caller, &head.headers, needs).inspect_err(|_| port.service.metrics.denied.inc());
     admit()?;
+    if needs > Right::None {
+        caller.activity.note_admitted();
+    }
     refuse_unread_parts(&head, had_fragment)?;
 
     let (limit, arrival) = (port.service.http_limit, &caller.arrival);

@@ -7,18 +7,19 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Uri, he
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
-use ringkeep_core::{Change, Condition, Id, Record, Request, Version, Written};
+use ringkeep_core::{Change, Condition, Failure, Id, Record, Request, Version, Written};
 use ringkeep_json::{KEY_ID_HEADER, RingId};
 use ringkeep_node::Deadline;
 
 use super::conditions::Preconditions;
 use super::described::{ConditionParams, KeyParam, ValueBytes};
 use super::refusal::Refusal;
+use crate::expected::Measure;
 use crate::service::{Service, check_key, write};
 
 pub(super) const PATH: &str = "/v1/keys/";
 /// Room for a get's own headers and the guard's.
-const HEADER_COUNT: usize = 6;
+const HEADER_COUNT: usize = 7;
 
 pub(super) async fn serve(
     service: &Service,
@@ -91,8 +92,7 @@ pub(super) fn put_status(written: &Written) -> Result<StatusCode, Refusal> {
     ))]
 async fn get(service: &Service, head: &Parts, deadline: Deadline) -> Result<Response, Refusal> {
     let (key, conditions) = (key_of(&head.uri)?, Preconditions::parse(&head.headers)?);
-    let record: Option<Record> = service.call(Request::Get { key }, deadline).await?;
-    let record = record.ok_or_else(Refusal::no_such_key)?;
+    let (record, len) = read(service, head, key, deadline).await?.ok_or_else(Refusal::no_such_key)?;
     let fails =
         |condition: Option<Condition>| condition.is_some_and(|condition| !condition.holds(Some(&record)));
     let mut headers = HeaderMap::with_capacity(HEADER_COUNT);
@@ -104,10 +104,27 @@ async fn get(service: &Service, head: &Parts, deadline: Deadline) -> Result<Resp
         (StatusCode::NOT_MODIFIED, headers).into_response()
     } else {
         headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/octet-stream"));
+        headers.insert(header::CONTENT_LENGTH, len.into());
         let mut response = Response::new(record.value.into());
         *response.headers_mut() = headers;
         response
     })
+}
+
+/// The record and its value's length. For `HEAD`, the value is left empty.
+async fn read(
+    service: &Service,
+    head: &Parts,
+    key: Bytes,
+    deadline: Deadline,
+) -> Result<Option<(Record, usize)>, Failure> {
+    if head.method == Method::HEAD {
+        let found: Option<Measure> = service.call(Request::Measure { key: key.clone() }, deadline).await?;
+        return Ok(found.map(|Measure { version, len }| (Record { key, value: Bytes::new(), version }, len)));
+    }
+    let found: Option<Record> = service.call(Request::Get { key }, deadline).await?;
+    let len = found.as_ref().map_or(0, |record| record.value.len());
+    Ok(found.zip(Some(len)))
 }
 
 /// Write a record

@@ -74,6 +74,7 @@ impl From<OrderError> for Refusal {
         match error {
             OrderError::Failed(failure) => failure.into(),
             OrderError::RangeChanged => Refusal::new(StatusCode::CONFLICT, "range_changed", error),
+            OrderError::Unconfirmed => Refusal::new(StatusCode::GATEWAY_TIMEOUT, "unconfirmed", error),
             refusal => Refusal::new(StatusCode::FORBIDDEN, "bad_order", refusal),
         }
     }

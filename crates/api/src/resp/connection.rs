@@ -20,7 +20,7 @@ use super::output::Output;
 use super::parser::Parser;
 use super::pipeline::{Pipeline, Unpushed};
 use super::plan::Plan;
-use super::reply::Reply;
+use super::reply::{Reply, Shape};
 use super::session::Session;
 use crate::access::Right;
 use crate::listener::{Client, PATIENCE};
@@ -115,8 +115,11 @@ impl Connection {
             if (parsed || answered) && self.session.right > Right::None {
                 self.client.activity.set_busy(!self.pipeline.is_empty());
             }
-            if self.closing && self.pipeline.is_empty() && flushed {
-                return Poll::Ready(Ok(()));
+            if self.pipeline.is_empty() && flushed {
+                self.client.pool.debt().has_old_values = false;
+                if self.closing {
+                    return Poll::Ready(Ok(()));
+                }
             }
             if commands_left == 0 {
                 break;
@@ -246,6 +249,9 @@ impl Connection {
 
     fn push(&mut self, plan: Plan, arrived: Moment) {
         self.closing |= matches!(plan, Plan::Quit(_));
+        if let Plan::Keys(Shape::Previous, _) = plan {
+            self.client.pool.debt().has_old_values = true;
+        }
         (self.turn, self.waited) = (Turn::Unused, Duration::ZERO);
         if self.session.right > Right::None {
             self.stall = None;

@@ -24,7 +24,8 @@ fn each_key(shape: Shape, keys: &[Bytes], action: impl Fn(Bytes) -> Action) -> P
 }
 
 pub(super) fn gets(shape: Shape, keys: &[Bytes]) -> Planned {
-    each_key(shape, keys, Action::Get)
+    let wants_values = matches!(shape, Shape::Value | Shape::Values);
+    each_key(shape, keys, if wants_values { Action::Get } else { Action::Measure })
 }
 
 pub(super) fn deletes(keys: &[Bytes]) -> Planned {

@@ -187,7 +187,7 @@ async fn get_in_turn(service: Arc<Service>, mut lease: Lease, key: Bytes, arrive
 fn cost(action: &Action) -> usize {
     BOOKKEEPING_BYTES
         + match action {
-            Action::Get(key) => key.len(),
+            Action::Get(key) | Action::Measure(key) => key.len(),
             Action::Write(write) => {
                 let value = if let Change::Put(value) = &write.change { value.len() } else { 0 };
                 let compared =

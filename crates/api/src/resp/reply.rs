@@ -6,7 +6,7 @@ use bytes::{BufMut, Bytes, BytesMut};
 use ringkeep_core::{Answer, Failure, Record, Written};
 
 use super::output::{Output, SHARED_MIN};
-use crate::expected::expect;
+use crate::expected::{Measure, expect};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Dialect {
@@ -146,12 +146,13 @@ impl Shape {
         let value = |record: Option<Record>| record.map_or(Reply::Null, |record| Reply::Bulk(record.value));
         let count = |counts: bool| Reply::Integer(counts.into());
         let read = expect::<Option<Record>>;
+        let measure = expect::<Option<Measure>>;
         let written = expect::<Written>;
         Ok(match self {
             Shape::Value | Shape::Values => value(read(answer)?),
-            Shape::Length => Reply::Integer(read(answer)?.map_or(0, |record| record.value.len() as i64)),
-            Shape::Type => Reply::Simple(read(answer)?.map_or("none", |_| "string")),
-            Shape::CountFound => count(read(answer)?.is_some()),
+            Shape::Length => Reply::Integer(measure(answer)?.map_or(0, |it| it.len as i64)),
+            Shape::Type => Reply::Simple(measure(answer)?.map_or("none", |_| "string")),
+            Shape::CountFound => count(measure(answer)?.is_some()),
             Shape::OkIfApplied => {
                 if written(answer)?.applied {
                     OK

@@ -86,7 +86,11 @@ impl Scan {
                 keys_only: true,
                 filter: filter.clone(),
             };
-            let page: Page = service.call(scan, deadline).await?;
+            let page: Page = match service.call(scan, deadline).await {
+                // The next call meets the failure, if it lasts.
+                Err(_) if cursor_of(from) > cursor_of(self.from) => break cursor_of(from),
+                page => page?,
+            };
             let mut unmatched = page.next;
             for Record { key, .. } in page.records {
                 if pattern.len() * key.len() > MATCH_STEPS_LIGHT {
@@ -110,12 +114,12 @@ impl Scan {
             if cursor_of(next) > cursor_of(self.from)
                 && (keys.len() > self.count || started.elapsed() > EFFORT)
             {
-                // The next call lists these.
-                while keys.pop_if(|key| cursor_of(Id::of_key(key)) >= cursor_of(next)).is_some() {}
                 break cursor_of(next);
             }
             from = next;
         };
+        // The next call lists these.
+        while keys.pop_if(|key| cursor != 0 && cursor_of(Id::of_key(key)) >= cursor).is_some() {}
         keys.retain(|_| self.wants_strings);
         let keys = keys.into_iter().map(Reply::Bulk).collect();
         Ok(Reply::Array(vec![Reply::text(cursor.to_string()), Reply::Array(keys)]))

@@ -30,6 +30,8 @@ pub struct Archive {
     records: BTreeMap<Id, Record>,
     serial: u64,
     pub calls: usize,
+    /// Of the values that gets have brought.
+    pub fetched_bytes: usize,
     /// A scan that would cover this ID fails.
     pub unlistable: Option<Id>,
     /// Calls for the keys that start with `stuck`, which are never answered.
@@ -50,12 +52,17 @@ impl Archive {
     fn answer(&mut self, request: Request) -> Answer {
         self.calls += 1;
         match request {
-            Request::Get { key } | Request::Write(Write { key, .. }) if key.starts_with(b"refused") => {
-                Err(Failure::Unavailable)
-            }
+            _ if request.key().is_some_and(|key| key.starts_with(b"refused")) => Err(Failure::Unavailable),
             Request::Write(Write { key, .. }) if key.starts_with(b"unknown") => Err(Failure::OutcomeUnknown),
+            Request::Measure { key } => Ok(match self.records.get(&Id::of_key(&key)) {
+                Some(long) if !long.is_short() => {
+                    Response::Long { version: long.version, len: long.value.len() }
+                }
+                short => Response::Value(short.cloned()),
+            }),
             Request::Get { key } => {
                 let found = self.records.get(&Id::of_key(&key)).cloned();
+                self.fetched_bytes += found.as_ref().map_or(0, |record| record.value.len());
                 if let Some(value) = self.rivals.pop() {
                     self.put(key, value);
                 }
@@ -127,6 +134,7 @@ pub fn start(flags: &[&str]) -> Ports {
         let mut random = fastrand::Rng::with_seed(1);
         while let Some(Command::Call(request, _, reply)) = inbox.commands.recv().await {
             if let Request::Get { key }
+            | Request::Measure { key }
             | Request::Write(Write { key, .. })
             | Request::Scan { filter: ringkeep_core::Filter { prefix: key, .. }, .. } = &request
                 && key.starts_with(b"stuck")

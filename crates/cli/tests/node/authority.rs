@@ -1,10 +1,12 @@
 use std::fs;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::time::Duration;
 
 use ringkeep_client::{Client, Request};
 use ringkeep_core::Release;
 use ringkeep_json::{Blob, Order};
-use ringkeep_net::{Authority, Decree};
+use ringkeep_net::{Authority, Decree, Identity};
 
 use crate::harness::Place;
 
@@ -191,4 +193,37 @@ fn a_node_below_the_required_version_says_so_and_keeps_what_no_other_can_take() 
         })
     });
     assert_eq!(place.load(1, 20), records);
+}
+
+#[test]
+fn a_retirement_keeps_a_revocation_that_arrived_during_its_walk() {
+    let place = Place::founded(1);
+    let _ring = place.ring(2);
+    place.ok(&format!("authority add --data node0 --out second {}", place.at(0)));
+    let old = place.ok("authority id --data node0");
+    let relay = TcpListener::bind("127.0.0.1:0").unwrap();
+    let line = format!(
+        "authority retire {} --data second --node http://{}",
+        old.trim(),
+        relay.local_addr().unwrap()
+    );
+    let mut revoke = place.command(&format!("revoke invitation invite --data node0 {}", place.at(0)));
+    let node_addr = place.at(0).replace("--node http://", "");
+    std::thread::spawn(move || {
+        for mut client in relay.incoming().flatten() {
+            let (mut node, mut bytes) = (TcpStream::connect(&node_addr).unwrap(), [0; 4096]);
+            let (mut replies, mut back) = (node.try_clone().unwrap(), client.try_clone().unwrap());
+            std::thread::spawn(move || std::io::copy(&mut replies, &mut back));
+            while let Ok(len @ 1..) = client.read(&mut bytes) {
+                if bytes.starts_with(b"GET /v1/check") {
+                    assert!(revoke.output().unwrap().status.success());
+                }
+                node.write_all(&bytes[..len]).unwrap();
+            }
+            let _ = node.shutdown(Shutdown::Both);
+        }
+    });
+    place.ok(&line);
+    let notices = Identity::load(&place.path("node0/node.key")).unwrap().notices().to_vec();
+    assert!(notices.iter().any(|notice| matches!(notice.decree(), Some(Decree::RevokeInvitation(_)))));
 }

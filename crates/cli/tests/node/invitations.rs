@@ -131,3 +131,15 @@ fn revoking_an_invitation_names_only_those_who_joined() {
     let said = place.ok(&format!("revoke invitation invite --data node0 {}", place.at(0)));
     assert!(said.contains(" on host ") && !said.contains("gateway or former node"), "{said}");
 }
+
+#[test]
+fn a_revocation_that_no_ring_node_has_heard_is_not_reported_as_done() {
+    let place = Place::founded(1);
+    let mut ring = place.ring(1);
+    let _gateway = place.spawn(&format!("{} --gateway", place.node_line(1, 1)), "gateway");
+    place.until("the gateway is ready", || place.status(1).is_some_and(|status| status.ready));
+    ring[0].terminate();
+    let output = place.run(&format!("revoke invitation invite --data node0 {}", place.at(1)));
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains("no node of the ring has confirmed"), "{output:?}");
+}

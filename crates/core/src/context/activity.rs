@@ -46,7 +46,7 @@ impl Activity {
 
     pub fn note_request(&mut self, ticket: Ticket, request: &Request) {
         match request {
-            Request::Get { .. } => self.current.requests.gets += 1,
+            Request::Get { .. } | Request::Measure { .. } => self.current.requests.gets += 1,
             Request::Write(_) => self.current.requests.writes += 1,
             _ => _ = self.uncounted.insert(ticket),
         }

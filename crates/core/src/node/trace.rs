@@ -53,7 +53,7 @@ impl Trace {
             return;
         }
         let (verb, key) = match request {
-            Request::Get { key } => ("get", key),
+            Request::Get { key } | Request::Measure { key } => ("get", key),
             Request::Write(write) => ("write", &write.key),
             _ => return,
         };

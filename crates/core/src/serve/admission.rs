@@ -138,10 +138,7 @@ impl Queued {
     }
 
     fn key(&self) -> Option<Id> {
-        match &self.request {
-            Request::Get { key } | Request::Write(Write { key, .. }) => Some(Id::of_key(key)),
-            _ => None,
-        }
+        self.request.key().map(|key| Id::of_key(key))
     }
 
     fn begin_by(&self) -> RealTime {
@@ -181,7 +178,7 @@ impl Admission {
             {
                 Room::FurtherWrites
             }
-            (Request::Get { .. } | Request::Write(_) | Request::Scan { .. }, _) => return Ok(false),
+            (request, _) if request.is_for_records() => return Ok(false),
             _ if self.operators < few => Room::Operators,
             _ => return Ok(false),
         };

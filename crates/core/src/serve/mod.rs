@@ -35,7 +35,7 @@ use self::write::Forwards;
 use crate::context::pace::RealTime;
 use crate::types::{
     Answer, Event, Failure, Id, KEY_LEN_MAX, Neighbourhood, Record, Request, Response, Sender, Ticket, Time,
-    VALUE_LEN_MAX, Write, ms,
+    VALUE_LEN_MAX, ms,
 };
 use crate::wire::{Command, Report, ToEntry};
 
@@ -68,9 +68,7 @@ pub(crate) struct Entry {
 
 fn validate(request: &Request) -> Result<(), Failure> {
     match request {
-        Request::Get { key } | Request::Write(Write { key, .. })
-            if !(1..=KEY_LEN_MAX).contains(&key.len()) =>
-        {
+        _ if request.key().is_some_and(|key| !(1..=KEY_LEN_MAX).contains(&key.len())) => {
             Err(Failure::KeyLength)
         }
         _ if admission::value_len(request) > VALUE_LEN_MAX => Err(Failure::ValueLength),
@@ -100,7 +98,6 @@ impl Entry {
         if env.cx.config.read_only && matches!(request, Request::Write(_)) {
             return Err(Failure::ReadOnly);
         }
-        let needs_archive = matches!(request, Request::Get { .. } | Request::Write(_) | Request::Scan { .. });
         if let Request::Recover(_) = request {
             env.ring.stand_alone_if_only_node(env.cx);
         }
@@ -113,7 +110,7 @@ impl Entry {
         };
         if !env.ring.is_joined() {
             return Err(Failure::NotJoined);
-        } else if needs_archive && !env.replica.has_lineage() {
+        } else if request.is_for_records() && !env.replica.has_lineage() {
             return Err(Failure::TooFewHosts);
         } else if self.clients >= env.cx.config.requests_max || held_len > held_len_max {
             return Err(Failure::Overloaded);
@@ -122,7 +119,8 @@ impl Entry {
         let deadline = arrived + (time_left - DEADLINE_MARGIN.min(time_left / 4));
         let begin_by = deadline.min(arrived + time_to_begin);
         let queued = Queued { ticket, request, arrived, begin_by, deadline };
-        if matches!(&queued.request, Request::Get { key } if self.rounds.is_pacing(env, key, self.clients)) {
+        if matches!(&queued.request, Request::Get { key } | Request::Measure { key } if self.rounds.is_pacing(env, key, self.clients))
+        {
             if self.clients >= FLOOD_MIN {
                 env.cx.links.note_flood(env.cx.now);
             }
@@ -159,15 +157,16 @@ impl Entry {
         let Queued { ticket, request, begin_by, deadline, .. } = queued;
         let may_batch = is_counted && env.cx.links.policy().batches_gets;
         let caller = Forwarder::Client(ticket);
+        let wants_value = matches!(request, Request::Get { .. });
         let inquiry = match request {
             Request::Get { key } if may_batch => {
                 return self.batches.add(env, Wanted { ticket, id: Id::of_key(&key), key, deadline });
             }
-            Request::Get { key } => {
+            Request::Get { key } | Request::Measure { key } => {
                 return self.rounds.join(
                     env,
                     Id::of_key(&key),
-                    Reader::Client { ticket, key, is_counted },
+                    Reader::Client { ticket, key, is_counted, wants_value },
                     deadline,
                 );
             }
@@ -188,7 +187,12 @@ impl Entry {
     fn send_batches(&mut self, env: &mut Env) -> bool {
         let has_sent = self.batches.send(env);
         while let Some(Wanted { ticket, key, id, deadline }) = self.batches.poll_returned() {
-            self.rounds.join(env, id, Reader::Client { ticket, key, is_counted: true }, deadline);
+            self.rounds.join(
+                env,
+                id,
+                Reader::Client { ticket, key, is_counted: true, wants_value: true },
+                deadline,
+            );
         }
         has_sent
     }
@@ -196,7 +200,7 @@ impl Entry {
     fn begin_rounds(&mut self, env: &mut Env) -> bool {
         let mut has_begun = false;
         while let Some((tag, round, cached)) = self.rounds.begin_next(env) {
-            self.gets.begin(env, (tag, round.id), cached.record, round.peers());
+            self.gets.begin(env, (tag, round.id), cached.record, round.peers(), round.wants_value());
             has_begun = true;
         }
         has_begun
@@ -236,6 +240,15 @@ impl Entry {
                     self.answer_reader(env, reader, id, Err(Failure::Unavailable));
                 }
             }
+            read::Progress::Long { version, record_len } => {
+                let Some(Round { id, readers, .. }) = self.rounds.remove(tag) else { return };
+                self.gets.finish(env, tag, id);
+                for (reader, _) in readers {
+                    let Reader::Client { ticket, key, is_counted, .. } = reader else { continue };
+                    let len = record_len.saturating_sub(key.len());
+                    self.answer_client(env, ticket, is_counted, Ok(Response::Long { version, len }));
+                }
+            }
             read::Progress::Done(record) => self.finish_round(env, tag, record),
         }
     }
@@ -270,9 +283,9 @@ impl Entry {
         found: Result<Option<&Record>, Failure>,
     ) {
         match reader {
-            Reader::Client { ticket, key, is_counted } => {
+            Reader::Client { ticket, key, is_counted, .. } => {
                 let answer = found.map(|record| Response::Value(record.filter(|it| it.key == key).cloned()));
-                if is_counted { self.answer(env, ticket, answer) } else { self.deliver(env, ticket, answer) }
+                self.answer_client(env, ticket, is_counted, answer);
             }
             Reader::Peer(asker) => {
                 self.peers -= 1;
@@ -282,6 +295,10 @@ impl Entry {
             }
             Reader::ReadBack(serial) => self.forwards.handle_read_back(env, serial, found.ok().flatten()),
         }
+    }
+
+    fn answer_client(&mut self, env: &mut Env, ticket: Ticket, is_counted: bool, answer: Answer) {
+        if is_counted { self.answer(env, ticket, answer) } else { self.deliver(env, ticket, answer) }
     }
 
     /// Answers a request that has a place in the admission window.

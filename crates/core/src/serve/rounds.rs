@@ -31,7 +31,7 @@ const CACHE_ENTRY_COST: usize = 150;
 #[derive(Debug, PartialEq)]
 pub(super) enum Reader {
     /// With the key itself, to be sure that no other key has its ID.
-    Client { ticket: Ticket, key: Bytes, is_counted: bool },
+    Client { ticket: Ticket, key: Bytes, is_counted: bool, wants_value: bool },
     /// Another node's get.
     Peer(Asker),
     /// A put whose owner fell silent, by its serial.
@@ -49,6 +49,10 @@ impl Round {
     /// How many of its readers are other nodes.
     pub fn peers(&self) -> usize {
         self.readers.iter().filter(|(reader, _)| matches!(reader, Reader::Peer { .. })).count()
+    }
+
+    pub fn wants_value(&self) -> bool {
+        self.readers.iter().any(|(reader, _)| !matches!(reader, Reader::Client { wants_value: false, .. }))
     }
 
     /// On one network a round is over before another could share it, unless a line is slower than it seemed.

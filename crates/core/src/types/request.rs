@@ -152,6 +152,8 @@ pub const PAGE_LEN_MAX: usize = 512 << 10;
 pub enum Request {
     /// Answered by [`Response::Value`].
     Get { key: Bytes },
+    /// A get that can do without the value. Answered by [`Response::Value`], or by [`Response::Long`].
+    Measure { key: Bytes },
     /// Answered by [`Response::Written`].
     Write(Write),
     /// The next records of a span in ID order, from its first ID. Answered by [`Response::Page`].
@@ -165,9 +167,28 @@ pub enum Request {
     Recover(Box<RecoveryOrder>),
 }
 
+impl Request {
+    pub fn key(&self) -> Option<&Bytes> {
+        match self {
+            Request::Get { key } | Request::Measure { key } | Request::Write(Write { key, .. }) => Some(key),
+            _ => None,
+        }
+    }
+
+    /// As opposed to an operator's.
+    pub fn is_for_records(&self) -> bool {
+        self.key().is_some() || matches!(self, Request::Scan { .. })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Response {
     Value(Option<Record>),
+    /// The key has a value of that length, which was not fetched.
+    Long {
+        version: Version,
+        len: usize,
+    },
     Written(Written),
     Page(Page),
     Located(Located),

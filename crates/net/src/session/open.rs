@@ -227,6 +227,7 @@ impl Sessions {
         if authentic.is_forgeable && !Control::is_probe(kind, plain) {
             return self.tell(&from.contact, &Control::Ping, now, out);
         }
+        self.peers.touch(name_of(&from.contact.key), now)?.digest = Some(digest);
         if kind == frame::ACK {
             self.hear_sounding(&from.contact, plain, now);
         }

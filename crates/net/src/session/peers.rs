@@ -52,6 +52,8 @@ pub struct Peer {
     pub window: ReplayWindow,
     pub boot: Boot,
     pub heard: Tick,
+    /// Of its notices, as last heard.
+    pub digest: Option<u32>,
     /// Its IP address is one that the peer named itself, or proved.
     pub heard_from: AddrBytes,
     pub listen_port: u16,
@@ -98,6 +100,7 @@ impl Sessions {
                 window: ReplayWindow::default(),
                 boot: Boot(0),
                 heard: 0,
+                digest: None,
                 heard_from: AddrBytes::default(),
                 listen_port: 0,
                 shares_ip: false,
@@ -183,6 +186,10 @@ impl Sessions {
         let mut heard: Vec<&Peer> = self.peers.used_since(since).filter(is_wanted).collect();
         fastrand::shuffle(&mut heard);
         heard.into_iter().map(|it| (Contact { key: it.key, addr: addr_from(it.heard_from) }, it.listen_port))
+    }
+
+    pub fn has_same_notices(&self, key: &NodeKey) -> bool {
+        self.known(key).is_some_and(|peer| peer.digest == Some(self.membership.digest()))
     }
 
     pub fn invitation_of(&self, key: &NodeKey) -> Option<InvitationId> {

@@ -41,9 +41,9 @@ use ringkeep_core::{Boot, Contact, Directory, Packet, Sender, Transmit, Uplink};
 pub use router::PortMapping;
 use sockets::Sockets;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use traffic::Meter;
 pub use traffic::Traffic;
 
@@ -380,6 +380,25 @@ impl Transport {
     /// Whether the notices that are in force now reach the disk within `patience`.
     pub fn notices_saved(&self, patience: Duration) -> impl Future<Output = bool> + use<> {
         self.shared.notices_saved(patience)
+    }
+
+    pub fn is_shut_out(&self, peer: &Contact) -> bool {
+        let sessions = &self.shared.state.lock().sessions;
+        sessions.membership.is_shut_out(&peer.key, sessions.invitation_of(&peer.key))
+    }
+
+    /// Whether one of `members` shows within `patience` that it has this node's notices. Needs a caller in `recv`.
+    pub fn notices_confirmed(
+        &self,
+        members: Vec<Contact>,
+        patience: Duration,
+    ) -> impl Future<Output = bool> + use<> {
+        let ((confirm, confirmed), shared) = (oneshot::channel(), self.shared.clone());
+        // As one of the transport's tasks, it keeps no socket open.
+        self.shared.spawn(async move {
+            let _ = confirm.send(timeout(patience, shared.await_confirmation(members)).await.is_ok());
+        });
+        async { confirmed.await == Ok(true) }
     }
 
     /// Makes sure that the peer is among the [acquaintances](Transport::acquaintances) once it has been heard.

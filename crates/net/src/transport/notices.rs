@@ -20,6 +20,7 @@ const REPAIR_BYTES_A_TICK: usize = 2000;
 const SPREAD_TIME: Tick = 2 * TICKS_A_SECOND;
 const ASK_INTERVAL: Tick = 10 * TICKS_A_SECOND;
 
+const CONFIRM_POLL: Duration = Duration::from_millis(20);
 const SAVE_RETRY: Duration = Duration::from_secs(1);
 
 /// Counts the changes to the notices.
@@ -62,6 +63,20 @@ impl Shared {
         let mut versions = self.versions.subscribe();
         let version = versions.borrow().learned;
         async move { matches!(timeout(patience, versions.wait_for(|it| it.saved >= version)).await, Ok(Ok(_))) }
+    }
+
+    /// Asks `members`, a few at a time, until one shows that it has this node's notices.
+    pub async fn await_confirmation(self: Arc<Self>, members: Vec<Contact>) {
+        let (mut unasked, mut asked_at) = (members.iter().cycle(), 0);
+        while !members.iter().any(|member| self.state.lock().sessions.has_same_notices(&member.key)) {
+            if std::mem::replace(&mut asked_at, self.now()) != asked_at {
+                for member in unasked.by_ref().take(FANOUT.min(members.len())) {
+                    // Every release answers this, and the digests then bring on a repair.
+                    self.send_control(&mut self.state.lock(), *member, &Control::ShowCredential);
+                }
+            }
+            sleep(CONFIRM_POLL).await;
+        }
     }
 
     /// Takes every notice that is in order, and reports the last that was not.

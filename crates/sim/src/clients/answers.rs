@@ -42,7 +42,8 @@ impl Clients {
                 demand!(page.records.len() <= limit as usize, MALFORMED, "#{tag} exceeds its limit");
                 self.take_page(tag, span, keys_only, page)?;
             }
-            (Request::Locate { .. }, _, Ok(Response::Located(_)))
+            (Request::Measure { .. }, _, Ok(Response::Value(_) | Response::Long { .. }))
+            | (Request::Locate { .. }, _, Ok(Response::Located(_)))
             | (Request::Inspect(_), _, Ok(Response::Status(_)))
             | (Request::Recover(_), _, Ok(Response::Ordered { .. })) => {}
             _ => return Err(Violation::new(MALFORMED, format!("#{tag} {request:?} got {answer:?}"))),

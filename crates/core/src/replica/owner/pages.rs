@@ -60,10 +60,11 @@ fn without_value(record: Record) -> Record {
     Record { key: Bytes::copy_from_slice(&record.key), value: Bytes::new(), ..record }
 }
 
-/// Pages for other nodes share the upload cap with copies. They take what copies leave, and at least half.
+/// Pages for other nodes share the upload cap with copies. They take what copies leave, and at least half, or a quarter
+/// if they are of keys alone.
 #[derive(Default)]
 pub(super) struct PagePacer {
-    /// When the latest pages would have left at half the capped rate.
+    /// When the latest pages would have left at their share of the capped rate.
     clear_at: Time,
     /// The latest time at which an asker has been told to come back.
     booked_until: Time,
@@ -92,9 +93,9 @@ impl PagePacer {
         Err(wait)
     }
 
-    pub fn charge(&mut self, env: &mut Env, page: &Page) {
-        let (now, len) = (env.cx.now, codec::encoded_len(page));
-        self.clear_at = self.clear_at.clamp(now, now + time_for(env, BURST_LEN)) + 2 * time_for(env, len);
+    pub fn charge(&mut self, env: &mut Env, page: &Page, keys_only: bool) {
+        let (now, len, parts) = (env.cx.now, codec::encoded_len(page), if keys_only { 4 } else { 2 });
+        self.clear_at = self.clear_at.clamp(now, now + time_for(env, BURST_LEN)) + parts * time_for(env, len);
         env.pacer.charge(env.cx, len);
     }
 }

@@ -69,7 +69,8 @@ pub(super) struct Requests {
     waiting: BTreeMap<Id, Vec<Job>>,
     proposals: Proposals,
     snapshots: Vec<Snapshot>,
-    page_pacer: PagePacer,
+    /// For pages of records, and of keys alone, which must not wait for an export.
+    page_pacers: [PagePacer; 2],
     held_len: usize,
 }
 
@@ -359,7 +360,8 @@ impl Requests {
             return Some(());
         }
         let is_local = client.sender.contact.key == env.cx.me.contact.key;
-        let len_max = match if is_local { Ok(PAGE_LEN_MAX) } else { self.page_pacer.admit(env) } {
+        let pacer = &mut self.page_pacers[usize::from(keys_only)];
+        let len_max = match if is_local { Ok(PAGE_LEN_MAX) } else { pacer.admit(env) } {
             Ok(len_max) => len_max,
             Err(wait) => {
                 self.answer(env, client, Outcome::Later { wait_ms: wait.as_millis() as u32 + 1 });
@@ -373,7 +375,7 @@ impl Requests {
             pages::read(env, Query { span: owned, limit, keys_only, filter: &filter, len_max })?;
         page.next = (covered.last < span.last).then(|| covered.last.next());
         if !is_local {
-            self.page_pacer.charge(env, &page);
+            pacer.charge(env, &page, keys_only);
         }
         let (seq, give_up_at) = (env.cx.next_serial(), env.cx.now + WAIT_MAX);
         self.snapshots.push(Snapshot {

@@ -69,17 +69,27 @@ fn paced(tag: u64, id: Id, readers: usize) -> Read {
 
 impl Gets {
     /// A get for `peers` goes to the members whatever the heat, or hubs could wait for each other.
-    pub fn begin(&mut self, env: &mut Env, (tag, id): (u64, Id), cached: Option<Record>, peers: usize) {
+    pub fn begin(
+        &mut self,
+        env: &mut Env,
+        (tag, id): (u64, Id),
+        cached: Option<Record>,
+        peers: usize,
+        wants_value: bool,
+    ) {
+        let begin = if wants_value { Reads::begin } else { Reads::measure };
         if peers > 0 || !choice::has_hubs(env, id) {
             let is_far = peers > 0 && Standing::of(env, id).is_remote();
-            return self.reads.begin(env, Read { is_far, ..paced(tag, id, peers) }, cached);
+            return begin(&mut self.reads, env, Read { is_far, ..paced(tag, id, peers) }, cached);
         }
-        let Some(heat) = self.hot.peek(&id) else { return self.reads.begin(env, sheddable(tag, id), cached) };
+        let Some(heat) = self.hot.peek(&id) else {
+            return begin(&mut self.reads, env, sheddable(tag, id), cached);
+        };
         let standing = Standing::of(env, id);
         let (is_direct, is_far) = (standing.is_among(heat.direct), standing.is_remote());
         let question = Question::new(tag, id, standing, cached.clone());
         if is_direct {
-            self.reads.begin(env, Read { is_far, ..sheddable(tag, id) }, cached);
+            begin(&mut self.reads, env, Read { is_far, ..sheddable(tag, id) }, cached);
             self.questions.insert(tag, question.after_members(self.reads.timeout_at(tag)));
         } else {
             self.questions.insert(tag, question);

@@ -14,7 +14,7 @@ use crate::serve::grants::Turn;
 use crate::serve::paths::{Fanout, Path};
 use crate::serve::search::{Candidate, Search};
 use crate::serve::{Env, paths};
-use crate::types::{Contact, Id, Mode, Neighbourhood, Record, Sender, Time, ms, secs};
+use crate::types::{Contact, Id, Mode, Neighbourhood, Record, Sender, Time, Version, ms, secs};
 use crate::wire::{Class, Content, Read, Report, Route};
 
 /// Duplicate reports must not each bring on another request for the record.
@@ -47,6 +47,11 @@ pub(in crate::serve) enum Step {
     /// It sends nothing more until [`Get::take_room`].
     NeedsRoom(usize),
     OutOfReach,
+    /// The answer is proven, and the get does without so long a record.
+    Long {
+        version: Version,
+        record_len: usize,
+    },
     Done(Option<Record>),
 }
 
@@ -56,6 +61,7 @@ pub(super) struct Get {
     pub(super) state: State,
     /// The longest record that it may ask for, unless it is short.
     pub(super) room: usize,
+    wants_value: bool,
     pub(super) timeout_at: Time,
     /// When more members may have to be asked, well before the timeout.
     hedge_at: Time,
@@ -77,12 +83,14 @@ impl Timed for Get {
 }
 
 impl Get {
-    /// `cached` is a record that the key has had. If it still does, no member need send it.
-    pub fn begin(env: &mut Env, read: Read, cached: Option<Record>, room: usize) -> Get {
+    /// `cached` is a record that the key has had. If it still does, no member need send it. With no `room`, it
+    /// never asks for a long one.
+    pub fn begin(env: &mut Env, read: Read, cached: Option<Record>, room: Option<usize>) -> Get {
         let mut get = Get {
             read,
             state: State::Locating,
-            room,
+            room: room.unwrap_or(0),
+            wants_value: room.is_some(),
             timeout_at: env.cx.now + RETRY_MAX,
             hedge_at: Time::NEVER,
             search: Search::default(),
@@ -305,6 +313,11 @@ impl Get {
         let is_short = len <= env.cx.config.tuning.short_record_max;
         if self.state == State::AwaitingRoom {
             return Step::Waiting;
+        } else if let Content::Present { version, .. } = content
+            && !(is_short || self.wants_value)
+        {
+            self.end(env);
+            return Step::Long { version, record_len: len as usize };
         } else if !is_short && len as usize > self.room {
             (self.state, self.timeout_at) = (State::AwaitingRoom, Time::NEVER);
             return Step::NeedsRoom(len as usize);

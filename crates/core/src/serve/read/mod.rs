@@ -14,7 +14,7 @@ use self::get::{Get, Step};
 use self::room::Room;
 use super::Env;
 use super::agenda::Agenda;
-use crate::types::{Id, Neighbourhood, Record, Sender, Time};
+use crate::types::{Id, Neighbourhood, Record, Sender, Time, Version};
 use crate::wire::{Read, Report};
 
 /// What a get has come to.
@@ -23,6 +23,11 @@ pub(super) enum Progress {
     NeedsOwner,
     /// Its members are beyond a cut.
     OutOfReach,
+    /// For a get that does without a long record.
+    Long {
+        version: Version,
+        record_len: usize,
+    },
     Done(Option<Record>),
 }
 
@@ -40,6 +45,15 @@ pub(super) struct Reads {
 impl Reads {
     /// Each read of the get is like `read`, which has its tag and key.
     pub fn begin(&mut self, env: &mut Env, read: Read, cached: Option<Record>) {
+        self.start(env, read, cached, true);
+    }
+
+    /// The same, but a long record is left where it is.
+    pub fn measure(&mut self, env: &mut Env, read: Read, cached: Option<Record>) {
+        self.start(env, read, cached, false);
+    }
+
+    fn start(&mut self, env: &mut Env, read: Read, cached: Option<Record>, wants_value: bool) {
         // A get that is begun again must give back the room that it had.
         self.cancel(read.tag);
         let latest =
@@ -48,7 +62,8 @@ impl Reads {
         if env.cx.links.policy().shares_gets {
             self.by_key.insert((read.id, read.tag));
         }
-        self.gets.insert(read.tag, Get::begin(env, read, cached, self.room.lend_on_a_guess(env.cx)));
+        let room = wants_value.then(|| self.room.lend_on_a_guess(env.cx));
+        self.gets.insert(read.tag, Get::begin(env, read, cached, room));
     }
 
     /// A key's gets with lower tags. The caller gives tags in the order in which their readers came.
@@ -120,6 +135,11 @@ impl Reads {
                 Progress::OutOfReach
             }
             Some(Step::NeedsRoom(len)) => return self.room.ask(tag, len),
+            Some(Step::Long { version, record_len }) => {
+                self.cancel(tag);
+                self.digs.note_success();
+                Progress::Long { version, record_len }
+            }
             Some(Step::Done(record)) => {
                 self.room.note_brought(record.as_ref().map_or(0, Record::len));
                 self.cancel(tag);

@@ -15,7 +15,7 @@ fn read(tag: u64) -> Read {
 
 fn begin(cached: Option<Record>) -> (Bench, Get) {
     let mut bench = Bench::new();
-    let get = Get::begin(&mut bench.env(), read(TAG), cached, RECORD_LEN_MAX);
+    let get = Get::begin(&mut bench.env(), read(TAG), cached, Some(RECORD_LEN_MAX));
     (bench, get)
 }
 
@@ -153,7 +153,7 @@ fn begin_with_distances() -> (Bench, Get) {
     for (seat, round_trip) in (0..).zip([20, 30, 50, 100, 150, 200, 300]) {
         bench.cx.links.note_round_trip(node(seat).id(), ms(round_trip));
     }
-    let get = Get::begin(&mut bench.env(), read(TAG), None, RECORD_LEN_MAX);
+    let get = Get::begin(&mut bench.env(), read(TAG), None, Some(RECORD_LEN_MAX));
     assert_eq!(reads(&mut bench), [(0, true), (1, false), (2, false), (3, false), (4, false)]);
     (bench, get)
 }

@@ -304,7 +304,9 @@ impl Forward {
     /// Begins an attempt, unless it is too late to.
     pub fn send(&mut self, env: &mut Env, attempt: Attempt, serials: Serials) -> Step {
         if env.cx.pace.real_now() >= self.begin_by {
-            return Step::Done(Err(self.failure(env)));
+            // If the owner was soon found, its time went before it came here.
+            let was_prompt = env.cx.now - self.began < RETRY_MAX;
+            return Step::Done(Err(if was_prompt { Failure::Overdue } else { self.failure(env) }));
         }
         if !self.has_room(env, &attempt.owner.contact) {
             return self.hold(env);

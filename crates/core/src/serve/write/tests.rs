@@ -261,3 +261,18 @@ fn an_owner_is_given_only_the_time_in_which_a_write_may_begin() {
     );
     assert_eq!(case.submit(), None);
 }
+
+#[test]
+fn a_write_that_came_with_no_time_left_to_begin_blames_no_replica() {
+    let (mut case, _) = Case::put();
+    let write = Write {
+        key: KEY.into(),
+        change: Change::Delete,
+        conditions: Vec::new(),
+        wants_previous: false,
+        spares_long: false,
+    };
+    let now = RealTime::default();
+    case.forwards.begin_by(&mut case.bench.env(), (), Command::Write(write), now, now + secs(1));
+    assert_eq!(case.forwards.poll(), failed(Failure::Overdue));
+}
