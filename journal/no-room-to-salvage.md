@@ -13,6 +13,7 @@ The test of the upgrade must upgrade the other members too, as those of 0.1.0 ar
 
 **Not fixed.** A second copy must still fit. So a damaged node whose store takes over about two fifths of its disk waits for an operator.
 Deleting each file once it is copied would turn a passing read fault into a loss. Linking the sound tables into the new store needs no room at first,
-but no merge could free them while the damaged store is kept.
+but no merge could free them while the damaged store is kept. Starting empty would let `recover` pass over what may be a last copy.
+`test_a_damaged_node_with_no_room_for_a_second_copy_comes_back` in `tests/test_known_issues.py` is expected to fail.
 
 **Test.** `a_copy_needs_little_more_room_than_its_rows_and_takes_no_more_than_it_asks_for` (node).

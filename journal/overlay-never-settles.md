@@ -1,9 +1,14 @@
-# On overlayfs a join may never settle
+# On overlayfs a join never settled
 
-**Found by** an independent test of storage. On overlayfs, with hundreds of values of 1 MB, a join may never settle. Gets stay right. Use a volume.
+**Found by** an independent test of storage, on real processes.
 
-**Cause,** from reading the code. A bucket whose rows are not in memory is not split, and grows until its summary needs more than can be fetched at once.
+**How it showed.** With 240 values of 1 MB, ranges were still unsettled 75 s after a join.
 
-**Not fixed.** No fix was tried.
+**Cause.** A bucket whose rows were not in memory was left for a later write, which found them cold again. It grew until its summary needed more than can be fetched at once.
 
-**Test.** `test_a_join_on_overlayfs_settles` in `tests/test_known_issues.py`, which is expected to fail.
+**Fix.** A split or a cut goes on when its fetch ends. It reads about 2 MiB at a step, and makes buckets of what it has read, so a bucket that is already too large shrinks too.
+A step that gets no further is dropped until the next write or question.
+
+**Cost.** On overlayfs, one fetch for each split.
+
+**Tests** (core, `replica/disk/tests.rs`). `a_cold_bucket_is_split_when_its_fetch_ends` and `a_summary_that_was_cold_is_ready_later_though_its_bucket_never_fits_in_memory`.

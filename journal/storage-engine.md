@@ -112,3 +112,9 @@ Format 2 keeps no rows in memory, only a journal's index. With 700,000 records a
   rewritten a level each time. Only the end of a burst flushes.
 - Compacting as soon as a quarter of the rows were removed rewrote the store in the middle of a shed, and took a node with a 256 MiB cap
   to 415 MiB. A merge now frees room after each table.
+
+## Trials that found nothing
+
+- **Failed syncs on XFS and btrfs.** One node with one copy took puts while its loop device refused writes for 20 ms to 1 s, 8 and 9 times. After each the disk was mounted again.
+  All 5,994 acknowledged puts were there, and the store was never called damaged.
+- **A soak of damage** once ended with a range that had no quorum. It did not repeat in 26 flipped, cut or removed files among four nodes, each after the ring had settled.

@@ -3,17 +3,14 @@
 The mark is not strict, since a race may not show. `pytest --runxfail` shows how each one fails.
 """
 
-import hashlib
 import json
 import os
+import shutil
 import socket
 import subprocess
 import time
-from collections.abc import Callable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Iterator
 from contextlib import ExitStack, closing
-from functools import partial
-from itertools import count, islice
 from pathlib import Path
 
 import pytest
@@ -129,84 +126,18 @@ def test_a_short_pipeline_on_one_key_is_served(lab: Lab) -> None:
     assert errors_of(node, *(command for pair in pairs for command in pair)) == []
 
 
-def mount(stack: ExitStack, folder: Path, kind: str, options: str) -> Path:
-    folder.mkdir()
-    run("mount", "-t", kind, "-o", options, kind, folder)
-    stack.callback(run, "umount", "--lazy", folder)
-    return folder
-
-
-def on_overlayfs(base: Path, stack: ExitStack) -> Lab:
-    """Its nodes keep their folders as in a container with no volume."""
-    stack.callback(run, "rm", "-rf", base)
-    layers = ["lowerdir", "upperdir", "workdir"]
-    for layer in layers:
-        (base / layer).mkdir()
-    options = ",".join(f"{layer}={base / layer}" for layer in layers)
-    folder = mount(stack, base / "disk", "overlay", options) / "ring"
-    folder.mkdir()
-    return Lab(folder, stack)
-
-
 @needs_root
-def test_an_owner_on_overlayfs_rests_after_a_long_mget(tmp_path: Path, stack: ExitStack) -> None:
-    lab = on_overlayfs(tmp_path, stack)
+def test_a_damaged_node_with_no_room_for_a_second_copy_comes_back(tmp_path: Path, stack: ExitStack) -> None:
+    lab, disk = Lab(tmp_path, stack), tmp_path / "n2"
+    disk.mkdir()
+    run("mount", "-t", "tmpfs", "-o", "size=400M", "tmpfs", disk)
+    stack.callback(run, "umount", "--lazy", disk)
     nodes = lab.form(3)
-    ids = sorted((int(node.http("GET", "/v1/status").json["id"], 16), at) for at, node in enumerate(nodes))
-    (start, _), (end, at) = max(ids[:2], ids[1:], key=lambda pair: pair[1][0] - pair[0][0])
-    names = (f"k{index}" for index in count())
-    owned = (key for key in names if start < int(hashlib.sha256(key.encode()).hexdigest()[:32], 16) <= end)
-    keys = list(islice(owned, 64))
-    fill(nodes[at], keys, os.urandom(1_000_000))
-    time.sleep(6)
-    errors_of(nodes[at - 1], ("MGET", *keys))
-
-    def is_at_rest() -> bool:
-        counters = Path(f"/proc/{lab.processes[at].pid}/io")
-        before = int(counters.read_text().split()[1])
-        time.sleep(1)
-        return int(counters.read_text().split()[1]) - before < 20 * MIB
-
-    wait_for(is_at_rest, "the owner to stop reading", 6)
-
-
-@needs_root
-def test_a_join_on_overlayfs_settles(tmp_path: Path, stack: ExitStack) -> None:
-    lab = on_overlayfs(tmp_path, stack)
-    node = lab.form(3)[0]
-    fill(node, [f"k{index}" for index in range(240)], os.urandom(1_000_000))
-    time.sleep(6)
-    for nodes in (4, 5, 6):
-        lab.add()
-        wait_for(partial(is_sound, node, nodes), "the join to settle", 15)
-
-
-def check_a_ring_at_rest(folder: Path, stack: ExitStack) -> None:
-    node = on_overlayfs(folder, stack).form(4)[0]
-    fill(node, [f"k{index}" for index in range(6000)], bytes(500))
-    time.sleep(13)
-    for _ in range(5):
-        time.sleep(7)
-        assert node.http("GET", "/v1/check").json["problems"] == []
-
-
-Story = Callable[[Path, ExitStack], None]
-Stories = dict[Story, Future[None]]
-
-
-@pytest.fixture(scope="module", autouse=True)
-def stories(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Stories]:
-    """These mostly wait, so they run beside the other tests."""
-
-    def play(story: Story, folder: Path) -> None:
-        with ExitStack() as opened:
-            story(folder, opened)
-
-    long = [check_a_ring_at_rest]
-    with ThreadPoolExecutor(len(long)) as pool:
-        yield {story: pool.submit(play, story, tmp_path_factory.mktemp("story")) for story in long}
-
-
-@needs_root
-def test_a_ring_at_rest_on_overlayfs_is_reported_as_settled(stories: Stories) -> None:
-    stories[check_a_ring_at_rest].result()
+    fill(nodes[0], [f"k{index}" for index in range(300)], os.urandom(100_000))
+    lab.processes[2].terminate()
+    lab.processes[2].wait()
+    (disk / "store/manifest").unlink()
+    run("rm", "-r", disk / "reserve")
+    run("fallocate", "-l", shutil.disk_usage(disk).free - 25 * MIB, disk / "photos")
+    lab.start(2)
+    wait_for(nodes[2].is_ready, "the damaged node", 5)

@@ -242,7 +242,7 @@ impl Snapshot {
         for (name, help, value) in [
             ("ready", "1 if the node takes requests for any key.", status.ready.into()),
             ("leaving", "1 if the node is handing its ranges over for good.", status.leaving.into()),
-            ("disk_stalled", "1 if a sync has been under way for too long.", status.disk_stalled.into()),
+            ("disk_stalled", "1 if a sync or the reads have hung for too long.", status.disk_stalled.into()),
             ("replicas", "The copies that the ring keeps of each record.", status.replicas.into()),
             ("known_peers", "Live peers that this node knows of.", status.known_peers.into()),
             ("keys", "Live records held here.", held().map(|range| range.keys).sum::<u64>()),

@@ -31,6 +31,8 @@ struct Platter {
     /// Half of all reads would wait for the device, unless theirs was among the latest fetches.
     is_cold: bool,
     fetched: VecDeque<Span>,
+    fetches_kept: Option<usize>,
+    fetches: usize,
     /// Whether a read has failed, which the node may act on after the damage has gone.
     has_failed: AtomicBool,
 }
@@ -162,12 +164,23 @@ impl Disk {
     }
 
     pub(crate) fn note_fetched(&mut self, fetch: Fetch) {
-        let fetched = &mut self.reader.write().fetched;
-        fetched.truncate(FETCHES_KEPT - 1);
+        let Platter { fetched, fetches_kept, fetches, .. } = &mut *self.reader.write();
         fetched.push_front(fetch.span);
+        fetched.truncate(fetches_kept.unwrap_or(FETCHES_KEPT));
+        *fetches += 1;
     }
 
-    pub(crate) fn set_cold(&mut self, is_cold: bool) {
+    /// How many have ended.
+    pub fn fetches(&self) -> usize {
+        self.reader.read().fetches
+    }
+
+    /// Leaves room in memory for only so many, as long values would.
+    pub fn keep_fetches(&mut self, count: usize) {
+        self.reader.write().fetches_kept = Some(count);
+    }
+
+    pub fn set_cold(&mut self, is_cold: bool) {
         self.reader.write().is_cold = is_cold;
     }
 

@@ -53,3 +53,47 @@ fn a_batch_of_cold_gets_waits_for_its_fetches_and_needs_no_member() -> Checked {
     assert!(ring.world.lift_snares().is_empty());
     ring.finish()
 }
+
+#[test]
+fn a_batch_whose_records_never_fit_in_memory_together_is_served_and_then_its_owner_rests() -> Checked {
+    let near = Duration::from_secs(1);
+    let tuning = Tuning { near, batch_gets_min: 1, disk_cache_budget: 1, ..Tuning::default() };
+    let mut ring = Ring::formed(1, Settings { tuning, gather: MS, ..Settings::default() }, 0..3)?;
+    let keys: Vec<_> = ring.keys_of(1).take(200).collect();
+    for key in &keys {
+        assert!(ring.put(0, key)?.is_ok());
+    }
+    ring.run_for(40 * SECOND)?;
+    ring.world.machines[1].disk.set_cold(true);
+    ring.world.machines[1].disk.keep_fetches(8);
+    let tags: Vec<_> = keys.iter().map(|key| ring.begin_get(0, key)).collect();
+    assert!(ring.wait_for(&tags)?.iter().all(Result::is_ok));
+    ring.run_for(15 * SECOND)?;
+    let fetches = ring.world.machines[1].disk.fetches();
+    assert!(fetches < 5 * keys.len(), "{fetches} fetches");
+    ring.world.machines[1].disk.set_cold(false);
+    ring.finish()
+}
+
+#[test]
+fn an_owner_whose_reads_all_hang_hands_its_range_over_until_one_ends() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..4)?;
+    let keys: Vec<_> = ring.keys_of(1).take(100).collect();
+    for key in &keys {
+        assert!(ring.put(0, key)?.is_ok());
+    }
+    ring.run_for(40 * SECOND)?;
+    ring.world.machines[1].disk.set_cold(true);
+    ring.world.machines[1].reads_stalled_until = ring.world.now + 60 * SECOND;
+    let tags: Vec<_> = keys[..60].iter().map(|key| ring.begin_get(1, key)).collect();
+    ring.wait_for(&tags)?;
+    ring.run_for(15 * SECOND)?;
+    let is_stalled = |ring: &mut Ring| ring.world.machines[1].status().unwrap().disk_stalled;
+    for key in &keys[60..] {
+        assert!(ring.put(0, key)?.is_ok(), "a put waited for the hung disk");
+    }
+    assert!(is_stalled(&mut ring));
+    ring.run_for(60 * SECOND)?;
+    assert!(!is_stalled(&mut ring));
+    ring.finish()
+}

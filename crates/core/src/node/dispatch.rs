@@ -46,12 +46,17 @@ impl Node {
 
     /// Records for the driver to read on another thread, so that the store has them in memory.
     pub fn poll_fetch(&mut self) -> Option<Fetch> {
-        self.replica.disk_mut().fetches().take()
+        let fetches = self.replica.disk_mut().fetches();
+        if fetches.is_saturated() {
+            self.stall.blocked_since.get_or_insert(self.cx.pace.real_now());
+        }
+        fetches.take()
     }
 
     /// The fetch has ended. If it failed instead, drop the node.
     pub fn handle_fetched(&mut self, now: Time, fetch: Fetch) {
         self.set_time(now);
+        self.stall.blocked_since = None;
         self.replica.handle_fetched(&mut self.cx, &mut self.ring, fetch);
         self.cx.wake_after(Duration::ZERO);
     }

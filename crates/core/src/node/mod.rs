@@ -2,11 +2,13 @@
 
 mod dispatch;
 mod sending;
+mod stall;
 mod trace;
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use self::stall::Stall;
 use self::trace::Trace;
 use crate::context::Context;
 use crate::context::config::Config;
@@ -30,8 +32,6 @@ const PAUSE_MIN: Duration = ms(120);
 const SLEEP_MIN: Duration = secs(4);
 const REMEMBERED_MIN: usize = 4;
 const TIDY_INTERVAL: Duration = secs(15);
-/// A sync that takes longer than this makes the node give up its ranges.
-const SYNC_TIME_MAX: Duration = secs(8);
 
 /// A driver passes inputs to the `handle_*` methods, any number at a time, and then calls
 /// [`Node::flush`]. After that it drains [`Node::poll_transmits`], [`Node::poll_event`] and
@@ -46,8 +46,7 @@ pub struct Node {
     /// What the driver has asked for. Leaving, or a stalled disk, overrides it.
     intake: Intake,
     saved_position: Option<Position>,
-    syncing_since: Option<Time>,
-    is_disk_stalled: bool,
+    stall: Stall,
     has_stopped: bool,
     tickets: u64,
     /// How many the budget has sent.
@@ -93,8 +92,7 @@ impl Node {
             grants: Grants::default(),
             intake,
             saved_position,
-            syncing_since: None,
-            is_disk_stalled: false,
+            stall: Stall::default(),
             has_stopped: false,
             tickets: 0,
             pings: 0,
@@ -181,10 +179,17 @@ impl Node {
     pub fn handle_synced(&mut self, now: Time) {
         self.set_time(now);
         self.replica.handle_synced(&mut self.cx);
-        self.syncing_since = None;
-        if self.is_disk_stalled {
-            self.is_disk_stalled = false;
-            self.cx.notify(Notice::DiskRecovered);
+        self.stall.syncing_since = None;
+        if self.stall.is_reported {
+            self.review_stall();
+        }
+    }
+
+    /// A node whose disk is stalled gives up its ranges.
+    fn review_stall(&mut self) {
+        let is_stalled = self.stall.holds(self.cx.pace.real_now());
+        if std::mem::replace(&mut self.stall.is_reported, is_stalled) != is_stalled {
+            self.cx.notify(if is_stalled { Notice::DiskStalled } else { Notice::DiskRecovered });
             self.publish_intake();
         }
     }
@@ -208,11 +213,7 @@ impl Node {
             self.cx.parcels.tidy(now);
             self.cx.activity.tidy(self.cx.pace.real_now());
         }
-        if !self.is_disk_stalled && self.syncing_since.is_some_and(|since| now - since > SYNC_TIME_MAX) {
-            self.is_disk_stalled = true;
-            self.cx.notify(Notice::DiskStalled);
-            self.publish_intake();
-        }
+        self.review_stall();
         if let Some(position) = self.cx.me.position().filter(|it| Some(*it) != self.saved_position) {
             self.saved_position = Some(position);
             self.replica.disk_mut().set_meta(Meta::Position, &position);
@@ -261,7 +262,9 @@ impl Node {
 
     /// All that was written since the last batch, once that one has been synced.
     pub fn poll_batch(&mut self) -> Option<Batch> {
-        self.replica.take_batch(self.cx.now).inspect(|_| self.syncing_since = Some(self.cx.now))
+        self.replica
+            .take_batch(self.cx.now)
+            .inspect(|_| self.stall.syncing_since = Some(self.cx.pace.real_now()))
     }
 
     fn next_tick(&self) -> Time {
@@ -301,7 +304,7 @@ impl Node {
             leave_waits: matches!(self.replica.departure(), Some(Departure::Leaving { .. })),
             vitals: Some(self.cx.activity.vitals(self.cx.pace.real_now())),
             spending: self.cx.budget.spending(),
-            disk_stalled: self.is_disk_stalled,
+            disk_stalled: self.stall.is_reported,
             has_set_aside: self.replica.disk().has_set_aside,
             lost,
             lost_count,
@@ -353,8 +356,8 @@ impl Node {
 
     fn publish_intake(&mut self) {
         let is_leaving = self.replica.departure().map(Departure::is_leave);
-        self.replica.set_resigning(self.is_disk_stalled || is_leaving == Some(false));
-        let is_closing = self.is_disk_stalled || is_leaving == Some(true);
+        self.replica.set_resigning(self.stall.is_reported || is_leaving == Some(false));
+        let is_closing = self.stall.is_reported || is_leaving == Some(true);
         let intake = if is_closing { self.intake.max(Intake::Closed) } else { self.intake };
         let addr = self.cx.me.contact.addr;
         if intake != self.cx.me.intake {

@@ -1,4 +1,5 @@
 //! Messages that wait for records which are not in memory. To the protocol, they are only late.
+//! One that has waited for as long as a request may take is dropped, as if it were lost.
 
 use std::collections::VecDeque;
 
@@ -8,7 +9,7 @@ use super::Replica;
 use super::disk::Disk;
 use crate::context::Context;
 use crate::ring::Overlay;
-use crate::types::{Fetch, Id, Sender, codec};
+use crate::types::{Fetch, Id, Sender, Span, Time, codec};
 use crate::wire::{Command, Contents, Message, Sweep, ToMember, ToOwner, ToTransfer};
 
 const WAITING_MAX: usize = 1024;
@@ -22,12 +23,21 @@ pub(super) struct Cold {
     for_room: VecDeque<Waiting>,
     count: usize,
     len: usize,
+    /// The wait of the message that is being handled again.
+    resumed: Option<Wait>,
+}
+
+#[derive(Clone, Copy)]
+struct Wait {
+    until: Time,
+    has_fetched: bool,
 }
 
 struct Waiting {
     from: Sender,
     message: Message,
     len: usize,
+    wait: Wait,
 }
 
 impl Cold {
@@ -39,39 +49,57 @@ impl Cold {
         from: &Sender,
         message: Message,
     ) -> Option<Message> {
-        if warm_up(disk, &message).is_some() {
+        let wait = self.resumed.unwrap_or(Wait { until: cx.now + cx.config.deadline, has_fetched: false });
+        if warm_up(disk, &message, wait.has_fetched).is_some() {
             return Some(message);
         }
-        if self.count < WAITING_MAX && self.len < WAITING_LEN_MAX || from.contact.key == cx.me.contact.key {
+        let has_room = self.count < WAITING_MAX && self.len < WAITING_LEN_MAX;
+        if cx.now < wait.until && (has_room || from.contact.key == cx.me.contact.key) {
             let len = codec::encoded_len(&message);
             self.len += len;
             self.count += 1;
-            let waiting = Waiting { from: *from, message, len };
-            match disk.fetches().awaited {
+            let awaited = disk.fetches().awaited;
+            let waiting =
+                Waiting { from: *from, message, len, wait: Wait { has_fetched: awaited.is_some(), ..wait } };
+            match awaited {
                 Some(span) => self.for_fetch.entry(span.first).or_default().push(waiting),
                 None => self.for_room.push_back(waiting),
             }
         }
         None
     }
+
+    /// Frees the room of messages whose fetches hang.
+    pub fn tidy(&mut self, now: Time) {
+        let mut keep = |waiting: &Waiting| {
+            if now >= waiting.wait.until {
+                (self.count, self.len) = (self.count - 1, self.len - waiting.len);
+            }
+            now < waiting.wait.until
+        };
+        self.for_room.retain(&mut keep);
+        self.for_fetch.values_mut().for_each(|all| all.retain(&mut keep));
+    }
 }
 
 impl Replica {
     pub fn handle_fetched(&mut self, cx: &mut Context, ring: &mut Overlay, fetch: Fetch) {
-        self.holdings.disk.fetches().note_done(fetch);
+        self.holdings.disk.note_fetched(fetch);
         let mut due = self.cold.for_fetch.remove(&fetch.span.first).unwrap_or_default().into_iter();
         while let Some(waiting) = due
             .next()
             .or_else(|| self.cold.for_room.pop_front_if(|_| self.holdings.disk.fetches().has_room()))
         {
             (self.cold.count, self.cold.len) = (self.cold.count - 1, self.cold.len - waiting.len);
+            self.cold.resumed = Some(waiting.wait);
             self.handle_message(cx, ring, &waiting.from, waiting.message);
+            self.cold.resumed = None;
         }
     }
 }
 
 /// Reads what a message will need. Its handler drops it, as if it were lost, if anything is cold after all.
-fn warm_up(disk: &mut Disk, message: &Message) -> Option<()> {
+fn warm_up(disk: &mut Disk, message: &Message, has_fetched: bool) -> Option<()> {
     match message {
         Message::Member(ToMember::Read(read)) => disk.warm_cell(read.id),
         Message::Member(ToMember::Accept(accept)) => disk.warm_cell(accept.id),
@@ -87,6 +115,10 @@ fn warm_up(disk: &mut Disk, message: &Message) -> Option<()> {
         // A page is read when its turn has come.
         Message::Owner(ToOwner::Submit(submit)) if !matches!(submit.command, Command::Scan { .. }) => {
             disk.warm_cell(submit.command.id())
+        }
+        // They may never fit in memory together. So each is fetched once, and any that has gone again is declined.
+        Message::Owner(ToOwner::GetMany { ids, .. }) if has_fetched => {
+            (!ids.iter().any(|id| disk.fetches().wait_if_under_way(Span::point(*id)))).then_some(())
         }
         Message::Owner(ToOwner::GetMany { ids, .. }) => {
             let mut awaited = None;

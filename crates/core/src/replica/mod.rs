@@ -201,6 +201,7 @@ impl Replica {
     pub fn tidy(&mut self, cx: &mut Context, ring: &mut Overlay) {
         let env = &mut self.holdings.env(cx, ring);
         env.disk.tidy();
+        self.cold.tidy(env.cx.now);
         env.marks.tidy(&env.disk.slots, env.cx.now);
         env.announced.tidy(env.cx.now);
         self.owner.tidy(env);

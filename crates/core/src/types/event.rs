@@ -20,9 +20,9 @@ pub enum Notice {
     LineageKnown(Lineage),
     #[error("refused {}: it belongs to archive {theirs}, and this node to archive {ours}", peer.addr)]
     OtherArchive { peer: Contact, theirs: Lineage, ours: Lineage },
-    #[error("the disk has stopped syncing; this node hands its ranges over until it recovers")]
+    #[error("the disk has stopped answering; this node hands its ranges over until it recovers")]
     DiskStalled,
-    #[error("the disk syncs again")]
+    #[error("the disk answers again")]
     DiskRecovered,
     #[error("recovered {}..={} from its surviving members, on an operator's word", .0.first, .0.last)]
     Recovered(Span),

@@ -23,7 +23,7 @@ pub struct Status {
     pub ranges: Vec<RangeStatus>,
     #[n(7)]
     pub leaving: bool,
-    /// Whether a sync has been under way for too long.
+    /// Whether a sync, or every read that the node can make at once, has been under way for too long.
     #[n(8)]
     pub disk_stalled: bool,
     /// Whether the disk holds records that a recovery passed over.

@@ -53,6 +53,9 @@ pub struct Fetch {
 }
 
 impl Fetch {
+    /// How many a driver carries out at once. The rest wait their turn.
+    pub const AT_ONCE: usize = 16;
+
     pub fn all(span: Span) -> Fetch {
         Fetch { span, limit: usize::MAX, len_max: usize::MAX }
     }

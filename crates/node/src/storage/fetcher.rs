@@ -8,8 +8,6 @@ use tokio::sync::mpsc;
 
 use super::{DiskEvent, Engine, to_core};
 
-const THREADS_MAX: usize = 16;
-
 #[derive(Clone)]
 pub struct Fetcher {
     engine: Engine,
@@ -32,7 +30,7 @@ impl Fetcher {
     pub fn fetch(&self, fetch: Fetch) {
         let mut work = self.work();
         work.queue.push_back(fetch);
-        if work.threads < THREADS_MAX {
+        if work.threads < Fetch::AT_ONCE {
             work.threads += 1;
             drop(work);
             let fetcher = self.clone();

@@ -1,6 +1,6 @@
 //! The digest index: a summary of each short run of records, kept up as they are written.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use super::Stored;
@@ -8,10 +8,23 @@ use super::rows::Rows;
 use crate::types::{BUCKET_LEN_MAX, Fetch, Id, Record, Span, Summary, Table};
 
 const STRETCHES_MAX: usize = 8;
+/// One read ends after this many buckets' worth of records, or this many bytes, which is more than any one record.
+const STEP_BUCKETS: usize = 8;
+const STEP_LEN: usize = 2 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Chore {
+    Split,
+    Cut(Id),
+}
 
 /// Each bucket runs from its ID to the next one's. They cover the ring.
 pub(super) struct Buckets {
     buckets: BTreeMap<Id, Summary>,
+    /// Where a bucket's records are known to lie. Beyond them a scan may pass over any number of removed rows.
+    extents: BTreeMap<Id, Span>,
+    /// By the ends of the fetch that they wait for.
+    unfinished: BTreeSet<(Id, Id, Chore)>,
     /// What the next batch writes or (`None`) removes.
     changed: BTreeMap<Id, Option<Summary>>,
     records_max: u64,
@@ -25,10 +38,19 @@ fn roundest_between(low: Id, high: Id) -> Id {
     Id(high.0 >> differing_bit << differing_bit)
 }
 
+fn hull(one: Span, other: Span) -> Span {
+    Span::new(one.first.min(other.first), one.last.max(other.last))
+}
+
+fn sum(records: &[(Id, Summary)]) -> Summary {
+    records.iter().map(|(_, one)| *one).fold(Summary::default(), Summary::plus)
+}
+
 impl Buckets {
     pub fn load(rows: &mut Rows, records_max: u64) -> Buckets {
-        let (changed, total) = Default::default();
-        let mut index = Buckets { buckets: rows.load(Table::Buckets), changed, records_max, total };
+        let (buckets, (extents, unfinished, changed, total)) =
+            (rows.load(Table::Buckets), Default::default());
+        let mut index = Buckets { buckets, extents, unfinished, changed, records_max, total };
         if index.buckets.is_empty() {
             index.rebuild(rows);
         }
@@ -67,6 +89,11 @@ impl Buckets {
             .map_or_else(Default::default, |(first, summary)| (*first, *summary))
     }
 
+    fn extent(&self, first: Id) -> Span {
+        let last = || self.buckets.range(first..).nth(1).map_or(Id::MAX, |(next, _)| next.previous());
+        self.extents.get(&first).copied().unwrap_or_else(|| Span::new(first, last()))
+    }
+
     /// Call once the row itself has been written.
     pub fn note_write(&mut self, rows: &mut Rows, id: Id, old: Option<&Record>, new: Option<&Record>) {
         let summary_of =
@@ -75,53 +102,113 @@ impl Buckets {
             self.buckets.range_mut(..=id).next_back().expect("the buckets cover the ring");
         let after = summary.minus(summary_of(old)).plus(summary_of(new));
         self.total = self.total.minus(*summary).plus(after);
+        if summary.count == 0 {
+            self.extents.insert(first, Span::point(id));
+        } else if old.is_none()
+            && let Some(extent) = self.extents.get_mut(&first)
+        {
+            *extent = hull(*extent, Span::point(id));
+        }
         if after != std::mem::replace(summary, after) {
             self.changed.insert(first, Some(after));
         }
         if new.is_some() && after.buckets(self.records_max) > 1 {
-            self.split(rows, first, after);
+            self.pursue(rows, first, Chore::Split);
         }
     }
 
-    /// A cold bucket is left for a later write.
-    fn split(&mut self, rows: &mut Rows, first: Id, whole: Summary) {
-        let last = self.buckets.range(first..).nth(1).map_or(Id::MAX, |(next, _)| next.previous());
-        let Some(records) = Buckets::read(rows, Span::new(first, last)) else { return };
-        if let [(low, _), .., (high, _)] = records[..] {
-            let at = roundest_between(low, high);
-            let before = records.iter().filter(|(id, _)| *id < at).map(|(_, one)| *one);
-            self.cut_with(first, whole, at, before);
+    /// Goes on with what waited for a fetch, while that is in memory.
+    pub fn note_fetched(&mut self, rows: &mut Rows, Fetch { span, .. }: Fetch) {
+        let waiting = (span.first, span.last, Chore::Split)..=(span.first, span.last, Chore::Cut(Id::MAX));
+        for due @ (first, _, chore) in self.unfinished.extract_if(waiting, |_| true).collect::<Vec<_>>() {
+            self.pursue(rows, first, chore);
+            // One that got no further is left for the next write or question, so that no loop outlasts its cause.
+            self.unfinished.remove(&due);
         }
     }
 
-    fn read(rows: &mut Rows, span: Span) -> Option<Vec<(Id, Summary)>> {
-        let mut records = Vec::new();
-        rows.scan_records(Fetch::all(span), |id, Stored { record, .. }| {
+    /// Splits the bucket that has `id`, or cuts one. Each step leaves smaller buckets, so a cold read undoes nothing.
+    fn pursue(&mut self, rows: &mut Rows, mut id: Id, chore: Chore) -> Option<()> {
+        loop {
+            let (first, whole) = self.holding(if let Chore::Cut(at) = chore { at } else { id });
+            let extent = self.extent(first);
+            let span = match chore {
+                Chore::Split if whole.buckets(self.records_max) <= 1 => return Some(()),
+                Chore::Split => extent,
+                Chore::Cut(at) if at == first || whole.count == 0 => return Some(()),
+                Chore::Cut(at) if extent.first < at && at <= extent.last => {
+                    Span::new(extent.first, at.previous())
+                }
+                Chore::Cut(at) => {
+                    self.cut(at, if at > extent.last { whole } else { Summary::default() });
+                    return Some(());
+                }
+            };
+            let Some((records, has_more)) = self.read(rows, span) else {
+                self.unfinished.extend(rows.fetches.awaited.map(|span| (span.first, span.last, chore)));
+                return None;
+            };
+            match (chore, records.first().zip(records.last())) {
+                (_, Some((_, (high, _)))) if has_more => {
+                    self.carve(&records);
+                    id = *high;
+                    continue;
+                }
+                (Chore::Split, Some(((low, _), (high, _)))) => {
+                    self.extents.insert(first, Span::new(*low, *high));
+                    self.carve(&records);
+                }
+                (Chore::Split, None) => {}
+                (Chore::Cut(at), _) => self.cut(at, sum(&records)),
+            }
+            return Some(());
+        }
+    }
+
+    /// A span's first records, and whether there may be more. If so, they are too many for one bucket.
+    fn read(&self, rows: &mut Rows, span: Span) -> Option<(Vec<(Id, Summary)>, bool)> {
+        let limit = STEP_BUCKETS * self.records_max as usize;
+        let (mut records, mut len, mut has_more) = (Vec::new(), 0, false);
+        rows.scan_records(Fetch { span, limit, len_max: STEP_LEN }, |id, Stored { record, .. }| {
             records.push((id, Summary::of(id, &record)));
-            ControlFlow::Continue(())
+            len += record.len();
+            has_more = records.len() > 1 && (records.len() >= limit || len >= STEP_LEN);
+            if has_more { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
-        Some(records)
+        Some((records, has_more))
     }
 
-    fn cut_with(&mut self, first: Id, whole: Summary, at: Id, before: impl Iterator<Item = Summary>) {
-        let before = before.fold(Summary::default(), Summary::plus);
+    /// Halves a bucket's first records until each part fits a bucket.
+    fn carve(&mut self, records: &[(Id, Summary)]) {
+        if let [(low, _), .., (high, _)] = *records
+            && sum(records).buckets(self.records_max) > 1
+        {
+            let at = roundest_between(low, high);
+            let (before, after) = records.split_at(records.partition_point(|(id, _)| *id < at));
+            self.cut(at, sum(before));
+            self.carve(before);
+            self.carve(after);
+        }
+    }
+
+    /// `before` is what its bucket has ahead of `at`.
+    fn cut(&mut self, at: Id, before: Summary) {
+        let (first, whole) = self.holding(at);
         self.set(first, before);
         self.set(at, whole.minus(before));
-    }
-
-    fn cut(&mut self, rows: &mut Rows, at: Id) -> Option<()> {
-        let (first, whole) = self.holding(at);
-        if first != at && whole.count > 0 {
-            let before = Buckets::read(rows, Span::new(first, at.previous()))?;
-            self.cut_with(first, whole, at, before.into_iter().map(|(_, one)| one));
+        if let Some(extent) = self.extents.remove(&first) {
+            let parts = [Span::new(first, at.previous()), Span::new(at, Id::MAX)];
+            self.extents.extend(parts.iter().filter_map(|part| Some((part.first, part.overlap(extent)?))));
         }
-        Some(())
     }
 
     /// Cuts buckets at the span's ends, so that asking again reads no record.
     pub fn summary(&mut self, rows: &mut Rows, span: Span) -> Option<Summary> {
-        self.cut(rows, span.last.next())?;
-        self.cut(rows, span.first)?;
+        let mut cut = |at| self.pursue(rows, at, Chore::Cut(at)).ok_or(rows.fetches.awaited);
+        if let Err(awaited) = cut(span.last.next()).and(cut(span.first)) {
+            rows.fetches.awaited = awaited;
+            return None;
+        }
         Some(self.rough_summary(span))
     }
 
@@ -168,6 +255,10 @@ impl Buckets {
             });
         }
         for (gone, into, sum) in joins {
+            let filled = [into, gone].into_iter().filter(|first| self.holding(*first).1.count > 0);
+            let extent = filled.map(|first| self.extent(first)).reduce(hull);
+            self.extents.remove(&gone);
+            self.extents.extend(extent.map(|extent| (into, extent)));
             self.buckets.remove(&gone);
             self.changed.insert(gone, None);
             self.set(into, sum);

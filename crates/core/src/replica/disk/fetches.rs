@@ -20,8 +20,13 @@ impl Fetches {
         self.under_way.len() < UNDER_WAY_MAX
     }
 
+    /// Whether a new one would have to wait for another to end.
+    pub fn is_saturated(&self) -> bool {
+        self.under_way.len() >= Fetch::AT_ONCE
+    }
+
     /// Whether a read of the span is known to be cold.
-    pub(super) fn wait_if_under_way(&mut self, span: Span) -> bool {
+    pub fn wait_if_under_way(&mut self, span: Span) -> bool {
         self.awaited = Some(span).filter(|span| self.under_way.contains(&(span.first, span.last)));
         self.awaited.is_some()
     }
@@ -38,7 +43,7 @@ impl Fetches {
         self.untaken.pop_front()
     }
 
-    pub fn note_done(&mut self, fetch: Fetch) {
+    pub(super) fn note_done(&mut self, fetch: Fetch) {
         self.under_way.remove(&(fetch.span.first, fetch.span.last));
     }
 }

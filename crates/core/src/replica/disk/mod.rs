@@ -8,6 +8,8 @@ mod fetches;
 mod history;
 mod rows;
 mod slots;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -253,6 +255,11 @@ impl Disk {
 
     pub fn fetches(&mut self) -> &mut Fetches {
         &mut self.rows.fetches
+    }
+
+    pub fn note_fetched(&mut self, fetch: Fetch) {
+        self.rows.fetches.note_done(fetch);
+        self.buckets.note_fetched(&mut self.rows, fetch);
     }
 
     /// Puts a record where only an operator reads it.
