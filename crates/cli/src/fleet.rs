@@ -96,6 +96,15 @@ pub struct Fleet {
     _lock: File,
 }
 
+/// The path by which this program was started. An upgrade may move a link in it, and remove the file that it led to.
+fn own_path() -> std::io::Result<PathBuf> {
+    let (file, name) = (std::env::current_exe()?, std::env::args_os().next().unwrap_or_default());
+    let search_path = std::env::var_os("PATH").unwrap_or_default();
+    let folders = std::env::split_paths(&search_path).chain([std::env::current_dir().unwrap_or_default()]);
+    let mut paths = folders.map(|folder| folder.join(&name));
+    Ok(paths.find(|path| path.canonicalize().is_ok_and(|target| target == file)).unwrap_or(file))
+}
+
 impl Fleet {
     pub fn new(dir: &Path, members: Vec<Member>) -> anyhow::Result<Fleet> {
         crate::process::raise_open_file_limit();
@@ -103,14 +112,7 @@ impl Fleet {
         let lock = lock.with_context(|| format!("cannot open {}", dir.display()))?;
         ensure!(lock.try_lock().is_ok(), "{} is in use by another ringkeep process", dir.display());
         let (list, stop) = (dir.join("nodes.json"), watch::Sender::new(false));
-        Ok(Fleet {
-            members,
-            program: std::env::current_exe()?,
-            list,
-            running: JoinSet::new(),
-            stop,
-            _lock: lock,
-        })
+        Ok(Fleet { members, program: own_path()?, list, running: JoinSet::new(), stop, _lock: lock })
     }
 
     /// Starts `members[at]`.

@@ -75,30 +75,40 @@ fn host_runs_its_nodes_as_one_host_and_restarts_those_that_crash() {
     assert!(host.terminate().success());
 }
 
-/// Runs one node, from a copy of the program that the test may replace.
+/// Runs one node through the link `ringkeep`, from the copy `first` of the program.
 fn lone_host(place: &Place, flags: &str) -> Process {
     place.ok("init --data ring/node0 --replicas 1");
-    let program = place.path("ringkeep");
+    let (program, link) = (place.path("first"), place.path("ringkeep"));
+    std::os::unix::fs::symlink(&program, &link).unwrap();
     // Not `fs::copy`: another thread's child could inherit the open file, which then can't be run.
     assert!(Command::new("cp").arg(env!("CARGO_BIN_EXE_ringkeep")).arg(&program).status().unwrap().success());
     let line =
         format!("host --dir ring --nodes 1 --listen-ip 127.0.0.1 --base-port {} {flags}", place.base_port);
-    let mut command = Command::new(program);
+    let mut command = Command::new(link);
     command.args(line.split_whitespace()).current_dir(place.path(""));
     Process::spawn(command)
 }
 
 #[test]
-fn host_restarts_a_node_after_its_program_has_been_replaced() {
+fn host_restarts_a_node_after_its_program_has_been_replaced_or_its_link_moved() {
     let place = Place::new();
     let _host = lone_host(&place, "");
     place.settle(0..1);
-    std::os::unix::fs::symlink(env!("CARGO_BIN_EXE_ringkeep"), place.path("new")).unwrap();
-    std::fs::rename(place.path("new"), place.path("ringkeep")).unwrap();
-    let crashed = pid(&place, 0).unwrap();
-    signal(crashed, Signal::KILL);
-    place.until("it runs again", || pid(&place, 0).is_some_and(|pid| pid != crashed));
-    place.settle(0..1);
+    let replace = |name| {
+        std::os::unix::fs::symlink(env!("CARGO_BIN_EXE_ringkeep"), place.path("new")).unwrap();
+        std::fs::rename(place.path("new"), place.path(name)).unwrap();
+    };
+    let crash = || {
+        let crashed = pid(&place, 0).unwrap();
+        signal(crashed, Signal::KILL);
+        place.until("it runs again", || pid(&place, 0).is_some_and(|pid| pid != crashed));
+        place.settle(0..1);
+    };
+    replace("first");
+    crash();
+    replace("ringkeep");
+    std::fs::remove_file(place.path("first")).unwrap();
+    crash();
 }
 
 #[test]
