@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use ringkeep_load::{Outcome, Record, clock, http};
 
-use super::{HEALING, Trial};
+use super::{HEALING, Service, Trial};
 
 const EXAMPLES_MAX: usize = 8;
 
@@ -37,6 +37,7 @@ impl Trial {
         let found =
             self.history.records[start..].iter().filter(|record| matches!(record.outcome, Outcome::Found(_)));
         let found = found.map(|record| record.key).collect::<HashSet<_>>().len() as u64;
+        self.note(format!("read {found} records back"));
         let held = self.survey()?.keys();
         ensure!(
             held == found,
@@ -45,21 +46,18 @@ impl Trial {
         Ok(())
     }
 
-    /// Judges the trial, given how its script ended. The history is judged even if the script failed.
+    /// Judges the trial, given how its script ended. Whatever has failed, the keys are read back and the history judged.
     /// Returns a report of all that was wrong, which is empty for a pass.
     pub fn conclude(mut self, script: Result<()>) -> (Figures, String) {
-        let ending = script
-            .and_then(|()| self.await_healed())
-            .and_then(|()| self.await_in_step())
-            .and_then(|()| self.read_back())
-            .and_then(|()| self.ring.ensure_no_crash());
-        let mut report = ending.err().map(|error| format!("{error:#}\n")).unwrap_or_default();
-        if !report.is_empty() {
-            self.note("failed");
-            self.save_statuses();
-            self.members().into_iter().for_each(|node| self.ring.resume(node));
-        }
+        let mut report = String::new();
+        self.note_failure(script, &mut report);
+        let healing = self.await_healed().and_then(|()| self.await_in_step());
+        self.note_failure(healing, &mut report);
         self.stop_traffic();
+        let reading = self.ring.any_member().and_then(|_| self.read_back());
+        self.note_failure(reading, &mut report);
+        let crash = self.ring.ensure_no_crash();
+        self.note_failure(crash, &mut report);
         report += &self.judge_history();
         for node in 0..self.ring.nodes.len() {
             if let Some((_, panic)) = self.log_of(node).split_once("panicked") {
@@ -75,6 +73,18 @@ impl Trial {
         let failed = records.iter().filter(|record| record.failure().is_some()).count();
         let Trial { range_moves, slowest_healing, .. } = self;
         (Figures { requests: records.len(), failed, range_moves, slowest_healing }, report)
+    }
+
+    /// Keeps the statuses as the first failure found them. A fault may still be in force, so later requests may fail.
+    fn note_failure(&mut self, step: Result<()>, report: &mut String) {
+        let Err(error) = step else { return };
+        if report.is_empty() {
+            self.note("failed");
+            self.save_statuses();
+            self.members().into_iter().for_each(|node| self.ring.resume(node));
+        }
+        self.expect(Service::Honest);
+        let _ = writeln!(report, "{error:#}");
     }
 
     fn judge_history(&self) -> String {
