@@ -17,6 +17,10 @@ impl Stretch<'_> {
         self.members.iter().any(|member| member.is(|it| !it.is_hollow))
     }
 
+    fn merges(&self) -> bool {
+        !self.has_full_member() || self.risk() != Risk::NoneUnlessRestored
+    }
+
     pub fn risk(&self) -> Risk {
         let stalls = || self.members.iter().map(|member| member.range.stall.as_ref());
         let is_intact = stalls().all(|stall| stall.is_some_and(|it| it.has_every_write))
@@ -36,14 +40,16 @@ impl<'a> Census<'a> {
         self.nodes.range(stretch.end..).chain(&self.nodes).map(|(_, status)| *status).next()
     }
 
-    /// The nodes that may have records of it outside their ranges, and at most how many. None, if a member is full.
+    /// The nodes that may have records of it outside their ranges, and at most how many. Beside a full member, only
+    /// salvaged records count, and only if it may have missed writes.
     pub fn loose_copies(&self, stretch: &Stretch) -> Vec<(&'a Peer, u64)> {
-        if stretch.has_full_member() {
+        if !stretch.merges() {
             return Vec::new();
         }
         let spans = stretch.spans();
         let count = |status: &&'a Status| {
-            let loose = status.stock.as_ref()?.loose.iter();
+            let stock = status.stock.as_ref()?;
+            let loose = if stretch.has_full_member() { &stock.salvaged } else { &stock.loose }.iter();
             let within = loose.filter(|(loose, _)| spans.iter().any(|span| span.overlap(*loose).is_some()));
             Some((&status.me, within.map(|(_, keys)| *keys).reduce(u64::saturating_add)?))
         };
@@ -79,9 +85,10 @@ impl<'a> Census<'a> {
         if !self.in_the_way(stretch).is_empty() {
             return None;
         }
-        let merges = !stretch.has_full_member() && kept("a-recovery-reads-every-copy");
+        let merges = stretch.merges() && kept("a-recovery-reads-every-copy");
         let members: Vec<_> = stretch.members.iter().map(|member| member.node.id()).collect();
-        let older = stretch.older.iter().filter(|copy| merges && copy.range.keys > 0);
+        let older =
+            stretch.older.iter().filter(|copy| merges && !stretch.has_full_member() && copy.range.keys > 0);
         let lenders: BTreeMap<_, _> = (older.map(|copy| (copy.node, copy.range.keys)))
             .chain(self.loose_copies(stretch))
             .filter(|(node, _)| !members.contains(&node.id()))

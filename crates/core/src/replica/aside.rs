@@ -53,8 +53,9 @@ pub(super) fn take(env: &mut Env, doubt: Doubtful, span: Span, needed: bool) -> 
     let done = Span::new(span.first, last);
     records.retain(|(id, stamp, _)| is_doubtful(env, Some(doubt), *id, *stamp));
     if !records.is_empty() {
-        if env.cx.me.intake == Intake::Spent {
-            // Until the store has merged, a moved record takes room twice.
+        // Until the store has merged, a moved record takes room twice.
+        env.disk.awaits_room = env.cx.me.intake == Intake::Spent;
+        if env.disk.awaits_room {
             return None;
         }
         env.cx.notify(Notice::SetAside(done));

@@ -235,7 +235,7 @@ fn match_records(
     for (id, record) in changes {
         let own_stamp = own.get(&id).map(|(stamp, _)| *stamp).unwrap_or_default();
         aside::keep_if_doubtful(env, doubt, (id, own_stamp), own_record(id), record.as_ref());
-        env.disk.replace_record(id, own_record(id), record.map(|record| (Stamp::default(), record)));
+        env.disk.copy_record(id, own_record(id), record, stamp);
     }
     Ok(())
 }
@@ -251,14 +251,16 @@ fn is_seated(env: &Env, span: Span, epoch: u64) -> bool {
 }
 
 /// A key's state that counts for nothing, for a recovery under `epoch` that has no better. It denies no key that it
-/// merely lacks. A hollow member's copy and a salvaged record have no stamps, and are taken to be recent.
+/// merely lacks. A record with no stamp goes by when it was written or copied. An earlier release's copy doesn't say,
+/// and is taken to be recent.
 fn lent_state(env: &Env, id: Id, cell: &Cell, epoch: u64) -> (Stamp, Content) {
     let is_stamped = cell.stamp > Stamp::salvaged();
     let stamp = match env.disk.slots.get(id) {
         _ if cell.record.is_none() && !is_stamped => return (cell.stamp, Content::Unknown),
         Some((_, Slot::Held(held))) if !held.hollow => cell.stamp.max(held.floor),
-        Some((_, Slot::Fence(1..))) => cell.stamp,
         _ if is_stamped => cell.stamp,
+        _ if let Some(stamp) = env.disk.current_as_of(id) => stamp,
+        Some((_, Slot::Fence(1..))) => cell.stamp,
         _ => Stamp { ballot: Ballot { round: u32::MAX, ..Ballot::first(epoch.saturating_sub(1)) }, seq: 0 },
     };
     (stamp, cell.content())

@@ -5,7 +5,9 @@ use rangemap::RangeInclusiveSet;
 use crate::replica::election::Election;
 use crate::replica::env::Env;
 use crate::replica::owner::Owner;
-use crate::types::{Id, Peer, RangePhase, RangeStatus, Roster, Span, Standing, Stock, is_excused, majority};
+use crate::types::{
+    Id, Intake, Peer, RangePhase, RangeStatus, Roster, Span, Standing, Stock, is_excused, majority,
+};
 
 pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<RangeStatus> {
     let mut ranges: Vec<(Roster, RangeStatus)> = Vec::new();
@@ -83,7 +85,14 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
 pub(crate) fn take_stock(env: &Env) -> Stock {
     let held: RangeInclusiveSet<Id> = env.disk.slots.held(Span::ALL).map(|(span, _)| span.range()).collect();
     let loose = held.gaps(&Span::ALL.range()).flat_map(|gap| env.disk.stretches((&gap).into())).collect();
-    Stock { clock: env.cx.pace.real_now().as_micros(), epoch_max: env.disk.slots.epoch_max(), loose }
+    let unslotted = env.disk.slots.parts(Span::ALL).into_iter().filter(|(_, slot)| slot.is_none());
+    Stock {
+        clock: env.cx.pace.real_now().as_micros(),
+        epoch_max: env.disk.slots.epoch_max(),
+        loose,
+        salvaged: unslotted.flat_map(|(part, _)| env.disk.stretches(part)).collect(),
+        awaits_room: env.disk.awaits_room && env.cx.me.intake == Intake::Spent,
+    }
 }
 
 /// Whether the roster that a seal names has a majority without the members that are known not to have adopted it.

@@ -43,7 +43,7 @@ pub struct RecoveryPlan {
     /// Those that hold it under that epoch. Each must take part. With none, the agent starts a roster by itself.
     #[n(4)]
     pub members: Vec<Id>,
-    /// Whether no member is full, so that a key is taken from whichever copy has it.
+    /// Whether a key is taken from whichever copy has it newest, even one that counts for nothing.
     #[n(5)]
     pub merges: bool,
     /// The other nodes whose records are then read. Each must answer.

@@ -51,6 +51,12 @@ pub struct Status {
     pub stock: Option<Stock>,
 }
 
+impl Status {
+    pub fn awaits_room(&self) -> bool {
+        self.stock.as_ref().is_some_and(|stock| stock.awaits_room)
+    }
+}
+
 /// What a recovery must know of a node, besides its ranges.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Stock {
@@ -63,6 +69,12 @@ pub struct Stock {
     /// The spans outside its ranges in which it has records, and how many. They may lie anywhere in such a span.
     #[n(2)]
     pub loose: Vec<(Span, u64)>,
+    /// Those of them that are no spare copies.
+    #[cbor(n(3), default)]
+    pub salvaged: Vec<(Span, u64)>,
+    /// Whether it has records that a recovery passed over, and no room to set them aside.
+    #[cbor(n(4), default)]
+    pub awaits_room: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -1,6 +1,6 @@
 //! A node destroys a record only on proof that its span has it elsewhere.
 
-use ringkeep_core::{Span, Table};
+use ringkeep_core::{Span, Table, Version};
 use ringkeep_sim::{Checked, Cut, Ring, SECOND, Settings};
 
 /// Six machines, and twenty keys of the range that machines 1 to 3 hold.
@@ -45,17 +45,98 @@ fn salvaged_records_of_a_lost_range_wait_for_the_operator() -> Checked {
     Ok(())
 }
 
+fn versions(ring: &mut Ring, keys: &[String]) -> Checked<Vec<Option<Version>>> {
+    keys.iter().map(|key| ring.version(0, key)).collect()
+}
+
+/// Machine 1 misses a write of each key, and is full when it returns. Machine 3 has salvaged those writes.
+fn stale_member_beside_a_salvage(ring: &mut Ring, keys: &[String]) -> Checked<Vec<Option<Version>>> {
+    ring.world.crash(1);
+    write(ring, keys)?;
+    let written = versions(ring, keys)?;
+    ring.world.destroy(2);
+    salvage(ring, 3);
+    ring.world.start(1);
+    ring.run_for(15 * SECOND)?;
+    Ok(written)
+}
+
+#[test]
+fn salvaged_writes_are_taken_over_what_a_full_member_had_before_them() -> Checked {
+    let (mut ring, _, keys) = filled()?;
+    let written = stale_member_beside_a_salvage(&mut ring, &keys)?;
+    assert!(ring.recover(0, Span::ALL)?);
+    assert_eq!(versions(&mut ring, &keys)?, written);
+    Ok(())
+}
+
+#[test]
+fn salvaged_writes_are_taken_from_a_node_that_a_stale_member_never_heard_of() -> Checked {
+    let (mut ring, span, keys) = filled()?;
+    ring.world.crash(1);
+    ring.wait(|ring| ring.range_at(4, &keys[0]).is_some_and(|range| range.settled))?;
+    write(&mut ring, &keys)?;
+    let written = versions(&mut ring, &keys)?;
+    (2..4).for_each(|m| ring.world.destroy(m));
+    salvage(&mut ring, 4);
+    ring.world.start(1);
+    ring.run_for(15 * SECOND)?;
+    assert!(ring.recover(0, span)?);
+    assert_eq!(versions(&mut ring, &keys)?, written);
+    Ok(())
+}
+
+#[test]
+fn salvaged_records_undo_no_later_put_or_delete_that_a_full_member_has() -> Checked {
+    let (mut ring, _, keys) = filled()?;
+    ring.world.crash(3);
+    assert!(ring.delete(0, &keys[0])?.is_ok());
+    write(&mut ring, &keys[1..])?;
+    let written = versions(&mut ring, &keys)?;
+    ring.world.destroy(2);
+    salvage(&mut ring, 3);
+    ring.run_for(15 * SECOND)?;
+    assert!(ring.recover(0, Span::ALL)?);
+    assert_eq!(versions(&mut ring, &keys)?, written);
+    Ok(())
+}
+
+/// The stale copy is the fuller, as it also misses a delete.
+#[test]
+fn the_newer_of_two_salvaged_copies_is_taken_whether_each_was_written_or_copied() -> Checked {
+    // Machine 4 copies the range when it replaces a member.
+    for (stale, fresh, is_copied_last) in [(1, 3, false), (3, 1, false), (4, 3, false), (3, 4, true)] {
+        let (mut ring, span, keys) = filled()?;
+        if stale == 4 {
+            ring.world.destroy(2);
+            ring.settle()?;
+        }
+        ring.world.crash(stale);
+        assert!(ring.delete(0, &keys[0])?.is_ok());
+        write(&mut ring, &keys[1..])?;
+        let written = versions(&mut ring, &keys[1..])?;
+        if is_copied_last {
+            ring.wait(|ring| ring.range_at(4, &keys[0]).is_some_and(|range| range.keys == 19))?;
+        }
+        (1..5).filter(|m| ![stale, fresh].contains(m)).for_each(|m| ring.world.destroy(m));
+        [stale, fresh].into_iter().for_each(|m| salvage(&mut ring, m));
+        ring.run_for(15 * SECOND)?;
+        ring.allow_loss();
+        assert!(ring.recover(0, span)?);
+        assert_eq!(versions(&mut ring, &keys[1..])?, written, "{stale} is stale, and {fresh} fresh");
+    }
+    Ok(())
+}
+
 #[test]
 fn salvaged_writes_that_a_recovery_replaces_with_older_ones_are_set_aside() -> Checked {
     let (mut ring, _, keys) = filled()?;
-    ring.world.crash(1);
-    write(&mut ring, &keys)?;
-    ring.world.destroy(2);
-    salvage(&mut ring, 3);
-    ring.world.start(1);
-    ring.run_for(15 * SECOND)?;
+    stale_member_beside_a_salvage(&mut ring, &keys)?;
     ring.allow_loss();
-    assert!(ring.recover(0, Span::ALL)?);
+    let mut orders = ring.draft_orders(0, &[Span::ALL])?;
+    orders.iter_mut().for_each(|order| order.plan.merges = false);
+    assert_eq!(ring.give_orders(0, &orders)?, orders.len());
+    ring.run_for(15 * SECOND)?;
     ring.finish()?;
     assert_eq!(count(&ring, 3, Table::SetAside), keys.len());
     Ok(())
@@ -90,7 +171,7 @@ fn records_that_miss_two_recoveries_are_moved_aside_in_order() -> Checked {
     ring.allow_loss();
     for round in 1..=2 {
         write(&mut ring, &keys)?;
-        written.push(keys.iter().map(|key| ring.version(0, key)).collect::<Checked<Vec<_>>>()?);
+        written.push(versions(&mut ring, &keys)?);
         ring.world.crash(1);
         ring.run_for(20 * SECOND)?;
         assert!(ring.recover(0, Span::ALL)?);
@@ -118,7 +199,10 @@ fn a_node_with_no_room_keeps_its_records_in_place_until_it_can_set_them_aside() 
     ring.world.cuts.clear();
     ring.run_for(60 * SECOND)?;
     assert_eq!([count(&ring, 1, Table::Records), count(&ring, 1, Table::SetAside)], [keys.len(), 0]);
+    let awaits_room = |ring: &mut Ring, m: usize| ring.world.machines[m].status().unwrap().awaits_room();
+    assert!(awaits_room(&mut ring, 1) && !awaits_room(&mut ring, 2));
     ring.finish()?;
+    assert!(!awaits_room(&mut ring, 1));
     assert_eq!(count(&ring, 1, Table::SetAside), keys.len());
     Ok(())
 }

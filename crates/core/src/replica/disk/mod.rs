@@ -43,6 +43,9 @@ struct Stored {
     /// Numbers the records that are set aside.
     #[n(3)]
     turn: Option<u64>,
+    /// For a record that was copied, and so has no stamp: where the copy fell among the span's writes.
+    #[n(4)]
+    copied_at: Option<Stamp>,
 }
 
 impl Stored {
@@ -88,14 +91,16 @@ pub(crate) struct Disk {
     buckets: Buckets,
     tombstones: BTreeMap<Id, Stamp>,
     generation: u32,
-    cache: Recent<Id, Option<(Stamp, Record)>>,
+    cache: Recent<Id, Option<Stored>>,
     tuning: Tuning,
     pub has_set_aside: bool,
+    /// Whether the last records that were to be set aside found no room.
+    pub awaits_room: bool,
     set_aside_turn: u64,
 }
 
-fn cache_cost(stored: &Option<(Stamp, Record)>) -> usize {
-    CACHE_ENTRY_COST + stored.as_ref().map_or(0, |(_, record)| record.len())
+fn cache_cost(stored: &Option<Stored>) -> usize {
+    CACHE_ENTRY_COST + stored.as_ref().map_or(0, |stored| stored.record.len())
 }
 
 /// Reads a row of [`Table::SetAside`], with what sorts it after those that were set aside before it.
@@ -129,6 +134,7 @@ impl Disk {
             cache: Recent::default(),
             tuning: config.tuning.clone(),
             has_set_aside,
+            awaits_room: false,
             set_aside_turn: rows.get(Table::Meta, Meta::SetAsideTurn.row()).unwrap_or_default(),
             rows,
         }
@@ -149,10 +155,17 @@ impl Disk {
         }
         let stored = match self.cache.peek(&id) {
             Some(cached) => cached.clone(),
-            None => self.rows.record::<Stored>(id)?.map(|stored| stored.open(self.generation)),
+            None => self.rows.record::<Stored>(id)?,
         };
         self.cache.touch(id, self.tuning.disk_cache_budget, || stored.clone(), cache_cost);
-        Some(stored.map_or_else(Cell::default, |(stamp, record)| Cell { stamp, record: Some(record) }))
+        let opened = stored.map(|stored| stored.open(self.generation));
+        Some(opened.map_or_else(Cell::default, |(stamp, record)| Cell { stamp, record: Some(record) }))
+    }
+
+    /// When the record that has just been read was written or copied. That outlasts a salvage, and gives no vote.
+    pub fn current_as_of(&self, id: Id) -> Option<Stamp> {
+        let stored = self.cache.peek(&id)?.as_ref()?;
+        stored.copied_at.or(Some(stored.stamp).filter(|stamp| *stamp > Stamp::salvaged()))
     }
 
     /// As [`Disk::cell`], for a caller that will read it later.
@@ -180,8 +193,20 @@ impl Disk {
 
     /// Stores or removes a record, and leaves no tombstone.
     pub fn replace_record(&mut self, id: Id, old: Option<&Record>, new: Option<(Stamp, Record)>) {
-        let new =
-            new.map(|(stamp, record)| Stored { record, stamp, generation: self.generation, turn: None });
+        self.replace_row(id, old, new.map(|(stamp, record)| self.row(stamp, record)));
+    }
+
+    /// The same, for a record that comes with no stamp.
+    pub fn copy_record(&mut self, id: Id, old: Option<&Record>, new: Option<Record>, at: Stamp) {
+        let new = new.map(|record| Stored { copied_at: Some(at), ..self.row(Stamp::default(), record) });
+        self.replace_row(id, old, new);
+    }
+
+    fn row(&self, stamp: Stamp, record: Record) -> Stored {
+        Stored { record, stamp, generation: self.generation, turn: None, copied_at: None }
+    }
+
+    fn replace_row(&mut self, id: Id, old: Option<&Record>, new: Option<Stored>) {
         if self.tombstones.remove(&id).is_some() {
             self.rows.remove(Table::Tombstones, id);
         }
@@ -268,7 +293,7 @@ impl Disk {
         self.rows.put(Table::Meta, Meta::SetAsideTurn.row(), &self.set_aside_turn);
         // Mixed with the version, so that a later recovery can't overwrite what an earlier one kept.
         let (row, turn) = (Id(id.0 ^ record.version.bits()), Some(self.set_aside_turn));
-        self.rows.put(Table::SetAside, row, &Stored { record, stamp, generation: self.generation, turn });
+        self.rows.put(Table::SetAside, row, &Stored { turn, ..self.row(stamp, record) });
     }
 
     pub fn tidy(&mut self) {

@@ -47,7 +47,7 @@ pub(super) fn store(
     span: Span,
     records: &[Record],
     stale: &[u32],
-    doubt: Option<Doubtful>,
+    (doubt, ordered_at): (Option<Doubtful>, Stamp),
 ) -> Option<()> {
     let mut arrived: BTreeMap<Id, Record> =
         records.iter().map(|record| (Id::of_key(&record.key), record.clone())).collect();
@@ -68,7 +68,7 @@ pub(super) fn store(
             let (stamp, old) = own.remove(&id).unwrap_or_default();
             if floor.is_none_or(|floor| stamp <= floor) || !kept("a-copy-spares-accepted-writes") {
                 aside::keep_if_doubtful(env, doubt, (id, stamp), old.as_ref(), new.as_ref());
-                env.disk.replace_record(id, old.as_ref(), new.map(|record| (Stamp::default(), record)));
+                env.disk.copy_record(id, old.as_ref(), new, ordered_at);
             }
         }
     }
@@ -102,7 +102,7 @@ mod tests {
         env.disk.slots.set(Span::ALL, slot.clone());
         env.disk.put_cell(id, None, own);
         let arrived = if is_deleted { Vec::new() } else { vec![record(2)] };
-        store(env, Span::ALL, &arrived, &[fingerprint(id, &record(1))], None);
+        store(env, Span::ALL, &arrived, &[fingerprint(id, &record(1))], (None, Stamp::first(5)));
         env.disk.cell(id)?.record.map(|record| record.version.serial)
     }
 

@@ -11,7 +11,7 @@ use super::window::Window;
 use super::{loose, packing};
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::types::{Contact, Id, Intake, Record, Sender, Span, Time, ms, secs};
+use crate::types::{Contact, Id, Intake, Record, Sender, Span, Stamp, Time, ms, secs};
 use crate::wire::{Chunk, Doubtful, Fill, Priority, Pull, Reply, ToOwner, ToTransfer};
 
 /// A job that no owner has asked for in this long is given up. It outlasts a change of owner.
@@ -43,6 +43,8 @@ struct Job {
     sources: Vec<Contact>,
     priority: Priority,
     doubt: Option<Doubtful>,
+    /// Where the order falls among the owner's writes.
+    ordered_at: Stamp,
     /// A seated node is sent every write. One that has just been seated missed some, so it goes over the span again.
     is_seated: bool,
     /// Chunks end at multiples of two to this power, as buckets do.
@@ -154,6 +156,7 @@ impl Puller {
             sources: sources.collect(),
             priority,
             doubt: doubt.or((roster.recovered_at != 0).then_some(Doubtful::Salvaged)),
+            ordered_at: Stamp { ballot: route.ballot, seq: tag },
             is_seated,
             chunk_bits,
             chunk_len: (chunk_len as usize).min(CHUNK_LEN_MAX),
@@ -235,8 +238,11 @@ impl Puller {
         let Some(records) = packing::unpack(&records, is_deflated) else { return };
         env.cx.counters.copied_bytes_received += records.iter().map(Record::len).sum::<usize>() as u64;
         if self.missing.overlaps(&span.range()) && stale.len() <= CHUNK_LEN_MAX / 4 {
-            let mut parts = self.jobs.iter().filter_map(|job| Some((job.span.overlap(span)?, job.doubt)));
-            if parts.all(|(part, doubt)| loose::store(env, part, &records, &stale, doubt).is_some()) {
+            let mut parts = self
+                .jobs
+                .iter()
+                .filter_map(|job| Some((job.span.overlap(span)?, (job.doubt, job.ordered_at))));
+            if parts.all(|(part, order)| loose::store(env, part, &records, &stale, order).is_some()) {
                 self.missing.remove(span.range());
             }
         }
