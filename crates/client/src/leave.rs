@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use hyper::Method;
-use ringkeep_json::Status;
+use ringkeep_json::{AWAITS_ROOM, Status};
 use serde_json::json;
 
 use crate::Exit;
@@ -26,7 +26,9 @@ pub struct Args {
 
 pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
     ensure!(client.node_count() == 1, "name the one node that is to leave with --node");
-    ensure!(!client.status().await?.has_set_aside, "{SET_ASIDE}, and then leave");
+    let before = client.status().await?;
+    ensure!(!awaits_room(&before), "the node can't leave yet. {AWAITS_ROOM}");
+    ensure!(!before.has_set_aside, "{SET_ASIDE}, and then leave");
     let first: Status = client.send(&Request::new(Method::POST, "/v1/leave")).await?.json()?;
     let (id, name) = (first.id, words::short(first.id));
     words::note(&format!(
@@ -50,6 +52,10 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     Ok(Exit::Done)
 }
 
+fn awaits_room(status: &Status) -> bool {
+    status.problems.iter().any(|problem| problem == AWAITS_ROOM)
+}
+
 async fn follow(client: &Client, mut last: Status) -> anyhow::Result<Status> {
     let weight = |status: &Status| status.ranges.iter().map(|range| range.bytes + 1).sum::<u64>() as f64;
     let whole = weight(&last).max(1.0);
@@ -66,6 +72,7 @@ async fn follow(client: &Client, mut last: Status) -> anyhow::Result<Status> {
         let has_left = has_left.unwrap_or(last.ranges.is_empty() && !last.leave_waits);
         match client.status().await {
             Ok(status) if status.id == last.id && status.leaving => {
+                ensure!(!awaits_room(&status), "the node is still leaving, and is held up. {AWAITS_ROOM}");
                 for problem in status.problems.iter().filter(|problem| !last.problems.contains(problem)) {
                     progress.note(problem);
                 }

@@ -303,6 +303,9 @@ fn describe_stalls(status: &core::Status) -> Option<String> {
 pub const NOT_READY: &str =
     "This node takes no requests yet. If that lasts, see that it can reach its peers.";
 
+pub const AWAITS_ROOM: &str = "A recovery passed over records of this node, which may be their last copy. It can't drop their \
+    ranges, or leave, until it has room to set them aside. Keep its data folder, and raise --max-disk or free some space.";
+
 /// What needs a person, as far as the protocol's state shows.
 pub fn problems(status: &core::Status) -> Vec<String> {
     let newer = status.successors.iter().filter(|peer| peer.release() > status.me.release()).count();
@@ -340,6 +343,7 @@ pub fn problems(status: &core::Status) -> Vec<String> {
         ),
         (status.disk_stalled, "The disk has stopped answering. Check it."),
         (status.has_set_aside, "A recovery set some of this node's records aside. Tell the ring's operator."),
+        (status.awaits_room(), AWAITS_ROOM),
     ]
     .into_iter()
     .filter(|(applies, _)| *applies)

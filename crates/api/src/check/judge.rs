@@ -154,6 +154,7 @@ impl Judge<'_> {
         }
         let trouble = [
             (status.disk_stalled, "has a stalled disk"),
+            (status.awaits_room(), "needs disk space, to set aside records that a recovery passed over"),
             (status.leaving, "is still leaving"),
             (self.walk.revoked.contains(&me.id()), "was revoked, and has not left"),
             (me.intake.is_closed(), "is short of disk space, and needs other nodes to take its ranges"),

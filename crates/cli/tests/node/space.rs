@@ -3,6 +3,8 @@ use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use ringkeep_json::Check;
+
 use crate::harness::Place;
 
 /// Other files count against the cap too, which spares the test writing that much through the ring.
@@ -51,4 +53,30 @@ fn a_fast_import_does_not_carry_the_folder_past_its_cap() {
         assert!(size <= 256 << 20, "the folder takes {size} bytes");
         place.read("import.log").contains("at its disk cap")
     });
+}
+
+#[test]
+fn a_node_that_lacks_room_to_set_records_aside_is_not_told_to_leave() {
+    let place = Place::founded(2);
+    let mut ring = place.ring(2);
+    place.load(0, 100);
+    ring.pop();
+    let _newcomer = place.node(2);
+    let check = || String::from_utf8(place.run(&format!("check --json {}", place.at(0))).stdout).unwrap();
+    place.until("both ranges have lost their quorum", || {
+        serde_json::from_str(&check())
+            .is_ok_and(|check: Check| check.nodes == 2 && check.no_quorum.len() == 2)
+    });
+    place.ok(&format!("recover --data node0 --yes {}", place.at(0)));
+    place.settle([0, 2]);
+    let ballast = File::create(place.path("node1/ballast")).unwrap();
+    rustix::fs::fallocate(ballast, rustix::fs::FallocateFlags::empty(), 0, 250 << 20).unwrap();
+
+    let _full = place.spawn(&format!("{} --max-disk 256MiB", place.node_line(1, 1)), "node1");
+    place
+        .until("it says so", || place.status(1).is_some_and(|it| it.problems.concat().contains("last copy")));
+    place.fails(&format!("leave {}", place.at(1)), "can't leave yet");
+    place.until("check says so", || check().contains("to set aside"));
+    fs::remove_file(place.path("node1/ballast")).unwrap();
+    place.until("it sets them aside", || place.status(1).is_some_and(|status| status.has_set_aside));
 }
