@@ -80,7 +80,9 @@ async fn follow(client: &Client, mut last: Status) -> anyhow::Result<Status> {
             }
             Err(error) if error.is_passing() && !matches!(error, HttpError::Unreachable { .. }) => {}
             _ if has_left => return Ok(last),
-            Ok(_) => bail!("the node restarted before it had left; run `ringkeep leave` again"),
+            Ok(_) => bail!(
+                "the node is staying: it restarted before it had left, or gave way to another node's leave; run `ringkeep leave` again"
+            ),
             Err(_) => bail!(
                 "lost touch with the node, which {state}; keep its data, and see its log for whether it left"
             ),

@@ -313,11 +313,14 @@ pub fn problems(status: &core::Status) -> Vec<String> {
     let founding = in_phase(RangePhase::Founding);
     let stalls = describe_stalls(status);
     let hosts_needed = core::hosts_min(status.replicas);
-    let open_hosts =
-        core::placement::distinct_hosts(&status.successors, hosts_needed, |peer| !peer.intake.is_closed());
-    // A list that is merely short may be one that is being mended.
-    let is_stuck =
-        open_hosts.len() < hosts_needed && status.successors.iter().any(|peer| peer.intake.is_closed());
+    let lacks_heirs = |range: &core::RangeStatus| {
+        let is_member = |peer: &core::Peer| range.members.iter().any(|member| member.id() == peer.id());
+        let would_hold = |peer: &core::Peer| {
+            peer.id() != status.me.id()
+                && (peer.intake == core::Intake::Open || peer.intake == core::Intake::Full && is_member(peer))
+        };
+        core::placement::distinct_hosts(&status.successors, hosts_needed, would_hold).len() < hosts_needed
+    };
     [
         (
             founding,
@@ -330,8 +333,8 @@ pub fn problems(status: &core::Status) -> Vec<String> {
         (!status.ready && !founding && !status.leaving, NOT_READY),
         (stalls.is_some(), stalls.as_deref().unwrap_or_default()),
         (
-            status.leaving && !status.ranges.is_empty() && is_stuck,
-            "This node can't finish leaving, as too few other hosts take ranges. Add nodes on other hosts.",
+            status.leaving && status.ranges.iter().any(lacks_heirs),
+            "This node can't finish leaving, while too few other hosts are up and have room. If that lasts, add nodes on other hosts.",
         ),
         (
             2 * newer > status.successors.len(),

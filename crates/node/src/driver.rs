@@ -349,6 +349,10 @@ impl<'a> Driver<'a> {
                 board.raise(Topic::OtherArchive, notice.to_string());
                 self.stranger_met_at = self.now();
             }
+            Notice::LeaveCalledOff => {
+                self.around.inbox.update_report(|report| report.is_leaving = false);
+                tracing::warn!("{notice}");
+            }
             Notice::LineageKnown(lineage) => self.remember(|state| state.lineage = Some(lineage.0)),
             Notice::Joined | Notice::SlowRequest(_) => tracing::info!("{notice}"),
             _ => tracing::warn!("{notice}"),
@@ -394,8 +398,8 @@ impl<'a> Driver<'a> {
     }
 
     fn leave_as_revoked(&mut self) {
+        self.is_revoked = true;
         let leaving = self.core.leave(self.now());
-        self.is_revoked = leaving.is_err();
         let outlook = leaving.map_or_else(|why| format!("cannot leave yet: {why}"), |()| "is leaving".into());
         self.around.inbox.board.raise(Topic::Revoked, format!("this node was revoked, and {outlook}"));
     }

@@ -1,7 +1,7 @@
 //! Bugs that are still open. Each story fails at its last assertion, and a fix removes its `should_panic`.
 
-use ringkeep_core::{Failure, Id, Intake, RangePhase, Request, Span};
-use ringkeep_sim::{Checked, Cut, MS, Ring, Rows, SECOND, Settings, is};
+use ringkeep_core::{Failure, Id, RangePhase, Request, Span};
+use ringkeep_sim::{Checked, Cut, Fate, MS, Ring, Rows, SECOND, Settings, is};
 
 /// An error in the set-up panics with words that no test expects.
 fn tell(story: impl FnOnce() -> Checked) {
@@ -35,22 +35,6 @@ fn three_in_a_copy() -> Checked<(Ring, String)> {
 fn restart(ring: &mut Ring, m: usize) {
     ring.world.crash(m);
     ring.world.start(m);
-}
-
-#[test]
-#[should_panic(expected = "neither leave has ended")]
-fn known_issue_two_leaves_at_once_never_end() {
-    tell(|| {
-        let (mut ring, _) = filled(4, 100, Settings::default())?;
-        ring.world.leave(0);
-        ring.world.leave(2);
-        ring.run_for(60 * SECOND)?;
-        assert!(
-            !ring.world.machines[0].is_leaving() || !ring.world.machines[2].is_leaving(),
-            "neither leave has ended"
-        );
-        Ok(())
-    });
 }
 
 #[test]
@@ -130,20 +114,6 @@ fn known_issue_a_new_owner_lists_nothing_during_a_copy() {
 }
 
 #[test]
-#[should_panic(expected = "the leave has neither ended nor been refused")]
-fn known_issue_a_leave_waits_for_full_nodes() {
-    tell(|| {
-        let (mut ring, _) = filled(4, 100, Settings::default())?;
-        (0..3).for_each(|m| ring.world.set_intake(m, Intake::Full));
-        ring.run_for(3 * SECOND)?;
-        ring.world.leave(3);
-        ring.run_for(90 * SECOND)?;
-        assert!(!ring.world.machines[3].is_leaving(), "the leave has neither ended nor been refused");
-        Ok(())
-    });
-}
-
-#[test]
 #[should_panic(expected = "a put to a dead owner ends unknown")]
 fn known_issue_one_write_from_a_clock_that_is_ahead_spoils_void_proofs() {
     tell(|| {
@@ -169,6 +139,51 @@ fn known_issue_a_member_that_was_cut_off_makes_no_quorum_after_a_second_cut() {
         ring.world.cuts = vec![Cut::Apart(vec![0])];
         ring.run_for(30 * SECOND)?;
         assert!(ring.get(1, &key)?.is_ok(), "two of three members refuse");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "a quorum has no first state")]
+fn known_issue_a_quorum_has_no_first_state() {
+    tell(|| {
+        // Only the owner and machine 2 take the seal that gives machine 2's seat to a newcomer.
+        let (mut ring, key) = filled(6, 20, Settings::default())?;
+        let (id, newcomer) =
+            (Id::of_key(key.as_bytes()), ring.join_at(ring.world.machines[2].id().previous(), 6));
+        ring.world.snare([1, newcomer], is!(Member(Sweep(it)) if it.order.span.contains(id)));
+        ring.wait(|ring| ring.range_at(newcomer, &key).is_some())?;
+        ring.world.destroy(0);
+        ring.world.destroy(2);
+        ring.world.lift_snares();
+        ring.run_for(40 * SECOND)?;
+        assert!(ring.get(1, &key)?.is_ok(), "a quorum has no first state");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "it has left a roster behind a cut")]
+fn known_issue_an_emptied_leaver_misses_a_roster_behind_a_cut() {
+    tell(|| {
+        let (mut ring, key) = filled(7, 20, Settings::default())?;
+        ring.world.cuts = vec![Cut::Apart(vec![0, 1])];
+        ring.run_for(10 * SECOND)?;
+        for n in 1..=12 {
+            let newcomer = ring.join_at(Id(ring.world.machines[2].id().0 - (n << 100)), 7 + n as usize);
+            ring.world.offer_seed(newcomer, 3);
+        }
+        ring.run_for(60 * SECOND)?;
+        ring.world.crash(2);
+        ring.world.replace_disk(2, Rows::default());
+        ring.world.start(2);
+        ring.world.offer_seed(2, 3);
+        ring.run_for(10 * SECOND)?;
+        ring.world.leave(2);
+        ring.run_for(60 * SECOND)?;
+        let leaver = ring.world.machines[2].id();
+        assert!(ring.range_at(0, &key).unwrap().members.iter().any(|member| member.id() == leaver));
+        assert!(ring.world.machines[2].fate != Fate::Left, "it has left a roster behind a cut");
         Ok(())
     });
 }

@@ -212,6 +212,10 @@ impl Node {
             self.hints.tidy(now);
             self.cx.parcels.tidy(now);
             self.cx.activity.tidy(self.cx.pace.real_now());
+            if self.replica.review_leave(&mut self.cx, &mut self.ring) {
+                self.cx.notify(Notice::LeaveCalledOff);
+                self.publish_intake();
+            }
         }
         self.review_stall();
         if let Some(position) = self.cx.me.position().filter(|it| Some(*it) != self.saved_position) {

@@ -227,6 +227,11 @@ impl Replica {
         Ok(())
     }
 
+    /// Ends a leave that must give way to another, and returns whether it did.
+    pub fn review_leave(&mut self, cx: &mut Context, ring: &mut Overlay) -> bool {
+        self.departure.take_if(|going| going.must_give_way(&self.holdings.env(cx, ring))).is_some()
+    }
+
     pub fn shut_down(&mut self, cx: &mut Context, ring: &mut Overlay) {
         self.departure = Some(Departure::shut_down(&mut self.holdings.env(cx, ring)));
     }

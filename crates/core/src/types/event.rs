@@ -33,6 +33,8 @@ pub enum Notice {
              reach; bring its members back, or run `ringkeep recover` if they are gone for good"
     )]
     LeaveWaits(Id),
+    #[error("the leave is called off: another node is leaving too, and too few hosts would remain")]
+    LeaveCalledOff,
     #[error(
         "the node at {} has seen a later state of this node's disk, which must have been restored or have lost \
          writes; this node catches up before it votes again", .0.addr

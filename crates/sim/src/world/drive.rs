@@ -300,6 +300,9 @@ impl World {
             Notice::OldDisk(_) if !self.machines.iter().any(|it| it.id() == id && it.has_old_disk) => {
                 self.fail("a sound disk was taken for an old one", format!("{id:?}: {notice}"));
             }
+            Notice::LeaveCalledOff => {
+                self.machines[m].process.iter_mut().for_each(|process| process.leaving = false)
+            }
             Notice::OldDisk(_) => {
                 self.machines[m].process.iter_mut().for_each(|process| process.was_found_old = true);
                 self.totals.plights.note(Plight::OldDiskFoundOut);

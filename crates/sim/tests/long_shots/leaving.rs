@@ -313,3 +313,30 @@ fn a_leaver_that_missed_the_end_of_its_seats_does_not_wait_for_the_beat_of_a_ran
     }
     Ok(())
 }
+
+#[test]
+fn of_leaves_that_begin_at_once_only_as_many_go_on_as_the_ring_can_spare() -> Checked {
+    for (hosts, leavers) in [(4, &[0, 2][..]), (5, &[0, 1, 3]), (4, &[0, 1, 2, 3])] {
+        let mut ring = Ring::formed(1, Settings::default(), 0..hosts)?;
+        ring.fill(100)?;
+        leavers.iter().for_each(|&m| ring.world.leave(m));
+        assert!(leavers.iter().all(|&m| ring.world.machines[m].is_leaving()));
+        ring.run_for(60 * SECOND)?;
+        assert_eq!(ring.world.select(|machine| machine.fate == Fate::Left), leavers[..hosts - 3]);
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leave_is_refused_if_its_ranges_would_need_a_full_node() -> Checked {
+    for (replicas, fate) in [(3, Fate::Present), (7, Fate::Left)] {
+        let mut ring = Ring::formed(1, Settings { replicas, ..Settings::default() }, 0..4)?;
+        (0..3).for_each(|m| ring.world.set_intake(m, Intake::Full));
+        ring.run_for(3 * SECOND)?;
+        ring.world.leave(3);
+        ring.run_for(30 * SECOND)?;
+        assert_eq!((ring.world.machines[3].fate, ring.world.machines[3].is_leaving()), (fate, false));
+    }
+    Ok(())
+}

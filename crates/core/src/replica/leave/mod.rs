@@ -10,7 +10,7 @@ use self::clearance::Clearance;
 use crate::context::routes::ROUTE_LIFE;
 use crate::placement;
 use crate::replica::env::Env;
-use crate::types::{Id, Intake, Peer, Span, Stop, Time, hosts_min, ms, secs};
+use crate::types::{Id, Intake, Peer, Roster, Span, Stop, Time, hosts_min, ms, secs};
 
 /// How long a node that is shutting down waits for others to take its claims, and then for its clients.
 const SHUTDOWN_PATIENCE: Duration = ms(1500);
@@ -28,6 +28,10 @@ pub enum CannotLeave {
         "without this node the ring would have fewer than {hosts_needed} hosts; add a node on another host first"
     )]
     TooFewHosts { hosts_needed: usize },
+    #[error(
+        "the other hosts are too full to take this node's ranges; give one more room, or add a node on another host first"
+    )]
+    NoRoom,
     #[error(
         "this node has not reached the ring, so it can't tell whether a range needs it; give it a seed that \
          answers with --join, or just stop it if it has never been on the ring"
@@ -65,26 +69,47 @@ impl Offers {
 
 pub(crate) enum Departure {
     /// Waits until every range has been taken off this node, and then checks that no roster names it.
-    Leaving { clearance: Option<Clearance> },
+    Leaving { clearance: Option<Clearance>, was_blocked: bool },
     /// Off the ring, but still there to redirect writes that were routed before others heard.
     Lingering { until: Time, give_up_at: Time, stop: Stop },
 }
 
 impl Departure {
+    const LEAVING: Departure = Departure::Leaving { clearance: None, was_blocked: false };
+
     pub fn leave(env: &Env) -> Result<Departure, CannotLeave> {
         if !env.ring.is_joined() && !env.cx.config.gateway {
             return Err(CannotLeave::NotJoined);
         }
-        let hosts_needed = hosts_min(env.cx.config.replicas);
-        if env.disk.slots.holds_any() && count_other_hosts(env, hosts_needed) < hosts_needed {
-            return Err(CannotLeave::TooFewHosts { hosts_needed });
+        let others = OtherNodes::of(env);
+        let has_room = |roster: &Roster| {
+            let is_holder = |peer: &Peer| peer.intake == Intake::Full && roster.seat_of(peer.id()).is_some();
+            others.are_enough(|peer| peer.intake == Intake::Open || is_holder(peer))
+        };
+        let mut current = env.disk.slots.held(Span::ALL).filter(|(_, holding)| holding.superseded.is_none());
+        if env.disk.slots.holds_any() && !others.are_enough(|peer| !peer.intake.is_closed()) {
+            return Err(CannotLeave::TooFewHosts { hosts_needed: others.hosts_needed });
+        } else if !current.all(|(_, holding)| has_room(&holding.roster)) {
+            return Err(CannotLeave::NoRoom);
         }
-        Ok(Departure::Leaving { clearance: None })
+        Ok(Departure::LEAVING)
+    }
+
+    /// Whether others began to leave at the same time, and the ring can't spare this node as well. The higher IDs stay.
+    /// It takes two reviews in a row, as a node is also closed while its disk stalls.
+    pub fn must_give_way(&mut self, env: &Env) -> bool {
+        let Departure::Leaving { was_blocked, .. } = self else { return false };
+        let (others, me) = (OtherNodes::of(env), env.cx.me.id());
+        let is_leaver = |peer: &Peer| peer.intake == Intake::Closed;
+        let is_blocked = env.disk.slots.holds_any()
+            && !others.are_enough(|peer| !peer.intake.is_closed() || is_leaver(peer) && peer.id() > me)
+            && others.are_enough(|peer| peer.intake != Intake::Spent);
+        std::mem::replace(was_blocked, is_blocked) && is_blocked
     }
 
     pub fn clearance(&mut self) -> Option<&mut Clearance> {
         match self {
-            Departure::Leaving { clearance } => clearance.as_mut(),
+            Departure::Leaving { clearance, .. } => clearance.as_mut(),
             Departure::Lingering { .. } => None,
         }
     }
@@ -107,11 +132,11 @@ impl Departure {
     pub fn advance(&mut self, env: &mut Env, offers: &Offers, is_needed: bool) -> Option<Stop> {
         let (now, has_seats) = (env.cx.now, env.disk.slots.holds_any());
         match self {
-            Departure::Leaving { clearance } if has_seats || offers.are_open(now) => {
+            Departure::Leaving { clearance, .. } if has_seats || offers.are_open(now) => {
                 *clearance = None;
                 None
             }
-            Departure::Leaving { clearance } => {
+            Departure::Leaving { clearance, .. } => {
                 let is_clear = env.cx.config.gateway
                     || clearance.get_or_insert_with(|| Clearance::begin(env)).pursue(env);
                 if !is_clear {
@@ -132,7 +157,7 @@ impl Departure {
                 if has_seats || now >= *until && offers.are_open(now) =>
             {
                 env.ring.come_back(env.cx);
-                *self = Departure::Leaving { clearance: None };
+                *self = Departure::LEAVING;
                 None
             }
             Departure::Lingering { until, give_up_at, stop } => {
@@ -143,10 +168,26 @@ impl Departure {
     }
 }
 
-/// Counts up to `limit`. Just after a cut, fellow members are heard before the ring lists them again.
-fn count_other_hosts(env: &Env, limit: usize) -> usize {
-    let seats = env.disk.slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats);
-    let heard = seats.filter(|seat| env.cx.links.heard_within(seat.id(), env.cx.now, HEARD_LIFE).is_some());
-    let peers: Vec<Peer> = heard.map(|seat| env.latest(seat)).chain(env.ring.known_peers()).collect();
-    placement::distinct_hosts(&peers, limit, |peer| !peer.intake.is_closed() && !env.cx.is_me(peer)).len()
+/// The nodes that could keep a leaver's ranges.
+struct OtherNodes {
+    peers: Vec<Peer>,
+    hosts_needed: usize,
+}
+
+impl OtherNodes {
+    /// Just after a cut, fellow members are heard before the ring lists them again.
+    fn of(env: &Env) -> OtherNodes {
+        let seats = env.disk.slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats);
+        let heard =
+            seats.filter(|seat| env.cx.links.heard_within(seat.id(), env.cx.now, HEARD_LIFE).is_some());
+        let peers = heard.map(|seat| env.latest(seat)).chain(env.ring.known_peers());
+        OtherNodes {
+            peers: peers.filter(|peer| !env.cx.is_me(peer)).collect(),
+            hosts_needed: hosts_min(env.cx.config.replicas),
+        }
+    }
+
+    fn are_enough(&self, counts: impl Fn(&Peer) -> bool) -> bool {
+        placement::distinct_hosts(&self.peers, self.hosts_needed, counts).len() == self.hosts_needed
+    }
 }
