@@ -39,7 +39,7 @@ pub(crate) enum Operation {
 impl Operation {
     pub fn of(request: &Request) -> Operation {
         match request {
-            Request::Get { .. } => Operation::Get,
+            Request::Get { .. } | Request::Measure { .. } => Operation::Get,
             Request::Write(write) => Operation::of_write(write),
             Request::Scan { .. } => Operation::Scan,
             Request::Locate { .. } => Operation::Locate,
