@@ -213,8 +213,11 @@ impl Sequencer {
         if steps.is_empty() {
             steps.reserve_exact(1);
         }
+        // A swap may end with its read, which a read-only node would answer.
+        let is_swap = matches!(action, Action::Write(Write { wants_previous: true, .. }))
+            && !self.service.node.is_read_only();
         steps.push_back(Step {
-            swap: matches!(action, Action::Write(Write { wants_previous: true, .. })).then(Box::default),
+            swap: is_swap.then(Box::default),
             action,
             tags: smallvec![tag],
             deadline,

@@ -2,6 +2,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -207,6 +208,11 @@ impl Handle {
     /// Whether the node takes requests for any key.
     pub fn is_ready(&self) -> bool {
         self.board.is_ready()
+    }
+
+    /// Whether the node refuses every write, by the terms of its invitation.
+    pub fn is_read_only(&self) -> bool {
+        self.board.is_read_only.load(Ordering::Relaxed)
     }
 
     /// Never waits for the protocol or the disk.

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use ringkeep_core::{
@@ -139,6 +140,7 @@ impl Life {
         mut stop: watch::Receiver<bool>,
     ) -> (Stop, Option<Disk>) {
         let config = self.config(&link);
+        self.board.is_read_only.store(config.read_only, Ordering::Relaxed);
         let opening = self.open_store(&config, is_after_fault);
         let ended = match while_down(inbox, &mut stop, Failure::NotJoined, opening).await {
             Some(Ok((engine, mut disk))) => {

@@ -100,6 +100,7 @@ pub(crate) enum Topic {
 #[derive(Debug)]
 pub(crate) struct Board {
     ready: AtomicBool,
+    pub is_read_only: AtomicBool,
     started: Instant,
     /// When the driver means to wake next, in milliseconds from `started`.
     due: AtomicU64,
@@ -112,6 +113,7 @@ impl Board {
         let report = Report { version: env!("CARGO_PKG_VERSION"), ..Report::default() };
         Board {
             ready: false.into(),
+            is_read_only: false.into(),
             started: Instant::now(),
             due: u64::MAX.into(),
             line: 0.into(),

@@ -1,6 +1,8 @@
 //! Invitations and node keys, as they are written, edited and used.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt, chown};
 
 use aws_lc_rs::digest::{SHA256, digest};
@@ -45,6 +47,24 @@ fn a_read_only_node_whose_mark_was_cleared_does_not_start() {
         *expires = json!(expires.as_u64().unwrap() << 1 >> 1);
     });
     place.fails(&place.node_line(1, 1), "no authority of its ring has signed");
+}
+
+#[test]
+fn a_read_only_node_refuses_a_swap_that_would_change_nothing() {
+    let place = Place::founded(1);
+    let _founder = place.ring(1);
+    place.ok(&format!("put there 1 {}", place.at(0)));
+    place.ok("invite --data node0 --out invite --read-only");
+    let resp = format!("127.0.0.1:{}", place.base_port + 4);
+    let _reader =
+        place.spawn(&place.node_line(1, 1).replace("--resp off", &format!("--resp {resp}")), "node1");
+    place.settle(0..2);
+    for command in ["GETDEL missing", "SET there 2 NX GET", "SET missing 2 XX GET"] {
+        let (mut socket, mut reply) = (TcpStream::connect(&resp).unwrap(), String::new());
+        write!(socket, "{command}\r\n").unwrap();
+        BufReader::new(socket).read_line(&mut reply).unwrap();
+        assert!(reply.starts_with("-NOPERM"), "{command}: {reply}");
+    }
 }
 
 #[test]
