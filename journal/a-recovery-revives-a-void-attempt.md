@@ -17,9 +17,12 @@ does not record which of its writes were chosen. The proof that an attempt was v
 **Fixed: "not applied".** The same path applied writes that had got 503, or had failed their condition at the next owner. The recovery can't tell, but the entry node can:
 it knows that it left an attempt behind. Such a write now ends unknown unless it is applied (`Forward::qualify`).
 
-**Cost.** In 500 seeds of crashes, cuts, pauses and bad lines, 4,941 requests of 246,500 failed, where 4,916 had. In 1,500 of joins and leaves with lost packets, 2,542 of 964,000, for 2,534.
+**A wrong turn.** At first a handover could end a failed condition as unknown, when the proof came just before the old owner's refusal (one seed in 10,000). A conditional write now gives
+that owner two timeouts, and a second at most, to refuse.
+
+**Cost.** That wait. And without it, in 500 seeds of crashes, cuts, pauses and bad lines, 4,941 requests of 246,500 failed, where 4,916 had. In 1,500 of joins and leaves with lost packets, 2,542 of 964,000, for 2,534.
 
 **What stays.** An acknowledged write can come back under its first attempt's version, with whatever followed it lost. To prevent that, every write to a dead owner would have to end unknown.
 
-**Tests.** `a_write_that_a_recovery_brings_back_was_not_reported_as_refused` in crates/sim/tests/dead_owners.rs, and for what stays
+**Tests.** `a_write_that_a_recovery_brings_back_was_not_reported_as_refused` and `a_condition_that_fails_after_a_handover_is_reported_as_failed` in crates/sim/tests/dead_owners.rs, and for what stays
 `known_issue_a_recovery_brings_back_an_attempt_that_was_void` in crates/sim/tests/long_shots/orders.rs.

@@ -5,6 +5,7 @@ use rustc_hash::FxHashMap;
 
 use crate::absence::Absences;
 use crate::clients::{Clients, Workload};
+use crate::history::Test;
 use crate::violation::demand;
 use crate::{Checked, Fate, MS, Machine, Micros, Rows, SECOND, Settings, World, pick};
 
@@ -178,6 +179,11 @@ impl Ring {
     pub fn begin_write(&mut self, entry: usize, key: &str, puts: bool) -> u64 {
         let key = self.clients.key(key.as_bytes());
         self.clients.write(&mut self.world, entry, key, puts, &[])
+    }
+
+    pub fn begin_put_if_absent(&mut self, entry: usize, key: &str) -> u64 {
+        let key = self.clients.key(key.as_bytes());
+        self.clients.write(&mut self.world, entry, key, true, &[Test::Absent])
     }
 
     /// A scan, a lookup or a recovery.

@@ -145,3 +145,20 @@ fn a_write_that_a_recovery_brings_back_was_not_reported_as_refused() -> Checked 
     assert_eq!(answer, Err(Failure::OutcomeUnknown));
     Ok(())
 }
+
+/// The owner has only handed over, and its refusal is a moment behind the proof that the attempt is void.
+#[test]
+fn a_condition_that_fails_after_a_handover_is_reported_as_failed() -> Checked {
+    let (mut ring, key) = ring(0, Settings::default())?;
+    ring.world.snare([OWNER], is!(Owner(Submit(_))));
+    ring.world.leave(OWNER);
+    let put = ring.begin_put_if_absent(ENTRY, &key);
+    let attempt = ring.await_snared(OWNER)?;
+    ring.world.screen([OWNER], is!(Owner(Submit(_))));
+    ring.world.snare([ENTRY], is!(Entry(Report(report)) if report.void_proof.is_some()));
+    let proof = ring.await_snared(ENTRY)?;
+    ring.world.deliver(proof);
+    ring.world.deliver(attempt);
+    assert!(ring.wait_for(&[put])?[0].is_ok());
+    ring.finish()
+}

@@ -26,6 +26,8 @@ pub(super) struct Attempt {
     overtaken_at: Option<Time>,
     /// Whether that owner has spoken of this one's writes, and could not rule this one out.
     may_be_inherited: bool,
+    /// Whether it has been shown void, and its owner has a last moment in which to refuse it.
+    pub is_void: bool,
 }
 
 impl Attempt {
@@ -39,6 +41,7 @@ impl Attempt {
             resent_at: env.cx.now,
             overtaken_at: None,
             may_be_inherited: false,
+            is_void: false,
         }
     }
 

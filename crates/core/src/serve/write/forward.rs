@@ -442,6 +442,12 @@ impl Forward {
         }
     }
 
+    /// The attempt is void, but its owner has not refused it.
+    fn leave_attempt(&mut self, env: &mut Env, tag: u64, vouched: Option<Sender>) -> Step {
+        self.has_left_attempt = self.is_write();
+        self.start_over(env, tag, vouched)
+    }
+
     /// The attempt has had no effect, and never will.
     fn start_over(&mut self, env: &mut Env, tag: u64, vouched: Option<Sender>) -> Step {
         let (State::Sent(attempt) | State::ReadingBack(attempt)) = &self.state else { return Step::Waiting };
@@ -500,13 +506,20 @@ impl Forward {
                 }
                 self.choose_owner(env)
             }
-            State::Sent(attempt) => match attempt.handle_report(env, from, report) {
-                true => {
-                    self.has_left_attempt = self.is_write();
-                    self.start_over(env, report.tag, Some(*from))
+            State::Sent(attempt) => {
+                if !attempt.handle_report(env, from, report) || attempt.is_void {
+                    return Step::Waiting;
                 }
-                false => Step::Waiting,
-            },
+                let may_fail = matches!(&self.command, Command::Write(write) if !write.conditions.is_empty());
+                if !may_fail {
+                    return self.leave_attempt(env, report.tag, Some(*from));
+                }
+                // After a handover the owner's refusal is on its way, and only that lets a failed condition be told.
+                attempt.is_void = true;
+                let wait = (2 * paths::timeout(env, attempt.owner.id())).min(2 * RETRY_MAX);
+                (self.wake_at, self.timeout_after_spare) = (env.cx.now + wait, None);
+                Step::Waiting
+            }
             State::Held | State::ReadingBack(_) => Step::Waiting,
         }
     }
@@ -543,6 +556,7 @@ impl Forward {
                 *refuser = refuser.filter(|_| self.tries == 0);
                 self.seek(env, serials.own)
             }
+            State::Sent(attempt) if attempt.is_void => self.leave_attempt(env, serials.own, None),
             State::Sent(_) => self.resend(env, serials),
             State::ReadingBack(_) => Step::Waiting,
         }
