@@ -14,4 +14,17 @@
 
 In 13,000 further seeds on 2b156e2, 20270107109318 kept a dead member seated. It had shut down at R = 7, and its next run was destroyed after 40 ms. The ring seems to have waited for a reboot, which the judge allows only if no run followed.
 
+## Later campaigns
+
+| seeds, after 20270107 | code | failures |
+| --- | --- | --- |
+| 200000..240000 | just before 511b090 | 227875, fixed: [nodes forgot each other](nodes-that-stopped-together-forgot-each-other.md). |
+| 300000..330000, with disk faults made likelier | 511b090 | None. |
+| 400000..440000 | just before bcb90e3 | 417450, fixed: [a lone node forgot a run](a-lone-node-forgot-the-run-that-it-had-sealed.md). 426476, the judge. 424824, open. |
+| 500000.. | dc92c3b | 510496, fixed: [a handover ended a failed condition as unknown](a-recovery-revives-a-void-attempt.md). 510609 and 518887, the judge. |
+
+None gave a wrong answer. In the judge's three, a pair's old disk was found out after the ring had looked whole, and so after the operator's last look.
+
+In 424824 a get of a hot key was refused just after a recovery. Its entry node went back again and again to a former roster, two of whose members answered with nothing, though a lookup had found the right ones.
+
 The open ones have no test, as any change of the protocol makes a seed tell another story.

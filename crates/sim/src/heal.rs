@@ -2,7 +2,7 @@
 
 use ringkeep_core::{Id, Intake, Request, Response, Risk, Span};
 
-use crate::audit::{Audit, covers};
+use crate::audit::{Audit, WRONG_ROSTER, covers};
 use crate::violation::demand;
 use crate::world::{Ledger, trace};
 use crate::{Checked, Line, MS, Machine, Micros, Noise, Ring, SECOND, Violation};
@@ -138,17 +138,35 @@ impl Ring {
         }
     }
 
+    fn runs_on_old_disks(&self) -> u64 {
+        let machines = self.world.machines.iter();
+        machines.filter(|it| self.world.given_old_disks.contains(&it.id())).map(|it| it.starts).sum()
+    }
+
+    /// The ring may look whole before an old disk is found out and ends its run. If that takes a quorum away, as it
+    /// does from a pair, the operator has yet to look.
+    pub(crate) fn heal_and_read_back(&mut self, may_be_strangers: bool) -> Checked {
+        let (stopped_at, runs) = (self.world.now, self.runs_on_old_disks());
+        let verdict = self
+            .settle_with_operator(may_be_strangers)
+            .and_then(|()| self.read_back_after_faults(stopped_at));
+        let is_stuck = verdict.as_ref().is_err_and(|it| it.kind == FAILS_HEALED || it.kind == WRONG_ROSTER);
+        let is_found_late = self.runs_on_old_disks() > runs && self.world.totals.recoveries == 0;
+        if is_stuck && is_found_late && self.recover_lost_ranges()? {
+            return self.settle().and_then(|()| self.read_back());
+        }
+        verdict
+    }
+
     /// As [`Ring::read_back`], which may begin well before the time to heal is over. An old disk that is found out
     /// within that time may end its run and cost requests, and the ring must then be whole again by the same deadline.
-    pub(crate) fn read_back_after_faults(&mut self, stopped_at: Micros) -> Checked {
-        let runs_on_old_disks = |ring: &Ring| -> u64 {
-            let machines = ring.world.machines.iter();
-            machines.filter(|it| ring.world.given_old_disks.contains(&it.id())).map(|it| it.starts).sum()
-        };
-        let (runs, deadline) = (runs_on_old_disks(self), stopped_at + self.heal_time());
+    fn read_back_after_faults(&mut self, stopped_at: Micros) -> Checked {
+        let (runs, deadline) = (self.runs_on_old_disks(), stopped_at + self.heal_time());
         match self.read_back() {
             Err(it)
-                if it.kind == FAILS_HEALED && runs_on_old_disks(self) > runs && self.world.now < deadline =>
+                if it.kind == FAILS_HEALED
+                    && self.runs_on_old_disks() > runs
+                    && self.world.now < deadline =>
             {
                 self.insist(deadline, Ring::check_routing)?;
                 self.insist(deadline, Ring::check_replicas)?;

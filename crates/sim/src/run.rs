@@ -142,9 +142,7 @@ impl Story {
         ring.stop_faults();
         ring.margin = self.margin;
         ring.workload = None;
-        let stopped_at = ring.world.now;
-        ring.settle_with_operator(may_be_strangers)?;
-        ring.read_back_after_faults(stopped_at)?;
+        ring.heal_and_read_back(may_be_strangers)?;
         if self.plan.lingers {
             ring.clear_away()?;
         }
