@@ -16,8 +16,8 @@ confirmed any other successor.
 **Two gaps in that fix,** both found by an independent test of it on real processes, and both losing acknowledged puts.
 
 - *Members that were paused, not restarted,* opened no inquiry, and were a fresh quorum at once. Now a node that has not run for 4 s, less than any recovery takes,
-  asks the ring about all its spans. So does one whose clock has leapt, if only fellows that slept too vouch for it. Asking only when no fellow had been awake
-  would have needed a new field in the pulse, to save a second after a pause of four.
+  asks the ring about all its spans. So does one whose clock has leapt, if only fellows that slept too vouch for it. It stops asking once enough fellows have said that
+  they were awake. The first form always waited a second, and `late-writes` then failed requests that had been sent to the woken node.
 - *Hosts had joined since.* Newcomers choose the gap that the dead left, so the nodes that the old members knew had only fences there, and a fence gave no answer.
   Now a fence that is a recovery ahead answers `Recovered`, and the member goes blank. It can't answer with the usual `Fenced`: an owner of 0.2.0 would lift its next
   roster above it. A fence from before this release is not used, as `e25bc9c` joined fences of different spans.
@@ -29,7 +29,7 @@ Asking whenever a majority had restarted, though it was no quorum, delayed votes
 the ring is dead after a power cut, and another in which it is cut off and has recovered the range. The three have the same disks and get the same messages in both.
 Promise 9 has them serve in the first, so they serve in the second. What they acknowledge meanwhile is set aside when the cut heals.
 
-**Cost.** A member votes one second later after a pause of 4 s, and when a whole quorum has restarted. One new message, which 0.2.0 skips.
+**Cost.** A member votes a round trip later after a pause of 4 s, and a second later when a whole quorum was paused or restarted. One new message and one field, which 0.2.0 skips.
 
 **Tests.** `members_that_return_together_hear_…`, `members_that_wake_together_hear_…`, `members_that_return_hear_of_a_recovery_though_…`, and for what stays,
 `known_issue_members_that_return_behind_a_cut_serve_what_a_recovery_passed_over`, in crates/sim/tests/long_shots/orders.rs.

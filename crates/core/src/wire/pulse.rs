@@ -17,6 +17,8 @@ pub struct Pulse {
     #[n(4)] pub batches_at_open: Option<u64>,
     /// The sender's own wall clock has leapt, and nobody has vouched for it yet.
     #[cbor(n(5), default, skip_if = "crate::types::codec::is_false")] pub doubts_clock: bool,
+    /// The sender has just woken from a long pause, so it may have missed a recovery too.
+    #[cbor(n(6), default, skip_if = "crate::types::codec::is_false")] pub has_slept: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Encode, Decode)]

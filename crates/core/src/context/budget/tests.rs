@@ -257,6 +257,7 @@ fn a_pulse_never_waits() {
         nonce: None,
         batches_at_open: None,
         doubts_clock: false,
+        has_slept: false,
     };
     let mut outbox = Outbox::default();
     let flood = (0..20_000).map(|_| Message::Relay { to, message: vec![0; 900] });

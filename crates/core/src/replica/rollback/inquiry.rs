@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use crate::replica::env::Env;
 use crate::rules::{Holding, Votes};
 use crate::types::{Contact, Id, Peer, Sender, Span, Time, Vote, kept, majority, secs};
-use crate::wire::{Message, Route, ToElection};
+use crate::wire::{Message, Pulse, Route, ToElection};
 
 /// Peers that are down, or of an earlier version, never answer.
 pub(super) const INQUIRY_TIME_MAX: Duration = secs(1);
@@ -23,7 +23,9 @@ pub(super) struct Inquiry {
     pub ask_at: Time,
     pub end_at: Time,
     /// Whether the node has just woken from a pause in which its ranges may have been recovered.
-    has_slept: bool,
+    pub has_slept: bool,
+    /// Those that have answered since, and were running meanwhile.
+    awake: Vec<Id>,
     /// Whether it has been prolonged for word of a recovery.
     is_prolonged: bool,
 }
@@ -66,15 +68,19 @@ impl Inquiry {
             ask_at: now,
             end_at: now + INQUIRY_TIME_MAX,
             has_slept: false,
+            awake: Vec::new(),
             is_prolonged: false,
         }
     }
 
     /// Returns whether it answers this inquiry.
-    pub fn note_answer(&mut self, from: Id, nonce: Option<u32>) -> bool {
-        let is_answer = nonce == Some(self.nonce);
+    pub fn note_answer(&mut self, from: Id, pulse: &Pulse) -> bool {
+        let is_answer = pulse.nonce == Some(self.nonce);
         if is_answer {
             note_once(&mut self.answered, from);
+            if !pulse.has_slept && !pulse.doubts_clock {
+                note_once(&mut self.awake, from);
+            }
         }
         is_answer
     }
@@ -102,9 +108,12 @@ impl Inquiry {
             let roster = &holding.roster;
             let votes = roster.seats.iter().filter(has_restarted).filter_map(|seat| roster.vote_of(seat));
             let restarted: Votes = votes.map(|vote| Vote { fresh: false, ..vote }).collect();
+            let absent =
+                roster.seats.iter().filter(|seat| !self.awake.contains(&seat.id()) || has_restarted(seat));
             holding.superseded.is_none()
                 && roster.serving
-                && (self.has_slept || restarted.is_quorum(roster.size()))
+                && (self.has_slept && absent.count() >= majority(roster.seats.len())
+                    || restarted.is_quorum(roster.size()))
                 && kept("a-restarted-roster-asks-the-ring")
         };
         let pieces = env.disk.slots.pieces(Span::ALL).into_iter().filter(was_away);
@@ -143,6 +152,7 @@ impl Inquiry {
 
     pub fn note_sleep(&mut self, now: Time) {
         (self.has_slept, self.is_prolonged) = (true, false);
+        self.awake.clear();
         (self.ask_at, self.end_at) = (now, now + INQUIRY_TIME_MAX);
     }
 

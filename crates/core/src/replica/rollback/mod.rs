@@ -229,6 +229,7 @@ impl Rollback {
             nonce: None,
             batches_at_open: Some(env.disk.history.progress_at_open().batches),
             doubts_clock: self.doubts_clock(),
+            has_slept: self.inquiry.as_ref().is_some_and(|inquiry| inquiry.has_slept),
         }
     }
 
@@ -268,7 +269,7 @@ impl Rollback {
         let now = env.cx.pace.real_now();
         let is_answered = self.answer(env, from, &pulse);
         let is_answer = !pulse.is_question
-            && self.inquiry.as_mut().is_some_and(|inquiry| inquiry.note_answer(from.id(), pulse.nonce));
+            && self.inquiry.as_mut().is_some_and(|inquiry| inquiry.note_answer(from.id(), &pulse));
         let Some(fellow) = self.fellows.get_mut(&from.id()) else {
             // An old disk may not know of the rosters that it went on to share.
             let of_past_run = pulse.yours.filter(|recollection| recollection.run != run_of(env.cx.me.boot));
