@@ -9,6 +9,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, ready};
@@ -22,7 +23,7 @@ use tokio::time::Instant;
 
 /// The connections that may wait to be accepted. The kernel allows one more.
 pub(crate) const BACKLOG: u16 = 1024;
-/// A socket that holds less than this has not held its sender back.
+/// A socket that holds less than this, or than half of the room that it still offers, has not held its sender back.
 const CROWD_BYTES: u64 = 4 << 10;
 
 /// When the items of one of the kernel's queues came: a connection's bytes, or a port's connections.
@@ -100,6 +101,8 @@ impl Entrance {
             marks: Marks::new(connected),
             wait_max: self.wait_max,
             latest_read: (0, connected),
+            read_at: connected,
+            room: (0, connected),
             behind: None,
             moved_at: Instant::now(),
         };
@@ -114,6 +117,9 @@ struct Socket {
     wait_max: Duration,
     /// The place and the date of its first byte.
     latest_read: (u64, Moment),
+    read_at: Moment,
+    /// What it offered its sender, and when. That was long after a read, which would have made room.
+    room: (u64, Moment),
     behind: Option<Behind>,
     moved_at: Instant,
 }
@@ -122,8 +128,17 @@ struct Behind {
     since: Moment,
     /// That of the overdue backlog, and so of all that follows it.
     date: Moment,
-    /// Nothing has been read since.
-    read_at: Moment,
+}
+
+/// The window that the socket last advertised. Before 6.2 Linux leaves it zero.
+#[expect(unsafe_code, reason = "no wrapper has this field")]
+fn offered_window(stream: &TcpStream) -> u64 {
+    // `struct tcp_info`, as far as `tcpi_rcv_wnd`.
+    let mut info = [0u32; 59];
+    let (pointer, mut len) = (info.as_mut_ptr().cast(), size_of_val(&info) as libc::socklen_t);
+    // SAFETY: the kernel writes at most `len` bytes there.
+    unsafe { libc::getsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &mut len) };
+    info[58].into()
 }
 
 impl Socket {
@@ -135,7 +150,13 @@ impl Socket {
         let now = Moment::now();
         let Some(waiting) = self.waiting() else { return };
         self.marks.mark(now, waiting);
-        self.behind.take_if(|behind| waiting == 0 && now - behind.read_at > self.wait_max);
+        self.behind.take_if(|_| waiting == 0 && now - self.read_at > self.wait_max);
+    }
+
+    fn note_room(&mut self, now: Moment) {
+        if now - self.read_at > self.wait_max / 2 {
+            self.room = (offered_window(&self.stream), now);
+        }
     }
 
     fn write(
@@ -149,11 +170,13 @@ impl Socket {
 
     fn date_latest_read(&mut self) -> Moment {
         let ((place, date), now) = (self.latest_read, Moment::now());
+        self.note_room(now);
+        let crowd = CROWD_BYTES.max(if date < self.room.1 { self.room.0 / 2 } else { 0 });
         if self.behind.is_none()
             && now - date > self.wait_max
-            && self.waiting().is_none_or(|waiting| self.marks.taken + waiting - place >= CROWD_BYTES)
+            && self.waiting().is_none_or(|waiting| self.marks.taken + waiting - place >= crowd)
         {
-            self.behind = Some(Behind { since: now, date, read_at: now });
+            self.behind = Some(Behind { since: now, date });
         }
         self.behind.as_ref().map_or(date, |behind| behind.date)
     }
@@ -191,13 +214,12 @@ impl Dated {
 impl AsyncRead for Dated {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buf: &mut ReadBuf) -> Poll<io::Result<()>> {
         let (socket, began, filled) = (&mut *self.lock(), Moment::now(), buf.filled().len());
+        socket.note_room(began);
         ready!(Pin::new(&mut socket.stream).poll_read(cx, buf))?;
+        socket.read_at = Moment::now();
         socket.latest_read = (socket.marks.taken, socket.marks.take((buf.filled().len() - filled) as u64));
         socket.date_latest_read();
         socket.moved_at = Instant::now();
-        if let Some(behind) = &mut socket.behind {
-            behind.read_at = Moment::now();
-        }
         if buf.remaining() > 0 {
             socket.marks.mark(began, 0);
         }
@@ -245,5 +267,27 @@ mod tests {
         }
         marks.mark(second(100), 0);
         assert_eq!((marks.take(5000), marks.take(1)), (second(100), second(100)));
+    }
+
+    /// Whether a connection has fallen behind when so many bytes have waited too long, and the room that it had left.
+    async fn overdue(len: usize) -> (bool, u64) {
+        let wait_max = Duration::from_millis(200);
+        let entrance =
+            Entrance::new(TcpListener::bind("127.0.0.1:0").await.unwrap(), Moment::now(), wait_max);
+        let client = TcpStream::connect(entrance.socket.local_addr().unwrap()).await.unwrap();
+        let mut dated = entrance.date(entrance.socket.accept().await.unwrap().0, Moment::now());
+        client.writable().await.unwrap();
+        client.try_write(&vec![0; len]).unwrap();
+        tokio::time::sleep(2 * wait_max).await;
+        let room = offered_window(&dated.lock().stream);
+        tokio::io::AsyncReadExt::read(&mut dated, &mut vec![0; len]).await.unwrap();
+        (dated.behind_since().is_some(), room)
+    }
+
+    #[tokio::test]
+    async fn a_backlog_stops_a_connections_dates_only_if_it_may_have_held_the_sender_back() {
+        let (is_behind, room) = overdue(10_000).await;
+        assert_eq!(is_behind, room == 0);
+        assert!(overdue(2 << 20).await.0);
     }
 }

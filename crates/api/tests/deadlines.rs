@@ -200,14 +200,15 @@ async fn a_connection_that_fell_behind_is_served_again_after_a_silence_and_close
     let ports = start(&[]);
     let streams = [(); 2].map(|()| std::net::TcpStream::connect(ports.resp).unwrap());
     sleep(Duration::from_millis(100)).await;
-    let set = format!("SET k {}\r\n", "v".repeat(10_000));
+    let set = format!("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$200000\r\n{}\r\n", "v".repeat(200_000));
     let [mut silent, mut busy] = streams.map(|mut stream| {
         stream.write_all(set.as_bytes()).unwrap();
         stream.set_nonblocking(true).unwrap();
         BufReader::new(TcpStream::from_std(stream).unwrap()).lines()
     });
     pause_for(10).await;
-    assert!(silent.next_line().await.unwrap().unwrap().starts_with("-TRYAGAIN"));
+    let reply = silent.next_line().await.unwrap().unwrap();
+    assert!(reply.starts_with("-TRYAGAIN"), "{reply}");
     while let Ok(Some(reply)) = busy.next_line().await {
         assert!(reply.starts_with("-TRYAGAIN"), "{reply}");
         let _ = busy.get_mut().write_all(b"SET k v\r\n").await;

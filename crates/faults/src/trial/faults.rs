@@ -12,6 +12,7 @@ use ringkeep_load::ring::{Signal, Wan};
 use super::{HEALING, Trial};
 use crate::audit::Service;
 use crate::system::copy_folder;
+use crate::wire::await_any_reply;
 
 /// Long enough for every node to have read the emulation file.
 const EMULATION_LAG: Duration = Duration::from_millis(250);
@@ -111,6 +112,9 @@ impl Trial {
     pub fn resume(&mut self, node: usize) {
         self.fault(format!("resume {node}"));
         self.ring.resume(node);
+        // Until it has been given a processor it is still paused, and can't tell a new request from an old one.
+        let endpoint = self.spec(node).endpoint;
+        [endpoint.resp, endpoint.http].into_iter().for_each(await_any_reply);
         self.end_silence(node);
     }
 
