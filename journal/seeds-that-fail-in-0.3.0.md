@@ -21,7 +21,8 @@ In 13,000 further seeds on 2b156e2, 20270107109318 kept a dead member seated. It
 | 200000..240000 | just before 511b090 | 227875, fixed: [nodes forgot each other](nodes-that-stopped-together-forgot-each-other.md). |
 | 300000..330000, with disk faults made likelier | 511b090 | None. |
 | 400000..440000 | just before bcb90e3 | 417450, fixed: [a lone node forgot a run](a-lone-node-forgot-the-run-that-it-had-sealed.md). 426476, the judge. 424824, open. |
-| 500000.. | dc92c3b | 510496, fixed: [a handover ended a failed condition as unknown](a-recovery-revives-a-void-attempt.md). 510609 and 518887, the judge. |
+| 500000..545000 | dc92c3b | 510496, fixed: [a handover ended a failed condition as unknown](a-recovery-revives-a-void-attempt.md). 510609 and 518887, the judge. |
+| 600000..645000 | 543b030 | 615920, open and not traced: a range is not on its owner. |
 
 None gave a wrong answer. In the judge's three, a pair's old disk was found out after the ring had looked whole, and so after the operator's last look.
 
