@@ -1,4 +1,4 @@
-# A narrow outage left other nodes' pages green (K38)
+# A narrow outage left other nodes' pages green
 
 **Found by** a trial of the status page in a browser.
 
