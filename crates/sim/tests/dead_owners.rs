@@ -16,15 +16,15 @@ fn ring(seed: u64, settings: Settings) -> Checked<(Ring, String)> {
     Ok((ring, key))
 }
 
-/// The members then have an old mark.
+/// The members then have an old mark. The entry node's neighbour has never learned the owner's clock.
 #[test]
 fn a_write_is_finished_whenever_between_two_beats_an_idle_owner_dies() -> Checked {
-    for rest in 0..16 {
+    for (rest, entry) in (0..16).flat_map(|rest| [(rest, ENTRY), (rest, ENTRY + 1)]) {
         let (mut ring, key) = ring(0, Settings::default())?;
         ring.run_for(rest * SECOND)?;
         ring.world.destroy(OWNER);
         ring.run_for(500 * MS)?;
-        assert!(ring.delete(ENTRY, &key)?.is_ok(), "after {rest} s");
+        assert!(ring.delete(entry, &key)?.is_ok(), "after {rest} s, through {entry}");
     }
     Ok(())
 }

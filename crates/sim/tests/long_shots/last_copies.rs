@@ -206,3 +206,19 @@ fn a_node_with_no_room_keeps_its_records_in_place_until_it_can_set_them_aside() 
     assert_eq!(count(&ring, 1, Table::SetAside), keys.len());
     Ok(())
 }
+
+/// Salvage can't tell a deleted key from a row that it lost.
+#[test]
+#[should_panic(expected = "a deleted key is back")]
+fn known_issue_a_key_that_only_a_salvaged_copy_saw_deleted_comes_back() {
+    let (mut ring, span, keys) = filled().unwrap();
+    ring.world.crash(1);
+    assert!(ring.delete(0, &keys[0]).unwrap().is_ok());
+    ring.world.destroy(2);
+    salvage(&mut ring, 3);
+    ring.world.start(1);
+    ring.run_for(15 * SECOND).unwrap();
+    ring.allow_loss();
+    assert!(ring.recover(0, span).unwrap());
+    assert!(ring.version(0, &keys[0]).unwrap().is_none(), "a deleted key is back");
+}
