@@ -6,8 +6,10 @@
 
 **Cause.** A restarted node waited for any node that it remembered or was told to join. After a recovery, or a leave that ended while it was down, those never answer.
 
-**Fix.** A node that holds the whole ring by itself gives its seeds 5 s, and then serves in the same epoch (`is_last_node` in `replica/rollback`). A founder that still has its first roster
-and is given `--join` goes on waiting, as only a restored one has a ring to join.
+**Fix.** A node that holds the whole ring by itself gives the peers that it remembers 5 s, and then serves in the same epoch (`is_last_node` in `replica/rollback`).
+
+**Half of it was undone.** The first form gave up on `--join` too. An independent test then restored a backup of a last node behind a cut, with `--join`, and got 60 old values
+where the code before had refused. A wrong answer is worse than a wait, so a node that is told to join waits again.
 
 **Cost.** A backup from a time when a node held the whole ring answers until a peer reaches it. That was already so if the backup remembered no node.
 

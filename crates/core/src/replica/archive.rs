@@ -2,7 +2,6 @@
 
 use crate::context::Context;
 use crate::replica::disk::{Barrier, Disk, Meta};
-use crate::rules::Slot;
 use crate::types::{Lineage, Notice, Span};
 
 pub(crate) struct Archive {
@@ -17,8 +16,7 @@ impl super::Replica {
     /// archive, it is the likely one. It keeps its records, and leaves the rest to an operator.
     pub fn note_other_archive(&mut self) {
         let slots = &mut self.holdings.disk.slots;
-        let is_sole = |(_, slot): &(Span, Option<Slot>)| matches!(slot, Some(Slot::Held(held)) if held.roster.size() == 1 && held.superseded.is_none());
-        if slots.parts(Span::ALL).iter().all(is_sole) {
+        if slots.holds_all_alone() {
             slots.update(Span::ALL, |holding| (holding.blank, holding.in_doubt) = (true, true));
         }
     }

@@ -100,6 +100,13 @@ impl Slots {
         self.map.get(&id) != self.map.get(&id.previous())
     }
 
+    /// Whether this node is the only member of the whole ring.
+    pub fn holds_all_alone(&self) -> bool {
+        self.parts(Span::ALL).iter().all(|(_, slot)| {
+            matches!(slot, Some(Slot::Held(held)) if held.roster.size() == 1 && held.superseded.is_none())
+        })
+    }
+
     pub fn epoch_max(&self) -> u64 {
         let epoch = |(_, slot): (Span, &Slot)| match slot {
             Slot::Held(holding) => holding.superseded.as_ref().unwrap_or(&holding.roster).epoch,

@@ -22,7 +22,7 @@ use crate::context::Context;
 use crate::context::pace::RealTime;
 use crate::replica::disk::{Barrier, Disk, Meta};
 use crate::replica::env::Env;
-use crate::rules::{Holding, Slot};
+use crate::rules::Holding;
 use crate::types::{Contact, Event, Features, Id, Notice, Sender, Span, Stop, Time, kept, ms, secs};
 use crate::wire::{Message, Pulse, Reading, Recollection, ToElection, ToMember, ToTransfer};
 
@@ -102,14 +102,10 @@ fn awaits_the_ring(env: &Env) -> bool {
     env.disk.slots.held(Span::ALL).any(|(_, holding)| holding.awaits_the_ring())
 }
 
-/// Whether every other node has left or been given up, so that its seeds may be silent for good. A founder that still
-/// has its first roster has no reason to join a ring, unless it was put back.
+/// Whether every other node has left or been given up, so that those it remembers may be silent for good. A node that
+/// is told to join a ring may be a backup of such a time.
 fn is_last_node(env: &Env) -> bool {
-    env.disk.slots.parts(Span::ALL).into_iter().all(|(_, slot)| {
-        matches!(slot, Some(Slot::Held(held)) if held.roster.size() == 1
-            && held.superseded.is_none()
-            && (held.roster.epoch > 1 || !env.cx.config.has_seeds))
-    })
+    !env.cx.config.has_seeds && env.disk.slots.holds_all_alone()
 }
 
 fn nonce(cx: &Context) -> u32 {
