@@ -187,3 +187,20 @@ fn known_issue_an_emptied_leaver_misses_a_roster_behind_a_cut() {
         Ok(())
     });
 }
+
+/// A change of the protocol makes a seed tell another story. Stage it then, and don't just drop it.
+fn replay(seed: u64) {
+    ringkeep_sim::run(seed, &ringkeep_sim::Options::default()).verdict.unwrap();
+}
+
+#[test]
+#[should_panic(expected = "not linearizable")]
+fn known_issue_seed_in_which_a_reverted_owner_undoes_a_write() {
+    replay(20270107831716);
+}
+
+#[test]
+#[should_panic(expected = "a recovery fails")]
+fn known_issue_seed_in_which_a_recovery_of_two_copies_does_not_end() {
+    replay(20270107835676);
+}
