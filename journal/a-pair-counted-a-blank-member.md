@@ -18,3 +18,6 @@ To spare the wait for a copy, `Claim::votes_of` also counted a blank member that
 The same holds for the moment in which a range at R = 1 has two seats.
 
 **Tests.** The `with_two_copies_*` stories in crates/sim/tests/old_disks.rs, and the model's `pair-old-beside-blank`.
+
+**The judge was eased with it, and put back.** It came to excuse lost writes in a pair that had a fresh member, if either had ever had an old disk. An independent check of the changed tests
+found that. With the excuse taken out, 15,000 seeds passed.

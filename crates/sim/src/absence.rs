@@ -162,9 +162,9 @@ impl Ring {
             || seats.len() == 2 && intact == 2
             || seats.len() == 1 && intact == 1 && world.settings.replicas == 1;
         let had_old_disk = seats.iter().any(|seat| world.given_old_disks.contains(&seat.id()));
-        // Each of two members has every write.
-        let has_every_write = intact >= majority || seats.len() == 2 && fresh > 0;
-        (!has_quorum).then_some(!has_every_write || had_old_disk)
+        // Each of two members has every write, so a fresh one makes up for whatever befell the other.
+        let has_every_write = intact >= majority && !had_old_disk || seats.len() == 2 && fresh > 0;
+        (!has_quorum).then_some(!has_every_write)
     }
 }
 
