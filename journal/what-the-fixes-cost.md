@@ -19,3 +19,19 @@ Each p99 of writes rests on about eight of them. No fix was timed alone, but the
 Among 100 nodes many writes find that clock known. Among 20,000 hardly any will, so the median there should rise by a whole round trip, about 134 ms. That was not measured.
 
 More requests failed under overload in each pair. The later commit's runs also waited longer for their host's processors, so the cause is not known.
+
+## With the later fixes
+
+a18be24 against c924ac7, in the same way. Every history was linearizable.
+
+| | a18be24 | c924ac7 |
+| --- | --- | --- |
+| Gets, median | 130, 132, 129 | 134, 131, 131 |
+| Gets, p99 | 244, 247, 296 | 249, 248, 295 |
+| Writes, median | 190, 187, 184 | 214, 205, 209 |
+| Writes, p99 | 369, 353, 377 | 618, 612, 614 |
+| Thousands of requests a second | 308, 400, 367 | 218, 308, 283 |
+| Microseconds of processor time a request | 23.8, 23.9, 23.7 | 24.6, 24.3, 24.7 |
+| Thousands of requests that failed at 400,000 | 0, 0, 0 | 274, 32, 0 |
+
+Peak throughput was lower in every pair, by 23% at the median. How much of that is real is unsure, as a18be24 itself gave 238 to 336 above. This time both waited alike for their processors.
