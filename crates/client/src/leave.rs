@@ -1,10 +1,10 @@
 //! `leave`: starts the handover, and follows it until the node has stopped.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use hyper::Method;
-use ringkeep_json::{AWAITS_ROOM, Status};
+use ringkeep_json::{AWAITS_ROOM, LACKS_HEIRS, Phase, Status};
 use serde_json::json;
 
 use crate::Exit;
@@ -14,6 +14,8 @@ use crate::status::holdings;
 use crate::words::{self, print_json, print_lines};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How many times `--timeout` a leave may be held up, before the command stops following it.
+const HELD_UP_TIMEOUTS: u32 = 4;
 const SET_ASIDE: &str = "the node's data folder has records that a recovery set aside, which may be their last copy; \
     with the node stopped, save them with `ringkeep set-aside`, and delete them with its --discard";
 
@@ -56,11 +58,32 @@ fn awaits_room(status: &Status) -> bool {
     status.problems.iter().any(|problem| problem == AWAITS_ROOM)
 }
 
+/// What keeps the node from leaving, and may need a person. A copy can rightly take days, so it is not among these.
+fn hindrance(status: &Status) -> Option<&'static str> {
+    if status.ranges.iter().any(|range| range.phase == Phase::NoQuorum) {
+        Some("One of its ranges has no quorum. `ringkeep check` says what to do.")
+    } else if status.problems.iter().any(|problem| problem == LACKS_HEIRS) {
+        Some(LACKS_HEIRS)
+    } else if status.ranges.is_empty() && status.leave_waits {
+        Some("A range near it doesn't answer. The node's log names it, and `ringkeep check` says what to do.")
+    } else {
+        None
+    }
+}
+
 async fn follow(client: &Client, mut last: Status) -> anyhow::Result<Status> {
     let weight = |status: &Status| status.ranges.iter().map(|range| range.bytes + 1).sum::<u64>() as f64;
     let whole = weight(&last).max(1.0);
     let mut progress = Progress::bar();
+    let mut unhindered_at = Instant::now();
     loop {
+        match hindrance(&last) {
+            Some(why) => ensure!(
+                unhindered_at.elapsed() < HELD_UP_TIMEOUTS * client.timeout(),
+                "the node is still leaving, and is held up. {why} Keep it running, with its data."
+            ),
+            None => unhindered_at = Instant::now(),
+        }
         let state = match (last.ranges.is_empty(), last.leave_waits) {
             (true, true) => "waits for word from the ranges near it".into(),
             (true, false) => "holds nothing, and is finishing its requests".into(),

@@ -41,8 +41,8 @@ pub use records::{
 pub use ring::{Attention, Invitees, LostNode, Ring, Writer};
 pub use scalars::{BadId, Blob, RingId};
 pub use status::{
-    AWAITS_ROOM, Counters, Location, NOT_READY, Outage, Peer, Peers, Phase, Position, Process, Range, Status,
-    problems,
+    AWAITS_ROOM, Counters, LACKS_HEIRS, Location, NOT_READY, Outage, Peer, Peers, Phase, Position, Process,
+    Range, Status, problems,
 };
 
 /// An error, as `application/problem+json` (RFC 9457).

@@ -306,6 +306,9 @@ pub const NOT_READY: &str =
 pub const AWAITS_ROOM: &str = "A recovery passed over records of this node, which may be their last copy. It can't drop their \
     ranges, or leave, until it has room to set them aside. Keep its data folder, and raise --max-disk or free some space.";
 
+pub const LACKS_HEIRS: &str = "This node can't finish leaving, while too few other hosts are up and have room. \
+    If that lasts, add nodes on other hosts.";
+
 /// What needs a person, as far as the protocol's state shows.
 pub fn problems(status: &core::Status) -> Vec<String> {
     let newer = status.successors.iter().filter(|peer| peer.release() > status.me.release()).count();
@@ -332,10 +335,7 @@ pub fn problems(status: &core::Status) -> Vec<String> {
         ),
         (!status.ready && !founding && !status.leaving, NOT_READY),
         (stalls.is_some(), stalls.as_deref().unwrap_or_default()),
-        (
-            status.leaving && status.ranges.iter().any(lacks_heirs),
-            "This node can't finish leaving, while too few other hosts are up and have room. If that lasts, add nodes on other hosts.",
-        ),
+        (status.leaving && status.ranges.iter().any(lacks_heirs), LACKS_HEIRS),
         (
             2 * newer > status.successors.len(),
             "This node is out of date: most of its neighbours run a later Ringkeep. Upgrade it when you can.",

@@ -51,6 +51,29 @@ for name in blocked throttled lossy queued cone; do
     eventually "$name joins" http "$name" /readyz
 done
 
+home mapped 106
+mkdir mappings
+on r106 python3 "$tests/router.py" 192.168.1.1 mappings >router.log 2>&1 &
+eventually "a router serves UPnP" on mapped curl --fail --silent http://192.168.1.1:5000/
+start_mapped() {
+    start mapped "${seed[@]}" --map-port
+    node=$!
+    eventually "a node gets permanent mappings" test -e mappings/UDP-7402 -a -e mappings/TCP-7402
+    eventually "it joins" http mapped /readyz
+}
+removes_mappings() {
+    wait "$node"
+    [[ -z $(ls mappings) ]] || fail "a node that $1 keeps its mappings"
+    echo "ok: a node that $1 removes them"
+}
+start_mapped
+kill "$node"
+removes_mappings stops
+start_mapped
+# A range of three refuses if one member is lost while another that has restarted is not yet seated again.
+is_seated() { http mapped /v1/status | grep -vF '"settled":false' && on public1 "$ringkeep" check; }
+eventually "it is seated again" is_seated
+
 on r101 nft add rule ip router line meta l4proto udp drop
 on r102 nft add rule ip router line iifname lan meta l4proto udp limit rate over 16 kbytes/second drop
 on r103 nft add rule ip router line numgen random mod 100 '<' 18 drop
@@ -72,20 +95,8 @@ RULES
 head -c 50000 /dev/urandom >value
 while sleep 3; do http throttled /v1/keys/long -X PUT --data-binary @value >/dev/null 2>&1 || true; done &
 
-home mapped 106
-mkdir mappings
-on r106 python3 "$tests/router.py" 192.168.1.1 mappings >router.log 2>&1 &
-eventually "a router serves UPnP" on mapped curl --fail --silent http://192.168.1.1:5000/
-for way in stops leaves; do
-    start mapped "${seed[@]}" --map-port
-    node=$!
-    eventually "a node gets permanent mappings" test -e mappings/UDP-7402 -a -e mappings/TCP-7402
-    eventually "it joins" http mapped /readyz
-    if [[ $way == stops ]]; then kill "$node"; else eventually "it leaves" on mapped "$ringkeep" leave; fi
-    wait "$node"
-    [[ -z $(ls mappings) ]] || fail "a node that $way keeps its mappings"
-    echo "ok: a node that $way removes them"
-done
+eventually "it leaves" on mapped "$ringkeep" leave
+removes_mappings leaves
 rm -r mapped
 printf 192.168.1.9 >mappings/UDP-7402
 start mapped --join 203.0.113.99:7402 --map-port

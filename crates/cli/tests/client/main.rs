@@ -7,6 +7,7 @@ mod caps;
 mod chains;
 mod kept_backups;
 mod late_writes;
+mod leaving;
 mod other_rings;
 mod ring;
 mod shell;

@@ -41,6 +41,8 @@ pub struct World {
     pub lineage: u8,
     pub host: String,
     pub token: Option<&'static str>,
+    /// Fields that replace those of a sound node's status.
+    pub status: serde_json::Map<String, Value>,
 }
 
 type Shared = Arc<Mutex<World>>;
@@ -108,12 +110,14 @@ async fn status(State(world): State<Shared>, headers: HeaderMap) -> Reply<Value>
     if sent != world.token {
         return Err(refusal(401));
     }
-    Ok(Json(json!({
+    let mut status = json!({
         "id": RingId(Id::MIN), "boot": "0000000000000001", "addr": "127.0.0.1:1", "host": world.host,
         "successors": [], "ranges": [], "ready": true, "problems": [], "lineage": world.lineage.to_string(),
         "replicas": 3, "leaving": false, "takes_ranges": true, "disk_stalled": false, "has_set_aside": false,
         "known_peers": 3, "counters": {},
-    })))
+    });
+    status.as_object_mut().unwrap().extend(world.status.clone());
+    Ok(Json(status))
 }
 
 /// Every later status is that of a node which has restarted instead.

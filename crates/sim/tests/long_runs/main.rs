@@ -1,0 +1,5 @@
+//! The tests that take minutes. Cargo runs one test program at a time, so these share one, and run side by side.
+
+mod absences;
+mod bad_lines;
+mod scale;
