@@ -20,6 +20,7 @@ finishes whatever it finds. Members of 0.2.0 see only an ordinary bid.
 
 - Going back to writing under the same ballot. A rival could then take the seal from one member and later writes from another, and seal other contents under the same nonce.
 - Bidding again only while a quorum answers. Members that came back just as the owner gave up had taken the seal, and one of them finished it.
+- Staging the second case by timing alone. Two simulator stories, with the deaths from 0 to 1 s after a restart, did not show it.
 - A fixed time for a seal. On slow disks none would ever finish, so the time doubles.
 
 **Still open.** A seal that a new owner finds must be finished, and may wait for a copy.

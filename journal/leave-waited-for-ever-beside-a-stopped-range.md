@@ -19,4 +19,4 @@ The script restarts its node, and sees it seated again, before the lines go bad.
 
 **Test.** `a_leave_that_is_held_up_ends_and_says_why_*` in `crates/cli/tests/client/leaving.rs`. Without the fix it fails after 90 s.
 
-**Seen once, not traced.** A node that had restarted a moment before refused to leave a ring of 13 for a lack of hosts. It probably knew few peers yet.
+**Also seen,** twice in 144 runs: a node that had restarted a moment before refused to leave a ring of 13 for a lack of hosts. A holder starts as a ring of one, and it had met nobody yet. The refusal is safe, and now names that cause too.

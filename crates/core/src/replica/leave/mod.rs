@@ -25,7 +25,8 @@ const OFFERS_MAX: usize = 256;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CannotLeave {
     #[error(
-        "without this node the ring would have fewer than {hosts_needed} hosts; add a node on another host first"
+        "without this node the ring would have fewer than {hosts_needed} hosts, of those that it has reached; \
+        add a node on another host first, or try again if this one has only just started"
     )]
     TooFewHosts { hosts_needed: usize },
     #[error(
