@@ -5,7 +5,7 @@ Another, of a changed file, wrote the same key and exited 0. The key had the fir
 
 **Cause.** The second import knew of the doubt from the checkpoint. It waited that out before a key's second line and before its exit, but not before its first write. That is enough only if both have the same input.
 
-**Fix.** An import that starts from nothing waits before it writes. It ends no later than before, unless it is long.
+**Fix.** An import that starts from nothing waits before it writes. It ends no later than before, unless it is long. [One that resumes has to wait too](a-resumed-pipe-is-undone-by-its-killed-run.md).
 
 **Test.** `an_import_that_starts_over_is_not_undone_by_the_one_that_was_killed`, in `crates/cli/tests/client/late_writes.rs`.
 

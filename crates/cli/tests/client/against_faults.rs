@@ -88,6 +88,18 @@ fn an_import_resumes_only_with_the_same_input_and_ring() {
     assert_eq!(node.world().records.len(), 100);
 }
 
+#[test]
+fn an_import_that_a_release_began_is_resumed() {
+    // As both releases of 0.2.0 write it after two records, but for the ring's name and the time.
+    const SAVED: &str = r#"{"version":1,"state":{"job":"ring 0, file None, (InputOptions { key_field: None, key_prefix: None, value_field: None, skip_keyless: false, wants_keys: false, format: None, delimiter: None, no_header: false, no_quotes: false, encoding: None }, Overwrite, Blob(b\"\"))","mark":{"records":2,"hash":16022598018935179195},"at":{"secs_since_epoch":0,"nanos_since_epoch":0}}}"#;
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", "key,value\na,1\nb,2\n").exits(0);
+    shell.write("mark", SAVED);
+    shell.run_with_input("import --checkpoint mark", "key,value\na,1\nb,2\nc,3\n").exits(0);
+    assert_eq!(node.value("c"), "3");
+    assert_eq!(node.world().puts, 3);
+}
+
 /// Every line is stored but that of the key `stuck`.
 fn import_all_but_one(node: &StandIn, shell: &Shell, line: &str) {
     node.world().refuse_put = Some(|_, put| (put.key.0 == "stuck").then_some(503));

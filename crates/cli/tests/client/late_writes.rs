@@ -7,6 +7,9 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use ringkeep_load::ring::Process;
+use serde_json::Value;
+
 use crate::ring::Ring;
 use crate::shell::{Ran, records, wait_until};
 use crate::stand_in::StandIn;
@@ -134,10 +137,9 @@ fn a_write_that_a_balancer_gave_to_two_nodes_undoes_no_later_one() {
     });
 }
 
-#[test]
-fn an_import_that_starts_over_is_not_undone_by_the_one_that_was_killed() {
-    let ring = Ring::start(3);
-    let (shell, node, held) = (&ring.shell, ring.http(0), Arc::new(Mutex::new(None::<String>)));
+/// Holds a write of `older` back, and passes it on after one of `mended`. Returns its address, and what it holds.
+fn reorderer(node: String) -> (String, Arc<Mutex<Option<String>>>) {
+    let held = Arc::new(Mutex::new(None::<String>));
     let kept = held.clone();
     let address = balancer(move |request| {
         if request.contains("older") {
@@ -150,6 +152,38 @@ fn an_import_that_starts_over_is_not_undone_by_the_one_that_was_killed() {
         }
         reply
     });
+    (address, held)
+}
+
+#[test]
+fn a_resumed_pipe_is_not_undone_by_the_run_that_was_killed() {
+    let ring = Ring::start(3);
+    let (shell, (address, held)) = (&ring.shell, reorderer(ring.http(0)));
+    let line = format!("import --checkpoint mark --node {address}");
+    // A deletion and a put go in separate requests.
+    let input = |value| {
+        format!("{{\"key\":\"b\",\"change\":\"deleted\"}}\n{{\"key\":\"a\",\"value\":\"{value}\"}}\n")
+    };
+    shell.write("stdin", input("older"));
+    let mut command = shell.command(line.split(' '));
+    command.stdin(File::open(shell.path("stdin")).unwrap());
+    let killed = Process::spawn(command).unwrap();
+    wait_until("only its last line was not done", || {
+        held.lock().unwrap().is_some() && shell.read("mark").contains("\"gaps\":[1]")
+    });
+    drop(killed);
+    // As if that line had come after the last save.
+    let mut saved: Value = serde_json::from_str(&shell.read("mark")).unwrap();
+    saved["state"].as_object_mut().unwrap().retain(|name, _| name != "read" && name != "gaps");
+    shell.write("mark", saved.to_string());
+    shell.run_with_input(&line, input("mended")).exits(0).says("Carrying on after 1 record");
+    assert_eq!(shell.run("get a").exits(0).text(), "mended");
+}
+
+#[test]
+fn an_import_that_starts_over_is_not_undone_by_the_one_that_was_killed() {
+    let ring = Ring::start(3);
+    let (shell, (address, held)) = (&ring.shell, reorderer(ring.http(0)));
     let line = format!("import in.csv --node {address}");
     shell.write("in.csv", "key,value\na,older\n");
     let killed = shell.spawn(&line);

@@ -117,12 +117,6 @@ impl Client {
         self.doubts.lock().longest
     }
 
-    /// Takes over the unanswered writes of an interrupted run.
-    pub fn inherit_doubt(&self, until: Instant) {
-        let writes = &mut *self.doubts.lock();
-        writes.unanswered = Some(Doubt { until, is_fenced: true }.and(writes.unanswered));
-    }
-
     pub fn has_changed_records(&self) -> bool {
         self.doubts.lock().has_changed_records
     }

@@ -169,7 +169,9 @@ impl Feed {
             self.tally.deletions.fetch_add(value.is_none().into(), Ordering::Relaxed);
             let (line, mark, value_hash) = (self.line, self.mark, value.as_deref().map_or(0, xxh3_64));
             self.audit.add(line, &key, value_hash, &self.progress);
-            let hash = xxh3_64_with_seed(&key, mark.hash ^ value_hash);
+            // Checkpoints hold this hash, so it can't change between releases.
+            let hash =
+                xxh3_64_with_seed(value.as_deref().unwrap_or_default(), xxh3_64_with_seed(&key, mark.hash));
             self.mark = Mark { records: mark.records + 1, hash };
             let (key, value) = (key.into(), value.map(Bytes::from));
             return Ok(Some(Entry {

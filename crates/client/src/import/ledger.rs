@@ -73,7 +73,7 @@ pub struct Ledger {
     unstored: BTreeSet<Mark>,
     held_bytes: usize,
     newest: u64,
-    /// Until when any key may be written once more: by an earlier run, or by a copy of an answered write.
+    /// Until when any key may be written once more, by a copy of an answered write.
     common_doubt: Option<Instant>,
     /// By the hash of its key, each record with a write that got no answer from a node that checks no fence.
     unanswered: HashMap<u64, u64>,
@@ -82,11 +82,6 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    /// For a run that follows one whose last writes may land until `doubt`.
-    pub fn resuming(doubt: Option<Instant>) -> Ledger {
-        Ledger { common_doubt: doubt, ..Ledger::default() }
-    }
-
     pub fn handle_copies(&mut self, until: Option<Instant>) {
         self.common_doubt = self.common_doubt.max(until);
     }

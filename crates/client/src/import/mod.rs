@@ -33,7 +33,7 @@ use crate::words::{self, count, print_json, print_lines};
 use audit::Findings;
 pub use feed::Source;
 use feed::{Fed, Feed, Tally};
-use ledger::{Entry, Ledger, Mark};
+use ledger::{Entry, Mark};
 use pump::Pump;
 use resume::{Done, Resume};
 
@@ -140,16 +140,9 @@ pub async fn apply(client: Client, source: Source, args: Job, json: bool) -> any
     let ring = client.ring().await?;
     let progress = if size.is_some() { Progress::bar() } else { Progress::spinner() };
     let feed = Feed::new(source, &args, progress.clone())?;
-    let resume = progress.suspend(|| Resume::open(&args, &ring, size.is_some()))?;
-    let (start, doubt) =
-        resume.as_ref().map(|resume| (resume.start.clone(), resume.doubt)).unwrap_or_default();
-    doubt.inspect(|&until| client.inherit_doubt(until));
-    // The interrupted run may have had another input, whose lines would then undo these.
-    if let Some(until) = doubt.filter(|_| start.count() == 0) {
-        progress.note("Waiting until no write of the interrupted import can still begin.");
-        tokio::time::sleep_until(until.into()).await;
-    }
-    let pump = Pump::new(client, Ledger::resuming(doubt), args.patience.limit(), args.mode == Mode::IfAbsent);
+    let resume = Resume::open(&args, &ring, size.is_some(), &progress).await?;
+    let start = resume.as_ref().map(|resume| resume.start.clone()).unwrap_or_default();
+    let pump = Pump::new(client, args.patience.limit(), args.mode == Mode::IfAbsent);
 
     let mut import = Import {
         mode: args.mode,

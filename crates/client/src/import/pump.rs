@@ -54,11 +54,11 @@ fn load(entries: &[Entry]) -> usize {
 }
 
 impl Pump {
-    pub fn new(client: Client, ledger: Ledger, retry_for: Duration, if_absent: bool) -> Pump {
+    pub fn new(client: Client, retry_for: Duration, if_absent: bool) -> Pump {
         let window = Window::new(client.node_count());
         let flights = JoinSet::new();
         Pump {
-            ledger,
+            ledger: Ledger::default(),
             flights,
             trouble: None,
             kept: 0,

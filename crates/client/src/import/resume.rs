@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::ledger::Mark;
 use super::{Job, Mode};
 use crate::http::DOUBT_TIME;
+use crate::progress::Progress;
 use crate::{checkpoint, words};
 
 /// Which records of the input are done.
@@ -75,13 +76,16 @@ pub struct Resume {
     path: PathBuf,
     job: String,
     pub start: Done,
-    /// Until when the interrupted run's last writes may land.
-    pub doubt: Option<Instant>,
 }
 
 impl Resume {
-    /// `None` if there is nowhere to note progress.
-    pub fn open(args: &Job, ring: &str, is_regular_file: bool) -> anyhow::Result<Option<Resume>> {
+    /// `None` if there is nowhere to note progress. Returns once no write of an interrupted run can begin.
+    pub async fn open(
+        args: &Job,
+        ring: &str,
+        is_regular_file: bool,
+        progress: &Progress,
+    ) -> anyhow::Result<Option<Resume>> {
         let stamp = is_regular_file.then(|| fs::metadata(&args.file)).transpose()?;
         let stamp = stamp.map(|file| (file.len(), file.modified().ok()));
         if args.mode == Mode::Delete {
@@ -97,27 +101,30 @@ impl Resume {
             None => match usual_path(&args.file, ring) {
                 Ok(path) => path,
                 Err(error) => {
-                    words::note(&format!("This import can't resume without --checkpoint: {error:#}"));
+                    progress.note(&format!("This import can't resume without --checkpoint: {error:#}"));
                     return Ok(None);
                 }
             },
         };
-        let mut resume = Resume { path, job, start: Done::default(), doubt: None };
+        let mut resume = Resume { path, job, start: Done::default() };
         let saved: Option<Saved> = if args.restart {
             checkpoint::load_if_sound(&resume.path)?
         } else {
             checkpoint::load(&resume.path)?
         };
         if let Some(saved) = saved {
-            let age = saved.at.elapsed().unwrap_or_default();
-            resume.doubt = saved.doubt.checked_sub(age).map(|left| Instant::now() + left);
             if saved.job == resume.job && !args.restart {
-                words::note(&format!("Carrying on after {}.", words::count(saved.done.count(), "record")));
+                progress.note(&format!("Carrying on after {}.", words::count(saved.done.count(), "record")));
                 resume.start = saved.done;
             } else if !args.restart {
-                words::note(
+                progress.note(
                     "Starting over: the file, the options or the ring differ from the interrupted import's.",
                 );
+            }
+            // That run may have had other lines, which would then undo these.
+            if let Some(left) = saved.doubt.checked_sub(saved.at.elapsed().unwrap_or_default()) {
+                progress.note("Waiting until no write of the interrupted import can still begin.");
+                tokio::time::sleep(left).await;
             }
         }
         resume.save_running(resume.start.clone(), Duration::ZERO)?;
@@ -126,8 +133,7 @@ impl Resume {
 
     /// For a run that may yet be killed, with writes that stay in doubt for the `longest` time.
     pub fn save_running(&self, done: Done, longest: Duration) -> anyhow::Result<()> {
-        let inherited = self.doubt.map_or(Duration::ZERO, |until| until - Instant::now());
-        self.save(done, longest.max(inherited).max(DOUBT_TIME))
+        self.save(done, longest.max(DOUBT_TIME))
     }
 
     pub fn save(&self, done: Done, doubt: Duration) -> anyhow::Result<()> {
