@@ -10,6 +10,6 @@
 and knows of no other is excused. Every command that signs a notice goes this way.
 
 **Cost.** A round trip. A node whose fellows have all died can't confirm a notice for an hour, unless it shuts them out; the notice is in force there all the same.
-Two nodes that are cut off together still confirm each other's, and a node of 0.2.0 asks nobody.
+Two nodes that are cut off together still confirm each other's. [The excuse was too wide at first](revoke-through-a-node-that-is-cut-off.md).
 
 **Test.** `a_revocation_that_no_ring_node_has_heard_is_not_reported_as_done`, in crates/cli/tests/node/invitations.rs.

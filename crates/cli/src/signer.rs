@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 
+use anyhow::ensure;
 use ringkeep_client::{Client, ConnectOptions, Request};
-use ringkeep_json::{Blob, Order};
+use ringkeep_json::{Announced, Blob, Order};
 use ringkeep_net::{Authority, Decree, Notice};
 
 use crate::ring::load_authority;
@@ -38,7 +39,13 @@ impl Signer {
 
     pub async fn announce(&self, notice: &Notice) -> anyhow::Result<()> {
         let notice = serde_json::to_vec(notice)?;
-        self.client.send(&Request::post("/v1/announce", &Order { order: Blob(notice.into()) })).await?;
+        let reply =
+            self.client.send(&Request::post("/v1/announce", &Order { order: Blob(notice.into()) })).await?;
+        ensure!(
+            reply.json().is_ok_and(|Announced { confirmed }| confirmed),
+            "the node at --node has taken the order, but runs release 0.2.0, and can't tell whether another node has it; \
+             run this again through an upgraded node"
+        );
         Ok(())
     }
 }

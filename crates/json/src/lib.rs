@@ -19,7 +19,7 @@
 //! | `POST /v1/leave` | | 202 with [`Status`], or 409 |
 //! | `POST /v1/recover` | [`Recover`] | 202 |
 //! | `GET /v1/notices` | | an array of the signed orders in force |
-//! | `POST /v1/announce` | [`Order`] | 204 |
+//! | `POST /v1/announce` | [`Order`] | [`Announced`] |
 
 mod check;
 pub mod fence;
@@ -75,6 +75,13 @@ pub struct Recover {
 pub struct Order {
     /// Signed by the ring's authority.
     pub order: Blob,
+}
+
+/// The reply to an [`Order`]. Release 0.2.0 gives none, and does not wait for another node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Announced {
+    /// Another node of the ring has the order too, if there is any.
+    pub confirmed: bool,
 }
 
 /// A request with this header is served only by a node whose [`Status::lineage`] it gives. Others answer 421.

@@ -369,11 +369,16 @@ impl<'a> Driver<'a> {
     /// Whether another node of the ring comes to have this one's notices, unless this one is the whole ring.
     fn confirm_notices(&mut self) -> impl Future<Output = bool> + use<> {
         let (status, transport) = (self.core.status(), self.around.transport);
-        let others =
-            status.successors.iter().chain(&status.predecessor).chain(status.lost.iter().map(|it| &it.peer));
         let is_other = |peer: &Contact| peer.key != status.me.contact.key && !transport.is_shut_out(peer);
-        let others: Vec<_> = others.map(|peer| peer.contact).filter(is_other).collect();
-        let is_alone = others.is_empty() && !status.ranges.is_empty();
+        let neighbours = status.successors.iter().chain(&status.predecessor);
+        let lost = status.lost.iter().map(|it| &it.peer);
+        let others: Vec<_> = neighbours.chain(lost).map(|peer| peer.contact).filter(is_other).collect();
+        // A node that is cut off has no neighbours either. But its rosters name others, or it lacks their ranges.
+        let ranges = &status.ranges;
+        let holds_all =
+            !ranges.is_empty() && ranges.iter().all(|range| ranges.iter().any(|it| it.end == range.start));
+        let has_fellows = ranges.iter().flat_map(|range| &range.members).any(|peer| is_other(&peer.contact));
+        let is_alone = others.is_empty() && holds_all && !has_fellows;
         let confirmed = (!is_alone).then(|| transport.notices_confirmed(others, NOTICE_CONFIRM_WAIT));
         async {
             let Some(confirmed) = confirmed else { return true };

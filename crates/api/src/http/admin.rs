@@ -12,7 +12,7 @@ use bytes::Bytes;
 use ringkeep_core::rules::succession::count_hosts;
 use ringkeep_core::{self as core, Failure, Id, Located, Request, Span};
 use ringkeep_json::{
-    Check, Invitees, Location, Order, Outage, Peer, Peers, Process, Recover, Ring, RingId, Status,
+    Announced, Check, Invitees, Location, Order, Outage, Peer, Peers, Process, Recover, Ring, RingId, Status,
 };
 use ringkeep_node::{Deadline, Report};
 use serde::Deserialize;
@@ -268,11 +268,11 @@ pub(super) async fn recover(State(service): Shared, body: Bytes) -> Result<Statu
 
 /// Spread an order that the authority signed
 #[utoipa::path(post, path = "/v1/announce", tag = "operations", request_body = Order,
-    responses((status = 204, description = "This node has saved it, and another of the ring has it too, if there is any.")))]
-pub(super) async fn announce(State(service): Shared, body: Bytes) -> Result<StatusCode, Refusal> {
+    responses((status = 200, description = "This node has saved it.", body = Announced)))]
+pub(super) async fn announce(State(service): Shared, body: Bytes) -> Result<Json<Announced>, Refusal> {
     let Order { order } = parse_json(&body)?;
     service.node.announce(order.0.into()).await?;
-    Ok(StatusCode::NO_CONTENT)
+    Ok(Json(Announced { confirmed: true }))
 }
 
 /// List the orders that have been announced

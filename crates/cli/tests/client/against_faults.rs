@@ -35,6 +35,13 @@ fn a_node_that_holds_nothing_has_not_left_while_a_range_may_need_it() {
 }
 
 #[test]
+fn a_notice_that_a_node_of_a_release_took_is_not_reported_as_done() {
+    let (_node, shell) = StandIn::start();
+    shell.run("init --data key").exits(0);
+    shell.run("revoke invitation 0123456789abcdef --unseen --data key").exits(2).says("upgraded node");
+}
+
+#[test]
 fn bad_lines_are_named_and_the_rest_are_stored() {
     let (node, shell) = StandIn::start();
     let ran = shell.run_with_input("import --json", records("a", 2) + "\n{oops\n" + &records("b", 1));

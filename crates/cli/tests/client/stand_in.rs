@@ -39,6 +39,8 @@ pub struct World {
     /// Whether a put of one key is refused outright, rather than left in doubt.
     pub is_overloaded: bool,
     pub lineage: u8,
+    /// The ring that takes over at the next put or page, as if a proxy had switched to it.
+    pub next_lineage: Option<u8>,
     pub host: String,
     pub token: Option<&'static str>,
     /// Fields that replace those of a sound node's status.
@@ -67,6 +69,7 @@ impl StandIn {
         let routes = Router::new()
             .route("/v1/status", get(status))
             .route("/v1/leave", post(leave))
+            .route("/v1/announce", post(StatusCode::NO_CONTENT))
             .route("/v1/keys", get(list))
             .route("/v1/keys/{key}", axum::routing::put(put_one))
             .route("/v1/batch/get", post(look_up))
@@ -133,6 +136,7 @@ async fn put_one(State(world): State<Shared>) -> (StatusCode, Json<Problem>) {
 
 async fn put(State(world): State<Shared>, Json(batch): Json<BatchPut>) -> Json<BatchReply> {
     let mut world = world.lock().unwrap();
+    world.lineage = world.next_lineage.take().unwrap_or(world.lineage);
     let results = batch.records.into_iter().map(|put| {
         world.puts += 1;
         let refused = world.refuse_put.and_then(|refuse| refuse(world.puts, &put));
@@ -163,6 +167,7 @@ async fn list(State(world): State<Shared>, Query(query): Query<ListQuery>) -> Re
     }
     let mut world = world.lock().unwrap();
     world.pages += 1;
+    world.lineage = world.next_lineage.take().unwrap_or(world.lineage);
     let (first, last) = (query.cursor.unwrap().0, query.last.unwrap().0);
     let is_lost =
         world.lost_from.is_some_and(|from| (from..=world.lost_to.unwrap_or(Id::MAX)).contains(&first));

@@ -7,9 +7,10 @@ use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt, chown};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use ringkeep_net::Invitation;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::Place;
+use crate::harness::{Place, signal};
 
 /// Changes a key file, and renews its checksum.
 fn edit(place: &Place, name: &str, change: impl FnOnce(&mut Value)) {
@@ -162,4 +163,21 @@ fn a_revocation_that_no_ring_node_has_heard_is_not_reported_as_done() {
     let output = place.run(&format!("revoke invitation invite --data node0 {}", place.at(1)));
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && said.contains("no node of the ring has confirmed"), "{output:?}");
+}
+
+#[test]
+fn a_node_that_has_lost_sight_of_its_ring_does_not_take_itself_for_all_of_it() {
+    let place = Place::founded(1);
+    let ring = place.ring(2);
+    place.until("the first has handed a range over", || {
+        place.status(0).into_iter().flat_map(|it| it.ranges).map(|it| it.start == it.end).eq([false])
+    });
+    signal(ring[1].pid(), Signal::STOP);
+    place.until("it has no neighbour", || {
+        place.status(0).is_some_and(|status| {
+            status.predecessor.is_none() && status.successors.iter().all(|it| it.id == status.id)
+        })
+    });
+    let revoke = format!("revoke invitation invite --data node0 {}", place.at(0));
+    place.fails(&revoke, "no node of the ring has confirmed");
 }

@@ -188,6 +188,10 @@ impl Sessions {
         heard.into_iter().map(|it| (Contact { key: it.key, addr: addr_from(it.heard_from) }, it.listen_port))
     }
 
+    pub fn forget_notices_of(&mut self, key: &NodeKey, now: Tick) {
+        self.peers.touch(name_of(key), now).into_iter().for_each(|peer| peer.digest = None);
+    }
+
     pub fn has_same_notices(&self, key: &NodeKey) -> bool {
         self.known(key).is_some_and(|peer| peer.digest == Some(self.membership.digest()))
     }

@@ -67,6 +67,10 @@ impl Shared {
 
     /// Asks `members`, a few at a time, until one shows that it has this node's notices.
     pub async fn await_confirmation(self: Arc<Self>, members: Vec<Contact>) {
+        // One that was last heard before a cut may have more by now.
+        members
+            .iter()
+            .for_each(|member| self.state.lock().sessions.forget_notices_of(&member.key, self.now()));
         let (mut unasked, mut asked_at) = (members.iter().cycle(), 0);
         while !members.iter().any(|member| self.state.lock().sessions.has_same_notices(&member.key)) {
             if std::mem::replace(&mut asked_at, self.now()) != asked_at {
