@@ -9,5 +9,6 @@
 Withholding only promises failed on real processes: the older node still led its own range, and needed none.
 
 **What is left.** If the emptied member is itself of 0.2.0, the upgraded ones can't tell what its owner counts.
+The model's `known_issue_nodes_of_the_first_release_count_an_emptied_disk` shows that.
 
 **Test.** `a_blank_member_gives_no_promise_to_a_release_that_would_count_it` in `crates/core/src/replica/member.rs`.

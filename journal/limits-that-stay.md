@@ -18,8 +18,7 @@ A is fresh, B is blank, and C is excused. Every write is on A, so it seems that 
 
 ## Members that come to share a host
 
-Counting hosts in place of seats would protect only later writes. Those that were acknowledged before the label or the address changed are already on too few hosts, and only a copy mends that.
-Until it is made, a range on under three hosts, or [with most seats on one](a-quorum-on-one-host.md), takes no writes. A change of label also needs a restart, so that member counts for less.
+This one [went](a-quorum-on-one-host.md).
 
 ## No node holds anything
 

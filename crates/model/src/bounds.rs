@@ -98,6 +98,7 @@ pub const SCENARIOS: &[Scenario] = &[
     quick("own-read", Bounds { bids: 1, sweeps: 1, own_reads: 1, ..ONE_PUT }),
     quick("changed-labels", Bounds { spares: 1, moves: 1, relabellings: 1, ..ONE_PUT }),
     quick("all-on-one-host", Bounds { relabellings: 2, ..ONE_PUT }),
+    quick("two-of-five-on-one-host", Bounds { replicas: 5, relabellings: 1, ..ONE_PUT }),
     quick("lone-disk", LONE_DISK),
     quick("lone-disk-restarts", Bounds { moves: 2, restarts: 1, bids_come_last: true, ..LONE_DISK }),
     quick("pair-old-beside-blank", Bounds { puts: 2, bids: 1, wipes: 1, old_disks: 1, ..PAIR }),

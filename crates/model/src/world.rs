@@ -184,14 +184,12 @@ impl World {
                 let nodes = self.members.iter().map(|member| &member.me);
                 let seated: Vec<&Peer> = nodes.filter(|me| owner.roster.seat_of(me.id()).is_some()).collect();
                 let may_write = succession::may_write(seated.iter().copied(), self.left.replicas);
-                (may_write && !succession::has_quorum_on_one_host(&seated)).then_some(())?;
+                (may_write && !succession::seats_a_host_twice(&seated)).then_some(())?;
                 let hosts: BTreeSet<_> = seated.iter().map(|me| &me.host).collect();
-                let has_most =
-                    |host: &&String| 2 * seated.iter().filter(|me| me.host == **host).count() > seated.len();
                 if self.left.replicas >= HOSTS_MIN && hosts.len() < HOSTS_MIN.into() {
                     self.clients.broken = Some("a write is taken on fewer than three hosts");
-                } else if hosts.len() > 1 && hosts.iter().any(has_most) {
-                    self.clients.broken = Some("one of several hosts could acknowledge a write by itself");
+                } else if hosts.len() > 1 && hosts.len() < seated.len() {
+                    self.clients.broken = Some("one of several hosts could acknowledge a write twice");
                 }
                 let tip = self.clients.write(owner.tip()?, is_delete);
                 let proposal = owner.propose(&self.clients, tip, Kind::Write);

@@ -44,6 +44,7 @@ const NEEDED: &[(&str, &[&str])] = &[
     ("lone-disk", &["a-restarted-disk-is-no-quorum"]),
     ("pair-old-beside-blank", &["a-bare-majority-must-be-fresh"]),
     ("pair-grows-on-one-host", &["no-host-is-a-quorum"]),
+    ("two-of-five-on-one-host", &["no-host-is-a-quorum"]),
     ("two-bids-and-old-disk", &["a-ballot-names-its-boot"]),
 ];
 
@@ -56,4 +57,13 @@ fn a_promise_breaks_without_any_one_clause() {
             assert!(finding.fault.is_some(), "{name} is safe without {clause}");
         }
     }
+}
+
+/// Known issue. Without this clause, the rule for a quorum is that of `e25bc9c`.
+#[test]
+#[should_panic(expected = "an emptied disk votes")]
+fn known_issue_nodes_of_the_first_release_count_an_emptied_disk() {
+    let scenario = SCENARIOS.iter().find(|it| it.name == "old-beside-blank").expect("a scenario");
+    let finding = explore(scenario.bounds, 1, || remove_clause(Some("a-bare-majority-must-be-fresh")));
+    assert!(finding.fault.is_none(), "an emptied disk votes");
 }

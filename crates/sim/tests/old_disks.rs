@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use ringkeep_core::{Failure, Id, RangeStatus, Span};
+use ringkeep_core::{Boot, Failure, Id, RangeStatus, Response, Row, Span, Table};
 use ringkeep_sim::{Checked, Cut, FaultKind, MS, Options, Plight, Ring, Rows, SECOND, Settings, is};
 
 const SITE: Range<usize> = 0..5;
@@ -202,6 +202,21 @@ fn known_issue_with_one_copy_the_founders_first_backup_answers_while_it_has_no_n
     assert!(matches!(ring.get(0, &key), Ok(Err(_))), "the old disk answered");
 }
 
+/// Known issue. No other node has heard of the write, so the disk can't be told from one that never took it.
+#[test]
+#[should_panic(expected = "a write is undone")]
+fn known_issue_with_one_copy_a_snapshot_from_just_before_a_crash_is_served() {
+    let mut ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..3).unwrap();
+    let key = ring.keys_of(1).next().unwrap();
+    let snapshot = ring.world.machines[1].disk.copy();
+    assert!(ring.put(1, &key).unwrap().is_ok());
+    ring.world.replace_disk(1, snapshot);
+    ring.world.start(1);
+    ring.world.offer_seed(1, 0);
+    ring.run_for(10 * SECOND).unwrap();
+    assert_ne!(ring.get(0, &key).unwrap(), Ok(Response::Value(None)), "a write is undone");
+}
+
 #[test]
 fn the_only_copy_of_a_range_waits_for_its_ring_after_a_restart() -> Checked {
     let mut ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..3)?;
@@ -290,23 +305,102 @@ fn a_roster_that_has_ended_does_not_leap_over_a_recruits_fence() -> Checked {
     ring.finish()
 }
 
+/// The range of machines 1 to 3 moves on without them, and machine 7 is left with a fence at the live epoch. The three
+/// return on old disks, reach only machine 7, and recruit it.
+fn old_disks_recruit_a_former_member(is_upgraded_since: bool) -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..8)?;
+    let key = ring.keys_of(1).next().unwrap();
+    let backups = [1, 2, 3].map(|m| (m, ring.world.machines[m].disk.copy()));
+    for m in [4, 1, 2, 3] {
+        ring.world.crash(m);
+        ring.run_for(20 * SECOND)?;
+    }
+    ring.world.start(4);
+    ring.wait(|ring| ring.range_at(7, &key).is_none())?;
+    assert!(ring.put(4, &key)?.is_ok());
+    let mut rows = ring.world.machines[7].disk.copy();
+    // 0.2.0 kept no word of former fellows, and no note of which fences it had.
+    let [life, former_fellows] = [3, 6].map(|id| Row { table: Table::Meta, id: Id(id) });
+    rows.remove(&former_fellows);
+    if is_upgraded_since {
+        let (id, boots, _): (u32, Vec<Boot>, u64) = minicbor::decode(&rows[&life]).unwrap();
+        rows.insert(life, minicbor::to_vec((id, boots)).unwrap().into());
+    }
+    ring.world.cuts = vec![Cut::Apart(vec![1, 2, 3])];
+    for (m, rows) in backups.into_iter().chain([(7, rows)]) {
+        ring.world.replace_disk(m, rows);
+        ring.world.start(m);
+    }
+    ring.run_for(10 * SECOND)?;
+    ring.world.crash(3);
+    ring.world.cuts = vec![Cut::Apart(vec![1, 2, 7])];
+    ring.world.offer_seed(7, 1);
+    ring.run_for(60 * SECOND)?;
+    ring.stop_faults();
+    ring.run_for(60 * SECOND)?;
+    assert_ne!(ring.get(4, &key)?, Ok(Response::Value(None)), "the ended roster has overtaken the live one");
+    Ok(())
+}
+
+#[test]
+fn old_disks_do_not_leap_a_fence_of_this_release() -> Checked {
+    old_disks_recruit_a_former_member(false)
+}
+
+/// Known issue. The fence may be one that the first release joined, and so shows nothing.
+#[test]
+#[should_panic(expected = "has overtaken")]
+fn known_issue_old_disks_leap_a_fence_of_an_earlier_release() {
+    old_disks_recruit_a_former_member(true).unwrap();
+}
+
 #[test]
 fn members_that_come_to_share_a_host_acknowledge_no_write_by_themselves() -> Checked {
     let mut ring = Ring::formed(1, Settings { replicas: 5, ..Settings::default() }, 0..7)?;
     ring.fill(50)?;
-    // Their replacements get no copy.
-    ring.world.screen([6, 0], is!(Transfer(_)));
     let key = ring.keys_of(1).next().unwrap();
+    // Nobody can replace them, and too few copies are in reach to drop them both.
+    ring.world.cuts = vec![Cut::Apart(vec![1, 2, 3, 4])];
+    ring.run_for(3 * SECOND)?;
     for m in [2, 3] {
         ring.world.crash(m);
         ring.world.machines[m].host = 1;
         ring.world.start(m);
-        let beside = |range: RangeStatus| range.members.iter().filter(|member| member.host == "h1").count();
-        ring.wait(|ring| ring.range_at(m, &key).map(beside) == Some(m))?;
     }
-    ring.world.cuts = vec![Cut::Apart(vec![1, 2, 3])];
+    let beside = |range: RangeStatus| range.members.iter().filter(|member| member.host == "h1").count();
+    ring.wait(|ring| ring.range_at(1, &key).map(beside) > Some(1))?;
     assert!(ring.version(1, &key)?.is_some());
     assert!(ring.put(1, &key)?.is_err());
+    ring.world.cuts = vec![Cut::Apart(vec![1, 2, 3])];
+    assert!(ring.put(1, &key)?.is_err());
+    ring.finish()
+}
+
+/// Machine 2 moves to machine 1's host. The node that is due to take its seat gets no copy.
+fn two_of_five_on_one_host() -> Checked<(Ring, String)> {
+    let mut ring = Ring::formed(1, Settings { replicas: 5, ..Settings::default() }, 0..7)?;
+    ring.fill(50)?;
+    ring.world.screen([6, 0], is!(Transfer(_)));
+    let key = ring.keys_of(1).next().unwrap();
+    ring.world.crash(2);
+    ring.world.machines[2].host = 1;
+    ring.world.start(2);
+    ring.run_for(5 * SECOND)?;
+    Ok((ring, key))
+}
+
+#[test]
+fn two_hosts_of_four_acknowledge_no_write() -> Checked {
+    let (mut ring, key) = two_of_five_on_one_host()?;
+    ring.world.cuts = vec![Cut::Apart(vec![1, 2, 3])];
+    assert!(ring.put(1, &key)?.is_err());
+    ring.finish()
+}
+
+#[test]
+fn writes_wait_for_no_copy_when_two_members_come_to_share_a_host() -> Checked {
+    let (mut ring, key) = two_of_five_on_one_host()?;
+    assert!(ring.put(1, &key)?.is_ok());
     ring.finish()
 }
 

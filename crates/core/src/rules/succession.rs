@@ -61,12 +61,9 @@ pub fn may_write<'a>(members: impl IntoIterator<Item = &'a Peer>, replicas: u8) 
         || !kept("writes-need-three-hosts")
 }
 
-/// Rule 19: whether one of several hosts has a majority of the seats, and so could acknowledge a write by itself.
-pub fn has_quorum_on_one_host(members: &[&Peer]) -> bool {
-    let beside =
-        |node: &&Peer| members.iter().filter(|it| it.id() == node.id() || it.shares_host(node)).count();
-    members.iter().map(beside).any(|seats| (majority(members.len())..members.len()).contains(&seats))
-        && kept("no-host-is-a-quorum")
+/// Rule 19: whether one of several hosts has two seats, so that a quorum could be on too few of them.
+pub fn seats_a_host_twice(members: &[&Peer]) -> bool {
+    (2..members.len()).contains(&count_hosts(members.iter().copied())) && kept("no-host-is-a-quorum")
 }
 
 /// Whether a fence is so far above an epoch that only a recovery explains it. The roster of that epoch has then ended.

@@ -188,17 +188,16 @@ impl Clients {
         let has_majority = |roster: &Roster| {
             let seated = || holders.iter().filter(|holder| roster.seat_of(holder.id()).is_some());
             let hosts = seated().map(|holder| holder.host).collect::<FxHashSet<_>>().len();
-            // Members that have come to share a host keep their seats until others have the records.
             let host_of =
                 |seat: &Peer| world.machines.iter().find(|it| it.id() == seat.id()).map(|it| it.host);
             let doubles =
                 roster.seats.len() - roster.seats.iter().map(host_of).collect::<FxHashSet<_>>().len();
             let seats = seated().map(|holder| holder.id()).collect::<FxHashSet<_>>().len();
-            // No one host may have them all, once the roster shows where each member is.
+            // Members that share a host count as one, once the roster shows where each is and has another host.
             let is_as_seated =
                 |seat: &Peer| host_of(seat).is_some_and(|host| seat.host == format!("h{host}"));
-            let needs_two = roster.seats.len() - doubles > 1 && roster.seats.iter().all(is_as_seated);
-            seats.min(hosts + doubles) >= majority(roster.seats.len()) && (hosts > 1 || !needs_two)
+            let counts_hosts = roster.seats.len() - doubles > 1 && roster.seats.iter().all(is_as_seated);
+            seats.min(if counts_hosts { hosts } else { hosts + doubles }) >= majority(roster.seats.len())
         };
         let rosters = || world.rosters_since(key.id, call.epoch);
         demand!(

@@ -114,7 +114,9 @@ impl Situation<'_> {
         }
         for member in surplus {
             let trial = without(&seats, member);
-            if trial.len() >= wanted.len() && self.may_shrink(&seats, &trial) {
+            // Writes wait while a host has two seats, so one of them goes before its replacement has the records.
+            let is_doubled = trial.iter().any(|seat| seat.shares_host(&member.peer));
+            if (trial.len() >= wanted.len() || is_doubled) && self.may_shrink(&seats, &trial) {
                 seats = trial;
             }
         }
@@ -240,6 +242,11 @@ mod tests {
         assert_eq!(step(3, "a1 a10 b20", ""), None);
         assert_eq!(step(3, "a1 a10 a20", ""), None);
         assert_eq!(step(3, "a1 a10 b20", "c30+").unwrap(), "a1 b20 c30");
+    }
+
+    #[test]
+    fn a_second_member_on_one_host_is_dropped_before_its_replacement_has_the_records() {
+        assert_eq!(step(5, "a1 a10 b20 c30 d40", "e50").unwrap(), "a1 b20 c30 d40");
     }
 
     #[test]

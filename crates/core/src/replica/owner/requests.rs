@@ -228,7 +228,7 @@ impl Requests {
             Command::Write(_) | Command::Get(_)
                 if is_open
                     && !lacks_room
-                    && !(matches!(job.command, Command::Write(_)) && claim.has_quorum_on_one_host())
+                    && !(matches!(job.command, Command::Write(_)) && claim.seats_a_host_twice())
                     && (claim.catch_up.knows(job.id) || !kept("fetch-before-the-first-write"))
                     && let Some(tip) = env.disk.cell(job.id) =>
             {

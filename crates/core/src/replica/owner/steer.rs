@@ -88,9 +88,9 @@ impl Claim {
             && (count_hosts(members()) < self.followers.len() || self.bearings.is_ring_short_of_hosts)
     }
 
-    /// Writes wait while it has, which after a join is only until the roster has shrunk again.
-    pub fn has_quorum_on_one_host(&self) -> bool {
-        succession::has_quorum_on_one_host(&self.followers.iter().map(|it| &it.peer).collect::<Vec<_>>())
+    /// Writes wait while it does, which is only until the roster has shrunk.
+    pub fn seats_a_host_twice(&self) -> bool {
+        succession::seats_a_host_twice(&self.followers.iter().map(|it| &it.peer).collect::<Vec<_>>())
     }
 
     pub fn could_own(&self, env: &Env, follower: &Follower) -> bool {
