@@ -14,8 +14,12 @@ A node that its own notices put out refuses every request and takes in no packet
 **An attempt that failed.** The first form made such a node leave, for good. But an invitation that lapsed with a retired key can be kept by a later retirement,
 which `a_replacement_key_governs_the_ring_and_the_retired_one_does_not` showed. The state now follows the notices both ways.
 
-**What stays.** A node that was only paused hears when it next greets its seed. One that reaches no node outside its roster is behind a cut.
+**The same mistake elsewhere.** A node that was paused or cut off, and not restarted, heard only when it next greeted its seed. With no `--join` it never did.
+It now greets the peers that it remembers when it wakes from a pause of 4 s, and one of those that it has lost every 10 s.
 
-**Cost.** Up to 12 short TCP exchanges at each start. One optional field, which 0.2.0 skips.
+**What stays.** A node that reaches no node outside its roster in its first second is [behind a cut](members-that-return-after-a-recovery.md). Afterwards it must pick
+a lost peer that is alive, of up to 12.
 
-**Test.** `a_node_that_was_revoked_while_it_was_off_learns_so_with_no_seed_and_serves_nothing`, in crates/cli/tests/node/recovery.rs.
+**Cost.** Up to 12 short TCP exchanges at each start and after each such pause, and one attempt in 10 s while a peer is lost. One optional field, which 0.2.0 skips.
+
+**Tests.** The three `a_node_that_was_revoked_*` in crates/cli/tests/node/recovery.rs.

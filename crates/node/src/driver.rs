@@ -116,7 +116,7 @@ impl<'a> Driver<'a> {
     ) -> ControlFlow<Stop, Infallible> {
         self.read_wall_clock();
         self.set_put_out(self.around.transport.is_put_out());
-        self.around.transport.ask_if_put_out(self.core.seeds());
+        self.around.transport.ask_if_put_out(self.core.remembered_peers());
         let waker = self.sleeper.waker();
         let (cx, mut stopped) = (&mut Context::from_waker(&waker), pin!(stop.wait_for(|stop| *stop)));
         loop {
@@ -354,6 +354,10 @@ impl<'a> Driver<'a> {
                 tracing::warn!("{notice}");
             }
             Notice::LineageKnown(lineage) => self.remember(|state| state.lineage = Some(lineage.0)),
+            Notice::Slept => {
+                self.around.transport.ask_if_put_out(self.core.remembered_peers());
+                tracing::info!("{notice}");
+            }
             Notice::Joined | Notice::SlowRequest(_) => tracing::info!("{notice}"),
             _ => tracing::warn!("{notice}"),
         }
@@ -498,6 +502,8 @@ impl<'a> Driver<'a> {
         let status = (now >= self.next_status).then(|| self.core.status());
         if status.is_some() {
             self.next_status = now + STATUS_INTERVAL;
+            // A ring that has shut this node out is as silent as one that is dead.
+            self.around.transport.ask_if_put_out(fastrand::choice(self.core.seeds()));
         }
         board.update(|report| {
             (report.disk_bytes, report.disk_free_bytes) = (space.used, space.free);

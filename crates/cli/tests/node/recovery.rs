@@ -3,8 +3,9 @@ use std::time::Duration;
 use ringkeep_core::{Boot, RecoveryPlan, Span, codec};
 use ringkeep_json::{Blob, Check, Recover, RecoveryRisk};
 use ringkeep_net::Authority;
+use rustix::process::Signal;
 
-use crate::harness::Place;
+use crate::harness::{Place, Process, signal};
 
 fn check(place: &Place) -> Option<Check> {
     serde_json::from_slice(&place.run(&format!("check --json {}", place.at(0))).stdout).ok()
@@ -59,9 +60,45 @@ fn a_node_that_was_revoked_while_it_was_off_learns_so_with_no_seed_and_serves_no
     place.ok(&format!("recover --data node0 --yes {at}"));
     place.ok(&format!("revoke node {id} --data node0 --unseen --now {at}"));
     let _revoked = place.spawn(place.node_line(1, 1).split(" --join").next().unwrap(), "node1");
+    await_shut_out(&place);
+}
+
+/// Node 1 has no seed. It is paused, and then its range is recovered and it is revoked.
+fn revoked_while_paused() -> (Place, Process, Process) {
+    let place = Place::founded(1);
+    let mut ring = place.ring(2);
+    let (id, at) = (place.status(1).unwrap().id, place.at(0));
+    place.load(0, 100);
+    ring.pop();
+    let member = place.spawn(place.node_line(1, 1).split(" --join").next().unwrap(), "node1");
+    place.settle(0..2);
+    signal(member.pid(), Signal::STOP);
+    place.ok(&format!("recover --data node0 --yes {at}"));
+    place.ok(&format!("revoke node {id} --data node0 --unseen --now {at}"));
+    (place, ring.remove(0), member)
+}
+
+fn await_shut_out(place: &Place) {
     place
         .until("it knows", || place.status(1).is_some_and(|it| it.problems.concat().contains("is shut out")));
     assert!((0..100).all(|n| place.http_status(1, &format!("/v1/keys/key{n}")) == 503));
+}
+
+#[test]
+fn a_node_that_was_revoked_while_it_was_paused_learns_so_with_no_seed() {
+    let (place, _founder, member) = revoked_while_paused();
+    signal(member.pid(), Signal::CONT);
+    await_shut_out(&place);
+}
+
+#[test]
+fn a_node_that_was_revoked_out_of_reach_learns_so_once_its_ring_is_back() {
+    let (place, founder, member) = revoked_while_paused();
+    drop(founder);
+    signal(member.pid(), Signal::CONT);
+    place.until("it is alone", || place.status(1).is_some_and(|it| it.successors.is_empty()));
+    let _founder = place.node(0);
+    await_shut_out(&place);
 }
 
 #[test]

@@ -116,6 +116,7 @@ impl Node {
         self.cx.now = now;
         if self.cx.pace.real_now() - last_ran > SLEEP_MIN && self.replica.disk().slots.holds_any() {
             self.replica.note_sleep(&self.cx);
+            self.cx.notify(Notice::Slept);
         }
         if has_pace_changed {
             // The alarms for clients' deadlines were set by the old pace.
@@ -139,6 +140,11 @@ impl Node {
     /// The nodes through which it seeks its ring. At the start, those that it remembers.
     pub fn seeds(&self) -> Vec<Contact> {
         self.ring.seeds()
+    }
+
+    /// The few that it would look for after a restart, whether or not they answer now.
+    pub fn remembered_peers(&self) -> Vec<Contact> {
+        self.ring.remembered_peers()
     }
 
     /// Takes a request with the longest deadline, [`Config::deadline`].

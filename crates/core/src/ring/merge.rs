@@ -95,6 +95,11 @@ impl Merge {
         self.seeds.iter().copied().collect()
     }
 
+    pub fn remembered_peers(&self) -> Vec<Contact> {
+        let found = self.remembered.iter().filter(|peer| !self.seeds.contains(peer));
+        found.chain(&self.seeds).copied().collect()
+    }
+
     pub fn has_seeds(&self) -> bool {
         !self.seeds.is_empty()
     }

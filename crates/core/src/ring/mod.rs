@@ -111,6 +111,10 @@ impl Overlay {
         self.parts.merge.seeds()
     }
 
+    pub fn remembered_peers(&self) -> Vec<Contact> {
+        self.parts.merge.remembered_peers()
+    }
+
     /// Whether it has been given, or remembers, a node that it has yet to find in its ring.
     pub fn has_seeds(&self) -> bool {
         self.parts.merge.has_seeds()

@@ -45,6 +45,8 @@ pub enum Notice {
          could tell if this disk is old; if none is left, run `ringkeep recover`"
     )]
     AwaitsTheRing,
+    #[error("this process has not run for some seconds, so it asks its ring what it has missed")]
+    Slept,
     #[error("{0}")]
     Fitness(Fitness),
     /// A sample of those that took over a second, with where the time went.
