@@ -16,4 +16,6 @@ of its archive, and meets another archive of the same authority, gives up its vo
 
 **Cost.** A new founder of one or two copies whose `--join` names other nodes serves only once one has joined. A ring that has shrunk to one node stops if it meets such a founder.
 
+`check` and `status` at first blamed a lack of three hosts for that wait, as an independent test found. They now name `--join`.
+
 **Tests.** crates/cli/tests/node/first_day.rs.

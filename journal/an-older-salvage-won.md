@@ -17,6 +17,13 @@ Every recovery that may lose writes now merges. A full member's floor stands aga
 **What stays.** Salvage can't tell a deleted key from a lost row, so a key that only a salvaged copy saw deleted comes back. A row that an earlier release copied is still taken to be recent.
 An order to copy dates all its rows from its start, so a write from during the copy outranks a later one that was copied.
 
+**Why the deletion can't always be kept.** In one world a key is deleted while member A is down, and B sweeps its tombstone away within 5 s. In another the key is never deleted.
+In both, damage takes the pages with the key's row and its bucket's digest. The disks of A and B are then the same, and to drop the key in the first is to drop a record that A has in the second.
+Salvaged tombstones would cover only those 5 s, and one whose removal was lost would hide a later record.
+
+**Not tried.** Where a bucket's digest and its floor survive and match the salvaged rows, they would prove a deletion. They must be of one moment, which salvage doesn't ensure:
+it takes each row's last readable state. A later floor over an earlier digest would destroy records.
+
 **Cost.** A copied row is up to 40 bytes longer. It has one more field, and a status has too. Earlier releases skip both.
 
 **Tests.** In crates/sim/tests/long_shots/last_copies.rs, `the_newer_of_two_salvaged_copies_is_taken_whether_each_was_written_or_copied`, the two `salvaged_writes_are_taken_*`,

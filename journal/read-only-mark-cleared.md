@@ -15,3 +15,4 @@ and `revoke` have removed it. Invited nodes are trusted not to lie.
 **Cost.** Two signature checks at a start.
 
 **Test.** `a_read_only_node_whose_mark_was_cleared_does_not_start`, in crates/cli/tests/node/invitations.rs.
+For what stays, `test_a_read_only_node_of_0_2_0_*` in tests/test_known_issues.py runs that release.

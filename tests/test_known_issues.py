@@ -3,6 +3,7 @@
 The mark is not strict, since a race may not show. `pytest --runxfail` shows how each one fails.
 """
 
+import hashlib
 import json
 import os
 import shutil
@@ -14,10 +15,11 @@ from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
-from harness import MIB, RINGKEEP, Node, free_ports, run, running, wait_for
+from harness import MIB, RINGKEEP, ROOT, Node, free_ports, run, running, wait_for
 
 pytestmark = pytest.mark.xfail(strict=False, reason="known issue")
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
+PREVIOUS = ROOT / "target/previous/ringkeep-a18be24"
 
 
 class Lab:
@@ -141,3 +143,34 @@ def test_a_damaged_node_with_no_room_for_a_second_copy_comes_back(tmp_path: Path
     run("fallocate", "-l", shutil.disk_usage(disk).free - 25 * MIB, disk / "photos")
     lab.start(2)
     wait_for(nodes[2].is_ready, "the damaged node", 5)
+
+
+@pytest.mark.skipif(not PREVIOUS.exists(), reason="`.ci/run` builds the earlier releases")
+def test_a_read_only_node_of_0_2_0_refuses_writes_after_an_edit_of_its_key(
+    tmp_path: Path, stack: ExitStack
+) -> None:
+    founder, reader, invitation = Node(free_ports(3)), Node(free_ports(3)), tmp_path / "invite"
+
+    def start(program: Path, node: Node, name: str, *flags: str) -> subprocess.Popen[bytes]:
+        ports = [f"--listen={node.peer_addr}", f"--http=127.0.0.1:{node.http_port}", "--resp=off"]
+        command = [program, "node", f"--data={tmp_path / name}", f"--host={name}", *ports, *flags]
+        process = stack.enter_context(running(command, tmp_path / f"{name}.log"))
+        wait_for(node.is_ready, name, 20)
+        return process
+
+    run(RINGKEEP, "init", "--data", tmp_path / "founder", "--replicas=1")
+    start(RINGKEEP, founder, "founder")
+    run(RINGKEEP, "invite", "--data", tmp_path / "founder", "--out", invitation, "--read-only")
+    flags = [f"--invite={invitation}", f"--join={founder.peer_addr}"]
+    process = start(PREVIOUS, reader, "reader", *flags)
+    wait_for(lambda: is_sound(founder, 2), "a sound ring", 20)
+    process.terminate()
+    process.wait(20)
+    key_file = tmp_path / "reader/node.key"
+    key = json.loads(key_file.read_text())
+    key["content"]["credential"]["grant"]["expires"] &= (1 << 63) - 1
+    content = json.dumps(key["content"], sort_keys=True, separators=(",", ":"))
+    key["checksum"] = hashlib.sha256(content.encode()).hexdigest()[:32]
+    key_file.write_text(json.dumps(key))
+    start(PREVIOUS, reader, "reader", *flags)
+    assert all(reader.http("PUT", f"/v1/keys/k{index}", b"v").status >= 400 for index in range(20))

@@ -8,7 +8,7 @@ export const PHASES = {
   moving: { tone: "busy", words: "Changing replicas" },
   copying: { tone: "busy", words: "Copying in" },
   handing_over: { tone: "busy", words: "Handing over" },
-  founding: { tone: "busy", words: "Waiting for three hosts" },
+  founding: { tone: "busy", words: "Waiting for more hosts" },
   no_quorum: { tone: "bad", words: "No quorum" },
 };
 

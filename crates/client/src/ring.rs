@@ -103,10 +103,7 @@ fn describe(ring: &Ring) -> Vec<String> {
         [(ring.ranges_awaiting_hosts, "reads or writes"), (ring.ranges_refusing_writes, "writes")]
     {
         if ranges > 0 {
-            lines.push(format!(
-                "There are no {words} in {}, for want of three hosts.",
-                count(ranges, "range")
-            ));
+            lines.push(format!("There are no {words} in {}, for want of hosts.", count(ranges, "range")));
         }
     }
     if ring.ranges_without_quorum > 0 {

@@ -100,7 +100,7 @@ fn describe_range(range: &Range) -> String {
         Phase::Moving => "changing members",
         Phase::Copying => "still receiving",
         Phase::HandingOver => "handing over",
-        Phase::Founding => "waiting for three hosts",
+        Phase::Founding => "waiting for more hosts",
         Phase::NoQuorum => "NO QUORUM",
     };
     let role = if range.owning { "owner" } else { "replica" };

@@ -309,11 +309,26 @@ pub const AWAITS_ROOM: &str = "A recovery passed over records of this node, whic
 pub const LACKS_HEIRS: &str = "This node can't finish leaving, while too few other hosts are up and have room. \
     If that lasts, add nodes on other hosts.";
 
+impl Phase {
+    /// What a range that doesn't serve yet is waiting for, and what to do about it.
+    pub fn founding_awaits(status: &core::Status) -> &'static str {
+        match (status.replicas, status.lineage) {
+            (3.., _) => "the records are on three hosts. If the ring has fewer, add nodes on other hosts",
+            (_, None) => {
+                "another node is in the ring, as the founder was given --join and may have a ring already. \
+             Start a node that --join names, or let a new one join"
+            }
+            (_, Some(_)) => "each copy has a host. If the ring has too few, add nodes on other hosts",
+        }
+    }
+}
+
 /// What needs a person, as far as the protocol's state shows.
 pub fn problems(status: &core::Status) -> Vec<String> {
     let newer = status.successors.iter().filter(|peer| peer.release() > status.me.release()).count();
     let in_phase = |phase| status.ranges.iter().any(|range| range.phase == phase);
     let founding = in_phase(RangePhase::Founding);
+    let unfounded = format!("Some ranges take no reads or writes until {}.", Phase::founding_awaits(status));
     let stalls = describe_stalls(status);
     let hosts_needed = core::hosts_min(status.replicas);
     let lacks_heirs = |range: &core::RangeStatus| {
@@ -325,10 +340,7 @@ pub fn problems(status: &core::Status) -> Vec<String> {
         core::placement::distinct_hosts(&status.successors, hosts_needed, would_hold).len() < hosts_needed
     };
     [
-        (
-            founding,
-            "Some ranges take no reads or writes until their records are on three hosts. If the ring has fewer, add nodes on other hosts.",
-        ),
+        (founding, unfounded.as_str()),
         (
             status.ranges.iter().flat_map(|range| &range.standing).any(|standing| standing.lacks_hosts),
             "Some ranges take no writes until their members are on three hosts. Add nodes on other hosts.",

@@ -259,7 +259,10 @@ impl Judge<'_> {
                 self.report(FindingKind::NoQuorum, bounds, detail, &nodes);
                 self.check.no_quorum.push(range);
             } else if stretch.service == Service::AwaitsHosts {
-                let detail = "takes no reads or writes until its records are on three hosts".to_owned();
+                let holder = stretch.members.iter().find_map(|member| self.walk.seen.get(&member.node.id()));
+                let awaited =
+                    holder.map_or("it has more hosts", |seen| json::Phase::founding_awaits(&seen.status));
+                let detail = format!("takes no reads or writes until {awaited}");
                 self.report(FindingKind::MissingCopy, bounds, detail, &seats);
                 self.check
                     .awaiting_hosts

@@ -1,11 +1,11 @@
-//! A founder of fewer than three copies, whose folder goes back to just after `init`.
+//! A founder whose folder goes back to just after `init`.
 
 use std::fs;
 
 use crate::harness::{Place, Process};
 
-fn founder_put_back() -> (Place, Vec<Process>) {
-    let place = Place::founded(2);
+fn founder_put_back(replicas: u8) -> (Place, Vec<Process>) {
+    let place = Place::founded(replicas);
     let first_day = place.read("node0/state.json");
     let mut ring = place.ring(3);
     place.load(0, 50);
@@ -17,7 +17,7 @@ fn founder_put_back() -> (Place, Vec<Process>) {
 
 #[test]
 fn it_joins_the_archive_of_its_seeds() {
-    let (place, _ring) = founder_put_back();
+    let (place, _ring) = founder_put_back(2);
     let ours = place.status(1).unwrap();
     let _founder = place.spawn(&format!("{} --join {}", place.node_line(0, 0), ours.addr), "node0");
     place.until("it has a lineage", || place.status(0).is_some_and(|status| status.lineage.is_some()));
@@ -25,11 +25,33 @@ fn it_joins_the_archive_of_its_seeds() {
 }
 
 #[test]
+fn one_whose_seeds_are_dead_says_that_it_waits_for_them() {
+    let place = Place::founded(1);
+    let _founder = place.spawn(&place.node_line(0, 1), "node0");
+    place.until("it is up", || place.status(1).is_some_and(|status| !status.ranges.is_empty()));
+    for command in ["status", "check"] {
+        let said = String::from_utf8(place.run(&format!("{command} {}", place.at(1))).stdout).unwrap();
+        assert!(said.contains("was given --join") && !said.contains("three hosts"), "{said}");
+    }
+}
+
+#[test]
 fn with_no_seeds_it_stops_serving_once_it_meets_the_first_archive() {
-    let (place, _ring) = founder_put_back();
+    let (place, _ring) = founder_put_back(2);
     let _founder = place.spawn(place.node_line(0, 0).split(" --join").next().unwrap(), "node0");
     place.until("it meets the ring", || {
         place.status(0).is_some_and(|status| status.problems.concat().contains("it belongs to archive"))
     });
     assert_eq!(place.http_status(0, "/v1/keys/key0"), 503);
+}
+
+/// It sees just what it saw on its first day. So do the newcomers, whose invitation names no archive.
+#[test]
+#[should_panic(expected = "a second archive answers")]
+fn known_issue_a_founder_out_of_reach_founds_a_second_archive_with_newcomers() {
+    let (place, ring) = founder_put_back(3);
+    drop(ring);
+    let _second_ring = [0, 3, 4].map(|node| place.node(node));
+    place.settle([0, 3, 4]);
+    assert_ne!(place.http_status(0, "/v1/keys/key0"), 404, "a second archive answers");
 }
