@@ -144,6 +144,11 @@ fn decide(initial: model::State, ops: &[Op]) -> (CheckResult, Vec<Op>) {
     };
     match parts.iter().position(|part| search(part) == CheckResult::Illegal) {
         Some(at) => (CheckResult::Illegal, parts.swap_remove(at)),
+        None if witness::find_by_trial(initial, ops)
+            .is_some_and(|order| model::accepts(initial, ops, &order)) =>
+        {
+            (CheckResult::Ok, Vec::new())
+        }
         None => (search(ops), parts.pop().unwrap_or_default()),
     }
 }

@@ -69,6 +69,17 @@ fn an_unknown_write_may_land_late_or_never() {
 }
 
 #[test]
+fn a_delete_that_returns_after_the_put_that_followed_it_is_decided() {
+    let steps = [
+        (1, 8, Delete, Applied),
+        (2, 7, Get, Absent),
+        (3, 6, Put(1), Applied),
+        (9, 10, PutIfAbsent(2), ConditionFailed),
+    ];
+    assert_violations(0, &steps);
+}
+
+#[test]
 fn skew_excuses_only_what_it_could_cause() {
     let stale = history([(100_000, 101_000, Put(1), Applied), (131_000, 132_000, Get, Found(0))]);
     assert!(check(&stale, Duration::from_millis(30)).passed());
@@ -147,5 +158,15 @@ fn a_wrong_order_is_not_accepted() {
     assert!(model::accepts(None, &ops, &[0, 2, 1]));
     for order in [&[0, 1, 2][..], &[1, 0, 2], &[0, 2], &[0, 2, 2, 1]] {
         assert!(!model::accepts(None, &ops, order), "{order:?}");
+    }
+}
+
+#[test]
+fn histories_that_defeat_the_sweep_are_decided() {
+    let workload = Workload { delete_share: 0.1, ..Workload::conditional() };
+    for (seed, unknown_share) in (0..100).flat_map(|seed| [(seed, 0.0), (seed, 0.05)]) {
+        let history = simulate(workload.clone(), 2 * SEARCH_LEN_MAX as u64, 3, unknown_share, seed);
+        let verdict = check(&history, Duration::ZERO);
+        assert!(verdict.passed(), "seed {seed}: {verdict}");
     }
 }

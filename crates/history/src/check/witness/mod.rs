@@ -1,12 +1,14 @@
 //! Finds an order for one key's operations in about linear time, using the fact that no two puts write
 //! the same value. It is a heuristic, and nothing trusts it: the order is checked afterwards.
 
+mod branch;
 mod chains;
 mod sweep;
 
 use std::collections::{HashMap, VecDeque};
 
 use super::model::{Op, State, Test};
+pub use branch::find_by_trial;
 use chains::Chains;
 use sweep::Sweep;
 
