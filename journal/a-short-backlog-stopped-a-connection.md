@@ -13,6 +13,7 @@
 Before Linux 6.2 the field is zero, which leaves the old rule.
 
 **The test was wrong too.** 4 of 48 runs still failed one write, sent after the signal to continue but before the node had run. No node can tell that from one that was sent
-during the pause. The suite now ends a pause when both ports have answered, or after a second.
+during the pause. A pause ends at the signal, and the suite excuses only this: a refusal of a write that was sent before both ports had answered, with a second at most for each.
+The kernel's own stamps would not help, since it gives bytes that it has merged the time of the latest.
 
 **Test.** `a_backlog_stops_a_connections_dates_only_if_it_may_have_held_the_sender_back`, in crates/api/src/arrival.rs.

@@ -15,7 +15,8 @@ mod wire;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Mutex;
-use std::time::Instant;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
@@ -27,6 +28,9 @@ use trial::{Figures, Site, Trial};
 /// The full suite must move this many ranges.
 const RANGE_MOVES_MIN: u64 = 10_000;
 const REPORT_LINES_SHOWN: usize = 12;
+/// For one scenario, whatever it waits for: a command, a process, a socket or a disk.
+const SHORT_TIME_MAX: Duration = Duration::from_secs(600);
+const FULL_TIME_MAX: Duration = Duration::from_secs(3600);
 
 /// Runs rings of real processes under load and faults, and checks every promise from outside
 #[derive(Parser)]
@@ -112,7 +116,7 @@ fn costs_only_service(report: &str) -> bool {
     report.lines().all(|line| kinds.iter().any(|kind| line.starts_with(kind)))
 }
 
-fn run_all(args: &Args, chosen: &[&Scenario]) -> Result<Vec<Ending>> {
+fn run_all(args: &Args, chosen: &[&'static Scenario]) -> Result<Vec<Ending>> {
     let binary = args.binary.clone().unwrap_or(std::env::current_exe()?.with_file_name("ringkeep"));
     ensure!(binary.is_file(), "{} does not exist; build it, or pass --binary", binary.display());
     let run_dir = std::path::absolute(&args.dir)?.join(std::process::id().to_string());
@@ -135,9 +139,10 @@ fn run_all(args: &Args, chosen: &[&Scenario]) -> Result<Vec<Ending>> {
     let runs = chosen.iter().flat_map(|&it| sites_of(it).into_iter().map(move |site| (it, site)));
     let queue = Mutex::new(runs);
     let take = || queue.lock().expect("taking a scenario does not panic").next();
-    let work = |(scenario, site): (&Scenario, Site)| {
-        let start = Instant::now();
-        let ending = run_one(scenario, &site);
+    let limit = if args.short { SHORT_TIME_MAX } else { FULL_TIME_MAX };
+    let work = |(scenario, site): (&'static Scenario, Site)| {
+        let (start, its_site) = (Instant::now(), site.clone());
+        let ending = end_within(limit, move || run_one(scenario, &its_site));
         print!("{}", describe(scenario, &site, &ending, start.elapsed().as_secs()));
         if !matches!(ending, Ending::Failed(..)) {
             std::fs::remove_dir_all(&site.dir).ok();
@@ -152,6 +157,19 @@ fn run_all(args: &Args, chosen: &[&Scenario]) -> Result<Vec<Ending>> {
     // It stays if a scenario left something in it.
     std::fs::remove_dir(&run_dir).ok();
     Ok(endings)
+}
+
+/// A run that hangs is left behind. Its processes end with this one.
+fn end_within(limit: Duration, run: impl FnOnce() -> Ending + Send + 'static) -> Ending {
+    let (sender, ending) = mpsc::channel();
+    std::thread::spawn(move || sender.send(run()).ok());
+    ending.recv_timeout(limit).unwrap_or_else(|error| {
+        let report = match error {
+            RecvTimeoutError::Timeout => format!("the scenario did not end within {limit:?}"),
+            RecvTimeoutError::Disconnected => "the scenario panicked".into(),
+        };
+        Ending::Failed(Figures::default(), report)
+    })
 }
 
 fn run_one(scenario: &Scenario, site: &Site) -> Ending {
@@ -187,5 +205,18 @@ fn describe(scenario: &Scenario, site: &Site, ending: &Ending, seconds: u64) -> 
                 report.lines().take(REPORT_LINES_SHOWN).map(|line| format!("     {line}\n")).collect();
             format!("{}{shown}     see {}\n", line("FAIL", *figures), site.dir.display())
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_scenario_that_hangs_fails_and_no_known_issue_excuses_that() {
+        let (_never, word) = mpsc::channel();
+        let ending =
+            end_within(Duration::from_millis(10), move || Ending::Passed(word.recv().unwrap_or_default()));
+        assert!(matches!(ending, Ending::Failed(_, report) if !costs_only_service(&report)));
     }
 }

@@ -112,10 +112,10 @@ impl Trial {
     pub fn resume(&mut self, node: usize) {
         self.fault(format!("resume {node}"));
         self.ring.resume(node);
-        // Until it has been given a processor it is still paused, and can't tell a new request from an old one.
-        let endpoint = self.spec(node).endpoint;
-        [endpoint.resp, endpoint.http].into_iter().for_each(await_any_reply);
+        let (signalled, endpoint) = (clock::now(), self.spec(node).endpoint);
         self.end_silence(node);
+        [endpoint.resp, endpoint.http].into_iter().for_each(await_any_reply);
+        self.timeline.wakings.push((self.port(node), signalled..clock::now()));
     }
 
     /// The node owes no answers until [`Trial::end_silence`].

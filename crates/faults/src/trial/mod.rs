@@ -22,6 +22,7 @@ pub use verdict::Figures;
 const PRELOADED_KEYS: u64 = 2000;
 
 /// Where and how a scenario runs.
+#[derive(Clone)]
 pub struct Site {
     pub binary: PathBuf,
     pub previous: Option<PathBuf>,

@@ -1,10 +1,11 @@
 //! Asking the nodes about themselves, and waiting for what they promise.
 
-use std::process::{Command, Output, Stdio};
+use std::process::Output;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use ringkeep_load::http;
+use ringkeep_load::ring::Process;
 
 use super::Trial;
 use crate::audit::Service;
@@ -191,8 +192,12 @@ impl Trial {
 
     /// Runs a client command against a node, with nothing on its standard input.
     pub fn command(&self, node: usize, args: &[&str]) -> Result<Output> {
-        let mut command = Command::new(&self.ring.options.binary);
-        Ok(command.args(args).args(["--node", &self.ring.url(node)]).stdin(Stdio::null()).output()?)
+        let mut command = Process::command();
+        Ok(command
+            .arg(&self.ring.options.binary)
+            .args(args)
+            .args(["--node", &self.ring.url(node)])
+            .output()?)
     }
 
     /// The most memory that the node has had resident.

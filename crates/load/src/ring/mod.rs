@@ -8,7 +8,7 @@ mod usage;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::ops::Range;
 use std::path::PathBuf;
-use std::process::{Command, ExitStatus};
+use std::process::ExitStatus;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -308,7 +308,7 @@ impl Ring {
 
     /// Runs a `ringkeep` command. Returns its standard output, or an error with all that it printed.
     pub fn run(&self, args: &[&str]) -> Result<String> {
-        let output = Command::new(&self.options.binary).args(args).output();
+        let output = Process::command().arg(&self.options.binary).args(args).output();
         let output = output.with_context(|| format!("cannot run {}", self.options.binary.display()))?;
         let (stdout, stderr) =
             (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
