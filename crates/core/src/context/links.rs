@@ -18,6 +18,8 @@ const UNRESPONSIVE_LIFE: Duration = secs(10);
 const TIMEOUT_MIN: Duration = ms(25);
 const TIMEOUT_MAX: Duration = secs(2);
 const TIMEOUT_UNMEASURED: Duration = ms(400);
+/// No path is longer. A later reply has waited in a queue, or for the end of a pause.
+const PATH_MAX: Duration = ms(500);
 const LEAST_PERIOD: Duration = ms(400);
 /// A node that measures so many round trips in a period is busy, and may be what keeps a queue standing.
 const BUSY_SAMPLES: u32 = 100;
@@ -219,6 +221,10 @@ impl Links {
 
     /// Round trips are in real time. Timeouts are waited on the protocol's clock, and so stretch with it.
     pub fn note_round_trip(&mut self, id: Id, took: Duration) {
+        if took > PATH_MAX { self.note_reply(id, took) } else { self.add_sample(id, took) }
+    }
+
+    fn add_sample(&mut self, id: Id, took: Duration) {
         let sample = took.min(TIMEOUT_MAX).as_micros() as u32;
         Estimate::update(&mut self.overall, sample);
         let link = self.touch(id);
@@ -269,7 +275,7 @@ impl Links {
             }
             link.may_grow_at = now + timeout;
         }
-        self.note_round_trip(id, since_first_copy.min(2 * timeout));
+        self.add_sample(id, since_first_copy.min(2 * timeout));
     }
 
     /// Whether the node is on this one's own network, as far as can be told.
@@ -409,6 +415,14 @@ mod tests {
     fn a_queue_is_not_distance_but_a_new_path_is() {
         assert!(stays_near(ms(5), ms(1), secs(300)) && stays_near(Duration::ZERO, ms(1), ms(1900)));
         assert!(!stays_near(ms(1), ms(1), secs(3)) && !stays_near(Duration::ZERO, ms(50), secs(1)));
+    }
+
+    #[test]
+    fn the_answers_of_a_node_that_was_paused_leave_timeouts_short() {
+        let mut links = Links::new(&Tuning::default());
+        links.note_round_trip(Id(1), ms(1));
+        (1..12).for_each(|waited| links.note_round_trip(Id(1), secs(waited)));
+        assert!(links.write_timeout(Id(1)) < ms(100), "{:?}", links.write_timeout(Id(1)));
     }
 
     #[test]

@@ -10,6 +10,7 @@ use rustc_hash::FxHashMap;
 
 use super::Env;
 use super::agenda::{Agenda, Timed};
+use crate::context::links::backoff;
 use crate::context::pace::RealTime;
 use crate::types::{Contact, Id, Mode, Peer, Span, Ticket, Time, ms};
 use crate::wire::ToOwner;
@@ -107,7 +108,7 @@ impl Batches {
                 continue;
             };
             env.cx.modes.note(Mode::SharedCheck);
-            let (sent_at, timeout) = (env.cx.now, 2 * env.cx.links.write_timeout(owner.id()));
+            let (sent_at, timeout) = (env.cx.now, backoff(env.cx.links.write_timeout(owner.id()), 1));
             let mut rest = gets.into_iter();
             while rest.len() > 0 {
                 let gets: Vec<Option<Wanted>> = rest.by_ref().take(BATCH_LEN_MAX).map(Some).collect();
