@@ -154,9 +154,11 @@ pub(super) fn value_len(request: &Request) -> usize {
 }
 
 impl Admission {
-    /// A burst is given a period to open the window before its pace is judged.
+    /// A burst is given a period to open the window before its pace is judged. Requests that have waited only for
+    /// the node to run say nothing of that pace.
     pub fn line(&self, now: RealTime) -> Line {
-        let is_standing = self.queue.front().is_some_and(|first| now - first.arrived > self.period);
+        let is_standing =
+            self.is_blocked && self.queue.front().is_some_and(|first| now - first.arrived > self.period);
         let started = self.previous.started.max(self.current.started).max(1);
         let gap = if is_standing { self.period / started as u32 } else { Duration::ZERO };
         Line { len: self.queue.len() as u32, gap_nanos: gap.as_nanos().try_into().unwrap_or(u32::MAX) }
@@ -274,8 +276,12 @@ impl Admission {
         let finished = self.previous.finished.max(self.current.finished) as u128;
         let earned =
             finished * self.period.saturating_sub(PERIOD_SLACK).as_micros() / self.period.as_micros().max(1);
-        // By the time that slow answers had halved it, a first flood would be seconds deep.
-        let is_swamped = env.cx.links.is_heavily_strained() && env.cx.links.policy().meters_uplink;
+        // By the time that slow answers had halved it, a first flood would be seconds deep. A light load is
+        // spared, as the few requests that meet a dead owner would fill so narrow a window.
+        let load = self.previous.in_flight + self.current.in_flight + self.queue.len();
+        let is_swamped = 2 * load > env.cx.config.tuning.admission_window
+            && env.cx.links.is_heavily_strained()
+            && env.cx.links.policy().meters_uplink;
         let halvings = if is_swamped { HALVINGS_MAX } else { self.halvings };
         env.cx.config.tuning.admission_window.div_ceil(1 << halvings) + earned as usize
     }
@@ -424,6 +430,34 @@ mod tests {
         admission.current.finished = 100;
         assert_eq!((get(&mut admission, 6, 4), get(&mut admission, 7, 4)), (3, 1));
         assert_eq!(admission.take_followers(Ticket(5)), [Ticket(6)]);
+    }
+
+    #[test]
+    fn a_stall_between_taking_requests_and_beginning_them_refuses_none() {
+        let (mut bench, mut admission) = (Bench::new(), Admission::default());
+        for ticket in (0..50).map(Ticket) {
+            bench.cx.pace.advance(Time(0) + ms(if ticket.0 < 40 { 0 } else { 400 }));
+            let (request, arrived) = (Request::Get { key: "k".into() }, bench.cx.pace.real_now());
+            let deadline = arrived + DEADLINE;
+            let queued = Queued { ticket, request, arrived, begin_by: deadline, deadline };
+            assert_eq!(admission.lets_pass(&bench.env(), &queued), Ok(false));
+            assert_eq!(admission.enqueue(queued), Ok(()));
+        }
+    }
+
+    #[test]
+    fn a_shortage_of_processor_time_narrows_the_window_only_under_a_flood() {
+        let window = |count| {
+            let (mut bench, mut admission) = (Bench::new(), Admission::default());
+            bench.cx.links.strain = ms(20);
+            let arrived = bench.cx.pace.real_now();
+            for ticket in (0..count).map(Ticket) {
+                let (request, deadline) = (Request::Inspect(None), arrived + DEADLINE);
+                admission.enqueue(Queued { ticket, request, arrived, begin_by: deadline, deadline }).unwrap();
+            }
+            admission.window(&bench.env())
+        };
+        assert_eq!([window(100), window(1000)], [256, 16]);
     }
 
     #[test]

@@ -22,6 +22,8 @@ const QUIET: Duration = secs(1);
 const QUEUE_MAX: Duration = ms(50);
 /// How many rounds a ping may lose, at both ends, where processors are short.
 const ROUNDS_A_PING: u32 = 8;
+/// Where processors are short, several pings running may meet a stall. A queue outlasts it.
+const STALL_MAX: Duration = secs(1);
 /// Of pings. It is the only sign of a line that drops what it can't carry, and keeps no queue.
 const LOSS_MAX: f64 = 0.4;
 const LOSSES_IN_A_ROW_MAX: usize = 3;
@@ -88,6 +90,8 @@ pub(super) struct Gauge {
     bases: Vec<Base>,
     /// What the latest pings have shown, the newest first.
     queues: Vec<Duration>,
+    /// When the latest ping was sent that met no queue.
+    clear_at: Time,
     span_start: Option<Sample>,
     loss: f64,
 }
@@ -106,6 +110,7 @@ impl Default for Gauge {
             unanswered,
             bases,
             queues,
+            clear_at: Time(0),
             span_start,
             loss,
         }
@@ -203,6 +208,14 @@ impl Gauge {
 
     fn judge(&mut self, now: Time, sample: Sample) {
         let Sample { ping, queue } = sample;
+        // Much later pings have passed it, so it waited at its neighbour, as for the end of a pause.
+        if ping.sent_at + STALL_MAX < self.clear_at {
+            return;
+        }
+        let queue_max = QUEUE_MAX + ROUNDS_A_PING * self.strain;
+        if queue <= queue_max {
+            self.clear_at = self.clear_at.max(ping.sent_at);
+        }
         self.queues.truncate(NEIGHBOURS - 1);
         let shared_queue = self.queues.iter().copied().fold(queue, Duration::min);
         self.queues.insert(0, queue);
@@ -216,14 +229,23 @@ impl Gauge {
         let delivered = bytes / span.as_secs_f64();
         let sent = bytes / (ping.sent_at - start.ping.sent_at).as_secs_f64();
         let is_draining = delivered > 1.1 * sent;
-        if shared_queue <= QUEUE_MAX + ROUNDS_A_PING * self.strain && self.loss <= LOSS_MAX {
+        if shared_queue <= queue_max && self.loss <= LOSS_MAX {
             self.grow(delivered, span);
-        } else if sent > RATE_MIN && (!is_draining || self.limit.is_none()) && !self.is_unmoved(shared_queue)
+        } else if sent > RATE_MIN
+            && (!is_draining || self.limit.is_none())
+            && !self.is_unmoved(shared_queue)
+            && !self.may_be_stall(ping)
         {
             let sent_since =
                 (self.total - ping.total) as f64 / delivered - (now - ping.sent_at).as_secs_f64();
             self.cut(now, delivered, shared_queue.as_secs_f64() + sent_since.max(0.0));
         }
+    }
+
+    /// Little gets through a stall, so to take one for a line's limit would leave far less than the node needs.
+    fn may_be_stall(&self, ping: Ping) -> bool {
+        let is_only_sign = self.limit.is_none() && self.loss <= LOSS_MAX;
+        is_only_sign && !self.strain.is_zero() && ping.sent_at - self.clear_at < STALL_MAX
     }
 
     /// Whether a queue has neither grown nor overflowed since the last cut. It is then draining, or is not this node's.

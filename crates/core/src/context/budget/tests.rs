@@ -152,6 +152,39 @@ fn a_delay_that_is_not_its_own_costs_a_busy_node_one_cut_at_most() {
 }
 
 #[test]
+fn a_stall_of_busy_processors_is_no_limit_but_a_line_that_shrinks_is() {
+    let mut line = Line::new(10.0, ms(500));
+    line.budget.set_strain(ms(3));
+    for _ in 0..10 {
+        line.offer(150_000.0, secs(1));
+        line.delays = [ms(200); NEIGHBOURS];
+        line.offer(150_000.0, ms(500));
+        line.delays = Default::default();
+        assert!(line.budget.rate() >= gauge::RATE_FIRST as u64);
+    }
+    line.rate /= 20.0;
+    line.offer(150_000.0, secs(4));
+    let tally = line.offer(150_000.0, secs(10));
+    assert!(tally.longest_queue < line.buffer && tally.vital_lost == 0, "{tally:?}");
+}
+
+#[test]
+fn the_answers_of_a_neighbour_that_was_paused_are_no_sign_of_a_queue() {
+    let mut line = Line::new(10.0, ms(500));
+    line.offer(150_000.0, secs(5));
+    (0..3).for_each(|echo| line.budget.note_ping(Id(1), echo));
+    line.deaf = 1;
+    line.offer(150_000.0, secs(6));
+    line.pongs.clear();
+    line.budget.note_ping(Id(2), 3);
+    line.budget.set_time(line.now + ms(200));
+    for (from, echo) in [(1, 0), (1, 1), (1, 2), (2, 3)] {
+        assert!(line.budget.handle_pong(Id(from), echo));
+    }
+    assert!(line.budget.rate() >= gauge::RATE_FIRST as u64);
+}
+
+#[test]
 fn the_queue_of_a_household_does_not_lower_the_rate_of_a_quiet_node() {
     let mut line = Line::new(10.0, secs(2));
     line.offer(15_000.0, secs(10));
