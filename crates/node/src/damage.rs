@@ -42,8 +42,8 @@ pub async fn watch(data: Pinned, boot: Boot, board: Arc<Board>) {
             Ok(_) if is_repaired => board.raise(
                 Topic::Damage,
                 format!(
-                    "this node is repaired, but keeps {place}, or an earlier one beside it, as not all of that could be \
-                     read; delete it once the ring's operator says that no records are missing"
+                    "this node is repaired, but keeps {place}, or an earlier one beside it, which may have records \
+                     that were not rescued; delete it once the ring's operator says that no records are missing"
                 ),
             ),
             _ => {}

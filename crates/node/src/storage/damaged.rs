@@ -19,11 +19,18 @@ const READ_WHOLE: &str = "salvaged";
 /// Never votes or promises: a missing record under an intact floor would pass for a delete.
 const SALVAGED: [u8; 3] = [Table::Meta as u8, Table::Records as u8, Table::SetAside as u8];
 
+fn is_damaged_store(name: &str) -> bool {
+    name == DAMAGED
+        || name
+            .rsplit_once('.')
+            .is_some_and(|(stem, number)| stem == DAMAGED && number.parse::<u32>().is_ok())
+}
+
 pub fn damaged_stores(data: &Path) -> io::Result<Vec<PathBuf>> {
     let mut stores = Vec::new();
     for entry in fs::read_dir(data)? {
         let entry = entry?;
-        stores.extend(entry.file_name().to_string_lossy().starts_with(DAMAGED).then(|| entry.path()));
+        stores.extend(is_damaged_store(&entry.file_name().to_string_lossy()).then(|| entry.path()));
     }
     Ok(stores)
 }
@@ -74,11 +81,12 @@ pub(super) fn note_read_whole(data: &Path) -> io::Result<()> {
 }
 
 /// For when all that was salvaged has its replicas. Returns the damaged stores that are left.
+///
+/// An earlier one always stays: it was rescued into a store that was then damaged too, and may have lost its records.
 pub fn discard_salvaged(data: &Path) -> io::Result<Vec<PathBuf>> {
-    for store in damaged_stores(data)? {
-        if !is_folder(&store)? || store.join(READ_WHOLE).try_exists()? {
-            remove_if_present(&store)?;
-        }
+    let last = data.join(DAMAGED);
+    if !is_folder(&last)? || last.join(READ_WHOLE).try_exists()? {
+        remove_if_present(&last)?;
     }
     damaged_stores(data)
 }

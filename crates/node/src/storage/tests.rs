@@ -245,6 +245,31 @@ fn a_damaged_store_that_was_not_all_read_outlasts_a_repair_and_a_second_damage()
 }
 
 #[test]
+fn a_damaged_store_stays_if_the_store_that_it_was_rescued_into_is_damaged_too() {
+    let folder = tempdir().unwrap();
+    let data = folder.path();
+    damage(data);
+    damage(data);
+    read_all(data);
+    assert_eq!(discard_salvaged(data).unwrap(), [data.join("store.damaged.1")]);
+}
+
+#[test]
+fn what_a_person_has_made_of_a_damaged_store_is_left_alone() {
+    let folder = tempdir().unwrap();
+    let data = folder.path();
+    damage(data);
+    read_all(data);
+    let (packed, copy) = (data.join("store.damaged.tar.gz"), data.join("store.damaged.keep"));
+    fs::write(&packed, "packed").unwrap();
+    assert!(
+        Command::new("cp").arg("-a").args([data.join(DAMAGED), copy.clone()]).status().unwrap().success()
+    );
+    assert_eq!(discard_salvaged(data).unwrap(), [] as [PathBuf; 0]);
+    assert!(packed.exists() && copy.exists());
+}
+
+#[test]
 fn a_damaged_store_does_not_count_against_the_cap() {
     let folder = tempdir().unwrap();
     damage(folder.path());

@@ -1,7 +1,7 @@
 //! A node destroys a record only on proof that its span has it elsewhere.
 
-use ringkeep_core::{Span, Table, Version};
-use ringkeep_sim::{Checked, Cut, Ring, SECOND, Settings};
+use ringkeep_core::{Intake, Span, Table, Version};
+use ringkeep_sim::{Checked, Cut, Fate, Ring, SECOND, Settings};
 
 /// Six machines, and twenty keys of the range that machines 1 to 3 hold.
 fn filled() -> Checked<(Ring, Span, Vec<String>)> {
@@ -160,6 +160,24 @@ fn salvaged_records_that_missed_a_recovery_are_set_aside_whether_or_not_their_no
         ring.finish()?;
         assert_eq!(count(&ring, 3, Table::SetAside), keys.len(), "{newcomers} newcomers");
     }
+    Ok(())
+}
+
+#[test]
+fn a_node_that_is_not_seated_leaves_only_once_its_salvaged_records_are_spare_or_set_aside() -> Checked {
+    let (mut ring, _, keys) = filled()?;
+    (1..3).for_each(|m| ring.world.destroy(m));
+    ring.world.crash(3);
+    ring.run_for(20 * SECOND)?;
+    ring.allow_loss();
+    assert!(ring.recover(0, Span::ALL)?);
+    ring.run_for(20 * SECOND)?;
+    salvage(&mut ring, 3);
+    ring.world.set_intake(3, Intake::Full);
+    ring.run_for(2 * SECOND)?;
+    ring.world.leave(3);
+    ring.run_for(40 * SECOND)?;
+    assert_eq!((ring.world.machines[3].fate, count(&ring, 3, Table::SetAside)), (Fate::Left, keys.len()));
     Ok(())
 }
 

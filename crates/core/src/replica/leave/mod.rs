@@ -10,6 +10,7 @@ use self::clearance::Clearance;
 use crate::context::routes::ROUTE_LIFE;
 use crate::placement;
 use crate::replica::env::Env;
+use crate::replica::transfer::has_orphans;
 use crate::types::{Id, Intake, Peer, Roster, Span, Stop, Time, hosts_min, ms, secs};
 
 /// How long a node that is shutting down waits for others to take its claims, and then for its clients.
@@ -137,6 +138,8 @@ impl Departure {
                 *clearance = None;
                 None
             }
+            // Salvaged records may be last copies, and nothing could read them once this node has left.
+            Departure::Leaving { clearance: None, .. } if has_orphans(env) => None,
             Departure::Leaving { clearance, .. } => {
                 let is_clear = env.cx.config.gateway
                     || clearance.get_or_insert_with(|| Clearance::begin(env)).pursue(env);

@@ -18,6 +18,7 @@ mod source;
 mod window;
 
 use self::orphans::Orphans;
+pub(crate) use self::orphans::has_orphans;
 pub(crate) use self::pacer::Lead;
 use self::puller::Puller;
 use self::purge::Purge;

@@ -11,6 +11,14 @@ use crate::wire::{Read, Report, ToElection, ToMember};
 const FIRST_WAIT: Duration = secs(15);
 const INTERVAL: Duration = secs(1);
 
+/// It errs toward yes, until the disk has answered.
+pub(crate) fn has_orphans(env: &mut Env) -> bool {
+    let parts = env.disk.slots.parts(Span::ALL);
+    parts
+        .into_iter()
+        .any(|(part, slot)| slot.is_none() && env.disk.summary(part).is_none_or(|own| own.count > 0))
+}
+
 pub(super) struct Orphans {
     /// The tag of the enquiry that is under way, and the record that it is about.
     asked: Option<(u64, Id)>,
