@@ -15,6 +15,7 @@ To stop the import there would be simpler, but would break the promise that a st
 
 **Cost.** An import of valid CSV with LF throughout can exit 4, with everything stored. In a file with no quoting, the rows between a title that starts with a quote and one that ends in an inch mark are left out, until `--no-quotes` is passed.
 
-**Still open.** If no quote can close the cell, as in a file that is cut off inside it, its lines are just what follows a stray quote. They are read as rows, and the exit code is 4.
+**A file that is cut off.** The lines of a cell that the file ends in are byte for byte the rows after a stray quote, and were stored as rows, over other keys. Now they are all left out as one bad row.
+So a stray quote with no lone quote after it costs the rest of the file, until it is mended or `--no-quotes` is passed. In TSV such a quote is still plain text, as documented, since few programs quote it.
 
 **Test.** `crates/client/src/input/tests.rs`, from `the_lines_inside_a_bad_row_are_not_rows` on.

@@ -45,6 +45,8 @@ pub struct Row {
     pub last_line: Option<u64>,
     /// Whether a quote opens a cell that is not properly closed.
     pub has_loose_start: bool,
+    /// Whether the file ends inside such a cell. The lines after it may then be rows, or the cell's own.
+    pub may_be_cut_off: bool,
     /// Whether a quote ends a cell that no quote opens.
     has_loose_end: bool,
     /// Whether a cell has a quote at each end.
@@ -193,7 +195,7 @@ impl Dialect {
             }
             match close {
                 Close::Later => {}
-                Close::Never => break,
+                Close::Never => return lines.put_back_taken(taken).map(|()| None),
                 Close::At(_, end) => {
                     row.later_lines.append(&mut kept);
                     (row.len, row.last_line) = (len, Some(line.number));
@@ -202,8 +204,8 @@ impl Dialect {
                 }
             }
         }
-        lines.put_back_taken(taken)?;
-        Ok(None)
+        row.may_be_cut_off = true;
+        lines.put_back_taken(taken).map(|()| None)
     }
 }
 

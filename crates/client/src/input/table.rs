@@ -179,8 +179,12 @@ impl Table {
         }
         let row = self.dialect.split(&line.text, lines)?;
         let may_be_rows = self.may_be_rows(line, &row);
-        let Row { cells, fault, mut last_line, has_loose_start, .. } = row;
-        if has_loose_start && last_line.unwrap_or(line.number) >= self.searched {
+        let Row { cells, fault, mut last_line, has_loose_start, may_be_cut_off, .. } = row;
+        if has_loose_start && may_be_cut_off {
+            while let Some(line) = lines.next_filled()? {
+                last_line = Some(line.number);
+            }
+        } else if has_loose_start && last_line.unwrap_or(line.number) >= self.searched {
             last_line = self.dialect.take_rest(self.width, lines, &mut self.searched)?.or(last_line);
         }
         let parsed = match line.flaw.map(Fault::Flaw).or(fault) {

@@ -411,7 +411,11 @@ fn whatever_a_spreadsheet_saves_is_read_back() {
 }
 
 #[test]
-#[should_panic(expected = "read as rows")]
-fn known_issue_the_lines_of_a_cell_that_is_cut_off_are_read_as_rows() {
-    assert_eq!(read("a.csv", "key,value\n3,\"Contents:\n1,Arrival\n"), ["2 bad"], "read as rows");
+fn the_lines_of_a_cell_that_is_cut_off_are_not_rows() {
+    for end in ["", "\n", "\n2,\"\"Exile\"\"\n3,Ret"] {
+        assert_eq!(
+            read("a.csv", format!("key,value\n1,Emma\n3,\"Contents:\n1,Arrival{end}")),
+            ["1=Emma", "3 bad"]
+        );
+    }
 }
