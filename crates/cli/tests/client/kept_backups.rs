@@ -76,6 +76,30 @@ fn changes_on_a_disk_that_is_away_protect_their_base_and_deleted_ones_do_not() {
 }
 
 #[test]
+fn a_disk_does_not_answer_for_another_that_shares_its_mount_point() {
+    let (_node, shell) = with_backup(10);
+    for disk in ["a", "b"] {
+        fs::create_dir(shell.path("usb")).unwrap();
+        shell.run("export --out usb/monday --since full").exits(0);
+        fs::rename(shell.path("usb"), shell.path(disk)).unwrap();
+    }
+    fs::remove_file(shell.path("b/monday")).unwrap();
+    fs::rename(shell.path("b"), shell.path("usb")).unwrap();
+    shell.run("export --out full").exits(2).says("not mounted");
+}
+
+#[test]
+#[should_panic(expected = "Exported")]
+fn known_issue_another_disk_in_the_place_of_a_releases_changes_loses_their_base() {
+    let (_node, shell, _) = unmarked();
+    shell.write(".ringkeep-changes", serde_json::json!([shell.path("nightly")]).to_string());
+    fs::rename(shell.path("nightly"), shell.path("away")).unwrap();
+    fs::create_dir(shell.path("nightly")).unwrap();
+    shell.write("nightly/other", "");
+    shell.run("export --out full").exits(2);
+}
+
+#[test]
 fn the_folders_that_a_release_listed_are_still_searched() {
     let (_node, shell, _) = unmarked();
     shell.write(".ringkeep-changes", serde_json::json!([shell.path("nightly")]).to_string());
@@ -83,12 +107,14 @@ fn the_folders_that_a_release_listed_are_still_searched() {
 }
 
 #[test]
-#[should_panic(expected = "Exported")]
-fn known_issue_changes_of_a_release_on_a_disk_that_is_away_lose_their_base() {
+fn changes_of_a_release_on_a_disk_that_is_away_protect_their_base() {
     let (_node, shell, _) = unmarked();
     shell.write(".ringkeep-changes", serde_json::json!([shell.path("nightly")]).to_string());
     fs::rename(shell.path("nightly"), shell.path("away")).unwrap();
-    shell.run("export --out full").exits(2);
+    shell.run("export --out full").exits(2).says("not mounted");
+    fs::create_dir(shell.path("nightly")).unwrap();
+    shell.run("export --out full").exits(2).says("not mounted");
+    shell.run("export --out full --allow-orphans").exits(0);
 }
 
 #[test]

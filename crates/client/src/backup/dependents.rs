@@ -21,21 +21,28 @@ use crate::checkpoint::{self, folder_of};
 const MARK_PREFIX: &str = ".ringkeep-changes-";
 /// Where release 0.2.0 lists them all.
 const LIST_NAME: &str = ".ringkeep-changes";
-/// In a folder that a mark names. It tells changes that were deleted from a disk that is not mounted.
-const TOKEN_NAME: &str = ".ringkeep-has-changes";
+/// In a folder that a mark names, an empty file whose name goes on at random. It tells changes that were deleted from
+/// a disk that is not mounted, even if another is in its place.
+const TOKEN_PREFIX: &str = ".ringkeep-has-changes-";
 
 /// Says that another folder holds changes to one export. Its parts are saved with NULs between.
 struct Mark<'a> {
     folder: &'a Path,
     base_name: &'a [u8],
     base_sha256: &'a [u8],
+    token_name: &'a OsStr,
 }
 
 impl Mark<'_> {
     fn parse(bytes: &[u8]) -> Mark<'_> {
         let mut parts = bytes.split(|&byte| byte == 0);
-        let [folder, base_name, base_sha256] = [(); 3].map(|()| parts.next().unwrap_or_default());
-        Mark { folder: OsStr::from_bytes(folder).as_ref(), base_name, base_sha256 }
+        let [folder, base_name, base_sha256, token_name] = [(); 4].map(|()| parts.next().unwrap_or_default());
+        Mark {
+            folder: OsStr::from_bytes(folder).as_ref(),
+            base_name,
+            base_sha256,
+            token_name: OsStr::from_bytes(token_name),
+        }
     }
 
     fn is_of(&self, export: &Path) -> anyhow::Result<bool> {
@@ -69,14 +76,26 @@ fn folders_named_by(file: &Path, export: &Path) -> anyhow::Result<Vec<PathBuf>> 
     let read = || fs::read(file).with_context(|| format!("can't read {}", file.display()));
     Ok(match file.file_name().and_then(|name| name.to_str()) {
         Some(LIST_NAME) => {
-            serde_json::from_slice(&read()?).with_context(|| format!("can't read {}", file.display()))?
+            let folders: Vec<PathBuf> =
+                serde_json::from_slice(&read()?).with_context(|| format!("can't read {}", file.display()))?;
+            // That release names no base and leaves no token, so an empty folder may be any base's mount point.
+            for folder in &folders {
+                ensure!(
+                    !files_in(folder)?.is_empty(),
+                    "release 0.2.0 exported some to {}, which is empty, moved, removed or not mounted. \
+                     If they are gone for good, take it off the list in {}",
+                    folder.display(),
+                    file.display()
+                );
+            }
+            folders
         }
         Some(name) if name.starts_with(MARK_PREFIX) => {
             let bytes = read()?;
             let mark = Mark::parse(&bytes);
             ensure!(
-                mark.folder.join(TOKEN_NAME).exists() || !mark.is_of(export)?,
-                "some were exported to {}, which is moved, removed or not mounted. If it is gone for good, delete {}",
+                mark.folder.join(mark.token_name).is_file() || !mark.is_of(export)?,
+                "some were exported to {}, which is moved, replaced, removed or not mounted. If it is gone for good, delete {}",
                 mark.folder.display(),
                 file.display()
             );
@@ -89,13 +108,21 @@ fn folders_named_by(file: &Path, export: &Path) -> anyhow::Result<Vec<PathBuf>> 
 /// Lets [`of`] find the changes in `folder`, wherever that is.
 pub fn register(folder: &Path, earlier: &Path, sha256: &str) -> anyhow::Result<()> {
     let (away, earlier) = (folder.canonicalize()?, earlier.canonicalize()?);
-    let (home, pair) = (folder_of(&earlier), [away.as_os_str().as_bytes(), name_of(&earlier)].join(&0));
-    let (mark, text) =
-        (home.join(format!("{MARK_PREFIX}{:016x}", xxh3_64(&pair))), [&pair, sha256.as_bytes()].join(&0));
-    for (file, text) in [(away.join(TOKEN_NAME), Vec::new()), (mark, text)] {
-        if away != home && fs::read(&file).ok().as_ref() != Some(&text) {
-            checkpoint::replace(&file, &text)?;
-            File::open(folder_of(&file))?.sync_all()?;
+    let home = folder_of(&earlier);
+    if away == home {
+        return Ok(());
+    }
+    // Exports that start together may each make one.
+    let token =
+        files_in(&away)?.into_iter().filter(|file| name_of(file).starts_with(TOKEN_PREFIX.as_bytes())).min();
+    let token = token.unwrap_or_else(|| away.join(format!("{TOKEN_PREFIX}{:016x}", fastrand::u64(..))));
+    let [folder, base_name, token_name] = [away.as_os_str().as_bytes(), name_of(&earlier), name_of(&token)];
+    let mark = home.join(format!("{MARK_PREFIX}{:016x}", xxh3_64(&[folder, base_name, token_name].join(&0))));
+    let text = [folder, base_name, sha256.as_bytes(), token_name].join(&0);
+    for (file, text) in [(&token, Vec::new()), (&mark, text)] {
+        if fs::read(file).ok().as_ref() != Some(&text) {
+            checkpoint::replace(file, &text)?;
+            File::open(folder_of(file))?.sync_all()?;
         }
     }
     Ok(())
