@@ -335,6 +335,31 @@ fn a_restore_that_is_run_again_from_the_top_gives_the_same_ring() {
 }
 
 #[test]
+fn a_restore_that_is_run_again_from_the_top_keeps_the_keys_that_came_back() {
+    let (node, shell) = StandIn::start();
+    let back = records("back", 200);
+    shell.run_with_input("import", &back).exits(0);
+    shell.run("export --out full").exits(0);
+    shell.run("delete --prefix back --yes").exits(0);
+    shell.run("export --out monday --since full").exits(0);
+    shell.run_with_input("import", back + &line("new", "v") + &line("stuck", "v")).exits(0);
+    shell.run("export --out tuesday --since monday").exits(0);
+
+    node.world().records.clear();
+    let restore_base = || ["full", "monday"].map(|name| shell.run(&format!("import {name}")).exits(0));
+    restore_base();
+    node.world().refuse_put = Some(|_, put| (put.key.0 == "stuck").then_some(503));
+    shell.run("import tuesday --retry-for 2").exits(3);
+    node.world().refuse_put = None;
+    restore_base();
+    // No file deletes this one, so somebody meant to.
+    shell.run_with_input("delete --from -", "new").exits(0);
+    assert_eq!(shell.run("import tuesday --json").exits(4).json()["outdated"], 1);
+    assert_eq!(node.world().records.len(), 201);
+    assert_eq!(node.value("new"), "");
+}
+
+#[test]
 fn an_undo_under_if_absent_brings_back_what_was_deleted_after_the_diff() {
     let ring = Ring::start(3);
     let shell = &ring.shell;

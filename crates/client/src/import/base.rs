@@ -6,6 +6,7 @@ use anyhow::{bail, ensure};
 use ringkeep_core::Id;
 
 use super::Job;
+use super::returned::Returned;
 use crate::backup::{Backup, Change, Line, Lines, Manifest, Pinned};
 use crate::export::{Form, Source, Walk};
 use crate::http::Client;
@@ -15,11 +16,11 @@ use crate::words;
 
 /// Each key that the earlier files name must be as they leave it, or as the changes do: their import may have
 /// been interrupted. Other keys are the ring's own affair, as in the import of a whole export.
-pub async fn check(client: &Client, job: &Job, manifest: &Manifest) -> anyhow::Result<()> {
+pub async fn check(client: &Client, job: &Job, manifest: &Manifest) -> anyhow::Result<Returned> {
     ensure!(job.input.key_prefix.is_none(), "under --key-prefix, the ring can't be compared with a backup");
-    let (changes, base) = Backup::open(&job.file, job.trust)?.split_newest();
-    ensure!(changes.manifest.as_ref() == Some(manifest), "{} has just been replaced", job.file.display());
-    let (mut changes, mut earlier_changes) = (changes.lines(true)?.peekable(), base.changes()?.peekable());
+    let (newest, base) = Backup::open(&job.file, job.trust)?.split_newest();
+    ensure!(newest.manifest.as_ref() == Some(manifest), "{} has just been replaced", job.file.display());
+    let (mut changes, mut earlier_changes) = (newest.lines(true)?.peekable(), base.changes()?.peekable());
     let scope = &manifest.scope;
     let prefix = job.prefix.as_ref().filter(|it| it.0.starts_with(&scope.prefix.0)).unwrap_or(&scope.prefix);
     let source = Source::new(client.clone(), prefix.clone(), Form::Changes, job.patience);
@@ -49,7 +50,12 @@ pub async fn check(client: &Client, job: &Job, manifest: &Manifest) -> anyhow::R
         compared += chunk.counts.unchanged + chunk.counts.differences();
         progress.update(None, format!("{} compared with the base", words::count(compared, "record")));
     }
-    Ok(())
+    let mut changes = newest.lines(true)?.peekable();
+    let returned = |earlier: anyhow::Result<(Id, Line)>| {
+        let (id, _) = earlier?;
+        Ok(seek(&mut changes, id)?.filter(|line| line.change == Some(Change::Added)).map(|_| id))
+    };
+    Returned::of(base.changes()?.map(returned).filter_map(Result::transpose))
 }
 
 /// For a file with no manifest. Changes that have no conditions either would apply whatever the ring holds.

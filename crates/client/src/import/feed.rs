@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::audit::Audit;
 use super::ledger::{Entry, Mark, Trouble};
 use super::resume::Done;
+use super::returned::Returned;
 use super::{Job, Mode};
 use crate::backup::{Pinned, STRETCHES_MAX, Seam, Seen};
 use crate::compression::{WINDOW_MAX, unpacked};
@@ -48,8 +49,8 @@ pub struct Source {
     /// Unknown for a pipe.
     pub size: Option<u64>,
     pub tally: Arc<Tally>,
-    /// Whether it holds changes, and the ring was found to hold what they build on.
-    pub is_base_checked: bool,
+    /// Given if it holds changes, and the ring was found to hold what they build on.
+    pub returned: Option<Returned>,
     /// Given for an export, whose keys don't repeat. It is in ID order, so read from the top it would go to one
     /// owner at a time.
     seams: Option<(Pinned, Vec<Seam>)>,
@@ -68,13 +69,7 @@ impl Source {
     }
 
     pub fn piped(bytes: impl Read + Send + 'static) -> Source {
-        Source {
-            bytes: Box::new(bytes),
-            size: None,
-            tally: Arc::default(),
-            is_base_checked: false,
-            seams: None,
-        }
+        Source { bytes: Box::new(bytes), size: None, tally: Arc::default(), returned: None, seams: None }
     }
 
     /// Reads the very bytes that were checked against a manifest.
@@ -116,18 +111,17 @@ pub struct Feed {
     writes: VecDeque<(Vec<u8>, Option<Vec<u8>>)>,
     /// The latest line's condition.
     seen: Option<Seen>,
-    /// Whether the latest line replaces a record of a base that the ring has just been compared with. It then undoes
-    /// no edit, and is written even if an interrupted run stored it: the base may have been imported again since.
-    replaces_base: bool,
-    is_base_checked: bool,
+    /// Whether it changes or deletes a record, by its own word.
+    is_replacement: bool,
+    returned: Option<Returned>,
     mark: Mark,
     start: Done,
     pub audit: Audit,
 }
 
 impl Feed {
-    pub fn new(source: Source, job: &Job, progress: Progress) -> anyhow::Result<Feed> {
-        let (tally, is_base_checked) = (Arc::clone(&source.tally), source.is_base_checked);
+    pub fn new(mut source: Source, job: &Job, progress: Progress) -> anyhow::Result<Feed> {
+        let (tally, returned) = (Arc::clone(&source.tally), source.returned.take());
         let readers = source.readers(job).with_context(|| format!("can't read {}", job.file.display()))?;
         let (mode, prefix, audit) = (job.mode, job.prefix.clone().unwrap_or_default().0, Audit::new(job));
         Ok(Feed {
@@ -139,8 +133,8 @@ impl Feed {
             line: 0,
             writes: VecDeque::new(),
             seen: None,
-            replaces_base: false,
-            is_base_checked,
+            is_replacement: false,
+            returned,
             mark: Mark::default(),
             start: Done::default(),
             audit,
@@ -173,6 +167,7 @@ impl Feed {
             let hash =
                 xxh3_64_with_seed(value.as_deref().unwrap_or_default(), xxh3_64_with_seed(&key, mark.hash));
             self.mark = Mark { records: mark.records + 1, hash };
+            let was_stored = self.start.has(mark) && !self.is_named_by_base(&key)?;
             let (key, value) = (key.into(), value.map(Bytes::from));
             return Ok(Some(Entry {
                 key,
@@ -180,14 +175,21 @@ impl Feed {
                 seen: self.seen.take(),
                 line,
                 mark,
-                was_stored: self.start.has(mark) && !self.replaces_base,
+                was_stored,
                 trouble: Trouble::default(),
             }));
         }
     }
 
+    /// Whether a base that the ring has just been compared with names the latest line's key. The line then undoes
+    /// no edit, and is written even if an interrupted run stored it: the base may have been imported again since.
+    fn is_named_by_base(&mut self, key: &[u8]) -> io::Result<bool> {
+        let Some(returned) = &mut self.returned else { return Ok(false) };
+        Ok(self.is_replacement || returned.has(key)?)
+    }
+
     fn take_line(&mut self, line: u64, parsed: Parsed) {
-        (self.line, self.seen, self.replaces_base) = (line, None, false);
+        (self.line, self.seen, self.is_replacement) = (line, None, false);
         let (counter, named_max, verdict, why) = match parsed {
             Parsed::Records(pairs) => {
                 return self.writes.extend(pairs.into_iter().map(|Pair { key, value }| (key, Some(value))));
@@ -216,7 +218,7 @@ impl Feed {
             ),
             Parsed::Deletion(key) => return self.writes.push_back((key, None)),
             Parsed::Change { key, value, seen, is_addition } => {
-                self.replaces_base = self.is_base_checked && !is_addition;
+                self.is_replacement = !is_addition;
                 self.tally.bare_changes.fetch_add(seen.is_none().into(), Ordering::Relaxed);
                 // Under `--if-absent`, all that matters is whether the record is missing now.
                 self.seen = seen.filter(|_| self.mode != Mode::IfAbsent);

@@ -8,6 +8,7 @@ mod ledger;
 mod pump;
 mod repeats;
 mod resume;
+mod returned;
 mod window;
 
 use std::io::{self, BufWriter, IsTerminal, Write};
@@ -115,8 +116,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
         }
         if wants_base && manifest.since.is_some() {
             client.ring().await?;
-            base::check(&client, &job, manifest).await.map_err(refusal)?;
-            source.is_base_checked = true;
+            source.returned = Some(base::check(&client, &job, manifest).await.map_err(refusal)?);
         }
     }
     let tally = Arc::clone(&source.tally);
