@@ -1,13 +1,16 @@
 # A short Redis pipeline is answered at twice its deadline
 
-**Open.** There was no time for a fix or a test.
-
 **Found by** an independent check of clients' records, 2 of 2 runs.
 
 **How it shows.** A connection has read values of 1 MiB. Its node is cut off, and the client sends 14 short gets and puts of one key. About ten are refused after 3.9 s,
 and the rest after 7.8 s. No answer is wrong. With short values all end at 3.9 s.
 
-**Cause, from reading.** The sequencer narrows its window by the recent size of values, so parsing stops after about eight commands. A read's time starts when it is parsed
+**Cause.** The sequencer narrows its window by the recent size of values, so parsing stops after about eight commands. A read's time starts when it is parsed
 (api/src/resp/connection.rs), and the replies to writes wait behind it.
 
-**To try.** Date a read from its arrival while the ring refuses.
+**Fix.** While calls of a connection are stuck, and for 250 ms after one fails, a read is dated from its arrival, or from the last answer that the connection was served, if that is later. A stuck `SCAN` counts once it fails.
+To date every read from its arrival would refuse long pipelines that are being served, and for ever a stream that had once fallen behind.
+
+**Cost.** A read of a sound key that has waited out its deadline behind stuck ones, with nothing served meanwhile, is refused where it was served late.
+
+**Test.** `reads_that_waited_behind_stuck_commands_get_no_second_deadline`, in `crates/api/tests/deadlines.rs`.

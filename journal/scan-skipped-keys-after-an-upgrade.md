@@ -12,6 +12,8 @@ An old cursor in the first 2^-18 of the ring, the first 7,600 keys of 2 billion,
 **Why no fix is complete.** Every number is a valid cursor of e25bc9c. To be safe for all of them, cursor c must start at or before c * 2^64,
 and then cursors of 14 digits, the most that Lua and PHP keep, can't cover the ring. A mark outside the number, such as a leading zero, is lost
 by clients that parse it. So one in 4,096 of those early cursors is still misread, once, in a scan that spans an upgrade from e25bc9c.
+A node could trust only the cursors that it remembers giving out. An old cursor can equal one of those too, and a scan through a balancer would start over at every call.
+`known_issue_an_old_cursor_that_bears_the_mark_skips_keys` shows what is left.
 
 **Cost.** A scan that goes on from a cursor of a18be24 starts over. A cursor stands for 2^-34 of the ring, an eighth of a key among 2 billion.
 

@@ -35,6 +35,8 @@ const VALUE_BYTES_FIRST_GUESS: usize = 64 << 10;
 /// A call that has run for so long is stuck, unless slow ones are being served. It then holds up no other key.
 const STUCK_AFTER: Duration = Duration::from_millis(500);
 const STUCK_LOOKS: u32 = 4;
+/// Time enough, once a stuck call has failed, to take up what waited behind it.
+const AFTERMATH: Duration = Duration::from_millis(250);
 
 /// Names a request to whoever submitted it.
 pub(crate) type Tag = (u64, u32);
@@ -138,6 +140,9 @@ pub(crate) struct Sequencer {
     waiting_bytes: usize,
     /// When a call was last served that had taken half the time of a stuck one.
     slowly_served_at: Moment,
+    /// When any was last served, and when a stuck one last failed.
+    served_at: Moment,
+    stuck_failed_at: Option<Moment>,
     /// It rings no later than the first call expires, and in time to find those that are stuck. A timer for each would cost more than its parsing.
     alarm: Option<Alarm>,
     answers: VecDeque<(Tag, Answer)>,
@@ -162,6 +167,8 @@ impl Sequencer {
             write_window: WriteWindow::default(),
             waiting_bytes: 0,
             slowly_served_at: Moment::now(),
+            served_at: Moment::now(),
+            stuck_failed_at: None,
             has_read_a_value: false,
             alarm: None,
             answers: VecDeque::new(),
@@ -174,6 +181,21 @@ impl Sequencer {
     /// Whether a request for a new key would start at once.
     pub fn has_room(&self) -> bool {
         self.unanswered - self.stuck < self.window() && self.waiting_bytes < self.write_window.bytes
+    }
+
+    /// If stuck calls hold the client up, since when it has been served nothing.
+    pub fn stalled_since(&self, now: Moment) -> Option<Moment> {
+        let is_stalled = self.stuck > 0 || self.stuck_failed_at.is_some_and(|at| now - at < AFTERMATH);
+        is_stalled.then_some(self.served_at)
+    }
+
+    pub fn note_end(&mut self, began: Moment, is_served: bool) {
+        let now = Moment::now();
+        if is_served {
+            self.served_at = now;
+        } else if now - began >= STUCK_AFTER {
+            self.stuck_failed_at = Some(now);
+        }
     }
 
     fn window(&self) -> usize {
@@ -304,6 +326,7 @@ impl Sequencer {
         if answer.is_ok() && since.elapsed() > STUCK_AFTER / 2 {
             self.slowly_served_at = Moment::now();
         }
+        self.note_end(since, answer.is_ok());
         self.has_read_a_value |= value_bytes(&answer) > 0;
         self.service.lookout.note(&key, &answer);
         self.value_bytes = value_bytes(&answer).max(self.value_bytes - self.value_bytes / 8);

@@ -106,6 +106,37 @@ async fn writes_deep_in_a_stuck_pipeline_are_refused() {
 }
 
 #[tokio::test]
+async fn reads_that_waited_behind_stuck_commands_get_no_second_deadline() {
+    for pair in ["GET stuck\r\nSET stuck v\r\n", "SCAN 0 MATCH stuck*\r\nGET stuck\r\n"] {
+        let ports = start(&["--resp-deadline", "1s"]);
+        ports.archive.lock().unwrap().put("long", vec![b'v'; 1 << 20]);
+        let mut stream = BufReader::new(TcpStream::connect(ports.resp).await.unwrap());
+        let mut replies = String::new();
+        let exchange = async {
+            // It narrows the connection's window to a few commands.
+            stream.write_all(b"GET long\r\n").await.unwrap();
+            while !replies.ends_with("v\r\n") {
+                assert!(stream.read_line(&mut replies).await.unwrap() > 0);
+            }
+            stream.write_all(pair.repeat(100).as_bytes()).await.unwrap();
+            for _ in 0..200 {
+                replies.clear();
+                stream.read_line(&mut replies).await.unwrap();
+                assert!(replies.starts_with('-'), "{replies}");
+            }
+            // What comes afterwards has its own time.
+            sleep(Duration::from_secs(1)).await;
+            stream.write_all(b"EXISTS long\r\n").await.unwrap();
+            stream.read_line(&mut replies).await.unwrap();
+            assert!(replies.ends_with(":1\r\n"), "{replies}");
+        };
+        tokio::time::timeout(Duration::from_secs(8), exchange)
+            .await
+            .expect("each window had a deadline of its own");
+    }
+}
+
+#[tokio::test]
 async fn an_http_write_behind_a_stuck_request_is_refused_and_one_after_it_is_not() {
     let ports = start(&[]);
     let stuck = "DELETE /v1/keys/stuck HTTP/1.1\r\n\r\n";

@@ -217,8 +217,10 @@ impl Connection {
                 Ok(Some(parsed)) => {
                     let plan = commands::plan(&mut self.session, parsed);
                     self.closing |= plan.writes() && is_lost;
-                    // A read that is late undoes nothing, so its time starts now.
-                    let arrived = if plan.writes() { read_arrived.min(now - self.waited) } else { now };
+                    let arrived = match plan.writes() {
+                        true => read_arrived.min(now - self.waited),
+                        false => self.pipeline.start_of_read(read_arrived, now),
+                    };
                     self.push(plan, arrived);
                 }
                 Ok(None) => {

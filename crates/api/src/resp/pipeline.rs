@@ -36,6 +36,7 @@ struct Slot {
     writes: bool,
     /// Whether it found the pipeline empty, as the first of a client's batch does.
     leads: bool,
+    pushed_at: Moment,
 }
 
 /// What is known of the commands that have yet to be pushed, for a client that may send a batch again.
@@ -85,6 +86,11 @@ impl Pipeline {
             && self.lease.resize(self.held_bytes + 4 * BOOKKEEPING_BYTES)
     }
 
+    /// A read that is late undoes nothing, so its time starts now. But waiting behind stuck commands earns it none.
+    pub fn start_of_read(&self, arrived: Moment, now: Moment) -> Moment {
+        self.sequencer.stalled_since(now).map_or(now, |since| since.max(arrived))
+    }
+
     pub fn push(&mut self, plan: Plan, dialect: Dialect, arrived: Moment) {
         let deadline = self.service.resp_limit.counted_from(arrived);
         self.lone_get = match &plan {
@@ -114,7 +120,7 @@ impl Pipeline {
             }
         };
         self.held_bytes += bytes;
-        self.slots.push_back(Slot { progress, dialect, bytes, writes, leads });
+        self.slots.push_back(Slot { progress, dialect, bytes, writes, leads, pushed_at: Moment::now() });
     }
 
     /// Starts what can start, and encodes the replies whose turn has come. Returns whether anything ended.
@@ -148,7 +154,10 @@ impl Pipeline {
             let mut reply = match &mut slot.progress {
                 Progress::Done(reply) => std::mem::replace(reply, Reply::Null),
                 Progress::Alone(command) => match command.poll_unpin(cx) {
-                    Poll::Ready(reply) => reply,
+                    Poll::Ready(reply) => {
+                        self.sequencer.note_end(slot.pushed_at, !matches!(reply, Reply::Error(_)));
+                        reply
+                    }
                     Poll::Pending => break,
                 },
                 Progress::Gathering(_) => break,

@@ -132,3 +132,10 @@ fn no_cursor_of_64_bits_moves_a_scan_forward_unless_it_bears_the_mark() {
     assert!((1..1 << 16).filter(skips).eq((1..16).map(|count| count << MARK_BITS)));
     assert!(start_of(cursor_of(Id::MAX)) > Id(u128::MAX - (1 << 95)));
 }
+
+#[test]
+#[should_panic(expected = "skips keys")]
+fn known_issue_an_old_cursor_that_bears_the_mark_skips_keys() {
+    let cursor = 1 << MARK_BITS;
+    assert!(start_of(cursor) <= Id(u128::from(cursor) << 64), "skips keys");
+}
