@@ -13,6 +13,8 @@ and a failed condition exits 3, since the other copy may be what made it fail.
 **Cost.** A command can't tell a balancer's retry from its first choice. So behind one that spreads a command's requests over nodes, every command that writes takes about 10 s, and `put --if-absent` exits 3 where it exited 5.
 An import that spans a node's restart waits as long at its end. A list in `--node`, or a balancer that keeps a client on one node, costs nothing.
 
-**Still open.** A proxy may send a write twice to the same node, and hold one copy. To close that, a node must remember each write until its fence has passed. That was not built.
+**Twice to the same node.** A proxy could also hold a second copy for the node that had answered, or report that copy's 412 or `overdue` for a write that was applied.
+Each try now has a random ID beside its fence, and a node answers 504 to a pair that it has seen. It keeps the 65,536 with the latest fences, in about 2 MB, and answers 504 to any earlier one too, so forgetting is safe.
 
-**Test.** `a_write_that_a_balancer_gave_to_two_nodes_undoes_no_later_one`, in `crates/cli/tests/client/late_writes.rs`.
+**Tests.** `a_write_that_a_balancer_gave_to_two_nodes_undoes_no_later_one` and `a_second_copy_of_a_write_for_the_same_node_is_void`, in `crates/cli/tests/client/late_writes.rs`,
+and `no_write_is_taken_up_twice_however_many_come_between`, in `crates/api/src/http/fence.rs`.

@@ -10,6 +10,8 @@ pub const CLOCK_HEADER: &str = "ringkeep-clock";
 pub const DEADLINE_HEADER: &str = "ringkeep-deadline";
 /// In a write: [`Reading`]s, with commas between. It is begun before the one of the node's own run, or never.
 pub const UNTIL_HEADER: &str = "ringkeep-until";
+/// Beside [`UNTIL_HEADER`]: a random number of 64 bits, in hexadecimal. A node takes up only the first write with both.
+pub const WRITE_ID_HEADER: &str = "ringkeep-write-id";
 
 /// A time on the clock of one run of one node, written as `RUN.MILLISECONDS`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -84,7 +84,8 @@ pub struct Announced {
     pub confirmed: bool,
 }
 
-/// A request with this header is served only by a node whose [`Status::lineage`] it gives. Others answer 421.
+/// A request with this header is served only by a node whose [`Status::lineage`] it gives, which repeats it in the
+/// reply. Others answer 421.
 pub const LINEAGE_HEADER: &str = "ringkeep-lineage";
 /// A request's header with the ID of the key in its path, which a proxy may have rewritten.
 pub const KEY_ID_HEADER: &str = "ringkeep-key-id";

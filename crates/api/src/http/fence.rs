@@ -1,29 +1,60 @@
 //! Lets a client say when its write becomes void, on this node's own clock. Nothing else bounds a wait in a proxy or in
-//! the network, which the node can't see.
+//! the network, which the node can't see. Before that time, a write's ID makes its second copy void.
 
+use std::collections::BTreeSet;
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use axum::http::{HeaderMap, HeaderValue};
 use ringkeep_core::Failure;
-use ringkeep_json::fence::{CLOCK_HEADER, DEADLINE_HEADER, Reading, UNTIL_HEADER};
+use ringkeep_json::fence::{CLOCK_HEADER, DEADLINE_HEADER, Reading, UNTIL_HEADER, WRITE_ID_HEADER};
 use ringkeep_node::Moment;
 
 use super::refusal::Refusal;
 
+const WRITES_KEPT: usize = 1 << 16;
+/// Writes with later fences would crowd out all others for as long.
+const FENCE_TIME_MAX: Duration = Duration::from_secs(3600);
+
 pub(super) struct Clock {
     run: u64,
     origin: Moment,
+    /// The fence, in milliseconds, and the ID of each write that has come. Those with the earliest fences make room.
+    writes: Mutex<BTreeSet<(u64, u64)>>,
 }
 
 impl Clock {
     pub fn new() -> Clock {
-        Clock { run: fastrand::u64(..), origin: Moment::now() }
+        Clock { run: fastrand::u64(..), origin: Moment::now(), writes: Mutex::default() }
     }
 
     pub fn tell(&self, deadline: Duration, headers: &mut HeaderMap) {
         let reading = Reading { run: self.run, time: self.origin.elapsed() }.to_string();
         headers.insert(CLOCK_HEADER, reading.try_into().expect("a reading is printable"));
         headers.insert(DEADLINE_HEADER, HeaderValue::from(deadline.as_millis() as u64));
+    }
+
+    /// A proxy may send a write twice. Its first copy may have been applied, so the second's outcome is unknown.
+    pub fn refuse_second_copy(&self, headers: &HeaderMap) -> Result<(), Refusal> {
+        let Some(id) = headers.get(WRITE_ID_HEADER) else { return Ok(()) };
+        let id = id.to_str().ok().and_then(|id| u64::from_str_radix(id, 16).ok());
+        let (id, limit) = match (id, self.limit_in(headers)) {
+            (Some(id), Ok(Some(limit))) if limit - Moment::now() <= FENCE_TIME_MAX => (id, limit),
+            // It is refused for its fence, as every copy is.
+            (_, Err(_)) => return Ok(()),
+            _ => {
+                return Err(Refusal::bad_request(format!(
+                    "{WRITE_ID_HEADER} takes up to 16 hexadecimal digits, and needs {UNTIL_HEADER} within an hour"
+                )));
+            }
+        };
+        let write = ((limit - self.origin).as_millis() as u64, id);
+        let mut writes = self.writes.lock().unwrap_or_else(PoisonError::into_inner);
+        // A write that was forgotten comes before all that are kept, and so is at once forgotten again.
+        match writes.insert(write) && (writes.len() <= WRITES_KEPT || writes.pop_first() != Some(write)) {
+            true => Ok(()),
+            false => Err(Failure::OutcomeUnknown.into()),
+        }
     }
 
     /// The time that a request names, if any. One that was meant for another run or node may be of any age.
@@ -40,4 +71,20 @@ impl Clock {
         let own = readings.iter().filter(|reading| reading.run == self.run).map(|reading| reading.time);
         Ok(Some(self.origin + own.min().ok_or(Failure::Overdue)?))
     }
+}
+
+#[test]
+fn no_write_is_taken_up_twice_however_many_come_between() {
+    let clock = Clock::new();
+    let is_taken = |millis: u64, id: &str| {
+        let until = Reading { run: clock.run, time: Duration::from_millis(millis) }.to_string();
+        let headers = [(UNTIL_HEADER, &*until), (WRITE_ID_HEADER, id)];
+        let headers = headers.map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
+        clock.refuse_second_copy(&HeaderMap::from_iter(headers)).is_ok()
+    };
+    let all = 0..WRITES_KEPT as u64 + 10;
+    assert!(all.clone().all(|millis| is_taken(millis, "a")));
+    assert!(!all.clone().any(|millis| is_taken(millis, "a")));
+    assert!(is_taken(all.end - 1, "b"));
+    assert!(!is_taken(all.end, "no digits") && !is_taken(2 * FENCE_TIME_MAX.as_millis() as u64, "a"));
 }

@@ -50,11 +50,16 @@ pub(super) async fn handle(
     request: Request<Incoming>,
 ) -> Response {
     let wants_clock = request.headers().contains_key(UNTIL_HEADER) || request.uri().path() == "/healthz";
+    let lineage = request.headers().get(LINEAGE_HEADER).cloned();
     let had_fragment = caller.fragments.follow(request.uri());
     let mut response =
         pass(port, caller, lease, request, had_fragment).await.unwrap_or_else(Refusal::into_response);
     if wants_clock {
         port.clock.tell(port.service.node.deadline(), response.headers_mut());
+    }
+    // It shows that the header was checked, which release 0.2.0 doesn't do.
+    if let Some(lineage) = lineage.filter(|_| response.status() != StatusCode::MISDIRECTED_REQUEST) {
+        response.headers_mut().insert(LINEAGE_HEADER, lineage);
     }
     // A connection that has fallen behind begins no more writes, so its client should start afresh.
     let is_behind =
@@ -83,6 +88,10 @@ async fn pass(
     admit()?;
     if needs > Right::None {
         caller.activity.note_admitted();
+    }
+    // Before any refusal that another copy of the write might not meet.
+    if needs == Right::Write {
+        port.clock.refuse_second_copy(&head.headers)?;
     }
     refuse_unread_parts(&head, had_fragment)?;
 

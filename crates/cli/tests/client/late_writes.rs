@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ringkeep_load::ring::Process;
 use serde_json::Value;
@@ -121,8 +121,8 @@ fn a_write_that_a_balancer_gave_to_two_nodes_undoes_no_later_one() {
                 }
                 let held = &mut *held.lock().unwrap();
                 if request.contains("later") {
-                    let older = held.iter().filter(|copy| copy.contains("older"));
-                    older.for_each(|copy| assert!(ask(&first, copy).contains("overdue")));
+                    let older = held.extract_if(.., |copy| copy.contains("older"));
+                    older.for_each(|copy| assert!(ask(&first, &copy).contains("overdue")));
                 }
                 held.push(request.into());
                 ask(&second, request)
@@ -268,8 +268,7 @@ fn a_proxy_that_tidies_paths_gets_no_other_key_touched() {
 }
 
 #[test]
-#[should_panic(expected = "landed late")]
-fn known_issue_a_second_copy_for_the_same_node_lands_late() {
+fn a_second_copy_of_a_write_for_the_same_node_is_void() {
     let ring = Ring::start(3);
     let (node, last) = (ring.http(0), Arc::new(Mutex::new(String::new())));
     let copy = last.clone();
@@ -277,10 +276,20 @@ fn known_issue_a_second_copy_for_the_same_node_lands_late() {
         *last.lock().unwrap() = request.into();
         ask(&node, request)
     });
-    let began = Instant::now();
     ring.shell.run(&format!("put a older --node {address}")).exits(0);
     ring.shell.run("put a newer").exits(0);
-    ask(&ring.http(0), &copy.lock().unwrap());
-    assert!(began.elapsed() < Duration::from_secs(8), "too slow to tell whether it landed late");
-    assert_eq!(ring.shell.run("get a").exits(0).text(), "newer", "landed late");
+    // The first copy may have been applied, so this one's answer must not say that nothing was.
+    assert_eq!(&ask(&ring.http(0), &copy.lock().unwrap())[9..12], "504");
+    assert_eq!(ring.shell.run("get a").exits(0).text(), "newer");
+}
+
+#[test]
+#[should_panic(expected = "Imported 1 record")]
+fn known_issue_a_proxy_that_sends_only_the_records_to_another_ring_goes_unnoticed() {
+    let ((_node, shell), (stranger, elsewhere)) = (StandIn::start(), StandIn::start());
+    stranger.world().lineage = 1;
+    let (node, other) = (shell.node.clone(), elsewhere.node.clone());
+    let address =
+        balancer(move |request| ask(if request.starts_with("GET") { &node } else { &other }, request));
+    shell.run_with_input(&format!("import --node {address}"), records("k", 1)).exits(3);
 }

@@ -104,3 +104,13 @@ fn a_ring_that_checks_no_header_and_takes_over_an_address_is_noticed() {
     });
     assert_eq!(stranger.world().puts, 0);
 }
+
+#[test]
+fn a_switch_with_no_break_to_a_ring_that_checks_no_header_is_noticed() {
+    let (node, shell) = StandIn::start();
+    node.world().next_lineage = Some(1);
+    shell.run_with_input("import", records("k", 1)).exits(3).says("different rings");
+    node.world().next_lineage = Some(2);
+    shell.run("export --out all").exits(2).says("different rings");
+    assert!(!shell.path("all").exists());
+}

@@ -22,7 +22,7 @@ use hyper::header::{
 };
 use hyper::{Method, StatusCode, Uri};
 use ringkeep_core::Id;
-use ringkeep_json::fence::UNTIL_HEADER;
+use ringkeep_json::fence::{UNTIL_HEADER, WRITE_ID_HEADER};
 use ringkeep_json::{KEY_ID_HEADER, LINEAGE_HEADER, Problem, RingId, Status};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -86,6 +86,11 @@ fn cure(cause: &str) -> &'static str {
 /// Whether a write that got this status may yet take effect. Of the server errors, a node gives only 501 and 503 for none.
 fn leaves_doubt(status: u16) -> bool {
     !matches!(status, 200..=299 | 400..=499 | 501 | 503)
+}
+
+/// Whether a reply with this status may say what the ring holds.
+fn tells_of_records(status: u16) -> bool {
+    matches!(status, 200..=299 | 404 | 412)
 }
 
 impl HttpError {
@@ -282,10 +287,14 @@ impl Client {
         if request.path != HEALTH_PATH && !request.path.starts_with(STATUS_PATH) {
             self.confirm_ring(to).await?;
         }
-        match request.is_write {
+        let result = match request.is_write {
             true => self.write_to(to, request).await,
             false => self.exchange(to, request, None, &mut None).await,
+        };
+        if result.as_ref().err().is_none_or(|error| error.status().is_some_and(tells_of_records)) {
+            self.confirm_answer(to, request).await?;
         }
+        result
     }
 
     /// Sets `run` to that of the node which answers, if it tells its clock.
@@ -308,6 +317,8 @@ impl Client {
         message.headers_mut().extend(request.header.clone());
         if let Some(fence) = fence {
             message.headers_mut().insert(UNTIL_HEADER, fence);
+            let id = format!("{:x}", fastrand::u64(..)).try_into().expect("hex digits suit a header");
+            message.headers_mut().insert(WRITE_ID_HEADER, id);
         }
         if let Some(id) = request.key_id {
             let id = String::from(RingId(id)).try_into().expect("hex digits suit a header");
@@ -320,6 +331,7 @@ impl Client {
         if let Some(lineage) = to.lineage.get().and_then(|lineage| HeaderValue::try_from(lineage).ok()) {
             message.headers_mut().insert(LINEAGE_HEADER, lineage);
         }
+        let names_ring = message.headers().contains_key(LINEAGE_HEADER);
         // On one machine, compressing costs more time than it saves.
         if !is_loopback(message.uri()) {
             message.headers_mut().insert(ACCEPT_ENCODING, HeaderValue::from_static("zstd"));
@@ -341,6 +353,10 @@ impl Client {
         let (head, body) = timed.map_err(|_| silent(format!("{} s passed", wait.as_secs())))??;
 
         to.liveness.note_answer();
+        if names_ring && tells_of_records(head.status.as_u16()) && !head.headers.contains_key(LINEAGE_HEADER)
+        {
+            to.contact.note_unchecked();
+        }
         if asks_for_clock {
             *run = to.clocks.note(&head.headers, head.status.is_server_error());
         }

@@ -1,5 +1,6 @@
 //! Keeping a command to one ring, whichever of its nodes answer, and whenever they do.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -23,17 +24,27 @@ impl Chosen {
 
 /// No other node takes over an address within this time, unless a request fails meanwhile.
 const GAP_MAX: Duration = Duration::from_secs(1);
+/// The paths whose replies are about records start so.
+const RECORD_PATHS: [&str; 3] = ["/v1/keys", "/v1/batch/", "/v1/list"];
 
-/// When a node last answered, if it has done so with no break since it named its ring. After a break the address
-/// may lead to a node of release 0.2.0, which serves requests that are meant for any ring.
+/// An address may come to lead to a node of release 0.2.0, which serves requests that are meant for any ring.
 #[derive(Default)]
-pub struct Contact(Mutex<Option<Instant>>);
+pub struct Contact {
+    /// When the node last answered, if it has done so with no break since it named its ring.
+    last: Mutex<Option<Instant>>,
+    /// Whether it has answered without checking which ring was meant.
+    is_unchecked: AtomicBool,
+}
 
 impl Contact {
     fn lock(&self) -> MutexGuard<'_, Option<Instant>> {
-        let mut last = self.0.lock().expect("nothing panics under this lock");
+        let mut last = self.last.lock().expect("nothing panics under this lock");
         last.take_if(|at| at.elapsed() >= GAP_MAX);
         last
+    }
+
+    pub fn note_unchecked(&self) {
+        self.is_unchecked.store(true, Relaxed);
     }
 
     pub fn note(&self, is_answered: bool) {
@@ -62,6 +73,22 @@ impl Client {
     pub(super) async fn confirm_ring(&self, node: &Node) -> Result<(), HttpError> {
         let has_broken = node.lineage.get().is_some() && node.contact.lock().is_none();
         if has_broken { self.ask_ring(node).await } else { Ok(()) }
+    }
+
+    /// A proxy can switch with no break, so an unchecked answer counts only once the same ring has answered after it.
+    pub(super) async fn confirm_answer(&self, node: &Node, request: &Request) -> Result<(), HttpError> {
+        let is_about_records = RECORD_PATHS.iter().any(|path| request.path.starts_with(path));
+        if !is_about_records || !node.contact.is_unchecked.load(Relaxed) {
+            return Ok(());
+        }
+        self.ask_ring(node).await.map_err(|error| match error.is_passing() {
+            true => HttpError::Silent {
+                node: node.url.clone(),
+                cause: format!("its ring could not be confirmed ({error})"),
+                is_write: request.is_write,
+            },
+            false => error,
+        })
     }
 
     async fn ask_ring(&self, node: &Node) -> Result<(), HttpError> {
