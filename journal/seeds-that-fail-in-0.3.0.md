@@ -7,7 +7,7 @@
 | A history is not linearizable, or a write is on too few disks | 55022, 09724, 44663 | Fixed: [a pair counted a blank member](a-pair-counted-a-blank-member.md). |
 | A recovery destroys a last copy | 18999 | Fixed: [a half-recovered range looked served](a-half-recovered-range-looked-served.md). |
 | A roster is not what the ring calls for | 07777, 08995, 09058, 28342, 36579, 42331, 43593, 49527, 61364, 62553 | Fixed: [the last node at R = 1 waited for nodes that had left](a-restarted-sole-copy-stops.md). |
-| A healed ring fails a request | 02950, 03864, 40074, 54232, 57195 | The judge. About 2 s after the faults, a node was found to be on an old disk and began a new run, as it should. The read-back had begun, though 28 s of the time to heal were left. It is now repeated in that case. |
+| A healed ring fails a request | 02950, 03864, 40074, 54232, 57195 | The judge. About 2 s after the faults, a node was found to be on an old disk and began a new run, as it should. The read-back had begun, though 28 s of the time to heal were left. Open, as [the judge is strict again](#the-judge-is-strict-again). |
 | A range is not settled | 05181 | Open. Ten nodes began to leave while the ring was forming. The last went 28 s after the faults, and its range was still being sealed at 30 s. |
 | Records stay on a former holder | 09758 | Open. The range changed between its best places four times in the two idle minutes, the last too late for the purge. |
 | A request fails with no fault under way | 46784 | Open. One node had a third of the ring, and still missed lookups 15 s after a crush. |
@@ -30,3 +30,11 @@ No other gave a wrong answer. In the judge's three, a pair's old disk was found 
 In 424824 a get of a hot key was refused just after a recovery. Its entry node went back again and again to a former roster, two of whose members answered with nothing, though a lookup had found the right ones.
 
 Only 831716 and 835676 have a test, as any change of the protocol makes a seed tell another story.
+
+## The judge is strict again
+
+It had come to repeat a read-back, or to call its operator again, when an old disk was found after the ring had looked whole. It also believed any node that called its leave off.
+An independent check of the changed tests found both. A failed request in a healed ring now fails the run, and a leave may be called off only if the simulator's own record shows too few other hosts.
+
+So the eight seeds above that were put down to the judge show an open bug: every status says that the ring is whole, and an old disk that is found a moment later costs requests, or stops a pair.
+Of them, only 518887 still fails. Of seeds 0 to 10,000 one fails, 3839, in which a recovery of two copies does not end. It was not traced.

@@ -1,6 +1,6 @@
 //! What the promises' limits make of members that are away, by the simulator's own record of who was.
 
-use ringkeep_core::{Id, Peer, Roster, Span, majority};
+use ringkeep_core::{Id, Intake, Peer, Roster, Span, majority};
 
 use crate::world::Ledger;
 use crate::{Fate, Line, Machine, Micros, Ring, SECOND, World};
@@ -10,6 +10,8 @@ const SHUTDOWN_WAIT: Micros = 180 * SECOND;
 const LONG_DEAD: Micros = 30 * SECOND;
 /// No peer can tell a member that has been out of touch for this long from one that will soon be long dead.
 const AS_IF_DEAD: Micros = 19 * SECOND;
+/// How long after a node is well again its peers may not count on it.
+const NEWS_TRAVELS: Micros = 10 * SECOND;
 
 #[derive(Default)]
 pub(crate) struct Absences {
@@ -27,6 +29,29 @@ impl World {
         let is_cut = |other| self.cuts.iter().any(|cut| cut.blocks(m, other) || cut.blocks(other, m));
         let is_well = machine.is_running() && !machine.is_paused() && machine.stalled_until <= self.now;
         is_well && machine.line == Line::Good && !self.is_hidden(m) && !others.any(is_cut)
+    }
+
+    fn note_unwell(&mut self) {
+        for m in 0..self.machines.len() {
+            let is_open = self.machines[m].process.as_ref().is_some_and(|process| {
+                process.intake == Intake::Open
+                    && !process.shutting_down
+                    && (process.leaving || process.node.is_ready())
+            });
+            if !is_open || !self.is_in_touch(m) {
+                self.machines[m].unwell_at = self.now;
+            }
+        }
+    }
+
+    /// Whether enough other hosts have been well for a leaver to know it. Of several leavers, the higher IDs stay.
+    pub(crate) fn can_spare(&mut self, leaver: usize) -> bool {
+        self.note_unwell();
+        let id = self.machines[leaver].id();
+        let stays = |it: &&Machine| it.id() != id && (it.is_staying() || it.is_leaving() && it.id() > id);
+        let is_well = |it: &&Machine| !it.gateway && it.unwell_at + NEWS_TRAVELS < self.now;
+        let hosts = self.machines.iter().filter(stays).filter(is_well).map(|it| it.host);
+        hosts.collect::<rustc_hash::FxHashSet<_>>().len() >= usize::from(self.settings.replicas).min(3)
     }
 
     fn machines_of(&self, seat: &Peer) -> impl Iterator<Item = &Machine> {
@@ -81,6 +106,7 @@ fn can_lose_two(sound: usize, seats: usize) -> bool {
 
 impl Ring {
     pub(crate) fn note_absences(&mut self, elapsed: Micros) {
+        self.world.note_unwell();
         let (world, absences) = (&self.world, &mut self.absences);
         let away: Vec<usize> = (0..world.machines.len()).filter(|&m| !world.is_in_touch(m)).collect();
         absences.lengths.resize(world.machines.len(), 0);
@@ -202,6 +228,17 @@ mod tests {
         ring.world.lift_snares();
         ring.stop_faults();
         ring.settle_with_operator(false)
+    }
+
+    #[test]
+    fn a_leave_may_be_called_off_only_if_the_ring_cannot_spare_the_leaver() -> Checked {
+        let mut ring = Ring::formed(1, Settings::default(), 0..4)?;
+        ring.run_for(15 * SECOND)?;
+        [1, 2].into_iter().for_each(|m| ring.world.leave(m));
+        assert_eq!([1, 2].map(|m| ring.world.can_spare(m)), [true, false]);
+        ring.world.pause(3);
+        assert!(!ring.world.can_spare(1));
+        Ok(())
     }
 
     #[test]

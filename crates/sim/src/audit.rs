@@ -5,8 +5,6 @@ use ringkeep_core::{Id, Peer, RangePhase, RangeStatus, Span, Status, Table, plac
 use crate::violation::demand;
 use crate::{Checked, Fate, Violation, World};
 
-pub(crate) const WRONG_ROSTER: &str = "promise 8: a roster is not what the ring calls for";
-
 type Bounds = (Id, Id);
 
 /// Every running node's status at one instant.
@@ -178,7 +176,7 @@ impl Audit {
             let members = ids(&range.members);
             demand!(
                 members == holders && range.members.iter().all(|member| self.is_fresh(member)),
-                WRONG_ROSTER,
+                "promise 8: a roster is not what the ring calls for",
                 "{id:?} has {members:?} for {start:?}..{end:?}, and the present runs of {holders:?} are due"
             );
             demand!(

@@ -2,7 +2,7 @@
 
 use ringkeep_core::{Id, Intake, Request, Response, Risk, Span};
 
-use crate::audit::{Audit, WRONG_ROSTER, covers};
+use crate::audit::{Audit, covers};
 use crate::violation::demand;
 use crate::world::{Ledger, trace};
 use crate::{Checked, Line, MS, Machine, Micros, Noise, Ring, SECOND, Violation};
@@ -16,7 +16,6 @@ const LOOK_EVERY: Micros = 500 * MS;
 const PATIENCE: Micros = 15 * SECOND;
 const PULSES_GO_ROUND: Micros = 20 * SECOND;
 const CLEAR_AWAY: Micros = 120 * SECOND;
-const FAILS_HEALED: &str = "promise 9: a healed ring fails a request";
 
 impl Ring {
     /// Ends every fault, starts every node that is down, and adds hosts if too few are left.
@@ -138,44 +137,6 @@ impl Ring {
         }
     }
 
-    fn runs_on_old_disks(&self) -> u64 {
-        let machines = self.world.machines.iter();
-        machines.filter(|it| self.world.given_old_disks.contains(&it.id())).map(|it| it.starts).sum()
-    }
-
-    /// The ring may look whole before an old disk is found out and ends its run. If that takes a quorum away, as it
-    /// does from a pair, the operator has yet to look.
-    pub(crate) fn heal_and_read_back(&mut self, may_be_strangers: bool) -> Checked {
-        let (stopped_at, runs) = (self.world.now, self.runs_on_old_disks());
-        let verdict = self
-            .settle_with_operator(may_be_strangers)
-            .and_then(|()| self.read_back_after_faults(stopped_at));
-        let is_stuck = verdict.as_ref().is_err_and(|it| it.kind == FAILS_HEALED || it.kind == WRONG_ROSTER);
-        let is_found_late = self.runs_on_old_disks() > runs && self.world.totals.recoveries == 0;
-        if is_stuck && is_found_late && self.recover_lost_ranges()? {
-            return self.settle().and_then(|()| self.read_back());
-        }
-        verdict
-    }
-
-    /// As [`Ring::read_back`], which may begin well before the time to heal is over. An old disk that is found out
-    /// within that time may end its run and cost requests, and the ring must then be whole again by the same deadline.
-    fn read_back_after_faults(&mut self, stopped_at: Micros) -> Checked {
-        let (runs, deadline) = (self.runs_on_old_disks(), stopped_at + self.heal_time());
-        match self.read_back() {
-            Err(it)
-                if it.kind == FAILS_HEALED
-                    && self.runs_on_old_disks() > runs
-                    && self.world.now < deadline =>
-            {
-                self.insist(deadline, Ring::check_routing)?;
-                self.insist(deadline, Ring::check_replicas)?;
-                self.read_back()
-            }
-            verdict => verdict,
-        }
-    }
-
     /// Stops the clients, reads and writes every key, and judges every history.
     pub fn read_back(&mut self) -> Checked {
         self.workload = None;
@@ -198,7 +159,7 @@ impl Ring {
                 let tags: Vec<u64> =
                     keys.iter().map(|key| self.touch(*key, writes)).collect::<Checked<_>>()?;
                 for (tag, answer) in tags.iter().zip(self.wait_for(&tags)?) {
-                    demand!(answer.is_ok(), FAILS_HEALED, "#{tag}: {answer:?}");
+                    demand!(answer.is_ok(), "promise 9: a healed ring fails a request", "#{tag}: {answer:?}");
                 }
             }
         }

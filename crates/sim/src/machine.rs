@@ -37,6 +37,8 @@ pub struct Machine {
     pub(crate) runs: Vec<Boot>,
     /// When its latest run began to shut down.
     pub(crate) shut_down_at: Option<Micros>,
+    /// When it was last seen to be out of touch, starting or short of room.
+    pub(crate) unwell_at: Micros,
     /// The runs since its disk was last replaced, or found to be old.
     pub(crate) boots_on_disk: Vec<Boot>,
     /// Whether the disk that it was last given had been in use. An empty or a salvaged one starts afresh.
@@ -64,6 +66,7 @@ impl Machine {
             starts: 0,
             runs: Vec::new(),
             shut_down_at: None,
+            unwell_at: 0,
             disk_before_quarantine: None,
             boots_on_disk: Vec::new(),
             has_old_disk: false,
@@ -125,6 +128,8 @@ pub(crate) struct Process {
     pub backlog: Vec<Input>,
     pub leaving: bool,
     pub shutting_down: bool,
+    /// What its disk has room for.
+    pub intake: Intake,
     pub flush_due: bool,
     /// The earliest timer event in the queue.
     pub timer_at: Micros,

@@ -142,7 +142,8 @@ impl Story {
         ring.stop_faults();
         ring.margin = self.margin;
         ring.workload = None;
-        ring.heal_and_read_back(may_be_strangers)?;
+        ring.settle_with_operator(may_be_strangers)?;
+        ring.read_back()?;
         if self.plan.lingers {
             ring.clear_away()?;
         }

@@ -178,7 +178,10 @@ impl World {
                 (process.shutting_down, machine.shut_down_at) = (true, Some(self.now));
                 node.shut_down(now);
             }
-            Input::Intake(intake) => node.set_intake(now, intake),
+            Input::Intake(intake) => {
+                process.intake = intake;
+                node.set_intake(now, intake);
+            }
             Input::Replicas => node.set_replicas(now, self.settings.replicas),
             Input::Moved => node.set_address(now, machine.contact.addr),
         }
@@ -299,6 +302,9 @@ impl World {
             // The checks excuse such a member from voting, so the world's own record must bear it out.
             Notice::OldDisk(_) if !self.machines.iter().any(|it| it.id() == id && it.has_old_disk) => {
                 self.fail("a sound disk was taken for an old one", format!("{id:?}: {notice}"));
+            }
+            Notice::LeaveCalledOff if !self.machines[m].is_leaving() || self.can_spare(m) => {
+                self.fail("a leave was called off for no reason", format!("{id:?}"));
             }
             Notice::LeaveCalledOff => {
                 self.machines[m].process.iter_mut().for_each(|process| process.leaving = false)

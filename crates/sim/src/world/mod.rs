@@ -310,6 +310,7 @@ impl World {
                     backlog: Vec::new(),
                     leaving: false,
                     shutting_down: false,
+                    intake: Intake::Open,
                     flush_due: false,
                     timer_at: Micros::MAX,
                     spins: 0,
