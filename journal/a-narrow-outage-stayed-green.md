@@ -15,3 +15,5 @@ listings can be refused by a range that serves gets, which would be a false alar
 **Cost.** A status from each node every 8 s, while someone looks at a small ring. In a larger ring a narrow outage still needs a check or a failed request.
 
 **Test.** `test_a_narrow_outage_shows_within_15_s_and_at_once_after_a_check`, in tests/test_status_page.py.
+
+**Open** in larger rings: `known_issue_in_a_ring_of_over_32_nodes_a_narrow_outage_is_not_noticed`, in crates/api/src/check/tests.rs.

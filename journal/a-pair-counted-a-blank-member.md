@@ -21,3 +21,5 @@ The same holds for the moment in which a range at R = 1 has two seats.
 
 **The judge was eased with it, and put back.** It came to excuse lost writes in a pair that had a fresh member, if either had ever had an old disk. An independent check of the changed tests
 found that. With the excuse taken out, 15,000 seeds passed.
+
+**Open.** That a pair stops is shown by `known_issue_with_two_copies_one_lost_disk_stops_its_ranges`, in crates/sim/tests/open_bugs/old_disks.rs. No safe rule for going on was found.

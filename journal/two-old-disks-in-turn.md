@@ -18,3 +18,6 @@ seat that it has yet to hear of.
 
 **Tests.** `an_old_disk_that_has_been_healed_does_not_help_the_next_to_revive_a_roster` in `crates/sim/tests/lost_disks.rs`, which waits 30 s where it
 waited an hour, and `a_newcomer_that_hears_late_of_its_seat_still_has_its_vote` in `old_disks.rs`.
+
+**What is left is a wrong answer.** `known_issue_a_backup_from_the_middle_of_a_copy_counts_as_old_for_ten_minutes`, in crates/sim/tests/open_bugs/old_disks.rs, restores the second disk a minute
+after the first, and reads a deleted key. After eleven minutes the same story is refused. There was no time to try a fix.

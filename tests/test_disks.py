@@ -34,3 +34,36 @@ def test_gets_and_deletes_go_on_with_no_inode_left(disk_of_few_inodes: Path) -> 
                 assert all(client.delete(f"k{first + index}") for index in range(300))
                 assert client.get("k0") == bytes(500)
                 time.sleep(3)
+
+
+@pytest.fixture
+def disk_that_holds_no_room(tmp_path: Path) -> Iterator[Path]:
+    """ext2 has no `fallocate`, as ZFS has none that sets blocks aside."""
+    image, disk = tmp_path / "image", tmp_path / "disk"
+    disk.mkdir()
+    run("truncate", "-s", "300M", image)
+    run("mkfs.ext2", "-q", "-m0", image)
+    run("mount", "-o", "loop", image, disk)
+    yield disk
+    run("umount", "--lazy", disk)
+    image.unlink()
+
+
+@pytest.mark.xfail(strict=False, reason="known issue")
+def test_gets_and_deletes_go_on_when_a_disk_with_no_reserve_fills(disk_that_holds_no_room: Path) -> None:
+    disk, batches = disk_that_holds_no_room, [[f"{batch}/{n}" for n in range(1000)] for batch in range(60)]
+    with (
+        dev_ring(disk, nodes=1, replicas=1) as ring,
+        closing(ring.nodes[0].redis(socket_timeout=10)) as client,
+    ):
+        for keys in batches:
+            pipeline = client.pipeline(transaction=False)
+            for key in keys:
+                pipeline.set(key, "v")
+            assert all(pipeline.execute())
+        for keys in batches[1:]:
+            with suppress(OSError), (disk / "photos").open("ab", buffering=0) as photos:
+                while True:
+                    photos.write(bytes(1 << 16))
+            assert client.delete(*keys) == len(keys)
+        assert client.get(batches[0][0]) == b"v"

@@ -290,4 +290,19 @@ mod tests {
         assert_eq!(is_behind, room == 0);
         assert!(overdue(2 << 20).await.0);
     }
+
+    #[tokio::test]
+    #[should_panic(expected = "a new write counts as overdue")]
+    async fn known_issue_a_write_that_is_sent_as_its_node_wakes_is_dated_before_the_pause() {
+        let wait_max = Duration::from_millis(200);
+        let entrance =
+            Entrance::new(TcpListener::bind("127.0.0.1:0").await.unwrap(), Moment::now(), wait_max);
+        let mut client = std::net::TcpStream::connect(entrance.socket.local_addr().unwrap()).unwrap();
+        let mut dated = entrance.date(entrance.socket.accept().await.unwrap().0, Moment::now());
+        std::thread::sleep(2 * wait_max);
+        let sent_at = Moment::now();
+        io::Write::write_all(&mut client, b"SET k v\r\n").unwrap();
+        tokio::io::AsyncReadExt::read(&mut dated, &mut [0; 64]).await.unwrap();
+        assert!(dated.of_latest_read() + wait_max > sent_at, "a new write counts as overdue");
+    }
 }

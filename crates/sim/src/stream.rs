@@ -37,6 +37,11 @@ impl Ring {
         self.clients.value_len_max = len_max;
     }
 
+    /// From now on, every put is padded to so many bytes.
+    pub fn pad_values_to(&mut self, len: usize) {
+        (self.clients.value_len_min, self.clients.value_len_max) = (len, len);
+    }
+
     /// Sends requests for so long, and returns their tags.
     pub fn stream(&mut self, stream: &Stream, time: Micros) -> Checked<Vec<u64>> {
         let mut tags = Vec::new();

@@ -13,6 +13,7 @@ use ringkeep_node::{Command, Handle};
 use tokio::time::{Instant, sleep};
 
 use super::{Checker, Findings};
+use crate::lookout::Lookout;
 
 const ROUND_TRIP: Duration = Duration::from_millis(150);
 const LOOKUP_HOPS: u32 = 7;
@@ -91,9 +92,11 @@ fn settled_ring(nodes: usize, hosts: usize, replicas: u8) -> Ring {
     ring
 }
 
-/// Checks through the first node, which has no peer table. `live` alters a status as time passes.
-async fn walk_while(ring: Ring, live: fn(&mut Status, Duration)) -> Arc<Findings> {
+/// The first node, which gives a walk no peers to start from. `live` alters a status as time passes.
+fn first_node(ring: Ring, live: fn(&mut Status, Duration)) -> Handle {
     let (node, mut inbox) = Handle::new(Duration::from_secs(10));
+    inbox.set_ready(true);
+    let peers: Vec<Peer> = ring.values().map(|status| status.me.clone()).collect();
     let (ring, began) = (Arc::new(ring), Instant::now());
     let answer = move |request| {
         let ring = ring.clone();
@@ -118,6 +121,13 @@ async fn walk_while(ring: Ring, live: fn(&mut Status, Duration)) -> Arc<Findings
                         hops: LOOKUP_HOPS,
                     }))
                 }
+                Request::Get { key } => {
+                    let id = Id::of_key(&key);
+                    let mut copies = ring.values().flat_map(|status| &status.ranges);
+                    let is_lost =
+                        copies.any(|it| it.phase == RangePhase::NoQuorum && id.is_within(it.start, it.end));
+                    if is_lost { Err(Failure::Unavailable) } else { Ok(Response::Value(None)) }
+                }
                 _ => Err(Failure::Unavailable),
             }
         }
@@ -130,11 +140,16 @@ async fn walk_while(ring: Ring, live: fn(&mut Status, Duration)) -> Arc<Findings
                     tokio::spawn(async move { reply.send(answer.await) });
                 }
                 Command::Acquaintances(reply) => drop(reply.send(Vec::new())),
+                Command::KnownPeers(reply) => drop(reply.send(peers.clone())),
                 _ => {}
             }
         }
     });
-    Checker::default().walk(&node).await.unwrap()
+    node
+}
+
+async fn walk_while(ring: Ring, live: fn(&mut Status, Duration)) -> Arc<Findings> {
+    Checker::default().walk(&first_node(ring, live)).await.unwrap()
 }
 
 async fn check_while(ring: Ring, live: fn(&mut Status, Duration)) -> Check {
@@ -372,4 +387,45 @@ async fn replicas_that_lag_behind_live_writes_pass() {
     };
     let check = check_while(settled_ring(5, 5, 3), lagging).await;
     assert!(check.ok, "{check:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a busy range is called out of step")]
+async fn known_issue_check_calls_a_busy_range_out_of_step() {
+    // A write comes every 2 ms, and each replica's question takes a few milliseconds more than another's.
+    let busy = |status: &mut Status, elapsed: Duration| {
+        let place: u128 = status.me.host.trim_start_matches("host").parse().unwrap();
+        let writes_applied = (elapsed.as_millis() + 4 * place) / 2;
+        status.ranges.iter_mut().for_each(|range| range.digest = writes_applied);
+    };
+    let check = check_while(settled_ring(5, 5, 3), busy).await;
+    let is_blamed = check.problems.iter().any(|found| found.kind == FindingKind::OutOfStep);
+    assert!(!is_blamed, "a busy range is called out of step");
+}
+
+/// Whether a node that is looked at for two minutes finds that a range of one ID, far from its own, has no quorum.
+async fn finds_a_narrow_outage(nodes: usize) -> bool {
+    let mut ring = settled_ring(nodes, nodes, 3);
+    let end = tenth(&mut ring).me.id();
+    for status in ring.values_mut() {
+        if let Some(wide) = status.ranges.iter_mut().find(|range| range.end == end) {
+            let (start, phase) = (end.previous(), RangePhase::NoQuorum);
+            let narrow = RangeStatus { start, phase, settled: false, ..wide.clone() };
+            wide.end = start;
+            status.ranges.push(narrow);
+        }
+    }
+    let lookout = Lookout::start(first_node(ring, |_, _| ()));
+    for _ in 0..60 {
+        lookout.look().await;
+        sleep(Duration::from_secs(2)).await;
+    }
+    lookout.outage().is_some()
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the page stays green")]
+async fn known_issue_in_a_ring_of_over_32_nodes_a_narrow_outage_is_not_noticed() {
+    assert!(finds_a_narrow_outage(32).await);
+    assert!(finds_a_narrow_outage(33).await, "the page stays green");
 }

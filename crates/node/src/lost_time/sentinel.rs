@@ -73,4 +73,11 @@ mod tests {
         // The second is of a process that was restored on another kernel.
         assert!(!explains(account(51, 8), 60) && !explains(account(0, 1), 60));
     }
+
+    #[test]
+    #[should_panic(expected = "a stop is taken for a freeze")]
+    fn known_issue_with_no_schedstat_a_long_pause_counts_as_a_restart() {
+        let none = Account::default();
+        assert!(is_explained(Duration::from_secs(60), none, none), "a stop is taken for a freeze");
+    }
 }

@@ -190,4 +190,17 @@ mod tests {
         }
         assert_eq!(openings, 8);
     }
+
+    #[test]
+    #[should_panic(expected = "still closed")]
+    fn known_issue_a_disk_that_filled_again_and_again_takes_no_ranges_for_hours_after_it_has_room() {
+        let (mut policy, mut now) = (IntakePolicy::new(GB), Instant::now());
+        // Another program fills the disk once a day.
+        for _ in 0..7 {
+            now += Duration::from_secs(23 * 3600);
+            assert_eq!(policy.decide(now, using(20)), Intake::Open);
+            assert_eq!(policy.decide(now, Space { free: 0, ..using(20) }), Intake::Spent);
+        }
+        assert_eq!(policy.decide(now + Duration::from_secs(3600), using(20)), Intake::Open, "still closed");
+    }
 }

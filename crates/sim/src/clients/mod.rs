@@ -65,6 +65,7 @@ pub(crate) struct Clients {
     pub open: usize,
     /// Puts are padded to up to this many bytes.
     pub value_len_max: usize,
+    pub value_len_min: usize,
     /// Whether a failed request breaks promise 9.
     pub must_succeed: bool,
     /// Not if it was called before this.
@@ -116,7 +117,7 @@ impl Clients {
     fn value(&self, value: Value) -> Bytes {
         let len = (value as usize).wrapping_mul(7919) % (self.value_len_max + 1);
         let mut bytes = format!("v{value};").into_bytes();
-        bytes.resize(len.max(bytes.len()), b'.');
+        bytes.resize(len.max(self.value_len_min).max(bytes.len()), b'.');
         bytes.into()
     }
 

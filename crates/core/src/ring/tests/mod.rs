@@ -2,6 +2,7 @@
 
 mod absence;
 mod figures;
+mod known_issues;
 mod net;
 mod positions;
 mod table;

@@ -1,0 +1,7 @@
+# A cut-off node refuses a range that was recovered on its side
+
+- **Found by:** Reading the rules for a cut in a large ring.
+- **How it shows:** The recovered range serves through its owner, and some other nodes of that side refuse it.
+- **Cause:** A cut-off node keeps its table, and gives a request up unless most of the members that the table suggests answer (`is_out_of_reach`).
+- **Fix:** There was no time to try one. The bug is open.
+- **Test:** `known_issue_a_cut_off_node_refuses_a_range_that_was_recovered_on_its_side`, in crates/sim/tests/open_bugs/one_way_cuts.rs, marked as expected to fail. Seven seeds of eight show it, and it tries five.
