@@ -293,3 +293,19 @@ fn known_issue_a_proxy_that_sends_only_the_records_to_another_ring_goes_unnotice
         balancer(move |request| ask(if request.starts_with("GET") { &node } else { &other }, request));
     shell.run_with_input(&format!("import --node {address}"), records("k", 1)).exits(3);
 }
+
+#[test]
+#[should_panic(expected = "landed late")]
+fn known_issue_a_held_write_with_no_fence_lands_after_its_client_has_gone() {
+    let ring = Ring::start(3);
+    let holders = Holders::before([ring.http(0), ring.http(1)]);
+    let mut client = TcpStream::connect(holders.addresses.split(',').next().unwrap()).unwrap();
+    client
+        .write_all(b"PUT /v1/keys/a HTTP/1.1\r\nhost: localhost\r\ncontent-length: 5\r\n\r\nolder")
+        .unwrap();
+    wait_until("its write was held", || holders.held.lock().unwrap().is_some());
+    drop(client);
+    ring.shell.run("put a newer").exits(0);
+    holders.release();
+    assert_eq!(ring.shell.run("get a").exits(0).text(), "newer", "landed late");
+}
