@@ -133,3 +133,22 @@ for number in 1 2 3; do
 done
 is_at() { http "$1" /v1/status | grep -F "\"addr\":\"$2\"" && http "$1" /readyz; }
 eventually "a node announces its stable address" is_at six2 '[2001:db8::2]:7402'
+
+rm ring.invite
+"$ringkeep" init --data few1 --replicas 3 >/dev/null
+"$ringkeep" invite --data few1 --out ring.invite >/dev/null
+for number in 1 2 3; do
+    machine "few$number"
+    plug "few$number" eth internet "203.0.113.3$number/24"
+    start "few$number" --join 203.0.113.31:7402
+done
+home picky 107
+start picky --join 203.0.113.31:7402
+eventually "a fourth joins" http picky /readyz
+on r107 nft -f - <<'RULES'
+add rule ip router line iifname "lan" meta l4proto udp limit rate over 16 kbytes/second drop
+add rule ip router line ip daddr { 203.0.113.32, 203.0.113.33 } tcp dport 7402 drop
+RULES
+while sleep 3; do http picky /v1/keys/long -X PUT --data-binary @value >/dev/null 2>&1 || true; done &
+eventually "it names a fault of its line" says picky "node's line"
+says picky "UDP is throttled" >last.log || fail "peers whose TCP is closed made a throttled line seem slow"

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use ringkeep_core::{Contact, codec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -104,8 +105,7 @@ impl Shared {
             }
         }
         if rate < RATE_MIN {
-            let sending = Duration::from_secs_f64(UPLOAD_LEN as f64 / RATE_MIN.max(2.0 * rate));
-            if within(sending + 3 * nearest[0].round_trip, self.upload(nearest[0].peer)).await.is_ok() {
+            if self.is_tcp_faster(RATE_MIN.max(2.0 * rate), echoes.clone()).await {
                 return Some(LineFault::UdpThrottled { bytes_a_second: rate as u64 });
             } else if rate < RATE_MIN * (1.0 - loss) {
                 return Some(LineFault::Slow { bytes_a_second: rate as u64 });
@@ -162,9 +162,21 @@ impl Shared {
         Some(Echo { peer, round_trip, loss: 1.0 - answers.len() as f64 / sent_at.len() as f64, rate })
     }
 
+    /// One upload decides, so it goes to the peer that loses least, of those whose own port is open.
+    async fn is_tcp_faster(&self, rate: f64, mut echoes: Vec<Echo>) -> bool {
+        echoes.sort_by(|one, other| one.loss.total_cmp(&other.loss));
+        for Echo { peer, round_trip, .. } in echoes {
+            if let Ok(stream) = within(ROUND_TRIP_MAX + round_trip, self.dial(peer)).await {
+                let sending = Duration::from_secs_f64(UPLOAD_LEN as f64 / rate);
+                return within(sending + 2 * round_trip, self.upload(stream, peer)).await.is_ok();
+            }
+        }
+        false
+    }
+
     /// Returns once the peer has read it all, and closed.
-    async fn upload(&self, to: Contact) -> std::io::Result<()> {
-        let (mut stream, mut ping) = (self.dial(to).await?, codec::encode(&Control::Ping));
+    async fn upload(&self, mut stream: TcpStream, to: Contact) -> std::io::Result<()> {
+        let mut ping = codec::encode(&Control::Ping);
         let (opening, mut cipher) = self.open_stream(to)?;
         ping.resize(UPLOAD_LEN, 0);
         stream.write_all(&[opening, cipher.seal(frame::CONTROL, &ping)].concat()).await?;
