@@ -15,3 +15,10 @@ A leave is not called off for hosts that have died or filled since it began. The
 **Cost.** The node that gives way takes 15 to 30 s to do so, and gets back what it had handed over.
 
 **Tests.** `of_leaves_that_begin_at_once_*` and `a_leave_is_refused_if_*` in `crates/sim/tests/long_shots/leaving.rs`.
+
+## The fix missed one order
+
+A later independent test of the core found the lower ID still waiting, in 3 of 50 rings of four, when the higher began 60 to 80 ms earlier.
+Every range dropped the higher one first. Only a leaver that held something gave way, so it went, and the lower took it for a host that had died.
+
+Now a leaver that holds nothing also stays while the ring can't spare it, and gives way like any other. `a_leaver_that_holds_nothing_any_more_*` fails without that.

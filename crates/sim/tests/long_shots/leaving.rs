@@ -329,6 +329,24 @@ fn of_leaves_that_begin_at_once_only_as_many_go_on_as_the_ring_can_spare() -> Ch
 }
 
 #[test]
+fn a_leaver_that_holds_nothing_any_more_stays_for_a_lower_one() -> Checked {
+    let mut overlaps = 0;
+    for (seed, gap) in (0..12).flat_map(|seed| [30, 60, 90].map(|gap| (seed, gap))) {
+        let settings = Settings { replicas: 7, latency: Latency::Wan, ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..4)?;
+        ring.world.leave(2);
+        ring.run_for(gap * MS)?;
+        ring.world.leave(0);
+        overlaps += usize::from(ring.world.machines[0].is_leaving());
+        ring.run_for(60 * SECOND)?;
+        assert!(ring.world.select(|machine| machine.is_leaving()).is_empty(), "seed {seed}, {gap} ms");
+        assert_eq!(ring.world.select(|machine| machine.fate == Fate::Left).len(), 1);
+    }
+    assert!(overlaps > 0);
+    Ok(())
+}
+
+#[test]
 fn a_leave_is_refused_if_its_ranges_would_need_a_full_node() -> Checked {
     for (replicas, fate) in [(3, Fate::Present), (7, Fate::Left)] {
         let mut ring = Ring::formed(1, Settings { replicas, ..Settings::default() }, 0..4)?;

@@ -97,15 +97,10 @@ impl Departure {
         Ok(Departure::LEAVING)
     }
 
-    /// Whether others began to leave at the same time, and the ring can't spare this node as well. The higher IDs stay.
     /// It takes two reviews in a row, as a node is also closed while its disk stalls.
     pub fn must_give_way(&mut self, env: &Env) -> bool {
         let Departure::Leaving { was_blocked, .. } = self else { return false };
-        let (others, me) = (OtherNodes::of(env), env.cx.me.id());
-        let is_leaver = |peer: &Peer| peer.intake == Intake::Closed;
-        let is_blocked = env.disk.slots.holds_any()
-            && !others.are_enough(|peer| !peer.intake.is_closed() || is_leaver(peer) && peer.id() > me)
-            && others.are_enough(|peer| peer.intake != Intake::Spent);
+        let is_blocked = is_blocked(env);
         std::mem::replace(was_blocked, is_blocked) && is_blocked
     }
 
@@ -143,7 +138,7 @@ impl Departure {
             Departure::Leaving { clearance, .. } => {
                 let is_clear = env.cx.config.gateway
                     || clearance.get_or_insert_with(|| Clearance::begin(env)).pursue(env);
-                if !is_clear {
+                if !is_clear || is_blocked(env) {
                     return None;
                 }
                 env.ring.depart(env.cx);
@@ -170,6 +165,16 @@ impl Departure {
             }
         }
     }
+}
+
+/// Whether others began to leave at the same time, and the ring can't spare this node as well. The higher IDs stay,
+/// even if they hold nothing any more.
+fn is_blocked(env: &Env) -> bool {
+    let (others, me) = (OtherNodes::of(env), env.cx.me.id());
+    let is_leaver = |peer: &Peer| peer.intake == Intake::Closed;
+    !env.cx.config.gateway
+        && !others.are_enough(|peer| !peer.intake.is_closed() || is_leaver(peer) && peer.id() > me)
+        && others.are_enough(|peer| peer.intake != Intake::Spent)
 }
 
 /// The nodes that could keep a leaver's ranges.
