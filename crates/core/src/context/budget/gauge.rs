@@ -24,6 +24,8 @@ const QUEUE_MAX: Duration = ms(50);
 const ROUNDS_A_PING: u32 = 8;
 /// Where processors are short, several pings running may meet a stall. A queue outlasts it.
 const STALL_MAX: Duration = secs(1);
+/// A line that reorders may hold several pings running for this long.
+const JITTER_MAX: Duration = ms(120);
 /// Of pings. It is the only sign of a line that drops what it can't carry, and keeps no queue.
 const LOSS_MAX: f64 = 0.4;
 const LOSSES_IN_A_ROW_MAX: usize = 3;
@@ -234,7 +236,7 @@ impl Gauge {
         } else if sent > RATE_MIN
             && (!is_draining || self.limit.is_none())
             && !self.is_unmoved(shared_queue)
-            && !self.may_be_stall(ping)
+            && !self.may_be_chance(ping, shared_queue, delivered)
         {
             let sent_since =
                 (self.total - ping.total) as f64 / delivered - (now - ping.sent_at).as_secs_f64();
@@ -242,10 +244,13 @@ impl Gauge {
         }
     }
 
-    /// Little gets through a stall, so to take one for a line's limit would leave far less than the node needs.
-    fn may_be_stall(&self, ping: Ping) -> bool {
-        let is_only_sign = self.limit.is_none() && self.loss <= LOSS_MAX;
-        is_only_sign && !self.strain.is_zero() && ping.sent_at - self.clear_at < STALL_MAX
+    /// Whether late pings must go on for longer before they set a limit unlike any that is known. What got through
+    /// beside a stall or jitter is only what was sent, and would leave less than the node needs.
+    fn may_be_chance(&self, ping: Ping, queue: Duration, delivered: f64) -> bool {
+        self.limit.as_ref().is_none_or(|limit| delivered < limit.rate / 2.0)
+            && self.loss <= LOSS_MAX
+            && (queue < JITTER_MAX || !self.strain.is_zero())
+            && ping.sent_at - self.clear_at < STALL_MAX
     }
 
     /// Whether a queue has neither grown nor overflowed since the last cut. It is then draining, or is not this node's.

@@ -169,6 +169,16 @@ fn a_stall_of_busy_processors_is_no_limit_but_a_line_that_shrinks_is() {
 }
 
 #[test]
+fn a_line_that_holds_some_pings_back_has_no_limit_for_that() {
+    let mut line = Line::new(10.0, ms(500));
+    for (delay, time) in [(0, 1000), (80, 500)].repeat(10) {
+        line.delays = [ms(delay); NEIGHBOURS];
+        line.offer(100_000.0, ms(time));
+        assert!(line.budget.rate() >= gauge::RATE_FIRST as u64);
+    }
+}
+
+#[test]
 fn the_answers_of_a_neighbour_that_was_paused_are_no_sign_of_a_queue() {
     let mut line = Line::new(10.0, ms(500));
     line.offer(150_000.0, secs(5));
