@@ -22,14 +22,14 @@ In 13,000 further seeds on 2b156e2, 20270107109318 kept a dead member seated. It
 | 300000..330000, with disk faults made likelier | 511b090 | None. |
 | 400000..440000 | just before bcb90e3 | 417450, fixed: [a lone node forgot a run](a-lone-node-forgot-the-run-that-it-had-sealed.md). 426476, the judge. 424824, open. |
 | 500000..545000 | dc92c3b | 510496, fixed: [a handover ended a failed condition as unknown](a-recovery-revives-a-void-attempt.md). 510609 and 518887, the judge. |
-| 600000..645000 | 543b030 | 615920, open and not traced: a range is not on its owner. |
-| 800000..880000 | 7877d7b | 831716, open: [a wrong answer](a-reverted-owner-outranks-its-own-write.md). 835676, 843588 and 860145, open and not traced: a recovery does not end in time. The first two have two copies. |
+| 600000..645000 | 543b030 | 615920, open: [a first member forgets its seated run](a-first-member-forgets-its-seated-run.md). |
+| 800000..880000 | 7877d7b | 831716, fixed in part: [a wrong answer](a-reverted-owner-outranks-its-own-write.md). 835676, 843588 and 860145, fixed: [taken orders were dropped](taken-orders-were-dropped.md). |
 
 No other gave a wrong answer. In the judge's three, a pair's old disk was found out after the ring had looked whole, and so after the operator's last look.
 
 In 424824 a get of a hot key was refused just after a recovery. Its entry node went back again and again to a former roster, two of whose members answered with nothing, though a lookup had found the right ones.
 
-Only 831716 and 835676 have a test, as any change of the protocol makes a seed tell another story.
+Of the open ones only 615920 has a test, which is staged, as any change of the protocol makes a seed tell another story.
 
 ## The judge is strict again
 

@@ -31,6 +31,8 @@ pub struct Bounds {
     pub wipes_fences_only: bool,
     /// Restarts on a copy of the disk from any earlier moment, which nothing gives away. The promises allow one.
     pub old_disks: u8,
+    /// Whether such a copy may be of an owner's memory too, which stamps its own disk before the restart.
+    pub old_disks_run_on: bool,
     /// Restarts under another node's host label.
     pub relabellings: u8,
     /// Gets that hear from one member at a time. Gets that take no time are made in every state.
@@ -63,6 +65,7 @@ const ONE_PUT: Bounds = Bounds {
     wipes: 0,
     wipes_fences_only: false,
     old_disks: 0,
+    old_disks_run_on: false,
     relabellings: 0,
     slow_gets: 0,
     own_reads: 0,
@@ -72,6 +75,7 @@ const OLD_AND_BLANK: Bounds = Bounds { bids: 1, bids_come_last: true, wipes: 1, 
 const DROPPED_COPY: Bounds = Bounds { spares: 1, moves: 1, retirements: 1, ..OLD_AND_BLANK };
 const EXCUSED: Bounds = Bounds { moves: 1, excuses: 1, bids: 1, old_disks: 1, ..ONE_PUT };
 const WITHDRAWN: Bounds = Bounds { moves: 1, withdrawals: 1, bids: 1, ..ONE_PUT };
+const REVERTED: Bounds = Bounds { bids: 1, old_disks: 1, old_disks_run_on: true, ..ONE_PUT };
 
 const PAIR: Bounds = Bounds { replicas: 2, ..ONE_PUT };
 const LONE_DISK: Bounds = Bounds { starts_alone: true, moves: 1, bids: 1, old_disks: 1, ..PAIR };
@@ -104,6 +108,10 @@ pub const SCENARIOS: &[Scenario] = &[
     quick("pair-old-beside-blank", Bounds { puts: 2, bids: 1, wipes: 1, old_disks: 1, ..PAIR }),
     quick("pair-grows-on-one-host", Bounds { spares: 1, moves: 1, relabellings: 1, ..PAIR }),
     quick("withdrawn-seal", Bounds { spares: 1, ..WITHDRAWN }),
+    quick("reverted-owner", Bounds { puts: 2, ..REVERTED }),
+    long("reverted-owner-and-move", Bounds { moves: 1, ..REVERTED }),
+    long("reverted-owner-and-rival", Bounds { bids: 2, ..REVERTED }),
+    long("reverted-owner-of-five", Bounds { replicas: 5, bids_come_last: true, ..REVERTED }),
     long("withdrawn-seal-and-rival", Bounds { bids: 2, ..WITHDRAWN }),
     long("withdrawn-seal-and-old-disk", Bounds { old_disks: 1, ..WITHDRAWN }),
     long("withdrawn-seal-and-another", Bounds { moves: 2, ..WITHDRAWN }),

@@ -102,13 +102,14 @@ impl Owner {
                 let (vote, mut seal_state) = member.prepare(self.ballot)?;
                 self.withdrawn.into_iter().for_each(|withdrawal| withdrawal.void(&mut seal_state));
                 promises.add(member.me.boot, vote, vec![(Span::ALL, seal_state)]);
+                promises.pass_over_former_owner(&self.roster);
             }
             Phase::Recalling { electorate, recall, .. } => {
                 let is_source =
                     |seat| electorate.reads_from_seat(seat) && electorate.reads_from_run(member.me.boot);
                 self.roster.seat_of(member.me.id()).is_none_or(is_source).then_some(())?;
                 let (vote, (stamp, content)) = member.fetch(self.ballot, self.roster.nonce)?;
-                recall.add(electorate, vote, (stamp, content, ()));
+                recall.add((&self.roster, electorate), vote, (stamp, content, ()));
             }
             Phase::Leading(_) | Phase::Sealing { .. } => return None,
         }
@@ -127,7 +128,7 @@ impl Owner {
             Phase::Recalling { electorate, seal, recall }
                 if recall.is_complete(&electorate, self.roster.size()) =>
             {
-                let tip = clients.value_of(recall.into_newest()?.1);
+                let tip = clients.value_of(recall.into_newest(&electorate, self.roster.size())?.1);
                 self.phase = Phase::Leading(tip);
                 Some(seal.map(|next| self.seal(clients, tip, next, false)))
             }
@@ -138,6 +139,12 @@ impl Owner {
     pub fn propose(&mut self, clients: &Clients, tip: Value, kind: Kind) -> Proposal {
         (self.seq, self.votes, self.phase) = (self.seq + 1, Votes::default(), Phase::Leading(tip));
         Proposal { stamp: Stamp { ballot: self.ballot, seq: self.seq }, value: clients.stored(tip), kind }
+    }
+
+    /// What it stamps next, long after. A real owner's sequence numbers also run on while it proposes nothing.
+    pub fn run_on(mut self, clients: &Clients, seal: Option<Roster>) -> Option<Proposal> {
+        self.seq += 100;
+        Some(self.propose(clients, self.tip()?, Kind::Sweep { seal }))
     }
 
     pub fn seal(&mut self, clients: &Clients, tip: Value, next: Roster, is_own: bool) -> Proposal {

@@ -63,6 +63,10 @@ pub enum Event {
     },
     CopyDisk(Node),
     RestoreDisk,
+    /// The copy's owner comes back too, sweeps or seals its own disk unheard, and restarts.
+    Revert {
+        seals: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -73,7 +77,7 @@ pub struct World {
     /// All that were ever sent, in order of stamps.
     proposals: Vec<Proposal>,
     installed: Vec<Roster>,
-    copy: Option<(Node, Disk)>,
+    copy: Option<(Node, Disk, Option<Owner>)>,
     pub clients: Clients,
 }
 
@@ -113,6 +117,9 @@ impl World {
         let may_bid = left.bids > 0 && (!left.bids_come_last || left.wipes + left.old_disks == 0);
         let mut offer = |is_possible: bool, event| events.extend(is_possible.then_some(event));
         offer(self.copy.is_some(), Event::RestoreDisk);
+        for seals in [false, true] {
+            offer(self.copy.is_some() && left.old_disks_run_on, Event::Revert { seals });
+        }
         for node in nodes.clone() {
             let is_leading = self.owners[node].as_ref().is_some_and(|owner| owner.tip().is_some());
             let is_asking = self.owners[node].is_some() && !is_leading;
@@ -242,14 +249,30 @@ impl World {
                 spend(&mut self.left.relabellings)?;
                 self.restart(node, like);
             }
-            Event::CopyDisk(node) => self.copy = Some((node, self.members[node].disk.clone())),
+            Event::CopyDisk(node) => {
+                let owner = self.owners[node].clone().filter(|_| self.left.old_disks_run_on);
+                self.copy = Some((node, self.members[node].disk.clone(), owner));
+            }
+            Event::Revert { seals } => self.revert(seals)?,
             Event::RestoreDisk => {
                 spend(&mut self.left.old_disks)?;
-                let (node, disk) = self.copy.take()?;
+                let (node, disk, _) = self.copy.take()?;
                 self.members[node].disk = disk;
                 self.restart(node, node);
             }
         }
+        Some(())
+    }
+
+    fn revert(&mut self, seals: bool) -> Option<()> {
+        spend(&mut self.left.old_disks)?;
+        let (node, disk, owner) = self.copy.take()?;
+        let (owner, member) = (owner?, &mut self.members[node]);
+        let RosterInfo { epoch, seats, .. } = &*owner.roster;
+        let next = RosterInfo { epoch: epoch + 1, nonce: 1, seats: seats.clone(), ..*owner.roster };
+        member.disk = disk;
+        member.take(&owner.run_on(&self.clients, seals.then(|| Roster::new(next)))?)?;
+        self.restart(node, node);
         Some(())
     }
 

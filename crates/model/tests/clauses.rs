@@ -45,6 +45,10 @@ const NEEDED: &[(&str, &[&str])] = &[
     ("pair-old-beside-blank", &["a-bare-majority-must-be-fresh"]),
     ("pair-grows-on-one-host", &["no-host-is-a-quorum"]),
     ("two-of-five-on-one-host", &["no-host-is-a-quorum"]),
+    (
+        "reverted-owner",
+        &["a-get-spans-no-other-version", "a-quorum-outranks-a-former-owner", "a-former-owner-is-no-sealer"],
+    ),
     ("two-bids-and-old-disk", &["a-ballot-names-its-boot"]),
 ];
 

@@ -163,6 +163,37 @@ fn known_issue_a_quorum_has_no_first_state() {
 }
 
 #[test]
+#[should_panic(expected = "a sound disk is blank")]
+fn known_issue_a_first_member_forgets_the_run_that_was_seated() {
+    tell(|| {
+        // Machine 1 agrees to the founder's offer, and stops before it hears of its seat.
+        let mut ring = Ring::new(1, Settings::default());
+        ring.join_at(Id(1 << 126), 0);
+        ring.join_at(Id(2 << 126), 1);
+        ring.world.snare([1], is!(Member(Installed { .. } | Sweep(_) | Prepare { .. })));
+        ring.join_at(Id(3 << 126), 2);
+        ring.await_snared(1)?;
+        ring.world.crash(1);
+        ring.run_for(3 * SECOND)?;
+        // Its next run is seated in other ranges, while those that machine 0 owns are out of its hearing.
+        let key =
+            (0..).map(|n| format!("k{n}")).find(|key| Id::of_key(key.as_bytes()) < Id(1 << 126)).unwrap();
+        let id = Id::of_key(key.as_bytes());
+        ring.world.snare([1], is!(Member(Installed { span, .. }) if span.contains(id)));
+        ring.world.snare([0, 1, 2], is!(Member(Sweep(it)) if it.order.span.contains(id)));
+        ring.world.start(1);
+        ring.run_for(5 * SECOND)?;
+        restart(&mut ring, 2);
+        ring.world.lift_snares();
+        ring.run_for(60 * SECOND)?;
+        let holdings = ring.world.machines[1].disk.holdings();
+        let is_blank = holdings.iter().any(|(span, held)| span.contains(id) && held.blank);
+        assert!(ring.get(0, &key)?.is_ok() || !is_blank, "a sound disk is blank, and the range refuses");
+        Ok(())
+    });
+}
+
+#[test]
 #[should_panic(expected = "it has left a roster behind a cut")]
 fn known_issue_an_emptied_leaver_misses_a_roster_behind_a_cut() {
     tell(|| {
@@ -186,21 +217,4 @@ fn known_issue_an_emptied_leaver_misses_a_roster_behind_a_cut() {
         assert!(ring.world.machines[2].fate != Fate::Left, "it has left a roster behind a cut");
         Ok(())
     });
-}
-
-/// A change of the protocol makes a seed tell another story. Stage it then, and don't just drop it.
-fn replay(seed: u64) {
-    ringkeep_sim::run(seed, &ringkeep_sim::Options::default()).verdict.unwrap();
-}
-
-#[test]
-#[should_panic(expected = "not linearizable")]
-fn known_issue_seed_in_which_a_reverted_owner_undoes_a_write() {
-    replay(20270107831716);
-}
-
-#[test]
-#[should_panic(expected = "a recovery fails")]
-fn known_issue_seed_in_which_a_recovery_of_two_copies_does_not_end() {
-    replay(20270107835676);
 }

@@ -498,3 +498,22 @@ fn a_restart_beside_an_emptied_disk_is_refused_and_then_recovered_whole_after_a_
     ring.refuse_until_recovered_intact()?;
     ring.finish()
 }
+
+#[test]
+fn orders_for_several_parts_of_one_range_are_all_carried_out() -> Checked {
+    let mut ring = Ring::formed(1, Settings { replicas: 2, ..Settings::default() }, 0..4)?;
+    ring.allow_loss();
+    ring.world.destroy(2);
+    ring.run_for(20 * SECOND)?;
+    let lost = ring.draft_orders(0, &[Span::ALL])?;
+    let halves =
+        |span: Span| [Span::new(span.first, span.middle()), Span::new(span.middle().next(), span.last)];
+    let parts: Vec<Span> = lost.iter().flat_map(|order| halves(order.span)).collect();
+    let orders = ring.draft_orders(0, &parts)?;
+    assert!(orders.len() >= 4);
+    assert_eq!(ring.give_orders(0, &orders)?, orders.len());
+    ring.run_for(10 * SECOND)?;
+    assert_eq!(ring.draft_orders(0, &[Span::ALL])?.len(), 0, "orders were taken and dropped");
+    ring.allow_no_more_loss();
+    ring.finish()
+}

@@ -15,4 +15,5 @@ pub mod succession;
 pub use self::acceptor::{Cell, Holding, Slot, adopt, check, retire};
 pub use self::promises::{Electorate, Promises, Withdrawal};
 pub use self::quorum::Votes;
+use self::quorum::is_own_word;
 pub use self::recall::Recall;

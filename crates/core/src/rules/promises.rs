@@ -4,8 +4,8 @@
 
 use rangemap::RangeInclusiveMap;
 
-use super::Votes;
-use crate::types::{Ballot, Boot, Id, Roster, Span, Vote, kept};
+use super::{Votes, is_own_word};
+use crate::types::{Ballot, Boot, Id, Roster, RosterInfo, Span, Vote, kept};
 use crate::wire::SealState;
 
 /// Whose word an owner needs.
@@ -119,6 +119,17 @@ impl Promises {
 
     pub fn runs(&self) -> Vec<Boot> {
         self.0.iter().map(|promise| promise.run).collect()
+    }
+
+    /// Rule 21: a seal has every promiser read, so a former owner's promise is left out if the others will do.
+    pub fn pass_over_former_owner(&mut self, roster: &RosterInfo) {
+        let is_former_owner =
+            |it: &Promise| it.seal_states.iter().any(|(_, state)| is_own_word(roster, it.vote, state.ballot));
+        let shows_seal = self.0.iter().flat_map(|it| &it.seal_states).any(|(_, state)| state.seal.is_some());
+        let others: Votes = self.0.iter().filter(|it| !is_former_owner(it)).map(|it| it.vote).collect();
+        if shows_seal && others.is_quorum(roster.size()) && kept("a-former-owner-is-no-sealer") {
+            self.0.retain(|it| !is_former_owner(it));
+        }
     }
 
     /// Rule 9: once there are enough promises, each part of the span with the seal that the highest ballot left

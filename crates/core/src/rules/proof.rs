@@ -25,7 +25,13 @@ pub fn proven(reports: &[KeyState]) -> impl Iterator<Item = Content> {
         let alike = peers().filter(is_alike).map(|other| other.stamp);
         let (low, high) = alike
             .fold((candidate.stamp, candidate.stamp), |(low, high), stamp| (low.min(stamp), high.max(stamp)));
-        let not_past: Votes = peers().filter(|other| other.stamp <= high).map(|other| other.vote).collect();
+        // Rule 21: another version between two that are alike shows that the ballot stamped two histories.
+        let is_not_past = |other: &&KeyState| {
+            other.stamp <= low
+                || is_alike(other)
+                || other.stamp <= high && !kept("a-get-spans-no-other-version")
+        };
+        let not_past: Votes = peers().filter(is_not_past).map(|other| other.vote).collect();
         let has_reached = |other: &&KeyState| {
             other.stamp >= low && (other.stamp.ballot == ballot || !kept("a-get-is-chosen-in-one-ballot"))
         };

@@ -1,19 +1,25 @@
 //! How a new owner learns one key's state, which it must before it writes that key.
 
-use super::{Electorate, Votes};
-use crate::types::{Stamp, Vote, kept};
+use super::{Electorate, Votes, is_own_word};
+use crate::types::{RosterInfo, Stamp, Vote, kept};
 use crate::wire::Content;
 
 /// The replies to one fetch. `T` is what came with each state.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Recall<T> {
+    all: Replies<T>,
+    /// Those that are no former owner's word for its own ballot.
+    others: Replies<T>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Replies<T> {
     votes: Votes,
     newest: Option<(Stamp, Content, T)>,
 }
 
-impl<T> Recall<T> {
-    /// A witness has no vote.
-    pub fn add(&mut self, electorate: &Electorate, vote: Option<Vote>, state: (Stamp, Content, T)) {
+impl<T> Replies<T> {
+    fn add(&mut self, electorate: &Electorate, vote: Option<Vote>, state: (Stamp, Content, T)) {
         vote.into_iter().for_each(|vote| self.votes.add(vote));
         let is_of_use = state.1 != Content::Unknown && vote.is_none_or(|vote| electorate.heeds(vote));
         if is_of_use
@@ -28,16 +34,37 @@ impl<T> Recall<T> {
 
     /// Rule 10: the newest state of a quorum stands, if someone is not hollow or a witness has joined in.
     /// A recovery that may lose writes makes do with the owner's own records where nobody knows.
-    pub fn is_complete(&self, electorate: &Electorate, size: u8) -> bool {
+    fn suffice(&self, electorate: &Electorate, size: u8) -> bool {
         let has_quorum = electorate.has_read(self.votes, size) || !kept("fetch-from-a-quorum");
         has_quorum && (self.newest.is_some() || electorate.may_lose_writes())
     }
+}
 
-    pub fn has_state(&self) -> bool {
-        self.newest.is_some()
+impl<T: Clone> Recall<T> {
+    /// A witness has no vote.
+    pub fn add(
+        &mut self,
+        (roster, electorate): (&RosterInfo, &Electorate),
+        vote: Option<Vote>,
+        state: (Stamp, Content, T),
+    ) {
+        if !vote.is_some_and(|vote| is_own_word(roster, vote, state.0.ballot)) {
+            self.others.add(electorate, vote, state.clone());
+        }
+        self.all.add(electorate, vote, state);
     }
 
-    pub fn into_newest(self) -> Option<(Stamp, Content, T)> {
-        self.newest
+    pub fn is_complete(&self, electorate: &Electorate, size: u8) -> bool {
+        self.all.suffice(electorate, size)
+    }
+
+    pub fn has_state(&self) -> bool {
+        self.all.newest.is_some()
+    }
+
+    pub fn into_newest(self, electorate: &Electorate, size: u8) -> Option<(Stamp, Content, T)> {
+        let others_suffice =
+            self.others.suffice(electorate, size) && kept("a-quorum-outranks-a-former-owner");
+        if others_suffice { self.others.newest } else { self.all.newest }
     }
 }

@@ -25,7 +25,7 @@ const OPINION_LIFE: Duration = secs(5);
 /// How long a recovery listens for survivors.
 const ROLL_CALL: Duration = secs(3);
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Doubt {
     pub route: Route,
     is_hollow: bool,
@@ -97,6 +97,21 @@ impl Doubt {
     fn turn_vacant(&mut self, env: &Env) {
         (self.is_vacant, self.probes, self.probe_at) = (true, 0, env.cx.now);
         self.vacant_since = env.cx.now;
+    }
+
+    /// Keeps only what lies in a span that it overlaps, and returns doubts about the rest.
+    pub fn split_off_outside(&mut self, env: &mut Env, span: Span) -> Vec<Doubt> {
+        let inside = self.span().overlap(span).filter(|_| kept("each-order-has-its-own-doubt"));
+        let Some(inside) = inside else { return Vec::new() };
+        let part = |span| Doubt {
+            route: Route { span, ..self.route.clone() },
+            tag: env.cx.next_serial(),
+            probe_at: env.cx.now,
+            ..self.clone()
+        };
+        let outside = self.span().without(inside).map(part).collect();
+        self.route.span = inside;
+        outside
     }
 
     pub fn begin_recovery(&mut self, env: &mut Env, order: Arc<RecoveryOrder>) {

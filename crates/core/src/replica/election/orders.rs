@@ -39,6 +39,10 @@ impl Election {
         } else if !order.plan.members.is_empty() {
             owner.recover_records(env, &order);
             self.raise_doubts(env, owner);
+            // A doubt carries out one order, and the rest of its span may get others.
+            let rest =
+                Vec::from_iter(self.doubts.iter_mut().flat_map(|it| it.split_off_outside(env, order.span)));
+            self.doubts.extend(rest);
             for doubt in self.doubts.iter_mut().filter(|doubt| doubt.span().overlap(order.span).is_some()) {
                 doubt.begin_recovery(env, order.clone());
             }

@@ -226,7 +226,7 @@ impl Claim {
         let is_asked = |fetch: &&mut Fetch| fetch.tag == tag || !kept("a-fetch-counts-only-its-own-replies");
         let lenders: Vec<Id> = self.lenders().iter().map(Contact::id).collect();
         let Some(fetch) = self.catch_up.fetches.get_mut(&id).filter(is_asked) else { return };
-        fetch.recall.add(&self.electorate, vote, state);
+        fetch.recall.add((&self.roster, &self.electorate), vote, state);
         fetch.replied.push(from);
         let awaits_holder = !fetch.recall.has_state() && self.catch_up.held.contains(&id)
             || lenders.iter().any(|lender| !fetch.replied.contains(lender));
@@ -234,7 +234,8 @@ impl Claim {
             return;
         }
         let Some(own) = env.disk.cell(id) else { return };
-        let best = self.catch_up.fetches.remove(&id).and_then(|fetch| fetch.recall.into_newest());
+        let recall = self.catch_up.fetches.remove(&id).map(|fetch| fetch.recall);
+        let best = recall.and_then(|recall| recall.into_newest(&self.electorate, self.roster.size()));
         self.catch_up.progress_at = env.cx.now;
         // A key that a survey made known meanwhile may have been written since, which voids the fetch.
         if let Some((_, content, sent)) =

@@ -177,6 +177,7 @@ impl Claim {
             return None;
         }
         preparing.promises.add(from, vote, seal_states);
+        preparing.promises.pass_over_former_owner(&self.roster);
         let parts = preparing.promises.conclude(&self.electorate, self.roster.size())?;
         self.promisers = preparing.promises.runs();
         let part = |(span, next, electorate): (Span, Option<Roster>, Electorate)| {
