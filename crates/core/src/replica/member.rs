@@ -164,6 +164,15 @@ pub(crate) fn store_cell(
     (!is_overtaken || kept("an-overtaken-write-is-acknowledged")).then_some((vote, holding.roster.size()))
 }
 
+/// For a recovery that reads no quorum. Under its own ballot the state would outrank the writes that it never saw, should
+/// it be abandoned. So the state keeps the stamp that it came with.
+pub(crate) fn store_unchosen(env: &mut Env, order: Order, (id, cell): (Id, Cell), doubt: Option<Doubtful>) {
+    let me = env.cx.me.contact;
+    let Some(old) = check_key(env, &me, id, order).and_then(|_| env.disk.cell(id)) else { return };
+    aside::keep_if_doubtful(env, doubt, (id, old.stamp), old.record.as_ref(), cell.record.as_ref());
+    env.disk.put_cell(id, old.record.as_ref(), Cell { stamp: cell.stamp.min(order.stamp()), ..cell });
+}
+
 pub(crate) fn sweep(env: &mut Env, from: &Contact, sweep: Sweep) {
     let Sweep { order, contents, seal, doubt, .. } = sweep;
     if seal.as_ref().is_some_and(|roster| !roster.is_well_formed()) {

@@ -1,5 +1,6 @@
 //! Bugs that took thousands of seeds to find, each told as a script that finds it at once.
 
+mod abandoned;
 mod intact;
 mod last_copies;
 mod leaving;

@@ -238,24 +238,28 @@ impl Claim {
         let best = recall.and_then(|recall| recall.into_newest(&self.electorate, self.roster.size()));
         self.catch_up.progress_at = env.cx.now;
         // A key that a survey made known meanwhile may have been written since, which voids the fetch.
-        if let Some((_, content, sent)) =
+        if let Some((stamp, content, sent)) =
             best.filter(|_| !self.catch_up.knows(id) || !kept("a-fetch-is-void-after-a-write"))
         {
             let record = sent.or(own.record).filter(|_| content != Content::Absent);
-            self.store_tip(env, id, record);
+            self.store_tip(env, id, Cell { stamp, record });
         }
         self.catch_up.known.insert(id..=id);
     }
 
     /// The cell must have just been read, or it might be cold and the tip not stored.
-    fn store_tip(&self, env: &mut Env, id: Id, record: Option<Record>) {
+    fn store_tip(&self, env: &mut Env, id: Id, tip: Cell) {
         let (me, tag) = (env.cx.me.contact, env.cx.next_serial());
         let doubt = self.doubt_about(me.id());
         match self.sealed_into() {
-            None => _ = member::store_cell(env, &me, self.order(self.span, tag), (id, record), doubt),
+            None if self.electorate.may_lose_writes() && kept("a-recovery-stamps-only-its-seal") => {
+                member::store_unchosen(env, self.order(self.span, tag), (id, tip), doubt)
+            }
+            None => _ = member::store_cell(env, &me, self.order(self.span, tag), (id, tip.record), doubt),
             // A plain write would declare the seal void.
             Some(next) => {
-                let contents = Contents::Records { named: Vec::new(), full: record.into_iter().collect() };
+                let contents =
+                    Contents::Records { named: Vec::new(), full: tip.record.into_iter().collect() };
                 let order = self.order(Span::point(id), tag);
                 member::sweep(
                     env,

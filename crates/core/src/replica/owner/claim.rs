@@ -32,6 +32,8 @@ pub(super) struct Claim {
     pub electorate: Electorate,
     /// The operator's word that a recovery goes by.
     pub mandate: Option<Arc<RecoveryOrder>>,
+    /// Whether a promise showed the seal of a recovery that did not end. What that sealed outranks writes that it never read.
+    has_met_a_recovery: bool,
     /// The runs that promised the ballot.
     promisers: Vec<Boot>,
     /// One for each seat, this node's too.
@@ -109,6 +111,7 @@ impl Claim {
             phase,
             electorate: Electorate::AnyQuorum,
             mandate: None,
+            has_met_a_recovery: false,
             promisers: Vec::new(),
             witnesses: Vec::new(),
             catch_up,
@@ -176,6 +179,8 @@ impl Claim {
         if tag != preparing.tag && kept("a-promise-answers-its-own-request") {
             return None;
         }
+        let mut seals = seal_states.iter().flat_map(|(_, state)| &state.seal);
+        self.has_met_a_recovery |= seals.any(|next| next.recovered_at != self.roster.recovered_at);
         preparing.promises.add(from, vote, seal_states);
         preparing.promises.pass_over_former_owner(&self.roster);
         let parts = preparing.promises.conclude(&self.electorate, self.roster.size())?;
@@ -277,7 +282,11 @@ impl Claim {
         let is_read = self.roster.seat_of(node).is_some_and(|seat| self.electorate.reads_from_seat(seat));
         // Even a recovery that looks intact may have read an old disk that nobody could tell from a good one.
         if self.is_recovery() {
-            return Some(if is_read { Doubtful::Uncounted } else { Doubtful::All });
+            return Some(if is_read && !self.has_met_a_recovery {
+                Doubtful::Uncounted
+            } else {
+                Doubtful::All
+            });
         }
         // Another owner's recovery is being finished, and whom that read is not known.
         let found = self.sealed_into();

@@ -4,7 +4,7 @@
 //! | --- | --- | --- |
 //! | `Preparing` | Gathers promises. | `Leading`; `Sealing` if they show a seal; `Recovering` on an operator's word |
 //! | `Leading` | Orders writes, and steers toward the roster that the ring calls for. | `Sealing`, `HandingOver` |
-//! | `Recovering` | Gives the survivors their newest state. | `Sealing` |
+//! | `Recovering` | Finds the survivors' newest state. Only an intact majority is swept before the seal. | `Sealing` |
 //! | `Sealing` | Holds requests, and sweeps with the next roster's name. | A new claim under that roster; a new bid if the seal is withdrawn |
 //! | `HandingOver` | Finishes its writes, and asks an heir to claim. | Outbid by the heir; `Leading` if it declines or is silent |
 //!
@@ -91,6 +91,15 @@ impl Claim {
                     }
                     self.steer(env, common.candidates, &around, common.requests.sessions.incarnation_due());
                 }
+            }
+            // A sweep with no seal would pass for a quorum's work, should the recovery be abandoned.
+            Phase::Recovering
+                if self.electorate.may_lose_writes() && kept("a-recovery-stamps-only-its-seal") =>
+            {
+                if !self.has_just_heard_quorum(env) {
+                    return None;
+                }
+                self.seal_recovery(env)
             }
             Phase::Recovering if self.is_in_step() => self.seal_recovery(env),
             _ => {}

@@ -1,0 +1,23 @@
+# A recovery that did not end had already undone writes
+
+**Found by** an independent test of the operator's tools, on real processes.
+
+**How it showed.** A listed copy went off during `recover`, which exited 4 and said that it had left the range alone. The missing members came back intact.
+Up to 2,611 of 12,000 keys then had older values, deleted keys were back, and nothing was set aside.
+
+**Cause.** Before its seal, a recovery stored each key's newest state as a plain write under its own ballot, and swept the survivors under it too. It had read no quorum,
+yet those stamps outranked the missing members' writes. The next owner took them for the newest, and nothing showed that a recovery had been there.
+
+**Fix.** A recovery that may lose writes puts its ballot on nothing but its seal. Until then each state keeps the stamp that it came with (`store_unchosen`), and nobody is swept.
+An owner that finds the seal finishes it, and sets aside all that it replaces, as it did before.
+
+**The same mistake elsewhere.** A second recovery passes over the first one's seal, and took what that had sealed over a returning member's writes. It now sets those aside.
+
+**Weighed and left.** Making each survivor blank first. The returning members might then be no quorum, and a second recovery reads blank members too.
+
+**Not model-checked.** The model has no recoveries. `--intact` is unchanged, as it reads a majority.
+
+**Cost.** The seal comes before the survivors are in step, so a recovery that is abandoned while they are being copied to is finished by the members that return.
+Their later writes are then set aside. No format changes. An agent of 0.2.0 takes no orders.
+
+**Tests.** crates/sim/tests/long_shots/abandoned.rs.
