@@ -94,6 +94,9 @@ pub struct Invitees {
     /// Gateways and former nodes that wrote or were lost lately, or that this node has met. Their hosts and
     /// addresses may be empty.
     pub others: Vec<Peer>,
+    /// Those of the nodes that have records which a recovery set aside, or have yet to find room for that.
+    #[serde(default)]
+    pub with_set_aside: Vec<Peer>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -149,6 +149,11 @@ impl Runner {
 /// Stays a moment, so that `ringkeep leave` can tell a finished handover from a crash.
 async fn say_left(inbox: &mut Inbox) {
     let status = inbox.board.report().last_status;
+    if status.as_ref().is_some_and(|status| status.has_set_aside) {
+        tracing::warn!(
+            "keep the data folder: it may have the last copy of records, which `ringkeep set-aside` saves"
+        );
+    }
     let status = status.map(|status| Status { ready: false, leaving: true, ranges: Vec::new(), ..status });
     let answering = async {
         while let Some(command) = inbox.commands.recv().await {

@@ -110,6 +110,9 @@ pub(super) fn list_invitees(walk: &Walk) -> Vec<Invitees> {
         let group = groups
             .entry(invitation)
             .or_insert_with(|| Invitees { invitation: invitation.cloned(), ..Invitees::default() });
+        if walk.seen.get(&id).is_some_and(|seen| seen.status.has_set_aside || seen.status.awaits_room()) {
+            group.with_set_aside.push(peer.clone());
+        }
         if walk.named.contains_key(&id) { &mut group.nodes } else { &mut group.others }.push(peer);
     }
     groups.into_values().collect()

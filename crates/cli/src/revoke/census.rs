@@ -64,6 +64,20 @@ impl Census {
         self.groups.is_some() && !is_seen && !is_revoked
     }
 
+    /// Once such a node has gone, the ring says no more of its records.
+    pub fn tell_set_aside(&self, subject: Subject) {
+        for peer in self.groups.iter().flatten().flat_map(|group| &group.with_set_aside) {
+            let invitation = self.invitation_of(peer.id.0).map(Subject::Invitation);
+            if subject == Subject::Node(peer.id.0) || Some(subject) == invitation {
+                say!(
+                    "Node {} has records that a recovery passed over, which may be their last copy. They stay in its \
+                     data folder: have its keeper save them with `ringkeep set-aside`.",
+                    describe_peer(peer)
+                );
+            }
+        }
+    }
+
     /// Names those who joined with the invitation, but for one.
     pub fn tell_invitees(&self, invitation: InvitationId, but: Option<Id>) {
         let invitees: Vec<_> = self.invitees(invitation).filter(|peer| Some(peer.id.0) != but).collect();

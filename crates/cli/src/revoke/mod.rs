@@ -136,7 +136,11 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             );
             // A walk of a large ring takes a while, and this may be urgent.
             stop_admitting(&signer, id).await?;
-            Census::take(&signer).await?.tell_invitees(id, None);
+            let census = Census::take(&signer).await?;
+            census.tell_invitees(id, None);
+            if drain_nodes || shut_out_nodes {
+                census.tell_set_aside(nodes);
+            }
             if drain_nodes {
                 signer.decree(Decree::Drain(nodes)).await?;
                 say!("Its nodes are leaving. Finish with --shut-out-nodes, which waits until they have.");
@@ -193,6 +197,7 @@ async fn revoke_node(
     }
 
     let node = Subject::Node(id);
+    census.tell_set_aside(doomed.map_or(node, Subject::Invitation));
     handover.drain(signer, node).await?;
     signer.decree(Decree::ShutOut(node)).await?;
     say!("Node {id} is shut out.");

@@ -51,6 +51,22 @@ fn a_node_that_missed_a_recovery_sets_its_records_aside_until_they_are_discarded
 }
 
 #[test]
+fn a_revocation_names_the_records_that_its_node_has_set_aside() {
+    let place = Place::founded(1);
+    let mut ring = place.ring(2);
+    let (id, at) = (place.status(1).unwrap().id, place.at(0));
+    place.load(0, 100);
+    ring.pop();
+    place.ok(&format!("recover --data node0 --yes {at}"));
+    let mut missed = place.node(1);
+    place.until("it sets records aside", || place.status(1).is_some_and(|it| it.has_set_aside));
+    place.settle(0..2);
+    let said = place.ok(&format!("revoke node {id} --data node0 --wait 60s {at}"));
+    assert!(said.contains("ringkeep set-aside"), "{said}");
+    assert!(missed.wait().success() && place.read("node1.log").contains("keep the data folder"));
+}
+
+#[test]
 fn a_node_that_was_revoked_while_it_was_off_learns_so_with_no_seed_and_serves_nothing() {
     let place = Place::founded(1);
     let mut ring = place.ring(2);
