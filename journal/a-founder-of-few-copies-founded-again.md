@@ -13,6 +13,8 @@ of its archive, and meets another archive of the same authority, gives up its vo
 **Weighed and not built.** Fixing the lineage at `init`. The restored founder would then be a fresh sole seat of the real archive, free to seal rosters into it.
 
 **What stays.** With no seeds it serves until a peer reaches it, as the true first day is the same to it.
+So it is with any count of copies, out of the ring's reach and beside newcomers whose invitation names no archive (`known_issue_a_founder_out_of_reach_*`).
+Only a copy that was made file by file [might be told apart](one-restarted-disk-was-a-quorum.md).
 
 **Cost.** A new founder of one or two copies whose `--join` names other nodes serves only once one has joined. A ring that has shrunk to one node stops if it meets such a founder.
 

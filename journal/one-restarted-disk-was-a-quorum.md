@@ -20,6 +20,9 @@ founder with silent seeds took itself for alone. Sparing the founder's first run
 inputs are exactly those of the only node of a ring after a restart, which must serve. It no longer outranks the ring, and what it took is set aside.
 At R = 1 an old disk of a live roster also passes unless a neighbour remembers it, as no other copy exists.
 
+**Not tried.** That holds for a snapshot. A backup that was copied file by file has new birth times, which could give it away. A folder that was only moved
+would then need `recover` too.
+
 **Cost.** A lone survivor, a lone founder at R = 2, and a pair with one emptied and one restarted need `ringkeep recover`. So does a node at R = 1 that
 restarts and reaches none of its ring, or restarts between `raise-replicas` and its second copy. A slot has one more flag, which 0.2.0 skips.
 
