@@ -131,6 +131,21 @@ fn a_resumed_import_undoes_no_edit_or_delete_and_names_them() {
 }
 
 #[test]
+fn a_resumed_import_that_stops_sooner_than_the_first_keeps_its_progress() {
+    let (node, shell) = StandIn::start();
+    let (line, input) = ("import --checkpoint mark", "key,value\na,1\nstuck,1\nb,1\n");
+    node.world().refuse_put = Some(|_, put| (put.key.0 == "stuck").then_some(503));
+    shell.run_with_input(&format!("{line} --retry-for 2"), input).exits(3);
+    node.world().refuse_put = None;
+    shell.run_with_input(line, input.replace("b,1\n", "")).exits(3);
+    assert_eq!(node.value("stuck"), "1");
+    shell.run_with_input("import", "key,value\nstuck,edited").exits(0);
+    let third = shell.run_with_input(line, input);
+    assert_eq!(node.value("stuck"), "edited");
+    third.exits(4).says("line 3 is left out");
+}
+
+#[test]
 fn a_resumed_import_puts_no_key_back_to_an_earlier_line() {
     let (node, shell) = StandIn::start();
     let filler: String = (0..500).map(|number| format!("k{number},v\n")).collect();

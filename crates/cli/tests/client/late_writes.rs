@@ -1,12 +1,13 @@
 //! Nothing that a command sent lands once the command has ended, and its exit code says what became of its writes.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
+use ringkeep_json::fence::{CLOCK_HEADER, Reading, UNTIL_HEADER};
 use ringkeep_load::ring::Process;
 use serde_json::Value;
 
@@ -192,6 +193,34 @@ fn an_import_that_starts_over_is_not_undone_by_the_one_that_was_killed() {
     shell.write("in.csv", "key,value\na,mended\n");
     shell.run(&line).exits(0).says("Starting over");
     assert_eq!(shell.run("get a").exits(0).text(), "mended");
+}
+
+#[test]
+fn an_imports_checkpoint_covers_a_large_write_before_it_is_sent() {
+    let ring = Ring::start(3);
+    let (shell, seen) = (&ring.shell, Arc::new(Mutex::new(None)));
+    let (node, mark, note) = (ring.http(0), shell.path("mark"), seen.clone());
+    let address = balancer(move |request| {
+        let time = |message: &str, header| {
+            let text = message.lines().find_map(|line| line.strip_prefix(header)?.strip_prefix(": "));
+            Some(text?.parse::<Reading>().unwrap().time)
+        };
+        if let Some(until) = time(request, UNTIL_HEADER) {
+            // What the next run would find, were this one killed now.
+            let (saved, now) = (fs::read(&mark).unwrap(), SystemTime::now());
+            let health = ask(&node, "GET /healthz HTTP/1.1\r\nhost: localhost\r\n\r\n");
+            *note.lock().unwrap() = Some((saved, now + (until - time(&health, CLOCK_HEADER).unwrap())));
+        }
+        ask(&node, request)
+    });
+    shell.write("in.csv", format!("key,value\na,{}\n", "v".repeat(600_000)));
+    shell.run(&format!("import in.csv --checkpoint mark --node {address}")).exits(0);
+    let (saved, fence) = seen.lock().unwrap().take().unwrap();
+    let saved = &serde_json::from_slice::<Value>(&saved).unwrap()["state"];
+    let at: SystemTime = serde_json::from_value(saved["at"].clone()).unwrap();
+    let doubt: Duration = serde_json::from_value(saved["doubt"].clone()).unwrap();
+    let needed = fence.duration_since(at).unwrap();
+    assert!(doubt >= needed, "the next run waits {doubt:?}, and the write can begin for {needed:?}");
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use hyper::Method;
 use serde::Deserialize;
+use tokio::sync::watch;
 
 use super::fence::RUNS_MAX;
 use super::{Client, HEALTH_PATH, HttpError, Node, Reply, Request};
@@ -36,7 +37,11 @@ impl Doubt {
 }
 
 #[derive(Default)]
-pub struct Doubts(Mutex<Writes>);
+pub struct Doubts {
+    writes: Mutex<Writes>,
+    /// If set, no write is sent that could be begun later.
+    allowed_until: watch::Sender<Option<Instant>>,
+}
 
 #[derive(Default)]
 struct Writes {
@@ -54,7 +59,15 @@ struct Writes {
 
 impl Doubts {
     fn lock(&self) -> MutexGuard<'_, Writes> {
-        self.0.lock().expect("nothing panics under this lock")
+        self.writes.lock().expect("nothing panics under this lock")
+    }
+
+    async fn await_allowance(&self, Doubt { until, .. }: Doubt) {
+        {
+            let writes = &mut *self.lock();
+            writes.longest = writes.longest.max(until - Instant::now());
+        }
+        let _ = self.allowed_until.subscribe().wait_for(|limit| limit.is_none_or(|it| until <= it)).await;
     }
 }
 
@@ -74,7 +87,6 @@ impl Sent<'_> {
         let (writes, doubt) = (&mut *client.doubts.lock(), doubt_from_now(fence));
         writes.under_way += 1;
         writes.sent = Some(doubt.and(writes.sent));
-        writes.longest = writes.longest.max(doubt.until - Instant::now());
         Sent { client, fence, is_clear: false }
     }
 }
@@ -112,7 +124,12 @@ impl Client {
         [writes.unanswered, under_way, leaked].into_iter().flatten().reduce(|all, one| one.and(Some(all)))
     }
 
-    /// The longest that any write so far could have stayed in doubt.
+    /// Holds back each write that could be begun after `until`, until a later call allows it.
+    pub fn allow_writes(&self, until: Instant) {
+        self.doubts.allowed_until.send_replace(Some(until));
+    }
+
+    /// The longest that any write so far, sent or held back, could stay in doubt.
     pub fn longest_doubt(&self) -> Duration {
         self.doubts.lock().longest
     }
@@ -134,7 +151,9 @@ impl Client {
         let mut resends = 0..RUNS_MAX;
         loop {
             let (fence, mut run) = (to.clocks.fence(began, upload, self.timeout), None);
-            let mut sent = Sent::new(self, fence.as_ref().map(|fence| fence.until));
+            let until = fence.as_ref().map(|fence| fence.until);
+            self.doubts.await_allowance(doubt_from_now(until)).await;
+            let mut sent = Sent::new(self, until);
             let header = fence.as_ref().map(|fence| fence.header.clone());
             let result = self.exchange(to, request, header, &mut run).await;
             sent.is_clear = self.take_in(request, &result);

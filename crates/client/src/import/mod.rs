@@ -142,6 +142,7 @@ pub async fn apply(client: Client, source: Source, args: Job, json: bool) -> any
     let feed = Feed::new(source, &args, progress.clone())?;
     let resume = Resume::open(&args, &ring, size.is_some(), &progress).await?;
     let start = resume.as_ref().map(|resume| resume.start.clone()).unwrap_or_default();
+    resume.as_ref().map(|resume| resume.save_running(start.clone(), &client)).transpose()?;
     let pump = Pump::new(client, args.patience.limit(), args.mode == Mode::IfAbsent);
 
     let mut import = Import {
@@ -299,7 +300,7 @@ impl Import {
                         complained = Some(Instant::now());
                     }
                     if let Some(resume) = self.resume.as_ref().filter(|_| saved.elapsed() >= SAVE_INTERVAL) {
-                        resume.save_running(self.stored(), self.pump.client.longest_doubt() + SAVE_INTERVAL)?;
+                        resume.save_running(self.stored(), &self.pump.client)?;
                         saved = Instant::now();
                     }
                 }

@@ -3,15 +3,15 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::ledger::Mark;
-use super::{Job, Mode};
-use crate::http::DOUBT_TIME;
+use super::{Job, Mode, SAVE_INTERVAL};
+use crate::http::{Client, DOUBT_TIME};
 use crate::progress::Progress;
 use crate::{checkpoint, words};
 
@@ -46,12 +46,13 @@ impl Done {
         agrees(self.mark) && agrees(self.read) && !(is_the_end && place.records < self.end())
     }
 
-    /// With the work of a later run, once that is known to have the same input.
+    /// With the work of a later run. Should its input turn out to differ, the next run's comparison names those lines.
     pub fn and(&self, read: Mark, unstored: impl Iterator<Item = Mark>) -> Done {
-        if read.records < self.end() {
-            return self.clone();
-        }
         let mut gaps = unstored.filter(|&record| !self.has(record)).peekable();
+        if read.records < self.end() {
+            let unread = self.gaps.range(read.records..).copied();
+            return Done { gaps: gaps.map(|gap| gap.records).chain(unread).collect(), ..*self };
+        }
         Done { mark: *gaps.peek().unwrap_or(&read), read, gaps: gaps.map(|gap| gap.records).collect() }
     }
 }
@@ -127,13 +128,17 @@ impl Resume {
                 tokio::time::sleep(left).await;
             }
         }
-        resume.save_running(resume.start.clone(), Duration::ZERO)?;
         Ok(Some(resume))
     }
 
-    /// For a run that may yet be killed, with writes that stay in doubt for the `longest` time.
-    pub fn save_running(&self, done: Done, longest: Duration) -> anyhow::Result<()> {
-        self.save(done, longest.max(DOUBT_TIME))
+    /// For a run that may yet be killed. Its `client` then sends only writes that the next run would outwait.
+    pub fn save_running(&self, done: Done, client: &Client) -> anyhow::Result<()> {
+        // With time to spare, so that writes need not wait for the next save.
+        let doubt = client.longest_doubt().max(DOUBT_TIME) + 2 * SAVE_INTERVAL;
+        let until = Instant::now() + doubt;
+        self.save(done, doubt)?;
+        client.allow_writes(until);
+        Ok(())
     }
 
     pub fn save(&self, done: Done, doubt: Duration) -> anyhow::Result<()> {
