@@ -20,7 +20,7 @@ pub struct Args {
     /// Retiring the key again adds to the list
     #[arg(long, value_name = "INVITATION")]
     keep: Vec<String>,
-    /// Go on although some of the ring's nodes can't be asked. They may be shut out
+    /// Go on although some of the ring's nodes can't be asked. They may be shut out, and a revocation that only they hold is lost
     #[arg(long)]
     now: bool,
     #[command(flatten)]
@@ -44,9 +44,10 @@ pub async fn run(Args { id, keep, now, signer }: Args) -> anyhow::Result<()> {
 
     let check = walk(&signer.client).await?;
     ensure!(!check.invitations.is_empty(), "the node at --node is too old to list invitations; upgrade it");
+    let has_met_all = check.unreachable.is_empty() && check.invitations.iter().all(|used| used.id.is_some());
     ensure!(
-        now || check.no_quorum.is_empty() && check.invitations.iter().all(|used| used.id.is_some()),
-        "some of the ring's nodes don't answer the node at --node, and might be shut out; \
+        now || check.no_quorum.is_empty() && has_met_all,
+        "some of the ring's nodes don't answer the node at --node, and might be shut out, or hold a revocation that would be lost; \
          see `ringkeep check`, then run this again, or with --now"
     );
     let in_use: Vec<_> =

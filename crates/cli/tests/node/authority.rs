@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use ringkeep_client::{Client, Request};
 use ringkeep_core::Release;
-use ringkeep_json::{Blob, Order};
+use ringkeep_json::{Blob, Check, Order};
 use ringkeep_net::{Authority, Decree, Identity};
 
-use crate::harness::Place;
+use crate::harness::{Place, Process};
+use crate::invitations::edit;
 
 #[test]
 fn a_revoked_node_hands_over_and_a_revoked_invitation_admits_nobody() {
@@ -226,4 +227,62 @@ fn a_retirement_keeps_a_revocation_that_arrived_during_its_walk() {
     place.ok(&line);
     let notices = Identity::load(&place.path("node0/node.key")).unwrap().notices().to_vec();
     assert!(notices.iter().any(|notice| matches!(notice.decree(), Some(Decree::RevokeInvitation(_)))));
+}
+
+fn has_decree(place: &Place, node: u16, is_it: fn(Decree) -> bool) -> bool {
+    let identity = Identity::load(&place.path(&format!("node{node}/node.key"))).unwrap();
+    identity.notices().iter().filter_map(|notice| notice.decree()).any(is_it)
+}
+
+fn has_revocation(place: &Place, node: u16) -> bool {
+    has_decree(place, node, |it| matches!(it, Decree::RevokeInvitation(_)))
+}
+
+/// The last node is killed, as if just after it alone had heard a revocation. Also returns a line that retires its signer.
+fn ring_that_missed_a_revocation(nodes: u16) -> (Place, Vec<Process>, String) {
+    let (place, last) = (Place::founded(3), nodes - 1);
+    let mut ring = place.ring(nodes);
+    place.ok(&format!("authority add --data node0 --out second {}", place.at(0)));
+    place.until("the last has the key", || {
+        has_decree(&place, last, |it| matches!(it, Decree::AddAuthority(_)))
+    });
+    ring.pop();
+    let authority = Authority::load(&place.path("node0").join(Authority::FILE)).unwrap();
+    let notice = authority.sign_decree(Decree::RevokeInvitation("0123456789abcdef".parse().unwrap()));
+    edit(&place, &format!("node{last}/node.key"), |key| {
+        key["ledger"]["notices"].as_array_mut().unwrap().push(serde_json::to_value(notice).unwrap());
+    });
+    let retire = format!("authority retire {} --data second {}", authority.id(), place.at(0));
+    (place, ring, retire)
+}
+
+#[track_caller]
+fn assert_revocation_spreads(place: &Place, from: u16) {
+    place.until("it spreads or is dropped", || has_revocation(place, 0) || !has_revocation(place, from));
+    assert!(has_revocation(place, 0), "the revocation was dropped");
+}
+
+#[test]
+fn a_retirement_waits_for_a_silent_node_that_may_hold_a_revocation() {
+    let (place, _ring, retire) = ring_that_missed_a_revocation(3);
+    place.until("the others serve every range", || {
+        let report = place.run(&format!("check --json {}", place.at(0))).stdout;
+        serde_json::from_slice::<Check>(&report).is_ok_and(|check| check.no_quorum.is_empty())
+    });
+    let early = place.run(&retire);
+    let _back = place.node(2);
+    assert_revocation_spreads(&place, 2);
+    assert!(String::from_utf8_lossy(&early.stderr).contains("don't answer"), "{early:?}");
+    place.settle(0..3);
+    place.ok(&retire);
+    assert!(has_revocation(&place, 0));
+}
+
+#[test]
+#[should_panic(expected = "the revocation was dropped")]
+fn known_issue_a_retirement_drops_a_revocation_that_only_a_forgotten_node_holds() {
+    let (place, _ring, retire) = ring_that_missed_a_revocation(4);
+    place.until("the ring has given the node up", || place.run(&retire).status.success());
+    let _back = place.node(3);
+    assert_revocation_spreads(&place, 3);
 }

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use crate::harness::{Place, signal};
 
 /// Changes a key file, and renews its checksum.
-fn edit(place: &Place, name: &str, change: impl FnOnce(&mut Value)) {
+pub fn edit(place: &Place, name: &str, change: impl FnOnce(&mut Value)) {
     let mut file: Value = serde_json::from_str(&place.read(name)).unwrap();
     change(&mut file["content"]);
     file.sort_all_objects();
