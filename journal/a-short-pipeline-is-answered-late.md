@@ -11,6 +11,10 @@ and the rest after 7.8 s. No answer is wrong. With short values all end at 3.9 s
 **Fix.** While calls of a connection are stuck, and for 250 ms after one fails, a read is dated from its arrival, or from the last answer that the connection was served, if that is later. A stuck `SCAN` counts once it fails.
 To date every read from its arrival would refuse long pipelines that are being served, and for ever a stream that had once fallen behind.
 
+**The first fix broke another case.** One key with no quorum, at the head of 12,000 sound gets, had 7,905 of them refused: their replies filled the pipeline, so nothing was served while it was stuck. Rerunning the older cases showed that.
+Now the rule holds only if nothing at all has been served since a stuck call began. `one_stuck_read_fails_none_of_the_many_behind_it` shows it.
+An independent reading then saw that a call which a pause had made fail counted as stuck, so that reads were refused on waking. It no longer does: `a_read_that_a_pause_made_fail_*`.
+
 **Cost.** A read of a sound key that has waited out its deadline behind stuck ones, with nothing served meanwhile, is refused where it was served late.
 
 **Test.** `reads_that_waited_behind_stuck_commands_get_no_second_deadline`, in `crates/api/tests/deadlines.rs`.

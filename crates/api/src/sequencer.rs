@@ -143,6 +143,8 @@ pub(crate) struct Sequencer {
     /// When any was last served, and when a stuck one last failed.
     served_at: Moment,
     stuck_failed_at: Option<Moment>,
+    /// Whether none has been served since one began that got stuck. If any has, only some keys are in trouble.
+    are_all_stuck: bool,
     /// It rings no later than the first call expires, and in time to find those that are stuck. A timer for each would cost more than its parsing.
     alarm: Option<Alarm>,
     answers: VecDeque<(Tag, Answer)>,
@@ -169,6 +171,7 @@ impl Sequencer {
             slowly_served_at: Moment::now(),
             served_at: Moment::now(),
             stuck_failed_at: None,
+            are_all_stuck: false,
             has_read_a_value: false,
             alarm: None,
             answers: VecDeque::new(),
@@ -186,15 +189,17 @@ impl Sequencer {
     /// If stuck calls hold the client up, since when it has been served nothing.
     pub fn stalled_since(&self, now: Moment) -> Option<Moment> {
         let is_stalled = self.stuck > 0 || self.stuck_failed_at.is_some_and(|at| now - at < AFTERMATH);
-        is_stalled.then_some(self.served_at)
+        (is_stalled && self.are_all_stuck).then_some(self.served_at)
     }
 
     pub fn note_end(&mut self, began: Moment, is_served: bool) {
         let now = Moment::now();
-        if is_served {
-            self.served_at = now;
+        // A call outlasts its deadline only if the node was paused, which says nothing of the ring.
+        if is_served || now > self.service.resp_limit.counted_from(began).answer_by + STUCK_AFTER {
+            (self.served_at, self.are_all_stuck) = (now, false);
         } else if now - began >= STUCK_AFTER {
             self.stuck_failed_at = Some(now);
+            self.are_all_stuck |= self.served_at <= began;
         }
     }
 
@@ -285,6 +290,7 @@ impl Sequencer {
             if !ran.is_stuck && now - ran.since.max(self.slowly_served_at) >= STUCK_AFTER {
                 (ran.is_stuck, self.stuck) = (true, self.stuck + 1);
                 self.writing_bytes -= ran.bytes;
+                self.are_all_stuck |= self.served_at <= ran.since;
                 // Gets that bring nothing must not keep the window as narrow as the first guess.
                 self.value_bytes *= usize::from(self.has_read_a_value);
             }

@@ -137,6 +137,32 @@ async fn reads_that_waited_behind_stuck_commands_get_no_second_deadline() {
 }
 
 #[tokio::test]
+async fn one_stuck_read_fails_none_of_the_many_behind_it() {
+    let ports = start(&["--resp-deadline", "2s"]);
+    let sound: String = (0..6000).map(|number| format!("GET {number}\r\n")).collect();
+    let replies = exchange(ports.resp, format!("GET stuck\r\n{sound}")).await;
+    assert_eq!(replies.lines().filter(|reply| *reply == "$-1").count(), 6000);
+}
+
+#[tokio::test]
+async fn a_read_that_a_pause_made_fail_does_not_fail_the_next() {
+    let ports = start(&[]);
+    let mut stream = std::net::TcpStream::connect(ports.resp).unwrap();
+    // The node takes a SCAN up only after the first get, and the last get after that.
+    stream.write_all(b"GET stuck\r\nSCAN 0 MATCH stuck*\r\nGET k\r\n").unwrap();
+    while ports.archive.lock().unwrap().stuck.is_empty() {
+        sleep(Duration::from_millis(1)).await;
+    }
+    pause_for(10).await;
+    stream.set_nonblocking(true).unwrap();
+    let mut replies = BufReader::new(TcpStream::from_std(stream).unwrap()).lines();
+    for start in ["-", "-", "$-1"] {
+        let reply = replies.next_line().await.unwrap().unwrap();
+        assert!(reply.starts_with(start), "{reply}");
+    }
+}
+
+#[tokio::test]
 async fn an_http_write_behind_a_stuck_request_is_refused_and_one_after_it_is_not() {
     let ports = start(&[]);
     let stuck = "DELETE /v1/keys/stuck HTTP/1.1\r\n\r\n";

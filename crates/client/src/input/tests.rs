@@ -419,3 +419,10 @@ fn the_lines_of_a_cell_that_is_cut_off_are_not_rows() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "the later rows are left out")]
+fn known_issue_a_stray_quote_that_nothing_closes_costs_the_later_rows() {
+    let rows = read("a.csv", "key,value\n1,\"Emma\n2,Arrival\n");
+    assert_eq!(rows, ["2 bad", "2=Arrival"], "the later rows are left out");
+}
