@@ -18,3 +18,6 @@ Each try now has a random ID beside its fence, and a node answers 504 to a pair 
 
 **Tests.** `a_write_that_a_balancer_gave_to_two_nodes_undoes_no_later_one` and `a_second_copy_of_a_write_for_the_same_node_is_void`, in `crates/cli/tests/client/late_writes.rs`,
 and `no_write_is_taken_up_twice_however_many_come_between`, in `crates/api/src/http/fence.rs`.
+
+**That fix caused a bug,** which an independent test of it found. A client that sent 66,000 writes with fences ten minutes ahead filled the node's memory of IDs, and every command's write then ended unknown.
+Fences over 15 s ahead now get half of the room. `writes_with_far_fences_leave_room_for_others` shows it.

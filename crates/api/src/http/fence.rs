@@ -13,7 +13,8 @@ use ringkeep_node::Moment;
 use super::refusal::Refusal;
 
 const WRITES_KEPT: usize = 1 << 16;
-/// Writes with later fences would crowd out all others for as long.
+/// Writes with later fences get half of the room, or they would crowd out all others for as long.
+const FENCE_TIME_USUAL: Duration = Duration::from_secs(15);
 const FENCE_TIME_MAX: Duration = Duration::from_secs(3600);
 
 pub(super) struct Clock {
@@ -50,6 +51,10 @@ impl Clock {
         };
         let write = ((limit - self.origin).as_millis() as u64, id);
         let mut writes = self.writes.lock().unwrap_or_else(PoisonError::into_inner);
+        let far = ((self.origin.elapsed() + FENCE_TIME_USUAL).as_millis() as u64, 0);
+        if write >= far && writes.range(far..).nth(WRITES_KEPT / 2).is_some() {
+            return Err(Failure::OutcomeUnknown.into());
+        }
         // A write that was forgotten comes before all that are kept, and so is at once forgotten again.
         match writes.insert(write) && (writes.len() <= WRITES_KEPT || writes.pop_first() != Some(write)) {
             true => Ok(()),
@@ -73,18 +78,35 @@ impl Clock {
     }
 }
 
-#[test]
-fn no_write_is_taken_up_twice_however_many_come_between() {
-    let clock = Clock::new();
-    let is_taken = |millis: u64, id: &str| {
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_taken(clock: &Clock, millis: u64, id: &str) -> bool {
         let until = Reading { run: clock.run, time: Duration::from_millis(millis) }.to_string();
         let headers = [(UNTIL_HEADER, &*until), (WRITE_ID_HEADER, id)];
         let headers = headers.map(|(name, value)| (name.parse().unwrap(), value.parse().unwrap()));
         clock.refuse_second_copy(&HeaderMap::from_iter(headers)).is_ok()
-    };
-    let all = 0..WRITES_KEPT as u64 + 10;
-    assert!(all.clone().all(|millis| is_taken(millis, "a")));
-    assert!(!all.clone().any(|millis| is_taken(millis, "a")));
-    assert!(is_taken(all.end - 1, "b"));
-    assert!(!is_taken(all.end, "no digits") && !is_taken(2 * FENCE_TIME_MAX.as_millis() as u64, "a"));
+    }
+
+    #[test]
+    fn no_write_is_taken_up_twice_however_many_come_between() {
+        let clock = Clock::new();
+        let is_nth_taken = |nth: u64| is_taken(&clock, nth / 8, &format!("{nth:x}"));
+        let all = 0..WRITES_KEPT as u64 + 10;
+        assert!(all.clone().all(is_nth_taken));
+        assert!(!all.clone().any(is_nth_taken));
+        assert!(is_taken(&clock, (all.end - 1) / 8, "b"));
+        assert!(!is_taken(&clock, all.end, "no digits"));
+        assert!(!is_taken(&clock, 2 * FENCE_TIME_MAX.as_millis() as u64, "a"));
+    }
+
+    #[test]
+    fn writes_with_far_fences_leave_room_for_others() {
+        let clock = Clock::new();
+        // As they would stand after a client had sent so many.
+        clock.writes.lock().unwrap().extend((0..WRITES_KEPT as u64 / 2).map(|id| (600_000, id)));
+        assert!(is_taken(&clock, 600_001, "a") && !is_taken(&clock, 600_002, "a"));
+        assert!(is_taken(&clock, 10_000, "a"));
+    }
 }
