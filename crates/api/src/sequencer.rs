@@ -188,7 +188,9 @@ impl Sequencer {
 
     /// If stuck calls hold the client up, since when it has been served nothing.
     pub fn stalled_since(&self, now: Moment) -> Option<Moment> {
-        let is_stalled = self.stuck > 0 || self.stuck_failed_at.is_some_and(|at| now - at < AFTERMATH);
+        let has_just_woken = self.alarm.as_ref().is_some_and(|(at, _)| now > *at + AFTERMATH);
+        let is_stalled =
+            self.stuck > 0 && !has_just_woken || self.stuck_failed_at.is_some_and(|at| now - at < AFTERMATH);
         (is_stalled && self.are_all_stuck).then_some(self.served_at)
     }
 

@@ -95,9 +95,15 @@ RULES
 head -c 50000 /dev/urandom >value
 while sleep 3; do http throttled /v1/keys/long -X PUT --data-binary @value >/dev/null 2>&1 || true; done &
 
-eventually "it leaves" on mapped "$ringkeep" leave
-removes_mappings leaves
-rm -r mapped
+leave_mapped() {
+    eventually "it leaves" on mapped "$ringkeep" leave
+    removes_mappings leaves
+    rm -r mapped
+}
+leave_mapped
+# A newcomer joins beside the bad lines too.
+start_mapped
+leave_mapped
 printf 192.168.1.9 >mappings/UDP-7402
 start mapped --join 203.0.113.99:7402 --map-port
 node=$!
