@@ -11,7 +11,7 @@ use ringkeep_core::{Checksum, Id};
 
 use crate::chains::as_released;
 use crate::ring::Ring;
-use crate::shell::{Shell, records, sorted};
+use crate::shell::{Shell, records, sorted, wait_until};
 use crate::stand_in::StandIn;
 
 /// Passes connections on to `node`, and counts their bytes in both directions.
@@ -357,6 +357,47 @@ fn a_restore_that_is_run_again_from_the_top_keeps_the_keys_that_came_back() {
     assert_eq!(shell.run("import tuesday --json").exits(4).json()["outdated"], 1);
     assert_eq!(node.world().records.len(), 201);
     assert_eq!(node.value("new"), "");
+}
+
+/// Tuesday's file has stored all but its last key: it changes `changed`, and adds `back`, which Monday's deleted.
+fn stopped_in_tuesday() -> (StandIn, Shell) {
+    let (node, shell) = StandIn::start();
+    shell.run_with_input("import", line("changed", "old") + &line("back", "v")).exits(0);
+    shell.run("export --out full").exits(0);
+    shell.run_with_input("delete --from -", "back").exits(0);
+    shell.run("export --out monday --since full").exits(0);
+    shell
+        .run_with_input("import", line("changed", "new") + &line("back", "v") + &line("stuck", "v"))
+        .exits(0);
+    shell.run("export --out tuesday --since monday").exits(0);
+    node.world().records.clear();
+    ["full", "monday"].iter().for_each(|name| drop(shell.run(&format!("import {name}")).exits(0)));
+    node.world().refuse_put = Some(|_, put| (put.key.0 == "stuck").then_some(503));
+    shell.run("import tuesday --checkpoint mark --retry-for 1").exits(3);
+    node.world().refuse_put = None;
+    (node, shell)
+}
+
+#[test]
+fn changes_undo_no_edit_that_was_made_while_they_waited_for_a_killed_run() {
+    let (node, shell) = stopped_in_tuesday();
+    let mut saved: serde_json::Value = serde_json::from_str(&shell.read("mark")).unwrap();
+    saved["state"]["doubt"]["secs"] = 10.into();
+    shell.write("mark", saved.to_string());
+    let mut command = shell.command(["import", "tuesday", "--checkpoint", "mark"]);
+    let mut import = command.stderr(std::fs::File::create(shell.path("errors")).unwrap()).spawn().unwrap();
+    wait_until("it waits", || shell.read("errors").contains("Waiting until"));
+    node.world().records.get_mut(&ringkeep_core::Id::of_key(b"changed")).unwrap().value.0 = "edited".into();
+    assert_eq!((import.wait().unwrap().code(), node.value("changed")), (Some(2), "edited".into()));
+}
+
+#[test]
+#[should_panic(expected = "the deleted key is back")]
+fn known_issue_resumed_changes_write_again_a_key_that_was_put_back_as_their_base_has_it() {
+    let (node, shell) = stopped_in_tuesday();
+    shell.run_with_input("delete --from -", "back").exits(0);
+    shell.run("import tuesday --checkpoint mark");
+    assert_eq!(node.value("back"), "", "the deleted key is back");
 }
 
 #[test]

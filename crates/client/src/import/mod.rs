@@ -97,13 +97,10 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     let manifest =
         file.as_ref().and_then(|file| Manifest::checked(file, job.trust).transpose()).transpose()?;
     let name = job.file.display().to_string();
-    let refusal = |error| {
-        anyhow!("{error:#}. Nothing was stored. To apply the changes all the same, pass --ignore-base")
-    };
     let is_restore = !(job.dry_run || args.if_absent || job.input.key_field.is_some());
     let wants_base = is_restore && !args.ignore_base;
     if let (Some(file), None, true) = (&file, &manifest, wants_base) {
-        base::refuse_bare_changes(file, &job).map_err(refusal)?;
+        base::refuse_bare_changes(file, &job).map_err(refusal_for_base)?;
     }
     if let Some((file, manifest)) = file.zip(manifest.as_ref()) {
         // Whatever its name says.
@@ -114,13 +111,10 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
             let part = manifest.scope.part;
             words::note(&format!("{name} is part {part}; `ringkeep verify` says whether any is missing."));
         }
-        if wants_base && manifest.since.is_some() {
-            client.ring().await?;
-            source.returned = Some(base::check(&client, &job, manifest).await.map_err(refusal)?);
-        }
     }
     let tally = Arc::clone(&source.tally);
-    let exit = apply(client, source, job, json).await?;
+    let changes = manifest.as_ref().filter(|manifest| wants_base && manifest.since.is_some());
+    let exit = apply(client, source, job, changes, json).await?;
     if let (None, bare @ 1..) = (manifest, tally.bare_changes.load(Relaxed))
         && wants_base
     {
@@ -132,15 +126,30 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     Ok(exit)
 }
 
-pub async fn apply(client: Client, source: Source, args: Job, json: bool) -> anyhow::Result<Exit> {
+fn refusal_for_base(error: anyhow::Error) -> anyhow::Error {
+    anyhow!("{error:#}. Nothing was stored. To apply the changes all the same, pass --ignore-base")
+}
+
+/// With the manifest of `changes`, the ring must hold what they build on.
+pub async fn apply(
+    client: Client,
+    mut source: Source,
+    args: Job,
+    changes: Option<&Manifest>,
+    json: bool,
+) -> anyhow::Result<Exit> {
     if args.dry_run {
         return dry_run(source, &args);
     }
     let (size, tally) = (source.size, Arc::clone(&source.tally));
     let ring = client.ring().await?;
     let progress = if size.is_some() { Progress::bar() } else { Progress::spinner() };
-    let feed = Feed::new(source, &args, progress.clone())?;
     let resume = Resume::open(&args, &ring, size.is_some(), &progress).await?;
+    // That may have waited for a killed run, so the ring is compared only now.
+    if let Some(manifest) = changes {
+        source.returned = Some(base::check(&client, &args, manifest).await.map_err(refusal_for_base)?);
+    }
+    let feed = Feed::new(source, &args, progress.clone())?;
     let start = resume.as_ref().map(|resume| resume.start.clone()).unwrap_or_default();
     resume.as_ref().map(|resume| resume.save_running(start.clone(), &client)).transpose()?;
     let pump = Pump::new(client, args.patience.limit(), args.mode == Mode::IfAbsent);
