@@ -13,6 +13,7 @@
 **Wrong guesses.** That an heir on a throttled line never finished its copy, as the last lines of the log were the throttled node's failing writes. Those were only writes to the stopped range.
 
 **Fix.** `leave` exits 2 once a range with no quorum, a range near it that doesn't answer or a lack of hosts has held it up for four times `--timeout`. The node goes on leaving, as the hosts may come back. A copy is not timed.
+An independent test of that fix saw `leave` still wait for ever on a paused node. It now gives that up after the same time (`a_leave_ends_if_its_node_stops_answering`).
 The script restarts its node, and sees it seated again, before the lines go bad. A join and the leaves still happen beside the bad lines; the restart no longer does. Each step of `.ci/run` that runs tests has a limit.
 
 **Cost.** A script that waited out a long cut must run `leave` again.

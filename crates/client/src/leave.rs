@@ -75,11 +75,12 @@ async fn follow(client: &Client, mut last: Status) -> anyhow::Result<Status> {
     let weight = |status: &Status| status.ranges.iter().map(|range| range.bytes + 1).sum::<u64>() as f64;
     let whole = weight(&last).max(1.0);
     let mut progress = Progress::bar();
-    let mut unhindered_at = Instant::now();
+    let patience = HELD_UP_TIMEOUTS * client.timeout();
+    let (mut unhindered_at, mut answered_at) = (Instant::now(), Instant::now());
     loop {
         match hindrance(&last) {
             Some(why) => ensure!(
-                unhindered_at.elapsed() < HELD_UP_TIMEOUTS * client.timeout(),
+                unhindered_at.elapsed() < patience,
                 "the node is still leaving, and is held up. {why} Keep it running, with its data."
             ),
             None => unhindered_at = Instant::now(),
@@ -99,9 +100,12 @@ async fn follow(client: &Client, mut last: Status) -> anyhow::Result<Status> {
                 for problem in status.problems.iter().filter(|problem| !last.problems.contains(problem)) {
                     progress.note(problem);
                 }
-                last = status;
+                (last, answered_at) = (status, Instant::now());
             }
-            Err(error) if error.is_passing() && !matches!(error, HttpError::Unreachable { .. }) => {}
+            Err(error)
+                if error.is_passing()
+                    && !matches!(error, HttpError::Unreachable { .. })
+                    && answered_at.elapsed() < patience => {}
             _ if has_left => return Ok(last),
             Ok(_) => bail!(
                 "the node is staying: it restarted before it had left, or gave way to another node's leave; run `ringkeep leave` again"

@@ -43,3 +43,15 @@ fn a_leave_that_is_held_up_ends_and_says_why_but_one_that_copies_goes_on() {
     copying.kill().unwrap();
     copying.wait().unwrap();
 }
+
+#[test]
+fn a_leave_ends_if_its_node_stops_answering() {
+    let (node, shell) = leaver(&[range("moving")], &[]);
+    let errors = std::fs::File::create(shell.path("errors")).unwrap();
+    let mut leave = shell.command(["leave", "--timeout", "1"]).stderr(errors).spawn().unwrap();
+    wait_until("it has begun", || shell.read("errors").contains("is handing over"));
+    node.world().refuses_status = true;
+    wait_until("the command has ended", || leave.try_wait().unwrap().is_some());
+    assert_eq!(leave.wait().unwrap().code(), Some(2));
+    assert!(shell.read("errors").contains("lost touch"), "{}", shell.read("errors"));
+}

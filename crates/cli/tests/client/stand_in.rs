@@ -43,6 +43,7 @@ pub struct World {
     pub next_lineage: Option<u8>,
     pub host: String,
     pub token: Option<&'static str>,
+    pub refuses_status: bool,
     /// Fields that replace those of a sound node's status.
     pub status: serde_json::Map<String, Value>,
 }
@@ -112,6 +113,8 @@ async fn status(State(world): State<Shared>, headers: HeaderMap) -> Reply<Value>
     let sent = headers.get("authorization").and_then(|value| value.to_str().ok()?.strip_prefix("Bearer "));
     if sent != world.token {
         return Err(refusal(401));
+    } else if world.refuses_status {
+        return Err(refusal(503));
     }
     let mut status = json!({
         "id": RingId(Id::MIN), "boot": "0000000000000001", "addr": "127.0.0.1:1", "host": world.host,
