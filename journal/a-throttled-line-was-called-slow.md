@@ -9,4 +9,6 @@ That this was the cause of the one failure is inferred: the script has one peer 
 
 **Fix.** The upload goes to the peer that lost the fewest probes, of those that take a connection. It is still one upload, as several would fill a line that really is slow.
 
+**The first try** went by loss alone, and so chose a peer behind a long queue, which loses nothing. The script then failed once in 30 runs on a crowded machine. Traces of 28 more showed three pairs of tests that disagreed, each with that peer among those asked. Such peers now come last.
+
 **Test.** The last ring of `lines.sh`, in which two of a throttled node's three peers take no TCP from it.

@@ -13,6 +13,13 @@ An owner that finds the seal finishes it, and sets aside all that it replaces, a
 
 **The same mistake elsewhere.** A second recovery passes over the first one's seal, and took what that had sealed over a returning member's writes. It now sets those aside.
 
+**The fix was not whole.** An independent test of it lost 2,627 of 3,356 writes again, with nothing set aside. The only sealed member came back a moment late, so the new owner's promises showed no seal.
+The owner then fetched keys from every member, that one too, and the seal's floor outranked the rest. A member now says in each `Fetched` that it has a recovery's seal, in a new optional field, and an owner that found no seal takes that for silence.
+To count it as a hollow member's vote would be wrong, as it may be the one member of that quorum that had a write. Owners of 0.2.0 still read it.
+
+**A gap, by reading, and not staged.** A plain write voids that member's seal and leaves its floor. If the owner dies after such a write and before it has swept a quorum, the next owner sees no sign of the recovery.
+A member whose seal of a recovery is voided could go blank. That needs the model to have recoveries first.
+
 **Weighed and left.** Making each survivor blank first. The returning members might then be no quorum, and a second recovery reads blank members too.
 
 **Not model-checked.** The model has no recoveries. `--intact` is unchanged, as it reads a majority.

@@ -403,6 +403,8 @@ pub enum Reply {
         #[n(1)] stamp: Stamp,
         #[n(2)] content: Content,
         #[n(3)] record: Option<Record>,
+        /// The sender has a recovery's seal there, so its stamp may outrank writes that it never saw.
+        #[n(4)] #[cbor(default)] is_under_recovery: bool,
     },
     #[n(3)] Surveyed(#[n(0)] Surveyed),
     #[n(4)] Swept(#[n(0)] Vote),

@@ -162,9 +162,9 @@ impl Shared {
         Some(Echo { peer, round_trip, loss: 1.0 - answers.len() as f64 / sent_at.len() as f64, rate })
     }
 
-    /// One upload decides, so it goes to the peer that loses least, of those whose own port is open.
+    /// One upload decides, so it goes to the peer that loses least, of those whose own port is open and queue short.
     async fn is_tcp_faster(&self, rate: f64, mut echoes: Vec<Echo>) -> bool {
-        echoes.sort_by(|one, other| one.loss.total_cmp(&other.loss));
+        echoes.sort_by_key(|echo| (echo.round_trip > ROUND_TRIP_MAX, (echo.loss * 100.0) as u8));
         for Echo { peer, round_trip, .. } in echoes {
             if let Ok(stream) = within(ROUND_TRIP_MAX + round_trip, self.dial(peer)).await {
                 let sending = Duration::from_secs_f64(UPLOAD_LEN as f64 / rate);

@@ -1,7 +1,7 @@
 //! A recovery that doesn't end destroys no write.
 
 use ringkeep_core::{Span, Table, Version, decode_set_aside};
-use ringkeep_sim::{Checked, Latency, MS, Micros, Ring, SECOND, Settings};
+use ringkeep_sim::{Checked, Latency, MS, Micros, Ring, SECOND, Settings, is};
 
 fn versions(ring: &mut Ring, keys: &[String]) -> Checked<Vec<Option<Version>>> {
     keys.iter().map(|key| ring.version(0, key)).collect()
@@ -71,6 +71,29 @@ fn a_recovery_sets_aside_what_an_abandoned_one_outranks() -> Checked {
     };
     for time in (2900 * MS..4000 * MS).step_by(80_000) {
         let [served, aside] = abandon_a_recovery(7, time, recover_with_one_more)?;
+        assert!(served == 4 || aside == 4, "after {time}: {served} are served, and {aside} set aside");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_owner_that_has_missed_the_seal_of_an_abandoned_recovery_reads_nothing_under_it() -> Checked {
+    let bring_back_with_a_late_promise = |ring: &mut Ring| {
+        (3..5).for_each(|m| ring.world.crash(m));
+        ring.run_for(15 * SECOND)?;
+        ring.world.screen(
+            0..5,
+            is!(Owner(Reply { reply: Promised { seal_states, .. }, .. })
+                if seal_states.iter().any(|(_, state)| state.seal.is_some())),
+        );
+        [4, 3, 1, 0].into_iter().for_each(|m| ring.world.start(m));
+        ring.run_for(15 * SECOND)?;
+        ring.world.lift_snares();
+        ring.world.start(2);
+        ring.run_for(15 * SECOND)
+    };
+    for time in (2900 * MS..4000 * MS).step_by(40_000) {
+        let [served, aside] = abandon_a_recovery(5, time, bring_back_with_a_late_promise)?;
         assert!(served == 4 || aside == 4, "after {time}: {served} are served, and {aside} set aside");
     }
     Ok(())

@@ -249,7 +249,10 @@ impl Owner {
                 }
             }
             Reply::Fetched { .. } | Reply::Surveyed(_) if !claim.may_read_from(from) => {}
-            Reply::Fetched { vote, stamp, content, record } => {
+            // The promises showed no such seal, so this claim goes on as if that recovery had never begun.
+            Reply::Fetched { is_under_recovery: true, .. }
+                if !claim.is_recovery() && claim.sealed_into().is_none() => {}
+            Reply::Fetched { vote, stamp, content, record, .. } => {
                 claim.handle_fetched(env, from.id(), (at, tag), vote, (stamp, content, record));
             }
             Reply::Surveyed(surveyed) => claim.handle_surveyed(env, from.id(), tag, surveyed),

@@ -51,7 +51,13 @@ impl Situation<'_> {
     /// Where a span that starts at `first` belongs. A member counts until it is lost, whatever the ring says, so
     /// neither a restart nor a poor view of the ring costs a copy.
     pub fn goals(&self, first: Id, successors: &[Peer], is_available: impl Fn(&Peer) -> bool) -> Goals {
-        let members = self.members.iter().filter(|member| !member.is_lost && !member.peer.intake.is_closed());
+        let stays = |member: &&Member| !member.is_lost && !member.peer.intake.is_closed();
+        // Of two members on one host, the one that has the records keeps its seat.
+        let gives_way = |member: &Member| {
+            let is_whole_twin = |it: &Member| it.is_ready && it.peer.shares_host(&member.peer);
+            !member.is_ready && self.members.iter().filter(stays).any(is_whole_twin)
+        };
+        let members = self.members.iter().filter(stays).filter(|member| !gives_way(member));
         let is_candidate = |peer: &&Peer| self.member(peer).is_none() && is_available(peer);
         let mut nodes: Vec<&Peer> =
             members.map(|member| &member.peer).chain(successors.iter().filter(is_candidate)).collect();
@@ -247,6 +253,12 @@ mod tests {
     #[test]
     fn a_second_member_on_one_host_is_dropped_before_its_replacement_has_the_records() {
         assert_eq!(step(5, "a1 a10 b20 c30 d40", "e50").unwrap(), "a1 b20 c30 d40");
+    }
+
+    #[test]
+    fn of_two_members_on_one_host_the_one_that_lacks_the_records_is_dropped() {
+        assert_eq!(step(7, "a1 b10? b20 c30", "").unwrap(), "a1 b20 c30");
+        assert_eq!(step(5, "a1 b10? b20 c30 d40", "").unwrap(), "a1 b20 c30 d40");
     }
 
     #[test]
