@@ -52,10 +52,11 @@ impl Situation<'_> {
     /// neither a restart nor a poor view of the ring costs a copy.
     pub fn goals(&self, first: Id, successors: &[Peer], is_available: impl Fn(&Peer) -> bool) -> Goals {
         let stays = |member: &&Member| !member.is_lost && !member.peer.intake.is_closed();
-        // Of two members on one host, the one that has the records keeps its seat.
+        // Of two members on one host, the one that has the records keeps its seat. A smaller roster may have grown
+        // on purpose, to move to the other.
         let gives_way = |member: &Member| {
             let is_whole_twin = |it: &Member| it.is_ready && it.peer.shares_host(&member.peer);
-            !member.is_ready && self.members.iter().filter(stays).any(is_whole_twin)
+            self.members.len() > 3 && !member.is_ready && self.members.iter().filter(stays).any(is_whole_twin)
         };
         let members = self.members.iter().filter(stays).filter(|member| !gives_way(member));
         let is_candidate = |peer: &&Peer| self.member(peer).is_none() && is_available(peer);
