@@ -20,6 +20,11 @@ To count it as a hollow member's vote would be wrong, as it may be the one membe
 **A gap, by reading, and not staged.** A plain write voids that member's seal and leaves its floor. If the owner dies after such a write and before it has swept a quorum, the next owner sees no sign of the recovery.
 A member whose seal of a recovery is voided could go blank. That needs the model to have recoveries first.
 
+**Open.** The same test found two more, each with a `known_issue_` test beside the others. There was no time for a fix.
+
+- The early seal widens an old window. If a survivor goes off during its copy, the intact members that return finish the seal, into a roster that needs that survivor. Four of five are up, and the range refuses. Before the fix it served, from the wrong values, so the fix stays.
+- `recover --intact` must finish such a seal too, as it may have been installed, yet it says that it loses nothing. Statuses would have to show the seal, so that the command can name the true risk.
+
 **Weighed and left.** Making each survivor blank first. The returning members might then be no quorum, and a second recovery reads blank members too.
 
 **Not model-checked.** The model has no recoveries. `--intact` is unchanged, as it reads a majority.

@@ -25,6 +25,9 @@ In 13,000 further seeds on 2b156e2, 20270107109318 kept a dead member seated. It
 | 600000..645000 | 543b030 | 615920, open: [a first member forgets its seated run](a-first-member-forgets-its-seated-run.md). |
 | 800000..880000 | 7877d7b | 831716, fixed in part: [a wrong answer](a-reverted-owner-outranks-its-own-write.md). 835676, 843588 and 860145, fixed: [taken orders were dropped](taken-orders-were-dropped.md). |
 
+Of the 16,000 from 20270108100000 on d17d7a1, two failed, and were not traced. In 20270108103316 a roster of two did not seat its members' present runs, as on 4f457d6. In 20270108111441 a healed ring ended a write as unknown.
+None of the 50,000 from 20270109000000 failed on 164cdf5.
+
 No other gave a wrong answer. In the judge's three, a pair's old disk was found out after the ring had looked whole, and so after the operator's last look.
 
 In 424824 a get of a hot key was refused just after a recovery. Its entry node went back again and again to a former roster, two of whose members answered with nothing, though a lookup had found the right ones.

@@ -98,3 +98,38 @@ fn an_owner_that_has_missed_the_seal_of_an_abandoned_recovery_reads_nothing_unde
     }
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "four of five members refuse")]
+fn known_issue_an_abandoned_recovery_stops_the_members_that_return() {
+    let bring_back_the_rest = |ring: &mut Ring| {
+        ring.run_for(15 * SECOND)?;
+        (0..3).for_each(|m| ring.world.start(m));
+        ring.run_for(40 * SECOND)?;
+        let key = ring.keys_of(1).next().unwrap();
+        assert!(ring.get(0, &key)?.is_ok(), "four of five members refuse");
+        Ok(())
+    };
+    for time in (2900 * MS..4000 * MS).step_by(40_000) {
+        abandon_a_recovery(5, time, bring_back_the_rest).unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "it has replaced writes")]
+fn known_issue_a_recovery_of_intact_ranges_finishes_an_abandoned_one() {
+    let recover_beside_one_more = |ring: &mut Ring| {
+        (3..5).for_each(|m| ring.world.crash(m));
+        [0, 3, 4].into_iter().for_each(|m| ring.world.start(m));
+        ring.run_for(15 * SECOND)?;
+        let is_recovered = ring.recover_intact(0, range_of(ring, 1))?;
+        ring.run_for(15 * SECOND)?;
+        let is_untouched = ring.world.machines[0].disk.ids(Table::SetAside).is_empty();
+        assert!(!is_recovered || is_untouched, "it has replaced writes");
+        (1..3).for_each(|m| ring.world.start(m));
+        ring.run_for(15 * SECOND)
+    };
+    for time in (2900 * MS..4000 * MS).step_by(40_000) {
+        abandon_a_recovery(5, time, recover_beside_one_more).unwrap();
+    }
+}
