@@ -22,7 +22,7 @@ A member whose seal of a recovery is voided could go blank. That needs the model
 
 **Open.** The same test found two more, each with a `known_issue_` test beside the others. There was no time for a fix.
 
-- The early seal widens an old window. If a survivor goes off during its copy, the intact members that return finish the seal, into a roster that needs that survivor. Four of five are up, and the range refuses. Before the fix it served, from the wrong values, so the fix stays.
+- The early seal widens an old window. If a survivor goes off during its copy, the intact members that return finish the seal, into a roster that needs that survivor. Four of five are up, or two of three, and the range refuses. Before the fix it served, but could serve the wrong values, so the fix stays.
 - `recover --intact` must finish such a seal too, as it may have been installed, yet it says that it loses nothing. Statuses would have to show the seal, so that the command can name the true risk.
 
 **Weighed and left.** Making each survivor blank first. The returning members might then be no quorum, and a second recovery reads blank members too.
