@@ -35,3 +35,17 @@ a18be24 against c924ac7, in the same way. Every history was linearizable.
 | Thousands of requests that failed at 400,000 | 0, 0, 0 | 274, 32, 0 |
 
 Peak throughput was lower in every pair, by 23% at the median. How much of that is real is unsure, as a18be24 itself gave 238 to 336 above. This time both waited alike for their processors.
+
+## With the fixes of leaves, recoveries and stalls
+
+a18be24 against f9120e0, in the same way, with both benchmarks in each run. Every history was linearizable.
+
+| | a18be24 | f9120e0 |
+| --- | --- | --- |
+| Gets, median | 109, 131, 134 | 134, 111, 131 |
+| Gets, p99 | 247, 296, 298 | 295, 297, 248 |
+| Writes, median | 183, 190, 201 | 232, 212, 208 |
+| Writes, p99 | 356, 340, 395 | 620, 616, 617 |
+| Thousands of requests a second | 336, 336, 336 | 336, 283, 200 |
+
+Peak throughput was 16% lower at the median, and 40% in the worst run, which also waited four times as long for its processors. The cause is not known.
