@@ -9,6 +9,6 @@ Monday's deleted them once more. Tuesday's resumed, called about half of them ch
 
 **Fix.** It also writes the added keys that an earlier file of changes names. The comparison with the base covers those, so no edit of a value is undone. Their IDs wait in a temporary file once they pass 1 MiB.
 
-**Cost.** The files of changes are read once more. Such a key that somebody deletes between the two runs is written again.
+**Cost.** The files of changes are read once more. Such a key that somebody deleted between the two runs was written again, until [a later fix](resumed-changes-undid-an-edit.md).
 
 **Test.** `a_restore_that_is_run_again_from_the_top_keeps_the_keys_that_came_back`, in `crates/cli/tests/client/backups.rs`.

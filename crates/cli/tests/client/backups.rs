@@ -392,12 +392,29 @@ fn changes_undo_no_edit_that_was_made_while_they_waited_for_a_killed_run() {
 }
 
 #[test]
-#[should_panic(expected = "the deleted key is back")]
-fn known_issue_resumed_changes_write_again_a_key_that_was_put_back_as_their_base_has_it() {
+fn resumed_changes_leave_a_key_that_was_put_back_as_their_base_has_it() {
     let (node, shell) = stopped_in_tuesday();
     shell.run_with_input("delete --from -", "back").exits(0);
-    shell.run("import tuesday --checkpoint mark");
-    assert_eq!(node.value("back"), "", "the deleted key is back");
+    shell.run_with_input("import", line("changed", "old")).exits(0);
+    // None of these runs the restore again.
+    for flag in ["--dry-run", "--if-absent", "--prefix other"] {
+        shell.run(&format!("import monday {flag}")).exits(0);
+    }
+    assert_eq!(shell.run("import tuesday --checkpoint mark --json").exits(4).json()["outdated"], 2);
+    assert_eq!(["back", "changed", "stuck"].map(|key| node.value(key)), ["", "old", "v"]);
+}
+
+#[test]
+fn changes_are_written_again_only_by_the_run_that_follows_their_base() {
+    let (node, shell) = stopped_in_tuesday();
+    ["full", "monday"].iter().for_each(|name| drop(shell.run(&format!("import {name}")).exits(0)));
+    node.world().refuse_put = Some(|_, put| (put.key.0 == "stuck").then_some(503));
+    shell.run("import tuesday --checkpoint mark --retry-for 1").exits(3);
+    node.world().refuse_put = None;
+    assert_eq!(["back", "changed"].map(|key| node.value(key)), ["v", "new"]);
+    shell.run_with_input("delete --from -", "back").exits(0);
+    shell.run("import tuesday --checkpoint mark").exits(4);
+    assert_eq!(["back", "stuck"].map(|key| node.value(key)), ["", "v"]);
 }
 
 #[test]

@@ -49,7 +49,7 @@ pub struct Source {
     /// Unknown for a pipe.
     pub size: Option<u64>,
     pub tally: Arc<Tally>,
-    /// Given if it holds changes, and the ring was found to hold what they build on.
+    /// Given if it holds changes, whose base has been imported again and compared with the ring.
     pub returned: Option<Returned>,
     /// Given for an export, whose keys don't repeat. It is in ID order, so read from the top it would go to one
     /// owner at a time.
@@ -181,8 +181,8 @@ impl Feed {
         }
     }
 
-    /// Whether a base that the ring has just been compared with names the latest line's key. The line then undoes
-    /// no edit, and is written even if an interrupted run stored it: the base may have been imported again since.
+    /// Whether a base that has been imported again names the latest line's key. The line then undoes no edit,
+    /// and is written even if an interrupted run stored it.
     fn is_named_by_base(&mut self, key: &[u8]) -> io::Result<bool> {
         let Some(returned) = &mut self.returned else { return Ok(false) };
         Ok(self.is_replacement || returned.has(key)?)

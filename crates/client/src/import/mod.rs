@@ -7,6 +7,7 @@ mod feed;
 mod ledger;
 mod pump;
 mod repeats;
+mod rerun;
 mod resume;
 mod returned;
 mod window;
@@ -36,6 +37,7 @@ pub use feed::Source;
 use feed::{Fed, Feed, Tally};
 use ledger::{Entry, Mark};
 use pump::Pump;
+use rerun::Rerun;
 use resume::{Done, Resume};
 
 const FLUSH_INTERVAL: Duration = Duration::from_millis(20);
@@ -144,14 +146,18 @@ pub async fn apply(
     let (size, tally) = (source.size, Arc::clone(&source.tally));
     let ring = client.ring().await?;
     let progress = if size.is_some() { Progress::bar() } else { Progress::spinner() };
+    let base = changes.and_then(|manifest| manifest.find_base(&args.file, |_| false));
+    let rerun = Rerun::new(&args, base.as_deref(), &ring);
     let resume = Resume::open(&args, &ring, size.is_some(), &progress).await?;
     // That may have waited for a killed run, so the ring is compared only now.
     if let Some(manifest) = changes {
-        source.returned = Some(base::check(&client, &args, manifest).await.map_err(refusal_for_base)?);
+        let returned = base::check(&client, &args, manifest).await.map_err(refusal_for_base)?;
+        source.returned = rerun.has_base_run_again().then_some(returned);
     }
     let feed = Feed::new(source, &args, progress.clone())?;
     let start = resume.as_ref().map(|resume| resume.start.clone()).unwrap_or_default();
     resume.as_ref().map(|resume| resume.save_running(start.clone(), &client)).transpose()?;
+    rerun.watch_base();
     let pump = Pump::new(client, args.patience.limit(), args.mode == Mode::IfAbsent);
 
     let mut import = Import {
@@ -177,6 +183,7 @@ pub async fn apply(
     }
     let altered = import.pump.altered.report()?;
     import.resume.as_ref().map(Resume::finish).transpose()?;
+    rerun.finish();
     let findings = reading.join().expect("the reader has ended well").report();
     // An unanswered write can undo only a later line for its key.
     let may_repeat = findings.repeats.as_ref().is_none_or(|found| found.lost > 0);

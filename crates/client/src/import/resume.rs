@@ -151,7 +151,7 @@ impl Resume {
 }
 
 /// In the user's own folder, since the input's may be read-only.
-fn usual_path(file: &Path, ring: &str) -> anyhow::Result<PathBuf> {
+pub fn usual_path(file: &Path, ring: &str) -> anyhow::Result<PathBuf> {
     let folder =
         dirs::state_dir().or_else(dirs::data_local_dir).context("there is no home folder")?.join("ringkeep");
     fs::create_dir_all(&folder).with_context(|| format!("can't create {}", folder.display()))?;
