@@ -55,6 +55,11 @@ impl Space {
         self.lacks_files || self.free < self.reserved.saturating_sub(self.held) + self.margin() * margins
     }
 
+    /// What the data folder could come to, whatever it holds now.
+    fn room(self, cap: u64) -> u64 {
+        (self.used + self.free).saturating_sub(self.margin() * 2).min(cap)
+    }
+
     /// Whether a node that refuses puts would go on doing so.
     pub fn is_cramped(self, cap: u64) -> bool {
         self.is_past_share(cap, 90) || self.has_fewer_margins(2)
@@ -79,23 +84,28 @@ pub fn blocks_used(folder: &Path) -> u64 {
 /// Decides the node's [`Intake`] from its room.
 ///
 /// Shedding frees the very room whose lack caused it, so thresholds alone would take and shed the same ranges
-/// for ever. Each time that the node closes, it stays closed four times as long.
+/// for ever. Each time that the node closes, it stays closed four times as long, unless other programs give it room.
 pub struct IntakePolicy {
     cap: u64,
     intake: Intake,
-    closed_until: Option<Instant>,
+    /// When it was last both closed and short of room.
+    short_at: Option<Instant>,
     hold: Duration,
+    room_at_closing: u64,
 }
 
 impl IntakePolicy {
     pub fn new(cap: u64) -> IntakePolicy {
-        IntakePolicy { cap, intake: Intake::Open, closed_until: None, hold: HOLD_MIN }
+        IntakePolicy { cap, intake: Intake::Open, short_at: None, hold: HOLD_MIN, room_at_closing: cap }
     }
 
     pub fn decide(&mut self, now: Instant, space: Space) -> Intake {
         let is_past =
             |percent, margins| space.is_past_share(self.cap, percent) || space.has_fewer_margins(margins);
-        let is_held = self.closed_until.is_some_and(|until| now < until);
+        if space.room(self.cap) > self.room_at_closing.saturating_add(self.room_at_closing / 10) {
+            self.hold = HOLD_MIN;
+        }
+        let is_held = self.short_at.is_some_and(|at| now < at + self.hold);
         let intake = match self.intake {
             _ if is_past(95, 1) => Intake::Spent,
             Intake::Spent if space.is_cramped(self.cap) => Intake::Spent,
@@ -106,12 +116,13 @@ impl IntakePolicy {
             _ => Intake::Open,
         };
         if intake.is_closed() && !self.intake.is_closed() {
-            let is_relapse = self.closed_until.is_some_and(|until| now < until + HOLD_MAX);
+            let is_relapse = self.short_at.is_some_and(|at| now < at + self.hold + HOLD_MAX);
             self.hold = if is_relapse { (self.hold * 4).min(HOLD_MAX) } else { HOLD_MIN };
+            self.room_at_closing = space.room(self.cap);
         }
         // The hold runs from when there is room again, since making room can take longer than the hold.
         if intake.is_closed() && is_past(70, 4) {
-            self.closed_until = Some(now + self.hold);
+            self.short_at = Some(now);
         }
         self.intake = intake;
         intake
@@ -181,26 +192,29 @@ mod tests {
 
     #[test]
     fn a_node_that_overfills_again_and_again_tries_ever_more_rarely() {
-        let (mut policy, start) = (IntakePolicy::new(GB), Instant::now());
-        let (mut intake, mut openings) = (Intake::Closed, 0);
-        for second in 0..24 * 3600 {
-            let space = using(if intake == Intake::Closed { 0 } else { 95 });
-            intake = policy.decide(start + Duration::from_secs(second), space);
-            openings += u32::from(intake == Intake::Open);
+        // The first fills its cap, and the second its disk. Other programs' files come and go meanwhile.
+        for (cap, filled, disk) in [(GB, GB / 100 * 95, 100 * GB), (1000 * GB, 100 * GB, 100 * GB)] {
+            let (mut policy, start) = (IntakePolicy::new(cap), Instant::now());
+            let (mut intake, mut openings) = (Intake::Closed, 0);
+            for second in 0..24 * 3600 {
+                let (used, freed) = if intake.is_closed() { (0, second % 5 * GB) } else { (filled, 0) };
+                let space = Space { used, free: disk - used + freed, ..using(0) };
+                intake = policy.decide(start + Duration::from_secs(second), space);
+                openings += u32::from(intake == Intake::Open);
+            }
+            assert_eq!(openings, 8);
         }
-        assert_eq!(openings, 8);
     }
 
     #[test]
-    #[should_panic(expected = "still closed")]
-    fn known_issue_a_disk_that_filled_again_and_again_takes_no_ranges_for_hours_after_it_has_room() {
+    fn a_disk_that_another_program_filled_again_and_again_takes_ranges_soon_after_it_has_room() {
         let (mut policy, mut now) = (IntakePolicy::new(GB), Instant::now());
-        // Another program fills the disk once a day.
         for _ in 0..7 {
             now += Duration::from_secs(23 * 3600);
             assert_eq!(policy.decide(now, using(20)), Intake::Open);
             assert_eq!(policy.decide(now, Space { free: 0, ..using(20) }), Intake::Spent);
         }
-        assert_eq!(policy.decide(now + Duration::from_secs(3600), using(20)), Intake::Open, "still closed");
+        assert_eq!(policy.decide(now + HOLD_MIN / 2, using(20)), Intake::Closed);
+        assert_eq!(policy.decide(now + HOLD_MIN, using(20)), Intake::Open);
     }
 }
