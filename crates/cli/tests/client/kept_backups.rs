@@ -89,14 +89,40 @@ fn a_disk_does_not_answer_for_another_that_shares_its_mount_point() {
 }
 
 #[test]
-#[should_panic(expected = "Exported")]
-fn known_issue_another_disk_in_the_place_of_a_releases_changes_loses_their_base() {
+fn an_earlier_clone_of_a_disk_does_not_answer_for_it() {
+    let (_node, shell) = with_backup(10);
+    let names = |folder| fs::read_dir(shell.path(folder)).unwrap().map(|file| file.unwrap().file_name());
+    let swap = |out, into| {
+        fs::rename(shell.path("usb"), shell.path(out)).unwrap();
+        fs::rename(shell.path(into), shell.path("usb")).unwrap();
+    };
+    ["usb", "clone"].iter().for_each(|folder| fs::create_dir(shell.path(folder)).unwrap());
+    shell.run("export --out usb/monday --since full").exits(0);
+    fs::remove_file(shell.path("usb/monday")).unwrap();
+    for name in names("usb") {
+        fs::copy(shell.path("usb").join(&name), shell.path("clone").join(&name)).unwrap();
+    }
+    shell.run("export --out usb/tuesday --since full").exits(0);
+    assert_eq!(names("usb").filter(|name| name.to_string_lossy().starts_with(".ringkeep")).count(), 1);
+
+    swap("first", "clone");
+    shell.run("export --out full").exits(2).says("not mounted");
+    shell.run("export --out usb/wednesday --since full").exits(0);
+    fs::remove_file(shell.path("usb/wednesday")).unwrap();
+    shell.run("export --out full").exits(2).says("not mounted");
+}
+
+#[test]
+fn another_disk_does_not_answer_for_one_that_a_release_listed() {
     let (_node, shell, _) = unmarked();
     shell.write(".ringkeep-changes", serde_json::json!([shell.path("nightly")]).to_string());
     fs::rename(shell.path("nightly"), shell.path("away")).unwrap();
     fs::create_dir(shell.path("nightly")).unwrap();
     shell.write("nightly/other", "");
-    shell.run("export --out full").exits(2);
+    shell.run("export --out full").exits(2).says("off the list");
+    shell.run("export --out new").exits(0);
+    shell.write(".ringkeep-changes", "[]");
+    shell.run("export --out full").exits(0);
 }
 
 #[test]

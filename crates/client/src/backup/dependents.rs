@@ -16,13 +16,13 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Manifest, Pinned};
 use crate::checkpoint::{self, folder_of};
 
-/// In a folder of exports, each file whose name starts so is a [`Mark`]. There is one for each base and folder, so that
+/// In a folder of exports, each file whose name starts so is a [`Mark`]. There is one for each base and disk, so that
 /// exports which run side by side lose none.
 const MARK_PREFIX: &str = ".ringkeep-changes-";
 /// Where release 0.2.0 lists them all.
 const LIST_NAME: &str = ".ringkeep-changes";
 /// In a folder that a mark names, an empty file whose name goes on at random. It tells changes that were deleted from
-/// a disk that is not mounted, even if another is in its place.
+/// a disk that is not mounted, even if another is in its place. Each export makes a new one, which an earlier clone lacks.
 const TOKEN_PREFIX: &str = ".ringkeep-has-changes-";
 
 /// Says that another folder holds changes to one export. Its parts are saved with NULs between.
@@ -43,6 +43,10 @@ impl Mark<'_> {
             base_sha256,
             token_name: OsStr::from_bytes(token_name),
         }
+    }
+
+    fn token(&self) -> PathBuf {
+        self.folder.join(self.token_name)
     }
 
     fn is_of(&self, export: &Path) -> anyhow::Result<bool> {
@@ -71,38 +75,28 @@ fn files_in(folder: &Path) -> anyhow::Result<Vec<PathBuf>> {
     }
 }
 
-/// Fails if `file` says that changes to `export` are in a folder that is not there to be searched.
-fn folders_named_by(file: &Path, export: &Path) -> anyhow::Result<Vec<PathBuf>> {
-    let read = || fs::read(file).with_context(|| format!("can't read {}", file.display()));
-    Ok(match file.file_name().and_then(|name| name.to_str()) {
-        Some(LIST_NAME) => {
-            let folders: Vec<PathBuf> =
-                serde_json::from_slice(&read()?).with_context(|| format!("can't read {}", file.display()))?;
-            // That release names no base and leaves no token, so an empty folder may be any base's mount point.
-            for folder in &folders {
-                ensure!(
-                    !files_in(folder)?.is_empty(),
-                    "release 0.2.0 exported some to {}, which is empty, moved, removed or not mounted. \
-                     If they are gone for good, take it off the list in {}",
-                    folder.display(),
-                    file.display()
-                );
-            }
-            folders
-        }
-        Some(name) if name.starts_with(MARK_PREFIX) => {
-            let bytes = read()?;
-            let mark = Mark::parse(&bytes);
-            ensure!(
-                mark.folder.join(mark.token_name).is_file() || !mark.is_of(export)?,
-                "some were exported to {}, which is moved, replaced, removed or not mounted. If it is gone for good, delete {}",
-                mark.folder.display(),
-                file.display()
-            );
-            vec![mark.folder.into()]
-        }
-        _ => Vec::new(),
-    })
+/// The folder of changes that `file` names, if it is a mark. Fails if those to `export` are not there to be searched.
+fn folder_marked_by(file: &Path, export: &Path) -> anyhow::Result<Option<PathBuf>> {
+    if !name_of(file).starts_with(MARK_PREFIX.as_bytes()) {
+        return Ok(None);
+    }
+    let bytes = fs::read(file).with_context(|| format!("can't read {}", file.display()))?;
+    let mark = Mark::parse(&bytes);
+    ensure!(
+        mark.token().is_file() || !mark.is_of(export)?,
+        "some were exported to {}, which is moved, replaced, removed or not mounted. If it is gone for good, delete {}",
+        mark.folder.display(),
+        file.display()
+    );
+    Ok(Some(mark.folder.into()))
+}
+
+fn folders_listed_in(list: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    match fs::read(list) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        read => read.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
+    }
+    .with_context(|| format!("can't read {}", list.display()))
 }
 
 /// Lets [`of`] find the changes in `folder`, wherever that is.
@@ -112,27 +106,39 @@ pub fn register(folder: &Path, earlier: &Path, sha256: &str) -> anyhow::Result<(
     if away == home {
         return Ok(());
     }
-    // Exports that start together may each make one.
-    let token =
-        files_in(&away)?.into_iter().filter(|file| name_of(file).starts_with(TOKEN_PREFIX.as_bytes())).min();
-    let token = token.unwrap_or_else(|| away.join(format!("{TOKEN_PREFIX}{:016x}", fastrand::u64(..))));
-    let [folder, base_name, token_name] = [away.as_os_str().as_bytes(), name_of(&earlier), name_of(&token)];
-    let mark = home.join(format!("{MARK_PREFIX}{:016x}", xxh3_64(&[folder, base_name, token_name].join(&0))));
-    let text = [folder, base_name, sha256.as_bytes(), token_name].join(&0);
+    let (folder, base_name) = (away.as_os_str().as_bytes(), name_of(&earlier));
+    let (mark, old_token) = mark_to_renew(home, &away, base_name);
+    let token = away.join(format!("{TOKEN_PREFIX}{:016x}", fastrand::u64(..)));
+    let text = [folder, base_name, sha256.as_bytes(), name_of(&token)].join(&0);
     for (file, text) in [(&token, Vec::new()), (&mark, text)] {
-        if fs::read(file).ok().as_ref() != Some(&text) {
-            checkpoint::replace(file, &text)?;
-            File::open(folder_of(file))?.sync_all()?;
-        }
+        checkpoint::replace(file, &text).inspect_err(|_| drop(fs::remove_file(&token)))?;
+        File::open(folder_of(file))?.sync_all()?;
     }
+    let _ = old_token.map(fs::remove_file);
     Ok(())
+}
+
+/// The mark of the disk that is now at `away`, and its token if it has one yet. Other disks keep theirs.
+fn mark_to_renew(home: &Path, away: &Path, base_name: &[u8]) -> (PathBuf, Option<PathBuf>) {
+    let mut name = xxh3_64(&[away.as_os_str().as_bytes(), base_name].join(&0));
+    loop {
+        let mark = home.join(format!("{MARK_PREFIX}{name:016x}"));
+        let token = fs::read(&mark).ok().map(|bytes| Mark::parse(&bytes).token());
+        if token.as_ref().is_none_or(|token| token.is_file() && folder_of(token) == away) {
+            return (mark, token);
+        }
+        name = name.wrapping_add(1);
+    }
 }
 
 pub fn of(export: &Path) -> anyhow::Result<BTreeSet<PathBuf>> {
     let Ok(target) = export.canonicalize() else { return Ok(BTreeSet::new()) };
-    let mut folders = BTreeSet::from([folder_of(&target).to_owned()]);
-    for file in files_in(folder_of(&target))? {
-        folders.extend(folders_named_by(&file, &target)?);
+    let home = folder_of(&target);
+    let list = home.join(LIST_NAME);
+    let listed = folders_listed_in(&list)?;
+    let mut folders: BTreeSet<_> = listed.iter().cloned().chain([home.to_owned()]).collect();
+    for file in files_in(home)? {
+        folders.extend(folder_marked_by(&file, &target)?);
     }
     let mut dependents = BTreeSet::new();
     for file in folders.iter().map(|folder| files_in(folder)).collect::<anyhow::Result<Vec<_>>>()?.concat() {
@@ -155,6 +161,15 @@ pub fn of(export: &Path) -> anyhow::Result<BTreeSet<PathBuf>> {
         if made_at.chain(base).any(|base| is_target(&base) && manifest.may_build_on_file(&base)) {
             dependents.insert(file);
         }
+    }
+    // That release names no base and leaves no token, so whatever a listed folder holds, another disk may hold more.
+    if let Some(folder) = listed.first().filter(|_| dependents.is_empty()) {
+        bail!(
+            "release 0.2.0 exported some to {}, and noted neither their base nor their disk, which may be one that is \
+             not mounted. Once none of that release's are wanted, take the folder off the list in {}",
+            folder.display(),
+            list.display()
+        );
     }
     Ok(dependents)
 }
