@@ -20,6 +20,7 @@ use census::Census;
 
 const POLL: Duration = Duration::from_millis(500);
 const ENTRY_REVOKED: &str = "that stops the node at --node too; name another with --node";
+const NODES_STAY: &str = "stopped at the order to admit nobody new, so no node is told to leave or shut out";
 
 #[derive(Debug, clap::Subcommand)]
 #[command(after_help = "Examples:
@@ -82,7 +83,8 @@ impl Handover {
             return Ok(());
         }
         let entry = signer.client.status().await?.id;
-        signer.decree(Decree::Drain(subject)).await?;
+        let told = signer.decree(Decree::Drain(subject)).await;
+        told.context("stopped at the order to hand over, so its shut-out was not sent")?;
         say!("Waiting for the handover...");
         let mut reason = "the node at --node has not finished a walk of the ring".to_owned();
         let drained = async {
@@ -135,7 +137,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
                 args.data.display()
             );
             // A walk of a large ring takes a while, and this may be urgent.
-            stop_admitting(&signer, id).await?;
+            stop_admitting(&signer, id).await.context(NODES_STAY)?;
             let census = Census::take(&signer).await?;
             census.tell_invitees(id, None);
             if drain_nodes || shut_out_nodes {
@@ -193,7 +195,7 @@ async fn revoke_node(
         _ => None,
     };
     if let Some(invitation) = doomed {
-        stop_admitting(signer, invitation).await?;
+        stop_admitting(signer, invitation).await.context(NODES_STAY)?;
     }
 
     let node = Subject::Node(id);

@@ -39,6 +39,10 @@ fn a_notice_that_a_node_of_a_release_took_is_not_reported_as_done() {
     let (_node, shell) = StandIn::start();
     shell.run("init --data key").exits(0);
     shell.run("revoke invitation 0123456789abcdef --unseen --data key").exits(2).says("upgraded node");
+    for flags in ["--shut-out-nodes --now", "--drain-nodes"] {
+        let line = format!("revoke invitation 0123456789abcdef --unseen --data key {flags}");
+        shell.run(&line).exits(2).says("no node is told to leave or shut out").says("upgraded node");
+    }
 }
 
 #[test]
