@@ -16,4 +16,9 @@ A proxy can switch with no such break. So a node that checks the header repeats 
 **What no command can see.** Such a node's replies about records name no ring, and it takes any write. So the writes under way at a switch land in the wrong ring, though the command exits 3,
 and a proxy that switches there and back between two questions goes unnoticed.
 
-**Tests.** `crates/cli/tests/client/other_rings.rs`.
+No fix is complete. Two rings of a18be24 were loaded alike, and sent the same requests. Their replies had the same headers, and bodies that differed only in versions.
+So a proxy that sends questions about the ring to one, and records to another, gives the bytes of a single ring that holds those records. Reading back goes the same way as the records.
+A version names the run of the node that took the write, but that is no test of the ring: an export's were made by runs long gone, and behind a balancer a put's is another node's than the one that gave its status.
+The only sure rule is to refuse every node of 0.2.0, which would leave no backup or import during an upgrade. It ends when the nodes behind the proxy are upgraded.
+
+**Tests.** `crates/cli/tests/client/other_rings.rs`, and `known_issue_a_proxy_that_sends_only_the_records_*` in `late_writes.rs`.

@@ -18,4 +18,19 @@ To stop the import there would be simpler, but would break the promise that a st
 **A file that is cut off.** The lines of a cell that the file ends in are byte for byte the rows after a stray quote, and were stored as rows, over other keys. Now they are all left out as one bad row.
 So a stray quote with no lone quote after it costs the rest of the file, until it is mended or `--no-quotes` is passed. In TSV such a quote is still plain text, as documented, since few programs quote it.
 
+No reader can keep both promises. Take these four lines:
+
+```text
+key,value
+1,Emma
+3,"Contents:
+1,Arrival
+```
+
+If the quote is stray, "the rest are stored" requires key 1 to end as `Arrival`. If the file was cut off before `2,Exile"`, key 1 must stay `Emma`. The bytes are the same, so one reading must lose.
+Leaving rows out is named, exits 4 and is mended by a second import. Storing them overwrites a record for good.
+
+Three ways round were weighed. A final line break proves nothing, as `head` cuts there. A rest that is longer than any value may still be one cell, too large or of a column that is not stored.
+Storing the rows only under missing keys still invents records.
+
 **Test.** `crates/client/src/input/tests.rs`, from `the_lines_inside_a_bad_row_are_not_rows` on.
