@@ -94,8 +94,9 @@ mod tests {
         let clock = Clock::new();
         let is_nth_taken = |nth: u64| is_taken(&clock, nth / 8, &format!("{nth:x}"));
         let all = 0..WRITES_KEPT as u64 + 10;
-        assert!(all.clone().all(is_nth_taken));
-        assert!(!all.clone().any(is_nth_taken));
+        let is_far_one_taken = || is_taken(&clock, 600_000, "a");
+        assert!(is_far_one_taken() && all.clone().all(is_nth_taken));
+        assert!(!is_far_one_taken() && !all.clone().any(is_nth_taken));
         assert!(is_taken(&clock, (all.end - 1) / 8, "b"));
         assert!(!is_taken(&clock, all.end, "no digits"));
         assert!(!is_taken(&clock, 2 * FENCE_TIME_MAX.as_millis() as u64, "a"));
