@@ -14,10 +14,10 @@
 
 **Fix.** `leave` exits 2 once a range with no quorum, a range near it that doesn't answer or a lack of hosts has held it up for four times `--timeout`. The node goes on leaving, as the hosts may come back. A copy is not timed.
 An independent test of that fix saw `leave` still wait for ever on a paused node. It now gives that up after the same time (`a_leave_ends_if_its_node_stops_answering`).
-The script restarts its node, and sees it seated again, before the lines go bad. A join and the leaves still happen beside the bad lines; the restart no longer does. Each step of `.ci/run` that runs tests has a limit.
+The script restarts its node, and sees it seated again, before the lines go bad. A join and the leaves still happen beside the bad lines. So do a stop and a restart, which an independent check of the script put back, after the last leave. Each step of `.ci/run` that runs tests has a limit.
 
 **Cost.** A script that waited out a long cut must run `leave` again.
 
-**Test.** `a_leave_that_is_held_up_ends_and_says_why_*` in `crates/cli/tests/client/leaving.rs`. Without the fix it fails after 90 s.
+**Test.** `a_leave_that_is_held_up_ends_and_says_why_*` in `crates/cli/tests/client/leaving.rs`. It was not run without the fix.
 
 **Also seen,** twice in 144 runs: a node that had restarted a moment before refused to leave a ring of 13 for a lack of hosts. A holder starts as a ring of one, and it had met nobody yet. The refusal is safe, and now names that cause too.

@@ -126,6 +126,13 @@ on r103 nft flush chain ip router line
 is_quiet() { problems "$1" && ! says "$1" "line"; }
 eventually "a line that is well again is no longer reported" is_quiet lossy
 
+# A restart beside the other bad lines comes last, as it may rightly stop a range that has lost a member to them.
+rm -r mapped mappings/*
+start_mapped
+kill "$node"
+removes_mappings stops
+start_mapped
+
 rm ring.invite
 "$ringkeep" init --data six1 --replicas 3 >/dev/null
 "$ringkeep" invite --data six1 --out ring.invite >/dev/null
