@@ -17,6 +17,7 @@ So it is with any count of copies, out of the ring's reach and beside newcomers 
 Only a copy that was made file by file [might be told apart](one-restarted-disk-was-a-quorum.md).
 
 **Cost.** A new founder of one or two copies whose `--join` names other nodes serves only once one has joined. A ring that has shrunk to one node stops if it meets such a founder.
+`test_a_new_founder_serves_*` and `test_a_ring_of_one_node_goes_on_*`, in tests/test_known_issues.py, show both, and are expected to fail.
 
 `check` and `status` at first blamed a lack of three hosts for that wait, as an independent test found. They now name `--join`.
 

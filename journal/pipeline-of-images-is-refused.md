@@ -12,4 +12,6 @@ after which a write had too little time left to be admitted. On the long line it
 **What stays.** A pipeline that the ring can't get through within the writes' deadlines still has the rest refused, as on one key. A write may not begin late, so only its reason could be mended:
 one whose time ran out just as its owner was found blamed the replicas, and is now `overdue`.
 
+An idle ring also [still refuses a few of the first values](a-pipeline-loses-its-first-images.md).
+
 **Tests.** `it_opens_on_a_long_fast_line_and_narrows_on_a_slow_one`, in that file, and `a_write_that_came_with_no_time_left_to_begin_blames_no_replica`, in crates/core/src/serve/write/tests.rs.

@@ -13,6 +13,6 @@ the sender on, and closes such a stream. The sender's ordinary retry brings the 
 **Cost.** A node of `e25bc9c` loses its first message to an upgraded peer that its table lacks.
 
 **What stays.** The two texts under the repeated nonce can still be read. They are on the wire before any other node has a say, so only upgrading the sender ends that.
-No test shows it: this release seals nothing in version 1, and a process of the earlier would have to be put back with its memory.
+`test_a_node_of_e25bc9c_that_is_put_back_*`, in tests/test_known_issues.py, puts such a process back within a second, and gets two texts under one nonce. No change here can make it pass.
 
 **Test.** `a_first_datagram_of_release_0_2_0_is_not_believed_and_is_answered_in_version_2`, in crates/net/src/session/tests.rs. Streams were tried only by a ring of both builds.

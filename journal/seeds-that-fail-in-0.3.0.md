@@ -33,7 +33,8 @@ No other gave a wrong answer. In the judge's three, a pair's old disk was found 
 
 In 424824 a get of a hot key was refused just after a recovery. Its entry node went back again and again to a former roster, two of whose members answered with nothing, though a lookup had found the right ones.
 
-Of the open ones only 615920 has a test, which is staged, as any change of the protocol makes a seed tell another story.
+Of the open ones only 615920 has a staged test. `test_a_seed_that_failed_*`, in tests/test_known_issues.py, replays the nine that fail on b0075f4. Any change of the protocol
+makes a seed tell another story, so its mark is not strict, and a seed that passes shows no fix. 3839, 424824, 005181, 009758 and 046784 pass on b0075f4, with no fix aimed at them.
 
 ## The judge is strict again
 

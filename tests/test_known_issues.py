@@ -11,27 +11,33 @@ import socket
 import subprocess
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
+from typing import Any
 
 import pytest
 from harness import MIB, RINGKEEP, ROOT, Node, free_ports, run, running, wait_for
+from snapshot import Snapshot
 
 pytestmark = pytest.mark.xfail(strict=False, reason="known issue")
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
-PREVIOUS = ROOT / "target/previous/ringkeep-a18be24"
+PREVIOUS, EARLIER = (ROOT / f"target/previous/ringkeep-{release}" for release in ("a18be24", "e25bc9c"))
+SIMULATOR, LOAD = ROOT / "target/debug/ringkeep-sim", ROOT / "target/debug/ringkeep-load"
+needs_tools = pytest.mark.skipif(
+    not (SIMULATOR.exists() and LOAD.exists()), reason="`cargo test --workspace` builds the tools"
+)
 
 
 class Lab:
-    """A ring of three copies, built node by node on an emulated network. `stack` clears it away."""
+    """A ring, built node by node on an emulated network. `stack` clears it away."""
 
-    def __init__(self, folder: Path, stack: ExitStack) -> None:
+    def __init__(self, folder: Path, stack: ExitStack, replicas: int = 3) -> None:
         self.folder, self.stack = folder, stack
         self.nodes: list[Node] = []
         self.processes: list[subprocess.Popen[bytes]] = []
         self.founder, self.invitation = folder / "n0", folder / "ring.invite"
         stack.callback(run, "rm", "-rf", folder)
-        run(RINGKEEP, "init", "--data", self.founder, "--replicas=3")
+        run(RINGKEEP, "init", "--data", self.founder, f"--replicas={replicas}")
         run(RINGKEEP, "invite", "--data", self.founder, "--out", self.invitation)
         self.emulate()
 
@@ -41,10 +47,10 @@ class Lab:
         draft.rename(self.folder / "network.json")
         time.sleep(0.2)
 
-    def start(self, index: int, *flags: object) -> subprocess.Popen[bytes]:
+    def start(self, index: int, *flags: object, program: Path = RINGKEEP) -> subprocess.Popen[bytes]:
         node, data = self.nodes[index], self.folder / f"n{index}"
         command = [
-            *("env", f"RINGKEEP_EMULATE={self.folder / 'network.json'}", RINGKEEP, "node"),
+            *("env", f"RINGKEEP_EMULATE={self.folder / 'network.json'}", program, "node"),
             *(f"--data={data}", f"--host=h{index}", f"--listen={node.peer_addr}"),
             *(f"--http=127.0.0.1:{node.http_port}", f"--resp=127.0.0.1:{node.resp_port}", *flags),
         ]
@@ -52,13 +58,17 @@ class Lab:
         self.stack.callback(process.kill)
         return process
 
-    def add(self, *flags: object) -> Node:
+    def add(self, *flags: object, program: Path = RINGKEEP) -> Node:
         index, node = len(self.nodes), Node(free_ports(3))
         self.nodes.append(node)
         join = [f"--invite={self.invitation}", f"--join={self.nodes[0].peer_addr}"] if index else []
-        self.processes.append(self.start(index, *join, *flags))
+        self.processes.append(self.start(index, *join, *flags, program=program))
         wait_for(lambda: is_listening(node), "a node's port", 20)
         return node
+
+    def stop(self, index: int) -> None:
+        self.processes[index].terminate()
+        self.processes[index].wait(20)
 
     def form(self, nodes: int, *flags: object) -> list[Node]:
         for _ in range(nodes):
@@ -136,8 +146,7 @@ def test_a_damaged_node_with_no_room_for_a_second_copy_comes_back(tmp_path: Path
     stack.callback(run, "umount", "--lazy", disk)
     nodes = lab.form(3)
     fill(nodes[0], [f"k{index}" for index in range(300)], os.urandom(100_000))
-    lab.processes[2].terminate()
-    lab.processes[2].wait()
+    lab.stop(2)
     (disk / "store/manifest").unlink()
     run("rm", "-r", disk / "reserve")
     run("fallocate", "-l", shutil.disk_usage(disk).free - 25 * MIB, disk / "photos")
@@ -174,3 +183,122 @@ def test_a_read_only_node_of_0_2_0_refuses_writes_after_an_edit_of_its_key(
     key_file.write_text(json.dumps(key))
     start(PREVIOUS, reader, "reader", *flags)
     assert all(reader.http("PUT", f"/v1/keys/k{index}", b"v").status >= 400 for index in range(20))
+
+
+def test_a_new_founder_serves_though_the_nodes_that_it_is_told_to_join_are_dead(
+    tmp_path: Path, stack: ExitStack
+) -> None:
+    founder = Lab(tmp_path, stack, replicas=1).add(f"--join=127.0.0.1:{free_ports(1)}")
+    wait_for(founder.is_ready, "the founder to serve", 3)
+
+
+def test_a_ring_of_one_node_goes_on_after_it_meets_its_founders_first_backup(
+    tmp_path: Path, stack: ExitStack
+) -> None:
+    lab, backup = Lab(tmp_path, stack, replicas=1), tmp_path / "backup"
+    shutil.copytree(lab.founder, backup)
+    founder, last = lab.form(2, "--deadline=2s")
+    run(RINGKEEP, "leave", f"--node={founder.url}")
+    lab.stop(0)
+    shutil.rmtree(lab.founder)
+    backup.rename(lab.founder)
+    assert last.http("PUT", "/v1/keys/k", b"v").status == 201
+    # With no seeds, it founds a second archive.
+    lab.processes[0] = lab.start(0)
+    wait_for(founder.is_ready, "the backup", 20)
+    lab.stop(0)
+    lab.start(0, f"--join={last.peer_addr}")
+    wait_for(lambda: "it belongs to archive" in (tmp_path / "n1.log").read_text(), "the two to meet", 20)
+    assert last.http("GET", "/v1/keys/k").status == 200
+
+
+def sealed_in_version_1(wire: socket.socket, seconds: float) -> dict[bytes, bytes]:
+    """The first datagrams that come, by their counter and salt, which fix the nonce and the key."""
+    datagrams, until = [], time.monotonic() + seconds
+    while time.monotonic() < until:
+        with suppress(TimeoutError):
+            datagrams.append(wire.recv(2048))
+    return {datagram[1:21]: datagram for datagram in datagrams if datagram[0] == 0x11}
+
+
+@pytest.mark.skipif(not EARLIER.exists(), reason="`.ci/run` builds the earlier releases")
+def test_a_node_of_e25bc9c_that_is_put_back_with_its_memory_repeats_no_nonce(
+    tmp_path: Path, stack: ExitStack
+) -> None:
+    lab = Lab(tmp_path, stack, replicas=1)
+    founder = lab.form(1)[0]
+    old = lab.add(program=EARLIER)
+    wait_for(lambda: is_sound(founder, 2), "a sound ring", 20)
+    lab.stop(1)
+    lab.stop(0)
+    # After a restart, it takes the founder for a stranger.
+    wire = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+    wire.bind(("127.0.0.1", founder.http_port + 2))
+    wire.settimeout(0.01)
+    process = lab.start(1, program=EARLIER)
+    wait_for(lambda: is_listening(old) and sealed_in_version_1(wire, 0.1), "a datagram", 10)
+    # It draws new keys if either clock has moved by 1.5 s.
+    snapshot = Snapshot(process.pid)
+    before = sealed_in_version_1(wire, 0.8)
+    snapshot.put_back()
+    after = sealed_in_version_1(wire, 1.5)
+    assert [nonce for nonce in before.keys() & after.keys() if before[nonce] != after[nonce]] == []
+
+
+def test_a_pipeline_of_images_is_slowed_and_not_refused(lab: Lab) -> None:
+    lab.emulate(wan=internet(50, 10))
+    for node in lab.form(4):
+        assert errors_of(node, *(("SET", f"k{index}", os.urandom(30_000)) for index in range(60))) == []
+
+
+@needs_tools
+@pytest.mark.parametrize(
+    "seed",
+    [
+        *(20270107518887, 20270108103316, 20270108111441, 20270110006823, 20270110020250),
+        *(20270110032757, 20270110074572, 20270110094855, 20270110098009),
+    ],
+)
+def test_a_seed_that_failed_keeps_every_promise(seed: int) -> None:
+    """A change of the protocol makes a seed tell another story, so one that passes shows no fix."""
+    assert subprocess.run([SIMULATOR, "run", str(seed)], timeout=60, check=False).returncode == 0
+
+
+@contextmanager
+def ring_on_one_processor(folder: Path, **network: object) -> Iterator[int]:
+    """Its process, in a network namespace of its own, as a flood uses up ports."""
+    log, plan, processor = folder / "dev.log", folder / "network.json", min(os.sched_getaffinity(0))
+    plan.write_text(json.dumps(network))
+    apart = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+    dev = ["env", f"RINGKEEP_EMULATE={plan}", RINGKEEP, "dev", "--nodes=4", f"--dir={folder}"]
+    with running([*apart, "taskset", "-c", processor, *dev], log) as process:
+        wait_for(lambda: "\nready" in log.read_text(), "the ring", 30)
+        yield process.pid
+
+
+def offer(ring: int, rate: int, protocol: str, seconds: int) -> Any:
+    """Puts of new keys, through every node. Returns the load tool's figures."""
+    flags = [f"--seed={rate}", f"--rate={rate}", f"--protocol={protocol}", f"--seconds={seconds}"]
+    flags += ["--workload=inserts", *(f"--nodes=127.0.0.1:{7400 + 3 * index}" for index in range(4))]
+    report = run("nsenter", "--net", f"--target={ring}", LOAD, "run", *flags)
+    return json.loads(report.splitlines()[-1])["figures"]
+
+
+@needs_root
+@needs_tools
+def test_http_serves_as_much_past_its_limit_as_at_it(tmp_path: Path) -> None:
+    def served_a_second(rate: int) -> float:
+        began = time.monotonic()
+        requests = offer(ring, rate, "http", 2)["all"]
+        return float(requests["count"] - requests["failed"]) / (time.monotonic() - began)
+
+    with ring_on_one_processor(tmp_path) as ring:
+        at_the_limit = max(map(served_a_second, (2_500, 5_000, 10_000)))
+        assert served_a_second(100_000) >= 0.8 * at_the_limit
+
+
+@needs_root
+@needs_tools
+def test_a_flood_across_an_internet_leaves_no_write_unknown(tmp_path: Path) -> None:
+    with ring_on_one_processor(tmp_path, wan=internet(130, 10)) as ring:
+        assert "unknown" not in offer(ring, 20_000, "resp", 3)["failures"]
