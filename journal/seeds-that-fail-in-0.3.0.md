@@ -27,7 +27,8 @@ In 13,000 further seeds on 2b156e2, 20270107109318 kept a dead member seated. It
 
 Of the 16,000 from 20270108100000 on d17d7a1, two failed, and were not traced. In 20270108103316 a roster of two did not seat its members' present runs, as on 4f457d6. In 20270108111441 a healed ring ended a write as unknown.
 None of the 50,000 from 20270109000000 failed on 164cdf5.
-Of the 200,000 from 20270110000000 on 7c51461, six failed. They fail on 164cdf5 too, and were not traced. In 006823, 020250 and 074572 a healed ring of two copies failed a request. In 032757, 094855 and 098009 a roster did not seat its members' present runs.
+Of the 200,000 from 20270110000000 on 7c51461, six failed. They fail on 164cdf5 too, and were not traced. In 006823, 020250 and 074572 a healed ring of two copies failed a request. In 032757, 094855 and 098009 a roster did not seat its members' present runs:
+each run ends with a range that has no quorum, though all its members are up.
 
 No other gave a wrong answer. In the judge's three, a pair's old disk was found out after the ring had looked whole, and so after the operator's last look.
 
