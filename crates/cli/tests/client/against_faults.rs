@@ -24,7 +24,8 @@ fn the_last_line_of_a_key_wins_through_refusals() {
 fn writes_with_no_known_outcome_are_sent_again() {
     let (node, shell) = StandIn::start();
     node.world().refuse_put = Some(|nth, _| nth.is_multiple_of(5).then_some(504));
-    shell.run_with_input("import", records("k", 2000)).exits(0).says("2,000 records");
+    shell.run_with_input("import --checkpoint mark", records("k", 2000)).exits(0).says("2,000 records");
+    assert!(!shell.path("mark").exists());
     assert_eq!(node.world().records.len(), 2000);
 }
 
@@ -132,6 +133,48 @@ fn a_resumed_import_undoes_no_edit_or_delete_and_names_them() {
         let values = ["a", "b", "stuck", "c", "d", "e"].map(|key| node.value(key));
         assert_eq!(values, ["edited", "", "1", "edited", "", "1"]);
     }
+}
+
+#[test]
+fn an_import_with_other_options_leaves_the_progress_of_an_interrupted_one() {
+    let (node, shell) = StandIn::start();
+    shell.write("in.csv", "key,value\na,1\nstuck,1\n");
+    import_all_but_one(&node, &shell, "import in.csv");
+    shell.run("import in.csv --key-prefix index/").exits(0);
+    shell.run_with_input("import", "key,value\na,edited").exits(0);
+    shell.run("import in.csv").exits(4).says("Carrying on");
+    assert_eq!(["a", "stuck", "index/a"].map(|key| node.value(key)), ["edited", "1", "1"]);
+    assert_eq!(fs::read_dir(shell.path(".local/state/ringkeep")).unwrap().count(), 0);
+}
+
+#[test]
+fn an_import_outwaits_one_of_that_file_with_other_options_or_of_a_release() {
+    let (node, shell) = StandIn::start();
+    shell.write("in.csv", "key,value\na,1\nstuck,1\n");
+    import_all_but_one(&node, &shell, "import in.csv");
+    let mark = fs::read_dir(shell.path(".local/state/ringkeep")).unwrap().next().unwrap().unwrap().path();
+    let mut saved: serde_json::Value = serde_json::from_slice(&fs::read(&mark).unwrap()).unwrap();
+    // A time to come counts as now.
+    saved["state"]["at"]["secs_since_epoch"] = u32::MAX.into();
+    saved["state"]["doubt"]["secs"] = 1.into();
+    fs::remove_file(&mark).unwrap();
+    fs::write(mark.with_extension("").with_extension("json"), saved.to_string()).unwrap();
+    shell.run("import in.csv --prefix other").exits(0).says("Waiting until");
+    shell.run("import in.csv").exits(0).says("Carrying on");
+    assert_eq!(fs::read_dir(shell.path(".local/state/ringkeep")).unwrap().count(), 0);
+}
+
+#[test]
+fn an_import_that_is_killed_in_its_last_wait_leaves_its_checkpoint() {
+    let (node, shell) = StandIn::start();
+    shell.write("in.csv", "key,value\na,1\n");
+    node.world().refuse_put = Some(|nth, _| (nth == 1).then_some(504));
+    let mut command = shell.command(["import", "in.csv", "--checkpoint", "mark"]);
+    let mut import = command.stderr(fs::File::create(shell.path("errors")).unwrap()).spawn().unwrap();
+    wait_until("it waits", || shell.read("errors").contains("until no write that got no answer"));
+    import.kill().and_then(|()| import.wait()).unwrap();
+    let saved: serde_json::Value = serde_json::from_str(&shell.read("mark")).unwrap();
+    assert!(saved["state"]["doubt"]["secs"].as_u64() > Some(0) && saved["state"]["mark"]["records"] == 1);
 }
 
 #[test]

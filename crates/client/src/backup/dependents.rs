@@ -66,7 +66,7 @@ fn name_of(file: &Path) -> &[u8] {
 }
 
 /// A folder that is gone has none.
-fn files_in(folder: &Path) -> anyhow::Result<Vec<PathBuf>> {
+pub fn files_in(folder: &Path) -> anyhow::Result<Vec<PathBuf>> {
     match fs::read_dir(folder).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect()) {
         Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
             Ok(Vec::new())

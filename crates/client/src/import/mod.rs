@@ -92,7 +92,13 @@ pub struct Job {
     pub input: InputOptions,
 }
 
-pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit> {
+/// Sets `spent` to a checkpoint that is to be removed once no write of this run can begin.
+pub async fn run(
+    client: Client,
+    args: Args,
+    json: bool,
+    spent: &mut Option<PathBuf>,
+) -> anyhow::Result<Exit> {
     let mut job = Job { mode: if args.if_absent { Mode::IfAbsent } else { Mode::Overwrite }, ..args.job };
     let mut source = Source::open(&job.file)?;
     let file = source.size.map(|_| Pinned::open(&job.file)).transpose()?;
@@ -116,7 +122,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     }
     let tally = Arc::clone(&source.tally);
     let changes = manifest.as_ref().filter(|manifest| wants_base && manifest.since.is_some());
-    let exit = apply(client, source, job, changes, json).await?;
+    let exit = apply(client, source, job, changes, json, spent).await?;
     if let (None, bare @ 1..) = (manifest, tally.bare_changes.load(Relaxed))
         && wants_base
     {
@@ -139,6 +145,7 @@ pub async fn apply(
     args: Job,
     changes: Option<&Manifest>,
     json: bool,
+    spent: &mut Option<PathBuf>,
 ) -> anyhow::Result<Exit> {
     if args.dry_run {
         return dry_run(source, &args);
@@ -182,7 +189,9 @@ pub async fn apply(
         return result;
     }
     let altered = import.pump.altered.report()?;
-    import.resume.as_ref().map(Resume::finish).transpose()?;
+    if let Some(resume) = &import.resume {
+        *spent = resume.finish(import.stored(), import.doubt())?;
+    }
     rerun.finish();
     let findings = reading.join().expect("the reader has ended well").report();
     // An unanswered write can undo only a later line for its key.
@@ -337,6 +346,10 @@ impl Import {
         self.start.and(self.read, self.pump.ledger.unstored())
     }
 
+    fn doubt(&self) -> Duration {
+        self.pump.client.doubt_at_exit().map_or(Duration::ZERO, |it| it.until - Instant::now())
+    }
+
     fn rate(&self, records: u64) -> HumanCount {
         HumanCount((records as f64 / self.began.elapsed().as_secs_f64()) as u64)
     }
@@ -350,8 +363,7 @@ impl Import {
     fn report_stop(&self) {
         let stored = self.stored();
         let done = count(stored.count(), "record");
-        let doubt = self.pump.client.doubt_at_exit().map_or(Duration::ZERO, |it| it.until - Instant::now());
-        let advice = match self.resume.as_ref().map(|resume| resume.save(stored, doubt)) {
+        let advice = match self.resume.as_ref().map(|resume| resume.save(stored, self.doubt())) {
             Some(Ok(())) => "The same command carries on from there.".into(),
             Some(Err(error)) => format!("{error:#}"),
             None => "It is safe to run it again.".into(),

@@ -8,7 +8,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use super::Job;
-use super::resume::usual_path;
+use super::resume::usual_stem;
 
 pub struct Rerun {
     own_flag: Option<PathBuf>,
@@ -20,7 +20,7 @@ impl Rerun {
         // An import that writes other keys, or only missing ones, is no part of the same restore.
         let restore =
             format!("{ring} {:?}", (job.mode, &job.prefix, &job.input.key_prefix, &job.input.key_field));
-        let flag = |file: &Path| Some(usual_path(file, &restore).ok()?.with_extension("flag"));
+        let flag = |file: &Path| Some(usual_stem(file, &restore).ok()?.with_extension("flag"));
         Rerun { own_flag: flag(&job.file), base_flag: base.and_then(flag) }
     }
 

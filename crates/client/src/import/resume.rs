@@ -1,5 +1,6 @@
 //! Where an import notes how far it has got.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -11,9 +12,13 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::ledger::Mark;
 use super::{Job, Mode, SAVE_INTERVAL};
+use crate::backup::dependents::files_in;
 use crate::http::{Client, DOUBT_TIME};
 use crate::progress::Progress;
 use crate::{checkpoint, words};
+
+/// A longer save was most likely a pause of the process, which the next run need not sit out.
+const SAVE_TIME_MAX: Duration = Duration::from_secs(120);
 
 /// Which records of the input are done.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -77,6 +82,8 @@ pub struct Resume {
     path: PathBuf,
     job: String,
     pub start: Done,
+    /// How long the last save took.
+    save_time: Cell<Duration>,
 }
 
 impl Resume {
@@ -92,52 +99,60 @@ impl Resume {
         if args.mode == Mode::Delete {
             return Ok(None);
         }
-        let job = format!(
-            "ring {ring}, file {stamp:?}, {:?}",
-            (&args.input, args.mode, args.prefix.clone().unwrap_or_default())
-        );
-        let path = match &args.checkpoint {
-            Some(path) => path.clone(),
+        let subject = format!("ring {ring}, file {stamp:?}, ");
+        let options = format!("{:?}", (&args.input, args.mode, args.prefix.clone().unwrap_or_default()));
+        let (mut path, of_this_file) = match &args.checkpoint {
+            Some(path) => (path.clone(), vec![path.clone()]),
             None if !is_regular_file => return Ok(None),
-            None => match usual_path(&args.file, ring) {
-                Ok(path) => path,
+            None => match usual_paths(&args.file, ring, &options) {
+                Ok(paths) => paths,
                 Err(error) => {
                     progress.note(&format!("This import can't resume without --checkpoint: {error:#}"));
                     return Ok(None);
                 }
             },
         };
-        let mut resume = Resume { path, job, start: Done::default() };
-        let saved: Option<Saved> = if args.restart {
-            checkpoint::load_if_sound(&resume.path)?
-        } else {
-            checkpoint::load(&resume.path)?
-        };
-        if let Some(saved) = saved {
-            if saved.job == resume.job && !args.restart {
-                progress.note(&format!("Carrying on after {}.", words::count(saved.done.count(), "record")));
-                resume.start = saved.done;
-            } else if !args.restart {
-                progress.note(
-                    "Starting over: the file, the options or the ring differ from the interrupted import's.",
-                );
+        let load = if args.restart { checkpoint::load_if_sound::<Saved> } else { checkpoint::load };
+        let (job, mut start, mut doubt) = (format!("{subject}{options}"), None, Duration::ZERO);
+        let mut outdated = Vec::new();
+        let mut was_interrupted = false;
+        for found in of_this_file {
+            let saved = load(&found)?;
+            if let Some(saved) = &saved {
+                was_interrupted = true;
+                doubt = doubt.max(saved.doubt.saturating_sub(saved.at.elapsed().unwrap_or_default()));
             }
-            // That run may have had other lines, which would then undo these.
-            if let Some(left) = saved.doubt.checked_sub(saved.at.elapsed().unwrap_or_default()) {
-                progress.note("Waiting until no write of the interrupted import can still begin.");
-                tokio::time::sleep(left).await;
+            match saved {
+                Some(saved) if saved.job == job => (path, start) = (found, Some(saved.done)),
+                Some(saved) if saved.job.starts_with(&subject) => {}
+                _ => outdated.push(found),
             }
         }
-        Ok(Some(resume))
+        let start = start.filter(|_| !args.restart);
+        if let Some(done) = &start {
+            progress.note(&format!("Carrying on after {}.", words::count(done.count(), "record")));
+        } else if was_interrupted && !args.restart {
+            progress.note(
+                "Starting over: the file, the options or the ring differ from the interrupted import's.",
+            );
+        }
+        // That run may have had other lines, which would then undo these.
+        if !doubt.is_zero() {
+            progress.note("Waiting until no write of the interrupted import can still begin.");
+            tokio::time::sleep(doubt).await;
+        }
+        outdated.iter().filter(|&it| *it != path).try_for_each(|it| checkpoint::remove(it))?;
+        Ok(Some(Resume { path, job, start: start.unwrap_or_default(), save_time: Cell::default() }))
     }
 
     /// For a run that may yet be killed. Its `client` then sends only writes that the next run would outwait.
     pub fn save_running(&self, done: Done, client: &Client) -> anyhow::Result<()> {
         // With time to spare, so that writes need not wait for the next save.
-        let doubt = client.longest_doubt().max(DOUBT_TIME) + 2 * SAVE_INTERVAL;
-        let until = Instant::now() + doubt;
+        let doubt = client.longest_doubt().max(DOUBT_TIME) + 2 * SAVE_INTERVAL + self.save_time.get();
+        let began = Instant::now();
         self.save(done, doubt)?;
-        client.allow_writes(until);
+        self.save_time.set(began.elapsed().min(SAVE_TIME_MAX));
+        client.allow_writes(began + doubt);
         Ok(())
     }
 
@@ -145,16 +160,45 @@ impl Resume {
         checkpoint::save(&self.path, &Saved { job: self.job.clone(), done, at: SystemTime::now(), doubt })
     }
 
-    pub fn finish(&self) -> anyhow::Result<()> {
-        checkpoint::remove(&self.path)
+    /// A run that is stopped while it outwaits its own writes leaves that wait to the next. So while there is one,
+    /// this returns the checkpoint, to be removed after it.
+    pub fn finish(&self, done: Done, doubt: Duration) -> anyhow::Result<Option<PathBuf>> {
+        match doubt.is_zero() {
+            true => checkpoint::remove(&self.path).map(|()| None),
+            false => self.save(done, doubt).map(|()| Some(self.path.clone())),
+        }
     }
 }
 
+/// The checkpoint for these options, and all that the file has. Release 0.2.0 named no options.
+fn usual_paths(file: &Path, ring: &str, options: &str) -> anyhow::Result<(PathBuf, Vec<PathBuf>)> {
+    let stem = usual_stem(file, ring)?;
+    let mut found = files_in(checkpoint::folder_of(&stem))?;
+    found.retain(|it| it.file_prefix() == stem.file_name() && it.extension().is_some_and(|it| it == "json"));
+    Ok((stem.with_extension(format!("{:032x}.json", xxh3_128(options.as_bytes()))), found))
+}
+
 /// In the user's own folder, since the input's may be read-only.
-pub fn usual_path(file: &Path, ring: &str) -> anyhow::Result<PathBuf> {
+pub fn usual_stem(file: &Path, ring: &str) -> anyhow::Result<PathBuf> {
     let folder =
         dirs::state_dir().or_else(dirs::data_local_dir).context("there is no home folder")?.join("ringkeep");
     fs::create_dir_all(&folder).with_context(|| format!("can't create {}", folder.display()))?;
     let name = xxh3_128(&[file.canonicalize()?.as_os_str().as_encoded_bytes(), ring.as_bytes()].concat());
-    Ok(folder.join(format!("import-{name:032x}.json")))
+    Ok(folder.join(format!("import-{name:032x}")))
+}
+
+#[test]
+fn the_time_that_a_save_takes_is_not_taken_from_the_writes() {
+    let (folder, slow) = (tempfile::tempdir().unwrap(), Duration::from_secs(10));
+    let client = Client::at(([127, 0, 0, 1], 1).into(), None).unwrap();
+    let path = folder.path().join("mark");
+    let resume = Resume { path, job: String::new(), start: Done::default(), save_time: Cell::default() };
+    let noted_doubt = || {
+        resume.save_running(Done::default(), &client).unwrap();
+        checkpoint::load::<Saved>(&resume.path).unwrap().unwrap().doubt
+    };
+    let first = noted_doubt();
+    assert!(noted_doubt() > first);
+    resume.save_time.set(slow);
+    assert_eq!(noted_doubt(), first + slow);
 }
