@@ -102,6 +102,8 @@ impl Entrance {
             wait_max: self.wait_max,
             latest_read: (0, connected),
             read_at: connected,
+            marked_at: connected,
+            woke_at: connected,
             room: (0, connected),
             behind: None,
             moved_at: Instant::now(),
@@ -118,6 +120,8 @@ struct Socket {
     /// The place and the date of its first byte.
     latest_read: (u64, Moment),
     read_at: Moment,
+    marked_at: Moment,
+    woke_at: Moment,
     /// What it offered its sender, and when. That was long after a read, which would have made room.
     room: (u64, Moment),
     behind: Option<Behind>,
@@ -146,8 +150,14 @@ impl Socket {
         rustix::io::ioctl_fionread(&self.stream).ok()
     }
 
+    /// A running node marks its sockets many times in each `wait_max`.
+    fn awake_since(&self, now: Moment) -> Moment {
+        if now - self.marked_at > self.wait_max / 3 { now } else { self.woke_at }
+    }
+
     fn mark(&mut self) {
         let now = Moment::now();
+        (self.woke_at, self.marked_at) = (self.awake_since(now), now);
         let Some(waiting) = self.waiting() else { return };
         self.marks.mark(now, waiting);
         self.behind.take_if(|_| waiting == 0 && now - self.read_at > self.wait_max);
@@ -198,6 +208,11 @@ impl Dated {
     /// For a caller that is about to act on the bytes that it read last.
     pub fn of_latest_read(&self) -> Moment {
         self.lock().date_latest_read()
+    }
+
+    /// When the node's last pause ended.
+    pub fn awake_since(&self, now: Moment) -> Moment {
+        self.lock().awake_since(now)
     }
 
     /// When bytes last went either way.

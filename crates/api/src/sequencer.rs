@@ -188,16 +188,13 @@ impl Sequencer {
 
     /// If stuck calls hold the client up, since when it has been served nothing.
     pub fn stalled_since(&self, now: Moment) -> Option<Moment> {
-        let has_just_woken = self.alarm.as_ref().is_some_and(|(at, _)| now > *at + AFTERMATH);
-        let is_stalled =
-            self.stuck > 0 && !has_just_woken || self.stuck_failed_at.is_some_and(|at| now - at < AFTERMATH);
+        let is_stalled = self.stuck > 0 || self.stuck_failed_at.is_some_and(|at| now - at < AFTERMATH);
         (is_stalled && self.are_all_stuck).then_some(self.served_at)
     }
 
     pub fn note_end(&mut self, began: Moment, is_served: bool) {
         let now = Moment::now();
-        // A call outlasts its deadline only if the node was paused, which says nothing of the ring.
-        if is_served || now > self.service.resp_limit.counted_from(began).answer_by + STUCK_AFTER {
+        if is_served {
             (self.served_at, self.are_all_stuck) = (now, false);
         } else if now - began >= STUCK_AFTER {
             self.stuck_failed_at = Some(now);

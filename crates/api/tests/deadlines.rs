@@ -107,20 +107,23 @@ async fn writes_deep_in_a_stuck_pipeline_are_refused() {
 
 #[tokio::test]
 async fn a_command_that_a_pause_held_up_takes_no_time_from_the_reads_behind_it() {
-    let ports = start(&[]);
-    let mut stream = std::net::TcpStream::connect(ports.resp).unwrap();
-    stream.write_all(b"GET stuck\r\n").unwrap();
-    sleep(Duration::from_millis(700)).await;
-    stream.write_all("GET k\r\n".repeat(1000).as_bytes()).unwrap();
-    stream.shutdown(std::net::Shutdown::Write).unwrap();
-    pause_for(12).await;
-    stream.set_nonblocking(true).unwrap();
-    let (mut stream, mut replies) = (TcpStream::from_std(stream).unwrap(), String::new());
-    tokio::time::timeout(Duration::from_secs(20), stream.read_to_string(&mut replies))
-        .await
-        .unwrap()
-        .unwrap();
-    assert_eq!(replies.matches("$-1").count(), 1000);
+    // It wakes before the command's deadline, just after it, and long after it.
+    for pause in [3_100, 3_600, 12_000] {
+        let ports = start(&[]);
+        let mut stream = std::net::TcpStream::connect(ports.resp).unwrap();
+        stream.write_all(b"GET stuck\r\n").unwrap();
+        sleep(Duration::from_millis(700)).await;
+        stream.write_all("GET k\r\n".repeat(1000).as_bytes()).unwrap();
+        stream.shutdown(std::net::Shutdown::Write).unwrap();
+        pause_for_a(Duration::from_millis(pause)).await;
+        stream.set_nonblocking(true).unwrap();
+        let (mut stream, mut replies) = (TcpStream::from_std(stream).unwrap(), String::new());
+        tokio::time::timeout(Duration::from_secs(20), stream.read_to_string(&mut replies))
+            .await
+            .unwrap()
+            .unwrap();
+        assert_eq!(replies.matches("$-1").count(), 1000, "after {pause} ms");
+    }
 }
 
 #[tokio::test]

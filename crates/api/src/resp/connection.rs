@@ -209,6 +209,8 @@ impl Connection {
         }
         let (now, read_arrived, mut parsed_any) =
             (Moment::now(), self.client.arrival.of_latest_read(), false);
+        // A pause makes commands look stuck, and must not count against the reads behind them.
+        let reads_wait_from = read_arrived.max(self.client.arrival.awake_since(now));
         // One that sends all before it reads could take no news of a closing.
         let is_lost = backlog == 0
             && self.client.arrival.behind_since().is_some_and(|since| now - since > REFUSING_TIME);
@@ -219,7 +221,7 @@ impl Connection {
                     self.closing |= plan.writes() && is_lost;
                     let arrived = match plan.writes() {
                         true => read_arrived.min(now - self.waited),
-                        false => self.pipeline.start_of_read(read_arrived, now),
+                        false => self.pipeline.start_of_read(reads_wait_from, now),
                     };
                     self.push(plan, arrived);
                 }
