@@ -13,8 +13,10 @@ use ringkeep_node::Moment;
 use super::refusal::Refusal;
 
 const WRITES_KEPT: usize = 1 << 16;
-/// Writes with later fences get half of the room, or they would crowd out all others for as long.
-const FENCE_TIME_USUAL: Duration = Duration::from_secs(15);
+/// The room for writes whose fences are further ahead than each time. With all of it, they would crowd out others for
+/// as long. The commands' long writes fall between the two.
+const FAR_ROOMS: [(Duration, usize); 2] =
+    [(Duration::from_secs(15), WRITES_KEPT / 2), (Duration::from_secs(60), WRITES_KEPT / 4)];
 const FENCE_TIME_MAX: Duration = Duration::from_secs(3600);
 
 pub(super) struct Clock {
@@ -51,8 +53,11 @@ impl Clock {
         };
         let write = ((limit - self.origin).as_millis() as u64, id);
         let mut writes = self.writes.lock().unwrap_or_else(PoisonError::into_inner);
-        let far = ((self.origin.elapsed() + FENCE_TIME_USUAL).as_millis() as u64, 0);
-        if write >= far && writes.range(far..).nth(WRITES_KEPT / 2).is_some() {
+        let is_full = |(ahead, room): (Duration, usize)| {
+            let far = ((self.origin.elapsed() + ahead).as_millis() as u64, 0);
+            write >= far && writes.range(far..).nth(room).is_some()
+        };
+        if FAR_ROOMS.into_iter().any(is_full) {
             return Err(Failure::OutcomeUnknown.into());
         }
         // A write that was forgotten comes before all that are kept, and so is at once forgotten again.
@@ -105,9 +110,11 @@ mod tests {
     #[test]
     fn writes_with_far_fences_leave_room_for_others() {
         let clock = Clock::new();
-        // As they would stand after a client had sent so many.
-        clock.writes.lock().unwrap().extend((0..WRITES_KEPT as u64 / 2).map(|id| (600_000, id)));
-        assert!(is_taken(&clock, 600_001, "a") && !is_taken(&clock, 600_002, "a"));
-        assert!(is_taken(&clock, 10_000, "a"));
+        for (millis, nearer) in [(600_000, 30_000), (40_000, 10_000)] {
+            // As they would stand after a client had sent so many.
+            clock.writes.lock().unwrap().extend((0..=WRITES_KEPT as u64 / 4).map(|id| (millis, id)));
+            assert!(!is_taken(&clock, millis + 1, "a"));
+            assert!(is_taken(&clock, nearer, "a"));
+        }
     }
 }
