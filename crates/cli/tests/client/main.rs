@@ -9,6 +9,7 @@ mod kept_backups;
 mod late_writes;
 mod leaving;
 mod other_rings;
+mod pipes;
 mod ring;
 mod shell;
 mod stand_in;

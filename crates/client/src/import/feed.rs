@@ -3,10 +3,12 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, IsTerminal, Read};
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::JoinHandle;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
@@ -27,6 +29,10 @@ use crate::progress::Progress;
 const QUEUED_RECORDS_MAX: usize = 64;
 /// A dump may have millions of records with no key.
 const KEYLESS_NAMED_MAX: u64 = 3;
+/// Ctrl-C ends a pipe's writer too, perhaps in the middle of a line. The interrupt must be seen before that end.
+const PIPE_END_DELAY: Duration = Duration::from_millis(250);
+const UNENDED: &str =
+    "it has no line end, so the program that wrote to the pipe may have stopped in the middle of a key";
 
 /// Counts that the reading thread keeps up to date.
 #[derive(Default)]
@@ -48,6 +54,8 @@ pub struct Source {
     bytes: Box<dyn Read + Send>,
     /// Unknown for a pipe.
     pub size: Option<u64>,
+    /// Whether another program writes it, and may stop at any byte.
+    is_pipe: bool,
     pub tally: Arc<Tally>,
     /// Given if it holds changes, whose base has been imported again and compared with the ring.
     pub returned: Option<Returned>,
@@ -60,16 +68,25 @@ impl Source {
     pub fn open(name: &Path) -> anyhow::Result<Source> {
         if name.as_os_str() == "-" {
             ensure!(!io::stdin().is_terminal(), "name a file to import, or pipe records in");
-            return Ok(Source::piped(io::stdin()));
+            let is_file = File::from(io::stdin().as_fd().try_clone_to_owned()?).metadata()?.is_file();
+            return Ok(Source { is_pipe: !is_file, ..Source::piped(io::stdin()) });
         }
         let file = File::open(name).with_context(|| format!("can't open {}", name.display()))?;
         let metadata = file.metadata()?;
         ensure!(!metadata.is_dir(), "{} is a folder; import its files one at a time", name.display());
-        Ok(Source { size: metadata.is_file().then_some(metadata.len()), ..Source::piped(file) })
+        let size = metadata.is_file().then_some(metadata.len());
+        Ok(Source { size, is_pipe: size.is_none(), ..Source::piped(file) })
     }
 
     pub fn piped(bytes: impl Read + Send + 'static) -> Source {
-        Source { bytes: Box::new(bytes), size: None, tally: Arc::default(), returned: None, seams: None }
+        Source {
+            bytes: Box::new(bytes),
+            size: None,
+            is_pipe: false,
+            tally: Arc::default(),
+            returned: None,
+            seams: None,
+        }
     }
 
     /// Reads the very bytes that were checked against a manifest.
@@ -95,6 +112,9 @@ impl Read for Source {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let count = self.bytes.read(buffer)?;
         self.tally.bytes.fetch_add(count as u64, Ordering::Relaxed);
+        if count == 0 && !buffer.is_empty() && std::mem::take(&mut self.is_pipe) {
+            std::thread::sleep(PIPE_END_DELAY);
+        }
         Ok(count)
     }
 }
@@ -105,6 +125,8 @@ pub struct Feed {
     tally: Arc<Tally>,
     progress: Progress,
     mode: Mode,
+    /// Half a value is mended by the next import, but half a key deletes another record.
+    needs_line_ends: bool,
     prefix: Bytes,
     /// The latest line's number, and those of its writes that have yet to be passed on.
     line: u64,
@@ -122,6 +144,7 @@ pub struct Feed {
 impl Feed {
     pub fn new(mut source: Source, job: &Job, progress: Progress) -> anyhow::Result<Feed> {
         let (tally, returned) = (Arc::clone(&source.tally), source.returned.take());
+        let needs_line_ends = source.is_pipe && job.mode == Mode::Delete;
         let readers = source.readers(job).with_context(|| format!("can't read {}", job.file.display()))?;
         let (mode, prefix, audit) = (job.mode, job.prefix.clone().unwrap_or_default().0, Audit::new(job));
         Ok(Feed {
@@ -129,6 +152,7 @@ impl Feed {
             tally,
             progress,
             mode,
+            needs_line_ends,
             prefix,
             line: 0,
             writes: VecDeque::new(),
@@ -147,6 +171,9 @@ impl Feed {
                 let Some((before, reader)) = self.readers.front_mut() else { return Ok(None) };
                 let (before, next) = (*before, reader.next_line()?);
                 match next {
+                    Some((line, _)) if self.needs_line_ends && reader.may_be_cut_short() => {
+                        self.take_line(before + line, Parsed::Bad(UNENDED.into()));
+                    }
                     Some((line, parsed)) => {
                         self.take_line(before + line, parsed);
                         self.readers.rotate_left(1);

@@ -51,16 +51,29 @@ pub struct Lines {
     put_back: Vec<std::iter::Peekable<Replay>>,
     count: u64,
     after_carriage_return: bool,
+    /// Whether the input has ended with no line end.
+    is_unended: bool,
 }
 
 impl Lines {
     pub fn new(reader: impl BufRead + Send + 'static) -> Lines {
-        Lines { reader: Box::new(reader), put_back: Vec::new(), count: 0, after_carriage_return: false }
+        Lines {
+            reader: Box::new(reader),
+            put_back: Vec::new(),
+            count: 0,
+            after_carriage_return: false,
+            is_unended: false,
+        }
     }
 
     /// How many lines have been read in full.
     pub fn count(&self) -> u64 {
         self.count
+    }
+
+    /// Whether the line that was taken last has no end.
+    pub fn took_unended(&mut self) -> bool {
+        self.is_unended && self.put_back.iter_mut().all(|lines| lines.peek().is_none())
     }
 
     /// Makes `lines` the next ones to be read.
@@ -104,6 +117,7 @@ impl Lines {
                 if bytes.is_empty() {
                     return Ok(None);
                 }
+                self.is_unended = true;
                 break;
             }
             let start = usize::from(std::mem::take(&mut self.after_carriage_return) && buffer[0] == b'\n');

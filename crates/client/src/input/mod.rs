@@ -144,6 +144,11 @@ impl Reader {
         self.parse_next().with_context(|| format!("the input can't be read past line {}", self.lines.count()))
     }
 
+    /// Whether the latest line could be the start of a longer one. JSON shows its own end.
+    pub fn may_be_cut_short(&mut self) -> bool {
+        !matches!(self.layout, Layout::Json) && self.lines.took_unended()
+    }
+
     fn parse_next(&mut self) -> io::Result<Option<(u64, Parsed)>> {
         let Some(mut line) = self.lines.next_filled()? else { return Ok(None) };
         // Files joined with `cat` have a byte-order mark at each seam.
