@@ -19,6 +19,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
+use futures_util::FutureExt;
 use indicatif::HumanCount;
 use ringkeep_json::Blob;
 use serde_json::json;
@@ -296,6 +297,10 @@ impl Import {
             }
             tokio::select! {
                 count = feed.recv_many(&mut fed, 32), if ending.is_none() && self.pump.wants_records() => {
+                    // What was read after an interrupt may be cut short.
+                    if interrupts.next().now_or_never().is_some() {
+                        return Ok(Exit::Interrupted);
+                    }
                     if count == 0 {
                         ending = Some(Ok(Exit::Done));
                     }

@@ -1,0 +1,18 @@
+# Half a line from a pipe deleted a key that nobody named
+
+**Found by** an independent test of the commands, in 39 of 300 tries with `grep`. 0.2.0 has it too.
+
+**How it showed.** Ctrl-C on `grep ... | ringkeep delete --from -` deleted `t/15`, where the list had `t/150`. A piped `import` stored "The Mill" for "The Mill on the Floss", and then refused to resume.
+
+**Cause.** Programs write to pipes in blocks, so one that is stopped leaves half a line. Ctrl-C stops both programs, and the end of the input sometimes reached the command before it acted on its own signal.
+A last line with no line end was taken as whole. For `delete` no race was needed: a writer that died alone, such as `ssh`, had the same effect, with exit 0.
+
+**Fix.** `delete` calls such a line of a pipe bad, unless it is JSON, which shows its own end. Both commands wait 250 ms at a pipe's end, and look for an interrupt before they take what was read.
+The finder's script then passed 300 of 300 for each command.
+
+**Not chosen.** Calling the line bad for `import` too. Many sound files have no last line end, and are piped in by `curl` or `cat`. No byte tells them from a writer that died alone,
+so `import` still stores that writer's half line. The writer's own exit code shows the failure, and the next import mends the value.
+
+**Cost.** A piped command takes 250 ms longer. `printf key | ringkeep delete --from -` now needs a line end.
+
+**Tests.** `crates/cli/tests/client/pipes.rs`. Both fail without the fix.
