@@ -1,6 +1,6 @@
 # An owner that was put back with its memory undid a write that had been read
 
-**Fixed where the other members are a quorum without it. Open where they are not.** It has not been shown on real processes.
+**Fixed where the other members are a quorum without it. Where they are not, it is open for keys that it wrote while unheard.** It has not been shown on real processes.
 
 **Found by** a campaign of the simulator: seed 20270107831716, on 7877d7b.
 
@@ -21,8 +21,24 @@ The simulator undoes what a run in quarantine does to its disk, but not in a cop
 **What it gives up.** If instead a *fresh* member was put back unnoticed, and the third lags, the former owner's copy used to save the write when it was among the replies. Those two
 were already a quorum that answered without it, which the promises leave out.
 
-**Still open.** The quorum needs the former owner if another member has restarted too, if a seat is excused, or in a roster of two or four. Its higher stamp may then be a true write that
-an old disk lost, and the stamps are the same in both cases. A recovery reads it too. Its cell's own stamp would tell the two apart, but not for an absent key, whose tombstone a sweep removes.
-To try: have an owner raise its own floor only once another member has. That would leave the writes that it applies while unheard.
+**Where the quorum needs the former owner.** That is so if another member has restarted too, if a seat is excused, or in a roster of two or four. Its higher stamp may then be a true write that
+an old disk lost, so it must count. But a timer was enough to make that stamp, for every key of the range. Now a routine sweep reaches the owner's own disk only once another member has answered it,
+with the same stamp as before. That is one order of delivery among those that the model checker tries, so no rule changes. The owner's floor and tombstones follow a round trip later.
 
-**Tests.** crates/sim/tests/reverted_owners.rs, where the open case is `known_issue_a_reverted_owner_that_the_quorum_needs_undoes_a_write`; the model's `reverted-owner` scenarios.
+**Still open.** The reverted run can stamp a key by taking a conditional write to it, and a range by sealing it or by a ballot's first sweep. A recovery reads that too.
+The promises leave this out, as neither a clock nor a peer gave the node away. No rule on the stored state can mend it, since these two stories leave the same disks:
+
+| story | owner | A | B, restarted | right answer |
+| --- | --- | --- | --- | --- |
+| The key is put, and then deleted on a condition that holds. The owner and B acknowledge that. B goes back by that one write. | absent, #9 | value, #7 | value, #7 | absent |
+| The absent key is put. The owner goes back, and unheard takes a write whose condition fails, which writes the absence again. | absent, #9 | value, #7 | value, #7 | the value |
+
+The first has one old disk, which is promised to be survived.
+
+**Weighed and not built.**
+
+- Refusing both. The same disks are left by any power cut in which a write had reached only the owner. Each would need `recover`.
+- Ranking a former owner's key by its cell's stamp and not its floor. That does nothing for absent keys, or for writes.
+- Having the owner's disk take every write second too. Each write would wait for two syncs in turn, and the owner's copy would no longer be the tip that rule 12 rests on.
+
+**Tests.** crates/sim/tests/reverted_owners.rs: `…_that_the_quorum_needs_sweeps_no_write_away`, and for the open case `known_issue_a_reverted_owner_that_the_quorum_needs_…`. The model's `reverted-owner` scenarios.

@@ -1,11 +1,13 @@
 //! An owner goes back to a snapshot of its memory, from before a put. It still holds its ballot, and while nobody hears
-//! it, it stamps the value before the put ever higher on its own disk. Then it restarts.
+//! it, it may stamp the value before the put ever higher on its own disk. Then it restarts.
 
-use ringkeep_core::{Id, Response, Version};
+use ringkeep_core::{Response, Version};
 use ringkeep_sim::{Checked, Clocks, Cut, MS, Ring, SECOND, Settings, is};
 
 /// Returns a ring of three with machine 0 down, a key of that machine, and the put's version. `laggards` miss the put.
-fn forked(laggards: &[usize]) -> Checked<(Ring, String, Option<Version>)> {
+///
+/// The reverted owner has a sweep due, and takes writes: to another key, or else to this one, on a condition that fails.
+fn forked(laggards: &[usize], rewrites_key: bool) -> Checked<(Ring, String, Option<Version>)> {
     let story = || {
         let mut ring = Ring::formed(1, Settings { replicas: 7, ..Settings::default() }, 0..3)?;
         let [key, other] = [0, 1].map(|n| ring.keys_of(0).nth(n).unwrap());
@@ -20,18 +22,15 @@ fn forked(laggards: &[usize]) -> Checked<(Ring, String, Option<Version>)> {
     ring.world.cuts = vec![Cut::Apart(laggards.to_vec())];
     assert!(ring.put(0, &key)?.is_ok());
     let version = ring.version(0, &key)?;
-    let floor = |ring: &Ring| {
-        let holdings = ring.world.machines[0].disk.holdings();
-        holdings.iter().find(|(span, _)| span.contains(Id::of_key(key.as_bytes()))).unwrap().1.floor
-    };
     ring.world.cuts = (0..3).map(|m| Cut::Apart(vec![m])).collect();
     ring.world.revert(snapshot, Clocks::GoBack);
-    let before = floor(&ring);
     for _ in 0..10 {
-        ring.begin_write(0, &other, true);
+        match rewrites_key {
+            true => ring.begin_put_if_absent(0, &key),
+            false => ring.begin_write(0, &other, true),
+        };
     }
-    ring.wait(|ring| floor(ring) > before)?;
-    ring.run_for(500 * MS)?;
+    ring.run_for(1_500 * MS)?;
     ring.world.crash(0);
     Ok((ring, key, version))
 }
@@ -45,7 +44,7 @@ fn bring_it_back(ring: &mut Ring) -> Checked {
 #[test]
 fn a_reverted_owner_does_not_outrank_a_quorum_of_the_others() -> Checked {
     for laggards in [&[][..], &[2]] {
-        let (mut ring, key, version) = forked(laggards)?;
+        let (mut ring, key, version) = forked(laggards, true)?;
         bring_it_back(&mut ring)?;
         assert_eq!(ring.version(1, &key)?, version, "{laggards:?} behind");
         ring.finish()?;
@@ -55,7 +54,7 @@ fn a_reverted_owner_does_not_outrank_a_quorum_of_the_others() -> Checked {
 
 #[test]
 fn a_reverted_owner_and_a_laggard_prove_no_stale_value() -> Checked {
-    let (mut ring, key, version) = forked(&[2])?;
+    let (mut ring, key, version) = forked(&[2], true)?;
     ring.world.snare([0, 1, 2], is!(Member(Prepare { .. })));
     ring.world.start(0);
     ring.world.cuts.clear();
@@ -68,16 +67,22 @@ fn a_reverted_owner_and_a_laggard_prove_no_stale_value() -> Checked {
 }
 
 /// The others are then no quorum without it, and one of them may be the old disk.
+fn return_beside_a_restarted_member(rewrites_key: bool) -> Checked {
+    let (mut ring, key, version) = forked(&[], rewrites_key)?;
+    ring.world.crash(2);
+    ring.world.start(2);
+    bring_it_back(&mut ring)?;
+    assert!(ring.version(1, &key)? == version, "the put is undone");
+    ring.finish()
+}
+
+#[test]
+fn a_reverted_owner_that_the_quorum_needs_sweeps_no_write_away() -> Checked {
+    return_beside_a_restarted_member(false)
+}
+
 #[test]
 #[should_panic(expected = "the put is undone")]
-fn known_issue_a_reverted_owner_that_the_quorum_needs_undoes_a_write() {
-    let story = || -> Checked {
-        let (mut ring, key, version) = forked(&[])?;
-        ring.world.crash(2);
-        ring.world.start(2);
-        bring_it_back(&mut ring)?;
-        assert!(ring.version(1, &key)? == version, "the put is undone");
-        Ok(())
-    };
-    story().expect("the set-up failed");
+fn known_issue_a_reverted_owner_that_the_quorum_needs_undoes_a_write_to_a_key_that_it_took() {
+    return_beside_a_restarted_member(true).expect("the set-up failed");
 }

@@ -12,7 +12,7 @@ use super::state::sweeps::{Flight, Means, Pulling, Sweeps};
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::types::{Id, Record, Sender, Time, ms, secs};
+use crate::types::{Id, Record, Sender, Time, kept, ms, secs};
 use crate::wire::{Contents, Reply, Sweep, ToMember};
 
 /// How long records may take to arrive, behind others on a slow uplink.
@@ -29,11 +29,31 @@ impl Claim {
     }
 
     /// Sweeps the whole span at every member that is not busy with an earlier pass.
-    fn begin_pass(&mut self) {
+    ///
+    /// The owner's own disk comes second. Put back with its memory and unheard, it would otherwise stamp every key
+    /// above the writes that it forgot.
+    fn begin_pass(&mut self, env: &Env, tag: u64) {
         self.pass_at = Time::NEVER;
+        let has_peer = self.followers.iter().any(|it| it.in_step && !env.cx.is_me(&it.peer));
         for follower in self.followers.iter_mut().filter(|follower| follower.sweeps.is_done()) {
-            follower.sweeps = Sweeps::of(self.span);
+            if has_peer && env.cx.is_me(&follower.peer) && kept("an-owner-sweeps-itself-second") {
+                follower.sweeps.held_back = Some(tag);
+            } else {
+                follower.sweeps = Sweeps::of(self.span);
+            }
         }
+    }
+
+    /// Every write since the pass began has a higher stamp, and stays. So the digest may be the present one.
+    fn sweep_own_disk(&mut self, env: &mut Env, answered: u64) {
+        let (me, span) = (env.cx.me.contact, self.span);
+        let own = self.follower_mut(me.id());
+        let Some(tag) = own.and_then(|own| own.sweeps.held_back.take_if(|tag| *tag <= answered)) else {
+            return;
+        };
+        let Some(summary) = env.disk.summary(span) else { return self.owe_pass(env.cx.now) };
+        let (order, contents) = (self.order(span, tag), Contents::Digest(summary));
+        member::sweep(env, &me, Sweep { order, contents, seal: None, mark: None, doubt: None });
     }
 
     /// Keeps a member pulling, and returns whether its sweeps must wait for that.
@@ -54,12 +74,12 @@ impl Claim {
     }
 
     pub fn pursue_sweeps(&mut self, env: &mut Env) {
-        if self.pass_at <= env.cx.now && self.sealed_into().is_none() {
-            self.begin_pass();
-        }
-        self.pass_at = self.pass_at.min(env.cx.now + PASS_WHEN_IDLE);
         // No write comes between these sweeps, so they share a stamp, and members' floors come out equal.
         let tag = env.cx.next_serial();
+        if self.pass_at <= env.cx.now && self.sealed_into().is_none() {
+            self.begin_pass(env, tag);
+        }
+        self.pass_at = self.pass_at.min(env.cx.now + PASS_WHEN_IDLE);
         let seal = self.sealed_into().cloned();
         // Requests wait on a seal, so only it may outrun the cap, and only to members that were in step.
         for index in 0..self.followers.len() {
@@ -145,5 +165,6 @@ impl Claim {
             }
             _ => {}
         }
+        self.sweep_own_disk(env, tag);
     }
 }

@@ -18,6 +18,8 @@ pub struct Sweeps {
     pub timeouts: u32,
     pub needed_repair: bool,
     pub pulling: Pulling,
+    /// The tag of a pass that the owner's own disk takes once another member has answered.
+    pub held_back: Option<u64>,
 }
 
 /// A member pulls records for itself at most once in a pass.
@@ -53,6 +55,7 @@ impl Sweeps {
             timeouts: 0,
             needed_repair: false,
             pulling: Pulling::NotYet,
+            held_back: None,
         }
     }
 
