@@ -11,13 +11,17 @@ That alone was wrong. A newcomer that restarted before it heard of its seat was 
 waiting for an operator, in about one seed of 500. So a node now records the spans that it is asked to copy, and keeps its earlier boots while an
 earlier run's is unanswered, for ten minutes at most.
 
-**What is left.** A backup from the middle of such a copy counts as old for those ten minutes. The node can't tell a roster that has ended from a
-seat that it has yet to hear of.
+That left a wrong answer, which the simulator showed: a backup from the middle of such a copy counted as old for those ten minutes, in full reach of the ring. So did any
+backup of a node that held nothing, if it was given no seat. The node waited to be told of a roster that had ended, which nobody would ever do.
 
-**Cost.** One more row, which 0.2.0 ignores.
+**Second fix.** It asks. From 5 s after its start it walks those spans with a leaver's clearance, or all the ranges near it if it holds nothing. A roster that names it is taken up.
+Once a quorum of each other range shows an unsealed roster without it, it forgets its earlier boots. The 5 s let a seal that was drawn on the earlier run's word arrive.
 
-**Tests.** `an_old_disk_that_has_been_healed_does_not_help_the_next_to_revive_a_roster` in `crates/sim/tests/lost_disks.rs`, which waits 30 s where it
-waited an hour, and `a_newcomer_that_hears_late_of_its_seat_still_has_its_vote` in `old_disks.rs`.
+**Weighed and not built.** Fencing each span at the epoch that was found. The old boots would still count in spans that were offered after the backup, while any one offer stayed open.
 
-**What is left is a wrong answer.** `known_issue_a_backup_from_the_middle_of_a_copy_counts_as_old_for_ten_minutes`, in crates/sim/tests/open_bugs/old_disks.rs, restores the second disk a minute
-after the first, and reads a deleted key. After eleven minutes the same story is refused. There was no time to try a fix.
+**The limit.** Until the ring has answered, the disk is the one old disk that the promises allow at a time, as is any that has yet to be seated again.
+
+**Cost.** One more row, which 0.2.0 ignores. Such a node sends a few reads after a restart, and repeats them each second for up to ten minutes while a range has no quorum.
+
+**Tests.** In crates/sim/tests/lost_disks.rs, `an_old_disk_that_has_been_healed_…`, `a_backup_from_the_middle_of_a_copy_revives_no_roster`, which waits 15 s where it waited eleven minutes,
+and `an_old_disk_that_is_given_no_seat_…`. In old_disks.rs, `a_newcomer_that_hears_late_of_its_seat_still_has_its_vote`.

@@ -1,7 +1,7 @@
 //! Members that come back with an empty, a damaged or an old disk.
 
 use ringkeep_core::{Failure, Id, RangePhase, Span};
-use ringkeep_sim::{Checked, Cut, MS, Plight, Ring, Rows, SECOND, Settings, is};
+use ringkeep_sim::{Checked, Cut, MS, Micros, Plight, Ring, Rows, SECOND, Settings, is};
 
 /// A ring, and a key that is on machines 1 to `replicas`, written once.
 fn ring_and_key(seed: u64, replicas: u8, nodes: usize) -> Checked<(Ring, String)> {
@@ -355,20 +355,33 @@ fn a_seal_puts_a_recovery_at_risk_only_if_its_roster_could_have_gone_on_without_
     Ok(())
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Backup {
+    FirstDay,
+    MidCopy,
+}
+
 /// One member goes back to before it held anything, when nobody is left who knew it, and so loses its fence unseen.
-/// Half a minute later machine 1 goes back too, and returns with machine 2, which has been off all along.
-#[test]
-fn an_old_disk_that_has_been_healed_does_not_help_the_next_to_revive_a_roster() -> Checked {
-    let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
+/// After `wait` machine 1 goes back too, and returns with machine 2, which has been off all along.
+fn restore_two_disks_in_turn(seed: u64, taken: Backup, wait: Micros, gets_seats: bool) -> Checked {
+    let mut ring = Ring::formed(seed, Settings::default(), 0..3)?;
+    ring.fill(20)?;
     let places: Vec<Id> = (0..20).map(|n| Id(ring.world.machines[1].id().0 + n)).collect();
     let early = ring.world.add(places[15], 3);
     ring.world.start(early);
     ring.run_for(SECOND)?;
-    let first_day = ring.world.machines[early].disk.copy();
+    if taken == Backup::MidCopy {
+        ring.world.snare([0, 1, 2], is!(Transfer(_)));
+        ring.world.offer_seed(early, 0);
+        ring.run_for(2 * SECOND)?;
+    }
+    let early_backup = ring.world.machines[early].disk.copy();
+    ring.world.lift_snares();
     ring.world.offer_seed(early, 0);
     ring.settle()?;
     let key = ring.keys_of(1).next().unwrap();
     assert!(ring.put(1, &key)?.is_ok());
+    ring.run_for(100 * MS)?;
     ring.world.crash(2);
     let backup = ring.world.machines[1].disk.copy();
     ring.run_for(40 * SECOND)?;
@@ -387,10 +400,14 @@ fn an_old_disk_that_has_been_healed_does_not_help_the_next_to_revive_a_roster() 
     }
     let entry = *ring.running().last().unwrap();
     assert!(ring.delete(entry, &key)?.is_ok());
-    ring.world.replace_disk(early, first_day);
+    ring.world.replace_disk(early, early_backup);
+    if !gets_seats {
+        ring.world.snare([early], is!(Member(Invite)));
+    }
     ring.world.start(early);
     ring.world.offer_seed(early, entry);
-    ring.run_for(30 * SECOND)?;
+    ring.run_for(wait)?;
+    ring.world.lift_snares();
     ring.world.replace_disk(1, backup);
     ring.world.cuts = vec![Cut::Apart(vec![1, 2, early])];
     (1..3).for_each(|m| ring.world.start(m));
@@ -399,6 +416,21 @@ fn an_old_disk_that_has_been_healed_does_not_help_the_next_to_revive_a_roster() 
     ring.finish()?;
     assert_eq!(answer, Err(Failure::Unavailable));
     Ok(())
+}
+
+#[test]
+fn an_old_disk_that_has_been_healed_does_not_help_the_next_to_revive_a_roster() -> Checked {
+    restore_two_disks_in_turn(1, Backup::FirstDay, 30 * SECOND, true)
+}
+
+#[test]
+fn a_backup_from_the_middle_of_a_copy_revives_no_roster() -> Checked {
+    (0..5).try_for_each(|seed| restore_two_disks_in_turn(seed, Backup::MidCopy, 15 * SECOND, true))
+}
+
+#[test]
+fn an_old_disk_that_is_given_no_seat_revives_no_roster() -> Checked {
+    restore_two_disks_in_turn(1, Backup::FirstDay, 15 * SECOND, false)
 }
 
 /// The last holder goes back to before it held anything, or loses its disk like the rest.

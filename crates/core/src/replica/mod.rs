@@ -4,6 +4,7 @@
 
 mod archive;
 mod aside;
+mod clearance;
 mod cold;
 pub(crate) mod disk;
 mod election;
@@ -112,10 +113,11 @@ impl Replica {
         self.election.follow_disturbances(env, &mut self.owner);
     }
 
-    /// A node that is leaving, or has salvaged records, reads rosters as a client would, so some reports are for it.
+    /// A node that looks for its seats, or has salvaged records, reads rosters as a client would, so some reports are for it.
     pub fn handle_report(&mut self, cx: &mut Context, ring: &mut Overlay, from: &Sender, report: &Report) {
         self.transfer.handle_report(&mut self.holdings.env(cx, ring), report);
-        if let Some(clearance) = self.departure.as_mut().and_then(Departure::clearance) {
+        let of_leave = self.departure.as_mut().and_then(Departure::clearance);
+        for clearance in of_leave.into_iter().chain(self.rollback.clearance()) {
             let env = &mut self.holdings.env(cx, ring);
             clearance.handle_report(env, from, report);
             self.election.follow_disturbances(env, &mut self.owner);
@@ -134,7 +136,8 @@ impl Replica {
         self.owner.handle_found(env, tag, found);
         self.election.handle_found(env, tag, found);
         self.transfer.handle_found(env, tag, found);
-        if let Some(clearance) = self.departure.as_mut().and_then(Departure::clearance) {
+        let of_leave = self.departure.as_mut().and_then(Departure::clearance);
+        for clearance in of_leave.into_iter().chain(self.rollback.clearance()) {
             clearance.handle_found(env, tag, found);
         }
     }

@@ -1,14 +1,12 @@
 //! Stopping without failing anyone's request: for good (a leave), or before a restart.
 
-mod clearance;
-
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use self::clearance::Clearance;
 use crate::context::routes::ROUTE_LIFE;
 use crate::placement;
+use crate::replica::clearance::Clearance;
 use crate::replica::env::Env;
 use crate::replica::transfer::has_orphans;
 use crate::types::{Id, Intake, Peer, Roster, Span, Stop, Time, hosts_min, ms, secs};
@@ -138,6 +136,7 @@ impl Departure {
             Departure::Leaving { clearance, .. } => {
                 let is_clear = env.cx.config.gateway
                     || clearance.get_or_insert_with(|| Clearance::begin(env)).pursue(env);
+                clearance.iter_mut().for_each(|clearance| clearance.say_why_a_leave_waits(env));
                 if !is_clear || is_blocked(env) {
                     return None;
                 }

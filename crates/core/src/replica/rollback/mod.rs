@@ -17,9 +17,10 @@ use rustc_hash::FxHashMap;
 use self::fellow::{Farthest, Fellow, run_of};
 use self::former::FormerFellows;
 use self::inquiry::{INQUIRY_TIME_MAX, Inquiry, Leap, addressees, note_once};
-use self::offers::{HEARD_AFTER, Offers};
+use self::offers::Offers;
 use crate::context::Context;
 use crate::context::pace::RealTime;
+use crate::replica::clearance::Clearance;
 use crate::replica::disk::{Barrier, Disk, Meta};
 use crate::replica::env::Env;
 use crate::rules::Holding;
@@ -144,6 +145,7 @@ impl Rollback {
 
     pub fn follow_rosters(&mut self, env: &mut Env) {
         self.ask_the_ring(env);
+        self.offers.pursue(env);
         if env.cx.now < self.follow_at {
             return;
         }
@@ -162,13 +164,15 @@ impl Rollback {
         self.unheard.retain(|id| unseated(env).any(|holding| holding.roster.seat_of(*id).is_some()));
         env.old_runs.retain(|id, _| self.fellows.contains_key(id));
         // This disk may be old, and have lost a fence. It must not count as intact beside the next old one.
-        let has_heard_of_its_seats = env.disk.slots.holds_any() && kept("a-seated-node-forgets-its-boots")
-            || env.cx.pace.real_now() - self.started > HEARD_AFTER;
-        let may_yet_hear = self.offers.may_seat_an_earlier_run() && kept("an-offered-run-is-remembered")
+        let may_yet_hear = self.offers.may_seat_an_earlier_run(env) && kept("an-offered-run-is-remembered")
             || has_sealed_an_earlier_run(env);
-        if has_heard_of_its_seats && !may_yet_hear && unseated(env).next().is_none() {
+        if !may_yet_hear && unseated(env).next().is_none() && kept("a-seated-node-forgets-its-boots") {
             env.disk.forget_earlier_runs();
         }
+    }
+
+    pub fn clearance(&mut self) -> Option<&mut Clearance> {
+        self.offers.clearance()
     }
 
     /// A fellow that missed the inquiry is asked as soon as it is back, and not only when the two next have business.

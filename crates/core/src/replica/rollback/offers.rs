@@ -1,15 +1,22 @@
 //! The spans that this node has been asked to copy, and so may have been seated in without hearing of it.
+//!
+//! On an old disk, the roster that seated it may have ended long ago. So after a restart the node asks the ring.
 
 use std::time::Duration;
 
+use rangemap::RangeInclusiveSet;
+
+use crate::replica::clearance::Clearance;
 use crate::replica::disk::{Disk, Meta};
 use crate::replica::env::Env;
 use crate::rules::Slot;
-use crate::types::{Span, Time, secs};
+use crate::types::{Id, Span, Time, kept, secs};
 use crate::wire::Route;
 
 /// By then a node has heard of every live roster that names it.
-pub(super) const HEARD_AFTER: Duration = secs(600);
+const HEARD_AFTER: Duration = secs(600);
+/// By then no owner seals on an earlier run's word, and members show the seals that were on their way.
+const ASK_AFTER: Duration = secs(5);
 const OFFERS_MAX: usize = 64;
 
 /// A span, and the epoch of the roster that asked.
@@ -20,21 +27,32 @@ pub(super) struct Offers {
     /// Each with when it was last made.
     of_this_run: Vec<(Offer, Time)>,
     began: Time,
+    /// With the spans that it is about.
+    clearance: Option<(Vec<Span>, Clearance)>,
+    /// Whether no seat of an earlier run is left to hear of.
+    is_clear: bool,
     has_news: bool,
 }
 
-fn is_answered(env: &Env, (span, asked_in): Offer) -> bool {
-    env.disk.slots.parts(span).into_iter().all(|(_, slot)| match slot {
-        Some(Slot::Held(holding)) => holding.roster.epoch > asked_in,
-        Some(Slot::Fence(epoch)) => epoch > asked_in,
-        None => false,
-    })
+fn unanswered(env: &Env, (span, asked_in): Offer) -> impl Iterator<Item = Span> {
+    let is_answered = move |slot: &Slot| match slot {
+        Slot::Held(holding) => holding.roster.epoch > asked_in,
+        Slot::Fence(epoch) => *epoch > asked_in,
+    };
+    let parts = env.disk.slots.parts(span).into_iter();
+    parts.filter(move |(_, slot)| !slot.as_ref().is_some_and(is_answered)).map(|(part, _)| part)
 }
 
 impl Offers {
     pub fn load(env: &mut Env) -> Offers {
-        let of_earlier_runs = env.disk.meta(Meta::Offers).unwrap_or_default();
-        Offers { of_earlier_runs, of_this_run: Vec::new(), began: env.cx.now, has_news: false }
+        Offers {
+            of_earlier_runs: env.disk.meta(Meta::Offers).unwrap_or_default(),
+            of_this_run: Vec::new(),
+            began: env.cx.now,
+            clearance: None,
+            is_clear: env.cx.config.gateway,
+            has_news: false,
+        }
     }
 
     /// A founder's first roster covers the whole ring, so a node that holds anything has heard what followed it.
@@ -48,15 +66,41 @@ impl Offers {
     }
 
     pub fn tidy(&mut self, env: &Env) {
-        let is_open = |offer, since| env.cx.now - since < HEARD_AFTER && !is_answered(env, offer);
+        self.is_clear |= env.cx.now - self.began >= HEARD_AFTER;
+        let is_open = |offer| unanswered(env, offer).next().is_some();
         let count = self.of_earlier_runs.len() + self.of_this_run.len();
-        self.of_earlier_runs.retain(|offer| is_open(*offer, self.began));
-        self.of_this_run.retain(|(offer, since)| is_open(*offer, *since));
+        self.of_earlier_runs.retain(|offer| !self.is_clear && is_open(*offer));
+        self.of_this_run.retain(|(offer, since)| env.cx.now - *since < HEARD_AFTER && is_open(*offer));
         self.has_news |= self.of_earlier_runs.len() + self.of_this_run.len() < count;
     }
 
-    pub fn may_seat_an_earlier_run(&self) -> bool {
-        !self.of_earlier_runs.is_empty()
+    /// Where an earlier run may have a seat. A node that holds nothing may have missed a founder's first seal.
+    fn open_spans(&self, env: &Env) -> Vec<Span> {
+        if self.is_clear || env.disk.history.boots().len() == 1 {
+            return Vec::new();
+        } else if !env.disk.slots.holds_any() {
+            return vec![Span::ALL];
+        }
+        let parts = self.of_earlier_runs.iter().flat_map(|offer| unanswered(env, *offer));
+        parts.map(Span::range).collect::<RangeInclusiveSet<Id>>().iter().map(Span::from).collect()
+    }
+
+    pub fn may_seat_an_earlier_run(&self, env: &Env) -> bool {
+        !self.open_spans(env).is_empty()
+    }
+
+    /// A roster that names this node is taken up, which answers its offer.
+    pub fn pursue(&mut self, env: &mut Env) {
+        let spans = self.open_spans(env);
+        self.clearance.take_if(|(about, _)| *about != spans);
+        if !spans.is_empty() && env.cx.now - self.began >= ASK_AFTER && kept("an-offer-is-followed-up") {
+            let begin = || (spans.clone(), Clearance::of(env, &spans));
+            self.is_clear = self.clearance.get_or_insert_with(begin).1.pursue(env);
+        }
+    }
+
+    pub fn clearance(&mut self) -> Option<&mut Clearance> {
+        self.clearance.as_mut().map(|(_, clearance)| clearance)
     }
 
     pub fn save(&mut self, disk: &mut Disk) {

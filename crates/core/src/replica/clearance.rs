@@ -1,8 +1,8 @@
-//! Making sure that no roster names a node which is about to leave.
+//! Making sure that no roster names this node, before it leaves, or forgets its earlier runs.
 //!
 //! A node can't list its own seats: its disk may be old or empty, and a seal may name it behind a cut. So it
 //! walks back along the ring, and asks each range that could have chosen it, without waiting for the last. Only a quorum that has not been
-//! sealed can say that a roster is the present one. A range that is out of reach holds the leave back.
+//! sealed can say that a roster is the present one. A range that is out of reach holds it back.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use crate::placement;
 use crate::replica::env::Env;
 use crate::replica::member;
 use crate::rules::Votes;
-use crate::types::{Id, Intake, Neighbourhood, Notice, Peer, Sender, Time, Vote, secs};
+use crate::types::{Id, Intake, Neighbourhood, Notice, Peer, Sender, Span, Time, Vote, secs};
 use crate::wire::{Read, Report, Route, ToMember};
 
 const ASKED_MAX: usize = 128;
@@ -51,11 +51,27 @@ impl Clearance {
         Clearance(vec![Walk::begin(env, env.cx.me.id(), env.cx.me.id(), None)])
     }
 
+    /// A walk ends once it is too far from this node, so none may pass it on the way.
+    pub fn of(env: &mut Env, spans: &[Span]) -> Clearance {
+        let up_to_me = Span::new(Id::MIN, env.cx.me.id());
+        let arcs = spans.iter().flat_map(|span| span.without(up_to_me).chain(span.overlap(up_to_me)));
+        Clearance(arcs.map(|arc| Walk::begin(env, arc.first.previous(), arc.last, None)).collect())
+    }
+
     /// Sends what is due, and returns whether all is clear.
     pub fn pursue(&mut self, env: &mut Env) -> bool {
         self.0.iter_mut().for_each(|walk| walk.pursue(env));
         self.regroup(env);
         self.0.is_empty()
+    }
+
+    pub fn say_why_a_leave_waits(&mut self, env: &mut Env) {
+        for walk in &mut self.0 {
+            if env.cx.now >= walk.notice_at {
+                walk.notice_at = Time::NEVER;
+                env.cx.notify(Notice::LeaveWaits(walk.at));
+            }
+        }
     }
 
     pub fn handle_found(&mut self, env: &mut Env, tag: u64, found: &Option<Neighbourhood>) {
@@ -134,10 +150,6 @@ impl Walk {
         self.asked.iter().for_each(|asked| self.send_read(env, &asked.peer));
         self.ask_successors(env);
         self.rounds += 1;
-        if env.cx.now >= self.notice_at {
-            self.notice_at = Time::NEVER;
-            env.cx.notify(Notice::LeaveWaits(self.at));
-        }
     }
 
     fn send_read(&self, env: &mut Env, to: &Peer) {
