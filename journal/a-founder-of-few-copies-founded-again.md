@@ -14,7 +14,7 @@ of its archive, and meets another archive of the same authority, gives up its vo
 
 **What stays.** With no seeds it serves until a peer reaches it, as the true first day is the same to it.
 So it is with any count of copies, out of the ring's reach and beside newcomers whose invitation names no archive (`known_issue_a_founder_out_of_reach_*`).
-Only a copy that was made file by file [might be told apart](one-restarted-disk-was-a-quorum.md).
+Birth times give away a copy that was made file by file, but [that attempt](one-restarted-disk-was-a-quorum.md) also stopped a new founder whose folder had only been moved to its server.
 
 **Cost.** A new founder of one or two copies whose `--join` names other nodes serves only once one has joined. A ring that has shrunk to one node stops if it meets such a founder.
 `test_a_new_founder_serves_*` and `test_a_ring_of_one_node_goes_on_*`, in tests/test_known_issues.py, show both, and are expected to fail.

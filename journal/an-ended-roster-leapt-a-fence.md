@@ -12,7 +12,12 @@ Answering with a lower fence was no use: the owner would have climbed to it one 
 
 **What is left.** A fence that 0.2.0 wrote is still leapt by a roster a few epochs behind it, if that has a quorum. That takes two old disks that nothing gives away.
 A recovery by 0.2.0 leaps 2^44, so its fences are safe. `known_issue_old_disks_leap_a_fence_of_an_earlier_release` shows the rest.
-The fence can't be obeyed: one that `e25bc9c` joined is the same row, and would bar its node from a live roster for good.
+The promises allow for one such disk.
+
+**An attempt that failed.** Obeying every fence mends that story. But one that `e25bc9c` joined is the same row, and then bars its node from a live roster for good: in
+`a_node_whose_fence_is_too_high_is_given_a_roster_that_it_takes`, with no fault at all, a leave never ends. Asking the roster doesn't help, as a quorum of old disks answers just as a live one does.
+
+**Not tried.** A node could compare each inherited fence with the ring's epochs after its upgrade, and obey those that are not too high. That would leave the nodes that were upgraded behind the cut.
 
 **Cost.** One more field in the row of a disk's life.
 

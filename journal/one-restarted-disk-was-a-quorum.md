@@ -18,10 +18,22 @@ founder with silent seeds took itself for alone. Sparing the founder's first run
 
 **No fix is possible** for a backup at R = 1 from while the founder was alone, started with no `--join`, until a peer reaches it. Its disk, flags and
 inputs are exactly those of the only node of a ring after a restart, which must serve. It no longer outranks the ring, and what it took is set aside.
-At R = 1 an old disk of a live roster also passes unless a neighbour remembers it, as no other copy exists.
 
-**Not tried.** That holds for a snapshot. A backup that was copied file by file has new birth times, which could give it away. A folder that was only moved
-would then need `recover` too.
+**Nor for a snapshot** at R = 1 that no neighbour remembers as old. Promise 9 has the only replica acknowledge a put of its own client with no other node in reach. Let it then crash, and come back on a
+snapshot from before the put. Every disk and every message is as if the put had never been sent, and then it must serve. Telling a neighbour before each acknowledgement would be a second copy's wait, and stop the range with that neighbour.
+
+**An attempt that failed.** A backup that is copied file by file has new birth times. In a prototype, `state.json` recorded its own, and a folder where the two differed counted as given `--join`,
+and never founded a ring. On real processes, with one node at R = 1:
+
+| the folder was | a get |
+| --- | --- |
+| restarted in place, or renamed | answered |
+| restored by `cp -a` or `tar` | refused |
+| moved to another file system by `mv` | refused |
+| made by `init`, and copied elsewhere before its first start | refused |
+
+Such a move is a copy and a deletion, and the deletion leaves no trace in the copy. So the mark stops a sound ring whose only node gets a new disk, and, at any R, a founder that is prepared on another machine.
+It would also miss every snapshot. It was not kept.
 
 **Cost.** A lone survivor, a lone founder at R = 2, and a pair with one emptied and one restarted need `ringkeep recover`. So does a node at R = 1 that
 restarts and reaches none of its ring, or restarts between `raise-replicas` and its second copy. A slot has one more flag, which 0.2.0 skips.
