@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use ringkeep_core::{Boot, RecoveryPlan, Span, codec};
-use ringkeep_json::{Blob, Check, Recover, RecoveryRisk};
+use ringkeep_json::{Blob, Check, Recover, RecoveryRisk, RingId};
 use ringkeep_net::Authority;
 use rustix::process::Signal;
 
@@ -50,13 +50,20 @@ fn a_node_that_missed_a_recovery_sets_its_records_aside_until_they_are_discarded
     assert_eq!(place.records(1).len(), 99);
 }
 
-#[test]
-fn a_revocation_names_the_records_that_its_node_has_set_aside() {
+/// A loaded ring of two nodes and one copy. Returns the founder too, and the other's ID.
+fn with_node_1_off() -> (Place, Process, RingId) {
     let place = Place::founded(1);
     let mut ring = place.ring(2);
-    let (id, at) = (place.status(1).unwrap().id, place.at(0));
+    let id = place.status(1).unwrap().id;
     place.load(0, 100);
     ring.pop();
+    (place, ring.remove(0), id)
+}
+
+#[test]
+fn a_revocation_names_the_records_that_its_node_has_set_aside() {
+    let (place, _founder, id) = with_node_1_off();
+    let at = place.at(0);
     place.ok(&format!("recover --data node0 --yes {at}"));
     let mut missed = place.node(1);
     place.until("it sets records aside", || place.status(1).is_some_and(|it| it.has_set_aside));
@@ -68,11 +75,8 @@ fn a_revocation_names_the_records_that_its_node_has_set_aside() {
 
 #[test]
 fn a_node_that_was_revoked_while_it_was_off_learns_so_with_no_seed_and_serves_nothing() {
-    let place = Place::founded(1);
-    let mut ring = place.ring(2);
-    let (id, at) = (place.status(1).unwrap().id, place.at(0));
-    place.load(0, 100);
-    ring.pop();
+    let (place, _founder, id) = with_node_1_off();
+    let at = place.at(0);
     place.ok(&format!("recover --data node0 --yes {at}"));
     place.ok(&format!("revoke node {id} --data node0 --unseen --now {at}"));
     let _revoked = place.spawn(place.node_line(1, 1).split(" --join").next().unwrap(), "node1");
@@ -81,17 +85,14 @@ fn a_node_that_was_revoked_while_it_was_off_learns_so_with_no_seed_and_serves_no
 
 /// Node 1 has no seed. It is paused, and then its range is recovered and it is revoked.
 fn revoked_while_paused() -> (Place, Process, Process) {
-    let place = Place::founded(1);
-    let mut ring = place.ring(2);
-    let (id, at) = (place.status(1).unwrap().id, place.at(0));
-    place.load(0, 100);
-    ring.pop();
+    let (place, founder, id) = with_node_1_off();
+    let at = place.at(0);
     let member = place.spawn(place.node_line(1, 1).split(" --join").next().unwrap(), "node1");
     place.settle(0..2);
     signal(member.pid(), Signal::STOP);
     place.ok(&format!("recover --data node0 --yes {at}"));
     place.ok(&format!("revoke node {id} --data node0 --unseen --now {at}"));
-    (place, ring.remove(0), member)
+    (place, founder, member)
 }
 
 fn await_shut_out(place: &Place) {

@@ -294,9 +294,7 @@ fn fetch(env: &mut Env, from: &Contact, order: Order, (nonce, borrows): (u64, bo
         (Some(vote), state)
     };
     let is_under_recovery = vote.is_some()
-        && env.disk.slots.holding(id).is_some_and(|(_, held)| {
-            held.seal_state.seal.as_ref().is_some_and(|next| next.recovered_at != held.roster.recovered_at)
-        });
+        && env.disk.slots.holding(id).is_some_and(|(_, held)| held.seal_state.is_under_recovery());
     let record = record_unless_had(cell, content, have);
     let reply = Reply::Fetched { vote, stamp, content, record, is_under_recovery };
     env.send_synced(env.disk.key_barrier(id), from, order.answer(reply));

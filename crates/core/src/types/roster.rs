@@ -53,6 +53,11 @@ impl RosterInfo {
         self.epoch == 1 && !self.serving
     }
 
+    /// Whether a recovery drew it up.
+    pub fn is_recovery(&self) -> bool {
+        self.recovered_at == self.epoch
+    }
+
     pub fn seat_of(&self, id: Id) -> Option<u8> {
         self.seats.iter().position(|seat| seat.id() == id).map(|index| index as u8)
     }

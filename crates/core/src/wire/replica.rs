@@ -434,6 +434,13 @@ pub struct SealState {
     #[n(1)] pub seal: Option<Roster>,
 }
 
+impl SealState {
+    /// Whether the seal is a recovery's. The floor that came with it may outrank writes that it never read.
+    pub fn is_under_recovery(&self) -> bool {
+        self.seal.as_ref().is_some_and(|next| next.is_recovery())
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
 #[rustfmt::skip]
 pub struct Surveyed {

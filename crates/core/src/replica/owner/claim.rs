@@ -179,8 +179,7 @@ impl Claim {
         if tag != preparing.tag && kept("a-promise-answers-its-own-request") {
             return None;
         }
-        let mut seals = seal_states.iter().flat_map(|(_, state)| &state.seal);
-        self.has_met_a_recovery |= seals.any(|next| next.recovered_at != self.roster.recovered_at);
+        self.has_met_a_recovery |= seal_states.iter().any(|(_, state)| state.is_under_recovery());
         preparing.promises.add(from, vote, seal_states);
         preparing.promises.pass_over_former_owner(&self.roster);
         let parts = preparing.promises.conclude(&self.electorate, self.roster.size())?;
@@ -289,8 +288,7 @@ impl Claim {
             });
         }
         // Another owner's recovery is being finished, and whom that read is not known.
-        let found = self.sealed_into();
-        found.is_some_and(|next| next.recovered_at != self.roster.recovered_at).then_some(Doubtful::All)
+        self.sealed_into().is_some_and(|next| next.is_recovery()).then_some(Doubtful::All)
     }
 
     pub fn is_recovery(&self) -> bool {
