@@ -22,7 +22,10 @@ that owner two timeouts, and a second at most, to refuse.
 
 **Cost.** That wait. And without it, in 500 seeds of crashes, cuts, pauses and bad lines, 4,941 requests of 246,500 failed, where 4,916 had. In 1,500 of joins and leaves with lost packets, 2,542 of 964,000, for 2,534.
 
-**What stays.** An acknowledged write can come back under its first attempt's version, with whatever followed it lost. To prevent that, every write to a dead owner would have to end unknown.
+**What stays.** An acknowledged write can come back under its first attempt's version, with whatever followed it lost. The survivor can't prevent that, as shown above, which leaves two ways for the entry node.
+Every write to a dead owner could end unknown, which would fail requests at every such death, for one version in a recovery that may lose writes anyway.
+Or the second attempt could keep the first one's version. That was weighed and not built: a version is also its attempt's serial, by which owners drop repeats and receipts are counted, and owners of 0.2.0 take no other.
+Gets and digests also take one version for one place in a key's history, so that would have to be model-checked first.
 
 **Tests.** `a_write_that_a_recovery_brings_back_was_not_reported_as_refused` and `a_condition_that_fails_after_a_handover_is_reported_as_failed` in crates/sim/tests/dead_owners.rs, and for what stays
 `known_issue_a_recovery_brings_back_an_attempt_that_was_void` in crates/sim/tests/long_shots/orders.rs.

@@ -17,19 +17,14 @@ An owner that finds the seal finishes it, and sets aside all that it replaces, a
 The owner then fetched keys from every member, that one too, and the seal's floor outranked the rest. A member now says in each `Fetched` that it has a recovery's seal, in a new optional field, and an owner that found no seal takes that for silence.
 To count it as a hollow member's vote would be wrong, as it may be the one member of that quorum that had a write. Owners of 0.2.0 still read it.
 
-**A gap, by reading, and not staged.** A plain write voids that member's seal and leaves its floor. If the owner dies after such a write and before it has swept a quorum, the next owner sees no sign of the recovery.
-A member whose seal of a recovery is voided could go blank. That needs the model to have recoveries first.
-
-**Open.** The same test found two more, each with a `known_issue_` test beside the others. There was no time for a fix.
-
-- The early seal widens an old window. If a survivor goes off during its copy, the intact members that return finish the seal, into a roster that needs that survivor. Four of five are up, or two of three, and the range refuses. Before the fix it served, but could serve the wrong values, so the fix stays.
-- `recover --intact` must finish such a seal too, as it may have been installed, yet it says that it loses nothing. Statuses would have to show the seal, so that the command can name the true risk.
+**Three more faults** followed from that seal, and have their own files: [a write voided it and left its floor](a-write-voided-a-recoverys-seal.md),
+[it stopped the members that returned](an-abandoned-seal-stopped-a-quorum.md), and [`--intact` finished it](an-intact-recovery-finished-a-lossy-one.md).
 
 **Weighed and left.** Making each survivor blank first. The returning members might then be no quorum, and a second recovery reads blank members too.
 
-**Not model-checked.** The model has no recoveries. `--intact` is unchanged, as it reads a majority.
+**Not model-checked.** The model has no recoveries.
 
-**Cost.** The seal comes before the survivors are in step, so a recovery that is abandoned while they are being copied to is finished by the members that return.
+**Cost.** A survivor is sealed part by part as it is copied to, and members that return and hear it finish those parts.
 Their later writes are then set aside. No format changes. An agent of 0.2.0 takes no orders.
 
 **Tests.** crates/sim/tests/long_shots/abandoned.rs.

@@ -21,6 +21,8 @@ An order to copy dates all its rows from its start, so a write from during the c
 In both, damage takes the pages with the key's row and its bucket's digest. The disks of A and B are then the same, and to drop the key in the first is to drop a record that A has in the second.
 Salvaged tombstones would cover only those 5 s, and one whose removal was lost would hide a later record.
 
+To keep tombstones until every member is swept would stretch that only until A is replaced. And no other record helps in full: whatever B stores of the deletion is on the one disk that was damaged, and may be the very page that is lost.
+
 **Not tried.** Where a bucket's digest and its floor survive and match the salvaged rows, they would prove a deletion. They must be of one moment, which salvage doesn't ensure:
 it takes each row's last readable state. A later floor over an earlier digest would destroy records.
 

@@ -150,6 +150,7 @@ pub fn describe_lost(range: &LostRange) -> Vec<String> {
     lines.extend(range.survivors.iter().map(|survivor| {
         let is_among = |peers: &[Peer]| peers.iter().any(|peer| peer.id == survivor.node.id);
         let standing = match (is_among(&range.blank), is_among(&range.restarted)) {
+            _ if is_among(&range.half_recovered) => "; sealed by a recovery that has not ended",
             (true, _) => "; no vote, after a lost disk or a long absence",
             (false, true) => "; restarted",
             (false, false) => "",

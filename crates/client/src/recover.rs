@@ -268,6 +268,13 @@ fn outcome(recovered: usize, check: &Check) -> Vec<String> {
             check.no_quorum.len()
         ));
     }
+    if check.no_quorum.iter().any(|range| !range.half_recovered.is_empty()) {
+        lines.push(
+            "A recovery that has sealed a copy may yet be finished by members that return. They then set their later \
+             writes aside."
+                .into(),
+        );
+    }
     if !check.awaiting_hosts.is_empty() {
         lines.push(format!(
             "There are no reads or writes in {} until three hosts have the records. Add nodes that have room, on other hosts.",

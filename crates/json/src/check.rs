@@ -136,6 +136,9 @@ pub struct LostRange {
     /// Members that have restarted. Their disks look intact, but so would an older copy.
     #[serde(default)]
     pub restarted: Vec<Peer>,
+    /// Members that an unfinished recovery has sealed. What it gave them would replace later writes.
+    #[serde(default)]
+    pub half_recovered: Vec<Peer>,
     /// Nodes of release 0.2.0 that keep a recovery from being made, or from being known to lose nothing.
     #[serde(default)]
     pub outdated: Vec<Peer>,

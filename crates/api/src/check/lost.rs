@@ -14,6 +14,8 @@ pub(super) fn describe<'a>(census: &Census<'a>, stretch: &Stretch<'a>) -> (LostR
     let awaited = distinct(silent.chain(ranges().flat_map(|range| &range.waiting_for)));
     let blank = distinct(stalls().flat_map(|stall| &stall.blank));
     let restarted = distinct(stalls().flat_map(|stall| &stall.restarted));
+    let half_recovered = stretch.members.iter().filter(|member| member.is(|it| it.is_half_recovered));
+    let half_recovered = distinct(half_recovered.map(|member| member.node));
     let outdated = census.outdated(stretch);
     let recovery_risk = RecoveryRisk::from(stretch.risk());
     let holders: Vec<&Peer> = stretch.copies().map(|copy| copy.node).collect();
@@ -25,6 +27,7 @@ pub(super) fn describe<'a>(census: &Census<'a>, stretch: &Stretch<'a>) -> (LostR
         ("waits for", &awaited),
         ("has no vote on", &blank),
         ("restarted on", &restarted),
+        ("is half recovered on", &half_recovered),
         ("needs an upgrade of", &outdated),
     ] {
         if !peers.is_empty() {
@@ -42,6 +45,7 @@ pub(super) fn describe<'a>(census: &Census<'a>, stretch: &Stretch<'a>) -> (LostR
         waiting_for: json::Peer::list(awaited),
         blank: json::Peer::list(blank),
         restarted: json::Peer::list(restarted),
+        half_recovered: json::Peer::list(half_recovered),
         outdated: json::Peer::list(outdated),
         recovery_risk,
         is_newly_lost: stretch.is_newly_lost(),

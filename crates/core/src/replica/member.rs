@@ -151,7 +151,12 @@ pub(crate) fn store_cell(
 ) -> Option<(Vote, u8)> {
     let (vote, shared, holding) = check_key(env, from, id, order)?;
     if holding.seal_state.ballot < order.ballot {
-        let found_unsealed = order.span.contains(id).then_some(shared)?;
+        let mut found_unsealed = order.span.contains(id).then_some(shared)?;
+        // Only a recovery's seal shows that its floor is no quorum's work, so it must stay with each key until that is
+        // replaced. An owner can't wait for its sweep, but other members can, and so keep their slots in one piece.
+        if holding.seal_state.is_under_recovery() && kept("a-recoverys-floor-keeps-its-seal") {
+            found_unsealed = (from.id() == env.cx.me.id()).then_some(Span::point(id))?;
+        }
         env.disk.slots.update(found_unsealed, |holding| holding.note_write(order.ballot));
     }
     let old = env.disk.cell(id)?;
@@ -259,6 +264,10 @@ fn is_seated(env: &Env, span: Span, epoch: u64) -> bool {
     env.disk.slots.held(span).any(|(_, held)| held.roster.epoch == epoch && held.superseded.is_none())
 }
 
+fn is_under_recovery(env: &Env, span: Span) -> bool {
+    env.disk.slots.held(span).any(|(_, held)| held.seal_state.is_under_recovery())
+}
+
 /// A key's state that counts for nothing, for a recovery under `epoch` that has no better. It denies no key that it
 /// merely lacks. A record with no stamp goes by when it was written or copied. An earlier release's copy doesn't say,
 /// and is taken to be recent.
@@ -293,8 +302,7 @@ fn fetch(env: &mut Env, from: &Contact, order: Order, (nonce, borrows): (u64, bo
         promise(env, shared, order.ballot);
         (Some(vote), state)
     };
-    let is_under_recovery = vote.is_some()
-        && env.disk.slots.holding(id).is_some_and(|(_, held)| held.seal_state.is_under_recovery());
+    let is_under_recovery = vote.is_some() && is_under_recovery(env, Span::point(id));
     let record = record_unless_had(cell, content, have);
     let reply = Reply::Fetched { vote, stamp, content, record, is_under_recovery };
     env.send_synced(env.disk.key_barrier(id), from, order.answer(reply));
@@ -336,7 +344,8 @@ fn survey(env: &mut Env, from: &Contact, order: Order, (nonce, borrows): (u64, b
     if deleted.len() as u64 > env.cx.config.tuning.bucket_records_max {
         summary.count += deleted.len() as u64;
     }
-    let surveyed = Surveyed { vote, summary, full, listing };
+    let is_under_recovery = vote.is_some() && is_under_recovery(env, order.span);
+    let surveyed = Surveyed { vote, summary, full, listing, is_under_recovery };
     env.send_synced(env.disk.full_barrier(), from, order.answer(Reply::Surveyed(surveyed)));
 }
 
@@ -432,6 +441,26 @@ mod tests {
         let ballot = Ballot { epoch: 2, round: 1, seat: 1, boot };
         prepare(env, &roster.seats[1].contact, Order { span: Span::ALL, ballot, tag: 0 }, &roster);
         env.disk.slots.holding(Id(0)).is_some_and(|(_, holding)| holding.promised == ballot)
+    }
+
+    /// For a written key and another: whether a recovery's seal is still there.
+    fn seals_after_a_write_by(owner: u8) -> [bool; 2] {
+        let mut bench = Bench::new();
+        let env = &mut bench.env();
+        let seats = vec![env.cx.me.clone(), test_peer(2, "b")];
+        let info =
+            RosterInfo { epoch: 2, nonce: 0, seats, lead: 0, anchor: Id(0), serving: true, recovered_at: 0 };
+        let mut holding = Holding::new(Roster::new(info.clone()), false);
+        let order = |round| Order { span: Span::ALL, ballot: Ballot { round, ..Ballot::first(2) }, tag: 1 };
+        holding.sweep(order(1).stamp(), Some(Roster::new(RosterInfo { epoch: 9, recovered_at: 9, ..info })));
+        env.disk.slots.set(Span::ALL, Slot::Held(holding));
+        store_cell(env, &Bench::contact(owner), order(2), (Id(1), None), None);
+        [Id(1), Id(2)].map(|id| is_under_recovery(env, Span::point(id)))
+    }
+
+    #[test]
+    fn a_write_voids_a_recoverys_seal_only_at_its_owner_and_for_its_key() {
+        assert_eq!([1, 2].map(seals_after_a_write_by), [[false, true], [true, true]]);
     }
 
     #[test]

@@ -15,6 +15,8 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
         let (waiting_for, mut stall) = election.explain_stall(span, env.cx.now).unzip();
         let is_fresh = holding.roster.vote_of(&env.cx.me).is_some_and(|vote| vote.fresh);
         let is_sealed = env.disk.slots.held(span).any(|(_, part)| part.seal_state.seal.is_some());
+        let is_half_recovered =
+            env.disk.slots.held(span).any(|(_, part)| part.seal_state.is_under_recovery() && !part.blank);
         let summary = env.disk.summary(span);
         if let (Some(absent), Some(stall)) = (&waiting_for, &mut stall) {
             let is_intact = |id: Id| {
@@ -22,7 +24,8 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
                     && absent.iter().chain(&stall.blank).all(|it| it.id() != id)
             };
             let mut seals = env.disk.slots.held(span).flat_map(|(_, part)| &part.seal_state.seal);
-            stall.has_every_write &= !seals.any(|next| may_have_written(next, is_intact));
+            stall.has_every_write &=
+                !is_half_recovered && !seals.any(|next| may_have_written(next, is_intact));
             stall.lacks_records = env.disk.slots.held(span).any(|(_, part)| part.hollow || part.blank);
         }
         let phase = match () {
@@ -44,6 +47,7 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
             superseded_by: holding.superseded.clone(),
             is_recovering: owner.is_recovering(span),
             lacks_hosts: holding.roster.serving && owner.lacks_hosts(env, span),
+            is_half_recovered,
         };
         let range = RangeStatus {
             start: span.first.previous(),
@@ -135,6 +139,7 @@ fn extend(range: &mut RangeStatus, next: RangeStatus) {
         standing.sealed_into = standing.sealed_into.min(next.sealed_into);
         standing.is_recovering |= next.is_recovering;
         standing.lacks_hosts |= next.lacks_hosts;
+        standing.is_half_recovered |= next.is_half_recovered;
     }
     if let Some(stall) = &mut range.stall {
         let next = next.stall.unwrap_or_default();

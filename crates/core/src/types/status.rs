@@ -147,6 +147,9 @@ pub struct Standing {
     /// Whether this node owns it, and refuses writes because its members are on under three hosts.
     #[n(5)]
     pub lacks_hosts: bool,
+    /// Whether it has a vote, and the seal of a recovery that has not ended.
+    #[cbor(n(6), default)]
+    pub is_half_recovered: bool,
 }
 
 /// Why the members that answer are no quorum.

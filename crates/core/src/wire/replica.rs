@@ -4,7 +4,7 @@ use minicbor::{Decode, Encode};
 
 use crate::types::{
     Ballot, Boot, Contact, Filter, Id, LastWriter, Mark, Page, Peer, Postmark, Record, RecoveryOrder, Roster,
-    Span, Stamp, Status, Summary, Version, VoidProof, Vote, Write, Written,
+    Span, Stamp, Status, Summary, Version, VoidProof, Vote, Write, Written, codec,
 };
 
 /// About what a message with no record or route in it takes of a line, headers included.
@@ -449,6 +449,8 @@ pub struct Surveyed {
     /// The parts where the sender has every key's state, so that an unlisted key is absent.
     #[n(2)] pub full: Vec<Span>,
     #[n(3)] pub listing: Vec<(Id, Option<Version>)>,
+    /// The sender has a recovery's seal there, so it may pass for full without the range's records.
+    #[cbor(n(4), default, skip_if = "codec::is_false")] pub is_under_recovery: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

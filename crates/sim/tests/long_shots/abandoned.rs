@@ -1,15 +1,26 @@
 //! A recovery that doesn't end destroys no write.
 
-use ringkeep_core::{Span, Table, Version, decode_set_aside};
+use ringkeep_core::{Risk, Span, Table, Version, decode_set_aside};
 use ringkeep_sim::{Checked, Latency, MS, Micros, Ring, SECOND, Settings, is};
 
 fn versions(ring: &mut Ring, keys: &[String]) -> Checked<Vec<Option<Version>>> {
     keys.iter().map(|key| ring.version(0, key)).collect()
 }
 
+/// Whether the agent hears that the other survivor is sealed. If not, the recovery never ends.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Acks {
+    Heard,
+    Lost,
+}
+
 /// The last two machines lose power in turn, and so miss writes. Then the rest do, and the two begin a recovery. One of them
 /// goes off again after `time`, and `then` brings the range back. Returns how many of the last writes are served, and set aside.
-fn abandon_a_recovery(replicas: u8, time: Micros, then: fn(&mut Ring) -> Checked) -> Checked<[usize; 2]> {
+fn abandon_a_recovery(
+    replicas: u8,
+    (time, acks): (Micros, Acks),
+    then: fn(&mut Ring) -> Checked,
+) -> Checked<[usize; 2]> {
     let settings = Settings { replicas, latency: Latency::Flat(40 * MS), ..Settings::default() };
     let mut ring = Ring::formed(1, settings, 0..replicas.into())?;
     let (keys, stale): (Vec<String>, _) = (ring.keys_of(1).take(4).collect(), usize::from(replicas) - 2);
@@ -26,10 +37,14 @@ fn abandon_a_recovery(replicas: u8, time: Micros, then: fn(&mut Ring) -> Checked
     ring.run_for(15 * SECOND)?;
     ring.allow_loss();
     let orders = ring.draft_orders(stale, &[range_of(&ring, 1)])?;
+    let other = stale + usize::from(orders[0].plan.agent.id() == ring.world.machines[stale].id());
+    if acks == Acks::Lost {
+        ring.world.screen(stale..stale + 2, is!(Owner(Reply { reply: Swept(_), .. })));
+    }
     assert_eq!(ring.give_orders(stale, &orders)?, 1);
     ring.run_for(time)?;
-    let other = stale + usize::from(orders[0].plan.agent.id() == ring.world.machines[stale].id());
     ring.world.crash(other);
+    ring.world.lift_snares();
     then(&mut ring)?;
     ring.world.start(other);
     ring.run_for(30 * SECOND)?;
@@ -38,6 +53,22 @@ fn abandon_a_recovery(replicas: u8, time: Micros, then: fn(&mut Ring) -> Checked
     let rows = rows.filter(|(row, _)| row.table == Table::SetAside);
     let aside: Vec<_> = rows.map(|(_, row)| Some(decode_set_aside(&row).unwrap().1.version)).collect();
     Ok([served, aside].map(|found| written.iter().filter(|version| found.contains(version)).count()))
+}
+
+/// The other survivor goes off once it is sealed.
+const HALFWAY: (Micros, Acks) = (4 * SECOND, Acks::Lost);
+
+/// From the end of the roll call until after the seal.
+fn steps(gap: usize) -> impl Iterator<Item = (Micros, Acks)> {
+    (2900 * MS..4000 * MS).step_by(gap).map(|time| (time, Acks::Heard)).chain([HALFWAY])
+}
+
+fn hide_sealed_promises(ring: &mut Ring) {
+    ring.world.screen(
+        0..5,
+        is!(Owner(Reply { reply: Promised { seal_states, .. }, .. })
+            if seal_states.iter().any(|(_, state)| state.seal.is_some())),
+    );
 }
 
 fn range_of(ring: &Ring, m: usize) -> Span {
@@ -52,8 +83,9 @@ fn a_recovery_that_is_abandoned_at_any_step_leaves_each_write_served_or_set_asid
         ring.run_for(15 * SECOND)
     };
     let times = (2900 * MS..4000 * MS).step_by(40_000);
-    let mut ends =
-        times.map(|time| abandon_a_recovery(5, time, bring_back_the_rest)).collect::<Checked<Vec<_>>>()?;
+    let mut ends = times
+        .map(|time| abandon_a_recovery(5, (time, Acks::Heard), bring_back_the_rest))
+        .collect::<Checked<Vec<_>>>()?;
     ends.dedup();
     assert_eq!(ends, [[4, 0], [0, 4]]);
     Ok(())
@@ -69,10 +101,23 @@ fn a_recovery_sets_aside_what_an_abandoned_one_outranks() -> Checked {
         (0..2).for_each(|_| _ = ring.join());
         Ok(())
     };
-    for time in (2900 * MS..4000 * MS).step_by(80_000) {
-        let [served, aside] = abandon_a_recovery(7, time, recover_with_one_more)?;
-        assert!(served == 4 || aside == 4, "after {time}: {served} are served, and {aside} set aside");
+    for step in steps(80_000) {
+        let [served, aside] = abandon_a_recovery(7, step, recover_with_one_more)?;
+        assert!(served == 4 || aside == 4, "after {step:?}: {served} are served, and {aside} set aside");
     }
+    Ok(())
+}
+
+#[test]
+fn a_recovery_that_reads_a_half_recovered_member_sets_aside_what_that_outranks() -> Checked {
+    let recover_with_all_three = |ring: &mut Ring| {
+        (5..7).for_each(|m| ring.world.crash(m));
+        [0, 5, 6].into_iter().for_each(|m| ring.world.start(m));
+        ring.run_for(15 * SECOND)?;
+        assert!(ring.recover(0, range_of(ring, 1))?);
+        Ok(())
+    };
+    assert_eq!(abandon_a_recovery(7, HALFWAY, recover_with_all_three)?, [0, 4]);
     Ok(())
 }
 
@@ -81,55 +126,96 @@ fn an_owner_that_has_missed_the_seal_of_an_abandoned_recovery_reads_nothing_unde
     let bring_back_with_a_late_promise = |ring: &mut Ring| {
         (3..5).for_each(|m| ring.world.crash(m));
         ring.run_for(15 * SECOND)?;
-        ring.world.screen(
-            0..5,
-            is!(Owner(Reply { reply: Promised { seal_states, .. }, .. })
-                if seal_states.iter().any(|(_, state)| state.seal.is_some())),
-        );
+        hide_sealed_promises(ring);
         [4, 3, 1, 0].into_iter().for_each(|m| ring.world.start(m));
         ring.run_for(15 * SECOND)?;
         ring.world.lift_snares();
         ring.world.start(2);
         ring.run_for(15 * SECOND)
     };
-    for time in (2900 * MS..4000 * MS).step_by(40_000) {
-        let [served, aside] = abandon_a_recovery(5, time, bring_back_with_a_late_promise)?;
-        assert!(served == 4 || aside == 4, "after {time}: {served} are served, and {aside} set aside");
+    for step in steps(40_000) {
+        let [served, aside] = abandon_a_recovery(5, step, bring_back_with_a_late_promise)?;
+        assert!(served == 4 || aside == 4, "after {step:?}: {served} are served, and {aside} set aside");
     }
     Ok(())
 }
 
 #[test]
-#[should_panic(expected = "four of five members refuse")]
-fn known_issue_an_abandoned_recovery_stops_the_members_that_return() {
-    let bring_back_the_rest = |ring: &mut Ring| {
+fn a_write_leaves_no_floor_of_an_abandoned_recovery_without_its_seal() -> Checked {
+    let write_and_lose_the_owner = |ring: &mut Ring| {
+        (3..5).for_each(|m| ring.world.crash(m));
         ring.run_for(15 * SECOND)?;
-        (0..3).for_each(|m| ring.world.start(m));
-        ring.run_for(40 * SECOND)?;
-        let key = ring.keys_of(1).next().unwrap();
-        assert!(ring.get(0, &key)?.is_ok(), "four of five members refuse");
-        Ok(())
+        ring.world.screen(0..5, is!(Member(Sweep(_))));
+        hide_sealed_promises(ring);
+        (0..5).for_each(|m| ring.world.start(m));
+        ring.run_for(10 * SECOND)?;
+        let key = ring.keys_of(1).nth(4).unwrap();
+        assert!(ring.put(0, &key)?.is_ok());
+        ring.run_for(SECOND)?;
+        ring.world.crash(1);
+        ring.world.lift_snares();
+        ring.run_for(15 * SECOND)?;
+        ring.world.start(1);
+        ring.run_for(15 * SECOND)
     };
-    for time in (2900 * MS..4000 * MS).step_by(40_000) {
-        abandon_a_recovery(5, time, bring_back_the_rest).unwrap();
-    }
+    assert_eq!(abandon_a_recovery(5, HALFWAY, write_and_lose_the_owner)?, [4, 0]);
+    Ok(())
+}
+
+/// The first three return, beside whichever survivor is on.
+fn bring_back_a_quorum(ring: &mut Ring) -> Checked {
+    (0..3).for_each(|m| ring.world.start(m));
+    ring.run_for(40 * SECOND)?;
+    let key = ring.keys_of(1).next().unwrap();
+    assert!(ring.get(0, &key)?.is_ok(), "four of five members refuse");
+    Ok(())
 }
 
 #[test]
-#[should_panic(expected = "it has replaced writes")]
-fn known_issue_a_recovery_of_intact_ranges_finishes_an_abandoned_one() {
+fn members_that_return_serve_their_writes_beside_an_agent_whose_other_survivor_went_off() -> Checked {
+    let once_the_agent_has_given_up = |ring: &mut Ring| {
+        ring.run_for(15 * SECOND)?;
+        bring_back_a_quorum(ring)
+    };
+    for time in (2900 * MS..3400 * MS).step_by(80_000) {
+        for then in [bring_back_a_quorum, once_the_agent_has_given_up] {
+            assert_eq!(abandon_a_recovery(5, (time, Acks::Lost), then)?, [4, 0], "after {time}");
+        }
+    }
+    Ok(())
+}
+
+/// The agent may have installed the seal just before it went off.
+#[test]
+#[should_panic(expected = "four of five members refuse")]
+fn known_issue_a_recovery_whose_agent_goes_off_stops_the_members_that_return() {
+    let swap_the_survivors = |ring: &mut Ring| {
+        let is_agent = |m: &usize| ring.world.machines[*m].is_running();
+        let (agent, other): (Vec<_>, Vec<_>) = (3..5).partition(is_agent);
+        ring.world.crash(agent[0]);
+        ring.world.start(other[0]);
+        bring_back_a_quorum(ring)
+    };
+    abandon_a_recovery(5, HALFWAY, swap_the_survivors).unwrap();
+}
+
+#[test]
+fn a_recovery_of_intact_ranges_leaves_a_half_recovered_one_alone() -> Checked {
     let recover_beside_one_more = |ring: &mut Ring| {
         (3..5).for_each(|m| ring.world.crash(m));
         [0, 3, 4].into_iter().for_each(|m| ring.world.start(m));
         ring.run_for(15 * SECOND)?;
-        let is_recovered = ring.recover_intact(0, range_of(ring, 1))?;
+        let mut orders = ring.draft_orders(0, &[range_of(ring, 1)])?;
+        assert_eq!(orders[0].plan.risk, Risk::AcknowledgedWrites);
+        // As if the walk had come before the seal.
+        orders[0].is_intact = true;
+        assert_eq!(ring.give_orders(0, &orders)?, 1);
         ring.run_for(15 * SECOND)?;
-        let is_untouched = ring.world.machines[0].disk.ids(Table::SetAside).is_empty();
-        assert!(!is_recovered || is_untouched, "it has replaced writes");
+        assert!(ring.world.machines[0].disk.ids(Table::SetAside).is_empty(), "it has replaced writes");
         (1..3).for_each(|m| ring.world.start(m));
         ring.run_for(15 * SECOND)
     };
-    for time in (2900 * MS..4000 * MS).step_by(40_000) {
-        abandon_a_recovery(5, time, recover_beside_one_more).unwrap();
-    }
+    let [served, aside] = abandon_a_recovery(5, HALFWAY, recover_beside_one_more)?;
+    assert!(served == 4 || aside == 4);
+    Ok(())
 }

@@ -127,7 +127,7 @@ impl Claim {
         if reply.vote.is_some_and(|vote| !self.electorate.heeds(vote)) {
             // What it holds neither disputes the owner's copy nor vouches for any of it.
             let summary = self.catch_up.surveys[index].own;
-            reply = Surveyed { vote: reply.vote, summary, full: Vec::new(), listing: Vec::new() };
+            reply = Surveyed { summary, full: Vec::new(), listing: Vec::new(), ..reply };
         }
         self.catch_up.held.extend(reply.full.iter().map(|part| part.range()));
         self.catch_up.surveys[index].summaries.insert(from, reply.summary);

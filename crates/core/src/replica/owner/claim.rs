@@ -179,7 +179,16 @@ impl Claim {
         if tag != preparing.tag && kept("a-promise-answers-its-own-request") {
             return None;
         }
-        self.has_met_a_recovery |= seal_states.iter().any(|(_, state)| state.is_under_recovery());
+        let is_under_recovery = seal_states.iter().any(|(_, state)| state.is_under_recovery());
+        // What that sealed may lack writes, and would replace them.
+        if is_under_recovery
+            && matches!(self.electorate, Electorate::IntactSurvivors(_))
+            && self.electorate.heeds(vote)
+            && kept("an-intact-recovery-finishes-no-other")
+        {
+            return None;
+        }
+        self.has_met_a_recovery |= is_under_recovery;
         preparing.promises.add(from, vote, seal_states);
         preparing.promises.pass_over_former_owner(&self.roster);
         let parts = preparing.promises.conclude(&self.electorate, self.roster.size())?;

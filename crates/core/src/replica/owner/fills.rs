@@ -16,6 +16,11 @@ impl Claim {
         self.catch_up.is_full.get(&member.peer.id()) == Some(&is_full)
     }
 
+    /// Whether this node is a recovery's agent that others may pull from, though it has yet to sweep itself.
+    pub fn is_full_agent(&self, env: &Env) -> bool {
+        self.electorate.may_lose_writes() && self.catch_up.is_full.get(&env.cx.me.id()) == Some(&true)
+    }
+
     /// A catch-up beside a hollow member may list every key. The member's job would lapse before the first sweep.
     pub fn keep_copies_going(&mut self, env: &mut Env) {
         let has_records = self.catch_up.is_full.get(&env.cx.me.id()) == Some(&true);
@@ -33,7 +38,9 @@ impl Claim {
     pub fn fill(&mut self, env: &mut Env, peer: &Peer, priority: Priority) -> Option<Progress> {
         let now = env.cx.now;
         let is_source = |(_, member): &(u8, &Follower)| {
-            let is_full = member.in_step || !self.catch_up.is_done() && self.has_shown(member, true);
+            let is_full = member.in_step
+                || !self.catch_up.is_done() && self.has_shown(member, true)
+                || env.cx.is_me(&member.peer) && self.is_full_agent(env);
             is_full && !member.is_silent(env) && member.peer.id() != peer.id()
         };
         let sources: Vec<u8> = (0..).zip(&self.followers).filter(is_source).map(|(seat, _)| seat).collect();

@@ -45,7 +45,7 @@ use crate::replica::member;
 use crate::rules::Electorate;
 use crate::rules::succession::is_a_recovery_ahead;
 use crate::types::{Contact, Id, Neighbourhood, RecoveryOrder, Sender, Span};
-use crate::wire::{Refusal, Reply, Route, ToMember, ToOwner};
+use crate::wire::{Refusal, Reply, Route, Surveyed, ToMember, ToOwner};
 
 const WITNESSES_MAX: usize = 16;
 
@@ -251,6 +251,7 @@ impl Owner {
             Reply::Fetched { .. } | Reply::Surveyed(_) if !claim.may_read_from(from) => {}
             // The promises showed no such seal, so this claim goes on as if that recovery had never begun.
             Reply::Fetched { is_under_recovery: true, .. }
+            | Reply::Surveyed(Surveyed { is_under_recovery: true, .. })
                 if !claim.is_recovery() && claim.sealed_into().is_none() => {}
             Reply::Fetched { vote, stamp, content, record, .. } => {
                 claim.handle_fetched(env, from.id(), (at, tag), vote, (stamp, content, record));

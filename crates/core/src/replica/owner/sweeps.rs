@@ -73,6 +73,18 @@ impl Claim {
         !is_done
     }
 
+    /// Members that return must finish any seal that they find. So a recovery that may lose writes seals only its
+    /// survivors, and its agent last. If one of the others goes off, the agent is as it was.
+    fn is_spared(&self, env: &Env, index: usize) -> bool {
+        let is_survivor = |index: usize| self.electorate.reads_from_seat(index as u8);
+        let is_awaited =
+            |(other, it): (usize, &Follower)| other != index && is_survivor(other) && !it.sweeps.is_done();
+        let is_agent = env.cx.is_me(&self.followers[index].peer) && kept("an-agent-is-sealed-last");
+        self.electorate.may_lose_writes()
+            && (!is_survivor(index) && kept("a-recovery-seals-only-survivors")
+                || is_agent && self.followers.iter().enumerate().any(is_awaited))
+    }
+
     pub fn pursue_sweeps(&mut self, env: &mut Env) {
         // No write comes between these sweeps, so they share a stamp, and members' floors come out equal.
         let tag = env.cx.next_serial();
@@ -83,7 +95,7 @@ impl Claim {
         let seal = self.sealed_into().cloned();
         // Requests wait on a seal, so only it may outrun the cap, and only to members that were in step.
         for index in 0..self.followers.len() {
-            if self.awaits_pull(env, index) {
+            if self.is_spared(env, index) || self.awaits_pull(env, index) {
                 continue;
             }
             let is_urgent = seal.is_some() && self.followers[index].in_step;
@@ -123,6 +135,7 @@ impl Claim {
     }
 
     pub fn handle_swept(&mut self, env: &mut Env, from: &Sender, (at, tag): (Id, u64), reply: Reply) {
+        let has_source = !self.electorate.may_lose_writes() || self.is_full_agent(env);
         let Some(follower) = self.follower_mut(from.id()) else { return };
         if follower.peer.boot != from.boot {
             return self.beat.hasten(env);
@@ -140,7 +153,7 @@ impl Claim {
                 let (own, records_max) =
                     (env.disk.rough_summary(span), env.cx.config.tuning.bucket_records_max);
                 let buckets = own.buckets(records_max).max(theirs.buckets(records_max));
-                let may_pull = !follower.in_step && !env.cx.is_me(&follower.peer);
+                let may_pull = has_source && !follower.in_step && !env.cx.is_me(&follower.peer);
                 if may_pull && buckets > 1 && sweeps.pulling == Pulling::NotYet {
                     sweeps.pulling = Pulling::UnderWay;
                     sweeps.owed.push_front((span, Means::Digest));

@@ -96,7 +96,17 @@ impl Case {
                 }
                 Message::Member(ToMember::Survey { order, .. }) => {
                     let (summary, full, listing) = (Summary::default(), vec![order.span], Vec::new());
-                    (order, Reply::Surveyed(Surveyed { vote: Some(vote), summary, full, listing }))
+                    let is_under_recovery = seal.as_ref().is_some_and(|next| next.is_recovery());
+                    (
+                        order,
+                        Reply::Surveyed(Surveyed {
+                            vote: Some(vote),
+                            summary,
+                            full,
+                            listing,
+                            is_under_recovery,
+                        }),
+                    )
                 }
                 Message::Member(ToMember::Sweep(sweep)) => (sweep.order, Reply::Swept(vote)),
                 Message::Election(ToElection::Beat { order, .. }) => {
@@ -126,6 +136,18 @@ fn a_bid_leads_and_knows_every_key_after_one_round_trip() {
     case.answer(None);
     assert!(matches!(case.phase(), Some(Phase::Leading)));
     assert!(case.owner.claims[&Id::MIN].catch_up.is_done());
+}
+
+#[test]
+fn a_bid_that_found_no_seal_takes_no_survey_from_a_member_that_a_recovery_has_sealed() {
+    let mut case = Case::bidding();
+    let is_survey = |message: &mut Message| matches!(message, Message::Member(ToMember::Survey { .. }));
+    let surveys = case.sent.extract_if(.., is_survey).collect();
+    case.answer(None);
+    case.sent = surveys;
+    case.answer(Some(Roster::new(RosterInfo { recovered_at: 9, ..(*roster(9)).clone() })));
+    assert!(matches!(case.phase(), Some(Phase::Leading)));
+    assert!(!case.owner.claims[&Id::MIN].catch_up.is_done());
 }
 
 #[test]
