@@ -9,16 +9,18 @@
 | the node that holds it | state |
 | --- | --- |
 | is silent, and the ring still names it | fixed |
-| is silent, and the ring has replaced it, which took about 12 s in a ring of four | open |
-| came back in the last 2 s, and itself lacks a notice that the others have | open; it showed in 2 of 2 runs |
+| is silent, and the ring has replaced it, which took about 12 s in a ring of four | fixed for as long as the ring lists it as lost |
+| is forgotten, after an hour or a restart of all the others | open |
+| came back in the last 2 s, and itself lacks a notice that the others have | fixed |
 
 **Cause.** One neighbour's word says nothing of the rest. The walk went on without silent nodes if their invitations were known. Two nodes that each lack something wait 2 s before they exchange whole lists, and the walk does not wait for that.
 
-**Fix.** The command refuses while the walk finds any node silent.
+**Fix.** The command refuses while the walk finds any node silent. The walk also lists, in `notices_in_doubt`, each node whose last datagram showed other notices, and each that was lost in the last hour.
+The command walks again for 5 s while that list has a node that is not shut out, and then refuses.
 
-**Cost.** With a node down, a retirement waits until it is back or replaced, or takes `--now`.
+**Cost.** For an hour after a node goes down, a retirement waits until it is back, or takes `--now`. `/v1/check` has one more field.
 
-**To try.** For the third row, have the check report each node whose digest of notices differs from the entry node's, and refuse on those too. The command can't see that by itself.
-For the second, no walk can help: revocations would have to outlive their key's retirement, which lets a thief's stand too, or be confirmed by more than two nodes.
+**Why the rest stays.** Once no node in reach knows of the revocation or of its holder, the ring is in the same state as one that never had either, so a retirement that ever succeeds there succeeds here.
+When the holder returns, its notice bears the same signature as one that a thief makes after the retirement. To accept it is to let a retired key shut out the whole ring.
 
-**Tests.** `a_retirement_waits_for_a_silent_node_that_may_hold_a_revocation`, and `known_issue_a_retirement_drops_a_revocation_that_only_a_forgotten_node_holds` for the second row, in `crates/cli/tests/node/authority.rs`. The third is a race, and has none.
+**Tests.** `a_retirement_waits_for_*`, one for each fixed row, and `known_issue_a_retirement_drops_a_revocation_that_only_a_forgotten_node_holds`, in `crates/cli/tests/node/authority.rs`.

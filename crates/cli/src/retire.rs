@@ -3,14 +3,20 @@
 //! A thief can sign invitations with the key for ever, so the retirement names those that still count.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use ringkeep_client::walk;
-use ringkeep_net::{AuthorityId, Decree, Notice};
+use ringkeep_client::{Client, describe_peer, walk};
+use ringkeep_json::Check;
+use ringkeep_net::{AuthorityId, Decree, Notice, Subject};
 
 use crate::process::say;
 use crate::revoke::invitation_id;
 use crate::signer::{Signer, SignerArgs};
+
+/// Two nodes that each lack a notice take a few seconds to mend it.
+const SPREAD_WAIT: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_secs(1);
 
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -20,11 +26,42 @@ pub struct Args {
     /// Retiring the key again adds to the list
     #[arg(long, value_name = "INVITATION")]
     keep: Vec<String>,
-    /// Go on although some of the ring's nodes can't be asked. They may be shut out, and a revocation that only they hold is lost
+    /// Go on although some of the ring's nodes can't be asked, or were lost in the last hour. They may be shut out, and a revocation that only they hold is lost
     #[arg(long)]
     now: bool,
     #[command(flatten)]
     signer: SignerArgs,
+}
+
+/// Walks the ring until every node that it knows of has answered, and holds the notices of the node at `--node`.
+async fn survey(client: &Client, notices: &[Notice], now: bool) -> anyhow::Result<Check> {
+    let is_shut_out =
+        |node| notices.iter().any(|it| it.decree() == Some(Decree::ShutOut(Subject::Node(node))));
+    let mut first_doubt = None;
+    loop {
+        let check = walk(client).await?;
+        ensure!(
+            !check.invitations.is_empty(),
+            "the node at --node is too old to list invitations; upgrade it"
+        );
+        let has_met_all =
+            check.unreachable.is_empty() && check.invitations.iter().all(|used| used.id.is_some());
+        ensure!(
+            now || check.no_quorum.is_empty() && has_met_all,
+            "some of the ring's nodes don't answer the node at --node, and might be shut out, or hold a revocation that would be lost; \
+             see `ringkeep check`, then run this again, or with --now"
+        );
+        let Some(node) = check.notices_in_doubt.iter().find(|node| !now && !is_shut_out(node.id.0)) else {
+            return Ok(check);
+        };
+        ensure!(
+            first_doubt.get_or_insert_with(Instant::now).elapsed() < SPREAD_WAIT,
+            "node {} was lost in the last hour, or has other notices than the node at --node, so it may hold a revocation that \
+             would be lost; run this again once it is back, or with --now and then repeat any recent `revoke`",
+            describe_peer(node)
+        );
+        tokio::time::sleep(POLL).await;
+    }
 }
 
 pub async fn run(Args { id, keep, now, signer }: Args) -> anyhow::Result<()> {
@@ -42,14 +79,7 @@ pub async fn run(Args { id, keep, now, signer }: Args) -> anyhow::Result<()> {
     let keys: Vec<_> = added.chain([signer.authority.ring().founder()]).collect();
     ensure!(keys.contains(&id), "{id} is no key of this ring; `ringkeep authority id` prints a key's ID");
 
-    let check = walk(&signer.client).await?;
-    ensure!(!check.invitations.is_empty(), "the node at --node is too old to list invitations; upgrade it");
-    let has_met_all = check.unreachable.is_empty() && check.invitations.iter().all(|used| used.id.is_some());
-    ensure!(
-        now || check.no_quorum.is_empty() && has_met_all,
-        "some of the ring's nodes don't answer the node at --node, and might be shut out, or hold a revocation that would be lost; \
-         see `ringkeep check`, then run this again, or with --now"
-    );
+    let check = survey(&signer.client, &notices, now).await?;
     let in_use: Vec<_> =
         check.invitations.iter().filter_map(|used| Some((used.id.as_ref()?, used.nodes))).collect();
     let mut kept = in_use.iter().map(|(id, _)| id.parse()).collect::<Result<Vec<_>, _>>()?;

@@ -279,10 +279,38 @@ fn a_retirement_waits_for_a_silent_node_that_may_hold_a_revocation() {
 }
 
 #[test]
+fn a_retirement_waits_for_the_notices_of_a_node_that_has_just_come_back() {
+    let (place, _ring, retire) = ring_that_missed_a_revocation(3);
+    // Two nodes that each lack something are slow to mend it.
+    place.ok(&format!("authority add --data node0 --out third {}", place.at(0)));
+    let _back = place.node(2);
+    place.until("the key is retired", || place.run(&retire).status.success());
+    assert_revocation_spreads(&place, 2);
+}
+
+#[test]
+fn a_retirement_waits_for_a_replaced_node_that_may_hold_a_revocation() {
+    let (place, _ring, retire) = ring_that_missed_a_revocation(4);
+    place.settle(0..3);
+    place.until("the ring has given the node up", || {
+        let early = place.run(&retire);
+        assert!(!early.status.success(), "the key was retired");
+        String::from_utf8_lossy(&early.stderr).contains("host3")
+    });
+    let _back = place.node(3);
+    place.until("the key is retired", || place.run(&retire).status.success());
+    assert_revocation_spreads(&place, 3);
+}
+
+#[test]
 #[should_panic(expected = "the revocation was dropped")]
 fn known_issue_a_retirement_drops_a_revocation_that_only_a_forgotten_node_holds() {
-    let (place, _ring, retire) = ring_that_missed_a_revocation(4);
-    place.until("the ring has given the node up", || place.run(&retire).status.success());
+    let (place, mut ring, retire) = ring_that_missed_a_revocation(4);
+    place.settle(0..3);
+    // They forget it so, as they would in an hour.
+    ring.iter_mut().for_each(|node| assert!(node.terminate().success()));
+    let _ring = place.ring(3);
+    place.until("the key is retired", || place.run(&retire).status.success());
     let _back = place.node(3);
     assert_revocation_spreads(&place, 3);
 }

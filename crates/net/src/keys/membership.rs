@@ -67,6 +67,8 @@ pub struct Acquaintance {
     pub invitation: InvitationId,
     /// Whether a notice tells it to leave.
     pub is_revoked: bool,
+    /// Whether it held just this node's notices when it was last heard.
+    pub has_same_notices: bool,
 }
 
 pub struct Membership {

@@ -212,6 +212,7 @@ impl Sessions {
             id: key.id(),
             invitation,
             is_revoked: self.membership.is_revoked(&key, invitation),
+            has_same_notices: key == self.me.key || self.has_same_notices(&key),
         };
         nodes.map(describe).collect()
     }
