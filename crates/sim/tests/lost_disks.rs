@@ -365,7 +365,9 @@ enum Backup {
 /// After `wait` machine 1 goes back too, and returns with machine 2, which has been off all along.
 fn restore_two_disks_in_turn(seed: u64, taken: Backup, wait: Micros, gets_seats: bool) -> Checked {
     let mut ring = Ring::formed(seed, Settings::default(), 0..3)?;
-    ring.fill(20)?;
+    if taken == Backup::MidCopy {
+        ring.fill(20)?;
+    }
     let places: Vec<Id> = (0..20).map(|n| Id(ring.world.machines[1].id().0 + n)).collect();
     let early = ring.world.add(places[15], 3);
     ring.world.start(early);
@@ -381,7 +383,6 @@ fn restore_two_disks_in_turn(seed: u64, taken: Backup, wait: Micros, gets_seats:
     ring.settle()?;
     let key = ring.keys_of(1).next().unwrap();
     assert!(ring.put(1, &key)?.is_ok());
-    ring.run_for(100 * MS)?;
     ring.world.crash(2);
     let backup = ring.world.machines[1].disk.copy();
     ring.run_for(40 * SECOND)?;
