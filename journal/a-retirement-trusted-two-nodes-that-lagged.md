@@ -16,11 +16,11 @@
 **Cause.** One neighbour's word says nothing of the rest. The walk went on without silent nodes if their invitations were known. Two nodes that each lack something wait 2 s before they exchange whole lists, and the walk does not wait for that.
 
 **Fix.** The command refuses while the walk finds any node silent. The walk also lists, in `notices_in_doubt`, each node whose last datagram showed other notices, and each that was lost in the last hour.
-The command walks again for 5 s while that list has a node that is not shut out, and then refuses.
+The command walks again for 5 s while that list has a node that is not shut out, and then refuses. A ring with churn always has such a node, so `--now` waits as long before it goes on.
 
 **Cost.** For an hour after a node goes down, a retirement waits until it is back, or takes `--now`. `/v1/check` has one more field.
 
 **Why the rest stays.** Once no node in reach knows of the revocation or of its holder, the ring is in the same state as one that never had either, so a retirement that ever succeeds there succeeds here.
 When the holder returns, its notice bears the same signature as one that a thief makes after the retirement. To accept it is to let a retired key shut out the whole ring.
 
-**Tests.** `a_retirement_waits_for_*`, one for each fixed row, and `known_issue_a_retirement_drops_a_revocation_that_only_a_forgotten_node_holds`, in `crates/cli/tests/node/authority.rs`.
+**Tests.** `a_retirement_waits_for_*`, one for each fixed row, `a_retirement_with_now_*`, and `known_issue_a_retirement_drops_a_revocation_that_only_a_forgotten_node_holds`, in `crates/cli/tests/node/authority.rs`.

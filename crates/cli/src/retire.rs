@@ -34,6 +34,7 @@ pub struct Args {
 }
 
 /// Walks the ring until every node that it knows of has answered, and holds the notices of the node at `--node`.
+/// Even `now` leaves the live nodes time for that, since a ring with churn always needs it.
 async fn survey(client: &Client, notices: &[Notice], now: bool) -> anyhow::Result<Check> {
     let is_shut_out =
         |node| notices.iter().any(|it| it.decree() == Some(Decree::ShutOut(Subject::Node(node))));
@@ -51,11 +52,15 @@ async fn survey(client: &Client, notices: &[Notice], now: bool) -> anyhow::Resul
             "some of the ring's nodes don't answer the node at --node, and might be shut out, or hold a revocation that would be lost; \
              see `ringkeep check`, then run this again, or with --now"
         );
-        let Some(node) = check.notices_in_doubt.iter().find(|node| !now && !is_shut_out(node.id.0)) else {
+        let Some(node) = check.notices_in_doubt.iter().find(|node| !is_shut_out(node.id.0)) else {
             return Ok(check);
         };
+        let has_waited = first_doubt.get_or_insert_with(Instant::now).elapsed() >= SPREAD_WAIT;
+        if now && has_waited {
+            return Ok(check);
+        }
         ensure!(
-            first_doubt.get_or_insert_with(Instant::now).elapsed() < SPREAD_WAIT,
+            !has_waited,
             "node {} was lost in the last hour, or has other notices than the node at --node, so it may hold a revocation that \
              would be lost; run this again once it is back, or with --now and then repeat any recent `revoke`",
             describe_peer(node)

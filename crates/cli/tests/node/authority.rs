@@ -1,7 +1,7 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ringkeep_client::{Client, Request};
 use ringkeep_core::Release;
@@ -300,6 +300,20 @@ fn a_retirement_waits_for_a_replaced_node_that_may_hold_a_revocation() {
     let _back = place.node(3);
     place.until("the key is retired", || place.run(&retire).status.success());
     assert_revocation_spreads(&place, 3);
+}
+
+#[test]
+fn a_retirement_with_now_gives_notices_time_to_spread_and_then_goes_on() {
+    let (place, _ring, retire) = ring_that_missed_a_revocation(4);
+    place.settle(0..3);
+    place.until("the node is listed as lost", || {
+        let report = place.run(&format!("check --json {}", place.at(0))).stdout;
+        serde_json::from_slice::<Check>(&report)
+            .is_ok_and(|check| check.notices_in_doubt.iter().any(|node| node.host == "host3"))
+    });
+    let began = Instant::now();
+    place.ok(&format!("{retire} --now"));
+    assert!(began.elapsed() >= Duration::from_secs(5), "it did not wait");
 }
 
 #[test]
