@@ -139,6 +139,32 @@ def test_a_short_pipeline_on_one_key_is_served(lab: Lab) -> None:
 
 
 @needs_root
+@pytest.mark.skipif(not shutil.which("strace"), reason="strace holds the read up")
+def test_a_read_that_waits_for_the_file_systems_index_holds_up_no_other_key(
+    tmp_path: Path, stack: ExitStack
+) -> None:
+    """strace stands in for ext4, which reads a fragmented file's index before it refuses `RWF_NOWAIT`."""
+    lab = Lab(tmp_path, stack, replicas=1)
+    node = lab.form(1)[0]
+    fill(node, [f"k{index}" for index in range(20)], os.urandom(100_000))
+    lab.stop(0)
+    pid = lab.start(0).pid
+    wait_for(lambda: is_listening(node) and node.is_ready(), "the node", 20)
+    node.http("GET", "/v1/keys/k0")
+    for file in (lab.founder / "store").glob("*.*"):
+        run("dd", f"if={file}", "iflag=nocache", "count=0", "status=none")
+    delay = ["-e", "trace=preadv2", "-e", "inject=preadv2:delay_exit=2s:when=1"]
+    stack.enter_context(running(["strace", "-f", *delay, "-p", str(pid)], tmp_path / "strace.log"))
+    wait_for(lambda: "attached" in (tmp_path / "strace.log").read_text(), "strace", 10)
+    with closing(connect(node.resp_port)) as other:
+        other.sendall(b"*2\r\n$3\r\nGET\r\n$3\r\nk10\r\n")
+        time.sleep(0.3)
+        began = time.monotonic()
+        assert node.http("GET", "/v1/keys/k0").status == 200
+        assert time.monotonic() - began < 1, "a get of a cached key waited"
+
+
+@needs_root
 def test_a_damaged_node_with_no_room_for_a_second_copy_comes_back(tmp_path: Path, stack: ExitStack) -> None:
     lab, disk = Lab(tmp_path, stack), tmp_path / "n2"
     disk.mkdir()

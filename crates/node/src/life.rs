@@ -56,6 +56,8 @@ pub struct Life {
     pub policy: IntakePolicy,
     pub allowance: Allowance,
     pub mapping: ringkeep_net::PortMapping,
+    /// Whether the folder has had a member's store before the next boot.
+    pub was_member: bool,
 }
 
 impl Life {
@@ -121,6 +123,7 @@ impl Life {
             lineage: link.lineage,
             gateway: !matches!(self.folder.state.stage, Stage::Founding | Stage::Member),
             has_seeds: !self.args.join.is_empty(),
+            was_member: self.was_member,
             read_only: link.is_read_only,
             copy_rate: link.upload_cap,
             // A node that is only choosing its ID has no use for a table.
@@ -144,6 +147,7 @@ impl Life {
         let opening = self.open_store(&config, is_after_fault);
         let ended = match while_down(inbox, &mut stop, Failure::NotJoined, opening).await {
             Some(Ok((engine, mut disk))) => {
+                self.was_member |= !config.gateway;
                 self.board.clear(Topic::Stall);
                 if self.board.clear(Topic::Disk) {
                     tracing::info!("the disk works again");

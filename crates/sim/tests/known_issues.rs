@@ -1,7 +1,7 @@
 //! Bugs that are still open. Each story fails at its last assertion, and a fix removes its `should_panic`.
 
-use ringkeep_core::{Failure, Id, RangePhase, Request, Span};
-use ringkeep_sim::{Checked, Cut, Fate, MS, Ring, Rows, SECOND, Settings, is};
+use ringkeep_core::{Failure, Id, Intake, RangePhase, Request, Span};
+use ringkeep_sim::{Checked, Cut, MS, Ring, Rows, SECOND, Settings, is};
 
 /// An error in the set-up panics with words that no test expects.
 fn tell(story: impl FnOnce() -> Checked) {
@@ -194,27 +194,14 @@ fn known_issue_a_first_member_forgets_the_run_that_was_seated() {
 }
 
 #[test]
-#[should_panic(expected = "it has left a roster behind a cut")]
-fn known_issue_an_emptied_leaver_misses_a_roster_behind_a_cut() {
+#[should_panic(expected = "the put waits for the copy")]
+fn known_issue_a_full_disk_stops_puts_during_a_copy() {
     tell(|| {
-        let (mut ring, key) = filled(7, 20, Settings::default())?;
-        ring.world.cuts = vec![Cut::Apart(vec![0, 1])];
-        ring.run_for(10 * SECOND)?;
-        for n in 1..=12 {
-            let newcomer = ring.join_at(Id(ring.world.machines[2].id().0 - (n << 100)), 7 + n as usize);
-            ring.world.offer_seed(newcomer, 3);
-        }
-        ring.run_for(60 * SECOND)?;
-        ring.world.crash(2);
-        ring.world.replace_disk(2, Rows::default());
-        ring.world.start(2);
-        ring.world.offer_seed(2, 3);
-        ring.run_for(10 * SECOND)?;
-        ring.world.leave(2);
-        ring.run_for(60 * SECOND)?;
-        let leaver = ring.world.machines[2].id();
-        assert!(ring.range_at(0, &key).unwrap().members.iter().any(|member| member.id() == leaver));
-        assert!(ring.world.machines[2].fate != Fate::Left, "it has left a roster behind a cut");
+        let (mut ring, key) =
+            filled(4, 3_000, Settings { replicas: 2, copy_rate: Some(100), ..Settings::default() })?;
+        ring.world.set_intake(1, Intake::Spent);
+        await_copying(&mut ring, 2, &key)?;
+        assert!(ring.put(0, &key)?.is_ok(), "the put waits for the copy");
         Ok(())
     });
 }

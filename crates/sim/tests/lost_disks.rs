@@ -1,7 +1,7 @@
 //! Members that come back with an empty, a damaged or an old disk.
 
 use ringkeep_core::{Failure, Id, RangePhase, Span};
-use ringkeep_sim::{Checked, Cut, MS, Micros, Plight, Ring, Rows, SECOND, Settings, is};
+use ringkeep_sim::{Checked, Cut, Fate, MS, Micros, Plight, Ring, Rows, SECOND, Settings, is};
 
 /// A ring, and a key that is on machines 1 to `replicas`, written once.
 fn ring_and_key(seed: u64, replicas: u8, nodes: usize) -> Checked<(Ring, String)> {
@@ -549,4 +549,37 @@ fn orders_for_several_parts_of_one_range_are_all_carried_out() -> Checked {
     assert_eq!(ring.draft_orders(0, &[Span::ALL])?.len(), 0, "orders were taken and dropped");
     ring.allow_no_more_loss();
     ring.finish()
+}
+
+#[test]
+fn an_emptied_leaver_waits_for_a_far_roster_behind_a_cut() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..7)?;
+    ring.fill(20)?;
+    ring.run_for(10 * SECOND)?;
+    let (key, leaver) = (ring.keys_of(0).next().unwrap(), ring.world.machines[2].id());
+    let is_named =
+        |ring: &mut Ring| ring.range_at(0, &key).unwrap().members.iter().any(|it| it.id() == leaver);
+    ring.world.cuts = vec![Cut::Apart(vec![0, 1])];
+    ring.run_for(10 * SECOND)?;
+    for n in 1..=12 {
+        let newcomer = ring.join_at(Id(leaver.0 - (n << 100)), 7 + n as usize);
+        ring.world.offer_seed(newcomer, 3);
+    }
+    ring.run_for(60 * SECOND)?;
+    ring.world.replace_disk(2, Rows::default());
+    // The second run finds a disk that is no longer empty.
+    for _ in 0..2 {
+        ring.world.crash(2);
+        ring.world.start(2);
+        ring.world.offer_seed(2, 3);
+        ring.run_for(10 * SECOND)?;
+    }
+    ring.world.leave(2);
+    ring.run_for(60 * SECOND)?;
+    assert!(is_named(&mut ring));
+    assert!(ring.world.machines[2].fate != Fate::Left, "it has left a roster behind a cut");
+    ring.world.cuts.clear();
+    ring.finish()?;
+    assert!(ring.world.machines[2].fate == Fate::Left);
+    Ok(())
 }

@@ -18,6 +18,8 @@ pub struct Config {
     pub gateway: bool,
     /// Whether it was told of nodes to join. The driver offers each only once it has answered.
     pub has_seeds: bool,
+    /// Whether this identity has run as a member before. If the store is new all the same, seats may have gone with it.
+    pub was_member: bool,
     /// Its clients' writes are refused at once. Owners would refuse them anyway.
     pub read_only: bool,
     /// Bytes a second for copying ranges, or `None` for no cap.
@@ -43,6 +45,7 @@ impl Config {
             lineage: None,
             gateway: false,
             has_seeds: false,
+            was_member: false,
             read_only: false,
             copy_rate: Some(1_000_000),
             table_capacity: 32_768,

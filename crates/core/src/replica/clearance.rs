@@ -23,8 +23,17 @@ const NOTICE_AFTER: Duration = secs(10);
 /// The parts of the ring that have yet to show that they don't name this node.
 pub(crate) struct Clearance(Vec<Walk>);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reach {
+    /// The ranges that could choose this node today.
+    Near,
+    /// Any number of nodes may have joined between this one and a cut-off range whose seat it has forgotten.
+    WholeRing,
+}
+
 /// One arc, which is asked about a roster at a time, from its end back.
 struct Walk {
+    reach: Reach,
     /// The arc begins after this.
     start: Id,
     /// The ID being asked about. The rest of the arc, after it, is clear.
@@ -48,14 +57,17 @@ struct Asked {
 
 impl Clearance {
     pub fn begin(env: &mut Env) -> Clearance {
-        Clearance(vec![Walk::begin(env, env.cx.me.id(), env.cx.me.id(), None)])
+        let reach = if env.disk.history.may_have_lost_seats() { Reach::WholeRing } else { Reach::Near };
+        Clearance(vec![Walk::begin(env, reach, env.cx.me.id(), env.cx.me.id(), None)])
     }
 
     /// A walk ends once it is too far from this node, so none may pass it on the way.
     pub fn of(env: &mut Env, spans: &[Span]) -> Clearance {
         let up_to_me = Span::new(Id::MIN, env.cx.me.id());
         let arcs = spans.iter().flat_map(|span| span.without(up_to_me).chain(span.overlap(up_to_me)));
-        Clearance(arcs.map(|arc| Walk::begin(env, arc.first.previous(), arc.last, None)).collect())
+        Clearance(
+            arcs.map(|arc| Walk::begin(env, Reach::Near, arc.first.previous(), arc.last, None)).collect(),
+        )
     }
 
     /// Sends what is due, and returns whether all is clear.
@@ -100,8 +112,9 @@ impl Clearance {
 }
 
 impl Walk {
-    fn begin(env: &mut Env, start: Id, at: Id, around: Option<Neighbourhood>) -> Walk {
+    fn begin(env: &mut Env, reach: Reach, start: Id, at: Id, around: Option<Neighbourhood>) -> Walk {
         let mut walk = Walk {
+            reach,
             start,
             at,
             tag: env.cx.next_serial(),
@@ -127,7 +140,7 @@ impl Walk {
     fn split_off(&mut self, env: &mut Env) -> Option<Walk> {
         let before =
             self.around.as_ref().map(|around| around.predecessor).filter(|id| self.has_yet_to_reach(*id))?;
-        Some(Walk::begin(env, std::mem::replace(&mut self.start, before), before, None))
+        Some(Walk::begin(env, self.reach, std::mem::replace(&mut self.start, before), before, None))
     }
 
     fn pursue(&mut self, env: &mut Env) {
@@ -189,7 +202,8 @@ impl Walk {
         let (replicas, reach) = (env.cx.config.replicas.into(), self.at.distance_to(env.cx.me.id()));
         let comes_first = |peer: &Peer| peer.intake == Intake::Open && self.at.distance_to(peer.id()) < reach;
         let hosts_max = placement::window(replicas);
-        placement::distinct_hosts(&around.successors, hosts_max + 1, comes_first).len() > hosts_max
+        self.reach == Reach::Near
+            && placement::distinct_hosts(&around.successors, hosts_max + 1, comes_first).len() > hosts_max
     }
 
     fn handle_report(&mut self, env: &mut Env, from: &Sender, report: &Report) {
@@ -218,7 +232,7 @@ impl Walk {
 
     fn step_back(&mut self, env: &mut Env, to: Id) {
         if self.has_yet_to_reach(to) {
-            *self = Walk::begin(env, self.start, to, self.around.take());
+            *self = Walk::begin(env, self.reach, self.start, to, self.around.take());
         } else {
             self.finish(env);
         }

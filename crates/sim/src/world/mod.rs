@@ -245,6 +245,7 @@ impl World {
             lineage: self.lineage,
             shared_ring: self.shared_ring.clone(),
             gateway: machine.gateway,
+            was_member: machine.starts > 0,
             copy_rate: settings.copy_rate,
             table_capacity: settings.table_capacity,
             deadline: settings.deadline,

@@ -4,6 +4,7 @@ use minicbor::{Decode, Encode};
 
 use super::rows::Rows;
 use super::{Meta, Slots};
+use crate::context::config::Config;
 use crate::rules::succession::is_a_recovery_ahead;
 use crate::types::{Boot, Progress, Span, Table, kept};
 
@@ -20,6 +21,9 @@ struct Life {
     /// The highest fence that the disk had when a release that keeps this first opened it.
     #[n(2)]
     inherited_fence: Option<u64>,
+    /// Set only if the node had a life before this one.
+    #[n(3)]
+    follows_another: Option<bool>,
 }
 
 pub(crate) struct History {
@@ -33,9 +37,11 @@ pub(crate) struct History {
 
 impl History {
     /// `seated` stands in for the boots of a store from before they were recorded.
-    pub(super) fn open(rows: &mut Rows, me: Boot, is_new: bool, seated: Vec<Boot>) -> History {
+    pub(super) fn open(rows: &mut Rows, config: &Config, is_new: bool, seated: Vec<Boot>) -> History {
+        let (me, follows_another) = (config.me.boot, (is_new && config.was_member).then_some(true));
         let stored = rows.get(Table::Meta, Meta::Life.row()).filter(|_| !is_new);
-        let mut life = stored.unwrap_or(Life { id: me.0 as u32, boots: seated, inherited_fence: None });
+        let mut life =
+            stored.unwrap_or(Life { id: me.0 as u32, boots: seated, inherited_fence: None, follows_another });
         life.inherited_fence.get_or_insert_with(|| Slots::load(rows).fence_max(Span::ALL));
         life.boots.drain(..life.boots.len().saturating_sub(BOOTS_MAX));
         life.boots.push(me);
@@ -52,6 +58,11 @@ impl History {
 
     pub fn boots(&self) -> &[Boot] {
         &self.life.boots
+    }
+
+    /// Whether a roster anywhere on the ring may name this node without the disk's knowing.
+    pub fn may_have_lost_seats(&self) -> bool {
+        self.life.follows_another == Some(true)
     }
 
     /// Whether a power cut would leave this run among the boots.
@@ -80,7 +91,7 @@ impl History {
     }
 
     pub(super) fn start_anew(&mut self, rows: &mut Rows, me: Boot, id: u32) {
-        (self.life.id, self.life.boots) = (id, vec![me]);
+        (self.life.id, self.life.boots, self.life.follows_another) = (id, vec![me], Some(true));
         rows.put(Table::Meta, Meta::Life.row(), &self.life);
     }
 

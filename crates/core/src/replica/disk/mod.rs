@@ -125,7 +125,7 @@ impl Disk {
         let seats = slots.held(Span::ALL).flat_map(|(_, holding)| &holding.roster.seats);
         let seated = seats.filter(|seat| seat.id() == config.me.id()).map(|seat| seat.boot).collect();
         Disk {
-            history: History::open(&mut rows, config.me.boot, buckets.was_rebuilt(), seated),
+            history: History::open(&mut rows, config, buckets.was_rebuilt(), seated),
             generation: rows.get(Table::Meta, row).unwrap_or_default(),
             slots,
             slots_barrier: Barrier::default(),
