@@ -1,9 +1,15 @@
-# A failed condition ends unknown beside a leave
+# A failed condition ended unknown beside a leave
 
-**Open.** There was no time for a fix or a test.
-
-**Found by** an independent check of clients' records, at R = 7 among ten nodes, with only joins and leaves. The machine was crowded, and there was no quiet control. Five runs aimed at it did not show it again.
+**Found by** an independent check of clients' records, at R = 7 among ten nodes, with only joins and leaves, on a crowded machine. Five runs aimed at it did not show it again.
 
 **How it showed.** A conditional put whose condition had failed got 504 after 0.67 s, as its owner began to leave. A second run had one like it. Promise 9 says that a leave fails no request. No answer was wrong.
 
-**Likely cause, by reading.** A write whose first attempt was shown void, and which is then not applied, [ends unknown](a-recovery-revives-a-void-attempt.md) unless its old owner refuses it within two timeouts (`serve/write/forward.rs`). A slow owner misses that.
+**Cause.** A write whose first attempt was shown void, and which is then not applied, [ends unknown](a-recovery-revives-a-void-attempt.md) unless its old owner refuses that attempt. The entry node
+listened for two timeouts, and did not ask again. So a slow owner, or one lost packet, was enough. The simulator shows both. That the real runs went this way is inferred, as they left no trace of messages.
+
+**Fix.** The next attempt goes at once, and the void one is remembered. If the condition fails, the answer is held while the old owner is asked to refuse, until it does or has been silent for 3 s.
+Only the run that was asked can refuse, as before. No message is new.
+
+**Cost.** A failed condition whose owner has died gets its 504 after 3 s, and after the whole deadline if that owner is heard but deaf. A condition that holds no longer waits the two timeouts.
+
+**Tests.** `a_condition_that_fails_beside_a_slow_leaver_*` and `a_condition_that_fails_beside_a_dead_owner_*` in crates/sim/tests/dead_owners.rs, and `a_failed_condition_is_told_only_once_*` in crates/core/src/serve/write/tests.rs.

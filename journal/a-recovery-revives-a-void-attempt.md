@@ -17,10 +17,10 @@ does not record which of its writes were chosen. The proof that an attempt was v
 **Fixed: "not applied".** The same path applied writes that had got 503, or had failed their condition at the next owner. The recovery can't tell, but the entry node can:
 it knows that it left an attempt behind. Such a write now ends unknown unless it is applied (`Forward::qualify`).
 
-**A wrong turn.** At first a handover could end a failed condition as unknown, when the proof came just before the old owner's refusal (one seed in 10,000). A conditional write now gives
-that owner two timeouts, and a second at most, to refuse.
+**A wrong turn.** At first a handover could end a failed condition as unknown, when the proof came just before the old owner's refusal (one seed in 10,000). To give
+that owner two timeouts in which to refuse [fell short too](a-failed-condition-ends-unknown-beside-a-leave.md).
 
-**Cost.** That wait. And without it, in 500 seeds of crashes, cuts, pauses and bad lines, 4,941 requests of 246,500 failed, where 4,916 had. In 1,500 of joins and leaves with lost packets, 2,542 of 964,000, for 2,534.
+**Cost.** With no wait for that owner, in 500 seeds of crashes, cuts, pauses and bad lines, 4,941 requests of 246,500 failed, where 4,916 had. In 1,500 of joins and leaves with lost packets, 2,542 of 964,000, for 2,534.
 
 **What stays.** An acknowledged write can come back under its first attempt's version, with whatever followed it lost. The survivor can't prevent that, as shown above, which leaves two ways for the entry node.
 Every write to a dead owner could end unknown, which would fail requests at every such death, for one version in a recovery that may lose writes anyway.

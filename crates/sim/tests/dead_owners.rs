@@ -1,6 +1,6 @@
 //! Requests that meet the death of their key's owner.
 
-use ringkeep_core::{Failure, Id, RangePhase, Span};
+use ringkeep_core::{Failure, Id, RangePhase, Response, Span};
 use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, is};
 
 const OWNER: usize = 2;
@@ -160,5 +160,44 @@ fn a_condition_that_fails_after_a_handover_is_reported_as_failed() -> Checked {
     ring.world.deliver(proof);
     ring.world.deliver(attempt);
     assert!(ring.wait_for(&[put])?[0].is_ok());
+    ring.finish()
+}
+
+/// The leaver hears of the write only after its heir has shown that attempt void, and has failed the next.
+#[test]
+fn a_condition_that_fails_beside_a_slow_leaver_is_reported_as_failed() -> Checked {
+    for (delay, is_lost) in [(1_500 * MS, false), (1_500 * MS, true), (0, true)] {
+        let (mut ring, key) = ring(0, Settings::default())?;
+        ring.world.snare([OWNER], is!(Owner(Submit(_))));
+        ring.world.leave(OWNER);
+        let put = ring.begin_put_if_absent(ENTRY, &key);
+        let attempt = ring.await_snared(OWNER)?;
+        ring.world.screen([OWNER], is!(Owner(Submit(_) | Withdraw(_))));
+        ring.world.snare([ENTRY], is!(Entry(Report(report)) if report.void_proof.is_some()));
+        let proof = ring.await_snared(ENTRY)?;
+        ring.world.deliver(proof);
+        ring.forbid_failures(true);
+        ring.world.screen([OWNER], is!(Owner(Submit(_) | Withdraw(_))));
+        ring.run_for(delay)?;
+        ring.world.lift_snares();
+        if !is_lost {
+            ring.world.deliver(attempt);
+        }
+        let answer = ring.wait_for(&[put])?.remove(0);
+        assert!(matches!(&answer, Ok(Response::Written(it)) if !it.applied), "{answer:?}");
+        ring.finish()?;
+    }
+    Ok(())
+}
+
+/// Its disk may have the write, for a recovery to bring back.
+#[test]
+fn a_condition_that_fails_beside_a_dead_owner_ends_unknown_and_soon() -> Checked {
+    let (mut ring, key) = ring(0, Settings::default())?;
+    ring.world.destroy(OWNER);
+    ring.run_for(30 * MS)?;
+    let (sent_at, put) = (ring.world.now, ring.begin_put_if_absent(ENTRY, &key));
+    assert_eq!(ring.wait_for(&[put])?, [Err(Failure::OutcomeUnknown)]);
+    assert!(ring.world.now - sent_at < 4 * SECOND);
     ring.finish()
 }

@@ -26,8 +26,6 @@ pub(super) struct Attempt {
     overtaken_at: Option<Time>,
     /// Whether that owner has spoken of this one's writes, and could not rule this one out.
     may_be_inherited: bool,
-    /// Whether it has been shown void, and its owner has a last moment in which to refuse it.
-    pub is_void: bool,
 }
 
 impl Attempt {
@@ -41,7 +39,6 @@ impl Attempt {
             resent_at: env.cx.now,
             overtaken_at: None,
             may_be_inherited: false,
-            is_void: false,
         }
     }
 
@@ -75,11 +72,14 @@ impl Attempt {
         self.overtaken_at.is_some() && silence > ms(200) + 3 * paths::timeout(env, self.owner.id())
     }
 
+    pub fn is_owner_long_silent(&self, env: &Env) -> bool {
+        env.cx.now - self.heard_at(env) > OWNER_SILENCE_MAX
+    }
+
     /// An owner that has only stalled will yet say what became of the write, and so may its successor.
     pub fn is_past_hope(&self, env: &Env) -> bool {
         let now = env.cx.now;
-        let is_gone =
-            now - self.heard_at(env) > OWNER_SILENCE_MAX || env.ring.dead_since(self.owner.id()).is_some();
+        let is_gone = self.is_owner_long_silent(env) || env.ring.dead_since(self.owner.id()).is_some();
         let proof_time = VOID_PROOF_TIMEOUTS * env.cx.links.stranger_timeout();
         is_gone && (self.may_be_inherited || self.overtaken_at.is_some_and(|at| now - at >= proof_time))
     }

@@ -3,6 +3,7 @@
 //! A write is applied at most once. Each attempt names one run of one node, and there is another attempt
 //! only after that run has refused it, or its successor has shown the attempt void.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::attempt::Attempt;
@@ -50,6 +51,8 @@ pub(super) enum State {
     Sent(Attempt),
     /// The owner will never say. A get is finding out whether the key shows this put's version.
     ReadingBack(Attempt),
+    /// The write's condition has failed. That is told only once the owners of its void attempts have refused them.
+    Withdrawing(Written),
 }
 
 #[derive(Debug, PartialEq)]
@@ -90,8 +93,9 @@ pub(super) struct Forward {
     /// It may then need the owner's ballot as well as its name.
     was_refused: bool,
     has_met_holder: bool,
-    /// Whether an attempt was shown void. Its owner's disk may have it still, and a recovery bring it back.
-    has_left_attempt: bool,
+    /// The attempts that were shown void, by their serials. Each is kept until its owner refuses it, as that owner's
+    /// disk may have the write, and a recovery bring it back.
+    left: BTreeMap<u64, Option<Attempt>>,
     /// The owner that has been chosen, while a reading of its clock is awaited.
     undated: Option<Target>,
     /// The first timeout, while the spare copy of the write, or of the question for that reading, has yet to go.
@@ -133,7 +137,7 @@ impl Forward {
             deferrals: 0,
             was_refused: false,
             has_met_holder: false,
-            has_left_attempt: false,
+            left: BTreeMap::new(),
             undated: None,
             timeout_after_spare: None,
         };
@@ -194,10 +198,58 @@ impl Forward {
         }
     }
 
+    /// The serials of the attempts that were shown void.
+    pub fn left(&self) -> impl Iterator<Item = u64> {
+        self.left.keys().copied()
+    }
+
+    fn unrefused(&self) -> impl Iterator<Item = (u64, &Attempt)> {
+        self.left.iter().filter_map(|(serial, attempt)| Some((*serial, attempt.as_ref()?)))
+    }
+
     /// "Not applied" must hold for ever, so it is not said of a write that may be on some disk.
     pub fn qualify(&self, answer: Answer) -> Answer {
         let is_applied = matches!(answer, Ok(Response::Written(Written { applied: true, .. })));
-        if self.has_left_attempt && !is_applied { Err(Failure::OutcomeUnknown) } else { answer }
+        if is_applied || self.unrefused().next().is_none() { answer } else { Err(Failure::OutcomeUnknown) }
+    }
+
+    fn conclude(&mut self, env: &Env, written: Written) -> Step {
+        if written.applied || self.unrefused().next().is_none() {
+            return Step::Done(Ok(Response::Written(written)));
+        }
+        (self.state, self.tries, self.timeout_after_spare) = (State::Withdrawing(written), 0, None);
+        self.wake_at = env.cx.now;
+        Step::Waiting
+    }
+
+    /// Asks for the refusals that are missing, for as long as their owners are heard.
+    fn withdraw(&mut self, env: &mut Env, serials: Serials) -> Step {
+        if self.unrefused().any(|(_, attempt)| attempt.is_owner_long_silent(env)) {
+            return Step::Done(Err(Failure::OutcomeUnknown));
+        }
+        self.tries += 1;
+        for (own, attempt) in self.unrefused() {
+            let owner = &attempt.owner;
+            let message = self.compose(attempt, Serials { own, ..serials });
+            let relay = owner.relay(env, self.id, self.tries).filter(|_| self.tries > 1);
+            paths::send_by_relay(env, relay.into_iter(), &owner.contact, message.clone());
+            env.cx.send(&owner.contact, message);
+        }
+        self.wake_at = env.cx.now + backoff(env.cx.links.stranger_timeout(), self.tries / 3).min(RETRY_MAX);
+        Step::Waiting
+    }
+
+    /// What the owner of an attempt that was left says of it.
+    fn handle_late_outcome(&mut self, env: &Env, serial: u64, from: &Sender, outcome: &Outcome) -> Step {
+        use Outcome::*;
+        let is_refusal = matches!(outcome, Refused(_) | Later { .. } | Expired { .. } | NoRoom | TooFewHosts);
+        if is_refusal && self.unrefused().any(|(left, attempt)| left == serial && attempt.owner.is(from)) {
+            self.left.insert(serial, None);
+            if let State::Withdrawing(written) = &self.state {
+                return self.conclude(env, written.clone());
+            }
+        }
+        Step::Waiting
     }
 
     fn choose_owner(&mut self, env: &mut Env) -> Step {
@@ -342,7 +394,8 @@ impl Forward {
             expiry: attempt.expiry,
         };
         // A slow line may never carry the value, and so its node never refuse it.
-        if self.parcel.is_some() && self.tries > 0 && attempt.may_be_withdrawn() {
+        let is_unwanted = self.parcel.is_some() && self.tries > 0 || self.left.contains_key(&serials.own);
+        if is_unwanted && attempt.may_be_withdrawn() {
             submit.command = Command::Get(self.id);
             return ToOwner::Withdraw(submit).into();
         }
@@ -384,19 +437,22 @@ impl Forward {
     }
 
     /// A quorum of receipts is as good as the owner's word, and comes half a round trip sooner.
-    pub fn handle_receipt(&mut self, size: u8, vote: Vote, written: Written) -> Step {
+    pub fn handle_receipt(&mut self, env: &Env, size: u8, vote: Vote, written: Written) -> Step {
         let (State::Sent(attempt) | State::ReadingBack(attempt)) = &mut self.state else {
             return Step::Waiting;
         };
         attempt.receipts.add(vote);
         if attempt.receipts.is_quorum(size) || !kept("receipts-need-a-quorum") {
-            Step::Done(Ok(Response::Written(written)))
+            self.conclude(env, written)
         } else {
             Step::Waiting
         }
     }
 
     pub fn handle_outcome(&mut self, env: &mut Env, tag: u64, from: &Sender, outcome: Outcome) -> Step {
+        if self.left.contains_key(&tag) {
+            return self.handle_late_outcome(env, tag, from, &outcome);
+        }
         let is_write = self.is_write();
         let (State::Sent(attempt) | State::ReadingBack(attempt)) = &self.state else { return Step::Waiting };
         // Another run of that node can't know what the one that was asked has done with a write.
@@ -404,7 +460,7 @@ impl Forward {
         match outcome {
             _ if attempt.owner.id() != from.id() => Step::Waiting,
             _ if is_from_another_run && is_write => self.abandon(env, tag),
-            Outcome::Written(written) => Step::Done(Ok(Response::Written(written))),
+            Outcome::Written(written) => self.conclude(env, written),
             Outcome::Page(page) if matches!(self.command, Command::Scan { .. }) => {
                 Step::Done(Ok(Response::Page(page)))
             }
@@ -440,12 +496,6 @@ impl Forward {
                 self.date_for(env, owner)
             }
         }
-    }
-
-    /// The attempt is void, but its owner has not refused it.
-    fn leave_attempt(&mut self, env: &mut Env, tag: u64, vouched: Option<Sender>) -> Step {
-        self.has_left_attempt = self.is_write();
-        self.start_over(env, tag, vouched)
     }
 
     /// The attempt has had no effect, and never will.
@@ -507,20 +557,15 @@ impl Forward {
                 self.choose_owner(env)
             }
             State::Sent(attempt) => {
-                if !attempt.handle_report(env, from, report) || attempt.is_void {
+                if !attempt.handle_report(env, from, report) {
                     return Step::Waiting;
                 }
-                let may_fail = matches!(&self.command, Command::Write(write) if !write.conditions.is_empty());
-                if !may_fail {
-                    return self.leave_attempt(env, report.tag, Some(*from));
+                if matches!(self.command, Command::Write(_)) {
+                    self.left.insert(report.tag, Some(attempt.clone()));
                 }
-                // After a handover the owner's refusal is on its way, and only that lets a failed condition be told.
-                attempt.is_void = true;
-                let wait = (2 * paths::timeout(env, attempt.owner.id())).min(2 * RETRY_MAX);
-                (self.wake_at, self.timeout_after_spare) = (env.cx.now + wait, None);
-                Step::Waiting
+                self.start_over(env, report.tag, Some(*from))
             }
-            State::Held | State::ReadingBack(_) => Step::Waiting,
+            State::Held | State::ReadingBack(_) | State::Withdrawing(_) => Step::Waiting,
         }
     }
 
@@ -556,9 +601,9 @@ impl Forward {
                 *refuser = refuser.filter(|_| self.tries == 0);
                 self.seek(env, serials.own)
             }
-            State::Sent(attempt) if attempt.is_void => self.leave_attempt(env, serials.own, None),
             State::Sent(_) => self.resend(env, serials),
             State::ReadingBack(_) => Step::Waiting,
+            State::Withdrawing(_) => self.withdraw(env, serials),
         }
     }
 

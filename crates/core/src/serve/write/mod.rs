@@ -6,7 +6,7 @@ mod target;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use self::attempt::Attempt;
 use self::forward::{Forward, Serials, Step};
@@ -33,6 +33,8 @@ pub(super) enum Progress<Caller> {
 /// The forwards under way, each by the serial of its latest attempt. Every one is done by its deadline.
 pub(super) struct Forwards<Caller> {
     open: Agenda<(Caller, Forward)>,
+    /// For each [attempt that was left](Forward::left), the serial that its forward has now.
+    left: BTreeMap<u64, u64>,
     progress: VecDeque<Progress<Caller>>,
     /// The bytes of their commands.
     pub held_len: usize,
@@ -46,7 +48,7 @@ impl<Caller> Timed for (Caller, Forward) {
 
 impl<Caller> Default for Forwards<Caller> {
     fn default() -> Self {
-        Forwards { open: Agenda::default(), progress: VecDeque::new(), held_len: 0 }
+        Forwards { open: Agenda::default(), left: BTreeMap::new(), progress: VecDeque::new(), held_len: 0 }
     }
 }
 
@@ -77,6 +79,7 @@ impl<Caller> Forwards<Caller> {
 
     fn serials(&self, own: u64) -> Serials {
         let open_from = self.open.iter().next().map_or(own, |(lowest, _)| lowest.min(own));
+        let open_from = self.left.keys().next().map_or(open_from, |lowest| open_from.min(*lowest));
         Serials { own, open_from, open: self.open.iter().len() }
     }
 
@@ -93,7 +96,9 @@ impl<Caller> Forwards<Caller> {
                 // The serial is also the version that is written, so no two attempts may share one.
                 let Some(open) = self.open.remove(serial) else { return };
                 env.cx.budget.withdraw(serial);
-                let serials = self.serials(env.cx.next_serial());
+                let own = env.cx.next_serial();
+                self.left.extend(open.1.left().map(|left| (left, own)));
+                let serials = self.serials(own);
                 self.open.insert(serials.own, open);
                 let attempt = Attempt::new(env, owner, expiry);
                 self.step(env, serials.own, |forward, env| forward.send(env, attempt, serials));
@@ -105,6 +110,7 @@ impl<Caller> Forwards<Caller> {
             Step::Done(answer) => {
                 let Some((caller, forward)) = self.open.remove(serial) else { return };
                 self.held_len -= forward.command.len();
+                forward.left().for_each(|left| _ = self.left.remove(&left));
                 env.cx.budget.withdraw(serial);
                 self.progress.push_back(Progress::Done(caller, forward.qualify(answer)));
             }
@@ -112,7 +118,7 @@ impl<Caller> Forwards<Caller> {
     }
 
     pub fn handle_receipt(&mut self, env: &mut Env, serial: u64, size: u8, vote: Vote, written: Written) {
-        self.step(env, serial, |forward, _| forward.handle_receipt(size, vote, written));
+        self.step(env, serial, |forward, env| forward.handle_receipt(env, size, vote, written));
     }
 
     pub fn handle_outcome(&mut self, env: &mut Env, from: &Sender, serial: u64, outcome: Outcome) {
@@ -123,7 +129,8 @@ impl<Caller> Forwards<Caller> {
                 self.step(env, serial, |forward, env| forward.handle_clock(env, from));
             }
         }
-        self.step(env, serial, |forward, env| forward.handle_outcome(env, serial, from, outcome));
+        let own = self.left.get(&serial).copied().unwrap_or(serial);
+        self.step(env, own, |forward, env| forward.handle_outcome(env, serial, from, outcome));
     }
 
     pub fn handle_report(&mut self, env: &mut Env, from: &Sender, report: &Report) {

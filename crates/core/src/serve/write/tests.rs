@@ -4,7 +4,8 @@ use super::{Forwards, Progress};
 use crate::context::pace::RealTime;
 use crate::serve::bench::{Bench, KEY, node, record, report};
 use crate::types::{
-    Boot, Change, Failure, Record, Response, Sender, Time, Version, Vote, Write, Written, ms, secs,
+    Ballot, Boot, Change, Failure, LastWriter, Mark, Record, Response, Sender, Time, Version, VoidProof,
+    Vote, Write, Written, ms, secs,
 };
 use crate::wire::{Command, Expiry, Message, Outcome, Report, Submit, ToMember, ToOwner};
 
@@ -275,4 +276,40 @@ fn a_write_that_came_with_no_time_left_to_begin_blames_no_replica() {
     let now = RealTime::default();
     case.forwards.begin_by(&mut case.bench.env(), (), Command::Write(write), now, now + secs(1));
     assert_eq!(case.forwards.poll(), failed(Failure::Overdue));
+}
+
+#[test]
+fn a_failed_condition_is_told_only_once_the_run_that_had_a_void_attempt_refuses_it() {
+    for is_refused in [true, false] {
+        let (mut case, early) = Case::put();
+        // An attempt is void only if its mark is above the proof's.
+        case.bench.go_to(Time(0) + ms(1));
+        case.hear(node(0), &early, Outcome::Expired { clock: 0 });
+        let first = case.submit().unwrap();
+        let last_writer = LastWriter { owner: node(0).boot, mark: Mark(0) };
+        let void_proof = Some(VoidProof { last_writer, ballot: Ballot::first(2) });
+        let proof = Report { tag: first.serial, void_proof, ..report(1, 1) };
+        case.forwards.handle_report(&mut case.bench.env(), &node(1), &proof);
+        let second = (0..9).find_map(|_| {
+            case.bench.go_to(case.forwards.next_timer());
+            case.bench.cx.links.note_heard_directly(&node(0), case.bench.cx.now);
+            case.forwards.handle_timer(&mut case.bench.env());
+            case.submit().filter(|it| matches!(it.command, Command::Write(_)))
+        });
+        let second = second.unwrap();
+        assert!(second.serial > first.serial && second.open_from <= first.serial);
+
+        let unapplied = Written { applied: false, ..WRITTEN };
+        assert_eq!(case.hear(node(0), &second, Outcome::Written(unapplied.clone())), None);
+        assert_eq!(case.hear(node(0), &second, Outcome::Refused(None)), None);
+        assert_eq!(case.hear(node(0), &first, Outcome::Lost), None);
+        assert_eq!(case.hear(Sender { boot: Boot(5), ..node(0) }, &first, Outcome::Refused(None)), None);
+        if is_refused {
+            let told = Some(Progress::Done((), Ok(Response::Written(unapplied))));
+            assert_eq!(case.hear(node(0), &first, Outcome::Refused(None)), told);
+        } else {
+            assert_eq!(case.expire(), failed(Failure::OutcomeUnknown));
+        }
+        assert!(case.forwards.left.is_empty());
+    }
 }
