@@ -25,10 +25,10 @@ In 13,000 further seeds on 2b156e2, 20270107109318 kept a dead member seated. It
 | 600000..645000 | 543b030 | 615920, open: [a first member forgets its seated run](a-first-member-forgets-its-seated-run.md). |
 | 800000..880000 | 7877d7b | 831716, fixed in part: [a wrong answer](a-reverted-owner-outranks-its-own-write.md). 835676, 843588 and 860145, fixed: [taken orders were dropped](taken-orders-were-dropped.md). |
 
-Of the 16,000 from 20270108100000 on d17d7a1, two failed, and were not traced. In 20270108103316 a roster of two did not seat its members' present runs, as on 4f457d6. In 20270108111441 a healed ring ended a write as unknown.
+Of the 16,000 from 20270108100000 on d17d7a1, two failed. In 20270108103316 a roster of two did not seat its members' present runs, as on 4f457d6. In 20270108111441 a healed ring ended a write as unknown.
 None of the 50,000 from 20270109000000 failed on 164cdf5.
-Of the 200,000 from 20270110000000 on 7c51461, six failed. They fail on 164cdf5 too, and were not traced. In 006823, 020250 and 074572 a healed ring of two copies failed a request. In 032757, 094855 and 098009 a roster did not seat its members' present runs:
-each run ends with a range that has no quorum, though all its members are up.
+Of the 200,000 from 20270110000000 on 7c51461, six failed. They fail on 164cdf5 too, and are [traced below](#traced-on-b0075f4). In 006823, 020250 and 074572 a healed ring of two copies failed a request. In 032757, 094855 and 098009 a roster did not seat its members' present runs.
+Each of those three ends with a range that has no quorum, though all its members are up.
 
 No other gave a wrong answer. In the judge's three, a pair's old disk was found out after the ring had looked whole, and so after the operator's last look.
 
@@ -36,6 +36,17 @@ In 424824 a get of a hot key was refused just after a recovery. Its entry node w
 
 Of the open ones only 615920 has a staged test. `test_a_seed_that_failed_*`, in tests/test_known_issues.py, replays the nine that fail on b0075f4. Any change of the protocol
 makes a seed tell another story, so its mark is not strict, and a seed that passes shows no fix. 3839, 424824, 005181, 009758 and 046784 pass on b0075f4, with no fix aimed at them.
+
+## Traced on b0075f4
+
+| seeds, after 202701 | cause |
+| --- | --- |
+| 10032757 | Fixed: [a waking owner excused a living member](a-waking-owner-excused-a-living-member.md). |
+| 10020250, 10074572, 08111441 | Open. With two copies, a node on an old disk was found out 1 to 2 s after its start, and began a new run. The request had entered at that node. |
+| 10006823, 10094855, 08103316, 07518887 | Open. The same, up to 15 s on, but the node had been seated meanwhile. It was then blank, and [a pair with a blank member](a-pair-counted-a-blank-member.md) stops until `recover`. |
+| 10098009 | Open. Of three members one was dead and one had a bad line, so the seal that excused the first was drawn after 35 s, not 20. The other two lost power before it was installed, and the dead one came back empty. |
+
+07005181, 07009758, 07046784, 07109318, 07424824 and seed 3839 pass there, which shows only that their stories have changed.
 
 ## The judge is strict again
 

@@ -141,3 +141,24 @@ fn late_answers_put_off_a_second_verdict_only_briefly() -> Checked {
     assert!(delay < 14 * SECOND, "the verdict took {delay} microseconds");
     ring.finish()
 }
+
+/// By the owner's clock, the member that was cut off has been dead for all of the pause.
+#[test]
+fn an_owner_that_wakes_excuses_no_living_member_beside_an_emptied_one() -> Checked {
+    let mut ring = Ring::formed(1, Settings::default(), 0..3)?;
+    ring.fill(KEYS)?;
+    ring.world.cuts = vec![Cut::Apart(vec![2])];
+    ring.run_for(10 * SECOND)?;
+    ring.world.pause(0);
+    ring.world.cuts = (0..3).map(|m| Cut::Apart(vec![m])).collect();
+    ring.world.crash(1);
+    ring.world.replace_disk(1, Rows::default());
+    ring.world.start(1);
+    ring.run_for(15 * SECOND)?;
+    ring.world.cuts.clear();
+    ring.world.offer_seed(1, 0);
+    ring.world.resume(0);
+    ring.run_for(20 * SECOND)?;
+    serve_every_key(&mut ring, 0)?;
+    ring.finish()
+}

@@ -190,7 +190,9 @@ impl Claim {
         let is_pending = |(member, follower): (&Member, &Follower)| {
             follower.is_missing(env) && !member.is_awaited && (!member.is_broken || can_replace)
         };
-        let is_eager = env.cx.me.intake.is_closed() || env.cx.me.fitness() != Fitness::Good;
+        // Writes wait while a host has two seats, and only an heir can drop this node's.
+        let is_in_the_way = self.seats_a_host_twice() && !due.iter().any(|peer| env.cx.is_me(peer));
+        let is_eager = env.cx.me.intake.is_closed() || env.cx.me.fitness() != Fitness::Good || is_in_the_way;
         let may_offer = is_eager || !members.iter().zip(&self.followers).any(is_pending);
         if self.roster.serving && may_offer && self.offer_to(env, &heirs(&env.cx.me, &due)) {
             return;
@@ -214,8 +216,11 @@ impl Claim {
         let is_intact = members.iter().all(|member| !member.is_broken);
         let is_new_run = |seat: &Peer| self.roster.vote_of(seat).is_some_and(|vote| !vote.fresh);
         let needs_word = |seat: &Peer| is_intact && is_newcomer(seat) || is_new_run(seat);
+        // After a pause of this process, the member that seems long dead may be back, and another have lost its disk.
+        let is_risky =
+            |seats: &[Peer]| seats.iter().any(needs_word) || self.seat_to_excuse(env, seats).is_some();
         match next_seats {
-            Some(seats) if seats.iter().any(needs_word) && !self.has_just_heard_quorum(env) => {}
+            Some(seats) if is_risky(&seats) && !self.has_just_heard_quorum(env) => {}
             Some(seats) => self.seal_with(env, seats, anchor, serving),
             None => {
                 self.bearings.is_at_rest = is_whole
