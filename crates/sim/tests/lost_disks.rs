@@ -553,6 +553,16 @@ fn orders_for_several_parts_of_one_range_are_all_carried_out() -> Checked {
 
 #[test]
 fn an_emptied_leaver_waits_for_a_far_roster_behind_a_cut() -> Checked {
+    an_emptied_node_leaves_beside_a_cut(12)
+}
+
+#[test]
+#[should_panic(expected = "it has left a roster behind a cut")]
+fn known_issue_an_emptied_leaver_misses_a_roster_behind_a_cut_and_a_crowd() {
+    an_emptied_node_leaves_beside_a_cut(80).unwrap();
+}
+
+fn an_emptied_node_leaves_beside_a_cut(newcomers: u128) -> Checked {
     let mut ring = Ring::formed(1, Settings::default(), 0..7)?;
     ring.fill(20)?;
     ring.run_for(10 * SECOND)?;
@@ -561,7 +571,7 @@ fn an_emptied_leaver_waits_for_a_far_roster_behind_a_cut() -> Checked {
         |ring: &mut Ring| ring.range_at(0, &key).unwrap().members.iter().any(|it| it.id() == leaver);
     ring.world.cuts = vec![Cut::Apart(vec![0, 1])];
     ring.run_for(10 * SECOND)?;
-    for n in 1..=12 {
+    for n in 1..=newcomers {
         let newcomer = ring.join_at(Id(leaver.0 - (n << 100)), 7 + n as usize);
         ring.world.offer_seed(newcomer, 3);
     }

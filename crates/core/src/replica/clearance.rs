@@ -16,6 +16,9 @@ use crate::wire::{Read, Report, Route, ToMember};
 
 const ASKED_MAX: usize = 128;
 const WALKS_MAX: usize = 32;
+/// Nodes may have joined between a leaver and a cut-off range whose seat it has forgotten. To ask a large ring's
+/// every range would flood its line, and any that is down would hold it back.
+const REACH_AFTER_LOSS: u8 = 64;
 const RETRY_MAX: Duration = secs(1);
 /// After this long on one range, the log says why the leave waits.
 const NOTICE_AFTER: Duration = secs(10);
@@ -23,17 +26,10 @@ const NOTICE_AFTER: Duration = secs(10);
 /// The parts of the ring that have yet to show that they don't name this node.
 pub(crate) struct Clearance(Vec<Walk>);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Reach {
-    /// The ranges that could choose this node today.
-    Near,
-    /// Any number of nodes may have joined between this one and a cut-off range whose seat it has forgotten.
-    WholeRing,
-}
-
 /// One arc, which is asked about a roster at a time, from its end back.
 struct Walk {
-    reach: Reach,
+    /// How many more nodes' ranges are asked even if they could not choose this node today.
+    reach: u8,
     /// The arc begins after this.
     start: Id,
     /// The ID being asked about. The rest of the arc, after it, is clear.
@@ -57,7 +53,7 @@ struct Asked {
 
 impl Clearance {
     pub fn begin(env: &mut Env) -> Clearance {
-        let reach = if env.disk.history.may_have_lost_seats() { Reach::WholeRing } else { Reach::Near };
+        let reach = if env.disk.history.may_have_lost_seats() { REACH_AFTER_LOSS } else { 0 };
         Clearance(vec![Walk::begin(env, reach, env.cx.me.id(), env.cx.me.id(), None)])
     }
 
@@ -65,9 +61,7 @@ impl Clearance {
     pub fn of(env: &mut Env, spans: &[Span]) -> Clearance {
         let up_to_me = Span::new(Id::MIN, env.cx.me.id());
         let arcs = spans.iter().flat_map(|span| span.without(up_to_me).chain(span.overlap(up_to_me)));
-        Clearance(
-            arcs.map(|arc| Walk::begin(env, Reach::Near, arc.first.previous(), arc.last, None)).collect(),
-        )
+        Clearance(arcs.map(|arc| Walk::begin(env, 0, arc.first.previous(), arc.last, None)).collect())
     }
 
     /// Sends what is due, and returns whether all is clear.
@@ -112,7 +106,7 @@ impl Clearance {
 }
 
 impl Walk {
-    fn begin(env: &mut Env, reach: Reach, start: Id, at: Id, around: Option<Neighbourhood>) -> Walk {
+    fn begin(env: &mut Env, reach: u8, start: Id, at: Id, around: Option<Neighbourhood>) -> Walk {
         let mut walk = Walk {
             reach,
             start,
@@ -140,7 +134,8 @@ impl Walk {
     fn split_off(&mut self, env: &mut Env) -> Option<Walk> {
         let before =
             self.around.as_ref().map(|around| around.predecessor).filter(|id| self.has_yet_to_reach(*id))?;
-        Some(Walk::begin(env, self.reach, std::mem::replace(&mut self.start, before), before, None))
+        let start = std::mem::replace(&mut self.start, before);
+        Some(Walk::begin(env, self.reach.saturating_sub(1), start, before, None))
     }
 
     fn pursue(&mut self, env: &mut Env) {
@@ -202,7 +197,7 @@ impl Walk {
         let (replicas, reach) = (env.cx.config.replicas.into(), self.at.distance_to(env.cx.me.id()));
         let comes_first = |peer: &Peer| peer.intake == Intake::Open && self.at.distance_to(peer.id()) < reach;
         let hosts_max = placement::window(replicas);
-        self.reach == Reach::Near
+        self.reach == 0
             && placement::distinct_hosts(&around.successors, hosts_max + 1, comes_first).len() > hosts_max
     }
 
@@ -232,7 +227,9 @@ impl Walk {
 
     fn step_back(&mut self, env: &mut Env, to: Id) {
         if self.has_yet_to_reach(to) {
-            *self = Walk::begin(env, self.reach, self.start, to, self.around.take());
+            let is_same_node = self.around.as_ref().is_some_and(|around| around.covers(to));
+            let reach = self.reach.saturating_sub(u8::from(!is_same_node));
+            *self = Walk::begin(env, reach, self.start, to, self.around.take());
         } else {
             self.finish(env);
         }
