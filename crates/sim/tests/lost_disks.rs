@@ -430,6 +430,11 @@ fn a_backup_from_the_middle_of_a_copy_revives_no_roster() -> Checked {
 }
 
 #[test]
+fn a_backup_from_the_middle_of_a_copy_revives_no_roster_after_ten_minutes() -> Checked {
+    (0..5).try_for_each(|seed| restore_two_disks_in_turn(seed, Backup::MidCopy, 660 * SECOND, true))
+}
+
+#[test]
 fn an_old_disk_that_is_given_no_seat_revives_no_roster() -> Checked {
     restore_two_disks_in_turn(1, Backup::FirstDay, 15 * SECOND, false)
 }

@@ -110,10 +110,12 @@ mod tests {
     #[test]
     fn writes_with_far_fences_leave_room_for_others() {
         let clock = Clock::new();
-        for (millis, nearer) in [(600_000, 30_000), (40_000, 10_000)] {
+        for (millis, room, nearer) in [(600_000, WRITES_KEPT / 4, 30_000), (40_000, WRITES_KEPT / 2, 10_000)]
+        {
             // As they would stand after a client had sent so many.
-            clock.writes.lock().unwrap().extend((0..=WRITES_KEPT as u64 / 4).map(|id| (millis, id)));
-            assert!(!is_taken(&clock, millis + 1, "a"));
+            let kept = clock.writes.lock().unwrap().len();
+            clock.writes.lock().unwrap().extend((kept..room).map(|id| (millis, id as u64)));
+            assert!(is_taken(&clock, millis + 1, "a") && !is_taken(&clock, millis + 2, "a"));
             assert!(is_taken(&clock, nearer, "a"));
         }
     }

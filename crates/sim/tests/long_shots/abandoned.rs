@@ -177,7 +177,7 @@ fn members_that_return_serve_their_writes_beside_an_agent_whose_other_survivor_w
         ring.run_for(15 * SECOND)?;
         bring_back_a_quorum(ring)
     };
-    for time in (2900 * MS..3400 * MS).step_by(80_000) {
+    for time in (2900 * MS..4000 * MS).step_by(40_000) {
         for then in [bring_back_a_quorum, once_the_agent_has_given_up] {
             assert_eq!(abandon_a_recovery(5, (time, Acks::Lost), then)?, [4, 0], "after {time}");
         }
@@ -218,4 +218,21 @@ fn a_recovery_of_intact_ranges_leaves_a_half_recovered_one_alone() -> Checked {
     let [served, aside] = abandon_a_recovery(5, HALFWAY, recover_beside_one_more)?;
     assert!(served == 4 || aside == 4);
     Ok(())
+}
+
+#[test]
+fn a_recovery_of_intact_ranges_finishes_no_other_at_any_step() -> Checked {
+    let recover_beside_one_more = |ring: &mut Ring| {
+        (3..5).for_each(|m| ring.world.crash(m));
+        [0, 3, 4].into_iter().for_each(|m| ring.world.start(m));
+        ring.run_for(15 * SECOND)?;
+        // The first recovery may have ended, and set them aside itself.
+        let before = ring.world.machines[0].disk.ids(Table::SetAside);
+        ring.recover_intact(0, range_of(ring, 1))?;
+        ring.run_for(15 * SECOND)?;
+        assert!(ring.world.machines[0].disk.ids(Table::SetAside) == before, "it has replaced writes");
+        (1..3).for_each(|m| ring.world.start(m));
+        ring.run_for(15 * SECOND)
+    };
+    steps(40_000).try_for_each(|step| abandon_a_recovery(5, step, recover_beside_one_more).map(drop))
 }
