@@ -328,3 +328,36 @@ fn known_issue_a_retirement_drops_a_revocation_that_only_a_forgotten_node_holds(
     let _back = place.node(3);
     assert_revocation_spreads(&place, 3);
 }
+
+#[test]
+#[should_panic(expected = "it waits for a node that is shut out")]
+fn known_issue_a_retirement_waits_for_a_shut_out_node() {
+    let place = Place::founded(3);
+    let _ring = place.ring(3);
+    place.ok("invite --data node0 --out stolen");
+    let thief = place.spawn(&place.node_line(3, 3).replace("--invite invite", "--invite stolen"), "node3");
+    place.settle(0..4);
+    let (id, signer) = (place.status(3).unwrap().id.0, format!("--data node0 {}", place.at(0)));
+    let retirements = ["second", "third"].map(|key| {
+        place.ok(&format!("authority add --out {key} {signer}"));
+        format!("authority retire {} {signer}", place.ok(&format!("authority id --data {key}")).trim())
+    });
+    // Killed first, so that it can't leave in good order.
+    drop(thief);
+    place.settle(0..3);
+    place.ok(&format!("revoke invitation stolen --shut-out-nodes --now {signer}"));
+
+    // The first retirement has every node forget which invitation the lost one had.
+    let mut has_waited = false;
+    for retire in &retirements {
+        place.until("the key is retired", || {
+            let ran = place.run(retire);
+            if String::from_utf8_lossy(&ran.stderr).contains("host3") {
+                has_waited = true;
+                place.ok(&format!("revoke node {id} --now {signer}"));
+            }
+            ran.status.success()
+        });
+    }
+    assert!(!has_waited, "it waits for a node that is shut out");
+}
