@@ -34,7 +34,7 @@ No other gave a wrong answer. In the judge's three, a pair's old disk was found 
 
 In 424824 a get of a hot key was refused just after a recovery. Its entry node went back again and again to a former roster, two of whose members answered with nothing, though a lookup had found the right ones.
 
-Of the open ones only 615920 has a staged test. `test_a_seed_that_failed_*`, in tests/test_known_issues.py, replays the nine that fail on b0075f4. Any change of the protocol
+Of the open ones only 615920 has a staged test. `test_a_seed_that_failed_*`, in tests/test_known_issues.py, replays seven that fail today. Any change of the protocol
 makes a seed tell another story, so its mark is not strict, and a seed that passes shows no fix. 3839, 424824, 005181, 009758 and 046784 pass on b0075f4, with no fix aimed at them.
 
 ## Traced on b0075f4
@@ -47,6 +47,16 @@ makes a seed tell another story, so its mark is not strict, and a seed that pass
 | 10098009 | Open. Of three members one was dead and one had a bad line, so the seal that excused the first was drawn after 35 s, not 20. The other two lost power before it was installed, and the dead one came back empty. |
 
 07005181, 07009758, 07046784, 07109318, 07424824 and seed 3839 pass there, which shows only that their stories have changed.
+
+## With the last fixes
+
+None of these gave a wrong answer or lost a write. The later campaigns were stopped for each fix.
+
+| seeds, after 202701 | code | failures |
+| --- | --- | --- |
+| 11000000..11060000 | ccbda54 | 024643, fixed: [a restarted node forgot a sealed run](a-restarted-node-forgot-a-sealed-run.md). 021503 and 042605, with two copies, were not traced to the end. |
+| About 120,000 from 12000000 | 9487cc0 | 010002, 038872, 043031 and 067049, the same bug. In 083763 a sound disk is blank by another route. 004510, 081871, 102236 and 109048 were not traced. |
+| About 30,000 from 13000000 | with its first fix | 002634 and 005645, the same bug. 001258 and 026243 were not traced. |
 
 ## The judge is strict again
 

@@ -57,11 +57,12 @@ impl Clearance {
         Clearance(vec![Walk::begin(env, reach, env.cx.me.id(), env.cx.me.id(), None)])
     }
 
-    /// A walk ends once it is too far from this node, so none may pass it on the way.
-    pub fn of(env: &mut Env, spans: &[Span]) -> Clearance {
-        let up_to_me = Span::new(Id::MIN, env.cx.me.id());
-        let arcs = spans.iter().flat_map(|span| span.without(up_to_me).chain(span.overlap(up_to_me)));
-        Clearance(arcs.map(|arc| Walk::begin(env, 0, arc.first.previous(), arc.last, None)).collect())
+    /// A span that was `offered` is asked about however far it is, as its owner may have passed over many nodes.
+    pub fn of(env: &mut Env, offered: &[Span], and_all_near: bool) -> Clearance {
+        let me = env.cx.me.id();
+        let offered = offered.iter().map(|span| (u8::MAX, span.first.previous(), span.last));
+        let arcs = offered.chain(and_all_near.then_some((0, me, me)));
+        Clearance(arcs.map(|(reach, start, at)| Walk::begin(env, reach, start, at, None)).collect())
     }
 
     /// Sends what is due, and returns whether all is clear.
@@ -211,9 +212,10 @@ impl Walk {
             return self.ask(env, &roster.seats);
         }
         self.ask(env, &roster.seats);
-        // A sealed member reports no state. Neither does one whose roster is too small to serve.
-        let is_unsealed = report.state.is_some_and(|state| state.stamp.ballot.epoch == roster.epoch);
-        let vote = roster.vote_of_run(from.id(), from.boot).filter(|_| is_unsealed || !roster.serving);
+        // A sealed member reports no state. Neither does one whose roster doesn't serve yet, but that names its seal.
+        let is_unsealed = report.state.is_some_and(|state| state.stamp.ballot.epoch == roster.epoch)
+            || !roster.serving && report.sealed.is_none();
+        let vote = roster.vote_of_run(from.id(), from.boot).filter(|_| is_unsealed);
         if let Some(asked) = self.asked.iter_mut().find(|asked| asked.peer.id() == from.id()) {
             asked.word = vote.map(|vote| (route.clone(), Vote { blank: report.is_blank, ..vote }));
         }

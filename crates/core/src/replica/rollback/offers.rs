@@ -22,13 +22,19 @@ const OFFERS_MAX: usize = 64;
 /// A span, and the epoch of the roster that asked.
 type Offer = (Span, u64);
 
+#[derive(Clone, PartialEq)]
+struct Doubt {
+    offered: Vec<Span>,
+    /// Such a node may have missed a founder's first seal.
+    holds_nothing: bool,
+}
+
 pub(super) struct Offers {
     of_earlier_runs: Vec<Offer>,
     /// Each with when it was last made.
     of_this_run: Vec<(Offer, Time)>,
     began: Time,
-    /// With the spans that it is about.
-    clearance: Option<(Vec<Span>, Clearance)>,
+    clearance: Option<(Doubt, Clearance)>,
     /// Whether no seat of an earlier run is left to hear of.
     is_clear: bool,
     has_news: bool,
@@ -74,27 +80,31 @@ impl Offers {
         self.has_news |= self.of_earlier_runs.len() + self.of_this_run.len() < count;
     }
 
-    /// Where an earlier run may have a seat. A node that holds nothing may have missed a founder's first seal.
-    fn open_spans(&self, env: &Env) -> Vec<Span> {
+    /// Where an earlier run may have a seat, if anywhere.
+    fn doubt(&self, env: &Env) -> Option<Doubt> {
         if self.is_clear || env.disk.history.boots().len() == 1 {
-            return Vec::new();
-        } else if !env.disk.slots.holds_any() {
-            return vec![Span::ALL];
+            return None;
         }
         let parts = self.of_earlier_runs.iter().flat_map(|offer| unanswered(env, *offer));
-        parts.map(Span::range).collect::<RangeInclusiveSet<Id>>().iter().map(Span::from).collect()
+        let offered =
+            parts.map(Span::range).collect::<RangeInclusiveSet<Id>>().iter().map(Span::from).collect();
+        Some(Doubt { offered, holds_nothing: !env.disk.slots.holds_any() })
+            .filter(|doubt| doubt.holds_nothing || !doubt.offered.is_empty())
     }
 
     pub fn may_seat_an_earlier_run(&self, env: &Env) -> bool {
-        !self.open_spans(env).is_empty()
+        self.doubt(env).is_some()
     }
 
     /// A roster that names this node is taken up, which answers its offer.
     pub fn pursue(&mut self, env: &mut Env) {
-        let spans = self.open_spans(env);
-        self.clearance.take_if(|(about, _)| *about != spans);
-        if !spans.is_empty() && env.cx.now - self.began >= ASK_AFTER && kept("an-offer-is-followed-up") {
-            let begin = || (spans.clone(), Clearance::of(env, &spans));
+        let doubt = self.doubt(env);
+        self.clearance.take_if(|(about, _)| Some(&*about) != doubt.as_ref());
+        if let Some(doubt) = doubt
+            && env.cx.now - self.began >= ASK_AFTER
+            && kept("an-offer-is-followed-up")
+        {
+            let begin = || (doubt.clone(), Clearance::of(env, &doubt.offered, doubt.holds_nothing));
             self.is_clear = self.clearance.get_or_insert_with(begin).1.pursue(env);
         }
     }
