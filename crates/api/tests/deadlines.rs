@@ -343,3 +343,26 @@ async fn a_write_is_begun_only_before_the_time_that_it_names_on_this_runs_clock(
     assert_eq!(put_until(&format!("0.0, {run}.{later}")).await, "201");
     assert_eq!(put_until(&format!("{run}.{}", u64::MAX)).await, "204");
 }
+
+#[tokio::test]
+async fn a_second_copy_of_a_write_leaves_its_connection_open() {
+    let ports = start(&[]);
+    let probe = exchange(ports.http, "GET /healthz HTTP/1.1\r\n\r\n").await;
+    let clock = probe.lines().find_map(|line| line.strip_prefix("ringkeep-clock: ")).unwrap();
+    let (run, millis) = clock.split_once('.').unwrap();
+    let later = millis.parse::<u64>().unwrap() + 600_000;
+    let put =
+        PUT.replace("Content", &format!("Ringkeep-Until: {run}.{later}\r\nRingkeep-Write-Id: a\r\nContent"));
+    assert!(exchange(ports.http, put.clone()).await.starts_with("HTTP/1.1 201"));
+    let (head, body) = put.split_at(put.len() - 4);
+    let (mut stream, mut replies) = (TcpStream::connect(ports.http).await.unwrap(), String::new());
+    stream.write_all(head.as_bytes()).await.unwrap();
+    sleep(Duration::from_millis(200)).await;
+    stream
+        .write_all(format!("{body}GET /healthz HTTP/1.1\r\nConnection: close\r\n\r\n").as_bytes())
+        .await
+        .unwrap();
+    let read = stream.read_to_string(&mut replies);
+    tokio::time::timeout(Duration::from_secs(20), read).await.unwrap().unwrap();
+    assert!(replies.starts_with("HTTP/1.1 504") && replies.contains("HTTP/1.1 200"), "{replies}");
+}

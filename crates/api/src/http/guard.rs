@@ -89,20 +89,21 @@ async fn pass(
     if needs > Right::None {
         caller.activity.note_admitted();
     }
-    // Before any refusal that another copy of the write might not meet.
-    if needs == Right::Write {
-        port.clock.refuse_second_copy(&head.headers)?;
-    }
+    let first_copy =
+        if needs == Right::Write { port.clock.refuse_second_copy(&head.headers) } else { Ok(()) };
     refuse_unread_parts(&head, had_fragment)?;
 
     let (limit, arrival) = (port.service.http_limit, &caller.arrival);
-    let (body, arrived) = match head.method {
-        _ if needs == Right::None || body.is_end_stream() => (Bytes::new(), arrival.of_latest_read()),
+    let read_whole = match head.method {
+        _ if needs == Right::None || body.is_end_stream() => Ok((Bytes::new(), arrival.of_latest_read())),
         ref method => {
             let max = if method == Method::POST { BATCH_BODY_MAX } else { VALUE_LEN_MAX };
-            Box::pin(read_body(body, max, &mut lease, arrival, limit.wait_max())).await?
+            Box::pin(read_body(body, max, &mut lease, arrival, limit.wait_max())).await
         }
     };
+    // After the body, or the connection would close. Before any refusal that another copy of the write might not meet.
+    first_copy?;
+    let (body, arrived) = read_whole?;
     // A read that is late undoes nothing, so its time starts now.
     let deadline = limit.counted_from(if needs == Right::Write { arrived } else { Moment::now() });
     let deadline =
