@@ -20,4 +20,4 @@ Each try now has a random ID beside its fence, and a node answers 504 to a pair 
 and `no_write_is_taken_up_twice_however_many_come_between`, in `crates/api/src/http/fence.rs`.
 
 **That fix caused a bug,** which an independent test of it found. A client that sent 66,000 writes with fences ten minutes ahead filled the node's memory of IDs, and every command's write then ended unknown.
-Fences over 15 s ahead now get half of the room. That failed the commands' own writes of over 160 KB, whose fences are up to 30 s ahead, as an independent test of the commands showed. So fences over a minute ahead get only a quarter. `writes_with_far_fences_leave_room_for_others` shows it.
+Fences over 15 s ahead now get half of the room. That failed the commands' own writes of over 160 KB, whose fences are up to 30 s ahead, as an independent test of the commands showed. So fences over a minute ahead get only a quarter, which halves what such a client may send. A client that keeps 32,768 fences 15 to 60 s ahead still fails those writes, until a minute after it stops. `writes_with_far_fences_leave_room_for_others` shows it.

@@ -13,3 +13,5 @@
 **Cost.** Exports that no changes build on are kept too, until the list is deleted. An emptied folder had that effect already. It can't be narrowed, because the list is the same whichever export was the base. New names are not held up.
 
 **Test.** `another_disk_does_not_answer_for_one_that_a_release_listed`, in `crates/cli/tests/client/kept_backups.rs`.
+
+**A bug of this fix,** from an independent test of it. The list also refused a nightly `export --manifest s.manifest > s`, after the shell had emptied `s`, and no flag let it through. The list alone now stops only `--out`. The same test shows it.

@@ -11,3 +11,6 @@
 **Cost.** A checkpoint that is never resumed stays until the file changes and is imported again. A command of 0.2.0 doesn't find the new names, and starts over.
 
 **Tests.** `an_import_with_other_options_leaves_the_progress_of_an_interrupted_one` and `an_import_outwaits_one_of_that_file_*`, in `crates/cli/tests/client/against_faults.rs`.
+
+**Also a cost,** which an independent test of this fix showed: a stopped import that is then finished with other options leaves its checkpoint. A later run with the first options resumes it, names the keys that the ring lacks, and exits 4.
+`--restart` or one more run stores them. To have a finished import remove the file's other checkpoints would bring this bug back.

@@ -10,9 +10,12 @@ A last line with no line end was taken as whole. For `delete` no race was needed
 **Fix.** `delete` calls such a line of a pipe bad, unless it is JSON, which shows its own end. Both commands wait 250 ms at a pipe's end, and look for an interrupt before they take what was read.
 The finder's script then passed 300 of 300 for each command.
 
-**Not chosen.** Calling the line bad for `import` too. Many sound files have no last line end, and are piped in by `curl` or `cat`. No byte tells them from a writer that died alone,
-so `import` still stores that writer's half line. The writer's own exit code shows the failure, and the next import mends the value.
+**The first fix spared `import`,** on the ground that the next import mends half a value. An independent test of it showed two ways in which that is false. `--if-absent` keeps the half value.
+And with the key in the last column, `t/150` cut to `t/15` overwrites a record that the file never names. The line is now bad in both.
 
-**Cost.** A piped command takes 250 ms longer. `printf key | ringkeep delete --from -` now needs a line end.
+**Not chosen.** Calling the line bad for every `import`. Many sound files have no last line end, and are piped in by `curl` or `cat`. No byte tells them from a writer that died alone,
+so a plain `import` still stores that writer's half value. The writer's own exit code shows the failure, and the next import mends the value.
 
-**Tests.** `crates/cli/tests/client/pipes.rs`. Both fail without the fix.
+**Cost.** A piped command takes 250 ms longer. `printf key | ringkeep delete --from -` now needs a line end, and so does a piped table that ends in a key.
+
+**Tests.** `crates/cli/tests/client/pipes.rs`. Each fails without its fix.

@@ -17,3 +17,6 @@ Only the run that finds it filled writes stored lines again. Any other names the
 **Cost.** If the base was imported again from another machine, account or path, or through a pipe, or if the run that follows it is interrupted too, the changes end with exit 4 and must be imported once more.
 
 **Tests.** `resumed_changes_leave_a_key_that_was_put_back_as_their_base_has_it` and `changes_are_written_again_only_by_the_run_that_follows_their_base`.
+
+**Two bugs of the flag,** from an independent test of it. Both made a restore from the top exit 4 with its changes left out. Two files of changes to one base shared a flag, and the first took the second's:
+each pair now has its own (`other_changes_to_the_same_base_leave_*`). And a run that was stopped in its last wait kept its checkpoint, but had dropped its flag: it now keeps both. Only the finder's script shows the second.

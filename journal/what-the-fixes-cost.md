@@ -49,3 +49,17 @@ a18be24 against f9120e0, in the same way, with both benchmarks in each run. Ever
 | Thousands of requests a second | 336, 336, 336 | 336, 283, 200 |
 
 Peak throughput was 16% lower at the median, and 40% in the worst run, which also waited four times as long for its processors. The cause is not known.
+
+## With the last fixes
+
+a18be24 against 9487cc0, in the same way. Every history was linearizable.
+
+| | a18be24 | 9487cc0 |
+| --- | --- | --- |
+| Gets, median | 133, 111, 134 | 166, 130, 132 |
+| Gets, p99 | 246, 250, 244 | 299, 247, 248 |
+| Writes, median | 187, 187, 190 | 251, 210, 213 |
+| Writes, p99 | 453, 382, 473 | 652, 653, 615 |
+| Thousands of requests a second | 259, 400, 336 | 238, 283, 283 |
+
+Peak throughput was 16% lower at the median, and 29% in the worst pair. The first pair waited seconds for its host's processors.

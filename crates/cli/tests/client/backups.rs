@@ -405,6 +405,16 @@ fn resumed_changes_leave_a_key_that_was_put_back_as_their_base_has_it() {
 }
 
 #[test]
+fn other_changes_to_the_same_base_leave_a_restore_able_to_run_again() {
+    let (node, shell) = stopped_in_tuesday();
+    ["full", "monday"].iter().for_each(|name| drop(shell.run(&format!("import {name}")).exits(0)));
+    shell.run("export --out other --since monday").exits(0);
+    shell.run("import other").exits(0);
+    shell.run("import tuesday --checkpoint mark").exits(0);
+    assert_eq!(["back", "changed", "stuck"].map(|key| node.value(key)), ["v", "new", "v"]);
+}
+
+#[test]
 fn changes_are_written_again_only_by_the_run_that_follows_their_base() {
     let (node, shell) = stopped_in_tuesday();
     ["full", "monday"].iter().for_each(|name| drop(shell.run(&format!("import {name}")).exits(0)));

@@ -121,6 +121,9 @@ fn another_disk_does_not_answer_for_one_that_a_release_listed() {
     shell.write("nightly/other", "");
     shell.run("export --out full").exits(2).says("off the list");
     shell.run("export --out new").exits(0);
+    // A shell has emptied a streamed export by now, so a refusal would save nothing.
+    shell.write("streamed", "");
+    (0..2).for_each(|_| drop(shell.run("export --manifest streamed.manifest").exits(0)));
     shell.write(".ringkeep-changes", "[]");
     shell.run("export --out full").exits(0);
 }

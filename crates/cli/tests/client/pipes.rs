@@ -35,6 +35,19 @@ fn half_a_key_from_a_pipe_deletes_nothing() {
 }
 
 #[test]
+fn half_a_line_from_a_pipe_is_stored_only_if_the_next_import_would_mend_it() {
+    let ring = Ring::start(3);
+    let shell = &ring.shell;
+    shell.run("put t/15 kept").exits(0);
+    let cut = "title,id\nAdam Bede,t/149\nRomola,t/15";
+    run_piped(shell, "import --key-field id", cut).exits(4).says("it has no line end");
+    assert_eq!(shell.run("get t/15").exits(0).text(), "kept");
+    shell.run("get t/149").exits(0);
+    run_piped(shell, "import --if-absent", "key,value\nt/1,The Mill").exits(4).says("it has no line end");
+    shell.run("get t/1").exits(1);
+}
+
+#[test]
 fn an_interrupt_that_ends_a_pipe_stores_no_half_line() {
     let ring = Ring::start(3);
     for round in 0..10 {

@@ -134,9 +134,8 @@ fn mark_to_renew(home: &Path, away: &Path, base_name: &[u8]) -> (PathBuf, Option
 pub fn of(export: &Path) -> anyhow::Result<BTreeSet<PathBuf>> {
     let Ok(target) = export.canonicalize() else { return Ok(BTreeSet::new()) };
     let home = folder_of(&target);
-    let list = home.join(LIST_NAME);
-    let listed = folders_listed_in(&list)?;
-    let mut folders: BTreeSet<_> = listed.iter().cloned().chain([home.to_owned()]).collect();
+    let listed = folders_listed_in(&home.join(LIST_NAME))?;
+    let mut folders: BTreeSet<_> = listed.into_iter().chain([home.to_owned()]).collect();
     for file in files_in(home)? {
         folders.extend(folder_marked_by(&file, &target)?);
     }
@@ -162,16 +161,20 @@ pub fn of(export: &Path) -> anyhow::Result<BTreeSet<PathBuf>> {
             dependents.insert(file);
         }
     }
-    // That release names no base and leaves no token, so whatever a listed folder holds, another disk may hold more.
-    if let Some(folder) = listed.first().filter(|_| dependents.is_empty()) {
-        bail!(
-            "release 0.2.0 exported some to {}, and noted neither their base nor their disk, which may be one that is \
-             not mounted. Once none of that release's are wanted, take the folder off the list in {}",
-            folder.display(),
-            list.display()
-        );
-    }
     Ok(dependents)
+}
+
+/// Release 0.2.0 names no base and leaves no token, so whatever a listed folder holds, another disk may hold more.
+pub fn ensure_none_listed(export: &Path) -> anyhow::Result<()> {
+    let Ok(target) = export.canonicalize() else { return Ok(()) };
+    let list = folder_of(&target).join(LIST_NAME);
+    let Some(folder) = folders_listed_in(&list)?.into_iter().next() else { return Ok(()) };
+    bail!(
+        "release 0.2.0 exported some to {}, and noted neither their base nor their disk, which may be one that is \
+         not mounted. Once none of that release's are wanted, take the folder off the list in {}",
+        folder.display(),
+        list.display()
+    )
 }
 
 /// Whether `path` still names this open file.

@@ -43,6 +43,10 @@ impl Safeguards {
         }
         let kept = || format!("{} was kept", name.display());
         let dependents = dependents::of(name)
+            .and_then(|found| match found.is_empty() {
+                true => dependents::ensure_none_listed(name).map(|()| found),
+                false => Ok(found),
+            })
             .context("changes may build on it; if none do, pass --allow-orphans")
             .with_context(kept)?;
         let dependents: Vec<_> = dependents.iter().map(|file| file.display().to_string()).collect();

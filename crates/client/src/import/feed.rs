@@ -32,7 +32,7 @@ const KEYLESS_NAMED_MAX: u64 = 3;
 /// Ctrl-C ends a pipe's writer too, perhaps in the middle of a line. The interrupt must be seen before that end.
 const PIPE_END_DELAY: Duration = Duration::from_millis(250);
 const UNENDED: &str =
-    "it has no line end, so the program that wrote to the pipe may have stopped in the middle of a key";
+    "it has no line end, so the program that wrote to the pipe may have stopped in the middle of it";
 
 /// Counts that the reading thread keeps up to date.
 #[derive(Default)]
@@ -125,8 +125,7 @@ pub struct Feed {
     tally: Arc<Tally>,
     progress: Progress,
     mode: Mode,
-    /// Half a value is mended by the next import, but half a key deletes another record.
-    needs_line_ends: bool,
+    is_pipe: bool,
     prefix: Bytes,
     /// The latest line's number, and those of its writes that have yet to be passed on.
     line: u64,
@@ -144,7 +143,7 @@ pub struct Feed {
 impl Feed {
     pub fn new(mut source: Source, job: &Job, progress: Progress) -> anyhow::Result<Feed> {
         let (tally, returned) = (Arc::clone(&source.tally), source.returned.take());
-        let needs_line_ends = source.is_pipe && job.mode == Mode::Delete;
+        let is_pipe = source.is_pipe;
         let readers = source.readers(job).with_context(|| format!("can't read {}", job.file.display()))?;
         let (mode, prefix, audit) = (job.mode, job.prefix.clone().unwrap_or_default().0, Audit::new(job));
         Ok(Feed {
@@ -152,7 +151,7 @@ impl Feed {
             tally,
             progress,
             mode,
-            needs_line_ends,
+            is_pipe,
             prefix,
             line: 0,
             writes: VecDeque::new(),
@@ -170,8 +169,10 @@ impl Feed {
             let Some((key, value)) = self.writes.pop_front() else {
                 let Some((before, reader)) = self.readers.front_mut() else { return Ok(None) };
                 let (before, next) = (*before, reader.next_line()?);
+                // The next plain import mends half a value. Half a key names another record.
+                let can_be_mended = self.mode == Mode::Overwrite && !reader.ends_in_key();
                 match next {
-                    Some((line, _)) if self.needs_line_ends && reader.may_be_cut_short() => {
+                    Some((line, _)) if self.is_pipe && !can_be_mended && reader.may_be_cut_short() => {
                         self.take_line(before + line, Parsed::Bad(UNENDED.into()));
                     }
                     Some((line, parsed)) => {

@@ -193,7 +193,7 @@ pub async fn apply(
     if let Some(resume) = &import.resume {
         *spent = resume.finish(import.stored(), import.doubt())?;
     }
-    rerun.finish();
+    rerun.finish(spent.is_some());
     let findings = reading.join().expect("the reader has ended well").report();
     // An unanswered write can undo only a later line for its key.
     let may_repeat = findings.repeats.as_ref().is_none_or(|found| found.lost > 0);

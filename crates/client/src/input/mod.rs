@@ -116,6 +116,8 @@ pub struct Reader {
     lines: Lines,
     layout: Layout,
     options: InputOptions,
+    /// Whether the latest line may end in one of its keys.
+    ends_in_key: bool,
 }
 
 impl Reader {
@@ -136,7 +138,7 @@ impl Reader {
         let text = Decoded::new(BufReader::with_capacity(1 << 16, source), encoding);
         let mut lines = Lines::new(BufReader::with_capacity(1 << 16, text));
         let layout = layout(&mut lines, options.format.or_else(|| format_of(name)), options)?;
-        Ok(Reader { lines, layout, options: options.clone() })
+        Ok(Reader { lines, layout, options: options.clone(), ends_in_key: false })
     }
 
     /// The next line that is not blank, and its number.
@@ -147,6 +149,10 @@ impl Reader {
     /// Whether the latest line could be the start of a longer one. JSON shows its own end.
     pub fn may_be_cut_short(&mut self) -> bool {
         !matches!(self.layout, Layout::Json) && self.lines.took_unended()
+    }
+
+    pub fn ends_in_key(&self) -> bool {
+        self.ends_in_key
     }
 
     fn parse_next(&mut self) -> io::Result<Option<(u64, Parsed)>> {
@@ -165,6 +171,11 @@ impl Reader {
             (_, Layout::Json, None) => json::key_and_value(text, options.wants_keys),
             (_, Layout::Json, Some(field)) => json::whole(text, field, options.value_field.as_deref()),
             (_, Layout::Dump(dialect), _) => dump::record(*dialect, text, options),
+        };
+        let is_last = |pair: &Pair| text.trim_end().as_bytes().ends_with(pair.key.trim_ascii_end());
+        self.ends_in_key = match &parsed {
+            Ok(Parsed::Records(pairs)) => number < self.lines.count() || pairs.iter().any(is_last),
+            other => matches!(other, Ok(Parsed::Totals(_) | Parsed::Spanning(..))),
         };
         Ok(Some((number, parsed.and_then(|parsed| self.finish(parsed)).unwrap_or_else(Parsed::Bad))))
     }
