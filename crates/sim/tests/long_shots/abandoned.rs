@@ -185,18 +185,84 @@ fn members_that_return_serve_their_writes_beside_an_agent_whose_other_survivor_w
     Ok(())
 }
 
+fn swap_the_survivors(ring: &mut Ring) {
+    let is_agent = |m: &usize| ring.world.machines[*m].is_running();
+    let (agent, other): (Vec<_>, Vec<_>) = (3..5).partition(is_agent);
+    ring.world.crash(agent[0]);
+    ring.world.start(other[0]);
+}
+
 /// The agent may have installed the seal just before it went off.
 #[test]
 #[should_panic(expected = "four of five members refuse")]
 fn known_issue_a_recovery_whose_agent_goes_off_stops_the_members_that_return() {
-    let swap_the_survivors = |ring: &mut Ring| {
-        let is_agent = |m: &usize| ring.world.machines[*m].is_running();
-        let (agent, other): (Vec<_>, Vec<_>) = (3..5).partition(is_agent);
-        ring.world.crash(agent[0]);
-        ring.world.start(other[0]);
+    let lose_the_agent = |ring: &mut Ring| {
+        swap_the_survivors(ring);
         bring_back_a_quorum(ring)
     };
-    abandon_a_recovery(5, HALFWAY, swap_the_survivors).unwrap();
+    abandon_a_recovery(5, HALFWAY, lose_the_agent).unwrap();
+}
+
+#[test]
+fn a_second_recovery_ends_the_stop_of_members_that_have_finished_the_first() -> Checked {
+    let recover_without_the_agent = |ring: &mut Ring| {
+        swap_the_survivors(ring);
+        (0..3).for_each(|m| ring.world.start(m));
+        ring.run_for(40 * SECOND)?;
+        assert_eq!(ring.draft_orders(0, &[range_of(ring, 1)])?.len(), 1);
+        assert!(ring.recover(0, range_of(ring, 1))?);
+        let key = ring.keys_of(1).next().unwrap();
+        assert!(ring.get(0, &key)?.is_ok());
+        Ok(())
+    };
+    assert_eq!(abandon_a_recovery(5, HALFWAY, recover_without_the_agent)?, [0, 4]);
+    Ok(())
+}
+
+/// The survivors were the range's first two owners, so the rest have a ballot above the recovery's. The agent goes off
+/// once the other is sealed, and the rest return. Returns the ring, the agent, and a key with its last version.
+fn outrank_an_abandoned_seal() -> Checked<(Ring, usize, String, Option<Version>)> {
+    let settings = Settings { replicas: 5, latency: Latency::Flat(40 * MS), ..Settings::default() };
+    let mut ring = Ring::formed(1, settings, 0..5)?;
+    let key = ring.keys_of(3).next().unwrap();
+    for m in 3..5 {
+        ring.world.crash(m);
+        assert!(ring.put(0, &key)?.is_ok());
+        ring.run_for(SECOND)?;
+    }
+    let written = ring.version(0, &key)?;
+    (0..3).for_each(|m| ring.world.crash(m));
+    (3..5).for_each(|m| ring.world.start(m));
+    ring.run_for(15 * SECOND)?;
+    ring.allow_loss();
+    let orders = ring.draft_orders(3, &[range_of(&ring, 3)])?;
+    let agent = 3 + usize::from(orders[0].plan.agent.id() == ring.world.machines[4].id());
+    ring.world.screen(3..5, is!(Owner(Reply { reply: Swept(_), .. })));
+    assert_eq!(ring.give_orders(3, &orders)?, 1);
+    ring.run_for(HALFWAY.0)?;
+    ring.world.crash(agent);
+    ring.world.lift_snares();
+    (0..3).for_each(|m| ring.world.start(m));
+    ring.run_for(40 * SECOND)?;
+    Ok((ring, agent, key, written))
+}
+
+/// No owner finishes that seal or reads under it, and three restarted members are no quorum.
+#[test]
+#[should_panic(expected = "it refuses, and there is nothing to recover")]
+fn known_issue_an_outranked_seal_stops_a_range_that_looks_served() {
+    let (mut ring, _, key, _) = outrank_an_abandoned_seal().unwrap();
+    let is_lost = !ring.draft_orders(0, &[range_of(&ring, 3)]).unwrap().is_empty();
+    assert!(is_lost || ring.get(0, &key).unwrap().is_ok(), "it refuses, and there is nothing to recover");
+}
+
+#[test]
+fn an_agent_that_returns_ends_the_stop_under_its_outranked_seal() -> Checked {
+    let (mut ring, agent, key, written) = outrank_an_abandoned_seal()?;
+    ring.world.start(agent);
+    ring.run_for(30 * SECOND)?;
+    assert_eq!(ring.version(0, &key)?, written);
+    Ok(())
 }
 
 #[test]
