@@ -4,7 +4,7 @@
 //! that keeps reporting less than it was sent gets short ones from then on. A queue or a flood can have the
 //! same effect, so nobody is told until a [sounding](super::sounding) has proved it.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use super::{DATAGRAM_LEN_MAX, TICKS_A_SECOND, Tick};
 
@@ -124,11 +124,11 @@ impl Width {
     }
 }
 
-/// Takes two narrow paths in a row to mean that the narrow link is this node's own.
+/// Takes narrow paths to two IP addresses in a row to mean that the narrow link is this node's own.
 #[derive(Default)]
 pub struct OwnLink {
-    /// When a path was last found narrow, unless a datagram of full length has got through since.
-    found_at: Option<Tick>,
+    /// When a path was last found narrow, and to where, unless a datagram of full length has got through since.
+    found: Option<(Tick, IpAddr)>,
     narrow_until: Tick,
 }
 
@@ -145,9 +145,23 @@ impl OwnLink {
         if shares_ip {
             return;
         }
-        let earlier = std::mem::replace(&mut self.found_at, (finding == Finding::Narrow).then_some(now));
-        if finding == Finding::Narrow && earlier.is_some_and(|at| now < at + ASKED_FOR) {
+        let earlier =
+            std::mem::replace(&mut self.found, (finding == Finding::Narrow).then_some((now, peer.ip())));
+        if finding == Finding::Narrow
+            && earlier.is_some_and(|(at, ip)| now < at + ASKED_FOR && ip != peer.ip())
+        {
             self.narrow_until = now + NARROW_FOR;
         }
     }
+}
+
+#[test]
+fn two_nodes_behind_one_narrow_router_are_one_path() {
+    let mut link = OwnLink::default();
+    let mut blames = |peer: &str, now| {
+        link.note(Finding::Narrow, peer.parse().unwrap(), false, now);
+        link.is_narrow(now)
+    };
+    assert!(!blames("192.0.2.1:7402", 1) && !blames("192.0.2.1:7403", 2));
+    assert!(blames("192.0.2.2:7402", 3));
 }
