@@ -34,7 +34,7 @@ No other gave a wrong answer. In the judge's three, a pair's old disk was found 
 
 In 424824 a get of a hot key was refused just after a recovery. Its entry node went back again and again to a former roster, two of whose members answered with nothing, though a lookup had found the right ones.
 
-Of the open ones only 615920 has a staged test. `test_a_seed_that_failed_*`, in tests/test_known_issues.py, replays seven that fail today. Any change of the protocol
+Of the open ones only 615920 has a staged test. `test_a_seed_that_failed_*`, in tests/test_known_issues.py, replays five that fail today. Any change of the protocol
 makes a seed tell another story, so its mark is not strict, and a seed that passes shows no fix. 3839, 424824, 005181, 009758 and 046784 pass on b0075f4, with no fix aimed at them.
 
 ## Traced on b0075f4
@@ -50,13 +50,14 @@ makes a seed tell another story, so its mark is not strict, and a seed that pass
 
 ## With the last fixes
 
-None of these gave a wrong answer or lost a write. The later campaigns were stopped for each fix.
+One of these gave a wrong answer. The middle two were stopped for a fix.
 
 | seeds, after 202701 | code | failures |
 | --- | --- | --- |
 | 11000000..11060000 | ccbda54 | 024643, fixed: [a restarted node forgot a sealed run](a-restarted-node-forgot-a-sealed-run.md). 021503 and 042605, with two copies, were not traced to the end. |
 | About 120,000 from 12000000 | 9487cc0 | 010002, 038872, 043031 and 067049, the same bug. In 083763 a sound disk is blank by another route. 004510, 081871, 102236 and 109048 were not traced. |
 | About 30,000 from 13000000 | with its first fix | 002634 and 005645, the same bug. 001258 and 026243 were not traced. |
+| Over 55,000 from 14000000 | 45ac144 | 055072, open: [a wrong answer](a-late-chunk-is-dated-by-a-later-copy.md). In 007439 a newcomer had not joined, and in 009591 one of three leaves was called off though a host had joined; neither was traced. |
 
 ## The judge is strict again
 

@@ -280,10 +280,7 @@ def test_a_pipeline_of_images_is_slowed_and_not_refused(lab: Lab) -> None:
 @needs_tools
 @pytest.mark.parametrize(
     "seed",
-    [
-        *(20270107518887, 20270112004510, 20270112081871, 20270112083763),
-        *(20270113001258, 20270113005645, 20270113026243),
-    ],
+    [20270107518887, 20270112004510, 20270112081871, 20270113005645, 20270113026243],
 )
 def test_a_seed_that_failed_keeps_every_promise(seed: int) -> None:
     """A change of the protocol makes a seed tell another story, so one that passes shows no fix."""

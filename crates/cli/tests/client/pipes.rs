@@ -48,6 +48,15 @@ fn half_a_line_from_a_pipe_is_stored_only_if_the_next_import_would_mend_it() {
 }
 
 #[test]
+#[should_panic(expected = "the row is left out")]
+fn known_issue_a_piped_last_row_that_ends_like_its_key_is_left_out() {
+    let ring = Ring::start(3);
+    let import =
+        run_piped(&ring.shell, "import --key-field id", "id,title,year\n6,Romola,1863\n7,Jane Eyre,1847");
+    assert!(!import.errors().contains("it has no line end"), "the row is left out");
+}
+
+#[test]
 fn an_interrupt_that_ends_a_pipe_stores_no_half_line() {
     let ring = Ring::start(3);
     for round in 0..10 {

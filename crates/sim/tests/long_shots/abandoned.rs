@@ -294,6 +294,7 @@ fn a_recovery_of_intact_ranges_finishes_no_other_at_any_step() -> Checked {
         ring.run_for(15 * SECOND)?;
         // The first recovery may have ended, and set them aside itself.
         let before = ring.world.machines[0].disk.ids(Table::SetAside);
+        assert!(before.is_empty() || ring.draft_orders(0, &[range_of(ring, 1)])?.is_empty());
         ring.recover_intact(0, range_of(ring, 1))?;
         ring.run_for(15 * SECOND)?;
         assert!(ring.world.machines[0].disk.ids(Table::SetAside) == before, "it has replaced writes");
