@@ -1,6 +1,6 @@
 # Leads that were not followed
 
-These were seen once in 0.2.0, or only read in its code. An audit of the journal found no record that they were tried for 0.3.0. None has been shown to be a bug on demand, so none is among the README's known issues.
+These were seen by chance, or only read in the code: the last four in 0.3.0, and the others in 0.2.0. None has been shown to be a bug on demand, so none is among the README's known issues.
 
 Five more were [tried at the end](leads-that-were-tried.md).
 
