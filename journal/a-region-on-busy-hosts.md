@@ -58,7 +58,7 @@ The first full run on 100 hosts had lost 3.4% after 23 of the 45 s, and was stop
 | Word of hot keys | 10 to 31 | about 1 | None during a reunion. Wrong guesses add two fifths to the reads, which we take to be what made hundreds of keys seem hot. Readers still hear it from the members. |
 | News of returns, with acknowledgements | 15 to 19 | 8 to 14 | 200 returns a second, and no acknowledgement that nobody awaits |
 
-Together they gave 0.28%. They were not run apart. [The ring](../docs/ring.md#a-regions-return) has the final figures. That row is of `3b4f4b3`, and the others of `ff18f6f` with `8112b28`.
+Together they gave 0.28%. They were not run apart. [The ring](../docs/internals/ring.md#a-regions-return) has the final figures. That row is of `3b4f4b3`, and the others of `ff18f6f` with `8112b28`.
 A second run of it, at those commits and with seed 1, had lost 0.34% after 30 of the 45 s, with that last second clean. Its end was not read.
 
 ## What failed on the way

@@ -1,6 +1,6 @@
 # Bad lines and cut paths
 
-Figures are simulated, unless they say otherwise. [The docs](../docs/bad-lines.md) have the rules and the present figures.
+Figures are simulated, unless they say otherwise. [The docs](../docs/internals/bad-lines.md) have the rules and the present figures.
 
 ## One-way cuts
 

@@ -273,7 +273,7 @@ them with no answer at all, as from a machine that is down.
 
 ### Simulated
 
-[The simulator](../docs/simulator.md#large-rings) runs the real protocol on `wan.json` with capped uplinks. In these runs work takes no time.
+[The simulator](../docs/internals/simulator.md#large-rings) runs the real protocol on `wan.json` with capped uplinks. In these runs work takes no time.
 
 ![Waits, hops, upkeep and memory by ring size](scale-simulated.png)
 

@@ -50,7 +50,7 @@ Seeds 9,200,000,000 to 9,200,199,999 ran at `f28846f`. None gave a wrong answer 
 
 ## The simulated figures
 
-[The simulator](../docs/simulator.md#large-rings) runs the real protocol with capped uplinks, and starts with positions learned. Work takes no time in it. These are single runs of
+[The simulator](../docs/internals/simulator.md#large-rings) runs the real protocol with capped uplinks, and starts with positions learned. Work takes no time in it. These are single runs of
 `ringkeep-sim scale`, at 20,000 nodes and the full rate under `steady` churn unless a row says otherwise. Every history was linearizable.
 
 | measure | target | simulated | flags |

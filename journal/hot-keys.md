@@ -6,7 +6,7 @@ At Zipf 0.99 the hottest key takes 2,400 gets a second, and at Zipf 1.2 about 11
 servers, with 10 Mbit/s uplinks. Every one of 20,000 nodes asks for it only once in a few seconds, so combining at the
 entry node saves nothing, and those seven meet the whole ring in half a minute. Leases and stale answers are ruled out.
 
-[The docs](../docs/hot-keys.md) describe today's design. [The end of this entry](#the-design-of-020) has the one before it.
+[The docs](../docs/internals/hot-keys.md) describe today's design. [The end of this entry](#the-design-of-020) has the one before it.
 
 Figures are simulated unless they say otherwise, and of one seed each: a few milliseconds mean nothing. Unless a row has other flags, it is from
 `ringkeep-sim scale --nodes 20000 --keys 5000000 --records 50000 --ramp 3 --warm-up 6 --seconds 4`. Waits are p50 / p99 of all gets, and KB/s is the busiest node's.
@@ -152,7 +152,7 @@ Its price is that a node which joins later reads each hot key from its members o
 
 ## When 20,000 nodes take a fallback at once
 
-[The docs](../docs/hot-keys.md#when-gets-fail) have the bounds. For a key of 3,500 gets a second whose members stall, by calculation:
+[The docs](../docs/internals/hot-keys.md#when-gets-fail) have the bounds. For a key of 3,500 gets a second whose members stall, by calculation:
 
 | | 0.2.0 | now |
 | --- | --- | --- |
@@ -183,7 +183,7 @@ then sent again twice a second, with a relay and a canvass: it heard 1,900 write
 | --- | --- | --- |
 | None | 5,313 | 22,370; 0 |
 | Writes are retried ever more seldom, and a full line vouches for no paths | 4,839 | 21,006; 0 |
-| And a choked owner hands over ([bad lines](../docs/bad-lines.md)), with other changes of that hour | 3,743 | 57,039; 227 |
+| And a choked owner hands over ([bad lines](../docs/internals/bad-lines.md)), with other changes of that hour | 3,743 | 57,039; 227 |
 | That, with no route in a refusal and no answer to copies while the uplink is full | 2,287 | 64,730; 8 |
 | Instead, members answer hubs before writers that ask for the route | 3,856 | 50,419; 11 |
 | Both, as it is now | 2,358 | 68,579; 18 |

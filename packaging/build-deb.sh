@@ -29,6 +29,7 @@ install -D -m 644 -t "$stage/lib/systemd/system" "$root/packaging/ringkeep.servi
 install -d "$stage/etc/ringkeep"
 install -D -m 644 -t "$stage/usr/share/ringkeep" "$root/packaging/node.toml"
 install -D -m 644 -t "$stage/usr/share/doc/ringkeep" "$root"/docs/*.md
+install -D -m 644 -t "$stage/usr/share/doc/ringkeep/internals" "$root"/docs/internals/*.md
 maintainer=${DEB_MAINTAINER:-The Ringkeep project <ringkeep@example.org>}
 "$root/packaging/deb-notes.sh" "$stage/usr/share/doc/ringkeep" "$version" "$maintainer"
 gzip -9n <"$root/CHANGELOG.md" >"$stage/usr/share/doc/ringkeep/CHANGELOG.md.gz"

@@ -3,7 +3,7 @@
 //!
 //! They are functions of the replies and the stored state alone: no clock, ring or load reaches them. The rest
 //! of the core decides when to ask and whom, and so can cost time but not an answer. `ringkeep-model` explores
-//! this very code. Rule numbers are those of docs/replication.md.
+//! this very code. Rule numbers are those of docs/internals/replication.md.
 
 mod acceptor;
 mod promises;

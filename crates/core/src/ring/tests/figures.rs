@@ -1,4 +1,4 @@
-//! The simulated figures of docs/ring.md. They print, and take minutes:
+//! The simulated figures of docs/internals/ring.md. They print, and take minutes:
 //! `cargo test --release -p ringkeep-core --lib figures -- --ignored --nocapture`.
 
 use std::time::Duration;
