@@ -9,6 +9,7 @@ mod candidates;
 mod catch_up;
 mod checks;
 mod claim;
+mod client;
 mod expiry;
 mod fills;
 mod merge;
@@ -26,6 +27,7 @@ mod sweeps;
 #[cfg(test)]
 mod tests;
 mod withdrawal;
+mod writes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -188,7 +190,7 @@ impl Owner {
                 }
                 let Some(id) = self.requests.handle_accepted(env, from, seq, vote) else { return };
                 self.checks.stir();
-                if self.requests.has_snapshots()
+                if self.requests.pages.has_any()
                     || claim_at(&mut self.claims, id).is_some_and(|claim| !claim.takes_requests())
                 {
                     self.stirred.push(id);
@@ -376,7 +378,7 @@ impl Owner {
                 Fate::GoesOn => {}
                 Fate::Replaced(successors) => {
                     self.claims.remove(&first);
-                    self.requests.refuse_orphaned_pages(env, span, &successors);
+                    self.requests.pages.refuse_orphans(env, span, &successors);
                     successors.into_iter().for_each(|claim| self.insert(claim));
                 }
                 Fate::GivenUp => self.give_up(env, span),

@@ -112,7 +112,7 @@ impl Claim {
             }
             return Some(self.install(env).into_iter().collect());
         }
-        common.requests.release_snapshots(env, self);
+        common.requests.pages.release(env, self, &common.requests.proposals);
         None
     }
 

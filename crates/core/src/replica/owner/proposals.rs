@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::claim::Claim;
+use super::client::Client;
 use crate::context::links::backoff;
 use crate::context::parcels::Parcel;
 use crate::replica::env::Env;
@@ -17,13 +18,6 @@ use crate::wire::{Accept, Class, Letter, Outcome, ToMember};
 
 /// What holding a request costs besides its own bytes.
 pub(super) const OVERHEAD: usize = 1024;
-
-/// Whom to answer.
-#[derive(Clone, Copy)]
-pub(super) struct Client {
-    pub sender: Sender,
-    pub serial: u64,
-}
 
 const WRITE_TIME_MAX: Duration = secs(12);
 /// Once a write has its quorum, the other members get this many copies in all. A pass mends the rest.

@@ -1,76 +1,42 @@
-//! Clients' requests at the owner: apply each to its key's tip, send the result, and answer on a quorum.
-//!
-//! A key's *tip* is its state in the owner's own copy, which may not be chosen yet.
+//! Clients' requests at the owner: which are refused, which wait, and which go on to `writes.rs` or `pages.rs`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::claim::Claim;
+use super::client::{Client, refusal};
 use super::expiry::expires_at;
-use super::pages::{self, PagePacer, Query};
-use super::proposals::{Client, OVERHEAD, Proposals, Trouble};
-use super::sessions::{Arrival, Sessions, carried_len};
+use super::pages::Pages;
+use super::proposals::{OVERHEAD, Proposals, Trouble};
+use super::sessions::{Arrival, Sessions};
 use crate::context::pace::RealTime;
-use crate::context::parcels::Parcel;
-use crate::context::uplink::{DATAGRAMS_LEN_MAX, QUEUE_TIME_MAX};
+use crate::context::uplink::DATAGRAMS_LEN_MAX;
 use crate::placement;
 use crate::replica::env::Env;
-use crate::rules::proof::owners_copy_stands;
-use crate::types::{
-    Ballot, Change, Filter, Id, Mode, PAGE_LEN_MAX, Page, Peer, Postmark, Record, Sender, Span, Time,
-    Version, Vote, Write, Written, codec, kept, majority, ms, secs,
-};
-use crate::wire::{Accept, Class, Command, Expiry, Outcome, ReceiptOrder, Route, Submit, ToEntry};
+use crate::types::{Ballot, Change, Id, Mode, Postmark, Sender, Span, Time, Vote, Write, kept, ms, secs};
+use crate::wire::{Class, Command, Expiry, Outcome, Route, Submit, ToEntry};
 
 /// A request that has waited this long is refused, while that can still be said.
-const WAIT_MAX: Duration = secs(2);
+pub(super) const WAIT_MAX: Duration = secs(2);
 const UPLINK_WAIT_MAX: Duration = ms(100);
-/// A write that has been applied may wait to be sent for one part in so many of the time that it has left.
-const QUEUE_PARTS: u32 = 5;
-const UNCHANGED_PARTS: u32 = 4;
-/// A key takes no more writes while its latest will not be sent for so long.
-const TURN_WAIT_MAX: Duration = ms(500);
-/// One sender's old values may take one part in so many of the memory for requests.
-const KEPT_PARTS: usize = 3;
-/// A shorter page comes as soon as word of it would.
-const ANNOUNCED_PAGE_LEN_MIN: usize = 1024;
 
 pub(super) struct Job {
-    client: Client,
+    pub client: Client,
     pub id: Id,
-    command: Command,
-    postmark: Option<Postmark>,
-    len: usize,
+    pub command: Command,
+    pub postmark: Option<Postmark>,
+    pub len: usize,
     refuse_at: Time,
     expiry: Option<Expiry>,
-    expires_at: RealTime,
-}
-
-/// Tips that become an answer once they are chosen, and a quorum has confirmed the ballot since they were read.
-struct Snapshot {
-    client: Client,
-    page: Page,
-    is_announced: bool,
-    span: Span,
-    ballot: Ballot,
-    seq: u64,
-    give_up_at: Time,
-}
-
-impl Snapshot {
-    fn belongs_to(&self, claim: &Claim) -> bool {
-        self.ballot == claim.ballot && claim.span.covers(self.span)
-    }
+    pub expires_at: RealTime,
 }
 
 #[derive(Default)]
 pub(super) struct Requests {
     pub sessions: Sessions,
     waiting: BTreeMap<Id, Vec<Job>>,
-    proposals: Proposals,
-    snapshots: Vec<Snapshot>,
-    /// For pages of records, and of keys alone, which must not wait for an export.
-    page_pacers: [PagePacer; 2],
+    pub proposals: Proposals,
+    pub pages: Pages,
     held_len: usize,
 }
 
@@ -111,19 +77,14 @@ impl Requests {
         }
     }
 
-    fn answer(&mut self, env: &mut Env, client: Client, outcome: Outcome) {
+    pub fn answer(&mut self, env: &mut Env, client: Client, outcome: Outcome) {
         self.sessions.finish(client.sender.boot, client.serial, &outcome, env.cx.now);
-        let len = carried_len(&outcome);
-        env.cx.send_value(&client.sender.contact, len, ToEntry::Outcome { serial: client.serial, outcome });
+        client.answer(env, outcome);
     }
 
     fn refuse(&mut self, env: &mut Env, client: Client, id: Id) {
-        // The route is most of the reply, and the other members can tell it too.
-        let has_room = env.cx.budget.has_room(Class::Request);
-        if !has_room {
-            env.line.note_refusal(env.cx);
-        }
-        self.answer(env, client, Outcome::Refused(env.known_route(id).filter(|_| has_room)));
+        let refusal = refusal(env, id);
+        self.answer(env, client, refusal);
     }
 
     /// When to come back, if a write that began now would wait long for the uplink, the disk or memory.
@@ -135,29 +96,6 @@ impl Requests {
         let is_full = self.held_len + self.proposals.held_len >= len_max;
         (wait > UPLINK_WAIT_MAX || is_full || self.proposals.is_stalled || env.disk.is_congested())
             .then_some(wait.max(UPLINK_WAIT_MAX))
-    }
-
-    /// Whether the key's next state would soon leave for a quorum, and its old value for the client. Once a write
-    /// has been applied, a wait can only make it end in doubt.
-    fn has_room_for(&self, env: &Env, claim: &Claim, job: &Job, tip: Option<&Record>) -> bool {
-        let (sender, old_len) = (job.client.sender, tip.map_or(0, Record::len));
-        let write = if let Command::Write(write) = &job.command { Some(write) } else { None };
-        let is_change = write.is_some_and(|write| write.applies_to(tip));
-        let sent_len = Parcel::message_len(env.cx, if is_change { job.len - OVERHEAD } else { old_len });
-        let returned_len = write.map_or(tip, |write| write.previous(tip)).map_or(0, Record::len);
-        let time_max = (job.expires_at - env.cx.pace.real_now()) / QUEUE_PARTS;
-        // To write a record again costs its client nothing, so that must leave room for what does.
-        let wait_max =
-            time_max.min(if is_change { QUEUE_TIME_MAX } else { QUEUE_TIME_MAX / UNCHANGED_PARTS });
-        let is_soon = |seat: &&Peer| {
-            env.cx.is_me(seat) || env.cx.uplink.wait_before(&seat.contact, sent_len) <= wait_max
-        };
-        let can_return = returned_len <= DATAGRAMS_LEN_MAX
-            || env.cx.has_room_for_value(&sender.contact, returned_len)
-                && self.sessions.kept_len(sender.boot) < env.cx.config.tuning.owner_held_len_max / KEPT_PARTS;
-        can_return
-            && claim.roster.seats.iter().filter(is_soon).count() >= majority(claim.roster.seats.len())
-            && self.proposals.next_turn(job.id) - env.cx.now <= time_max.min(TURN_WAIT_MAX)
     }
 
     fn put_off(&mut self, env: &mut Env, Client { sender, serial }: Client, wait: Duration) {
@@ -209,7 +147,8 @@ impl Requests {
                 if is_open
                     && claim.has_chosen_copy()
                     && self
-                        .snapshot(env, claim, job.client, span, (limit, keys_only), filter.clone())
+                        .pages
+                        .begin(env, claim, job.client, span, (limit, keys_only), filter.clone())
                         .is_some() => {}
             Command::Write(_)
                 if is_open && job.postmark.is_some_and(|at| env.marks.bars(at, claim.ballot)) =>
@@ -262,40 +201,6 @@ impl Requests {
         jobs
     }
 
-    /// Every answer is a write, even of an unchanged tip: only a quorum can say that the tip stands.
-    fn propose(&mut self, env: &mut Env, claim: &mut Claim, job: Job, tip: Option<Record>) {
-        let Job { client, id, command, postmark, .. } = job;
-        postmark.into_iter().for_each(|postmark| env.marks.note_applied(postmark));
-        let mark = Some(env.marks.own_mark(env.cx.mark()));
-        if let Command::Write(write) = &command {
-            env.cx.activity.note_write(client.sender.contact, write.change == Change::Delete);
-        }
-        // Only a write is proposed at most once, so only its receipts are all for one proposal.
-        let is_unique = matches!(command, Command::Write(_));
-        let (record, written) = apply(command, client, tip);
-        if !kept("no-answer-from-memory") && !written.applied {
-            return self.answer(env, client, Outcome::Written(written));
-        }
-        let entry = client.sender.contact;
-        // Receipts save half a round trip, which is not worth their cost on one network, or on a full uplink.
-        let wants_receipts = is_unique
-            && written.previous.is_none()
-            && env.cx.budget.has_room(Class::Write)
-            && !env.cx.links.is_near(entry.id());
-        let receipt =
-            wants_receipts.then(|| ReceiptOrder { entry, serial: client.serial, written: written.clone() });
-        if record.is_none() {
-            claim.owe_pass(env.cx.now);
-        }
-        let order = claim.order(claim.span, env.cx.next_serial());
-        self.proposals.add(
-            env,
-            claim,
-            Accept { order, id, record, receipts: receipt.into_iter().collect(), mark },
-            (client, written),
-        );
-    }
-
     fn send_outcomes(&mut self, env: &mut Env) {
         while let Some((client, outcome)) = self.proposals.outcomes.pop() {
             self.answer(env, client, outcome);
@@ -322,98 +227,14 @@ impl Requests {
 
     pub fn note_deposed(&mut self, env: &mut Env, span: Span) {
         self.proposals.note_deposed(env, span);
-        self.refuse_orphaned_pages(env, span, &[]);
-    }
-
-    /// A claim has ended. A page that none of its successors can confirm is refused, so that it is asked for anew.
-    pub fn refuse_orphaned_pages(&mut self, env: &mut Env, span: Span, successors: &[Claim]) {
-        let is_orphaned = |snapshot: &mut Snapshot| {
-            snapshot.span.overlap(span).is_some()
-                && !successors.iter().any(|claim| snapshot.belongs_to(claim))
-        };
-        let void: Vec<_> = self.snapshots.extract_if(.., is_orphaned).collect();
-        void.into_iter().for_each(|snapshot| self.refuse(env, snapshot.client, snapshot.span.first));
+        self.pages.refuse_orphans(env, span, &[]);
     }
 
     pub fn pursue(&mut self, env: &mut Env) -> Vec<Trouble> {
         let troubles = self.proposals.pursue(env);
         self.send_outcomes(env);
-        self.snapshots.retain(|snapshot| env.cx.now < snapshot.give_up_at);
+        self.pages.drop_overdue(env.cx.now);
         troubles
-    }
-
-    /// `None` while the page's first records are fetched.
-    fn snapshot(
-        &mut self,
-        env: &mut Env,
-        claim: &mut Claim,
-        client: Client,
-        span: Span,
-        (limit, keys_only): (u32, bool),
-        filter: Filter,
-    ) -> Option<()> {
-        let is_repeat =
-            |other: &Snapshot| (other.client.sender, other.client.serial) == (client.sender, client.serial);
-        if self.snapshots.len() * PAGE_LEN_MAX >= env.cx.config.tuning.owner_held_len_max
-            || self.snapshots.iter().any(is_repeat)
-        {
-            return Some(());
-        }
-        let is_local = client.sender.contact.key == env.cx.me.contact.key;
-        let pacer = &mut self.page_pacers[usize::from(keys_only)];
-        let len_max = match if is_local { Ok(PAGE_LEN_MAX) } else { pacer.admit(env) } {
-            Ok(len_max) => len_max,
-            Err(wait) => {
-                self.answer(env, client, Outcome::Later { wait_ms: wait.as_millis() as u32 + 1 });
-                return Some(());
-            }
-        };
-        let is_announced = !is_local;
-        let owned = Span::new(span.first, span.last.min(claim.span.last));
-        let limit = limit.clamp(1, env.cx.config.tuning.page_records_max) as usize;
-        let (covered, mut page) =
-            pages::read(env, Query { span: owned, limit, keys_only, filter: &filter, len_max })?;
-        page.next = (covered.last < span.last).then(|| covered.last.next());
-        if !is_local {
-            pacer.charge(env, &page, keys_only);
-        }
-        let (seq, give_up_at) = (env.cx.next_serial(), env.cx.now + WAIT_MAX);
-        self.snapshots.push(Snapshot {
-            client,
-            page,
-            is_announced,
-            span: covered,
-            ballot: claim.ballot,
-            seq,
-            give_up_at,
-        });
-        claim.beat.hurry();
-        Some(())
-    }
-
-    pub fn release_snapshots(&mut self, env: &mut Env, claim: &mut Claim) {
-        let mut index = 0;
-        while let Some(snapshot) = self.snapshots.get(index) {
-            let is_mine = snapshot.belongs_to(claim);
-            let saw_unchosen = || self.proposals.has_unchosen(snapshot.span, snapshot.seq);
-            if is_mine && owners_copy_stands(snapshot.seq, claim.beat.confirmed, saw_unchosen) {
-                let Snapshot { client, page, is_announced, .. } = self.snapshots.swap_remove(index);
-                let len = codec::encoded_len(&page);
-                if is_announced && len >= ANNOUNCED_PAGE_LEN_MIN {
-                    self.answer(env, client, Outcome::PageComing { len: len as u32 });
-                }
-                self.answer(env, client, Outcome::Page(page));
-            } else {
-                if is_mine && claim.beat.confirmed <= snapshot.seq {
-                    claim.beat.hurry();
-                }
-                index += 1;
-            }
-        }
-    }
-
-    pub fn has_snapshots(&self) -> bool {
-        !self.snapshots.is_empty()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -425,25 +246,4 @@ impl Requests {
 fn is_due_to_stand_in(env: &Env, id: Id) -> bool {
     let stand_in = |route: Route| placement::stand_in(&route.roster, route.ballot, |seat| env.latest(seat));
     env.known_route(id).and_then(stand_in).is_some_and(|heir| env.cx.is_me(&heir))
-}
-
-/// A key's next tip, and what the client is told.
-fn apply(command: Command, client: Client, tip: Option<Record>) -> (Option<Record>, Written) {
-    let existed = Some(tip.is_some());
-    let (applied, previous, next) = match command {
-        Command::Write(write) => {
-            let previous = write.previous(tip.as_ref()).cloned();
-            let applied = write.applies_to(tip.as_ref());
-            let version = Version { boot: client.sender.boot, serial: client.serial };
-            let next = match write.change {
-                _ if !applied => tip,
-                Change::Put(value) => Some(Record { key: write.key, value, version }),
-                Change::Delete => None,
-            };
-            (applied, previous, next)
-        }
-        Command::Get(_) | Command::Scan { .. } => (false, tip.clone(), tip),
-    };
-    let version = next.as_ref().map(|record| record.version);
-    (next, Written { applied, version, existed, previous })
 }

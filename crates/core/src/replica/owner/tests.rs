@@ -263,7 +263,7 @@ fn a_page_that_a_new_roster_overtakes_is_refused_at_once_with_that_roster() {
     let owner = (case.bench.cx.me.boot, case.bench.cx.me.incarnation);
     let submit = Submit { serial: 1, open_from: 1, owner, command, postmark: None, expiry: None };
     case.hear(ToOwner::Submit(submit));
-    assert!(case.owner.requests.has_snapshots());
+    assert!(case.owner.requests.pages.has_any());
 
     case.owner.claims.get_mut(&Id::MIN).unwrap().seal_into(&case.bench.env(), roster(2));
     case.wait(ms(1));

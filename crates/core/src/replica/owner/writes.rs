@@ -1,0 +1,103 @@
+//! Writes at the owner: apply each to its key's tip, and propose the result.
+//!
+//! A key's *tip* is its state in the owner's own copy, which may not be chosen yet.
+
+use std::time::Duration;
+
+use super::claim::Claim;
+use super::client::Client;
+use super::proposals::OVERHEAD;
+use super::requests::{Job, Requests};
+use crate::context::parcels::Parcel;
+use crate::context::uplink::{DATAGRAMS_LEN_MAX, QUEUE_TIME_MAX};
+use crate::replica::env::Env;
+use crate::types::{Change, Peer, Record, Version, Written, kept, majority, ms};
+use crate::wire::{Accept, Class, Command, Outcome, ReceiptOrder};
+
+/// A write that has been applied may wait to be sent for one part in so many of the time that it has left.
+const QUEUE_PARTS: u32 = 5;
+const UNCHANGED_PARTS: u32 = 4;
+/// A key takes no more writes while its latest will not be sent for so long.
+const TURN_WAIT_MAX: Duration = ms(500);
+/// One sender's old values may take one part in so many of the memory for requests.
+const KEPT_PARTS: usize = 3;
+
+impl Requests {
+    /// Whether the key's next state would soon leave for a quorum, and its old value for the client. Once a write
+    /// has been applied, a wait can only make it end in doubt.
+    pub fn has_room_for(&self, env: &Env, claim: &Claim, job: &Job, tip: Option<&Record>) -> bool {
+        let (sender, old_len) = (job.client.sender, tip.map_or(0, Record::len));
+        let write = if let Command::Write(write) = &job.command { Some(write) } else { None };
+        let is_change = write.is_some_and(|write| write.applies_to(tip));
+        let sent_len = Parcel::message_len(env.cx, if is_change { job.len - OVERHEAD } else { old_len });
+        let returned_len = write.map_or(tip, |write| write.previous(tip)).map_or(0, Record::len);
+        let time_max = (job.expires_at - env.cx.pace.real_now()) / QUEUE_PARTS;
+        // To write a record again costs its client nothing, so that must leave room for what does.
+        let wait_max =
+            time_max.min(if is_change { QUEUE_TIME_MAX } else { QUEUE_TIME_MAX / UNCHANGED_PARTS });
+        let is_soon = |seat: &&Peer| {
+            env.cx.is_me(seat) || env.cx.uplink.wait_before(&seat.contact, sent_len) <= wait_max
+        };
+        let can_return = returned_len <= DATAGRAMS_LEN_MAX
+            || env.cx.has_room_for_value(&sender.contact, returned_len)
+                && self.sessions.kept_len(sender.boot) < env.cx.config.tuning.owner_held_len_max / KEPT_PARTS;
+        can_return
+            && claim.roster.seats.iter().filter(is_soon).count() >= majority(claim.roster.seats.len())
+            && self.proposals.next_turn(job.id) - env.cx.now <= time_max.min(TURN_WAIT_MAX)
+    }
+
+    /// Every answer is a write, even of an unchanged tip: only a quorum can say that the tip stands.
+    pub fn propose(&mut self, env: &mut Env, claim: &mut Claim, job: Job, tip: Option<Record>) {
+        let Job { client, id, command, postmark, .. } = job;
+        postmark.into_iter().for_each(|postmark| env.marks.note_applied(postmark));
+        let mark = Some(env.marks.own_mark(env.cx.mark()));
+        if let Command::Write(write) = &command {
+            env.cx.activity.note_write(client.sender.contact, write.change == Change::Delete);
+        }
+        // Only a write is proposed at most once, so only its receipts are all for one proposal.
+        let is_unique = matches!(command, Command::Write(_));
+        let (record, written) = apply(command, client, tip);
+        if !kept("no-answer-from-memory") && !written.applied {
+            return self.answer(env, client, Outcome::Written(written));
+        }
+        let entry = client.sender.contact;
+        // Receipts save half a round trip, which is not worth their cost on one network, or on a full uplink.
+        let wants_receipts = is_unique
+            && written.previous.is_none()
+            && env.cx.budget.has_room(Class::Write)
+            && !env.cx.links.is_near(entry.id());
+        let receipt =
+            wants_receipts.then(|| ReceiptOrder { entry, serial: client.serial, written: written.clone() });
+        if record.is_none() {
+            claim.owe_pass(env.cx.now);
+        }
+        let order = claim.order(claim.span, env.cx.next_serial());
+        self.proposals.add(
+            env,
+            claim,
+            Accept { order, id, record, receipts: receipt.into_iter().collect(), mark },
+            (client, written),
+        );
+    }
+}
+
+/// A key's next tip, and what the client is told.
+fn apply(command: Command, client: Client, tip: Option<Record>) -> (Option<Record>, Written) {
+    let existed = Some(tip.is_some());
+    let (applied, previous, next) = match command {
+        Command::Write(write) => {
+            let previous = write.previous(tip.as_ref()).cloned();
+            let applied = write.applies_to(tip.as_ref());
+            let version = Version { boot: client.sender.boot, serial: client.serial };
+            let next = match write.change {
+                _ if !applied => tip,
+                Change::Put(value) => Some(Record { key: write.key, value, version }),
+                Change::Delete => None,
+            };
+            (applied, previous, next)
+        }
+        Command::Get(_) | Command::Scan { .. } => (false, tip.clone(), tip),
+    };
+    let version = next.as_ref().map(|record| record.version);
+    (next, Written { applied, version, existed, previous })
+}
