@@ -15,7 +15,7 @@ impl Value {
 
     pub fn record(self) -> Record {
         let version = Version { boot: Boot(1), serial: self.0.into() };
-        Record { key: Default::default(), value: Default::default(), version }
+        Record::new(Default::default(), Default::default(), version)
     }
 }
 

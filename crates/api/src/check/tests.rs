@@ -315,7 +315,7 @@ async fn a_span_is_served_only_on_proof() {
     };
     let superseded = |place, range: &mut RangeStatus| {
         let (seats, anchor) = (range.members[1..].to_vec(), range.end);
-        let heir = RosterInfo { epoch: 2, nonce: 0, seats, lead: 0, anchor, serving: true, recovered_at: 0 };
+        let heir = RosterInfo { epoch: 2, anchor, ..RosterInfo::first(seats) };
         range.phase = RangePhase::HandingOver;
         range.standing = Some(Standing { superseded_by: Some(Roster::new(heir)), ..Standing::default() });
         place == 0

@@ -45,7 +45,7 @@ impl Archive {
     pub fn put(&mut self, key: impl Into<Bytes>, value: impl Into<Bytes>) -> Version {
         self.serial += 1;
         let (key, version) = (key.into(), Version { boot: Boot(1), serial: self.serial });
-        self.records.insert(Id::of_key(&key), Record { key, value: value.into(), version });
+        self.records.insert(Id::of_key(&key), Record::new(key, value.into(), version));
         version
     }
 

@@ -53,8 +53,7 @@ pub fn found_ranges(config: &Config, lineage: Option<Lineage>, ranges: &[PlacedR
     lineage.iter().for_each(|lineage| disk.set_meta(Meta::Lineage, lineage));
     for PlacedRange { span, members, records } in ranges {
         let (seats, anchor, serving) = (members.to_vec(), members[0].id(), lineage.is_some());
-        let roster =
-            Roster::new(RosterInfo { epoch: 1, nonce: 0, seats, lead: 0, anchor, serving, recovered_at: 0 });
+        let roster = Roster::new(RosterInfo { anchor, serving, ..RosterInfo::first(seats) });
         disk.slots.set(*span, Slot::Held(Holding::new(roster, false)));
         for record in *records {
             disk.replace_record(Id::of_key(&record.key), None, Some((Stamp::default(), record.clone())));

@@ -426,8 +426,7 @@ mod tests {
         let peer =
             |key: u8| Peer::new(PeerInfo { profile: Some(bidder.clone()), ..(*test_peer(key, "b")).clone() });
         let seats = [env.cx.me.clone()].into_iter().chain((2..=seats).map(peer)).collect();
-        let info =
-            RosterInfo { epoch: 2, nonce: 0, seats, lead: 0, anchor: Id(0), serving: true, recovered_at: 0 };
+        let info = RosterInfo { epoch: 2, ..RosterInfo::first(seats) };
         let roster = Roster::new(info);
         env.archive.join(env.disk, Lineage(1));
         env.disk
@@ -448,8 +447,7 @@ mod tests {
         let mut bench = Bench::new();
         let env = &mut bench.env();
         let seats = vec![env.cx.me.clone(), test_peer(2, "b")];
-        let info =
-            RosterInfo { epoch: 2, nonce: 0, seats, lead: 0, anchor: Id(0), serving: true, recovered_at: 0 };
+        let info = RosterInfo { epoch: 2, ..RosterInfo::first(seats) };
         let mut holding = Holding::new(Roster::new(info.clone()), false);
         let order = |round| Order { span: Span::ALL, ballot: Ballot { round, ..Ballot::first(2) }, tag: 1 };
         holding.sweep(order(1).stamp(), Some(Roster::new(RosterInfo { epoch: 9, recovered_at: 9, ..info })));

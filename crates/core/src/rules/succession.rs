@@ -129,15 +129,7 @@ mod tests {
     /// Each letter is a node, on the host of that letter in lower case.
     fn roster(epoch: u64, nodes: &str) -> RosterInfo {
         let seats = nodes.bytes().map(|node| test_peer(node, &char::from(node).to_lowercase().to_string()));
-        RosterInfo {
-            epoch,
-            nonce: 0,
-            seats: seats.collect(),
-            lead: 0,
-            anchor: Id(0),
-            serving: true,
-            recovered_at: 0,
-        }
+        RosterInfo { epoch, ..RosterInfo::first(seats.collect()) }
     }
 
     fn follow(old: &str, next: &str, full: &str) -> Result<(), Breach> {

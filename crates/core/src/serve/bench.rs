@@ -50,14 +50,13 @@ pub(super) fn node(number: u8) -> Sender {
 
 pub(super) fn route(ballot: Ballot) -> Route {
     let seats = (0..SEATS).map(|seat| Peer::new(peer(seat))).collect();
-    let roster =
-        RosterInfo { epoch: 1, nonce: 1, seats, lead: 0, anchor: Id(0), serving: true, recovered_at: 0 };
+    let roster = RosterInfo { nonce: 1, ..RosterInfo::first(seats) };
     Route { span: Span::ALL, roster: Roster::new(roster), ballot }
 }
 
 /// What the key holds after that many writes.
 pub(super) fn record(seq: u64) -> Record {
-    Record { key: KEY.into(), value: seq.to_string().into(), version: Version { boot: Boot(1), serial: seq } }
+    Record::new(KEY.into(), seq.to_string().into(), Version { boot: Boot(1), serial: seq })
 }
 
 /// A member's report of [`record`], without the bytes.

@@ -121,8 +121,7 @@ mod tests {
 
     fn sift(filter: Filter, records: &[(&'static str, &'static str)]) -> (Vec<Bytes>, LeftOut) {
         let version = Version { boot: Boot(1), serial: 1 };
-        let records =
-            records.iter().map(|&(key, value)| Record { key: key.into(), value: value.into(), version });
+        let records = records.iter().map(|&(key, value)| Record::new(key.into(), value.into(), version));
         let page = filter.apply(Page { records: records.collect(), next: None, left_out: None });
         (page.records.into_iter().map(|record| record.key).collect(), page.left_out.unwrap())
     }

@@ -40,6 +40,11 @@ pub type Roster = Shared<RosterInfo>;
 const SEATS_MAX: usize = 32;
 
 impl RosterInfo {
+    /// One that follows no other.
+    pub fn first(seats: Vec<Peer>) -> RosterInfo {
+        RosterInfo { epoch: 1, nonce: 0, seats, lead: 0, anchor: Id::MIN, serving: true, recovered_at: 0 }
+    }
+
     pub fn is_well_formed(&self) -> bool {
         usize::from(self.lead) < self.seats.len() && self.seats.len() <= SEATS_MAX && self.epoch < 1 << 63
     }

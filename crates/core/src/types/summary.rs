@@ -22,7 +22,7 @@ pub struct Summary {
 
 impl Summary {
     pub(crate) fn of(id: Id, record: &Record) -> Summary {
-        let name = [id.0.to_be_bytes(), record.version.bits().to_be_bytes()];
+        let name = [id.0.to_be_bytes(), record.name().bits().to_be_bytes()];
         Summary {
             digest: xxhash_rust::xxh3::xxh3_128(name.as_flattened()),
             count: 1,

@@ -19,7 +19,7 @@ fn order() -> Order {
 }
 
 fn record() -> Record {
-    Record { key: "key".into(), value: b"\xff\0"[..].into(), version: VERSION }
+    Record::new("key".into(), b"\xff\0"[..].into(), VERSION)
 }
 
 /// Later versions may add fields, so what counts is that the old bytes still mean the same.
@@ -130,7 +130,7 @@ fn a_seal() {
         intake: Intake::Full,
         profile: None,
     })];
-    let next = RosterInfo { epoch: 4, nonce: 8, seats, lead: 0, anchor: ID, serving: true, recovered_at: 2 };
+    let next = RosterInfo { epoch: 4, nonce: 8, anchor: ID, recovered_at: 2, ..RosterInfo::first(seats) };
     let sweep = Sweep {
         order: order(),
         contents: Contents::Digest(Summary::default()),

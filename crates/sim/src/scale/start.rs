@@ -77,7 +77,7 @@ fn preloaded(dataset: Dataset) -> Vec<(Id, Record)> {
     let record = |key| {
         let (name, value) = (dataset.name(key), dataset.value(key, PRELOADED));
         let (id, version) = (Id::of_key(name.as_bytes()), Version { boot: Boot(1), serial: key });
-        (id, Record { key: name.into(), value: value.into(), version })
+        (id, Record::new(name.into(), value.into(), version))
     };
     let mut records: Vec<_> = (0..dataset.keys).into_par_iter().map(record).collect();
     records.par_sort_unstable_by_key(|(id, _)| *id);

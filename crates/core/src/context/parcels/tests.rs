@@ -21,7 +21,7 @@ fn value() -> Bytes {
 }
 
 fn letter() -> Letter {
-    let record = Record { key: "key".into(), value: value(), version: Version { boot: Boot(1), serial: 1 } };
+    let record = Record::new("key".into(), value(), Version { boot: Boot(1), serial: 1 });
     let order = Order { span: Span::ALL, ballot: Ballot::first(1), tag: 1 };
     Letter::Accept(Box::new(Accept {
         order,

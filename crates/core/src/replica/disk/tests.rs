@@ -92,7 +92,7 @@ impl Case {
 
     fn write(&mut self, id: Id, len: Option<usize>) {
         let version = Version { boot: Boot(1), serial: self.records.len() as u64 };
-        let new = len.map(|len| Record { key: "k".into(), value: vec![1; len].into(), version });
+        let new = len.map(|len| Record::new("k".into(), vec![1; len].into(), version));
         let old = match &new {
             Some(new) => self.records.insert(id, new.clone()),
             None => self.records.remove(&id),

@@ -21,15 +21,7 @@ struct Case {
 
 fn roster(epoch: u64) -> Roster {
     let seats = vec![test_peer(1, "a"), test_peer(2, "b"), test_peer(3, "c")];
-    Roster::new(RosterInfo {
-        epoch,
-        nonce: epoch,
-        seats,
-        lead: 0,
-        anchor: Id(0),
-        serving: true,
-        recovered_at: 0,
-    })
+    Roster::new(RosterInfo { epoch, nonce: epoch, ..RosterInfo::first(seats) })
 }
 
 impl Case {

@@ -91,7 +91,7 @@ fn apply(command: Command, client: Client, tip: Option<Record>) -> (Option<Recor
             let version = Version { boot: client.sender.boot, serial: client.serial };
             let next = match write.change {
                 _ if !applied => tip,
-                Change::Put(value) => Some(Record { key: write.key, value, version }),
+                Change::Put(value) => Some(Record::new(write.key, value, version)),
                 Change::Delete => None,
             };
             (applied, previous, next)

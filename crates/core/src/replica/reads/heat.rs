@@ -200,9 +200,8 @@ mod tests {
             let (treatment, grant) =
                 self.heat.admit(&self.bench.cx, Id(hub.unwrap_or(0)), &read, self.ring_size, false);
             let value = vec![0; RECORD_LEN].into();
-            let record =
-                Some(Record { key: "".into(), value, version: Version { boot: Boot(1), serial: 1 } })
-                    .filter(|_| treatment != Treatment::Refuse);
+            let record = Some(Record::new("".into(), value, Version { boot: Boot(1), serial: 1 }))
+                .filter(|_| treatment != Treatment::Refuse);
             if treatment != Treatment::Ignore {
                 self.sent_len += SHORT_MESSAGE_LEN + record.as_ref().map_or(0, Record::len);
                 self.heat.charge(&self.bench.cx, &read, &Report { record, ..Report::empty(1, grant) });

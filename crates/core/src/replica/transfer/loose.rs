@@ -83,15 +83,14 @@ mod tests {
     use crate::types::{Boot, Peer, PeerInfo, Roster, RosterInfo, Version, test_peer};
 
     fn record(serial: u64) -> Record {
-        Record { key: "k".into(), value: "v".into(), version: Version { boot: Boot(1), serial } }
+        Record::new("k".into(), "v".into(), Version { boot: Boot(1), serial })
     }
 
     /// A seat for the bench's node, under that node or another.
     fn seat(is_owner: bool, hollow: bool) -> Slot {
         let other = Peer::new(PeerInfo { boot: Boot(2), ..(*test_peer(2, "b")).clone() });
         let (seats, lead) = (vec![test_peer(1, "a"), other], u8::from(!is_owner));
-        let info =
-            RosterInfo { epoch: 5, nonce: 0, seats, lead, anchor: Id(0), serving: true, recovered_at: 0 };
+        let info = RosterInfo { epoch: 5, lead, ..RosterInfo::first(seats) };
         Slot::Held(Holding::new(Roster::new(info), hollow))
     }
 

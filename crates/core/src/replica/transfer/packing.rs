@@ -46,10 +46,8 @@ mod tests {
     use crate::types::{Boot, Version};
 
     fn records(mut value: impl FnMut() -> Vec<u8>) -> Vec<Record> {
-        let record = |serial| Record {
-            key: format!("k{serial}").into(),
-            value: value().into(),
-            version: Version { boot: Boot(1), serial },
+        let record = |serial| {
+            Record::new(format!("k{serial}").into(), value().into(), Version { boot: Boot(1), serial })
         };
         (0..100).map(record).collect()
     }
