@@ -11,10 +11,10 @@ use crate::signer::{Signer, SignerArgs};
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Example:
-  ringkeep require-version 0.3.0 --data ./founder
+  ringkeep require-version 0.4.0 --data ./founder
 
 Nodes of earlier versions hand their ranges over, take no more, and ask to be upgraded. They keep what no other \
-host can take, and go on serving their clients. Version 0.2.0 passes the order on, but does not obey it.")]
+host can take, and go on serving their clients.")]
 pub struct Args {
     /// The earliest version that may hold ranges. It can be raised later, but not lowered
     #[arg(value_name = "VERSION")]
