@@ -14,6 +14,7 @@ mod heal;
 mod history;
 mod last_copies;
 mod line;
+pub mod luck;
 mod machine;
 mod network;
 mod operator;

@@ -151,7 +151,7 @@ impl World {
     pub fn new(seed: u64, settings: Settings) -> World {
         World {
             now: 0,
-            rng: fastrand::Rng::with_seed(seed),
+            rng: fastrand::Rng::with_seed(crate::luck::reshuffled(seed)),
             first_replicas: settings.replicas,
             settings,
             noise: Noise::default(),
