@@ -33,6 +33,8 @@ pub struct Bounds {
     pub old_disks: u8,
     /// Whether such a copy may be of an owner's memory too, which stamps its own disk before the restart.
     pub old_disks_run_on: bool,
+    /// Whether every member answers before a new owner's wait for the rest is over.
+    pub all_answer_in_time: bool,
     /// Restarts under another node's host label.
     pub relabellings: u8,
     /// Gets that hear from one member at a time. Gets that take no time are made in every state.
@@ -66,6 +68,7 @@ const ONE_PUT: Bounds = Bounds {
     wipes_fences_only: false,
     old_disks: 0,
     old_disks_run_on: false,
+    all_answer_in_time: false,
     relabellings: 0,
     slow_gets: 0,
     own_reads: 0,
@@ -76,6 +79,7 @@ const DROPPED_COPY: Bounds = Bounds { spares: 1, moves: 1, retirements: 1, ..OLD
 const EXCUSED: Bounds = Bounds { moves: 1, excuses: 1, bids: 1, old_disks: 1, ..ONE_PUT };
 const WITHDRAWN: Bounds = Bounds { moves: 1, withdrawals: 1, bids: 1, ..ONE_PUT };
 const REVERTED: Bounds = Bounds { bids: 1, old_disks: 1, old_disks_run_on: true, ..ONE_PUT };
+const REVERTED_OF_FIVE: Bounds = Bounds { replicas: 5, bids_come_last: true, ..REVERTED };
 
 const PAIR: Bounds = Bounds { replicas: 2, ..ONE_PUT };
 const LONE_DISK: Bounds = Bounds { starts_alone: true, moves: 1, bids: 1, old_disks: 1, ..PAIR };
@@ -95,6 +99,7 @@ pub const SCENARIOS: &[Scenario] = &[
     quick("delete-and-bid", Bounds { deletes: 1, bids: 1, sweeps: 1, ..ONE_PUT }),
     quick("blank-disks", Bounds { puts: 2, bids: 1, wipes: 2, ..ONE_PUT }),
     quick("old-beside-blank", Bounds { puts: 2, bids: 1, wipes: 1, old_disks: 1, ..ONE_PUT }),
+    quick("restart-and-old-disk", Bounds { puts: 2, restarts: 1, wipes: 0, ..OLD_AND_BLANK }),
     quick("excused-and-old-disk", EXCUSED),
     quick("two-moves", Bounds { spares: 1, moves: 2, retirements: 1, ..ONE_PUT }),
     quick("move-and-old-disk", Bounds { moves: 1, bids: 1, old_disks: 1, ..ONE_PUT }),
@@ -111,7 +116,8 @@ pub const SCENARIOS: &[Scenario] = &[
     quick("reverted-owner", Bounds { puts: 2, ..REVERTED }),
     long("reverted-owner-and-move", Bounds { moves: 1, ..REVERTED }),
     long("reverted-owner-and-rival", Bounds { bids: 2, ..REVERTED }),
-    long("reverted-owner-of-five", Bounds { replicas: 5, bids_come_last: true, ..REVERTED }),
+    long("reverted-owner-of-five", REVERTED_OF_FIVE),
+    long("reverted-owner-and-restart", Bounds { restarts: 1, all_answer_in_time: true, ..REVERTED_OF_FIVE }),
     long("withdrawn-seal-and-rival", Bounds { bids: 2, ..WITHDRAWN }),
     long("withdrawn-seal-and-old-disk", Bounds { old_disks: 1, ..WITHDRAWN }),
     long("withdrawn-seal-and-another", Bounds { moves: 2, ..WITHDRAWN }),

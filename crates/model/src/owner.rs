@@ -116,6 +116,16 @@ impl Owner {
         Some(())
     }
 
+    pub fn should_hear_the_rest(&self) -> bool {
+        match &self.phase {
+            Phase::Preparing(promises) => promises.should_hear_the_rest(&self.roster),
+            Phase::Recalling { electorate, recall, .. } => {
+                recall.should_hear_the_rest(&self.roster, electorate)
+            }
+            Phase::Leading(_) | Phase::Sealing { .. } => false,
+        }
+    }
+
     /// Acts on the replies so far, if they are enough. An owner that has found a seal proposes it again.
     pub fn conclude(&mut self, clients: &mut Clients) -> Option<Option<Proposal>> {
         match self.phase.clone() {

@@ -182,7 +182,9 @@ impl World {
             Event::Bid { node, round } => self.bid(node, round)?,
             Event::Ask { owner, member } => self.owners[owner].as_mut()?.ask(&mut self.members[member])?,
             Event::Conclude(node) => {
-                let proposal = self.owners[node].as_mut()?.conclude(&mut self.clients)?;
+                let owner = self.owners[node].as_mut()?;
+                (!self.left.all_answer_in_time || !owner.should_hear_the_rest()).then_some(())?;
+                let proposal = owner.conclude(&mut self.clients)?;
                 proposal.into_iter().for_each(|proposal| self.send(proposal));
             }
             Event::Put(node) | Event::Delete(node) => {

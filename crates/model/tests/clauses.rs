@@ -49,6 +49,7 @@ const NEEDED: &[(&str, &[&str])] = &[
         "reverted-owner",
         &["a-get-spans-no-other-version", "a-quorum-outranks-a-former-owner", "a-former-owner-is-no-sealer"],
     ),
+    ("restart-and-old-disk", &["a-former-owner-that-is-needed-counts"]),
     ("two-bids-and-old-disk", &["a-ballot-names-its-boot"]),
 ];
 

@@ -103,6 +103,12 @@ struct Promise {
     seal_states: Vec<(Span, SealState)>,
 }
 
+impl Promise {
+    fn is_former_owners(&self, roster: &RosterInfo) -> bool {
+        self.seal_states.iter().any(|(_, state)| is_own_word(roster, self.vote, state.ballot))
+    }
+}
+
 impl Promises {
     /// Rule 2: one run speaks for a seat. Otherwise one run could give the vote and the seal, and the next,
     /// with an old disk, the contents.
@@ -121,15 +127,26 @@ impl Promises {
         self.0.iter().map(|promise| promise.run).collect()
     }
 
+    /// If a seal is shown and a former owner has promised, the votes of all the others.
+    fn sealers_beside_former_owner(&self, roster: &RosterInfo) -> Option<Votes> {
+        let shows_seal = self.0.iter().flat_map(|it| &it.seal_states).any(|(_, state)| state.seal.is_some());
+        let others = self.0.iter().filter(|it| !it.is_former_owners(roster)).map(|it| it.vote).collect();
+        (shows_seal && others != self.votes()).then_some(others)
+    }
+
     /// Rule 21: a seal has every promiser read, so a former owner's promise is left out if the others will do.
     pub fn pass_over_former_owner(&mut self, roster: &RosterInfo) {
-        let is_former_owner =
-            |it: &Promise| it.seal_states.iter().any(|(_, state)| is_own_word(roster, it.vote, state.ballot));
-        let shows_seal = self.0.iter().flat_map(|it| &it.seal_states).any(|(_, state)| state.seal.is_some());
-        let others: Votes = self.0.iter().filter(|it| !is_former_owner(it)).map(|it| it.vote).collect();
-        if shows_seal && others.is_quorum(roster.size()) && kept("a-former-owner-is-no-sealer") {
-            self.0.retain(|it| !is_former_owner(it));
+        if self.sealers_beside_former_owner(roster).is_some_and(|others| others.is_quorum(roster.size()))
+            && kept("a-former-owner-is-no-sealer")
+        {
+            self.0.retain(|it| !it.is_former_owners(roster));
         }
+    }
+
+    /// Rule 21: whether a former owner would be among the sealers, though those yet to promise could do instead.
+    pub fn should_hear_the_rest(&self, roster: &RosterInfo) -> bool {
+        self.sealers_beside_former_owner(roster).is_some_and(|it| it.may_become_quorum(roster, self.votes()))
+            && kept("a-former-owners-promise-waits-for-the-rest")
     }
 
     /// Rule 9: once there are enough promises, each part of the span with the seal that the highest ballot left

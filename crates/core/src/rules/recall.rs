@@ -58,6 +58,16 @@ impl<T: Clone> Recall<T> {
         self.all.suffice(electorate, size)
     }
 
+    /// Rule 21: whether the state rests on a former owner's word alone, which those yet to reply could outrank.
+    pub fn should_hear_the_rest(&self, roster: &RosterInfo, electorate: &Electorate) -> bool {
+        let content = |replies: &Replies<T>| replies.newest.as_ref().map(|newest| newest.1);
+        *electorate == Electorate::AnyQuorum
+            && content(&self.all) != content(&self.others)
+            && !self.others.suffice(electorate, roster.size())
+            && self.others.votes.may_become_quorum(roster, self.all.votes)
+            && kept("a-former-owners-state-waits-for-the-rest")
+    }
+
     pub fn has_state(&self) -> bool {
         self.all.newest.is_some()
     }
@@ -65,6 +75,10 @@ impl<T: Clone> Recall<T> {
     pub fn into_newest(self, electorate: &Electorate, size: u8) -> Option<(Stamp, Content, T)> {
         let others_suffice =
             self.others.suffice(electorate, size) && kept("a-quorum-outranks-a-former-owner");
-        if others_suffice { self.others.newest } else { self.all.newest }
+        if others_suffice || self.others.newest.is_some() && !kept("a-former-owner-that-is-needed-counts") {
+            self.others.newest
+        } else {
+            self.all.newest
+        }
     }
 }

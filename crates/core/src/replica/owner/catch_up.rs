@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rangemap::RangeInclusiveSet;
 
-use super::claim::{Claim, Follower};
+use super::claim::{Claim, Follower, WAIT_FOR_THE_REST};
 use super::state::catch_up::{Fetch, Survey};
 use super::state::phase::Phase;
 use crate::context::links::backoff;
@@ -230,7 +230,9 @@ impl Claim {
         fetch.replied.push(from);
         let awaits_holder = !fetch.recall.has_state() && self.catch_up.held.contains(&id)
             || lenders.iter().any(|lender| !fetch.replied.contains(lender));
-        if awaits_holder || !fetch.recall.is_complete(&self.electorate, self.roster.size()) {
+        let awaits_rest = fetch.recall.should_hear_the_rest(&self.roster, &self.electorate)
+            && env.cx.now - fetch.began < WAIT_FOR_THE_REST;
+        if awaits_holder || awaits_rest || !fetch.recall.is_complete(&self.electorate, self.roster.size()) {
             return;
         }
         let Some(own) = env.disk.cell(id) else { return };

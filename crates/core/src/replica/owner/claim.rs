@@ -22,6 +22,8 @@ use crate::types::{
 use crate::wire::{Doubtful, Order, Route, SealState, ToMember};
 
 const PREPARE_TIME_MAX: Duration = secs(5);
+/// Rule 21: how long the other members have to answer, before a former owner's word must do.
+pub(super) const WAIT_FOR_THE_REST: Duration = secs(3);
 
 #[derive(Clone, Debug)]
 pub(super) struct Claim {
@@ -142,7 +144,7 @@ impl Claim {
             tag,
             promises: Promises::default(),
             resend_at: env.cx.now,
-            give_up_at: env.cx.now + PREPARE_TIME_MAX,
+            began: env.cx.now,
         });
         let catch_up = CatchUp::of(span, env.cx.now);
         let writer_poll = Some(WriterPoll::new(tag, env.cx.me.boot));
@@ -161,16 +163,20 @@ impl Claim {
             preparing.resend_at = env.cx.wake_after(timeout);
             let (tag, votes) = (preparing.tag, preparing.promises.votes());
             let order = Order { span: self.span, ballot: self.ballot, tag };
-            for (_, follower) in (0..).zip(&self.followers).filter(|(seat, _)| !votes.has(*seat)) {
+            // Any promise ends a wait for the rest that is over, so then all are asked.
+            let asks_all = env.cx.now - preparing.began >= WAIT_FOR_THE_REST;
+            for (_, follower) in (0..).zip(&self.followers).filter(|(seat, _)| asks_all || !votes.has(*seat))
+            {
                 env.cx.send(&follower.peer.contact, ToMember::Prepare { order, roster: self.roster.clone() });
             }
         }
-        !env.cx.is_due(preparing.give_up_at)
+        !env.cx.is_due(preparing.began + PREPARE_TIME_MAX)
     }
 
     /// With the last promise needed, returns the claim as it goes on: one part for each seal that was found.
     pub fn handle_promise(
         &mut self,
+        now: Time,
         (from, tag): (Boot, u64),
         vote: Vote,
         seal_states: Vec<(Span, SealState)>,
@@ -191,6 +197,10 @@ impl Claim {
         self.has_met_a_recovery |= is_under_recovery;
         preparing.promises.add(from, vote, seal_states);
         preparing.promises.pass_over_former_owner(&self.roster);
+        if preparing.promises.should_hear_the_rest(&self.roster) && now - preparing.began < WAIT_FOR_THE_REST
+        {
+            return None;
+        }
         let parts = preparing.promises.conclude(&self.electorate, self.roster.size())?;
         self.promisers = preparing.promises.runs();
         let part = |(span, next, electorate): (Span, Option<Roster>, Electorate)| {

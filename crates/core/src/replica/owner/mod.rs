@@ -242,7 +242,7 @@ impl Owner {
             Reply::Alive { vote, peer } => claim.handle_alive(env, from, tag, vote, peer),
             Reply::Promised { vote, seal_states, .. } => {
                 let (first, seal_states) = (claim.span.first, self.withdrawals.sift(seal_states));
-                if let Some(parts) = claim.handle_promise((from.boot, tag), vote, seal_states) {
+                if let Some(parts) = claim.handle_promise(env.cx.now, (from.boot, tag), vote, seal_states) {
                     env.cx.counters.claims += 1;
                     claim.summon_the_rest(env);
                     env.marks.note_won(claim.span, env.cx.mark());

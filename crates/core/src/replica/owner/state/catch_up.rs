@@ -45,6 +45,7 @@ pub struct Fetch {
     pub tag: u64,
     pub recall: Recall<Option<Record>>,
     pub replied: Vec<Id>,
+    pub began: Time,
     pub resend_at: Time,
     pub tries: u32,
 }
@@ -80,6 +81,7 @@ impl CatchUp {
             tag: env.cx.next_serial(),
             recall: Recall::default(),
             replied: Vec::new(),
+            began: env.cx.now,
             resend_at: Time(0),
             tries: 0,
         };

@@ -60,5 +60,5 @@ pub struct Preparing {
     pub tag: u64,
     pub promises: Promises,
     pub resend_at: Time,
-    pub give_up_at: Time,
+    pub began: Time,
 }
