@@ -20,6 +20,13 @@ fn abandon_a_put(mut ring: Ring, hold: impl Fn(&mut Ring), release: impl Fn(&mut
     ring.finish()
 }
 
+/// No member hears another's doubt of an owner, so only the deadline stands in a late write's way.
+fn ring_with_no_takeover(seed: u64, settings: Settings, nodes: usize) -> Checked<Ring> {
+    let mut ring = Ring::formed(seed, settings, 0..nodes)?;
+    ring.world.screen(0..nodes, is!(Election(_)));
+    Ok(ring)
+}
+
 fn deliver_snared(ring: &mut Ring) {
     let held = ring.world.lift_snares();
     ring.world.deliver(held);
@@ -34,9 +41,8 @@ fn a_write_that_was_held_up_on_the_way_is_not_begun() -> Checked {
 #[test]
 fn a_woken_owner_begins_no_abandoned_write_however_wrong_its_wall_clock() -> Checked {
     for seed in 0..8 {
-        // With one replica nobody takes the range over, so only the deadline stands in the write's way.
-        let settings = Settings { replicas: 1, wall_clock_error: 600 * SECOND, ..Settings::default() };
-        let ring = Ring::formed(seed, settings, 0..4)?;
+        let settings = Settings { wall_clock_error: 600 * SECOND, ..Settings::default() };
+        let ring = ring_with_no_takeover(seed, settings, 4)?;
         abandon_a_put(ring, |ring| ring.world.pause(1), |ring| ring.world.resume(1))?;
     }
     Ok(())
@@ -46,9 +52,8 @@ fn a_woken_owner_begins_no_abandoned_write_however_wrong_its_wall_clock() -> Che
 fn a_write_that_waited_for_its_owners_disk_is_not_begun_however_wrong_its_wall_clock() -> Checked {
     let mut abandoned = 0;
     for seed in 0..48 {
-        let settings =
-            Settings { replicas: 1, cold_reads: true, wall_clock_error: 600 * SECOND, ..Settings::default() };
-        let mut ring = Ring::formed(seed, settings, 0..4)?;
+        let settings = Settings { cold_reads: true, wall_clock_error: 600 * SECOND, ..Settings::default() };
+        let mut ring = ring_with_no_takeover(seed, settings, 4)?;
         if seed >= 32 {
             // Behind by about as long as the stall, so that it hides it.
             [(0, 25 * SECOND), (1, 0)].into_iter().for_each(|(m, ahead)| ring.world.set_wall_clock(m, ahead));
@@ -66,9 +71,9 @@ fn a_write_that_waited_for_its_owners_disk_is_not_begun_however_wrong_its_wall_c
     Ok(())
 }
 
-/// With one replica nobody takes the range over. Machine 1's wall clock is ten minutes behind the others'.
+/// Machine 1's wall clock is ten minutes behind the others'.
 fn ring_with_a_slow_owner() -> Checked<Ring> {
-    let mut ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..4)?;
+    let mut ring = ring_with_no_takeover(1, Settings::default(), 4)?;
     [0, 2, 3].into_iter().for_each(|m| ring.world.set_wall_clock(m, 600 * SECOND));
     Ok(ring)
 }
@@ -85,7 +90,7 @@ fn a_write_that_was_held_up_on_the_way_is_not_begun_by_an_owner_whose_wall_clock
 /// The owner's wall clock is behind by just as long as the write is held up, so the write looks new by that clock.
 #[test]
 fn a_write_is_not_begun_after_a_delay_on_the_way_that_its_owners_wall_clock_hides() -> Checked {
-    let ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..4)?;
+    let ring = ring_with_no_takeover(1, Settings::default(), 4)?;
     let hold = |ring: &mut Ring| {
         ring.world.set_wall_clock(0, 15 * SECOND);
         ring.world.snare([1], is!(Owner(Submit(_))));
@@ -96,7 +101,7 @@ fn a_write_is_not_begun_after_a_delay_on_the_way_that_its_owners_wall_clock_hide
 /// The owner's wall clock is behind by just as long as the relay sleeps, so the write looks new by that clock.
 #[test]
 fn a_write_that_waited_at_a_paused_relay_is_not_begun() -> Checked {
-    let mut ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..3)?;
+    let mut ring = ring_with_no_takeover(1, Settings::default(), 3)?;
     ring.world.cuts = vec![Cut::Pair(0, 1)];
     ring.run_for(10 * SECOND)?;
     let hold = |ring: &mut Ring| {
@@ -109,7 +114,7 @@ fn a_write_that_waited_at_a_paused_relay_is_not_begun() -> Checked {
 /// By a wall clock that is behind by about as long as the write waits, nothing seems amiss.
 #[test]
 fn a_write_is_not_begun_after_a_pause_that_its_owners_wall_clock_hides() -> Checked {
-    let ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..4)?;
+    let ring = ring_with_no_takeover(1, Settings::default(), 4)?;
     let pause = |ring: &mut Ring| {
         ring.world.set_wall_clock(0, 15 * SECOND);
         ring.world.pause(1);

@@ -197,10 +197,9 @@ fn known_issue_a_first_member_forgets_the_run_that_was_seated() {
 #[should_panic(expected = "the put waits for the copy")]
 fn known_issue_a_full_disk_stops_puts_during_a_copy() {
     tell(|| {
-        let (mut ring, key) =
-            filled(4, 3_000, Settings { replicas: 2, copy_rate: Some(100), ..Settings::default() })?;
-        ring.world.set_intake(1, Intake::Spent);
-        await_copying(&mut ring, 2, &key)?;
+        let (mut ring, key) = filled(5, 3_000, Settings { copy_rate: Some(100), ..Settings::default() })?;
+        (1..3).for_each(|m| ring.world.set_intake(m, Intake::Spent));
+        await_copying(&mut ring, 3, &key)?;
         assert!(ring.put(0, &key)?.is_ok(), "the put waits for the copy");
         Ok(())
     });

@@ -539,9 +539,9 @@ fn a_restart_beside_an_emptied_disk_is_refused_and_then_recovered_whole_after_a_
 
 #[test]
 fn orders_for_several_parts_of_one_range_are_all_carried_out() -> Checked {
-    let mut ring = Ring::formed(1, Settings { replicas: 2, ..Settings::default() }, 0..4)?;
+    let mut ring = Ring::formed(1, Settings::default(), 0..5)?;
     ring.allow_loss();
-    ring.world.destroy(2);
+    (2..4).for_each(|m| ring.world.destroy(m));
     ring.run_for(20 * SECOND)?;
     let lost = ring.draft_orders(0, &[Span::ALL])?;
     let halves =

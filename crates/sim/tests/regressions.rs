@@ -16,7 +16,7 @@ fn a_roster_short_of_its_count_replaces_a_dead_member_before_it_grows() -> Check
 #[test]
 fn a_write_that_meets_several_newcomers_in_turn_looks_its_key_up_again() -> Checked {
     for seed in 0..100 {
-        let settings = Settings { replicas: 1, latency: Latency::Flat(80 * MS), ..Settings::default() };
+        let settings = Settings { latency: Latency::Flat(80 * MS), ..Settings::default() };
         let mut ring = Ring::formed(seed, settings, 0..6)?;
         ring.start_clients(40);
         ring.forbid_failures(true);
@@ -50,7 +50,7 @@ fn news_of_a_power_cut_does_not_circle_among_nodes_that_have_no_table_yet() -> C
 fn a_node_that_restarts_just_after_joining_remembers_the_ring() -> Checked {
     for seed in 0..40 {
         let latency = Latency::Flat(100);
-        let settings = Settings { replicas: 1, table_capacity: 100, latency, ..Settings::default() };
+        let settings = Settings { table_capacity: 100, latency, ..Settings::default() };
         let mut ring = Ring::formed(seed, settings, 0..12)?;
         let newcomer = ring.join();
         ring.run_for((1 + seed % 8) * MS)?;

@@ -79,7 +79,7 @@ fn a_join_does_not_put_off_the_replacement_of_a_dead_member() -> Checked {
 /// The first release joined a node's fences into one with the highest epoch, and such disks are still about.
 #[test]
 fn a_node_whose_fence_is_too_high_is_given_a_roster_that_it_takes() -> Checked {
-    for replicas in [1, 3] {
+    for replicas in [3, 5] {
         let mut ring = Ring::formed(1, Settings { replicas, ..Settings::default() }, 0..8)?;
         ring.fill(40)?;
         ring.clear_away()?;
@@ -110,7 +110,7 @@ fn a_node_whose_fence_is_too_high_is_given_a_roster_that_it_takes() -> Checked {
 
 #[test]
 fn a_founder_that_has_let_two_hundred_ranges_go_refuses_no_seat() -> Checked {
-    let mut ring = Ring::new(1, Settings { replicas: 1, table_capacity: 1000, ..Settings::default() });
+    let mut ring = Ring::new(1, Settings { table_capacity: 1000, ..Settings::default() });
     (0..200).for_each(|_| _ = ring.join());
     ring.settle()?;
     ring.fill(200)?;
@@ -136,7 +136,7 @@ fn a_quorum_in_which_nobody_has_the_records_shows_as_lost_and_is_recovered() -> 
     ring.run_for(3 * SECOND)?;
     assert_eq!(ring.range_at(newcomer, &key).unwrap().phase, RangePhase::Copying);
     ring.world.lift_snares();
-    for m in [1, 3] {
+    for m in [3, 5] {
         ring.world.replace_disk(m, Default::default());
         ring.world.start(m);
         ring.world.offer_seed(m, 0);

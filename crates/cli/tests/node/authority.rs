@@ -28,26 +28,26 @@ fn a_revoked_node_hands_over_and_a_revoked_invitation_admits_nobody() {
 
 #[test]
 fn a_vandal_is_named_with_its_invitation_and_stopped_in_one_step() {
-    let place = Place::founded(1);
-    let _ring = place.ring(2);
+    let place = Place::founded(3);
+    let _ring = place.ring(3);
     place.load(0, 200);
     let told = place.ok("invite --data node0 --out bob");
     let invitation = told.split([' ', ',']).nth(2).unwrap();
     let gateway = |slot| place.node_line(slot, slot).replace("--invite invite", "--gateway --invite bob");
-    let [(vandal, _first), (accomplice, mut second)] = [2, 3].map(|slot| {
+    let [(vandal, _first), (accomplice, mut second)] = [3, 4].map(|slot| {
         let process = place.spawn(&gateway(slot), &format!("node{slot}"));
         place.until("it has joined", || place.status(slot).is_some_and(|status| status.ready));
         (place.status(slot).unwrap().id.0, process)
     });
-    place.ok(&format!("delete --prefix key1 --yes {}", place.at(2)));
+    place.ok(&format!("delete --prefix key1 --yes {}", place.at(3)));
     let summary = place.ok(&format!("ring {}", place.at(0)));
     assert!(summary.contains(&format!("invitation {invitation}: 0 puts, 111 deletes")), "{summary}");
 
     let told = place.ok(&format!("revoke node {vandal:?} --with-invitation --data node0 {}", place.at(0)));
     assert!(told.contains(&accomplice.to_string()), "{told}");
     second.wait();
-    place.fails(&gateway(4), "revoked");
-    place.settle(0..2);
+    place.fails(&gateway(5), "revoked");
+    place.settle(0..3);
 }
 
 #[test]
@@ -107,28 +107,28 @@ fn an_invitations_nodes_are_shut_out_only_once_others_have_their_ranges() {
 
 #[test]
 fn an_expired_invitation_admits_nobody_and_a_member_does_not_need_it() {
-    let place = Place::founded(1);
-    let _founder = place.ring(1);
+    let place = Place::founded(3);
+    let _ring = place.ring(3);
     place.ok("invite --data node0 --out expired --expires 1s");
     std::thread::sleep(Duration::from_secs(2));
-    place.fails(&place.node_line(1, 1).replace("--invite invite", "--invite expired"), "has expired");
+    place.fails(&place.node_line(3, 3).replace("--invite invite", "--invite expired"), "has expired");
 
-    let mut member = place.node(1);
-    place.settle(0..2);
+    let mut member = place.node(3);
+    place.settle(0..4);
     assert!(member.terminate().success());
-    let _member = place.spawn(&place.node_line(1, 1).replace("--invite invite", "--invite expired"), "node1");
-    place.settle(0..2);
+    let _member = place.spawn(&place.node_line(3, 3).replace("--invite invite", "--invite expired"), "node3");
+    place.settle(0..4);
 }
 
 #[test]
-fn a_ring_with_one_copy_can_be_raised_to_survive_a_lost_node() {
-    let place = Place::founded(1);
-    let mut ring = place.ring(3);
+fn a_ring_that_is_raised_to_five_copies_survives_two_lost_nodes() {
+    let place = Place::founded(3);
+    let mut ring = place.ring(5);
     let records = place.load(0, 200);
-    place.ok(&format!("raise-replicas 3 --data node0 {}", place.at(0)));
-    place.settle(0..3);
-    drop(ring.remove(0));
-    assert_eq!(place.records(1), records);
+    place.ok(&format!("raise-replicas 5 --data node0 {}", place.at(0)));
+    place.settle(0..5);
+    ring.drain(..2);
+    assert_eq!(place.records(2), records);
 }
 
 #[test]
@@ -198,8 +198,8 @@ fn a_node_below_the_required_version_says_so_and_keeps_what_no_other_can_take() 
 
 #[test]
 fn a_retirement_keeps_a_revocation_that_arrived_during_its_walk() {
-    let place = Place::founded(1);
-    let _ring = place.ring(2);
+    let place = Place::founded(3);
+    let _ring = place.ring(3);
     place.ok(&format!("authority add --data node0 --out second {}", place.at(0)));
     let old = place.ok("authority id --data node0");
     let relay = TcpListener::bind("127.0.0.1:0").unwrap();

@@ -55,7 +55,7 @@ fn dev_says_why_it_cannot_start() {
 #[test]
 fn host_runs_its_nodes_as_one_host_and_restarts_those_that_crash() {
     let place = Place::new();
-    place.ok("init --data ring/node0 --replicas 1");
+    place.ok("init --data ring/node0 --replicas 3");
     place.ok("invite --data ring/node0 --out invite");
     place.fails("host --dir ring --nodes 3 --invite invite", "give --advertise-ip");
     let line = format!(
@@ -63,14 +63,15 @@ fn host_runs_its_nodes_as_one_host_and_restarts_those_that_crash() {
         place.base_port
     );
     let mut host = place.spawn(&line, "host");
-    place.settle(0..3);
+    let _other_hosts = [3, 4].map(|node| place.node(node));
+    place.settle(0..5);
     assert_eq!(place.status(0).unwrap().host, place.status(2).unwrap().host);
     let records = place.load(0, 100);
 
     let crashed = pid(&place, 1).unwrap();
     signal(crashed, Signal::KILL);
     place.until("it runs again", || pid(&place, 1).is_some_and(|pid| pid != crashed));
-    place.settle(0..3);
+    place.settle(0..5);
     assert_eq!(place.records(1), records);
     assert!(host.terminate().success());
 }

@@ -113,8 +113,8 @@ fn a_folder_that_appears_under_a_running_node_is_left_alone() {
 
 #[test]
 fn a_node_never_runs_on_anothers_store() {
-    let place = Place::founded(1);
-    drop(place.ring(2));
+    let place = Place::founded(3);
+    drop(place.ring(3));
     fs::remove_dir_all(place.path("node1/store")).unwrap();
     fs::rename(place.path("node0/store"), place.path("node1/store")).unwrap();
     let _node = place.node(1);

@@ -37,29 +37,29 @@ fn an_edited_count_of_copies_changes_nothing_or_is_refused() {
 
 #[test]
 fn a_read_only_node_whose_mark_was_cleared_does_not_start() {
-    let place = Place::founded(1);
-    let _founder = place.ring(1);
+    let place = Place::founded(3);
+    let _ring = place.ring(3);
     place.ok("invite --data node0 --out invite --read-only");
-    let mut reader = place.node(1);
-    place.settle(0..2);
+    let mut reader = place.node(3);
+    place.settle(0..4);
     reader.terminate();
-    edit(&place, "node1/node.key", |key| {
+    edit(&place, "node3/node.key", |key| {
         let expires = &mut key["credential"]["grant"]["expires"];
         *expires = json!(expires.as_u64().unwrap() << 1 >> 1);
     });
-    place.fails(&place.node_line(1, 1), "no authority of its ring has signed");
+    place.fails(&place.node_line(3, 3), "no authority of its ring has signed");
 }
 
 #[test]
 fn a_read_only_node_refuses_a_swap_that_would_change_nothing() {
-    let place = Place::founded(1);
-    let _founder = place.ring(1);
+    let place = Place::founded(3);
+    let _ring = place.ring(3);
     place.ok(&format!("put there 1 {}", place.at(0)));
     place.ok("invite --data node0 --out invite --read-only");
-    let resp = format!("127.0.0.1:{}", place.base_port + 4);
+    let resp = format!("127.0.0.1:{}", place.base_port + 10);
     let _reader =
-        place.spawn(&place.node_line(1, 1).replace("--resp off", &format!("--resp {resp}")), "node1");
-    place.settle(0..2);
+        place.spawn(&place.node_line(3, 3).replace("--resp off", &format!("--resp {resp}")), "node3");
+    place.settle(0..4);
     for command in ["GETDEL missing", "SET there 2 NX GET", "SET missing 2 XX GET"] {
         let (mut socket, mut reply) = (TcpStream::connect(&resp).unwrap(), String::new());
         write!(socket, "{command}\r\n").unwrap();
@@ -93,8 +93,8 @@ fn a_key_backup_of_the_first_day_invites_only_once_it_has_learned_the_lineage() 
 
 #[test]
 fn a_join_that_was_cut_short_goes_on_only_in_the_same_ring() {
-    let place = Place::founded(1);
-    let ring = place.ring(2);
+    let place = Place::founded(3);
+    let ring = place.ring(3);
     drop(ring);
     let state = place.read("node1/state.json").replace("member", "joining");
     fs::write(place.path("node1/state.json"), state).unwrap();
@@ -167,12 +167,9 @@ fn a_revocation_that_no_ring_node_has_heard_is_not_reported_as_done() {
 
 #[test]
 fn a_node_that_has_lost_sight_of_its_ring_does_not_take_itself_for_all_of_it() {
-    let place = Place::founded(1);
-    let ring = place.ring(2);
-    place.until("the first has handed a range over", || {
-        place.status(0).into_iter().flat_map(|it| it.ranges).map(|it| it.start == it.end).eq([false])
-    });
-    signal(ring[1].pid(), Signal::STOP);
+    let place = Place::founded(3);
+    let ring = place.ring(3);
+    ring[1..].iter().for_each(|node| signal(node.pid(), Signal::STOP));
     place.until("it has no neighbour", || {
         place.status(0).is_some_and(|status| {
             status.predecessor.is_none() && status.successors.iter().all(|it| it.id == status.id)

@@ -6,42 +6,43 @@ use crate::harness::{Place, signal};
 
 #[test]
 fn leave_fails_if_the_node_dies_before_its_leave_is_on_disk() {
-    let place = Place::founded(1);
-    let mut ring = place.ring(2);
-    let mut leave = place.spawn(&format!("leave {}", place.at(1)), "leave");
-    place.until("it lingers", || place.status(1).is_none_or(|status| status.leaving && !status.leave_waits));
+    let place = Place::founded(3);
+    let mut ring = place.ring(4);
+    let mut leave = place.spawn(&format!("leave {}", place.at(3)), "leave");
+    place.until("it lingers", || place.status(3).is_none_or(|status| status.leaving && !status.leave_waits));
     // Time for the command to see that too.
     std::thread::sleep(std::time::Duration::from_millis(500));
     drop(ring.pop());
-    let is_on_disk = ringkeep_node::Folder::has_left(&place.path("node1")).unwrap();
+    let is_on_disk = ringkeep_node::Folder::has_left(&place.path("node3")).unwrap();
     assert!(!leave.wait().success() || is_on_disk, "{}", place.read("leave.log"));
 }
 
 #[test]
 fn a_leave_goes_on_in_the_run_that_follows_lost_time() {
-    let place = Place::founded(1);
-    let mut ring = place.ring(2);
+    let place = Place::founded(3);
+    let mut ring = place.ring(4);
     let records = place.load(0, 50);
-    signal(ring[0].pid(), Signal::STOP);
-    place.ok(&format!("leave --no-wait {}", place.at(1)));
-    place.lose_time(&ring[1], "node1");
-    signal(ring[0].pid(), Signal::CONT);
-    assert!(ring[1].wait().success());
+    ring[..3].iter().for_each(|node| signal(node.pid(), Signal::STOP));
+    place.ok(&format!("leave --no-wait {}", place.at(3)));
+    place.lose_time(&ring[3], "node3");
+    ring[..3].iter().for_each(|node| signal(node.pid(), Signal::CONT));
+    assert!(ring[3].wait().success());
     assert_eq!(place.records(0), records);
 }
 
 #[test]
-fn a_stopped_node_that_has_the_only_copy_is_not_shut_out() {
-    let place = Place::founded(1);
-    let mut ring = place.ring(3);
+fn a_stopped_node_that_a_quorum_needs_is_not_shut_out() {
+    let place = Place::founded(3);
+    let mut ring = place.ring(4);
     let records = place.load(0, 200);
     let id = place.status(2).unwrap().id.0;
-    drop(ring.pop());
+    ring.truncate(2);
     place.fails(
         &format!("revoke node {id} --wait 20s --data node0 {}", place.at(0)),
         "no node is shut out yet",
     );
-    assert!(place.node(2).wait().success(), "it comes back, hands its range over, and leaves");
+    let _other = place.node(3);
+    assert!(place.node(2).wait().success(), "it comes back, hands its ranges over, and leaves");
     assert_eq!(place.records(0), records);
 }
 

@@ -13,26 +13,29 @@ fn check(place: &Place) -> Option<Check> {
 
 #[test]
 fn a_node_that_missed_a_recovery_sets_its_records_aside_until_they_are_discarded() {
-    let place = Place::founded(2);
-    let mut ring = place.ring(2);
+    let place = Place::founded(3);
+    let mut ring = place.ring(3);
     let (records, at) = (place.load(0, 100), place.at(0));
-    ring.pop();
-    let _newcomer = place.node(2);
-    place.until("both ranges have lost their quorum", || {
-        check(&place).is_some_and(|check| check.nodes == 2 && check.keys == 100 && check.no_quorum.len() == 2)
+    ring.truncate(1);
+    let _newcomers = [3, 4].map(|node| place.node(node));
+    place.until("all ranges have lost their quorum", || {
+        check(&place).is_some_and(|check| check.nodes == 3 && check.keys == 100 && check.no_quorum.len() == 3)
     });
     place.fails(&format!("recover --data node0 --range 00000000..00000001 --yes {at}"), "is not among");
 
     let lost = check(&place).unwrap().no_quorum;
     place.ok(&format!("recover --data node0 --range {}..{} --yes {at}", lost[0].start, lost[0].end));
-    let [left] = &check(&place).unwrap().no_quorum[..] else { panic!("one range is left") };
-    assert_eq!((left.start, left.end, &left.survivors), (lost[1].start, lost[1].end, &lost[1].survivors));
+    let left = check(&place).unwrap().no_quorum;
+    assert_eq!(left.len(), 2);
+    for (left, lost) in left.iter().zip(&lost[1..]) {
+        assert_eq!((left.start, left.end, &left.survivors), (lost.start, lost.end, &lost.survivors));
+    }
     place.ok(&format!("recover --data node0 --yes {at}"));
-    place.settle([0, 2]);
+    place.settle([0, 3, 4]);
     place.ok(&format!("delete key7 {at}"));
 
     let mut missed = place.node(1);
-    place.settle(0..3);
+    place.settle([0, 1, 3, 4]);
     assert_eq!(place.run(&format!("get key7 {}", place.at(1))).status.code(), Some(1));
     assert!(place.status(1).unwrap().problems.concat().contains("aside"));
     let leave = place.run(&format!("leave {}", place.at(1)));
@@ -45,29 +48,60 @@ fn a_node_that_missed_a_recovery_sets_its_records_aside_until_they_are_discarded
 
     place.ok("set-aside --data node1 --discard");
     let _missed = place.node(1);
-    place.settle(0..3);
+    place.settle([0, 1, 3, 4]);
     assert!(!place.status(1).unwrap().problems.concat().contains("aside"));
     assert_eq!(place.records(1).len(), 99);
 }
 
-/// A loaded ring of two nodes and one copy. Returns the founder too, and the other's ID.
-fn with_node_1_off() -> (Place, Process, RingId) {
-    let place = Place::founded(1);
-    let mut ring = place.ring(2);
-    let id = place.status(1).unwrap().id;
-    place.load(0, 100);
-    ring.pop();
-    (place, ring.remove(0), id)
+/// A loaded ring whose ranges are recovered onto nodes 0, 3 and 4, while nodes 1 and 2 are away.
+struct Recovered {
+    place: Place,
+    ring: Vec<Process>,
+    /// Together they are a quorum of every old roster.
+    away: [RingId; 2],
+    paused: Vec<Process>,
+}
+
+fn with_no_seed(place: &Place, node: u16) -> Process {
+    place.spawn(place.node_line(node, node).split(" --join").next().unwrap(), &format!("node{node}"))
+}
+
+impl Recovered {
+    /// Those two are off, or else have no seeds and are paused.
+    fn new(pauses: bool) -> Recovered {
+        let place = Place::founded(3);
+        let mut ring = place.ring(3);
+        let away = [1, 2].map(|node| place.status(node).unwrap().id);
+        place.load(0, 100);
+        ring.truncate(1);
+        let mut paused = Vec::new();
+        if pauses {
+            paused.extend([1, 2].map(|node| with_no_seed(&place, node)));
+            place.settle(0..3);
+            paused.iter().for_each(|node| signal(node.pid(), Signal::STOP));
+        }
+        ring.extend([3, 4].map(|node| place.node(node)));
+        place.until("the newcomers have joined", || check(&place).is_some_and(|check| check.nodes == 3));
+        place.ok(&format!("recover --data node0 --yes {}", place.at(0)));
+        Recovered { place, ring, away, paused }
+    }
+
+    fn revoked(pauses: bool) -> Recovered {
+        let it = Recovered::new(pauses);
+        for id in it.away {
+            it.place.ok(&format!("revoke node {id} --data node0 --unseen --now {}", it.place.at(0)));
+        }
+        it
+    }
 }
 
 #[test]
 fn a_revocation_names_the_records_that_its_node_has_set_aside() {
-    let (place, _founder, id) = with_node_1_off();
+    let Recovered { place, away: [id, _], .. } = &Recovered::new(false);
     let at = place.at(0);
-    place.ok(&format!("recover --data node0 --yes {at}"));
     let mut missed = place.node(1);
     place.until("it sets records aside", || place.status(1).is_some_and(|it| it.has_set_aside));
-    place.settle(0..2);
+    place.settle([0, 1, 3, 4]);
     let said = place.ok(&format!("revoke node {id} --data node0 --wait 60s {at}"));
     assert!(said.contains("ringkeep set-aside"), "{said}");
     assert!(missed.wait().success() && place.read("node1.log").contains("keep the data folder"));
@@ -75,24 +109,9 @@ fn a_revocation_names_the_records_that_its_node_has_set_aside() {
 
 #[test]
 fn a_node_that_was_revoked_while_it_was_off_learns_so_with_no_seed_and_serves_nothing() {
-    let (place, _founder, id) = with_node_1_off();
-    let at = place.at(0);
-    place.ok(&format!("recover --data node0 --yes {at}"));
-    place.ok(&format!("revoke node {id} --data node0 --unseen --now {at}"));
-    let _revoked = place.spawn(place.node_line(1, 1).split(" --join").next().unwrap(), "node1");
-    await_shut_out(&place);
-}
-
-/// Node 1 has no seed. It is paused, and then its range is recovered and it is revoked.
-fn revoked_while_paused() -> (Place, Process, Process) {
-    let (place, founder, id) = with_node_1_off();
-    let at = place.at(0);
-    let member = place.spawn(place.node_line(1, 1).split(" --join").next().unwrap(), "node1");
-    place.settle(0..2);
-    signal(member.pid(), Signal::STOP);
-    place.ok(&format!("recover --data node0 --yes {at}"));
-    place.ok(&format!("revoke node {id} --data node0 --unseen --now {at}"));
-    (place, founder, member)
+    let Recovered { place, .. } = &Recovered::revoked(false);
+    let _revoked = [1, 2].map(|node| with_no_seed(place, node));
+    await_shut_out(place);
 }
 
 fn await_shut_out(place: &Place) {
@@ -103,19 +122,21 @@ fn await_shut_out(place: &Place) {
 
 #[test]
 fn a_node_that_was_revoked_while_it_was_paused_learns_so_with_no_seed() {
-    let (place, _founder, member) = revoked_while_paused();
-    signal(member.pid(), Signal::CONT);
-    await_shut_out(&place);
+    let Recovered { place, paused, .. } = &Recovered::revoked(true);
+    paused.iter().for_each(|node| signal(node.pid(), Signal::CONT));
+    await_shut_out(place);
 }
 
 #[test]
 fn a_node_that_was_revoked_out_of_reach_learns_so_once_its_ring_is_back() {
-    let (place, founder, member) = revoked_while_paused();
-    drop(founder);
-    signal(member.pid(), Signal::CONT);
-    place.until("it is alone", || place.status(1).is_some_and(|it| it.successors.is_empty()));
+    let Recovered { place, paused, ring, away } = &mut Recovered::revoked(true);
+    ring.clear();
+    paused.iter().for_each(|node| signal(node.pid(), Signal::CONT));
+    place.until("the two are alone", || {
+        place.status(1).is_some_and(|it| it.successors.iter().all(|peer| away.contains(&peer.id)))
+    });
     let _founder = place.node(0);
-    await_shut_out(&place);
+    await_shut_out(place);
 }
 
 #[test]
@@ -169,20 +190,20 @@ fn after_a_power_cut_the_ranges_with_an_intact_majority_are_explained_and_recove
 
 #[test]
 fn recover_does_not_do_without_a_copy_that_it_listed() {
-    let place = Place::founded(2);
-    let mut ring = place.ring(2);
+    let place = Place::founded(3);
+    let mut ring = place.ring(3);
     let records = place.load(0, 100);
-    ring.pop();
-    let _newcomers = [2, 3].map(|node| place.node(node));
-    place.until("the newcomers have joined", || check(&place).is_some_and(|check| check.nodes == 3));
-    let mut command = place.spawn(&format!("recover --data node0 --yes {}", place.at(2)), "recover");
+    ring.truncate(1);
+    let _newcomers = [3, 4, 5].map(|node| place.node(node));
+    place.until("the newcomers have joined", || check(&place).is_some_and(|check| check.nodes == 4));
+    let mut command = place.spawn(&format!("recover --data node0 --yes {}", place.at(3)), "recover");
     place.until("the copy is listed", || place.read("recover.log").contains("Recovery keeps"));
     ring.pop();
     // Long enough to have started the ranges empty.
     std::thread::sleep(Duration::from_secs(15));
     let _survivor = place.node(0);
     assert!(command.wait().success(), "{}", place.read("recover.log"));
-    assert_eq!(place.records(2), records);
+    assert_eq!(place.records(3), records);
 }
 
 #[test]
@@ -210,9 +231,9 @@ fn the_count_of_copies_is_not_raised_so_as_to_stop_writes() {
 
 #[test]
 fn an_order_whose_kind_was_changed_on_the_way_is_refused() {
-    let place = Place::founded(2);
-    let mut ring = place.ring(2);
-    ring.pop();
+    let place = Place::founded(3);
+    let mut ring = place.ring(3);
+    ring.truncate(1);
     let lost = check(&place).unwrap().no_quorum.remove(0);
     let plan: RecoveryPlan = codec::decode(&lost.plan.unwrap().0).unwrap();
     let mut order = plan.order(Span::point(lost.end.0), &plan, Duration::ZERO).unwrap();

@@ -121,13 +121,13 @@ fn a_founder_whose_first_day_is_copied_over_its_folder_keeps_its_store() {
 
 #[test]
 fn a_gateway_serves_every_key_and_holds_none() {
-    let place = Place::founded(1);
-    let _ring = place.ring(2);
-    let _gateway = place.spawn(&format!("{} --gateway", place.node_line(2, 2)), "gateway");
-    place.until("the gateway is ready", || place.status(2).is_some_and(|status| status.ready));
-    let records = place.load(2, 50);
+    let place = Place::founded(3);
+    let _ring = place.ring(3);
+    let _gateway = place.spawn(&format!("{} --gateway", place.node_line(3, 3)), "gateway");
+    place.until("the gateway is ready", || place.status(3).is_some_and(|status| status.ready));
+    let records = place.load(3, 50);
     assert_eq!(place.records(0), records);
-    assert!(place.status(2).unwrap().ranges.is_empty());
+    assert!(place.status(3).unwrap().ranges.is_empty());
 }
 
 #[test]
@@ -153,12 +153,12 @@ fn a_node_that_reaches_no_quorum_is_not_ready() {
 
 #[test]
 fn a_node_for_a_container_idles_once_it_has_left_and_after_a_reboot() {
-    let place = Place::founded(1);
-    let _founder = place.ring(1);
-    let line = format!("{} --idle-after-leaving", place.node_line(1, 1));
+    let place = Place::founded(3);
+    let _ring = place.ring(3);
+    let line = format!("{} --idle-after-leaving", place.node_line(3, 3));
     let mut leaver = place.spawn(&line, "first");
-    place.settle(0..2);
-    place.ok(&format!("leave {}", place.at(1)));
+    place.settle(0..4);
+    place.ok(&format!("leave {}", place.at(3)));
     place.until("it idles", || place.read("first.log").contains("waits to be stopped"));
     assert!(leaver.terminate().success());
     let mut rebooted = place.spawn(&line, "second");

@@ -57,18 +57,18 @@ fn a_fast_import_does_not_carry_the_folder_past_its_cap() {
 
 #[test]
 fn a_node_that_lacks_room_to_set_records_aside_is_not_told_to_leave() {
-    let place = Place::founded(2);
-    let mut ring = place.ring(2);
+    let place = Place::founded(3);
+    let mut ring = place.ring(3);
     place.load(0, 100);
-    ring.pop();
-    let _newcomer = place.node(2);
+    ring.truncate(1);
+    let _newcomers = [3, 4].map(|node| place.node(node));
     let check = || String::from_utf8(place.run(&format!("check --json {}", place.at(0))).stdout).unwrap();
-    place.until("both ranges have lost their quorum", || {
+    place.until("all ranges have lost their quorum", || {
         serde_json::from_str(&check())
-            .is_ok_and(|check: Check| check.nodes == 2 && check.no_quorum.len() == 2)
+            .is_ok_and(|check: Check| check.nodes == 3 && check.no_quorum.len() == 3)
     });
     place.ok(&format!("recover --data node0 --yes {}", place.at(0)));
-    place.settle([0, 2]);
+    place.settle([0, 3, 4]);
     let ballast = File::create(place.path("node1/ballast")).unwrap();
     rustix::fs::fallocate(ballast, rustix::fs::FallocateFlags::empty(), 0, 250 << 20).unwrap();
 

@@ -183,17 +183,17 @@ fn a_node_that_is_not_seated_leaves_only_once_its_salvaged_records_are_spare_or_
 
 #[test]
 fn records_that_miss_two_recoveries_are_moved_aside_in_order() -> Checked {
-    let mut ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..3)?;
+    let mut ring = Ring::formed(1, Settings::default(), 0..6)?;
     ring.clear_away()?;
     let (keys, mut written): (Vec<String>, _) = (ring.keys_of(1).take(20).collect(), Vec::new());
     ring.allow_loss();
     for round in 1..=2 {
         write(&mut ring, &keys)?;
         written.push(versions(&mut ring, &keys)?);
-        ring.world.crash(1);
+        (1..4).for_each(|m| ring.world.crash(m));
         ring.run_for(20 * SECOND)?;
         assert!(ring.recover(0, Span::ALL)?);
-        ring.world.start(1);
+        (1..4).for_each(|m| ring.world.start(m));
         ring.wait(|ring| count(ring, 1, Table::SetAside) == round * keys.len())?;
         assert_eq!(count(&ring, 1, Table::Records), 0);
         ring.settle()?;

@@ -56,17 +56,19 @@ fn a_recovery_finds_the_survivors_of_a_range_that_newcomers_have_since_divided()
 
 #[test]
 fn a_recovery_of_several_ranges_that_nobody_holds_ends_by_its_deadline() -> Checked {
-    let mut ring = Ring::formed(1, Settings { replicas: 1, ..Settings::default() }, 0..4)?;
+    let mut ring = Ring::formed(1, Settings::default(), 0..8)?;
     let (start, end) = (ring.world.machines[0].id(), ring.world.machines[1].id());
-    ring.world.destroy(1);
+    (1..4).for_each(|m| ring.world.destroy(m));
     for n in 1..6 {
-        ring.join_at(Id(start.0 + start.distance_to(end) / 6 * n), 4 + n as usize);
+        ring.join_at(Id(start.0 + start.distance_to(end) / 6 * n), 8 + n as usize);
     }
     ring.run_for(15 * SECOND)?;
     ring.allow_loss();
     let (orders, began) = (ring.draft_orders(0, &[Span::new(start.next(), end)])?, ring.world.now);
     assert!(ring.carry_out(0, &orders)?);
     assert!(ring.world.now - began < 10 * SECOND, "{} µs", ring.world.now - began);
+    // The three were members of other ranges too.
+    assert!(ring.recover(0, Span::ALL)?);
     ring.finish()
 }
 

@@ -71,11 +71,11 @@ fn a_node_that_slept_through_a_leave_does_not_write_on_the_word_of_its_table() -
 #[test]
 fn a_write_does_not_circle_between_a_former_owner_and_its_stale_route() -> Checked {
     for seed in 100..120 {
-        let settings = Settings { replicas: 1, latency: Latency::Wan, ..Settings::default() };
-        let mut ring = Ring::formed(seed, settings, 0..3)?;
+        let settings = Settings { latency: Latency::Wan, ..Settings::default() };
+        let mut ring = Ring::formed(seed, settings, 0..5)?;
         ring.start_clients(10);
         ring.forbid_failures(true);
-        (1..3).for_each(|m| ring.world.leave(m));
+        (1..5).for_each(|m| ring.world.leave(m));
         for _ in 0..6 {
             ring.join();
         }
