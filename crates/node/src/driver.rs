@@ -7,6 +7,7 @@ use std::pin::pin;
 use std::task::{Context, Poll};
 use std::time::{Duration, UNIX_EPOCH};
 
+use ringkeep_core::wire::RingTime;
 use ringkeep_core::{
     Answer, Config, Contact, Event, Failure, Intake, Node, Notice, Release, Request, Stop, StoreError,
     Ticket, Time,
@@ -41,6 +42,7 @@ const NOTICE_SAVE_WAIT: Duration = Duration::from_secs(10);
 const EARLY_MAX: Duration = Duration::from_millis(5);
 /// The IPv4 and UDP headers of a datagram, which a provider counts too.
 const HEADERS_LEN: u64 = 28;
+const MISSED_UNREMARKED_MAX: Duration = Duration::from_secs(2);
 const SLEEP_MAX: Duration = Duration::from_secs(3600);
 
 /// What outlives a boot.
@@ -52,12 +54,16 @@ pub struct Surroundings<'a> {
     pub allowance: &'a mut Allowance,
     pub transport: &'a Transport,
     pub disk: &'a mut Disk,
+    /// The last reading of the ring's clock. Requests outlive a boot, so the next must find out what time this one missed.
+    pub ring_time: &'a mut Option<(RingTime, Moment)>,
 }
 
 pub struct Driver<'a> {
     core: Node,
     around: Surroundings<'a>,
+    /// Of the core's time, which has none of the `missed` time in it.
     origin: Moment,
+    missed: Duration,
     lost_time: Detector,
     sleeper: Sleeper,
     alarm_at: Time,
@@ -88,6 +94,7 @@ impl<'a> Driver<'a> {
             sleeper: Sleeper::new(around.transport.socket()).map_err(failed)?,
             around,
             origin: Moment::now(),
+            missed: Duration::ZERO,
             lost_time: Detector::new().map_err(failed)?,
             rest: Rest::default(),
             strain: Strain::of_this_thread(),
@@ -114,6 +121,9 @@ impl<'a> Driver<'a> {
         mut findings: mpsc::Receiver<Finding>,
         mut stop: watch::Receiver<bool>,
     ) -> ControlFlow<Stop, Infallible> {
+        if let Some((time, at)) = *self.around.ring_time {
+            self.core.resume_ring_time(RingTime(time.0.wrapping_add((self.origin - at).as_micros() as u64)));
+        }
         self.read_wall_clock();
         self.set_put_out(self.around.transport.is_put_out());
         self.around.transport.ask_if_put_out(self.core.remembered_peers());
@@ -171,6 +181,22 @@ impl<'a> Driver<'a> {
         Continue(())
     }
 
+    /// Counts the time that the machine's clock has missed against the ports' requests and fences.
+    fn follow_ring_clock(&mut self, now: Time) {
+        let missed = self.core.missed_time() - self.missed;
+        if !missed.is_zero() {
+            Moment::skip(missed);
+            self.lost_time.skip(missed);
+            (self.origin, self.missed) = (self.origin + missed, self.missed + missed);
+        }
+        if missed > MISSED_UNREMARKED_MAX {
+            tracing::warn!(
+                "this machine's clock missed {missed:.1?} by its peers', as when a virtual machine is paused"
+            );
+        }
+        *self.around.ring_time = self.core.ring_time().map(|time| (time, self.origin + (now - Time(0))));
+    }
+
     fn read_wall_clock(&mut self) {
         self.core.set_wall_clock(self.now(), UNIX_EPOCH.elapsed().unwrap_or_default());
     }
@@ -215,6 +241,7 @@ impl<'a> Driver<'a> {
             self.core.handle_timer(now);
         }
         self.core.flush(now);
+        self.follow_ring_clock(now);
         if let Some(batch) = self.core.poll_batch() {
             self.around.disk.commit(batch);
         }

@@ -58,6 +58,7 @@ pub struct Life {
     pub mapping: ringkeep_net::PortMapping,
     /// Whether the folder has had a member's store before the next boot.
     pub was_member: bool,
+    pub ring_time: Option<(ringkeep_core::wire::RingTime, crate::Moment)>,
 }
 
 impl Life {
@@ -156,7 +157,7 @@ impl Life {
                     (report.boot, report.upload_cap) = (config.me.boot, link.upload_cap)
                 });
                 let (mut tasks, findings) = self.start_tasks(&link, &inbox.board);
-                let Life { folder, policy, allowance, courier, .. } = self;
+                let Life { folder, policy, allowance, courier, ring_time, .. } = self;
                 let around = Surroundings {
                     folder,
                     inbox,
@@ -165,6 +166,7 @@ impl Life {
                     allowance,
                     transport: &link.transport,
                     disk: &mut disk,
+                    ring_time,
                 };
                 let ended = match Driver::new(config, engine, around) {
                     Ok(driver) => {

@@ -66,6 +66,7 @@ impl Runner {
         Ok((
             Runner {
                 life: Life {
+                    ring_time: None,
                     was_member: folder.state.stage == Stage::Member,
                     args,
                     allowance,

@@ -8,6 +8,7 @@ pub(crate) mod links;
 pub(crate) mod pace;
 pub(crate) mod parcels;
 mod policy;
+pub(crate) mod ring_clock;
 pub(crate) mod routes;
 pub(crate) mod uplink;
 
@@ -21,6 +22,7 @@ use self::budget::Budget;
 use self::clocks::Clocks;
 use self::pace::RealTime;
 use self::parcels::Parcels;
+use self::ring_clock::RingClock;
 use crate::context::config::Config;
 use crate::context::links::Links;
 use crate::context::pace::Pace;
@@ -42,6 +44,7 @@ pub(crate) struct Context {
     pub rng: fastrand::Rng,
     pub links: Links,
     pub clocks: Clocks,
+    pub ring_clock: RingClock,
     pub counters: Counters,
     pub activity: Activity,
     pub modes: Modes,
@@ -73,6 +76,7 @@ impl Context {
             rng,
             links: Links::new(&config.tuning),
             clocks: Clocks::default(),
+            ring_clock: RingClock::default(),
             config,
             modes: Modes::default(),
             counters: Counters::default(),
@@ -106,6 +110,7 @@ impl Context {
 
     pub fn set_wall_clock(&mut self, reading: Mark) {
         self.wall_clock = (reading, self.pace.real_now());
+        self.ring_clock.start_from(reading, self.pace.real_now());
     }
 
     /// The wall clock, as the mark for a write that is sent now.

@@ -117,6 +117,7 @@ impl Node {
             | Message::Transfer(_)
             | Message::Sounding(_)
             | Message::Pulse(_) => self.replica.handle_message(&mut self.cx, &mut self.ring, from, message),
+            Message::Time(message) => self.timekeeper.handle(&mut self.cx, from, message),
             Message::Parcel(message) => {
                 for (sender, letter) in parcels::handle(&mut self.cx, from, message) {
                     self.handle_message(&sender, letter);

@@ -3,12 +3,14 @@
 mod dispatch;
 mod sending;
 mod stall;
+mod timekeeper;
 mod trace;
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use self::stall::Stall;
+use self::timekeeper::Timekeeper;
 use self::trace::Trace;
 use crate::context::Context;
 use crate::context::config::Config;
@@ -22,6 +24,7 @@ use crate::types::{
     Batch, Contact, Counters, Event, Failure, HostCondition, Intake, Mark, Modes, Notice, Peer, Position,
     Request, Response, Sender, Span, Status, Stop, Store, StoreError, Ticket, Time, ms, secs,
 };
+use crate::wire::RingTime;
 
 /// The roles look over their work this often, and sooner when one of them has set the alarm.
 const TICK_MAX: Duration = ms(500);
@@ -47,6 +50,7 @@ pub struct Node {
     intake: Intake,
     saved_position: Option<Position>,
     stall: Stall,
+    timekeeper: Timekeeper,
     has_stopped: bool,
     tickets: u64,
     /// How many the budget has sent.
@@ -84,6 +88,7 @@ impl Node {
             return Err(fault.clone());
         }
         Ok(Node {
+            timekeeper: Timekeeper::new(&cx),
             cx,
             ring,
             replica,
@@ -129,6 +134,22 @@ impl Node {
     pub fn set_wall_clock(&mut self, now: Time, since_1970: Duration) {
         self.set_time(now);
         self.cx.set_wall_clock(Mark(since_1970.as_micros() as u64));
+    }
+
+    /// The time on the ring's clock, once peers have set this node's.
+    pub fn ring_time(&self) -> Option<RingTime> {
+        self.cx.ring_clock.is_set.then(|| self.cx.ring_clock.at(self.cx.pace.real_now()))
+    }
+
+    /// For a run that takes over the requests of an earlier one, whose clock would now show `time`.
+    pub fn resume_ring_time(&mut self, time: RingTime) {
+        self.cx.ring_clock.resume(time, self.cx.pace.real_now());
+    }
+
+    /// How much time peers have shown the driver's clock to have missed in this run. The node counts it against the
+    /// writes that it has been handed. The driver must count it against those that it holds, or has yet to read.
+    pub fn missed_time(&self) -> Duration {
+        self.cx.ring_clock.missed
     }
 
     /// Offers a node to join through. It may be offered again at any time, which also mends a split ring.
@@ -238,6 +259,7 @@ impl Node {
     /// Finishes the work that the inputs began.
     pub fn flush(&mut self, now: Time) {
         self.set_time(now);
+        self.timekeeper.advance(&mut self.cx, &self.ring);
         let me = Sender::new(self.cx.me.contact, self.cx.me.boot);
         while self.replica.disk().fault().is_none() {
             self.replica.follow_disk(&mut self.cx, &mut self.ring);

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use crate::context::pace::RealTime;
+use crate::context::ring_clock::Due;
 use crate::serve::Env;
 use crate::serve::stuck::Stuck;
 use crate::types::{Change, Failure, Id, Request, Ticket, Write, ms};
@@ -128,7 +129,7 @@ pub(super) struct Queued {
     pub request: Request,
     pub arrived: RealTime,
     /// For a write. It is no later than the deadline.
-    pub begin_by: RealTime,
+    pub begin_by: Due,
     pub deadline: RealTime,
 }
 
@@ -384,7 +385,7 @@ mod tests {
                     ticket,
                     request: Request::Inspect(None),
                     arrived,
-                    begin_by: arrived + DEADLINE,
+                    begin_by: Due::default(),
                     deadline: arrived + DEADLINE,
                 };
                 tally.refused_at_once += usize::from(admission.enqueue(queued).is_err());
@@ -418,7 +419,13 @@ mod tests {
         let mut get = |admission: &mut Admission, ticket, time| {
             let (request, deadline) = (Request::Get { key: "k".into() }, arrived + secs(time));
             admission
-                .enqueue(Queued { ticket: Ticket(ticket), request, arrived, begin_by: deadline, deadline })
+                .enqueue(Queued {
+                    ticket: Ticket(ticket),
+                    request,
+                    arrived,
+                    begin_by: Due::default(),
+                    deadline,
+                })
                 .unwrap();
             std::iter::from_fn(|| admission.poll(&mut bench.env())).count()
         };
@@ -439,7 +446,7 @@ mod tests {
             bench.cx.pace.advance(Time(0) + ms(if ticket.0 < 40 { 0 } else { 400 }));
             let (request, arrived) = (Request::Get { key: "k".into() }, bench.cx.pace.real_now());
             let deadline = arrived + DEADLINE;
-            let queued = Queued { ticket, request, arrived, begin_by: deadline, deadline };
+            let queued = Queued { ticket, request, arrived, begin_by: Due::default(), deadline };
             assert_eq!(admission.lets_pass(&bench.env(), &queued), Ok(false));
             assert_eq!(admission.enqueue(queued), Ok(()));
         }
@@ -453,7 +460,9 @@ mod tests {
             let arrived = bench.cx.pace.real_now();
             for ticket in (0..count).map(Ticket) {
                 let (request, deadline) = (Request::Inspect(None), arrived + DEADLINE);
-                admission.enqueue(Queued { ticket, request, arrived, begin_by: deadline, deadline }).unwrap();
+                admission
+                    .enqueue(Queued { ticket, request, arrived, begin_by: Due::default(), deadline })
+                    .unwrap();
             }
             admission.window(&bench.env())
         };

@@ -22,6 +22,8 @@ impl Features {
     pub const SPARES_SLOW_LINES: Features = Features(1 << 16);
     /// As a member, it expects few beats from the owner of a range at rest. As an owner, it bars writes for longer.
     pub const RARE_BEATS: Features = Features(1 << 20);
+    /// It keeps the ring's clock, and reads a write's date on it.
+    pub const RING_CLOCK: Features = Features(1 << 24);
 
     /// All that this version has.
     pub const CURRENT: Features = Features::all_of(&[

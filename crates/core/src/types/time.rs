@@ -28,6 +28,19 @@ impl Sub for Time {
     }
 }
 
+/// A time daemon may slew a clock by a twelfth, as chrony does by default. These are the rates of two such clocks.
+const SLOWEST_AND_FASTEST: (u32, u32) = (11, 13);
+
+/// The least that another machine's clock moves while this one's moves by `span`.
+pub fn least_elsewhere(span: Duration) -> Duration {
+    span * SLOWEST_AND_FASTEST.0 / SLOWEST_AND_FASTEST.1
+}
+
+/// The most that it does.
+pub fn most_elsewhere(span: Duration) -> Duration {
+    span * SLOWEST_AND_FASTEST.1 / SLOWEST_AND_FASTEST.0
+}
+
 pub(crate) const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)
 }

@@ -31,6 +31,7 @@ impl Message {
         match self {
             Message::Pulse(_)
             | Message::Sounding(_)
+            | Message::Time(_)
             | Message::DirectPathWorks
             | Message::DirectPathFails => Kind::Heartbeat,
             Message::Overlay(

@@ -8,6 +8,7 @@ pub mod ring;
 mod sounding;
 #[cfg(test)]
 mod tests;
+mod time;
 mod transfer;
 
 use minicbor::{Decode, Decoder, Encode};
@@ -17,6 +18,7 @@ pub use self::parcel::*;
 pub use self::pulse::*;
 pub use self::replica::*;
 pub use self::sounding::*;
+pub use self::time::*;
 pub use self::transfer::*;
 use crate::types::{Contact, Lineage, Mark, Sender, Writer};
 use crate::wire::ring::OverlayMessage;
@@ -65,6 +67,8 @@ pub enum Message {
     Parcel(#[n(0)] ToParcels),
     #[n(20)]
     Sounding(#[n(0)] Sounding),
+    #[n(21)]
+    Time(#[n(0)] TimeCheck),
 }
 
 impl Message {
@@ -97,6 +101,7 @@ message_from!(
     Owner(ToOwner),
     Entry(ToEntry),
     Sounding(Sounding),
+    Time(TimeCheck),
     Transfer(ToTransfer)
 );
 

@@ -285,8 +285,8 @@ pub struct Submit {
 pub enum Expiry {
     /// How release 0.2.0 dates a first attempt. It is refused, with a reading of the owner's clock.
     #[n(0)] Estimated { #[n(0)] left_ms: u32, #[n(1)] wall_clock: Mark },
-    /// Reckoned from the reading in an [`Outcome::Expired`].
-    #[n(1)] OnOwnersClock(#[n(0)] u64),
+    /// `owners_clock` is reckoned from the reading in an [`Outcome::Expired`], and is zero without one.
+    #[n(1)] At { #[n(0)] owners_clock: u64, #[n(1)] date: Option<super::Date> },
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

@@ -66,6 +66,11 @@ impl Detector {
         })
     }
 
+    /// Follows [`Moment::skip`], which must hide no leap of the wall clock.
+    pub fn skip(&mut self, missed: Duration) {
+        self.last.at = self.last.at + missed;
+    }
+
     /// What has happened since the last call.
     pub fn check(&mut self) -> Option<Loss> {
         let last = std::mem::replace(&mut self.last, Reading::now());

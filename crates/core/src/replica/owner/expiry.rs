@@ -1,17 +1,24 @@
 //! An owner begins no write after its client's deadline, however long the write was held up on its way.
 //!
-//! Only a deadline on this node's own clock can show that. Any other write is refused with a reading of that
-//! clock, and an entry node that still has time tries again by it.
+//! Its date on the ring's clock shows that, if both nodes are sure of theirs. Any other write is refused with a reading
+//! of this node's own clock, and an entry node that still has time tries again by that. Its date binds it all the same,
+//! since the entry node's clock may have stood still before it had the reading.
 
 use crate::context::Context;
 use crate::context::pace::RealTime;
 use crate::wire::Expiry;
 
-/// The time from which a request that has just been read must not be begun.
-pub(super) fn expires_at(cx: &Context, expiry: Option<Expiry>) -> RealTime {
+/// The time from which a request must not be begun.
+pub(super) fn expires_at(cx: &mut Context, expiry: Option<Expiry>) -> RealTime {
+    let now = cx.pace.real_now();
     match expiry {
-        Some(Expiry::OnOwnersClock(micros)) => RealTime::from_micros(micros),
+        Some(Expiry::At { owners_clock, date }) => {
+            let by_reading = RealTime::from_micros(owners_clock);
+            let Some(date) = date else { return by_reading };
+            let (likely, certain) = cx.ring_clock.time_until(date, now);
+            by_reading.clamp(now + certain, now + likely)
+        }
         Some(Expiry::Estimated { .. }) => RealTime::default(),
-        None => cx.pace.real_now() + cx.config.deadline,
+        None => now + cx.config.deadline,
     }
 }

@@ -11,6 +11,7 @@ use super::target::Target;
 use crate::context::links::backoff;
 use crate::context::pace::RealTime;
 use crate::context::parcels::Parcel;
+use crate::context::ring_clock::Due;
 use crate::context::uplink::QUEUE_TIME_MAX;
 use crate::serve::agenda::Timed;
 use crate::serve::search::Search;
@@ -77,7 +78,7 @@ pub(super) struct Forward {
     pub id: Id,
     pub command: Command,
     parcel: Option<Parcel>,
-    begin_by: RealTime,
+    begin_by: Due,
     pub deadline: RealTime,
     /// From then on it is refused instead of being held.
     hold_until: RealTime,
@@ -90,6 +91,8 @@ pub(super) struct Forward {
     began: Time,
     /// How often an owner has been too busy.
     deferrals: u32,
+    /// How often one has found that it may be late.
+    expiries: u32,
     /// It may then need the owner's ballot as well as its name.
     was_refused: bool,
     has_met_holder: bool,
@@ -113,7 +116,7 @@ impl Forward {
         env: &mut Env,
         tag: u64,
         command: Command,
-        begin_by: RealTime,
+        begin_by: Due,
         deadline: RealTime,
     ) -> (Forward, Step) {
         let (id, now) = (command.id(), env.cx.pace.real_now());
@@ -135,6 +138,7 @@ impl Forward {
             canvasses: 0,
             began: env.cx.now,
             deferrals: 0,
+            expiries: 0,
             was_refused: false,
             has_met_holder: false,
             left: BTreeMap::new(),
@@ -184,6 +188,10 @@ impl Forward {
             _ => self.began,
         };
         env.cx.now + wait.max((env.cx.now - began).saturating_sub(2 * RETRY_MAX) / 3)
+    }
+
+    fn is_too_late(&self, env: &Env) -> bool {
+        env.cx.ring_clock.left(self.begin_by, env.cx.pace.real_now()).is_zero()
     }
 
     fn is_write(&self) -> bool {
@@ -267,16 +275,15 @@ impl Forward {
         }
     }
 
-    /// A write goes to an owner only with its deadline on that owner's clock.
+    /// A write goes to an owner only with a deadline that it is likely to be able to check.
     fn date_for(&mut self, env: &mut Env, owner: Target) -> Step {
         if !self.is_write() {
             return Step::Ready(owner, None);
         }
-        owner.keep_clock_known(env, self.id);
-        match owner.translate(env, self.begin_by) {
-            Some(deadline) => {
+        match owner.expiry(env, self.id, self.begin_by) {
+            Some(expiry) => {
                 self.undated = None;
-                Step::Ready(owner, Some(Expiry::OnOwnersClock(deadline.as_micros())))
+                Step::Ready(owner, Some(expiry))
             }
             None => {
                 self.undated = Some(owner);
@@ -322,7 +329,7 @@ impl Forward {
             }
             // Its reading can come while the members are asked.
             if let Some(owner) = likely.filter(|_| self.is_write()) {
-                owner.keep_clock_known(env, self.id);
+                owner.expiry(env, self.id, self.begin_by);
             }
         }
         self.tries += 1;
@@ -355,9 +362,9 @@ impl Forward {
 
     /// Begins an attempt, unless it is too late to.
     pub fn send(&mut self, env: &mut Env, attempt: Attempt, serials: Serials) -> Step {
-        if env.cx.pace.real_now() >= self.begin_by {
+        if self.is_too_late(env) {
             // If the owner was soon found, its time went before it came here.
-            let was_prompt = env.cx.now - self.began < RETRY_MAX;
+            let was_prompt = env.cx.now - self.began < RETRY_MAX || self.expiries > 2;
             return Step::Done(Err(if was_prompt { Failure::Overdue } else { self.failure(env) }));
         }
         if !self.has_room(env, &attempt.owner.contact) {
@@ -492,8 +499,15 @@ impl Forward {
             }
             Outcome::Expired { .. } => {
                 let owner = attempt.owner.clone();
-                self.state = State::Seeking { refuser: None, vouched: None };
-                self.date_for(env, owner)
+                (self.state, self.tries) = (State::Seeking { refuser: None, vouched: Some(*from) }, 0);
+                (self.expiries, env.cx.ring_clock.wants_check) = (self.expiries + 1, true);
+                if self.expiries == 1 || self.is_too_late(env) {
+                    return self.date_for(env, owner);
+                }
+                // A new reading was no help, so one of the two ring clocks has to be put right first.
+                let wait = backoff(HOLD_STEP, self.expiries - 2).min(RETRY_MAX);
+                (self.wake_at, self.timeout_after_spare) = (env.cx.now + wait, None);
+                Step::Waiting
             }
         }
     }

@@ -13,6 +13,7 @@ use self::forward::{Forward, Serials, Step};
 use super::Env;
 use super::agenda::{Agenda, Timed};
 use crate::context::pace::RealTime;
+use crate::context::ring_clock::Due;
 use crate::types::{
     Answer, Failure, Id, Neighbourhood, Record, Response, Sender, Time, Version, Vote, Written,
 };
@@ -54,7 +55,7 @@ impl<Caller> Default for Forwards<Caller> {
 
 impl<Caller> Forwards<Caller> {
     pub fn begin(&mut self, env: &mut Env, caller: Caller, command: Command, deadline: RealTime) {
-        self.begin_by(env, caller, command, deadline, deadline);
+        self.begin_by(env, caller, command, env.cx.ring_clock.due(deadline), deadline);
     }
 
     /// For a write that no owner may begin after `begin_by`, which leaves it time to finish.
@@ -63,7 +64,7 @@ impl<Caller> Forwards<Caller> {
         env: &mut Env,
         caller: Caller,
         command: Command,
-        begin_by: RealTime,
+        begin_by: Due,
         deadline: RealTime,
     ) {
         self.held_len += command.len();

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use crate::context::pace::RealTime;
+use crate::context::ring_clock::Due;
 use crate::placement;
 use crate::serve::search::likely_members;
 use crate::serve::{Env, paths};
-use crate::types::{Ballot, Boot, Contact, Id, Peer, Sender, ms, secs};
+use crate::types::{Ballot, Boot, Contact, Features, Id, Peer, Sender, ms, secs};
 use crate::wire::{Command, Expiry, Route, Submit, ToOwner};
 
 /// A node heard this lately is taken to be there still. On one network, checking costs nothing.
@@ -72,16 +72,23 @@ impl Target {
         fellows.iter().cycle().nth(tries as usize - 1).map(|fellow| fellow.contact)
     }
 
-    /// A time that this run's clock will have reached by `deadline`, if its clock is known.
-    pub fn translate(&self, env: &Env, deadline: RealTime) -> Option<RealTime> {
-        if self.boot == env.cx.me.boot {
-            return Some(deadline);
+    /// How to tell this run of a write's deadline. `None` until a reading of its clock has come, if that takes one.
+    pub fn expiry(&self, env: &mut Env, key: Id, begin_by: Due) -> Option<Expiry> {
+        let (now, clock) = (env.cx.pace.real_now(), &env.cx.ring_clock);
+        let (date, deadline) = (clock.date(begin_by, now), now + clock.left(begin_by, now));
+        let by_reading = match self.boot == env.cx.me.boot {
+            true => Some(deadline),
+            false => env.cx.clocks.translate((self.id(), self.boot), deadline, now),
+        };
+        if date.is_none_or(|date| date.error_ms.is_none()) || !self.peer.supports(Features::RING_CLOCK) {
+            self.keep_clock_known(env, key);
+            by_reading?;
         }
-        env.cx.clocks.translate((self.id(), self.boot), deadline, env.cx.pace.real_now())
+        Some(Expiry::At { owners_clock: by_reading.unwrap_or_default().as_micros(), date })
     }
 
     /// Asks for a reading if there is none, or the last is growing old.
-    pub fn keep_clock_known(&self, env: &mut Env, key: Id) {
+    fn keep_clock_known(&self, env: &mut Env, key: Id) {
         let (now, patience) = (env.cx.pace.real_now(), paths::timeout(env, self.id()) / 2);
         if self.boot != env.cx.me.boot && env.cx.clocks.takes_question((self.id(), self.boot), now, patience)
         {
@@ -98,7 +105,7 @@ impl Target {
             owner: (self.boot, self.peer.incarnation),
             command: Command::Get(key),
             postmark: None,
-            expiry: Some(Expiry::OnOwnersClock(0)),
+            expiry: Some(Expiry::At { owners_clock: 0, date: None }),
         })
     }
 

@@ -205,7 +205,7 @@ fn a_write_that_is_called_late_goes_again_by_the_owners_clock_while_it_has_time(
     case.hear(node(0), &first, Outcome::Expired { clock: 500 });
     let second = case.submit().unwrap();
     assert!(second.serial > first.serial);
-    assert_eq!(second.expiry, Some(Expiry::OnOwnersClock(6_000_500 - 6_000_000 / 64)));
+    assert_eq!(second.expiry, Some(Expiry::At { owners_clock: 500 + 6_000_000 * 63 / 64, date: None }));
     case.bench.go_to(Time(0) + secs(10));
     assert_eq!(case.hear(node(0), &second, Outcome::Expired { clock: 900 }), failed(Failure::Unavailable));
     assert_eq!(case.submit(), None);
@@ -252,9 +252,10 @@ fn an_owner_is_given_only_the_time_in_which_a_write_may_begin() {
         spares_long: false,
     };
     let [begin_by, deadline] = [9, 10].map(|time| RealTime::default() + secs(time));
+    let begin_by = case.bench.cx.ring_clock.due(begin_by);
     case.forwards.begin_by(&mut case.bench.env(), (), Command::Write(write), begin_by, deadline);
     let submit = case.submit().unwrap();
-    assert!(matches!(submit.expiry, Some(Expiry::OnOwnersClock(8_000_000..=9_000_000))));
+    assert_eq!(submit.expiry, Some(Expiry::At { owners_clock: 9_000_000 * 63 / 64, date: None }));
     case.bench.go_to(Time(0) + ms(9200));
     assert_eq!(
         case.hear(node(0), &submit, Outcome::Expired { clock: 9_200_000 }),
@@ -274,7 +275,8 @@ fn a_write_that_came_with_no_time_left_to_begin_blames_no_replica() {
         spares_long: false,
     };
     let now = RealTime::default();
-    case.forwards.begin_by(&mut case.bench.env(), (), Command::Write(write), now, now + secs(1));
+    let begin_by = case.bench.cx.ring_clock.due(now);
+    case.forwards.begin_by(&mut case.bench.env(), (), Command::Write(write), begin_by, now + secs(1));
     assert_eq!(case.forwards.poll(), failed(Failure::Overdue));
 }
 

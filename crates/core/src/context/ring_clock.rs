@@ -1,0 +1,119 @@
+//! The clock by which writes are dated. It is the driver's, set again and again to that of most hosts.
+//!
+//! No machine's own clock counts all the time that passes: a hypervisor stops it, and a time daemon slews it. Whatever
+//! peers show this one to have *missed* counts against every write that had arrived by then.
+
+use std::time::Duration;
+
+use super::pace::RealTime;
+use crate::types::{Mark, least_elsewhere, ms, secs};
+use crate::wire::{Date, RingTime};
+
+/// A clock that was further out than it had allowed for is not relied on for so long.
+const PROBATION: Duration = secs(15);
+/// One that is slewed by a twelfth leaves the ring's by one part in so many of its own.
+const SLEW_PARTS: u32 = 11;
+
+/// When a write must have begun, on the driver's clock with the time that it missed added.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Due(RealTime);
+
+#[derive(Default)]
+pub(crate) struct RingClock {
+    /// The ring's time less the driver's, in microseconds. It wraps.
+    offset: Option<u64>,
+    /// Until it is, its corrections are no sign that time was missed.
+    pub is_set: bool,
+    pub missed: Duration,
+    /// When peers last bore it out, and to within how much.
+    confirmed: Option<(RealTime, Duration)>,
+    probation_ends: RealTime,
+    /// Peers disagree, or may.
+    pub is_disputed: bool,
+    /// Something suggests that it is wrong.
+    pub wants_check: bool,
+}
+
+impl RingTime {
+    /// In microseconds, and negative if it is behind.
+    pub(crate) fn lead_over(self, other: RingTime) -> i64 {
+        // Room for sums, whatever a peer says.
+        (self.0.wrapping_sub(other.0) as i64).clamp(i64::MIN / 4, i64::MAX / 4)
+    }
+}
+
+impl RingClock {
+    pub fn at(&self, time: RealTime) -> RingTime {
+        RingTime(time.as_micros().wrapping_add(self.offset.unwrap_or_default()))
+    }
+
+    /// Wall clocks mostly agree, so nodes that start apart have little to settle when they meet.
+    pub fn start_from(&mut self, wall_clock: Mark, now: RealTime) {
+        self.offset.get_or_insert(wall_clock.0.wrapping_sub(now.as_micros()));
+    }
+
+    pub fn resume(&mut self, time: RingTime, now: RealTime) {
+        (self.offset, self.is_set) = (Some(time.0.wrapping_sub(now.as_micros())), true);
+    }
+
+    /// Puts it forward by so many microseconds, or back.
+    pub fn correct(&mut self, by: i64, now: RealTime) {
+        if self.is_set {
+            self.missed += Duration::from_micros(by.max(0) as u64);
+            if self.error(now).is_some_and(|error| Duration::from_micros(by.unsigned_abs()) > error) {
+                self.probation_ends = now + PROBATION;
+            }
+        }
+        self.offset = Some(self.offset.unwrap_or_default().wrapping_add_signed(by));
+    }
+
+    pub fn confirm(&mut self, error: Duration, now: RealTime) {
+        (self.confirmed, self.is_disputed) = (Some((now, error)), false);
+    }
+
+    fn error(&self, now: RealTime) -> Option<Duration> {
+        self.confirmed.map(|(at, error)| error + (now - at) / SLEW_PARTS)
+    }
+
+    /// How far it may be from the ring's, if the node can be sure of that.
+    pub fn sure_error(&self, now: RealTime) -> Option<Duration> {
+        self.error(now).filter(|_| self.is_set && !self.is_disputed && now >= self.probation_ends)
+    }
+
+    pub fn due(&self, time: RealTime) -> Due {
+        Due(time + self.missed)
+    }
+
+    pub fn left(&self, due: Due, now: RealTime) -> Duration {
+        due.0 - (now + self.missed)
+    }
+
+    pub fn date(&self, due: Due, now: RealTime) -> Option<Date> {
+        let left = self.left(due, now);
+        let error = self.sure_error(now).map(|error| error + (left - least_elsewhere(left)));
+        self.is_set.then_some(Date {
+            begin_by: self.at(now + left),
+            left_ms: left.as_millis() as u32,
+            // The receiver needs some of the time for its own error.
+            error_ms: error
+                .filter(|error| *error < left / 2)
+                .and_then(|error| error.as_millis().try_into().ok()),
+        })
+    }
+
+    /// The time until a date by this clock, and the part of it that is certainly left.
+    pub fn time_until(&mut self, date: Date, now: RealTime) -> (Duration, Duration) {
+        let left = Duration::from_micros(date.begin_by.lead_over(self.at(now)).max(0) as u64);
+        self.wants_check |= left.is_zero();
+        let Some((own, theirs)) = self.sure_error(now).zip(date.error_ms) else {
+            return (left, Duration::ZERO);
+        };
+        let certain = left.saturating_sub(own + ms(theirs.into()));
+        if certain > ms(date.left_ms.into()) {
+            // It was sent in this clock's future, so one of the two is wrong.
+            (self.is_disputed, self.wants_check) = (true, true);
+            return (left, Duration::ZERO);
+        }
+        (left, certain)
+    }
+}
