@@ -85,7 +85,7 @@ pub async fn run(client: Client, args: Args, json: bool) -> anyhow::Result<Exit>
     listed.retain(|range| args.range.is_empty() || args.range.iter().any(|name| name.names(range)));
     let mut tasks = Vec::new();
     for range in listed.iter().filter(|range| is_intact(range) || !args.intact) {
-        tasks.extend(plan_of(range)?.map(|agreed| Task { range, agreed, is_over: false }));
+        tasks.push(Task { range, agreed: plan_of(range)?, is_over: false });
     }
     if !tasks.is_empty() {
         warning(&tasks).iter().for_each(|line| note(line));
@@ -141,13 +141,12 @@ fn serves(check: &Check, range: &LostRange) -> bool {
     !unserved.any(|bounds| overlaps(range, bounds))
 }
 
-fn plan_of(range: &LostRange) -> anyhow::Result<Option<RecoveryPlan>> {
-    ensure!(
-        range.plan.is_some() || !range.outdated.is_empty(),
-        "nothing was changed: that node runs 0.2.0, or hears no ring node; upgrade it, or name another with --node"
-    );
-    let decode = |plan: &Blob| codec::decode(&plan.0).context("the node's plan can't be read");
-    range.plan.as_ref().map(decode).transpose()
+fn plan_of(range: &LostRange) -> anyhow::Result<RecoveryPlan> {
+    let plan = range
+        .plan
+        .as_ref()
+        .context("nothing was changed: that node hears no ring node; name another with --node")?;
+    codec::decode(&plan.0).context("the node's plan can't be read")
 }
 
 async fn walk_until_explained(client: &Client) -> anyhow::Result<Check> {
@@ -217,9 +216,7 @@ async fn carry_out(client: &Client, authority: &Authority, tasks: &mut [Task<'_>
                 moved_at = Instant::now();
             }
             for range in lost.into_iter().filter(|range| !task.is_over && !range.is_recovering) {
-                let (Some(plan), now) = (plan_of(range)?, UNIX_EPOCH.elapsed().unwrap_or_default()) else {
-                    continue;
-                };
+                let (plan, now) = (plan_of(range)?, UNIX_EPOCH.elapsed().unwrap_or_default());
                 let spans = shared(task.range, bounds_of(range)).into_iter();
                 orders.extend(spans.filter_map(|span| plan.order(span, &task.agreed, now)));
             }

@@ -142,9 +142,6 @@ pub struct LostRange {
     /// Members that an unfinished recovery has sealed. What it gave them would replace later writes.
     #[serde(default)]
     pub half_recovered: Vec<Peer>,
-    /// Nodes of release 0.2.0 that keep a recovery from being made, or from being known to lose nothing.
-    #[serde(default)]
-    pub outdated: Vec<Peer>,
     #[serde(default)]
     pub recovery_risk: RecoveryRisk,
     /// Whether some members have yet to find that they are no quorum. Until then the risk may be overstated.
@@ -152,7 +149,7 @@ pub struct LostRange {
     pub is_newly_lost: bool,
     #[serde(default)]
     pub is_recovering: bool,
-    /// What `ringkeep recover` makes its order of. Null if some of `outdated` must be upgraded first.
+    /// What `ringkeep recover` makes its order of. Null if no node of the ring answers.
     #[serde(default)]
     pub plan: Option<Blob>,
 }

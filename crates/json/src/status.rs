@@ -342,7 +342,7 @@ pub fn problems(status: &core::Status) -> Vec<String> {
     [
         (founding, unfounded.as_str()),
         (
-            status.ranges.iter().flat_map(|range| &range.standing).any(|standing| standing.lacks_hosts),
+            status.ranges.iter().any(|range| range.standing.lacks_hosts),
             "Some ranges take no writes until their members are on three hosts. Add nodes on other hosts.",
         ),
         (!status.ready && !founding && !status.leaving, NOT_READY),

@@ -58,7 +58,7 @@ pub(super) fn settled_range((start, end): (Id, Id), members: Vec<Peer>) -> Range
         owning: false,
         waiting_for: Vec::new(),
         stall: None,
-        standing: Some(Default::default()),
+        standing: Default::default(),
     }
 }
 
@@ -310,14 +310,14 @@ async fn walk_with_copies(alter: impl Fn(usize, &mut RangeStatus) -> bool) -> Ar
 #[tokio::test(start_paused = true)]
 async fn a_span_is_served_only_on_proof() {
     let hollow = |_, range: &mut RangeStatus| {
-        range.standing = Some(Standing { is_hollow: true, ..Standing::default() });
+        range.standing = Standing { is_hollow: true, ..Standing::default() };
         true
     };
     let superseded = |place, range: &mut RangeStatus| {
         let (seats, anchor) = (range.members[1..].to_vec(), range.end);
         let heir = RosterInfo { epoch: 2, anchor, ..RosterInfo::first(seats) };
         range.phase = RangePhase::HandingOver;
-        range.standing = Some(Standing { superseded_by: Some(Roster::new(heir)), ..Standing::default() });
+        range.standing = Standing { superseded_by: Some(Roster::new(heir)), ..Standing::default() };
         place == 0
     };
     for (found, survivors) in [(walk_with_copies(hollow).await, 3), (walk_with_copies(superseded).await, 1)] {
@@ -343,7 +343,7 @@ async fn a_quorum_that_has_just_died_is_lost_before_any_member_says_so() {
 #[tokio::test(start_paused = true)]
 async fn a_range_that_refuses_writes_fails_the_check_and_the_summary() {
     let found = walk_with_copies(|_, range| {
-        range.standing = Some(Standing { lacks_hosts: range.owning, ..Standing::default() });
+        range.standing = Standing { lacks_hosts: range.owning, ..Standing::default() };
         true
     });
     let Findings { check, ring, .. } = &*found.await;
@@ -363,20 +363,6 @@ async fn ranges_that_a_full_node_keeps_short_of_copies_are_reported() {
     status.ranges.clear();
     let Findings { check, ring, .. } = &*walk_while(ring, |_, _| ()).await;
     assert_eq!((check.problem_count, ring.ranges_short_of_copies, ring.ok), (5, 5, true));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_member_of_the_last_release_is_named_where_it_holds_a_recovery_back() {
-    for (old, has_plan) in [(1, true), (3, false)] {
-        let found = walk_with_copies(|place, range| {
-            range.phase = RangePhase::NoQuorum;
-            range.stall = (place >= old).then(|| Stall { has_every_write: true, ..Stall::default() });
-            range.standing.take_if(|_| place < old);
-            true
-        });
-        let lost = &found.await.check.no_quorum[0];
-        assert_eq!((lost.outdated.len(), lost.plan.is_some()), (old, has_plan));
-    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -129,7 +129,7 @@ impl Walk {
         for told in lost {
             self.lost.entry(told.peer.id()).or_insert(told);
         }
-        let heirs = status.ranges.iter().filter_map(|range| range.standing.as_ref()?.superseded_by.as_ref());
+        let heirs = status.ranges.iter().filter_map(|range| range.standing.superseded_by.as_ref());
         heirs.flat_map(|roster| &roster.seats).for_each(|heir| self.note(&mut heir.clone()));
         let in_ranges =
             status.ranges.iter_mut().flat_map(|range| range.members.iter_mut().chain(&mut range.waiting_for));

@@ -99,7 +99,7 @@ impl<'a> Census<'a> {
 
 impl<'a> Held<'a> {
     pub fn is(&self, test: fn(&Standing) -> bool) -> bool {
-        self.range.standing.as_ref().is_some_and(test)
+        test(&self.range.standing)
     }
 
     fn is_same(&self, other: &Held) -> bool {
@@ -108,7 +108,7 @@ impl<'a> Held<'a> {
 
     /// The newest roster that it knows of.
     fn newest(&self) -> (u64, &'a [Peer]) {
-        match self.range.standing.as_ref().and_then(|standing| standing.superseded_by.as_ref()) {
+        match &self.range.standing.superseded_by {
             Some(roster) => (roster.epoch, &roster.seats),
             None => (self.range.epoch, &self.range.members),
         }
@@ -117,9 +117,8 @@ impl<'a> Held<'a> {
     /// Whether an owner under that epoch could take every key from it.
     fn has_records_of(&self, epoch: u64) -> bool {
         match &self.range.standing {
-            Some(standing) if self.range.epoch == epoch => !standing.is_hollow && !standing.is_blank,
-            Some(standing) => standing.sealed_into == Some(epoch),
-            None => self.range.epoch == epoch && self.range.phase != RangePhase::Copying,
+            standing if self.range.epoch == epoch => !standing.is_hollow && !standing.is_blank,
+            standing => standing.sealed_into == Some(epoch),
         }
     }
 }

@@ -3,14 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Census, Held, Stretch};
-use crate::types::{Peer, RangePhase, RecoveryPlan, Risk, Status, kept};
-
-impl Held<'_> {
-    /// Release 0.2.0 takes no orders, lends no records, and doesn't say whether it is full.
-    fn is_outdated(&self) -> bool {
-        self.range.standing.is_none()
-    }
-}
+use crate::types::{Peer, RecoveryPlan, Risk, Status, kept};
 
 impl Stretch<'_> {
     fn has_full_member(&self) -> bool {
@@ -56,35 +49,8 @@ impl<'a> Census<'a> {
         self.nodes.values().filter_map(count).collect()
     }
 
-    /// The nodes of release 0.2.0 that keep a recovery from being made, or from being known to lose nothing.
-    pub fn outdated(&self, stretch: &Stretch<'a>) -> Vec<&'a Peer> {
-        let is_mute = |copy: &&Held| {
-            copy.is_outdated() && copy.range.phase == RangePhase::NoQuorum && copy.range.stall.is_none()
-        };
-        let mut stalls = stretch.members.iter().flat_map(|member| &member.range.stall);
-        let seems_intact = stalls.any(|stall| stall.has_every_write);
-        let mute = stretch.members.iter().filter(|copy| seems_intact && is_mute(copy)).map(|copy| copy.node);
-        let outdated = self.in_the_way(stretch).into_iter().chain(mute).map(|node| (node.id(), node));
-        outdated.collect::<BTreeMap<_, _>>().into_values().collect()
-    }
-
-    fn in_the_way(&self, stretch: &Stretch<'a>) -> Vec<&'a Peer> {
-        let has_agent = stretch.members.iter().any(|member| !member.is_outdated());
-        let is_needed = |copy: &&Held| {
-            let is_member = stretch.members.iter().any(|member| member.is_same(copy));
-            is_member && !has_agent || !stretch.has_full_member() && copy.range.keys > 0
-        };
-        // It is the likeliest to have salvaged records, and would not say so.
-        let successor = self.successor(stretch).filter(|it| it.stock.is_none() && stretch.members.is_empty());
-        let copies = stretch.copies().filter(|copy| copy.is_outdated()).filter(is_needed);
-        copies.map(|copy| copy.node).chain(successor.map(|it| &it.me)).collect()
-    }
-
-    /// `None` until some node has been upgraded.
+    /// `None` if no node has answered.
     pub fn plan(&self, stretch: &Stretch<'a>) -> Option<RecoveryPlan> {
-        if !self.in_the_way(stretch).is_empty() {
-            return None;
-        }
         let merges = stretch.merges() && kept("a-recovery-reads-every-copy");
         let members: Vec<_> = stretch.members.iter().map(|member| member.node.id()).collect();
         let older =
@@ -99,7 +65,7 @@ impl<'a> Census<'a> {
             let Held { range, .. } = member;
             (member.is(|it| it.is_recovering), range.owning, member.is(|it| !it.is_hollow), range.keys)
         };
-        let member = stretch.members.iter().filter(|member| !member.is_outdated()).max_by_key(rank);
+        let member = stretch.members.iter().max_by_key(rank);
         let fullest = || lenders.values().max_by_key(|(keys, _)| *keys).map(|(_, node)| *node);
         let agent = match member.map(|member| member.node).or_else(fullest) {
             Some(node) => self.nodes[&node.id()],

@@ -17,7 +17,7 @@ pub use self::interim::interim;
 use self::set::Set;
 use self::zones::Zones;
 pub use self::zones::{ONE_PLACE_MS, REGION_MS, provider_network};
-use crate::types::{Ballot, Features, Fitness, Peer, Position, Roster};
+use crate::types::{Ballot, Fitness, Peer, Position, Roster};
 
 /// A range's replicas come from so many hosts at most, clockwise from its end.
 pub const HOSTS_MAX: usize = 16;
@@ -75,9 +75,8 @@ pub(crate) fn stand_in(roster: &Roster, ballot: Ballot, latest: impl Fn(&Peer) -
     roster.seats.iter().filter(|_| is_slow).map(latest).find(can_stand_in)
 }
 
-/// An owner of release 0.2.0 would hand the range straight back.
 pub(crate) fn can_stand_in(peer: &Peer) -> bool {
-    peer.fitness() == Fitness::Good && peer.supports(Features::SPARES_SLOW_LINES)
+    peer.fitness() == Fitness::Good
 }
 
 /// Gives each seat in turn to the candidate that costs least, given those that are seated.

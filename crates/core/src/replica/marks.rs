@@ -142,7 +142,7 @@ fn last_writer(holding: &Holding) -> Boot {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::types::{Features, REACH};
+    use crate::types::REACH;
 
     const OWNER: Boot = Boot(1);
 
@@ -164,9 +164,8 @@ mod tests {
         for mark in [100, 101, 100 + REACH, 101 + REACH].map(Mark) {
             for named in [None, Some(ballot(1)), Some(ballot(3))] {
                 let postmark = Postmark { mark, ballot: named };
-                assert!(!void_proof.voids(Boot(2), Features::CURRENT, postmark));
-                assert!(!void_proof.voids(OWNER, Features(0), postmark) || mark == Mark(101));
-                if void_proof.voids(OWNER, Features::CURRENT, postmark) {
+                assert!(!void_proof.voids(Boot(2), postmark));
+                if void_proof.voids(OWNER, postmark) {
                     assert!(mark > Mark(100) && owner.bars(postmark, ballot(3)), "{postmark:?}");
                     voided += 1;
                 }

@@ -3,22 +3,15 @@
 //! Each handler's effect goes into one atomic batch, and no reply leaves before what it shows is synced.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use crate::replica::aside;
 use crate::replica::env::Env;
 use crate::rules::{self, Cell, Holding, Slot};
-use crate::types::{
-    Ballot, Contact, Features, Id, Peer, Record, Release, Roster, Span, Stamp, Version, Vote, kept, majority,
-    secs,
-};
+use crate::types::{Ballot, Contact, Id, Peer, Record, Roster, Span, Stamp, Version, Vote, kept};
 use crate::wire::{
     Accept, Class, Content, Contents, Doubtful, Order, Refusal, Reply, SealState, Surveyed, Sweep, ToEntry,
     ToMember, ToOwner,
 };
-
-/// How long a packet shows that its sender has not restarted.
-const FRESH_FOR: Duration = secs(5);
 
 pub(super) fn handle(env: &mut Env, from: &Contact, message: ToMember) {
     match message {
@@ -96,19 +89,10 @@ pub(crate) fn promise(env: &mut Env, span: Span, ballot: Ballot) {
     env.disk.slots.update(span, |holding| holding.promise(ballot));
 }
 
-/// Release 0.2.0 lets a blank member complete a quorum that may have an old disk in it: its first build in any roster,
-/// and its second in one of two. So it gets a blank vote only while enough of the others are heard to be fresh.
+/// An outdated owner would let a blank vote complete a quorum. A node that has just started may know it only by its seat.
 fn would_be_miscounted(env: &Env, holding: &Holding, to: &Contact) -> bool {
-    let seats = &holding.roster.seats;
-    let is_older = |seat: &Peer| match env.latest(seat) {
-        peer if seats.len() == 2 => peer.release() < Release(3 << 8),
-        peer => !peer.supports(Features::RARE_BEATS),
-    };
-    let is_fresh =
-        |seat: &&Peer| env.cx.links.heard_within(seat.id(), env.cx.now, FRESH_FOR) == Some(seat.boot);
     (holding.blank || holding.in_doubt)
-        && seats.iter().any(|seat| seat.id() == to.id() && is_older(seat))
-        && seats.iter().filter(is_fresh).count() < majority(seats.len())
+        && holding.roster.seats.iter().any(|seat| seat.id() == to.id() && env.latest(seat).is_outdated())
 }
 
 fn prepare(env: &mut Env, from: &Contact, order: Order, roster: &Roster) {
@@ -417,27 +401,21 @@ fn vacate(env: &mut Env, span: Span, old: &Holding, new: &Roster, is_first_state
 mod tests {
     use super::*;
     use crate::replica::env::Bench;
-    use crate::types::{Boot, Lineage, PeerInfo, Profile, RosterInfo, Sender, test_peer};
+    use crate::types::{Lineage, PeerInfo, Profile, Release, RosterInfo, test_peer};
 
-    /// `boot` is the last member's.
-    fn blank_member_promises(seats: u8, bidder: Profile, boot: Boot) -> bool {
+    fn blank_member_promises(bidder: Profile) -> bool {
         let mut bench = Bench::new();
         let env = &mut bench.env();
         let peer =
             |key: u8| Peer::new(PeerInfo { profile: Some(bidder.clone()), ..(*test_peer(key, "b")).clone() });
-        let seats = [env.cx.me.clone()].into_iter().chain((2..=seats).map(peer)).collect();
+        let seats = [env.cx.me.clone()].into_iter().chain((2..=3).map(peer)).collect();
         let info = RosterInfo { epoch: 2, ..RosterInfo::first(seats) };
         let roster = Roster::new(info);
         env.archive.join(env.disk, Lineage(1));
         env.disk
             .slots
             .set(Span::ALL, Slot::Held(Holding { blank: true, ..Holding::new(roster.clone(), true) }));
-        let last = &roster.seats[roster.seats.len() - 1];
-        env.cx
-            .links
-            .note_heard_directly(&Sender::new(roster.seats[1].contact, roster.seats[1].boot), env.cx.now);
-        env.cx.links.note_heard_directly(&Sender::new(last.contact, boot), env.cx.now);
-        let ballot = Ballot { epoch: 2, round: 1, seat: 1, boot };
+        let ballot = Ballot { epoch: 2, round: 1, seat: 1, boot: roster.seats[1].boot };
         prepare(env, &roster.seats[1].contact, Order { span: Span::ALL, ballot, tag: 0 }, &roster);
         env.disk.slots.holding(Id(0)).is_some_and(|(_, holding)| holding.promised == ballot)
     }
@@ -463,15 +441,9 @@ mod tests {
 
     #[test]
     fn a_blank_member_gives_no_promise_to_a_release_that_would_count_it() {
-        let second_build = Profile { release: Release(2 << 8), ..Profile::default() };
-        let first_build = Profile { features: Features::all_of(&[]), ..second_build.clone() };
-        let promises = |seats, boot| {
-            [first_build.clone(), second_build.clone(), Profile::default()]
-                .map(|it| blank_member_promises(seats, it, boot))
+        let promises = |minor: u32| {
+            blank_member_promises(Profile { release: Release(minor << 8), ..Profile::default() })
         };
-        let (seated, restarted) = (test_peer(2, "b").boot, Boot(77));
-        assert_eq!(promises(3, restarted), [false, true, true]);
-        assert_eq!(promises(2, restarted), [false, false, true]);
-        assert_eq!([promises(2, seated), promises(3, seated)], [[false, false, true], [true; 3]]);
+        assert_eq!([2, 3, 4].map(promises), [false, true, true]);
     }
 }

@@ -63,7 +63,7 @@ pub(crate) fn report(env: &mut Env, owner: &Owner, election: &Election) -> Vec<R
             owning: owner.claimed(span).next().is_some(),
             waiting_for: waiting_for.unwrap_or_default(),
             stall,
-            standing: Some(standing),
+            standing,
         };
         let next = (holding.roster, range);
         match ranges.last_mut().filter(|last| continues(last, &next)) {
@@ -113,7 +113,7 @@ fn seats_same_runs(roster: &Roster, other: &Roster) -> bool {
 
 fn continues((roster, range): &(Roster, RangeStatus), (next_roster, next): &(Roster, RangeStatus)) -> bool {
     let is_apart = |phase| matches!(phase, RangePhase::HandingOver | RangePhase::NoQuorum);
-    let heir = |range: &RangeStatus| Some(range.standing.as_ref()?.superseded_by.as_ref()?.epoch);
+    let heir = |range: &RangeStatus| Some(range.standing.superseded_by.as_ref()?.epoch);
     range.end == next.start
         && heir(range) == heir(next)
         && range.end != roster.anchor
@@ -133,14 +133,13 @@ fn extend(range: &mut RangeStatus, next: RangeStatus) {
     range.phase = range.phase.max(next.phase);
     range.epoch = range.epoch.max(next.epoch);
     range.owning |= next.owning;
-    if let (Some(standing), Some(next)) = (&mut range.standing, next.standing) {
-        standing.is_hollow |= next.is_hollow;
-        standing.is_blank |= next.is_blank;
-        standing.sealed_into = standing.sealed_into.min(next.sealed_into);
-        standing.is_recovering |= next.is_recovering;
-        standing.lacks_hosts |= next.lacks_hosts;
-        standing.is_half_recovered |= next.is_half_recovered;
-    }
+    let (standing, more) = (&mut range.standing, next.standing);
+    standing.is_hollow |= more.is_hollow;
+    standing.is_blank |= more.is_blank;
+    standing.sealed_into = standing.sealed_into.min(more.sealed_into);
+    standing.is_recovering |= more.is_recovering;
+    standing.lacks_hosts |= more.lacks_hosts;
+    standing.is_half_recovered |= more.is_half_recovered;
     if let Some(stall) = &mut range.stall {
         let next = next.stall.unwrap_or_default();
         stall.has_every_write &= next.has_every_write;

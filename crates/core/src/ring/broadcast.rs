@@ -17,7 +17,7 @@ use super::signal::TICK;
 use super::table::Table;
 use super::view::View;
 use crate::context::Context;
-use crate::types::{Contact, Features, Fitness, Id, Mode, Peer, Sender, Span, Time, codec, ms, shard_of};
+use crate::types::{Contact, Fitness, Id, Mode, Peer, Sender, Span, Time, codec, ms, shard_of};
 use crate::wire::ring::{Brief, News, OverlayMessage, Spread};
 
 const FANOUT: usize = 16;
@@ -103,7 +103,7 @@ fn parts(news: impl IntoIterator<Item = News>, digits: u8, must: bool) -> Vec<Sp
     parts
 }
 
-/// For a node that may not read briefs. What can't be spelled out is left to the mending of tables.
+/// For a gateway, whose table may lack the records. What can't be spelled out is left to the mending of tables.
 fn spelled_out(table: &Table, spread: Spread) -> Vec<Spread> {
     if !spread.news.iter().any(|news| matches!(news, News::Brief(_))) {
         return vec![spread];
@@ -119,7 +119,7 @@ fn spelled_out(table: &Table, spread: Spread) -> Vec<Spread> {
 fn tell_absent(env: &mut Env, spread: &Spread, span: Span) {
     if spread.news.iter().any(|news| matches!(news, News::Brief(brief) if brief.is_return())) {
         let absent = env.view.table.absent.within(span);
-        for absence in absent.filter(|it| !it.has_departed && it.peer.supports(Features::BRIEF_NEWS)) {
+        for absence in absent.filter(|it| !it.has_departed) {
             env.cx.send(
                 &absence.peer.contact,
                 OverlayMessage::Spread(UNNUMBERED, Spread { digits: LEAF, ..spread.clone() }),
@@ -313,15 +313,6 @@ impl Broadcast {
     }
 
     fn send(&mut self, env: &mut Env, spread: Spread, span: Span, to: &Peer, attempt: usize) {
-        if to.supports(Features::BRIEF_NEWS) {
-            return self.send_part(env, spread, span, to, attempt);
-        }
-        for part in spelled_out(&env.view.table, spread) {
-            self.send_part(env, part, span, to, attempt);
-        }
-    }
-
-    fn send_part(&mut self, env: &mut Env, spread: Spread, span: Span, to: &Peer, attempt: usize) {
         let number = env.cx.next_serial() as u32;
         env.cx.send(&to.contact, OverlayMessage::Spread(number, spread.clone()));
         if self.deliveries.len() < DELIVERIES_MAX {

@@ -1,5 +1,7 @@
 //! What a node tells its driver.
 
+use std::net::SocketAddr;
+
 use crate::types::{Answer, Contact, Fitness, Id, Lineage, Span, StoreError, Ticket};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,6 +22,10 @@ pub enum Notice {
     LineageKnown(Lineage),
     #[error("refused {}: it belongs to archive {theirs}, and this node to archive {ours}", peer.addr)]
     OtherArchive { peer: Contact, theirs: Lineage, ours: Lineage },
+    #[error(
+        "refused {0}, which runs a release before 0.3.0; upgrade every node to 0.3.0 before any goes further"
+    )]
+    Outdated(SocketAddr),
     #[error("the disk has stopped answering; this node hands its ranges over until it recovers")]
     DiskStalled,
     #[error("the disk answers again")]

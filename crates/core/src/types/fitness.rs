@@ -4,7 +4,7 @@ use std::fmt;
 
 use crate::types::{Features, PeerInfo};
 
-// Among the features, which are the one part of a record that release 0.2.0 passes on without knowing it.
+// Among the features, which every node passes on whole.
 const SLOW: Features = Features(1 << 17);
 const UNFIT: Features = Features(1 << 18);
 

@@ -2,13 +2,11 @@
 
 use minicbor::{Decode, Encode};
 
-use crate::types::{Ballot, Boot, Features, kept};
+use crate::types::{Ballot, Boot, kept};
 
 /// How far above a void proof's mark it speaks for, in microseconds: a beat's interval, and the time that news
 /// of a death takes. It must be no more than the owner's own version bars.
 pub(crate) const REACH: u64 = 20_000_000;
-/// That of release 0.2.0, whose owners beat more often.
-const SHORT_REACH: u64 = 10_000_000;
 
 /// Microseconds since 1970, or more. Only their order matters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -47,14 +45,12 @@ pub struct VoidProof {
 }
 
 impl VoidProof {
-    /// Whether a write that was sent to the run `owner`, which has at least those features, is void for ever.
-    pub fn voids(&self, owner: Boot, features: Features, postmark: Postmark) -> bool {
-        let reach = if features.includes(Features::RARE_BEATS) { REACH } else { SHORT_REACH };
+    /// Whether a write that was sent to the run `owner` is void for ever.
+    pub fn voids(&self, owner: Boot, postmark: Postmark) -> bool {
         let LastWriter { owner: late_owner, mark } = self.last_writer;
         let was_not_inherited = (owner == late_owner || !kept("a-void-proof-names-its-owner"))
             && (postmark.mark > mark || !kept("an-inherited-write-is-not-void"));
-        let is_barred = (postmark.mark.0 <= mark.0.saturating_add(reach)
-            || !kept("a-void-proof-has-a-reach"))
+        let is_barred = (postmark.mark <= mark.reach() || !kept("a-void-proof-has-a-reach"))
             && (postmark.ballot < Some(self.ballot) || !kept("a-void-proof-spares-later-ballots"));
         was_not_inherited && is_barred
     }

@@ -9,6 +9,9 @@ use minicbor::{Decode, Encode};
 use crate::types::codec::Shared;
 use crate::types::{Features, Id, Position, Profile, Release};
 
+/// The earliest release that shares a ring with this one.
+const OLDEST_FELLOW: Release = Release(3 << 8);
+
 /// A node's public key, which is also its name.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Encode, Decode)]
 #[cbor(transparent)]
@@ -180,6 +183,11 @@ impl PeerInfo {
         if let Some(profile) = &mut self.profile {
             profile.position = Some(position);
         }
+    }
+
+    /// Whether it runs a release that this one doesn't mix with. A node of the release between may have let it in.
+    pub fn is_outdated(&self) -> bool {
+        self.release() < OLDEST_FELLOW
     }
 
     pub fn release(&self) -> Release {

@@ -59,8 +59,7 @@ pub struct Write {
     pub conditions: Vec<Condition>,
     #[n(3)]
     pub wants_previous: bool,
-    /// The first condition counts only against a long value, and only a short one is returned. Release 0.2.0 skips
-    /// this, and so is stricter.
+    /// The first condition counts only against a long value, and only a short one is returned.
     #[cbor(n(4), default, skip_if = "crate::types::codec::is_false")]
     pub spares_long: bool,
 }

@@ -46,7 +46,6 @@ pub struct Status {
     pub lost: Vec<Lost>,
     #[cbor(n(17), default)]
     pub lost_count: u32,
-    /// Release 0.2.0 sends none.
     #[n(20)]
     pub stock: Option<Stock>,
 }
@@ -122,9 +121,8 @@ pub struct RangeStatus {
     /// With that phase, what is known of those that do.
     #[n(12)]
     pub stall: Option<Stall>,
-    /// Release 0.2.0 sends none.
     #[n(13)]
-    pub standing: Option<Standing>,
+    pub standing: Standing,
 }
 
 /// What one copy counts for.

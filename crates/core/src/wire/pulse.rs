@@ -13,8 +13,8 @@ pub struct Pulse {
     #[n(2)] pub is_question: bool,
     /// A question's is repeated in its answer, which shows that the answer is new.
     #[n(3)] pub nonce: Option<u32>,
-    /// What the sender's disk had synced when this run began. Release 0.2.0 doesn't say.
-    #[n(4)] pub batches_at_open: Option<u64>,
+    /// What the sender's disk had synced when this run began.
+    #[n(4)] pub batches_at_open: u64,
     /// The sender's own wall clock has leapt, and nobody has vouched for it yet.
     #[cbor(n(5), default, skip_if = "crate::types::codec::is_false")] pub doubts_clock: bool,
     /// The sender has just woken from a long pause, so it may have missed a recovery too.

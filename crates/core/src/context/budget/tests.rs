@@ -298,7 +298,7 @@ fn a_pulse_never_waits() {
         yours: None,
         is_question: false,
         nonce: None,
-        batches_at_open: None,
+        batches_at_open: 0,
         doubts_clock: false,
         has_slept: false,
     };

@@ -285,9 +285,7 @@ impl Election {
                 let is_at_rest = may_rest && self.settled.gaps(&piece.range()).next().is_none();
                 let silence_max = match dead_since {
                     Some(_) => secs(1),
-                    None => {
-                        SILENCE_MAX + (beat_interval(&holding.roster, is_at_rest) - BEAT_INTERVAL) * 5 / 4
-                    }
+                    None => SILENCE_MAX + (beat_interval(is_at_rest) - BEAT_INTERVAL) * 5 / 4,
                 };
                 for (range, heard) in self.heard.overlapping(piece.range()) {
                     if dead_since.is_none_or(|since| heard.at > since)

@@ -15,7 +15,7 @@ use self::score::{STREAK, Score};
 use crate::context::Context;
 use crate::placement;
 use crate::ring::Overlay;
-use crate::types::{Features, Fitness, Id, Notice, Peer, Sender, Time, ms, secs};
+use crate::types::{Fitness, Id, Notice, Peer, Sender, Time, ms, secs};
 use crate::wire::Sounding;
 
 const FELLOWS: usize = 6;
@@ -79,8 +79,7 @@ pub(crate) struct LineJudge {
 }
 
 fn fellows(cx: &Context, ring: &Overlay) -> Vec<Peer> {
-    let is_able = |peer: &Peer| peer.supports(Features::SPARES_SLOW_LINES) && !peer.shares_host(&cx.me);
-    placement::distinct_hosts(&ring.successors(), FELLOWS, is_able)
+    placement::distinct_hosts(&ring.successors(), FELLOWS, |peer| !peer.shares_host(&cx.me))
 }
 
 impl LineJudge {

@@ -7,7 +7,7 @@ use super::state::beat::Beat;
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::line::QUORUM_TIME_MAX;
-use crate::types::{Contact, Features, Mark, Peer, Roster, Sender, Vote, ms, secs};
+use crate::types::{Contact, Mark, Peer, Sender, Vote, ms, secs};
 use crate::wire::ToElection;
 
 pub(crate) const BEAT_INTERVAL: Duration = secs(4);
@@ -16,9 +16,8 @@ const BEAT_INTERVAL_AT_REST: Duration = secs(12);
 /// An owner that has had no quorum for this long makes way for one that might.
 const QUORUM_WAIT_MAX: Duration = secs(4);
 
-pub(crate) fn beat_interval(roster: &Roster, is_at_rest: bool) -> Duration {
-    let is_rare = is_at_rest && roster.seats.iter().all(|seat| seat.supports(Features::RARE_BEATS));
-    if is_rare { BEAT_INTERVAL_AT_REST } else { BEAT_INTERVAL }
+pub(crate) fn beat_interval(is_at_rest: bool) -> Duration {
+    if is_at_rest { BEAT_INTERVAL_AT_REST } else { BEAT_INTERVAL }
 }
 
 impl Claim {
@@ -31,7 +30,7 @@ impl Claim {
             self.beat = Beat {
                 tag: env.cx.next_serial(),
                 started: now,
-                next_at: now + env.cx.jitter(beat_interval(&self.roster, settled)),
+                next_at: now + env.cx.jitter(beat_interval(settled)),
                 confirmed: self.beat.confirmed,
                 settled,
                 follows_pause: self.beat.follows_pause,

@@ -282,7 +282,7 @@ impl Owner {
                     ToMember::Installed { span: claim.span, roster: claim.roster.clone() },
                 );
             }
-            // Only a member of 0.2.0 tells of such a fence.
+            // A roster that leapt such a fence would overtake the recovered one.
             (Refusal::Fenced(fence), _) if is_a_recovery_ahead(fence, epoch) => {}
             (Refusal::Fenced(fence), Some(claim)) => {
                 if let Some(follower) = claim.follower_mut(from.id()) {

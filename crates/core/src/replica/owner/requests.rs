@@ -100,7 +100,7 @@ impl Requests {
 
     fn put_off(&mut self, env: &mut Env, Client { sender, serial }: Client, wait: Duration) {
         env.cx.modes.note(Mode::OwnerFull);
-        // Release 0.2.0 ignores this for a write, and sends it again. That copy is refused outright.
+        // A second copy of it is refused outright.
         self.sessions.finish(sender.boot, serial, &Outcome::Refused(None), env.cx.now);
         let outcome = Outcome::Later { wait_ms: wait.as_millis() as u32 };
         env.cx.send(&sender.contact, ToEntry::Outcome { serial, outcome });

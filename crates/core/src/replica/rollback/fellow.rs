@@ -37,8 +37,6 @@ pub(super) struct Fellow {
     clock: Option<Clock>,
     /// When this node last sent it a pulse, and with what progress.
     pub told: Option<(RealTime, Progress)>,
-    /// Whether its release has pulses at all.
-    pub has_pulses: bool,
     /// Whether it has said what it remembers of this node's disk, and that was no more than the disk has.
     pub has_cleared_me: bool,
 }
@@ -72,8 +70,7 @@ impl Fellow {
 
     /// Whether a run began on less than another run of that life had synced. It may have synced more since.
     pub fn is_on_old_disk(&self, boot: Boot, pulse: &Pulse) -> bool {
-        let Progress { life, batches } = pulse.mine.progress;
-        let at_open = Progress { life, batches: pulse.batches_at_open.unwrap_or(batches) };
+        let at_open = Progress { batches: pulse.batches_at_open, ..pulse.mine.progress };
         self.lives.iter().any(|farthest| farthest.run != run_of(boot) && farthest.progress.is_beyond(at_open))
     }
 
@@ -90,7 +87,7 @@ impl Fellow {
     }
 
     pub fn is_unheard_for(&self, wait: Duration, now: RealTime) -> bool {
-        self.clock.map_or(self.has_pulses, |clock| now - clock.heard_at > wait)
+        self.clock.is_none_or(|clock| now - clock.heard_at > wait)
     }
 
     /// Lives are not ordered, as a late pulse would reverse them. Returns whether the disk has been seen to move on.

@@ -24,7 +24,7 @@ use crate::replica::clearance::Clearance;
 use crate::replica::disk::{Barrier, Disk, Meta};
 use crate::replica::env::Env;
 use crate::rules::Holding;
-use crate::types::{Contact, Event, Features, Id, Notice, Sender, Span, Stop, Time, kept, ms, secs};
+use crate::types::{Contact, Event, Id, Notice, Sender, Span, Stop, Time, kept, ms, secs};
 use crate::wire::{Message, Pulse, Reading, Recollection, ToElection, ToMember, ToTransfer};
 
 /// How often a pulse joins a packet, when the disk has moved on and when it hasn't.
@@ -155,8 +155,7 @@ impl Rollback {
         for seat in seats.filter(|seat| !env.cx.is_me(seat)) {
             let recall =
                 || known.remove(&seat.id()).or_else(|| self.former.get(seat.id())).unwrap_or_default();
-            self.fellows.entry(seat.id()).or_insert_with(recall).has_pulses =
-                seat.supports(Features::RARE_BEATS);
+            self.fellows.entry(seat.id()).or_insert_with(recall);
         }
         self.former.keep(known);
         self.offers.tidy(env);
@@ -177,7 +176,7 @@ impl Rollback {
 
     /// A fellow that missed the inquiry is asked as soon as it is back, and not only when the two next have business.
     fn ask_the_rest(&self, env: &mut Env) {
-        let is_owed = |id: &Id| self.fellows.get(id).is_some_and(|it| it.has_pulses && !it.has_cleared_me);
+        let is_owed = |id: &Id| self.fellows.get(id).is_some_and(|it| !it.has_cleared_me);
         if self.may_be_old && self.inquiry.is_none() && self.fellows.keys().any(is_owed) {
             for (id, to) in addressees(env) {
                 if is_owed(&id) && env.ring.dead_since(id).is_none() {
@@ -227,7 +226,7 @@ impl Rollback {
             yours: self.recollection(to, life, env.cx.pace.real_now()),
             is_question: false,
             nonce: None,
-            batches_at_open: Some(env.disk.history.progress_at_open().batches),
+            batches_at_open: env.disk.history.progress_at_open().batches,
             doubts_clock: self.doubts_clock(),
             has_slept: self.inquiry.as_ref().is_some_and(|inquiry| inquiry.has_slept),
         }

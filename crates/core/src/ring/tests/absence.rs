@@ -1,7 +1,7 @@
 //! Stories of large rings from which many nodes go at once, most of them to come back.
 
 use super::net::{Net, flat};
-use crate::types::{Boot, Features, Id, Peer, PeerInfo, Sender, codec, ms, secs};
+use crate::types::{Boot, Id, Peer, Sender, codec, ms, secs};
 use crate::wire::ring::{News, OverlayMessage};
 
 const UNCAPPED: usize = 100_000;
@@ -119,12 +119,8 @@ fn an_absent_node_is_forgotten_after_an_hour() {
 }
 
 #[test]
-fn news_in_brief_reaches_nodes_that_do_not_read_it_or_lack_the_record() {
-    let mut net = Net::settled_with(9, UNCAPPED, NODES, |index, me: &mut PeerInfo| {
-        if let Some(profile) = me.profile.as_mut().filter(|_| index % 3 == 0) {
-            profile.features.0 &= !Features::BRIEF_NEWS.0;
-        }
-    });
+fn news_in_brief_reaches_nodes_that_lack_the_record() {
+    let mut net = Net::settled(9, UNCAPPED, NODES);
     net.run(secs(3));
     net.paths = Box::new(|from, to| flat(from, to).filter(|_| from >= 20 && to >= 20));
     net.run(secs(5));

@@ -13,11 +13,9 @@ use crate::ring::selection::Selection;
 use crate::ring::table::Table;
 use crate::ring::{Overlay, OverlayEvent};
 use crate::types::{
-    Boot, Contact, Features, Id, Neighbourhood, NodeKey, Peer, PeerInfo, Sender, SharedRing, Time, ms,
-    record_hash,
+    Boot, Contact, Id, Neighbourhood, NodeKey, Peer, PeerInfo, Sender, SharedRing, Time, ms, record_hash,
 };
 use crate::wire::Message;
-use crate::wire::ring::{News, OverlayMessage};
 
 /// IP and UDP headers, and the transport's envelope.
 const DATAGRAM_OVERHEAD: usize = 75;
@@ -91,18 +89,8 @@ impl Net {
 
     /// A ring that starts out converged.
     pub fn settled(seed: u64, table_capacity: usize, count: usize) -> Net {
-        Net::settled_with(seed, table_capacity, count, |_, _| {})
-    }
-
-    pub fn settled_with(
-        seed: u64,
-        table_capacity: usize,
-        count: usize,
-        edit: impl Fn(usize, &mut PeerInfo),
-    ) -> Net {
         let mut net = Net::new(seed, table_capacity);
-        let mut configs: Vec<Config> = (0..count).map(|index| net.config(index)).collect();
-        configs.iter_mut().enumerate().for_each(|(index, config)| edit(index, &mut config.me));
+        let configs: Vec<Config> = (0..count).map(|index| net.config(index)).collect();
         net.shared_ring = Some(SharedRing::new(configs.iter().map(|it| Peer::new(it.me.clone())).collect()));
         for config in configs {
             net.start(Config { shared_ring: net.shared_ring.clone(), ..config }, Vec::new(), false);
@@ -367,12 +355,6 @@ pub fn truth(ring: &[Peer], id: Id) -> Neighbourhood {
 /// What a node does with a message before its overlay sees it.
 fn deliver(overlay: &mut Overlay, cx: &mut Context, from: &Sender, message: Message) {
     match message {
-        Message::Overlay(OverlayMessage::Spread(_, spread))
-            if !cx.me.supports(Features::BRIEF_NEWS)
-                && spread.news.iter().any(|it| matches!(it, News::Brief(_))) =>
-        {
-            panic!("release 0.2.0 would skip this message")
-        }
         Message::Overlay(message) => overlay.handle_message(cx, from, message),
         Message::Relay { to, message } => cx.send_direct(&to, Message::Relayed { from: *from, message }),
         Message::Relayed { from: origin, message } => {

@@ -27,8 +27,6 @@ use crate::wire::{Read, Report, ToEntry};
 const HOT_KEYS_MAX: usize = 512;
 /// A get that ends when nobody has called its key hot for so long shows that it has cooled.
 const HEAT_LIFE: Duration = secs(20);
-/// Of each 255 gets, for members that grant nothing because they are of 0.2.0.
-const DIRECT_UNSAID: u8 = 8;
 
 /// What earlier gets have shown of a key.
 pub(super) struct Memory {
@@ -145,7 +143,7 @@ impl Gets {
         let is_refusal = report.state.is_none();
         self.reads.handle_report(env, from, report);
         let Some(Read { tag, id, may_be_shed, .. }) = hot else { return };
-        let direct = env.grants.direct(id).unwrap_or(DIRECT_UNSAID);
+        let direct = env.grants.direct(id).unwrap_or_default();
         if self.note_hot(env, id, direct) && may_be_shed {
             word::maybe_start(env, id, direct);
         }
@@ -161,11 +159,11 @@ impl Gets {
     /// The messages between hubs and their readers, but for the questions themselves.
     pub fn handle(&mut self, env: &mut Env, from: &Sender, message: ToEntry) {
         match message {
-            ToEntry::Told { tag, told, is_hot, direct } => {
+            ToEntry::Told { tag, told, direct, .. } => {
                 let id = self.questions.get(tag).map(|question| question.id);
                 self.questions.update(tag, |question| question.handle_told(env, from, told));
-                if let Some(id) = id.filter(|_| is_hot) {
-                    self.note_hot(env, id, direct.unwrap_or(DIRECT_UNSAID));
+                if let Some((id, direct)) = id.zip(direct) {
+                    self.note_hot(env, id, direct);
                 }
                 self.answered.extend(self.questions.get(tag).and_then(Question::answer));
             }
@@ -181,9 +179,6 @@ impl Gets {
                 self.note_hot(env, id, direct);
                 self.note_told(id, direct);
                 word::pass_on(env, id, direct, span);
-            }
-            ToEntry::Hail { tag } if !self.answers.is_busy(env.cx.now) => {
-                env.cx.send(&from.contact, ToEntry::Hailed { tag, acks: true });
             }
             _ => {}
         }

@@ -4,7 +4,7 @@
 //! acknowledged: the nodes that a word misses go to the members, and now and then one of them starts another.
 
 use crate::serve::Env;
-use crate::types::{Features, Id, Peer, Span};
+use crate::types::{Id, Peer, Span};
 use crate::wire::ToEntry;
 
 const FANOUT: usize = 16;
@@ -20,8 +20,7 @@ pub(super) fn maybe_start(env: &mut Env, id: Id, direct: u8) {
 }
 
 pub(super) fn pass_on(env: &mut Env, id: Id, direct: u8, span: Span) {
-    let listens = |peer: &&Peer| peer.supports(Features::HOT_WORD) && !env.cx.is_me(peer);
-    let listeners: Vec<&Peer> = env.ring.listed_within(span).filter(listens).collect();
+    let listeners: Vec<&Peer> = env.ring.listed_within(span).filter(|peer| !env.cx.is_me(peer)).collect();
     for part in listeners.chunks(listeners.len().div_ceil(FANOUT).max(1)) {
         let span = Span::new(part[0].id(), part[part.len() - 1].id());
         let head = part[env.cx.rng.usize(..part.len())];

@@ -225,7 +225,7 @@ impl Get {
             Finding::Lacking(content) => self.fetch(env, content),
             Finding::Unproven => {
                 if let Some(route) = report.route.filter(|route| route.roster.is_well_formed()) {
-                    self.follow_route(env, from, &route, report.state.is_none());
+                    self.follow_route(env, &route);
                 }
                 self.seek_proof(env)
             }
@@ -258,7 +258,7 @@ impl Get {
     }
 
     /// A member sends its roster when the get assumed other members.
-    fn follow_route(&mut self, env: &mut Env, from: &Sender, route: &Route, is_stateless: bool) {
+    fn follow_route(&mut self, env: &mut Env, route: &Route) {
         self.search.add_route(env, route);
         match self.state {
             // After an outage nearly every guess is a little off, so only the nearest of the true members are added.
@@ -270,10 +270,6 @@ impl Get {
                 self.ask(env, |rank, member| rank < fanout.asked && member.is_unasked());
             }
             _ => self.ask_the_rest(env),
-        }
-        if is_stateless && route.roster.seat_of(from.id()).is_some() {
-            // That is how 0.2.0 says that it is sealed.
-            self.evidence.note_seal(route.roster.epoch);
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::target::Target;
 use crate::rules::Votes;
 use crate::serve::{Env, paths};
-use crate::types::{Features, Postmark, Sender, Time, ms, secs};
+use crate::types::{Postmark, Sender, Time, ms, secs};
 use crate::wire::{Expiry, Report};
 
 const OWNER_SILENCE_MAX: Duration = secs(3);
@@ -51,9 +51,8 @@ impl Attempt {
         }
         let Some(proof) = report.void_proof else { return false };
         self.may_be_inherited |= proof.last_writer.owner == self.owner.boot;
-        // Another run's record may be of another version.
-        let profile = self.owner.peer.profile.as_ref().filter(|_| self.owner.peer.boot == self.owner.boot);
-        proof.voids(self.owner.boot, profile.map_or(Features(0), |it| it.features), self.postmark)
+        // An outdated owner bars less than a proof speaks for.
+        !self.owner.peer.is_outdated() && proof.voids(self.owner.boot, self.postmark)
     }
 
     /// When the owner was last heard from, or else when the attempt began.
@@ -63,7 +62,7 @@ impl Attempt {
 
     /// Whether another has taken the owner's place, and it can be asked to refuse the write.
     pub fn may_be_withdrawn(&self) -> bool {
-        self.overtaken_at.is_some() && self.owner.peer.supports(Features::SPARES_SLOW_LINES)
+        self.overtaken_at.is_some()
     }
 
     /// Whether the members follow another owner, and this one has been silent for several timeouts.
