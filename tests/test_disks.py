@@ -9,6 +9,8 @@ from pathlib import Path
 
 import pytest
 from harness import dev_ring, run
+from known_issue import known_issue, the_bug
+from redis import RedisError
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
 
@@ -49,9 +51,16 @@ def disk_that_holds_no_room(tmp_path: Path) -> Iterator[Path]:
     image.unlink()
 
 
-@pytest.mark.xfail(strict=False, reason="known issue")
+@known_issue
 def test_gets_and_deletes_go_on_when_a_disk_with_no_reserve_fills(disk_that_holds_no_room: Path) -> None:
-    disk, batches = disk_that_holds_no_room, [[f"{batch}/{n}" for n in range(1000)] for batch in range(60)]
+    """The bug shows in every other try."""
+    for _ in range(14):
+        delete_while_the_disk_fills(disk_that_holds_no_room)
+        run("rm", "-r", *disk_that_holds_no_room.iterdir())
+
+
+def delete_while_the_disk_fills(disk: Path) -> None:
+    batches = [[f"{batch}/{n}" for n in range(1000)] for batch in range(60)]
     with (
         dev_ring(disk, nodes=1, replicas=1) as ring,
         closing(ring.nodes[0].redis(socket_timeout=10)) as client,
@@ -65,5 +74,7 @@ def test_gets_and_deletes_go_on_when_a_disk_with_no_reserve_fills(disk_that_hold
             with suppress(OSError), (disk / "photos").open("ab", buffering=0) as photos:
                 while True:
                     photos.write(bytes(1 << 16))
-            assert client.delete(*keys) == len(keys)
-        assert client.get(batches[0][0]) == b"v"
+            with the_bug(RedisError):
+                assert client.delete(*keys) == len(keys)
+        with the_bug(RedisError):
+            assert client.get(batches[0][0]) == b"v"

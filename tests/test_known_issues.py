@@ -1,6 +1,6 @@
 """Open bugs. Each test asserts the right behaviour last, and is expected to fail there.
 
-The mark is not strict, since a race may not show. `pytest --runxfail` shows how each one fails.
+`pytest --runxfail` shows how each one fails.
 """
 
 import hashlib
@@ -17,15 +17,14 @@ from typing import Any
 
 import pytest
 from harness import MIB, RINGKEEP, ROOT, Node, free_ports, run, running, wait_for
+from known_issue import known_issue, the_bug
 from snapshot import Snapshot
 
-pytestmark = pytest.mark.xfail(strict=False, reason="known issue")
+pytestmark = known_issue
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
 PREVIOUS, EARLIER = (ROOT / f"target/previous/ringkeep-{release}" for release in ("a18be24", "e25bc9c"))
-SIMULATOR, LOAD = ROOT / "target/debug/ringkeep-sim", ROOT / "target/debug/ringkeep-load"
-needs_tools = pytest.mark.skipif(
-    not (SIMULATOR.exists() and LOAD.exists()), reason="`cargo test --workspace` builds the tools"
-)
+LOAD = ROOT / "target/debug/ringkeep-load"
+needs_tools = pytest.mark.skipif(not LOAD.exists(), reason="`cargo test --workspace` builds the tools")
 
 
 class Lab:
@@ -135,7 +134,8 @@ def test_a_short_pipeline_on_one_key_is_served(lab: Lab) -> None:
     node = lab.form(3)[0]
     lab.emulate(wan=internet(40, 1000))
     pairs = [(("SET", "k", index), ("GET", "k")) for index in range(100)]
-    assert errors_of(node, *(command for pair in pairs for command in pair)) == []
+    with the_bug():
+        assert errors_of(node, *(command for pair in pairs for command in pair)) == []
 
 
 @needs_root
@@ -161,7 +161,8 @@ def test_a_read_that_waits_for_the_file_systems_index_holds_up_no_other_key(
         time.sleep(0.3)
         began = time.monotonic()
         assert node.http("GET", "/v1/keys/k0").status == 200
-        assert time.monotonic() - began < 1, "a get of a cached key waited"
+        with the_bug():
+            assert time.monotonic() - began < 1, "a get of a cached key waited"
 
 
 @needs_root
@@ -177,7 +178,8 @@ def test_a_damaged_node_with_no_room_for_a_second_copy_comes_back(tmp_path: Path
     run("rm", "-r", disk / "reserve")
     run("fallocate", "-l", shutil.disk_usage(disk).free - 25 * MIB, disk / "photos")
     lab.start(2)
-    wait_for(nodes[2].is_ready, "the damaged node", 5)
+    with the_bug():
+        wait_for(nodes[2].is_ready, "the damaged node", 5)
 
 
 @pytest.mark.skipif(not PREVIOUS.exists(), reason="`.ci/run` builds the earlier releases")
@@ -208,14 +210,16 @@ def test_a_read_only_node_of_0_2_0_refuses_writes_after_an_edit_of_its_key(
     key["checksum"] = hashlib.sha256(content.encode()).hexdigest()[:32]
     key_file.write_text(json.dumps(key))
     start(PREVIOUS, reader, "reader", *flags)
-    assert all(reader.http("PUT", f"/v1/keys/k{index}", b"v").status >= 400 for index in range(20))
+    with the_bug():
+        assert all(reader.http("PUT", f"/v1/keys/k{index}", b"v").status >= 400 for index in range(20))
 
 
 def test_a_new_founder_serves_though_the_nodes_that_it_is_told_to_join_are_dead(
     tmp_path: Path, stack: ExitStack
 ) -> None:
     founder = Lab(tmp_path, stack, replicas=1).add(f"--join=127.0.0.1:{free_ports(1)}")
-    wait_for(founder.is_ready, "the founder to serve", 3)
+    with the_bug():
+        wait_for(founder.is_ready, "the founder to serve", 3)
 
 
 def test_a_ring_of_one_node_goes_on_after_it_meets_its_founders_first_backup(
@@ -235,7 +239,8 @@ def test_a_ring_of_one_node_goes_on_after_it_meets_its_founders_first_backup(
     lab.stop(0)
     lab.start(0, f"--join={last.peer_addr}")
     wait_for(lambda: "it belongs to archive" in (tmp_path / "n1.log").read_text(), "the two to meet", 20)
-    assert last.http("GET", "/v1/keys/k").status == 200
+    with the_bug():
+        assert last.http("GET", "/v1/keys/k").status == 200
 
 
 def sealed_in_version_1(wire: socket.socket, seconds: float) -> dict[bytes, bytes]:
@@ -268,23 +273,15 @@ def test_a_node_of_e25bc9c_that_is_put_back_with_its_memory_repeats_no_nonce(
     before = sealed_in_version_1(wire, 0.8)
     snapshot.put_back()
     after = sealed_in_version_1(wire, 1.5)
-    assert [nonce for nonce in before.keys() & after.keys() if before[nonce] != after[nonce]] == []
+    with the_bug():
+        assert [nonce for nonce in before.keys() & after.keys() if before[nonce] != after[nonce]] == []
 
 
 def test_a_pipeline_of_images_is_slowed_and_not_refused(lab: Lab) -> None:
     lab.emulate(wan=internet(50, 10))
-    for node in lab.form(4):
-        assert errors_of(node, *(("SET", f"k{index}", os.urandom(30_000)) for index in range(60))) == []
-
-
-@needs_tools
-@pytest.mark.parametrize(
-    "seed",
-    [20270107518887, 20270112004510, 20270112081871, 20270113005645, 20270113026243],
-)
-def test_a_seed_that_failed_keeps_every_promise(seed: int) -> None:
-    """A change of the protocol makes a seed tell another story, so one that passes shows no fix."""
-    assert subprocess.run([SIMULATOR, "run", str(seed)], timeout=60, check=False).returncode == 0
+    for node in 5 * lab.form(4):
+        with the_bug():
+            assert errors_of(node, *(("SET", f"k{index}", os.urandom(30_000)) for index in range(60))) == []
 
 
 @contextmanager
@@ -317,11 +314,16 @@ def test_http_serves_as_much_past_its_limit_as_at_it(tmp_path: Path) -> None:
 
     with ring_on_one_processor(tmp_path) as ring:
         at_the_limit = max(map(served_a_second, (2_500, 5_000, 10_000)))
-        assert served_a_second(100_000) >= 0.8 * at_the_limit
+        for _ in range(5):
+            past_it = served_a_second(100_000)
+            with the_bug():
+                assert past_it >= 0.8 * at_the_limit
 
 
 @needs_root
 @needs_tools
 def test_a_flood_across_an_internet_leaves_no_write_unknown(tmp_path: Path) -> None:
     with ring_on_one_processor(tmp_path, wan=internet(130, 10)) as ring:
-        assert "unknown" not in offer(ring, 20_000, "resp", 3)["failures"]
+        failures = offer(ring, 20_000, "resp", 3)["failures"]
+    with the_bug():
+        assert "unknown" not in failures
