@@ -31,12 +31,3 @@ fn a_restarted_node_keeps_the_run_that_a_seal_names() {
         assert!(summary.failures.is_empty(), "{summary}");
     }
 }
-
-/// A change of the protocol may make this seed tell another story, which would show no fix.
-#[test]
-#[should_panic(expected = "not linearizable")]
-fn known_issue_a_late_chunk_outranks_a_newer_write_in_a_recovery() {
-    let seed = 20270114055072;
-    let summary = campaign(seed..seed + 1, &[], 1, false, &Options::default());
-    assert!(summary.failures.is_empty(), "{summary}");
-}

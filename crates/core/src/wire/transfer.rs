@@ -1,9 +1,11 @@
 //! The messages that copy records. None of them carries any authority: only a sweep makes a record count.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
 
-use crate::types::{Span, Summary};
+use crate::types::{Span, Stamp, Summary};
 use crate::wire::{Doubtful, Route};
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]
@@ -78,4 +80,15 @@ pub struct Chunk {
     /// The records that the puller lacks, as a CBOR array.
     #[cbor(n(3), with = "crate::types::codec::blob")] pub records: Bytes,
     #[n(4)] pub is_deflated: bool,
+    /// Release 0.3.0 sends none.
+    #[n(5)] pub dates: Option<Dates>,
+}
+
+/// The stamps that a chunk's keys had at its source. They give no vote, and only tell which of two copies is the newer.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Dates {
+    #[n(0)] pub floor: Stamp,
+    /// Those of the records that are above it, by their places in the chunk.
+    #[n(1)] pub above: BTreeMap<usize, Stamp>,
 }

@@ -43,7 +43,7 @@ struct Stored {
     /// Numbers the records that are set aside.
     #[n(3)]
     turn: Option<u64>,
-    /// For a record that was copied, and so has no stamp: where the copy fell among the span's writes.
+    /// For a record that was copied, and so has no stamp: the one that it had at its source.
     #[n(4)]
     copied_at: Option<Stamp>,
 }
@@ -197,8 +197,14 @@ impl Disk {
     }
 
     /// The same, for a record that comes with no stamp.
-    pub fn copy_record(&mut self, id: Id, old: Option<&Record>, new: Option<Record>, at: Stamp) {
-        let new = new.map(|record| Stored { copied_at: Some(at), ..self.row(Stamp::default(), record) });
+    pub fn copy_record(
+        &mut self,
+        id: Id,
+        old: Option<&Record>,
+        new: Option<Record>,
+        at: impl Into<Option<Stamp>>,
+    ) {
+        let new = new.map(|record| Stored { copied_at: at.into(), ..self.row(Stamp::default(), record) });
         self.replace_row(id, old, new);
     }
 
@@ -248,6 +254,21 @@ impl Disk {
     /// For spans that are known to be short.
     pub fn records(&mut self, span: Span) -> Option<Vec<(Id, Stamp, Record)>> {
         self.records_up_to(span, usize::MAX, usize::MAX)
+    }
+
+    /// The records and tombstones of a short span. A record that was copied or salvaged has no stamp, and comes with
+    /// the one that it had before, if that is known.
+    pub fn dated_cells(&mut self, span: Span) -> Option<BTreeMap<Id, (Cell, Option<Stamp>)>> {
+        let tombstone = |(id, stamp)| (id, (Cell { stamp, record: None }, None));
+        let mut cells: BTreeMap<_, _> = self.tombstones(span).map(tombstone).collect();
+        let Some(span) = self.buckets.occupied(span) else { return Some(cells) };
+        self.rows.scan_records(Fetch::all(span), |id, stored: Stored| {
+            let date = stored.copied_at.unwrap_or(stored.stamp);
+            let (stamp, record) = stored.open(self.generation);
+            cells.insert(id, (Cell { stamp, record: Some(record) }, Some(date).filter(|date| *date > stamp)));
+            ControlFlow::Continue(())
+        })?;
+        Some(cells)
     }
 
     pub fn tombstones(&self, span: Span) -> impl Iterator<Item = (Id, Stamp)> {

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 
 use crate::replica::aside;
 use crate::replica::env::Env;
-use crate::rules::Slot;
+use crate::rules::{Cell, Slot};
 use crate::types::{Id, Record, Span, Stamp, Summary, kept};
-use crate::wire::Doubtful;
+use crate::wire::{Dates, Doubtful};
 
 /// A short name for one version of one key. If two collide, a record stays wrong until the sweep mends it.
 pub(super) fn fingerprint(id: Id, record: &Record) -> u32 {
@@ -41,34 +41,33 @@ pub(super) fn mark_as_spare(env: &mut Env, span: Span) {
 }
 
 /// Adds `records` to a span and removes those with `stale` fingerprints, wherever that changes nothing that counts.
-/// `None` if its records are cold.
+/// A chunk may be late, or its source behind, so it changes no key that is dated later. `None` if the records are cold.
 pub(super) fn store(
     env: &mut Env,
     span: Span,
-    records: &[Record],
+    (records, dates): (&[Record], Option<&Dates>),
     stale: &[u32],
-    (doubt, ordered_at): (Option<Doubtful>, Stamp),
+    doubt: Option<Doubtful>,
 ) -> Option<()> {
-    let mut arrived: BTreeMap<Id, Record> =
-        records.iter().map(|record| (Id::of_key(&record.key), record.clone())).collect();
+    let date_of = |place| dates.map(|dates| *dates.above.get(&place).unwrap_or(&dates.floor));
+    let mut arrived: BTreeMap<Id, _> = (records.iter().enumerate())
+        .map(|(place, record)| (Id::of_key(&record.key), (Some(record.clone()), date_of(place))))
+        .collect();
     for (part, floor) in open_parts(env, span) {
-        let mut own: BTreeMap<Id, (Stamp, Option<Record>)> =
-            env.disk.tombstones(part).map(|(id, stamp)| (id, (stamp, None))).collect();
-        own.extend(
-            env.disk.records(part)?.into_iter().map(|(id, stamp, record)| (id, (stamp, Some(record)))),
-        );
-
+        let mut own = env.disk.dated_cells(part)?;
         let is_stale = |id: Id, record: &Record| stale.contains(&fingerprint(id, record));
-        let mut changes: BTreeMap<Id, Option<Record>> = (own.iter())
-            .filter(|(id, (_, record))| record.as_ref().is_some_and(|record| is_stale(**id, record)))
-            .map(|(id, _)| (*id, None))
+        let mut changes: BTreeMap<Id, _> = (own.iter())
+            .filter(|(id, (cell, _))| cell.record.as_ref().is_some_and(|record| is_stale(**id, record)))
+            .map(|(id, _)| (*id, (None, dates.map(|dates| dates.floor))))
             .collect();
-        changes.extend(arrived.extract_if(part.range(), |_, _| true).map(|(id, record)| (id, Some(record))));
-        for (id, new) in changes {
-            let (stamp, old) = own.remove(&id).unwrap_or_default();
-            if floor.is_none_or(|floor| stamp <= floor) || !kept("a-copy-spares-accepted-writes") {
+        changes.extend(arrived.extract_if(part.range(), |_, _| true));
+        for (id, (new, date)) in changes {
+            let (Cell { stamp, record: old }, own_date) = own.remove(&id).unwrap_or_default();
+            let is_older = date.is_some_and(|date| date < own_date.unwrap_or(stamp));
+            let counts = floor.is_some_and(|floor| stamp > floor) && kept("a-copy-spares-accepted-writes");
+            if !counts && !is_older {
                 aside::keep_if_doubtful(env, doubt, (id, stamp), old.as_ref(), new.as_ref());
-                env.disk.copy_record(id, old.as_ref(), new, ordered_at);
+                env.disk.copy_record(id, old.as_ref(), new, date);
             }
         }
     }
@@ -79,11 +78,15 @@ pub(super) fn store(
 mod tests {
     use super::*;
     use crate::replica::env::Bench;
-    use crate::rules::{Cell, Holding};
+    use crate::rules::Holding;
     use crate::types::{Boot, Peer, PeerInfo, Roster, RosterInfo, Version, test_peer};
 
     fn record(serial: u64) -> Record {
         Record::new("k".into(), "v".into(), Version { boot: Boot(1), serial })
+    }
+
+    fn dated(seq: u64) -> Dates {
+        Dates { floor: Stamp { seq, ..Stamp::first(5) }, above: BTreeMap::new() }
     }
 
     /// A seat for the bench's node, under that node or another.
@@ -101,7 +104,7 @@ mod tests {
         env.disk.slots.set(Span::ALL, slot.clone());
         env.disk.put_cell(id, None, own);
         let arrived = if is_deleted { Vec::new() } else { vec![record(2)] };
-        store(env, Span::ALL, &arrived, &[fingerprint(id, &record(1))], (None, Stamp::first(5)));
+        store(env, Span::ALL, (&arrived, Some(&dated(9))), &[fingerprint(id, &record(1))], None);
         env.disk.cell(id)?.record.map(|record| record.version.serial)
     }
 
@@ -115,6 +118,18 @@ mod tests {
         for slot in [Slot::Fence(4), seat(false, true)] {
             assert_eq!(outcomes(slot, Stamp::first(4), Some(record(1))), [Some(2), None]);
         }
+    }
+
+    #[test]
+    fn a_late_chunk_neither_replaces_nor_removes_a_record_from_a_later_one() {
+        let (mut bench, id) = (Bench::new(), Id::of_key(b"k"));
+        let env = &mut bench.env();
+        let later = Dates { above: [(0, dated(7).floor)].into(), ..dated(1) };
+        store(env, Span::ALL, (&[record(2)], Some(&later)), &[], None);
+        store(env, Span::ALL, (&[record(1)], Some(&dated(3))), &[], None);
+        store(env, Span::ALL, (&[], Some(&dated(3))), &[fingerprint(id, &record(2))], None);
+        let (cell, date) = env.disk.dated_cells(Span::ALL).unwrap().remove(&id).unwrap();
+        assert_eq!((cell.record, date), (Some(record(2)), Some(dated(7).floor)));
     }
 
     #[test]

@@ -11,7 +11,7 @@ use super::window::Window;
 use super::{loose, packing};
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::types::{Contact, Id, Intake, Record, Sender, Span, Stamp, Time, ms, secs};
+use crate::types::{Contact, Id, Intake, Record, Sender, Span, Time, ms, secs};
 use crate::wire::{Chunk, Doubtful, Fill, Priority, Pull, Reply, ToOwner, ToTransfer};
 
 /// A job that no owner has asked for in this long is given up. It outlasts a change of owner.
@@ -43,8 +43,6 @@ struct Job {
     sources: Vec<Contact>,
     priority: Priority,
     doubt: Option<Doubtful>,
-    /// Where the order falls among the owner's writes.
-    ordered_at: Stamp,
     /// A seated node is sent every write. One that has just been seated missed some, so it goes over the span again.
     is_seated: bool,
     /// Chunks end at multiples of two to this power, as buckets do.
@@ -156,7 +154,6 @@ impl Puller {
             sources: sources.collect(),
             priority,
             doubt: doubt.or((roster.recovered_at != 0).then_some(Doubtful::Salvaged)),
-            ordered_at: Stamp { ballot: route.ballot, seq: tag },
             is_seated,
             chunk_bits,
             chunk_len: (chunk_len as usize).min(CHUNK_LEN_MAX),
@@ -226,7 +223,7 @@ impl Puller {
 
     /// A chunk that was given up on is as good as any other.
     pub fn handle_chunk(&mut self, env: &mut Env, chunk: Chunk) {
-        let Chunk { tag, span, stale, records, is_deflated } = chunk;
+        let Chunk { tag, span, stale, records, is_deflated, dates } = chunk;
         if let Some(flight) = self.land(tag) {
             let on_order = flight.len + self.on_order(flight.source, Priority::GENTLE);
             if let Some(window) = self.windows.get_mut(&flight.source).filter(|_| !flight.is_light) {
@@ -238,11 +235,10 @@ impl Puller {
         let Some(records) = packing::unpack(&records, is_deflated) else { return };
         env.cx.counters.copied_bytes_received += records.iter().map(Record::len).sum::<usize>() as u64;
         if self.missing.overlaps(&span.range()) && stale.len() <= CHUNK_LEN_MAX / 4 {
-            let mut parts = self
-                .jobs
-                .iter()
-                .filter_map(|job| Some((job.span.overlap(span)?, (job.doubt, job.ordered_at))));
-            if parts.all(|(part, order)| loose::store(env, part, &records, &stale, order).is_some()) {
+            let mut parts = self.jobs.iter().filter_map(|job| Some((job.span.overlap(span)?, job.doubt)));
+            if parts.all(|(part, doubt)| {
+                loose::store(env, part, (&records, dates.as_ref()), &stale, doubt).is_some()
+            }) {
                 self.missing.remove(span.range());
             }
         }
@@ -376,8 +372,8 @@ impl Puller {
         } else {
             let own;
             (span, own) = read_chunk(env, span)?;
-            len = len.max(job.chunk_len.saturating_sub(own.iter().map(|(_, record)| record.len()).sum()));
-            let have = own.into_iter().map(|(print, _)| print).collect();
+            len = len.max(job.chunk_len.saturating_sub(own.iter().map(|(.., record)| record.len()).sum()));
+            let have = own.into_iter().map(|(print, ..)| print).collect();
             env.cx.send(&source, ToTransfer::Pull(Pull { tag, span, have, priority }));
             QUEUE_LIFE + round_trip + 2 * window.latency
         };

@@ -8,8 +8,8 @@ use super::pacer::Lead;
 use super::packing;
 use crate::replica::env::Env;
 use crate::rules::Slot;
-use crate::types::{BUCKET_LEN_MAX, Contact, Record, Span, Time, ms, secs};
-use crate::wire::{Chunk, Pull, ToTransfer};
+use crate::types::{BUCKET_LEN_MAX, Contact, Record, Span, Stamp, Time, ms, secs};
+use crate::wire::{Chunk, Dates, Pull, ToTransfer};
 
 /// A pull that has waited this long is handed back, as another source may have more time.
 pub(super) const QUEUE_LIFE: Duration = secs(2);
@@ -83,8 +83,8 @@ fn chunk_records_max(env: &Env) -> usize {
     (CHUNK_BUCKETS_MAX * env.cx.config.tuning.bucket_records_max) as usize
 }
 
-/// Records with their fingerprints, and the span that they cover.
-type OwnChunk = (Span, Vec<(u32, Record)>);
+/// Records with their fingerprints and stamps, and the span that they cover.
+type OwnChunk = (Span, Vec<(u32, Stamp, Record)>);
 
 /// The first records of a span, no more than a chunk holds.
 pub(super) fn read_chunk(env: &mut Env, span: Span) -> Option<OwnChunk> {
@@ -93,14 +93,20 @@ pub(super) fn read_chunk(env: &mut Env, span: Span) -> Option<OwnChunk> {
     let is_cut_short =
         found.len() == limit || found.iter().map(|(.., record)| record.len()).sum::<usize>() >= CHUNK_LEN_MAX;
     let last = found.last().filter(|_| is_cut_short).map_or(span.last, |(id, ..)| *id);
-    let records = found.into_iter().map(|(id, _, record)| (fingerprint(id, &record), record)).collect();
+    let floor = |id| env.disk.slots.holding(id).map(|(_, held)| held.floor).unwrap_or_default();
+    let describe = |(id, stamp, record)| (fingerprint(id, &record), floor(id).max(stamp), record);
+    let records = found.into_iter().map(describe).collect();
     Some((Span::new(span.first, last), records))
 }
 
 fn send_chunk(env: &mut Env, to: &Contact, Pull { tag, have, .. }: Pull, (span, own): OwnChunk) {
     let mut stale: BTreeSet<u32> = have.into_iter().collect();
-    let lacking: Vec<Record> =
-        own.into_iter().filter(|(print, _)| !stale.remove(print)).map(|(_, record)| record).collect();
+    let lacking = own.into_iter().filter(|(print, ..)| !stale.remove(print));
+    let (stamps, lacking): (Vec<_>, Vec<_>) = lacking.map(|(_, stamp, record)| (stamp, record)).unzip();
+    let dates = env.disk.slots.held(span).map(|(_, held)| held.floor).min().map(|floor| Dates {
+        floor,
+        above: stamps.into_iter().enumerate().filter(|(_, stamp)| *stamp > floor).collect(),
+    });
     // With no cap and one network, the processor is slower than the link.
     let may_deflate = env.cx.config.copy_rate.is_some() || !env.cx.links.is_near(to.id());
     let (records, is_deflated) = packing::pack(&lacking, may_deflate);
@@ -111,6 +117,6 @@ fn send_chunk(env: &mut Env, to: &Contact, Pull { tag, have, .. }: Pull, (span, 
         env.cx.send(to, ToTransfer::Coming { tag, len: len as u32 });
     }
     let stale = stale.into_iter().collect();
-    let chunk = ToTransfer::Chunk(Chunk { tag, span, stale, records, is_deflated });
+    let chunk = ToTransfer::Chunk(Chunk { tag, span, stale, records, is_deflated, dates });
     if len <= SHORT_CHUNK_LEN { env.cx.send(to, chunk) } else { env.cx.send_bulk(to, chunk) }
 }
