@@ -10,7 +10,11 @@ mod bounds;
 mod clients;
 mod member;
 mod owner;
+pub mod recovery;
 mod world;
+
+use std::fmt::Debug;
+use std::hash::Hash;
 
 use stateright::{Checker, Model, Property};
 
@@ -61,11 +65,20 @@ pub struct Finding {
 
 /// Explores until every state has been seen or a promise breaks. `prepare` may take a clause out of the rules.
 pub fn explore(bounds: Bounds, threads: usize, prepare: impl Fn() + Send + Sync + 'static) -> Finding {
-    let model = Exploration { bounds, prepare: Box::new(prepare) };
+    check(Exploration { bounds, prepare: Box::new(prepare) }, threads, |world| world.clients.broken)
+}
+
+fn check<M>(model: M, threads: usize, broken: fn(&M::State) -> Option<&'static str>) -> Finding
+where
+    M: Model<State: Clone + Debug + Hash + PartialEq + Send + Sync, Action: Clone + Debug + PartialEq>
+        + Send
+        + Sync
+        + 'static,
+{
     let checker = model.checker().threads(threads).finish_when(stateright::HasDiscoveries::AnyFailures);
     let checker = checker.spawn_dfs().join();
     let fault = checker.discovery(SAFE).map(|path| {
-        let broken = path.last_state().clients.broken.unwrap_or_default();
+        let broken = broken(path.last_state()).unwrap_or_default();
         format!("{broken}, after {:?}", path.into_actions())
     });
     Finding {

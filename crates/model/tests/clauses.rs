@@ -1,5 +1,5 @@
 use ringkeep_core::remove_clause;
-use ringkeep_model::{SCENARIOS, explore};
+use ringkeep_model::{SCENARIOS, explore, recovery};
 
 /// Each clause of the rules, under a scenario that goes wrong without it.
 const NEEDED: &[(&str, &[&str])] = &[
@@ -71,4 +71,23 @@ fn known_issue_nodes_of_the_first_release_count_an_emptied_disk() {
     let scenario = SCENARIOS.iter().find(|it| it.name == "old-beside-blank").expect("a scenario");
     let finding = explore(scenario.bounds, 1, || remove_clause(Some("a-bare-majority-must-be-fresh")));
     assert!(finding.fault.is_none(), "an emptied disk votes");
+}
+
+#[test]
+fn a_recovery_goes_wrong_without_any_one_clause() {
+    for (name, clause) in [
+        ("recovery-intact", "a-quorum-decides-a-recovery"),
+        ("recovery-intact", "the-agent-seals-first"),
+        ("recovery-intact", "a-seat-keeps-to-its-seal"),
+        ("recovery-and-blank-disks", "a-blank-seat-declines-nothing"),
+        ("recovery-and-blank-disks", "intact-survivors-are-a-majority"),
+        ("recovery-and-move", "intact-survivors-hold-up-their-seal"),
+        ("recovery-and-reseating", "a-pledge-outlasts-a-known-seal"),
+        ("recovery-of-newcomers", "intact-survivors-have-the-records"),
+        ("recovery-from-any-copy", "a-partial-copy-denies-no-key"),
+    ] {
+        let story = recovery::STORIES.iter().find(|story| story.name == name).expect("a story");
+        let finding = recovery::explore(*story, 1, move || remove_clause(Some(clause)));
+        assert!(finding.fault.is_some(), "{name} is safe without {clause}");
+    }
 }

@@ -19,6 +19,12 @@ pub enum Slot {
     Fence(#[n(0)] u64),
 }
 
+impl Slot {
+    pub fn holding(&self) -> Option<&Holding> {
+        if let Slot::Held(holding) = self { Some(holding) } else { None }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Holding {
     #[n(0)]
@@ -252,7 +258,12 @@ impl Holding {
         self.superseded.is_some() && self.is_sealed_into(nonce)
     }
 
-    fn newest_roster(&self) -> &Roster {
+    /// The highest epoch that it knows of, or is sealed into.
+    pub fn epoch_max(&self) -> u64 {
+        self.seal_state.seal.iter().map(|next| next.epoch).fold(self.newest_roster().epoch, u64::max)
+    }
+
+    pub fn newest_roster(&self) -> &Roster {
         self.superseded.as_ref().unwrap_or(&self.roster)
     }
 

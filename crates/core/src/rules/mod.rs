@@ -10,6 +10,7 @@ mod promises;
 pub mod proof;
 mod quorum;
 mod recall;
+pub mod recovery;
 pub mod succession;
 
 pub use self::acceptor::{Cell, Holding, Slot, adopt, check, retire};

@@ -1,0 +1,183 @@
+//! What a recovery makes of the copies that it has read, and when it has taken effect.
+//!
+//! Each copy stands still from before it is read until the recovery is decided: it takes no write, and gives no vote.
+
+use minicbor::{Decode, Encode};
+
+use super::{Holding, Slot, Votes};
+use crate::types::{Ballot, Boot, Id, PeerInfo, Roster, RosterInfo, Stamp, Vote, is_excused, kept, majority};
+
+/// What one disk has of a key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Trace {
+    #[n(0)] pub stamp: Stamp,
+    /// For a record that was copied or salvaged, and so has no stamp that counts: the one that it had.
+    #[n(1)] pub date: Option<Stamp>,
+    /// The digest of its record, if it has one.
+    #[n(2)] pub record: Option<u64>,
+}
+
+/// What the survivors amount to. The gravest comes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Verdict {
+    /// A quorum that has the records, which needs no recovery.
+    Quorum,
+    /// They hold every acknowledged write, unless one of their disks is old.
+    Intact,
+    MayLackWrites,
+}
+
+/// The nodes that a recovery reads, and what each holds at one point of the ring.
+pub struct Survivors<'a>(pub Vec<(&'a PeerInfo, Option<&'a Slot>)>);
+
+impl<'a> Survivors<'a> {
+    fn holdings(&self) -> impl Iterator<Item = (&'a PeerInfo, &'a Holding)> {
+        self.0.iter().filter_map(|(node, slot)| Some((*node, (*slot)?.holding()?)))
+    }
+
+    /// The newest that any of them knows of.
+    pub fn roster(&self) -> Option<&'a Roster> {
+        self.holdings().map(|(_, held)| held.newest_roster()).max_by_key(|roster| roster.epoch)
+    }
+
+    /// Release 0.3.0 recovered by sealing the survivors, and what that left may lack the roster's writes.
+    fn intact_vote(&self, node: &PeerInfo, held: &Holding) -> Option<Vote> {
+        let is_member = held.roster.epoch == self.roster()?.epoch;
+        held.vote(node).filter(|vote| is_member && !vote.blank && !held.seal_state.is_under_recovery())
+    }
+
+    /// Rule 22.
+    pub fn verdict(&self) -> Verdict {
+        let Some(size) = self.roster().map(|roster| roster.size()) else { return Verdict::MayLackWrites };
+        let intact = || self.holdings().filter(|(node, held)| self.intact_vote(node, held).is_some());
+        let votes: Votes = intact().filter_map(|(node, held)| held.vote(node)).collect();
+        let has_records =
+            intact().any(|(_, held)| !held.hollow) || !kept("intact-survivors-have-the-records");
+        let is_behind = |id: Id| intact().any(|(node, _)| node.id() == id);
+        let mut seals = intact().flat_map(|(_, held)| &held.seal_state.seal);
+        match () {
+            _ if !has_records => Verdict::MayLackWrites,
+            _ if votes.is_quorum(size) => Verdict::Quorum,
+            _ if !votes.is_intact_majority(size) && kept("intact-survivors-are-a-majority") => {
+                Verdict::MayLackWrites
+            }
+            _ if seals.any(|next| may_have_written(next, is_behind)) => Verdict::MayLackWrites,
+            _ => Verdict::Intact,
+        }
+    }
+
+    /// Rule 23: which of them has a key's newest state, given what each has. With `intact_only`, only votes count.
+    pub fn newest(&self, traces: &[Trace], intact_only: bool) -> Option<usize> {
+        let date = |(place, ((node, slot), trace)): (usize, (&(&PeerInfo, Option<&Slot>), &Trace))| {
+            let is_vote = |held: &Holding| {
+                self.intact_vote(node, held).is_some() && (!held.hollow || trace.stamp > held.floor)
+            };
+            let is_heeded = !intact_only || slot.and_then(Slot::holding).is_some_and(is_vote);
+            Some((self.date(*slot, trace).filter(|_| is_heeded)?, trace.record.is_some(), place))
+        };
+        self.0.iter().zip(traces).enumerate().filter_map(date).max().map(|(.., place)| place)
+    }
+
+    /// A stamp at which the key had that state. Only a full copy denies a key that it merely lacks.
+    fn date(&self, slot: Option<&Slot>, trace: &Trace) -> Option<Stamp> {
+        let (epoch, nonce) = self.roster().map_or((0, 0), |roster| (roster.epoch, roster.nonce));
+        // Earlier releases copied records with no date. Those go after all that is dated, but before the roster.
+        let recent = Ballot { round: u32::MAX, ..Ballot::first(epoch.saturating_sub(1)) };
+        match slot {
+            Some(Slot::Held(held)) if held.is_sealed_into(nonce) => Some(Stamp::first(epoch)),
+            Some(Slot::Held(held)) if !held.hollow || !kept("a-partial-copy-denies-no-key") => {
+                Some(trace.stamp.max(held.floor))
+            }
+            _ if trace.stamp > Stamp::salvaged() => Some(trace.stamp),
+            _ if trace.record.is_none() => None,
+            Some(Slot::Fence(1..)) => trace.date.or(Some(trace.stamp)),
+            _ => trace.date.or(Some(Stamp { ballot: recent, seq: 0 })),
+        }
+    }
+}
+
+/// Whether the roster that a seal names has a majority without the members that are known not to have adopted it.
+pub fn may_have_written(next: &RosterInfo, is_behind: impl Fn(Id) -> bool) -> bool {
+    let others = next.seats.iter().filter(|seat| !is_excused(seat) && !is_behind(seat.id()));
+    others.count() >= majority(next.seats.len()) && kept("intact-survivors-hold-up-their-seal")
+}
+
+/// A recovery that has yet to take effect, as a node that stands still for it knows it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Motion {
+    /// The roster whose first state the draft would be. Its lead is the agent.
+    #[n(0)] pub roster: Roster,
+    /// The highest epoch that any survivor holds, is sealed into or has a fence for.
+    #[n(1)] pub epoch_read: u64,
+    /// The seats that are known to have sealed the draft, as a bit set, and those that never will.
+    #[n(2)] pub sealed: u32,
+    #[n(3)] pub declined: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Decision {
+    Chosen,
+    Abandoned,
+}
+
+impl Motion {
+    pub fn new(roster: Roster, epoch_read: u64) -> Motion {
+        Motion { roster, epoch_read, sealed: 0, declined: 0 }
+    }
+
+    fn bit(&self, node: Id) -> u32 {
+        self.roster.seat_of(node).map_or(0, |seat| 1 << seat)
+    }
+
+    pub fn hear(&mut self, other: &Motion) {
+        (self.sealed, self.declined) = (self.sealed | other.sealed, self.declined | other.declined);
+    }
+
+    /// Only a roster that was chosen is ever installed.
+    pub fn note_installed(&mut self) {
+        self.sealed = u32::MAX;
+    }
+
+    /// Rule 24: the agent seals first, once every node that it read or seated has pledged. So whoever hears of a
+    /// seal knows the agent's word too, and the rest can decide without it.
+    pub fn seal(&mut self, me: Id) {
+        if (self.sealed | self.bit(me)) >> self.roster.lead & 1 == 1 || !kept("the-agent-seals-first") {
+            self.sealed |= self.bit(me) & !self.declined;
+        }
+    }
+
+    /// For a seat that has restarted or has waited too long. The missing members may have served since.
+    pub fn decline(&mut self, me: Id) {
+        self.declined |=
+            self.bit(me) & if kept("a-seat-keeps-to-its-seal") { !self.sealed } else { u32::MAX };
+    }
+
+    /// For a seat that has no pledge. It declines only if it would know of having sealed: its disk has been through
+    /// the seated run, and knows no roster that could have ended its pledge.
+    pub fn decline_unpledged(&mut self, me: Id, boots: &[Boot], epoch_held: u64) {
+        let remembers = self.roster.seats.iter().any(|seat| seat.id() == me && boots.contains(&seat.boot));
+        if (remembers || !kept("a-blank-seat-declines-nothing")) && epoch_held <= self.epoch_read {
+            self.decline(me);
+        }
+    }
+
+    /// Rule 24.
+    pub fn decision(&self) -> Option<Decision> {
+        let needed = if kept("a-quorum-decides-a-recovery") { majority(self.roster.seats.len()) } else { 1 };
+        let voters = self.roster.seats.iter().filter(|seat| !is_excused(seat)).count();
+        let is_hopeless = self.declined >> self.roster.lead & 1 == 1
+            || voters < needed + self.declined.count_ones() as usize;
+        match self.sealed.count_ones() as usize >= needed {
+            true => Some(Decision::Chosen),
+            false => is_hopeless.then_some(Decision::Abandoned),
+        }
+    }
+
+    /// Rule 25: whether an installed roster shows that the range has gone on without those that stand still. One that
+    /// a survivor's seal names shows no such thing, and would serve if they joined it.
+    pub fn yields_to(&self, installed: &RosterInfo) -> bool {
+        installed.epoch > self.epoch_read || !kept("a-pledge-outlasts-a-known-seal")
+    }
+}

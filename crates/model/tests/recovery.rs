@@ -1,0 +1,11 @@
+use ringkeep_model::recovery::{STORIES, explore};
+
+#[test]
+fn no_order_of_events_splits_a_recovery_or_makes_it_lose_what_it_need_not() {
+    for story in STORIES {
+        let finding = explore(*story, 2, || ());
+        println!("{}: {} states", story.name, finding.states);
+        assert_eq!(finding.fault, None, "{}", story.name);
+        assert!(finding.is_complete, "{}", story.name);
+    }
+}
