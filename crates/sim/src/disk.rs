@@ -85,11 +85,12 @@ impl Store for Reader {
 
     fn scan_if_warm(
         &self,
+        table: Table,
         span: Span,
         visit: &mut dyn FnMut(Id, Bytes) -> ControlFlow<()>,
     ) -> Option<Result<(), StoreError>> {
         let is_warm = self.read().is_warm(span);
-        is_warm.then(|| self.scan(Table::Records, span, visit))
+        is_warm.then(|| self.scan(table, span, visit))
     }
 
     fn scan(

@@ -22,6 +22,8 @@ pub enum Table {
     Records = 4,
     /// Records that a recovery passed over, kept for the operator. See [`crate::decode_set_aside`].
     SetAside = 5,
+    /// What a recovery that has yet to be decided would change among the records.
+    Drafts = 6,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -44,9 +46,10 @@ pub enum StoreError {
     Failed(String),
 }
 
-/// The first [`Table::Records`] of a span, up to `limit` rows or a little over `len_max` bytes.
+/// The first rows of a span, up to `limit` of them or a little over `len_max` bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Fetch {
+    pub table: Table,
     pub span: Span,
     pub limit: usize,
     pub len_max: usize,
@@ -57,7 +60,11 @@ impl Fetch {
     pub const AT_ONCE: usize = 16;
 
     pub fn all(span: Span) -> Fetch {
-        Fetch { span, limit: usize::MAX, len_max: usize::MAX }
+        Fetch::records(span, usize::MAX, usize::MAX)
+    }
+
+    pub fn records(span: Span, limit: usize, len_max: usize) -> Fetch {
+        Fetch { table: Table::Records, span, limit, len_max }
     }
 }
 
@@ -80,12 +87,13 @@ pub trait Store: Send {
         Some(self.get(row))
     }
 
-    /// As [`Store::scan`] of the records, but it ends with `None` where that would wait for the device.
+    /// As [`Store::scan`], but it ends with `None` where that would wait for the device.
     fn scan_if_warm(
         &self,
+        table: Table,
         span: Span,
         visit: &mut dyn FnMut(Id, Bytes) -> ControlFlow<()>,
     ) -> Option<Result<(), StoreError>> {
-        Some(self.scan(Table::Records, span, visit))
+        Some(self.scan(table, span, visit))
     }
 }

@@ -38,11 +38,11 @@ pub fn to_core(error: Error) -> StoreError {
 
 impl Engine {
     /// Reads the rows, so that they are warm, and drops them.
-    pub fn fetch(&self, Fetch { span, mut limit, mut len_max }: Fetch) -> Result<()> {
+    pub fn fetch(&self, Fetch { table, span, mut limit, mut len_max }: Fetch) -> Result<()> {
         if span.first == span.last {
-            return self.0.get(key(Table::Records, span.first), Patience::Fetching, |_| ()).map(drop);
+            return self.0.get(key(table, span.first), Patience::Fetching, |_| ()).map(drop);
         }
-        self.0.scan(keys(Table::Records, span), Patience::Fetching, |_, value| {
+        self.0.scan(keys(table, span), Patience::Fetching, |_, value| {
             (limit, len_max) = (limit.saturating_sub(1), len_max.saturating_sub(value.len()));
             if limit.min(len_max) > 0 { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })
@@ -50,7 +50,7 @@ impl Engine {
 
     pub fn is_empty(&self) -> Result<bool> {
         let mut is_empty = true;
-        self.0.scan(key(Table::Meta, Id::MIN)..=key(Table::SetAside, Id::MAX), Patience::Full, |_, _| {
+        self.0.scan(key(Table::Meta, Id::MIN)..=key(Table::Drafts, Id::MAX), Patience::Full, |_, _| {
             is_empty = false;
             ControlFlow::Break(())
         })?;
@@ -88,7 +88,7 @@ impl Store for Engine {
         unless_cold(self.read(row, Patience::None))
     }
 
-    fn scan_if_warm(&self, span: Span, visit: Visitor) -> Option<Read<()>> {
-        unless_cold(self.visit(Table::Records, span, Patience::None, visit))
+    fn scan_if_warm(&self, table: Table, span: Span, visit: Visitor) -> Option<Read<()>> {
+        unless_cold(self.visit(table, span, Patience::None, visit))
     }
 }

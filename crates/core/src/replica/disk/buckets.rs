@@ -169,7 +169,7 @@ impl Buckets {
     fn read(&self, rows: &mut Rows, span: Span) -> Option<(Vec<(Id, Summary)>, bool)> {
         let limit = STEP_BUCKETS * self.records_max as usize;
         let (mut records, mut len, mut has_more) = (Vec::new(), 0, false);
-        rows.scan_records(Fetch { span, limit, len_max: STEP_LEN }, |id, Stored { record, .. }| {
+        rows.scan_records(Fetch::records(span, limit, STEP_LEN), |id, Stored { record, .. }| {
             records.push((id, Summary::of(id, &record)));
             len += record.len();
             has_more = records.len() > 1 && (records.len() >= limit || len >= STEP_LEN);

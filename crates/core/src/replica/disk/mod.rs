@@ -155,7 +155,7 @@ impl Disk {
         }
         let stored = match self.cache.peek(&id) {
             Some(cached) => cached.clone(),
-            None => self.rows.record::<Stored>(id)?,
+            None => self.rows.record::<Stored>(Table::Records, id)?,
         };
         self.cache.touch(id, self.tuning.disk_cache_budget, || stored.clone(), cache_cost);
         let opened = stored.map(|stored| stored.open(self.generation));
@@ -238,7 +238,7 @@ impl Disk {
         }
         let (mut records, mut len) = (Vec::new(), 0);
         let Some(span) = self.buckets.occupied(span) else { return Some(records) };
-        self.rows.scan_records(Fetch { span, limit, len_max }, |id, stored: Stored| {
+        self.rows.scan_records(Fetch::records(span, limit, len_max), |id, stored: Stored| {
             let (stamp, record) = stored.open(self.generation);
             len += record.len();
             records.push((id, stamp, record));

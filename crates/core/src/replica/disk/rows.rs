@@ -61,8 +61,8 @@ impl Rows {
     }
 
     /// `None` while the row is fetched.
-    pub fn record<T: for<'a> Decode<'a, ()>>(&mut self, id: Id) -> Option<Option<T>> {
-        let (row, span) = (Row { table: Table::Records, id }, Span::point(id));
+    pub fn record<T: for<'a> Decode<'a, ()>>(&mut self, table: Table, id: Id) -> Option<Option<T>> {
+        let (row, span) = (Row { table, id }, Span::point(id));
         let read = match self.unsynced(row) {
             Some(unsynced) => Ok(unsynced.clone()),
             None => {
@@ -70,7 +70,7 @@ impl Rows {
                     return None;
                 }
                 self.store.get_if_warm(row).or_else(|| {
-                    self.fetches.begin(Fetch::all(span));
+                    self.fetches.begin(Fetch { table, ..Fetch::all(span) });
                     None
                 })?
             }
@@ -87,13 +87,15 @@ impl Rows {
     ) -> Option<()> {
         if fetch.span.first == fetch.span.last {
             // A single row is fetched as one, which would not warm a scan.
-            return self.record(fetch.span.first).map(|row| _ = row.map(|row| visit(fetch.span.first, row)));
+            return self
+                .record(fetch.table, fetch.span.first)
+                .map(|row| _ = row.map(|row| visit(fetch.span.first, row)));
         } else if self.fetches.wait_if_under_way(fetch.span) {
             return None;
         }
         let (mut count, mut len) = (0, 0);
-        let scanned = self.scan_with(Table::Records, fetch.span, visit, |store, visit| {
-            store.scan_if_warm(fetch.span, &mut |id, stored| {
+        let scanned = self.scan_with(fetch.table, fetch.span, visit, |store, visit| {
+            store.scan_if_warm(fetch.table, fetch.span, &mut |id, stored| {
                 (count, len) = (count + 1, len + stored.len());
                 visit(id, stored)
             })
@@ -101,11 +103,7 @@ impl Rows {
         if scanned.is_none() {
             // Rows are longer than their records, and some may have been removed since. So the fetch goes further.
             let (limit, len_max) = (fetch.limit.max(2 * count), fetch.len_max.max(2 * len));
-            self.fetches.begin(Fetch {
-                span: fetch.span,
-                limit,
-                len_max: len_max.saturating_add(len_max / 4),
-            });
+            self.fetches.begin(Fetch { limit, len_max: len_max.saturating_add(len_max / 4), ..fetch });
         }
         scanned
     }

@@ -38,9 +38,9 @@ impl Shelf {
         rows.map(|(row, value)| (row.id, value.clone()))
     }
 
-    fn fetch(&mut self, Fetch { span, limit, len_max }: Fetch) {
+    fn fetch(&mut self, Fetch { table, span, limit, len_max }: Fetch) {
         let mut len = 0;
-        for (id, value) in self.within(Table::Records, span).take(limit).collect::<Vec<_>>() {
+        for (id, value) in self.within(table, span).take(limit).collect::<Vec<_>>() {
             self.warm.push_front((id, value.len()));
             len += value.len();
             if len >= len_max {
@@ -63,10 +63,10 @@ impl Store for Shared {
         Ok(())
     }
 
-    fn scan_if_warm(&self, span: Span, visit: Visitor) -> Option<Result<(), StoreError>> {
+    fn scan_if_warm(&self, table: Table, span: Span, visit: Visitor) -> Option<Result<(), StoreError>> {
         let mut shelf = self.shelf();
         shelf.passed += shelf.removed.range(span.range()).count();
-        for (id, value) in shelf.within(Table::Records, span) {
+        for (id, value) in shelf.within(table, span) {
             if shelf.is_cold && shelf.warm.iter().all(|(warm, _)| *warm != id) {
                 return None;
             } else if visit(id, value).is_break() {
