@@ -10,7 +10,9 @@ use crate::replica::transfer::pacer::Pacer;
 use crate::ring::Overlay;
 use crate::rules::Holding;
 use crate::types::{Boot, Contact, Id, Mode, Peer, Span, kept};
-use crate::wire::{Message, Route};
+use crate::wire::{Message, Reply, Route, ToOwner};
+
+const SHORT_LISTING_MAX: usize = 32;
 
 /// The fellows' runs that this node has seen on an old disk, and that have yet to own up. Each with that disk's life.
 pub(crate) type OldRuns = rustc_hash::FxHashMap<Id, (Boot, u32)>;
@@ -70,8 +72,20 @@ impl Holdings {
     pub fn note_synced(&mut self, cx: &mut Context) {
         self.disk.note_synced();
         for (_, to, message) in self.withheld.extract_if(.., |(barrier, ..)| self.disk.is_synced(*barrier)) {
-            cx.send(&to, message);
+            send_reply(cx, &to, message);
         }
+    }
+}
+
+/// A listing that fills several datagrams takes only what requests leave of the line.
+fn send_reply(cx: &mut Context, to: &Contact, message: Message) {
+    match &message {
+        Message::Owner(ToOwner::Reply { reply: Reply::Surveyed(it), .. })
+            if it.listing.len() > SHORT_LISTING_MAX =>
+        {
+            cx.send_bulk(to, message)
+        }
+        _ => cx.send(to, message),
     }
 }
 
@@ -101,7 +115,7 @@ impl Env<'_> {
     /// but an owner asks itself only once.
     pub fn send_synced(&mut self, barrier: Barrier, to: &Contact, message: impl Into<Message>) {
         if self.disk.is_synced(barrier) || !kept("a-reply-waits-for-its-sync") {
-            self.cx.send(to, message);
+            send_reply(self.cx, to, message.into());
         } else if self.withheld.len() < self.cx.config.tuning.withheld_max || to.key == self.cx.me.contact.key
         {
             self.withheld.push((barrier, *to, message.into()));

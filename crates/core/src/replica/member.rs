@@ -6,11 +6,14 @@ use std::collections::BTreeMap;
 
 use crate::replica::aside;
 use crate::replica::env::Env;
+use crate::replica::names::Names;
 use crate::rules::{self, Cell, Holding, Slot};
-use crate::types::{Ballot, Contact, Id, Peer, Record, Roster, Span, Stamp, Version, Vote, kept};
+use crate::types::{
+    Ballot, Contact, Id, Peer, Record, Roster, SKETCH_BUCKETS, Span, Stamp, Version, Vote, kept,
+};
 use crate::wire::{
-    Accept, Class, Content, Contents, Doubtful, Order, Refusal, Reply, SealState, Surveyed, Sweep, ToEntry,
-    ToMember, ToOwner,
+    Accept, Class, Content, Contents, Doubtful, Order, Refusal, Reply, SealState, Sketch, Surveyed, Sweep,
+    ToEntry, ToMember, ToOwner,
 };
 
 pub(super) fn handle(env: &mut Env, from: &Contact, message: ToMember) {
@@ -22,7 +25,9 @@ pub(super) fn handle(env: &mut Env, from: &Contact, message: ToMember) {
         ToMember::Read(_) | ToMember::Invite => {}
         ToMember::Prepare { order, roster } => prepare(env, from, order, &roster),
         ToMember::Fetch { order, nonce, have, borrows } => fetch(env, from, order, (nonce, borrows), have),
-        ToMember::Survey { order, nonce, list, borrows } => survey(env, from, order, (nonce, borrows), list),
+        ToMember::Survey { order, nonce, list, borrows, sketch } => {
+            survey(env, from, order, (nonce, borrows), list, sketch)
+        }
         ToMember::Retire { span, roster } => retire(env, span, &roster),
     }
 }
@@ -292,7 +297,14 @@ fn fetch(env: &mut Env, from: &Contact, order: Order, (nonce, borrows): (u64, bo
     env.send_synced(env.disk.key_barrier(id), from, order.answer(reply));
 }
 
-fn survey(env: &mut Env, from: &Contact, order: Order, (nonce, borrows): (u64, bool), list: bool) {
+fn survey(
+    env: &mut Env,
+    from: &Contact,
+    order: Order,
+    (nonce, borrows): (u64, bool),
+    list: bool,
+    sketch: Option<Sketch>,
+) {
     let mut full = witnessed(env, order.span, nonce);
     let mut vote = None;
     if full.is_empty() && (!borrows || is_seated(env, order.span, order.ballot.epoch)) {
@@ -313,23 +325,25 @@ fn survey(env: &mut Env, from: &Contact, order: Order, (nonce, borrows): (u64, b
     // Where this node is full, a key that it doesn't list is absent already.
     let is_news = |(id, stamp): &(Id, Stamp)| counts(*stamp) && !full.iter().any(|part| part.contains(*id));
     let deleted: Vec<Id> = env.disk.tombstones(order.span).filter(is_news).map(|(id, _)| id).collect();
-    let mut listing = Vec::new();
+    let (mut listing, mut likeness) = (Vec::new(), None);
     if list {
         let Some(records) = env.disk.records(order.span) else { return };
+        likeness = sketch.map(|sketch| Names::of(order.span, &records).compare(&sketch, order.tag));
         for (id, stamp, record) in records {
             if counts(stamp) || full.iter().any(|part| part.contains(id)) {
-                listing.push((id, Some(record.version)));
+                listing.push((id, Some(record.name())));
             }
         }
         listing.extend(deleted.iter().map(|id| (*id, None)));
+        listing.retain(|(id, _)| likeness.as_ref().is_none_or(|it| it.differs_at(*id)));
     }
     let Some(mut summary) = env.disk.summary(order.span) else { return };
-    // The owner divides a span by its counts, until a listing fits in a packet.
+    // The owner divides a span by its counts, until a listing is short. No sketch spares a tombstone its line.
     if deleted.len() as u64 > env.cx.config.tuning.bucket_records_max {
-        summary.count += deleted.len() as u64;
+        summary.count += SKETCH_BUCKETS * deleted.len() as u64;
     }
     let is_under_recovery = vote.is_some() && is_under_recovery(env, order.span);
-    let surveyed = Surveyed { vote, summary, full, listing, is_under_recovery };
+    let surveyed = Surveyed { vote, summary, full, listing, is_under_recovery, likeness };
     env.send_synced(env.disk.full_barrier(), from, order.answer(Reply::Surveyed(surveyed)));
 }
 

@@ -14,6 +14,7 @@ pub(crate) mod leave;
 mod line;
 mod marks;
 mod member;
+mod names;
 mod owner;
 mod ranges;
 mod reads;

@@ -8,6 +8,8 @@ use crate::types::{Id, Record};
 
 /// The most bytes in a bucket, and in one message of a copy, unless one record is longer.
 pub(crate) const BUCKET_LEN_MAX: u64 = 96 << 10;
+/// So many buckets are read, and compared by one sketch, at a time.
+pub(crate) const SKETCH_BUCKETS: u64 = 8;
 
 /// Stands for a set of live records. Equal sets of keys and versions have equal summaries.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Encode, Decode)]
@@ -49,6 +51,11 @@ impl Summary {
     /// How many buckets of `records_max` these records would fill.
     pub(crate) fn buckets(self, records_max: u64) -> u64 {
         self.count.div_ceil(records_max).max(self.bytes.div_ceil(BUCKET_LEN_MAX).min(self.count))
+    }
+
+    /// How many sketches it would take to compare them.
+    pub(crate) fn sketches(self, records_max: u64) -> u64 {
+        Summary { bytes: self.bytes.div_ceil(SKETCH_BUCKETS), ..self }.buckets(SKETCH_BUCKETS * records_max)
     }
 }
 

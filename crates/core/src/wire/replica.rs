@@ -32,6 +32,8 @@ pub enum ToMember {
         #[n(1)] nonce: u64,
         #[n(2)] list: bool,
         #[cbor(n(3), default, skip_if = "crate::types::codec::is_false")] borrows: bool,
+        /// Spares listing what the asker has too. Release 0.3.0 ignores it.
+        #[n(4)] sketch: Option<Sketch>,
     },
     /// Says that the roster's members have the records, so a node that it doesn't name may drop its copy.
     #[n(7)] Retire { #[n(0)] span: Span, #[n(1)] roster: Roster },
@@ -451,6 +453,20 @@ pub struct Surveyed {
     #[n(3)] pub listing: Vec<(Id, Option<Version>)>,
     /// The sender has a recovery's seal there, so it may pass for full without the range's records.
     #[cbor(n(4), default, skip_if = "codec::is_false")] pub is_under_recovery: bool,
+    /// With this, the listing is only of the parts that differ from the asker's [`Sketch`].
+    #[n(5)] pub likeness: Option<Likeness>,
+}
+
+/// Two bytes of digest for each cell of a span, salted with the request's tag.
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+pub struct Sketch(#[cbor(n(0), with = "codec::blob")] pub bytes::Bytes);
+
+#[derive(Clone, Debug, PartialEq, Encode, Decode)]
+#[rustfmt::skip]
+pub struct Likeness {
+    /// In order.
+    #[n(0)] pub unlike: Vec<Span>,
+    #[cbor(n(1), with = "codec::wide")] pub digest_of_rest: u128,
 }
 
 #[derive(Clone, Debug, PartialEq, Encode, Decode)]

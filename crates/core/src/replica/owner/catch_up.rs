@@ -10,18 +10,24 @@ use rangemap::RangeInclusiveSet;
 use super::claim::{Claim, Follower, WAIT_FOR_THE_REST};
 use super::state::catch_up::{Fetch, Survey};
 use super::state::phase::Phase;
+use super::state::{may_add_request, parts_of};
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::member;
+use crate::replica::names::Names;
 use crate::rules::{Cell, Electorate, Votes};
 use crate::types::{Contact, Id, Record, Span, Stamp, Time, Vote, kept, ms, secs};
-use crate::wire::{Content, Contents, Surveyed, Sweep, ToMember};
+use crate::wire::{Content, Contents, SHORT_MESSAGE_LEN, Surveyed, Sweep, ToMember};
 
 const STALL_MAX: Duration = secs(10);
 /// By then, two seconds on or more, any witness has announced itself.
 const SOURCELESS_TRIES: u32 = 5;
-/// A survey is sent so often before a hollow member's word must do.
+/// A survey is sent so often before the first quorum's word must do.
 const AGREEMENT_TRIES: u32 = 2;
+/// So many keys are sooner fetched than waited for.
+const FEW_KEYS: usize = 2;
+/// What a listing may add to the wait for each survey behind it.
+const LISTING_TIME: Duration = ms(30);
 /// A recovery waits so long for a witness to announce itself and answer, before it does without the records.
 const WITNESS_WAIT: Duration = ms(2500);
 const WITNESS_POLL: Duration = ms(300);
@@ -41,19 +47,31 @@ impl Claim {
         }
         let mut catch_up = std::mem::take(&mut self.catch_up);
         let (timeout, nonce, borrows) = (self.timeout(env), self.roster.nonce, self.borrows());
+        let round_len = self.sources().count() * SHORT_MESSAGE_LEN;
+        while catch_up.fetches.len() < env.cx.config.tuning.fetches_in_flight_max
+            && may_add_request(env, catch_up.fetches.len())
+            && let Some(id) = catch_up.disputed.pop()
+        {
+            if !catch_up.knows(id) {
+                catch_up.want(env, id);
+                env.cx.budget.expect(round_len);
+            }
+        }
         while catch_up.surveys.len() < env.cx.config.tuning.surveys_in_flight_max
-            && catch_up.fetches.len() < env.cx.config.tuning.fetches_in_flight_max
+            && catch_up.disputed.is_empty()
+            && may_add_request(env, catch_up.surveys.len())
             && let Some(&(span, list)) = catch_up.unsurveyed.front()
             && let Some(own) = env.disk.summary(span)
-            && (!list || env.disk.records(span).is_some())
+            && let Some(records) = if list { env.disk.records(span) } else { Some(Vec::new()) }
         {
+            env.cx.budget.expect(round_len + self.sources().count() * records.len() / 2);
             catch_up.unsurveyed.pop_front();
             let tag = env.cx.next_serial();
             catch_up.surveys.push(Survey {
                 span,
-                list,
                 tag,
                 own,
+                names: list.then(|| Names::of(span, &records)),
                 replies: Vec::new(),
                 summaries: BTreeMap::new(),
                 resend_at: Time(0),
@@ -61,17 +79,20 @@ impl Claim {
             });
         }
         let seeks_witnesses = self.electorate.may_lose_writes() && env.cx.now - catch_up.began < WITNESS_WAIT;
+        let mut listings_time = Duration::ZERO;
         for survey in &mut catch_up.surveys {
+            listings_time += if survey.names.is_some() { LISTING_TIME } else { Duration::ZERO };
             if env.cx.is_due(survey.resend_at) {
-                let wait =
-                    if seeks_witnesses { WITNESS_POLL } else { backoff(timeout + ms(20), survey.tries) };
+                let wait = backoff(timeout + ms(20) + listings_time, survey.tries);
+                let wait = if seeks_witnesses { WITNESS_POLL } else { wait };
                 survey.resend_at = env.cx.wake_after(wait);
                 survey.tries += 1;
                 let message = ToMember::Survey {
                     order: self.order(survey.span, survey.tag),
                     nonce,
-                    list: survey.list,
+                    list: survey.names.is_some(),
                     borrows,
+                    sketch: survey.names.as_ref().map(|names| names.sketch(survey.tag)),
                 };
                 self.sources().for_each(|source| env.cx.send(source, message.clone()));
             }
@@ -120,6 +141,13 @@ impl Claim {
 
     pub fn handle_surveyed(&mut self, env: &mut Env, from: Id, tag: u64, mut reply: Surveyed) {
         let Some(index) = self.catch_up.surveys.iter().position(|survey| survey.tag == tag) else { return };
+        if let Survey { span, names: Some(names), .. } = &self.catch_up.surveys[index]
+            && reply.likeness.as_ref().is_some_and(|likeness| !names.bears_out(likeness))
+        {
+            self.catch_up.unsurveyed.push_front((*span, true));
+            self.catch_up.surveys.remove(index);
+            return;
+        }
         if reply.vote.is_some() {
             let is_full = is_covered(self.catch_up.surveys[index].span, [&reply].into_iter());
             *self.catch_up.is_full.entry(from).or_insert(true) &= is_full;
@@ -155,26 +183,23 @@ impl Claim {
         {
             return;
         }
-        let disputed =
-            if agrees || !survey.list { Some(BTreeSet::new()) } else { self.disputed_keys(env, survey) };
-        // If this node's own records have gone cold, the survey is sent again.
+        let disputed = match &survey.names {
+            Some(names) if !agrees => self.disputed_keys(env, survey, names),
+            _ => Some(Vec::new()),
+        };
         let Some(disputed) = disputed else { return };
-        let survey = self.catch_up.surveys.swap_remove(index);
+        let survey = self.catch_up.surveys.remove(index);
         self.catch_up.progress_at = env.cx.now;
-        if agrees || survey.list {
+        if agrees || survey.names.is_some() {
             self.catch_up.known.insert(survey.span.range());
-            for id in disputed {
-                self.catch_up.known.remove(id..=id);
-                self.catch_up.want(env, id);
-            }
-            return;
+            disputed.iter().for_each(|id| self.catch_up.known.remove(*id..=*id));
+            return self.catch_up.disputed.extend(disputed);
         }
         let summaries = survey.replies.iter().map(|reply| reply.summary).chain([survey.own]);
-        let buckets = summaries
-            .map(|summary| summary.buckets(env.cx.config.tuning.bucket_records_max))
-            .fold(0, u64::max);
-        let parts = match buckets > 1 && survey.span.first < survey.span.last {
-            true => survey.span.divide(buckets.min(16)).into_iter().map(|part| (part, false)).collect(),
+        let sketches =
+            summaries.map(|it| it.sketches(env.cx.config.tuning.bucket_records_max)).fold(0, u64::max);
+        let parts = match sketches > 1 && survey.span.first < survey.span.last {
+            true => parts_of(survey.span, sketches).into_iter().map(|part| (part, false)).collect(),
             false => vec![(survey.span, true)],
         };
         parts.into_iter().for_each(|part| self.catch_up.unsurveyed.push_front(part));
@@ -184,35 +209,45 @@ impl Claim {
     /// A hollow member differs everywhere, so going by it would list every key.
     fn may_yet_agree(&self, env: &Env, survey: &Survey) -> bool {
         let is_hollow = |reply: &Surveyed| !is_covered(survey.span, [reply].into_iter());
+        survey.names.is_none()
+            && survey.replies.iter().all(|reply| reply.summary == survey.own || is_hollow(reply))
+            && self.may_yet_suffice(env, survey, survey.replies.iter().filter(|it| it.summary == survey.own))
+    }
+
+    /// Whether these would make a quorum with the members that are due to answer.
+    fn may_yet_suffice<'a>(
+        &self,
+        env: &Env,
+        survey: &Survey,
+        alike: impl Iterator<Item = &'a Surveyed>,
+    ) -> bool {
         let is_due = |it: &&Follower| {
             let id = it.peer.id();
             !survey.summaries.contains_key(&id) && !it.is_silent(env) && env.ring.dead_since(id).is_none()
         };
         let due = self.followers.iter().filter(is_due).filter_map(|it| self.roster.vote_of(&it.peer));
-        let alike = survey.replies.iter().filter(|reply| reply.summary == survey.own);
-        !survey.list
-            && survey.tries <= AGREEMENT_TRIES
-            && survey.replies.iter().all(|reply| reply.summary == survey.own || is_hollow(reply))
+        survey.tries <= AGREEMENT_TRIES
             && self.electorate == Electorate::AnyQuorum
             && self.has_written(alike.filter_map(|reply| reply.vote).chain(due).collect())
     }
 
-    /// The keys, not yet known, for which some listing differs from this node's own copy.
-    fn disputed_keys(&self, env: &mut Env, survey: &Survey) -> Option<BTreeSet<Id>> {
-        let own: BTreeMap<_, _> =
-            env.disk.records(survey.span)?.into_iter().map(|(id, _, record)| (id, record.version)).collect();
-        let mut disputed = BTreeSet::new();
-        for reply in &survey.replies {
-            let listed: BTreeMap<_, _> = reply.listing.iter().copied().collect();
-            disputed.extend(
-                listed.iter().filter(|(id, version)| own.get(id) != version.as_ref()).map(|(id, _)| *id),
-            );
-            let is_denied =
-                |id: &&Id| !listed.contains_key(id) && reply.full.iter().any(|part| part.contains(**id));
-            disputed.extend(own.keys().filter(is_denied));
-        }
-        disputed.retain(|id| survey.span.contains(*id) && !self.catch_up.knows(*id));
-        Some(disputed)
+    /// The keys, not yet known, on which no quorum agrees with this node's own copy. `None` while more replies may
+    /// spare many of them a fetch.
+    fn disputed_keys(&self, env: &Env, survey: &Survey, names: &Names) -> Option<Vec<Id>> {
+        let differences: Vec<BTreeSet<Id>> =
+            survey.replies.iter().map(|reply| names.differences(reply, |id| reply.is_full_at(id))).collect();
+        let alike = |id: Id| {
+            let replies = survey.replies.iter().zip(&differences);
+            replies.filter(move |(_, differing)| !differing.contains(&id)).map(|(reply, _)| reply)
+        };
+        let is_settled = |id: Id| {
+            self.catch_up.knows(id)
+                || !self.is_recovery() && self.suffices(env.cx.now, Span::point(id), alike(id))
+        };
+        let mut disputed: BTreeSet<Id> = differences.iter().flatten().copied().collect();
+        disputed.retain(|id| !is_settled(*id));
+        let open = disputed.iter().filter(|id| self.may_yet_suffice(env, survey, alike(**id)));
+        (open.count() <= FEW_KEYS).then(|| disputed.into_iter().collect())
     }
 
     pub fn handle_fetched(

@@ -250,6 +250,7 @@ impl Owner {
                     parts.into_iter().for_each(|part| self.insert(part));
                 }
             }
+            Reply::Surveyed(_) if claim.catch_up.is_done() => claim.handle_swept(env, from, (at, tag), reply),
             Reply::Fetched { .. } | Reply::Surveyed(_) if !claim.may_read_from(from) => {}
             // The promises showed no such seal, so this claim goes on as if that recovery had never begun.
             Reply::Fetched { is_under_recovery: true, .. }

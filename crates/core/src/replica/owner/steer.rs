@@ -48,7 +48,7 @@ fn heirs(me: &Peer, due: &[Peer]) -> Vec<Peer> {
 
 impl Follower {
     pub fn is_ready(&self, env: &Env) -> bool {
-        self.in_step && !self.is_silent(env) && self.fenced.is_none()
+        self.in_step && !self.sweeps.is_far_behind() && !self.is_silent(env) && self.fenced.is_none()
     }
 
     fn is_dead_for(&self, env: &Env, time: Duration) -> bool {

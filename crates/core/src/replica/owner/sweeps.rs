@@ -1,26 +1,63 @@
 //! Bringing each member into step: compare digests, narrow down what differs, and send it at a capped rate.
 //!
-//! A member that differs is first told to pull what it can from all the others, and is swept once it has. So a
-//! sweep carries records only for small repairs.
+//! Digests narrow a difference down to a few buckets, and a sketch to its keys. Those are written again, and the next
+//! digest matches. A hollow member first pulls what it can from all the others.
 //!
 //! Nothing here is kept on disk. After an interruption, the parts already sent match by digest.
 
 use std::time::Duration;
 
 use super::claim::{Claim, Follower};
-use super::state::sweeps::{Flight, Means, Pulling, Sweeps};
+use super::state::phase::Phase;
+use super::state::sweeps::{Flight, Means, Pulling, Step, Sweeps};
 use crate::context::links::backoff;
 use crate::replica::env::Env;
 use crate::replica::member;
-use crate::types::{Id, Record, Sender, Time, kept, ms, secs};
-use crate::wire::{Contents, Reply, Sweep, ToMember};
+use crate::types::{Id, Record, Sender, Span, Time, codec, kept, ms, secs};
+use crate::wire::{Accept, Contents, Reply, SHORT_MESSAGE_LEN, Sweep, ToMember};
 
 /// How long records may take to arrive, behind others on a slow uplink.
 const RECORDS_TIMEOUT: Duration = secs(5);
+const LISTING_TIMEOUT: Duration = secs(1);
+/// What surely fits one datagram. In several, a digest might overtake the writes that it follows.
+const SHORT_LEN: usize = 1_100;
 const PASS_AFTER_WRITE: Duration = secs(5);
 /// A repair leaves many floors. The next pass makes them one again.
 const PASS_AFTER_REPAIR: Duration = secs(1);
 const PASS_WHEN_IDLE: Duration = secs(300);
+
+impl Follower {
+    /// Returns how long the answer may take.
+    fn send(&mut self, env: &mut Env, messages: Vec<ToMember>, means: &Means, is_urgent: bool) -> Duration {
+        let to = self.peer.contact;
+        if let [ToMember::Sweep(sweep)] = &messages[..]
+            && env.cx.is_me(&self.peer)
+        {
+            // At once, before a later write changes the digest.
+            member::sweep(env, &to, sweep.clone());
+            return RECORDS_TIMEOUT;
+        }
+        let len = codec::encoded_len(&messages);
+        // A seal makes each digest ten times as long, and says nothing of how much the member lacks.
+        let (is_digest, was_long) = (*means == Means::Digest, self.sweeps.is_long());
+        self.sweeps.sent_len += if is_digest { SHORT_MESSAGE_LEN } else { len };
+        let mut timeout = backoff(env.cx.links.timeout(to.id()) + ms(25), self.sweeps.timeouts);
+        if !is_digest {
+            env.pacer.charge(env.cx, len);
+            timeout = 2 * timeout + env.cx.budget.transfer_time(len);
+        }
+        if !is_urgent && *means == Means::Copy
+            || len > SHORT_LEN && self.sweeps.is_long() && (was_long || !is_urgent)
+        {
+            messages.into_iter().for_each(|message| env.cx.send_bulk(&to, message));
+            return timeout + RECORDS_TIMEOUT;
+        }
+        env.cx.budget.expect(len);
+        messages.into_iter().for_each(|message| env.cx.send(&to, message));
+        // A long listing comes back behind the member's copies.
+        if *means == Means::Sketch && was_long { timeout + LISTING_TIMEOUT } else { timeout }
+    }
+}
 
 impl Claim {
     /// For a write that left a tombstone, or that some member may lack. Others are not worth a sync at every member.
@@ -85,66 +122,68 @@ impl Claim {
                 || is_agent && self.followers.iter().enumerate().any(is_awaited))
     }
 
+    /// A write would void a seal that this owner has found, and a recovery must set aside what it replaces.
+    fn may_rewrite(&self) -> bool {
+        let has_found_seal = matches!(&self.phase, Phase::Sealing(seal) if seal.drawn_at.is_none());
+        !has_found_seal && !self.is_recovery()
+    }
+
+    fn messages_for(&self, env: &mut Env, to: Id, span: Span, step: Step, tags: (u64, u64)) -> Vec<ToMember> {
+        let (write_order, order) = (self.order(self.span, tags.0), self.order(span, tags.1));
+        let (writes, contents) = match step {
+            Step::Sweep { writes, contents } => (writes, contents),
+            Step::Ask(names) => {
+                let (nonce, sketch) = (self.roster.nonce, Some(names.sketch(order.tag)));
+                return vec![ToMember::Survey { order, nonce, list: true, borrows: false, sketch }];
+            }
+        };
+        let full = if let Contents::Records { full, .. } = &contents { &full[..] } else { &[] };
+        let records = writes.iter().flat_map(|(_, record)| record).chain(full);
+        env.cx.counters.copied_bytes_sent += records.map(Record::len).sum::<usize>() as u64;
+        let (seal, mark, doubt) = (self.sealed_into().cloned(), Some(self.mark(env)), self.doubt_about(to));
+        let accept = |(id, record)| {
+            ToMember::Accept(Accept { order: write_order, id, record, receipts: Vec::new(), mark }.into())
+        };
+        let sweep = ToMember::Sweep(Sweep { order, contents, seal, mark, doubt });
+        writes.into_iter().map(accept).chain([sweep]).collect()
+    }
+
     pub fn pursue_sweeps(&mut self, env: &mut Env) {
+        let write_tag = env.cx.next_serial();
         // No write comes between these sweeps, so they share a stamp, and members' floors come out equal.
         let tag = env.cx.next_serial();
         if self.pass_at <= env.cx.now && self.sealed_into().is_none() {
             self.begin_pass(env, tag);
         }
         self.pass_at = self.pass_at.min(env.cx.now + PASS_WHEN_IDLE);
-        let seal = self.sealed_into().cloned();
-        // Requests wait on a seal, so only it may outrun the cap, and only to members that were in step.
         for index in 0..self.followers.len() {
             if self.is_spared(env, index) || self.awaits_pull(env, index) {
                 continue;
             }
-            let is_urgent = seal.is_some() && self.followers[index].in_step;
+            let Follower { in_step, sweeps, .. } = &self.followers[index];
+            // Requests wait on a seal, so only it may outrun the cap, and only to members that lack little.
+            let is_urgent = self.sealed_into().is_some() && *in_step && !sweeps.is_long();
             self.followers[index].sweeps.requeue_overdue(env);
-            while let Some((span, means, contents)) = self.followers[index].sweeps.next(env, is_urgent) {
-                let (mark, doubt) = (Some(self.mark(env)), self.doubt_about(self.followers[index].peer.id()));
-                let sweep = Sweep { order: self.order(span, tag), contents, seal: seal.clone(), mark, doubt };
+            while let Some((span, means, step)) = self.followers[index].sweeps.next(env, is_urgent) {
+                let to = self.followers[index].peer.id();
+                let messages = self.messages_for(env, to, span, step, (write_tag, tag));
                 let follower = &mut self.followers[index];
-                let to = follower.peer.contact;
-                let mut timeout = backoff(env.cx.links.timeout(to.id()) + ms(25), follower.sweeps.timeouts);
-                if env.cx.is_me(&follower.peer) {
-                    // At once, before a later write changes the digest.
-                    member::sweep(env, &to, sweep);
-                    timeout = RECORDS_TIMEOUT;
-                } else if let Contents::Records { full, .. } = &sweep.contents {
-                    env.cx.counters.copied_bytes_sent += full.iter().map(Record::len).sum::<usize>() as u64;
-                    env.pacer.charge(env.cx, crate::types::codec::encoded_len(&sweep));
-                    if means == Means::Copy && !is_urgent {
-                        timeout += RECORDS_TIMEOUT;
-                        env.cx.send_bulk(&to, ToMember::Sweep(sweep));
-                    } else {
-                        timeout =
-                            2 * timeout + env.cx.budget.transfer_time(full.iter().map(Record::len).sum());
-                        env.cx.send(&to, ToMember::Sweep(sweep));
-                    }
-                } else {
-                    env.cx.send(&to, ToMember::Sweep(sweep));
-                }
-                follower.sweeps.in_flight.push(Flight {
-                    span,
-                    means,
-                    tag,
-                    resend_at: env.cx.wake_after(timeout),
-                });
+                let timeout = follower.send(env, messages, &means, is_urgent);
+                let resend_at = env.cx.wake_after(timeout);
+                follower.sweeps.in_flight.push(Flight { span, means, tag, timeout, resend_at });
             }
         }
     }
 
     pub fn handle_swept(&mut self, env: &mut Env, from: &Sender, (at, tag): (Id, u64), reply: Reply) {
         let has_source = !self.electorate.may_lose_writes() || self.is_full_agent(env);
+        let may_rewrite = self.may_rewrite();
         let Some(follower) = self.follower_mut(from.id()) else { return };
         if follower.peer.boot != from.boot {
             return self.beat.hasten(env);
         }
         let sweeps = &mut follower.sweeps;
-        let is_answered = |flight: &mut Flight| (flight.span.first, flight.tag) == (at, tag);
-        let Some(Flight { span, means, .. }) = sweeps.in_flight.extract_if(.., is_answered).next() else {
-            return;
-        };
+        let Some(Flight { span, means, .. }) = sweeps.land((at, tag), env.cx.now) else { return };
         follower.is_blank |= reply.vote().is_some_and(|vote| vote.blank);
         sweeps.timeouts = 0;
         sweeps.needed_repair |= !matches!(reply, Reply::Swept(_));
@@ -153,18 +192,28 @@ impl Claim {
                 let (own, records_max) =
                     (env.disk.rough_summary(span), env.cx.config.tuning.bucket_records_max);
                 let buckets = own.buckets(records_max).max(theirs.buckets(records_max));
+                let sketches = own.sketches(records_max).max(theirs.sketches(records_max));
                 let may_pull = has_source && !follower.in_step && !env.cx.is_me(&follower.peer);
                 if may_pull && buckets > 1 && sweeps.pulling == Pulling::NotYet {
                     sweeps.pulling = Pulling::UnderWay;
                     sweeps.owed.push_front((span, Means::Digest));
                 } else if theirs.count <= own.count / 8 && own.count > 0 {
                     sweeps.owed.push_front((span, Means::Copy));
-                } else if buckets > 1 && span.first < span.last {
-                    sweeps.owe_parts(span, buckets, &Means::Digest);
-                } else {
+                } else if buckets <= 1 || span.first == span.last {
                     sweeps.owed.push_front((span, Means::Names(Vec::new())));
+                } else if !may_rewrite || means != Means::Digest {
+                    sweeps.owe_parts(span, buckets, &Means::Digest);
+                } else if sketches > 1 {
+                    sweeps.owe_parts(span, sketches, &Means::Digest);
+                } else {
+                    sweeps.owed.push_front((span, Means::Sketch));
                 }
             }
+            // A hollow member of 0.3.0 lists none of what it has copied.
+            Reply::Surveyed(theirs) if theirs.likeness.is_none() && theirs.full != [span] => {
+                sweeps.owed.push_front((span, Means::Names(Vec::new())))
+            }
+            Reply::Surveyed(theirs) => sweeps.owed.push_front((span, Means::Rewrite(theirs.into()))),
             // Lacking twice, the member is chasing writes; sending everything ends that.
             Reply::Lacks(_) if means != Means::Names(Vec::new()) => {
                 sweeps.owed.push_front((span, Means::Copy))

@@ -97,6 +97,7 @@ impl Case {
                             full,
                             listing,
                             is_under_recovery,
+                            likeness: None,
                         }),
                     )
                 }

@@ -9,7 +9,6 @@ use rangemap::RangeInclusiveMap;
 
 use super::claim::{Claim, Follower};
 use super::state::phase::{Phase, Seal};
-use super::state::sweeps::Pulling;
 use crate::replica::env::Env;
 use crate::rules::Withdrawal;
 use crate::types::{Id, Span, kept, majority, ms};
@@ -90,7 +89,7 @@ impl Claim {
         })
     }
 
-    /// Whether a quorum could serve, but is held up by a seal that waits for a copy or for the dead. Once a sweep is
+    /// Whether a quorum could serve, but is held up by a seal that waits for a long repair or for the dead. Once a sweep is
     /// late, it asks who is there.
     pub fn is_stuck_in_seal(&mut self, env: &mut Env, patience: Duration) -> bool {
         let Some(drawn_at) = self.withdrawable_seal().and_then(|seal| seal.drawn_at) else { return false };
@@ -98,8 +97,7 @@ impl Claim {
             self.beat.hurry();
         }
         let answers = |it: &Follower| !it.is_silent(env);
-        let may_seal =
-            |it: &Follower| it.sweeps.is_done() || answers(it) && it.sweeps.pulling != Pulling::UnderWay;
+        let may_seal = |it: &Follower| it.sweeps.is_done() || answers(it) && !it.sweeps.is_far_behind();
         let may_end_well = self.has_written(self.votes_of(may_seal))
             && self.withdrawable_seal().is_some_and(|seal| self.would_be_manned(seal, answers));
         !may_end_well && self.has_written(self.votes_of(answers)) && env.cx.is_due(drawn_at + patience)

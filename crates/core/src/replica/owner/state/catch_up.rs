@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::replica::env::Env;
+use crate::replica::names::Names;
 use crate::rules::Recall;
 use crate::types::{Id, Record, Span, Summary, Time};
 use crate::wire::Surveyed;
@@ -15,6 +16,8 @@ pub struct CatchUp {
     /// Spans to survey, and whether by listing their keys.
     pub unsurveyed: VecDeque<(Span, bool)>,
     pub surveys: Vec<Survey>,
+    /// Keys that a survey has left to be fetched.
+    pub disputed: Vec<Id>,
     pub fetches: BTreeMap<Id, Fetch>,
     pub progress_at: Time,
     pub began: Time,
@@ -29,10 +32,11 @@ pub struct CatchUp {
 #[derive(Clone, Debug)]
 pub struct Survey {
     pub span: Span,
-    pub list: bool,
     pub tag: u64,
     /// This node's own when the survey was sent. Writes since then touch known keys only.
     pub own: Summary,
+    /// The same, key by key, for a survey that lists them.
+    pub names: Option<Names>,
     pub replies: Vec<Surveyed>,
     /// What each node that has replied holds.
     pub summaries: BTreeMap<Id, Summary>,
@@ -65,13 +69,20 @@ impl CatchUp {
     }
 
     pub fn is_done(&self) -> bool {
-        self.unsurveyed.is_empty() && self.surveys.is_empty() && self.fetches.is_empty()
+        self.unsurveyed.is_empty()
+            && self.surveys.is_empty()
+            && self.disputed.is_empty()
+            && self.fetches.is_empty()
     }
 
     pub fn restrict(&mut self, span: Span) {
-        let open =
-            self.surveys.drain(..).map(|survey| (survey.span, survey.list)).chain(self.unsurveyed.drain(..));
+        let open = self
+            .surveys
+            .drain(..)
+            .map(|survey| (survey.span, survey.names.is_some()))
+            .chain(self.unsurveyed.drain(..));
         self.unsurveyed = open.filter_map(|(part, list)| Some((part.overlap(span)?, list))).collect();
+        self.disputed.retain(|id| span.contains(*id));
         self.fetches.retain(|id, _| span.contains(*id));
     }
 

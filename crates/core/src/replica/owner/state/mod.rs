@@ -6,3 +6,21 @@ pub mod catch_up;
 pub mod fills;
 pub mod phase;
 pub mod sweeps;
+
+use crate::replica::env::Env;
+use crate::types::Span;
+use crate::wire::Class;
+
+/// A span that differs is compared again in up to this many parts.
+const FAN_OUT: u64 = 32;
+/// So many requests of a repair may be under way even on a full line.
+const REQUESTS_MIN: usize = 4;
+
+pub fn parts_of(span: Span, count: u64) -> Vec<Span> {
+    span.divide(count.min(FAN_OUT).next_power_of_two())
+}
+
+/// The rest take only what writes leave. Each reply gives the next its chance.
+pub fn may_add_request(env: &Env, under_way: usize) -> bool {
+    under_way < REQUESTS_MIN || env.cx.budget.has_room(Class::Request)
+}
