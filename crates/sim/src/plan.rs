@@ -122,7 +122,9 @@ pub struct Plan {
 
 impl Plan {
     pub fn draw(rng: &mut fastrand::Rng, allowed: &[FaultKind]) -> Plan {
-        let settings = draw_settings(rng);
+        // What volunteers run: seven copies, across an internet, on enough nodes to hold them.
+        let is_typical = rng.bool();
+        let settings = if is_typical { draw_typical_settings(rng) } else { draw_settings(rng) };
         let mut kinds = allowed.to_vec();
         if rng.u8(..10) == 0 && kinds.iter().any(|kind| kind.is_graceful()) {
             kinds.retain(|kind| kind.is_graceful());
@@ -142,8 +144,10 @@ impl Plan {
             deaf_pairs: 0.0,
         };
         kinds.retain(|kind| !kind.is_noise());
-        let least = usize::from(settings.replicas).min(3);
-        let most = pick(rng, &[3, 4, 5, 6, 8, 8, 12, 20]);
+        let (least, most) = match is_typical {
+            true => (7, pick(rng, &[8, 10, 12, 20])),
+            false => (3, pick(rng, &[3, 4, 5, 6, 8, 8, 12, 20])),
+        };
         let mut plan = Plan {
             settings,
             nodes: rng.usize(least.max(most / 2)..=most),
@@ -193,10 +197,15 @@ impl Plan {
     }
 }
 
+fn draw_typical_settings(rng: &mut fastrand::Rng) -> Settings {
+    let uplink_mbit_s = rng.bool().then_some(100.0);
+    Settings { replicas: 7, latency: Latency::Wan, uplink_mbit_s, ..draw_settings(rng) }
+}
+
 fn draw_settings(rng: &mut fastrand::Rng) -> Settings {
     let latencies = [100, 2 * MS, 20 * MS, 80 * MS].map(Latency::Flat);
     Settings {
-        replicas: pick(rng, &[1, 2, 3, 3, 3, 3, 5, 5, 7, 7]),
+        replicas: pick(rng, &[3, 3, 3, 3, 3, 3, 5, 5, 5, 7]),
         table_capacity: pick(rng, &[0, 6, 100_000]),
         copy_rate: pick(rng, &[None, Some(1_000_000), Some(4_000)]),
 
