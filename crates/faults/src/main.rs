@@ -134,6 +134,7 @@ fn run_all(args: &Args, chosen: &[&'static Scenario]) -> Result<Vec<Ending>> {
             dir: run_dir.join(format!("{}-{run}", scenario.name)),
             base_port: args.base_port,
             short: args.short,
+            is_on_internet: scenario.is_on_internet,
         }))
     };
     let runs = chosen.iter().flat_map(|&it| sites_of(it).into_iter().map(move |site| (it, site)));

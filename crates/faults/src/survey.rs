@@ -9,6 +9,9 @@ use anyhow::{Result, ensure};
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
 
+/// Nodes that are far apart choose a range's holders among so many of the next hosts.
+const CANDIDATES_MAX: usize = 16;
+
 /// Lower-case hex of one width, so it sorts as text.
 pub type Id = String;
 
@@ -75,19 +78,25 @@ pub fn short(id: &str) -> &str {
 pub struct Survey {
     pub nodes: Vec<Status>,
     replicas: usize,
+    /// How many of the next hosts may hold a range.
+    reach: usize,
     passed_over: Option<Id>,
 }
 
 impl Survey {
     pub fn new(mut nodes: Vec<Status>, replicas: usize) -> Survey {
         nodes.sort_by(|a, b| a.id.cmp(&b.id));
-        Survey { nodes, replicas, passed_over: None }
+        Survey { nodes, replicas, reach: replicas, passed_over: None }
+    }
+
+    pub fn across_an_internet(self) -> Survey {
+        Survey { reach: CANDIDATES_MAX.min(3 * self.replicas - 1), ..self }
     }
 
     /// Adds a node whose disk has failed. It still bounds a range, but is to hold none.
     pub fn with_passed_over(mut self, id: Id) -> Survey {
         self.nodes.push(Status { id: id.clone(), ..Status::default() });
-        Survey { passed_over: Some(id), ..Survey::new(self.nodes, self.replicas) }
+        Survey { passed_over: Some(id), reach: self.reach, ..Survey::new(self.nodes, self.replicas) }
     }
 
     fn at(&self, position: usize) -> &Status {
@@ -100,12 +109,30 @@ impl Survey {
     }
 
     /// The clockwise successor of `id`, then the next successors on distinct hosts.
-    pub fn rightful_holders(&self, id: &str) -> Vec<&Status> {
+    fn candidates(&self, id: &str) -> Vec<&Status> {
         let first = self.nodes.partition_point(|node| *node.id < *id);
         let mut hosts = BTreeSet::new();
         let successors = (first..first + self.nodes.len()).map(|position| self.at(position));
         let able = successors.filter(|node| Some(&node.id) != self.passed_over.as_ref());
-        able.filter(|node| hosts.insert(&node.host)).take(self.replicas).collect()
+        able.filter(|node| hosts.insert(&node.host)).take(self.reach).collect()
+    }
+
+    /// They must be the successor and other candidates, R in all if there are as many.
+    fn check_holders(&self, id: &str, holders: &BTreeSet<&str>, what: &str) -> Result<()> {
+        let candidates: Vec<_> = self.candidates(id).iter().map(|node| short(&node.id)).collect();
+        let count = self.replicas.min(candidates.len());
+        ensure!(
+            holders.len() == count
+                && holders.contains(candidates[0])
+                && holders.iter().all(|holder| candidates.contains(holder)),
+            "{what} {holders:?}, not {count} of {candidates:?} with the first"
+        );
+        Ok(())
+    }
+
+    pub fn holders(&self, id: &str) -> Vec<&Status> {
+        let holds = |node: &&Status| node.ranges.iter().any(|range| is_within(id, &range.start, &range.end));
+        self.nodes.iter().filter(holds).collect()
     }
 
     pub fn check_one_ring(&self) -> Result<()> {
@@ -129,16 +156,11 @@ impl Survey {
     }
 
     pub fn check_location(&self, location: &Location) -> Result<()> {
-        let rightful: Vec<_> =
-            self.rightful_holders(&location.key_id).iter().map(|node| short(&node.id)).collect();
-        let named: Vec<_> = location.replicas.iter().map(|peer| short(&peer.id)).collect();
+        let successor = short(&self.candidates(&location.key_id)[0].id);
+        let named = location.replicas.iter().map(|peer| short(&peer.id)).collect();
         let (key, owner) = (short(&location.key_id), short(&location.owner.id));
-        ensure!(owner == rightful[0], "{key} was routed to {owner}, not {}", rightful[0]);
-        ensure!(
-            named.iter().collect::<BTreeSet<_>>() == rightful.iter().collect(),
-            "{key}'s replicas were named as {named:?}, not {rightful:?}"
-        );
-        Ok(())
+        ensure!(owner == successor, "{key} was routed to {owner}, not {successor}");
+        self.check_holders(&location.key_id, &named, &format!("{key}'s replicas were named as"))
     }
 
     fn copies(&self) -> BTreeMap<(&Id, &Id), Vec<(&Status, &Range)>> {
@@ -159,8 +181,7 @@ impl Survey {
             let name = format!("range {}..{}", short(start), short(&owner.id));
             let held = copies.remove(&(start, &owner.id)).unwrap_or_default();
             let holders: BTreeSet<_> = held.iter().map(|(node, _)| short(&node.id)).collect();
-            let rightful = self.rightful_holders(&owner.id).iter().map(|node| short(&node.id)).collect();
-            ensure!(holders == rightful, "{name} is on {holders:?}, not {rightful:?}");
+            self.check_holders(&owner.id, &holders, &format!("{name} is on"))?;
             for (node, range) in held {
                 ensure!(range.settled, "{name} is not settled on {}: {}", short(&node.id), range.phase);
             }
@@ -224,6 +245,19 @@ mod tests {
 
     fn judge(survey: &Survey) -> Result<()> {
         survey.check_one_ring().and(survey.check_placement()).and(survey.check_digests())
+    }
+
+    #[test]
+    fn only_across_an_internet_may_a_range_pass_over_hosts_and_never_its_successor() {
+        let node = |id: char| Status { id: id.into(), host: id.into(), ..Status::default() };
+        let survey = || Survey::new(('1'..='9').map(node).collect(), 3);
+        let allows =
+            |survey: Survey, ids: &str| survey.check_holders("1", &ids.split(' ').collect(), "").is_ok();
+        assert!(allows(survey(), "1 2 3") && !allows(survey(), "1 2 4"));
+        assert!(allows(survey().across_an_internet(), "1 4 8"));
+        for wrong in ["2 3 4", "1 4 9", "1 2", "1 2 3 4"] {
+            assert!(!allows(survey().across_an_internet(), wrong), "{wrong}");
+        }
     }
 
     #[test]

@@ -22,11 +22,15 @@ fn question(trial: &mut Trial, node: usize) -> Result<()> {
 
 /// A key must stay available through the side that has a majority of its replicas.
 fn expect_majorities(trial: &mut Trial, side: &[usize]) -> Result<()> {
-    let (survey, dataset) = (trial.survey()?, trial.history.dataset);
+    let survey = trial.within(HEALING, "no range is on its way to a better place", |trial| {
+        let survey = trial.survey()?;
+        survey.check_placement().map(|()| survey)
+    })?;
+    let dataset = trial.history.dataset;
     let ids: HashSet<_> = trial.survey_of(side)?.nodes.into_iter().map(|node| node.id).collect();
     let ports: Vec<_> = side.iter().map(|&node| trial.port(node)).collect();
     trial.expect(Service::AvailableTo(Box::new(move |record| {
-        let holders = survey.rightful_holders(&id_of_key(&dataset.name(record.key)));
+        let holders = survey.holders(&id_of_key(&dataset.name(record.key)));
         let is_on_side = 2 * holders.iter().filter(|node| ids.contains(&node.id)).count() > holders.len();
         is_on_side == ports.contains(&record.entry)
     })));

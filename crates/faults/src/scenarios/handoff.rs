@@ -27,7 +27,7 @@ struct Handoff {
     sender: usize,
     receiver: usize,
     /// A replica of this range, and of no other that the receiver is to hold.
-    third: usize,
+    last_replica: usize,
     /// Holds the range until the receiver takes its place.
     stand_in: usize,
     receiver_id: String,
@@ -38,14 +38,21 @@ struct Handoff {
 
 impl Handoff {
     /// Leaves the receiver down, and the range that it will own full of keys that it has never seen.
-    fn prepare(trial: &mut Trial, keys: usize) -> Result<Handoff> {
+    /// The receiver is the first in the `order`.
+    fn prepare(
+        trial: &mut Trial,
+        keys: usize,
+        order: fn(&mut Trial) -> Result<Vec<usize>>,
+    ) -> Result<Handoff> {
         let megabits = (keys as u64 * RECORD_BYTES * 8 / COPY_SECONDS / 1_000_000).to_string();
         trial.ring.options.args = vec!["--max-upload".into(), megabits];
         trial.spec(0).args = trial.ring.options.args.clone();
         trial.start(0)?;
         trial.begin(5)?;
-        let order = trial.ring_order_from_longest()?;
-        let (receiver, sender, third, stand_in) = (order[0], order[1], order[2], order[3]);
+        let order = order(trial)?;
+        let replicas = usize::from(trial.ring.options.replicas);
+        let (receiver, sender, last_replica, stand_in) =
+            (order[0], order[1], order[replicas - 1], order[replicas]);
         let (start, receiver_id) = trial.range_of(receiver)?;
         let bare_folder = trial.snapshot(receiver)?;
         trial.kill(&[receiver]);
@@ -54,7 +61,7 @@ impl Handoff {
         trial.put_all(&trial.members(), &keys)?;
         // Stretches the change of roster, so that a fault can land inside it.
         trial.set_network(30.0, 0.0)?;
-        Ok(Handoff { sender, receiver, third, stand_in, receiver_id, bare_folder, keys })
+        Ok(Handoff { sender, receiver, last_replica, stand_in, receiver_id, bare_folder, keys })
     }
 
     fn start_and_reach(&self, trial: &mut Trial, stage: Stage) -> Result<()> {
@@ -88,7 +95,7 @@ fn await_copied(trial: &mut Trial) -> Result<()> {
 }
 
 fn at_each_stage(trial: &mut Trial, fault: fn(&mut Trial, &Handoff) -> Result<()>) -> Result<()> {
-    let handoff = Handoff::prepare(trial, trial.scaled(10_000, 100_000))?;
+    let handoff = Handoff::prepare(trial, trial.scaled(10_000, 100_000), Trial::ring_order_from_longest)?;
     trial.add_traffic(Protocol::Resp, handoff.keys.clone(), 300.0);
     let every_stage = [Stage::Copied(2), Stage::Copied(50), Stage::Copied(90), Stage::Seated];
     for &stage in trial.scaled(&[Stage::Copied(50), Stage::Seated][..], &every_stage) {
@@ -141,7 +148,7 @@ pub fn cut_link(trial: &mut Trial) -> Result<()> {
 }
 
 pub fn deletes_moved_back(trial: &mut Trial) -> Result<()> {
-    let handoff = Handoff::prepare(trial, 10_000)?;
+    let handoff = Handoff::prepare(trial, 10_000, Trial::ring_order_from_longest)?;
     let undeleted = trial.snapshot(handoff.stand_in)?;
     handoff.start_and_reach(trial, Stage::Copied(40))?;
     // Some of these have been copied by now, and some have not.
@@ -165,11 +172,12 @@ pub fn deletes_moved_back(trial: &mut Trial) -> Result<()> {
 
 /// The newcomer has none of the records yet, so it must not have taken a live replica's place.
 pub fn joiner_and_replica_die(trial: &mut Trial) -> Result<()> {
-    let handoff = Handoff::prepare(trial, trial.scaled(10_000, 100_000))?;
+    let handoff =
+        Handoff::prepare(trial, trial.scaled(10_000, 100_000), Trial::ring_order_from_longest_unwrapped)?;
     trial.add_traffic(Protocol::Resp, handoff.keys.clone(), 300.0);
     handoff.start_and_reach(trial, Stage::Copied(2))?;
-    trial.kill(&[handoff.receiver, handoff.third]);
+    trial.kill(&[handoff.receiver, handoff.last_replica]);
     trial.run_for(2 * FAULT_SECONDS);
-    trial.start(handoff.third)?;
+    trial.start(handoff.last_replica)?;
     await_copied(trial)
 }

@@ -27,6 +27,8 @@ pub struct Scenario {
     pub name: &'static str,
     pub story: &'static str,
     pub replicas: u8,
+    /// Its nodes have the regions, loss and uplinks of `wan.json`.
+    pub is_on_internet: bool,
     pub in_short: bool,
     /// It breaks promise 9 now and then.
     pub has_known_issue: bool,
@@ -40,7 +42,21 @@ const fn full(
     script: fn(&mut Trial) -> Result<()>,
     story: &'static str,
 ) -> Scenario {
-    Scenario { name, story, replicas, in_short: false, has_known_issue: false, need: None, script }
+    Scenario {
+        name,
+        story,
+        replicas,
+        is_on_internet: false,
+        in_short: false,
+        has_known_issue: false,
+        need: None,
+        script,
+    }
+}
+
+/// Another scenario's script, on a ring as volunteers run it.
+const fn internet(name: &'static str, script: fn(&mut Trial) -> Result<()>) -> Scenario {
+    Scenario { is_on_internet: true, ..full(name, 7, script, "as its namesake, at R = 7 across an internet") }
 }
 
 impl Scenario {
@@ -67,6 +83,30 @@ pub const ALL: &[Scenario] = &[
     full("cut-long", 5, cuts::outlasting_the_seeds, "a cut of minutes, healed after the seed is gone"),
     full("upgrade", 7, upgrade::under_load, "an earlier release is replaced node by node, with crashes").short().needs(Need::Previous),
     full("upgrade-three-copies", 3, upgrade::under_load, "the same at R = 3").short().needs(Need::Previous),
+    internet("internet-marathon-gentle", marathon::gentle),
+    internet("internet-marathon-restarts", marathon::restarts),
+    internet("internet-marathon-rough", marathon::rough).short(),
+    internet("internet-cut-long", cuts::outlasting_the_seeds),
+    internet("internet-upgrade", upgrade::under_load).needs(Need::Previous),
+    internet("internet-handoff-kill-sender", handoff::kill_sender),
+    internet("internet-handoff-kill-receiver", handoff::kill_receiver),
+    internet("internet-handoff-joiner-dies", handoff::joiner_and_replica_die),
+    internet("internet-join-storm", membership::join_storm).short(),
+    internet("internet-replace-all", membership::replace_all),
+    internet("internet-leave-together", membership::leave_together).short(),
+    internet("internet-reboot", membership::reboot),
+    internet("internet-rolling-restart", membership::rolling_restart).short(),
+    internet("internet-kill-all", membership::kill_all).short(),
+    internet("internet-owner-paused", time::owner_paused).short(),
+    internet("internet-clocks", time::clocks).needs(Need::Faketime),
+    internet("internet-cut-one-node", cuts::one_node),
+    internet("internet-cut-half", cuts::half).short(),
+    internet("internet-cut-one-way", cuts::one_way).short(),
+    internet("internet-cut-neighbours", cuts::neighbours),
+    internet("internet-disk-wiped", disks::wiped).short(),
+    internet("internet-disk-old", disks::old),
+    internet("internet-address-new", identity::new_address),
+    internet("internet-address-swap", identity::swapped_addresses),
     full("handoff-kill-sender", 3, handoff::kill_sender, "100,000 keys move; the sender dies at each stage").short(),
     full("handoff-kill-receiver", 3, handoff::kill_receiver, "the receiver dies at each stage"),
     full("handoff-freeze-sender", 3, handoff::freeze_sender, "the sender freezes at each stage"),

@@ -164,8 +164,11 @@ impl Trial {
         self.ring.heal()
     }
 
-    /// Gives every pair of nodes this round trip, and every node this uplink (0 for no cap).
+    /// Gives every pair of nodes this round trip, and every node this uplink (0 for no cap). An internet stays as it is.
     pub fn set_network(&mut self, round_trip_ms: f64, uplink_mbit_s: f64) -> Result<()> {
+        if self.is_on_internet {
+            return Ok(());
+        }
         let (share, round_trip_ms) = (vec![1.0], vec![vec![round_trip_ms]]);
         let wan = Wan { regions: vec!["all".into()], share, round_trip_ms, uplink_mbit_s, ..Wan::default() };
         self.ring.emulate(|emulation| emulation.wan = Some(wan))

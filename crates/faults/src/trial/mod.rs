@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use ringkeep_load::clock::{self, Micros};
-use ringkeep_load::ring::Emulation;
+use ringkeep_load::ring::{Emulation, Wan};
 use ringkeep_load::{Dataset, History, Load, NodeSpec, Ring, RingOptions};
 
 use crate::audit::{Service, Timeline};
@@ -20,6 +20,8 @@ pub use observe::HEALING;
 pub use verdict::Figures;
 
 const PRELOADED_KEYS: u64 = 2000;
+/// Seven replicas, and two nodes to take a lost one's place.
+const INTERNET_NODES_MIN: usize = 9;
 
 /// Where and how a scenario runs.
 #[derive(Clone)]
@@ -29,6 +31,7 @@ pub struct Site {
     pub dir: PathBuf,
     pub base_port: u16,
     pub short: bool,
+    pub is_on_internet: bool,
 }
 
 /// Nodes are named by their numbers in [`Ring::nodes`].
@@ -37,6 +40,7 @@ pub struct Trial {
     /// The program under test. New nodes run the one in the ring's options.
     pub binary: PathBuf,
     pub short: bool,
+    is_on_internet: bool,
     pub history: History,
     loads: Vec<Load>,
     timeline: Timeline,
@@ -56,10 +60,11 @@ pub struct Trial {
 impl Trial {
     /// Starts the founder, node 0.
     pub fn found(site: &Site, binary: &Path, replicas: u8) -> Result<Trial> {
+        let wan = site.is_on_internet.then(Wan::assumed);
         let options = RingOptions {
             replicas,
             base_port: site.base_port,
-            emulation: Some(Emulation { watch: true, ..Emulation::default() }),
+            emulation: Some(Emulation { wan, watch: true, ..Emulation::default() }),
             ..RingOptions::new(binary, &site.dir)
         };
         let started = clock::now();
@@ -67,6 +72,7 @@ impl Trial {
             ring: Ring::found(options, "host0")?,
             binary: site.binary.clone(),
             short: site.short,
+            is_on_internet: site.is_on_internet,
             history: History::new(Dataset::new(rand::random::<u32>().into(), PRELOADED_KEYS)),
             loads: Vec::new(),
             timeline: Timeline { services: vec![(started, Service::Flawless)], ..Timeline::default() },
@@ -82,6 +88,7 @@ impl Trial {
 
     /// Grows the ring to this many nodes, each on a host of its own, loads it and starts the traffic.
     pub fn begin(&mut self, nodes: usize) -> Result<()> {
+        let nodes = if self.is_on_internet { nodes.max(INTERNET_NODES_MIN) } else { nodes };
         while self.members().len() < nodes {
             self.join()?;
         }

@@ -26,7 +26,8 @@ impl Trial {
 
     pub fn survey_of(&mut self, nodes: &[usize]) -> Result<Survey> {
         let statuses = nodes.iter().map(|&node| self.status(node)).collect::<Result<_>>()?;
-        Ok(Survey::new(statuses, self.ring.options.replicas.into()))
+        let survey = Survey::new(statuses, self.ring.options.replicas.into());
+        Ok(if self.is_on_internet { survey.across_an_internet() } else { survey })
     }
 
     pub fn survey(&mut self) -> Result<Survey> {
@@ -43,10 +44,19 @@ impl Trial {
 
     /// The members in ring order, from the owner of the longest range.
     pub fn ring_order_from_longest(&mut self) -> Result<Vec<usize>> {
+        self.ring_order_from_longest_past(0)
+    }
+
+    /// The same, but never from the range across zero. That is two spans, whose rosters change apart.
+    pub fn ring_order_from_longest_unwrapped(&mut self) -> Result<Vec<usize>> {
+        self.ring_order_from_longest_past(1)
+    }
+
+    fn ring_order_from_longest_past(&mut self, skipped: usize) -> Result<Vec<usize>> {
         let (mut order, survey) = (self.ring_order()?, self.survey()?);
         let number = |id: &str| u128::from_str_radix(id, 16).unwrap_or_default();
         let length = |node: &Status| number(&node.id).wrapping_sub(number(survey.start_of(&node.id)));
-        let longest = (0..order.len()).max_by_key(|&position| length(&survey.nodes[position]));
+        let longest = (skipped..order.len()).max_by_key(|&position| length(&survey.nodes[position]));
         order.rotate_left(longest.unwrap_or(0));
         Ok(order)
     }
