@@ -2,18 +2,24 @@
 //!
 //! Any change of the protocol shifts the random draws of a run, so that each seed tells another story.
 
+use std::ops::Range;
 use std::sync::LazyLock;
 
 use rayon::prelude::*;
 
+use crate::violation::demand;
 use crate::{Checked, Violation};
 
 /// The most often that chance alone may fail a test.
 const FALSE_ALARM_MAX: f64 = 1e-4;
+const TOO_MANY: &str = "more seeds miss than were measured";
 
-static RESHUFFLE: LazyLock<u64> = LazyLock::new(|| {
-    std::env::var("RINGKEEP_RESHUFFLE").map_or(0, |it| it.parse().expect("RINGKEEP_RESHUFFLE is a number"))
-});
+static RESHUFFLE: LazyLock<u64> = LazyLock::new(|| number_in("RINGKEEP_RESHUFFLE").unwrap_or(0));
+
+fn number_in(variable: &str) -> Option<u64> {
+    let text = std::env::var(variable).ok()?;
+    Some(text.parse().unwrap_or_else(|_| panic!("{variable} must be a number")))
+}
 
 /// `RINGKEEP_RESHUFFLE=N` does to every seed what a harmless change of the protocol would.
 pub(crate) fn reshuffled(seed: u64) -> u64 {
@@ -45,28 +51,80 @@ impl Measured {
     }
 }
 
-/// The seeds below `seeds` on which a story misses its figures. An error on any seed is the result.
-pub fn missed_seeds(seeds: u64, story: impl Fn(u64) -> Checked<bool> + Sync) -> Checked<Vec<u64>> {
-    let tell = |seed| match story(seed) {
+/// Whether a seed meets the story's figures. A wrong history, or a ring that does not heal, is an error.
+pub trait Story: Fn(u64) -> Checked<bool> + Sync {}
+impl<T: Fn(u64) -> Checked<bool> + Sync> Story for T {}
+
+fn misses_among(seeds: Range<u64>, story: &impl Story) -> impl ParallelIterator<Item = Checked<u64>> {
+    seeds.into_par_iter().filter_map(|seed| match story(seed) {
         Ok(is_met) => (!is_met).then_some(Ok(seed)),
         Err(Violation { kind, detail }) => Some(Err(Violation::new(kind, format!("seed {seed}: {detail}")))),
-    };
-    (0..seeds).into_par_iter().filter_map(tell).collect()
+    })
 }
 
-/// Demands safety of every seed, and that no more miss the story's figures than were measured, give or take chance.
+/// Demands safety of every seed, and that no more of `seeds` miss than were measured, give or take chance.
 ///
-/// `RINGKEEP_SEEDS=N` runs N seeds instead, to measure the rate again.
-pub fn assert_no_worse(
-    seeds: u64,
-    measured: Measured,
-    story: impl Fn(u64) -> Checked<bool> + Sync,
-) -> Checked {
-    assert!(measured.misses_max(seeds) < seeds, "{seeds} seeds are too few to show a change");
-    let seeds =
-        std::env::var("RINGKEEP_SEEDS").map_or(seeds, |it| it.parse().expect("RINGKEEP_SEEDS is a number"));
-    let (missed, misses_max) = (missed_seeds(seeds, story)?, measured.misses_max(seeds));
-    println!("{} of {seeds} seeds miss, and {misses_max} may: {missed:?}", missed.len());
-    assert!(missed.len() as u64 <= misses_max, "more seeds miss their figures than in {measured:?}");
-    Ok(())
+/// It stops once the rest could all miss. `RINGKEEP_SEEDS=N` runs N seeds to their end, to measure again.
+pub fn demand_no_worse(seeds: u64, measured: Measured, story: impl Story) -> Checked {
+    let asked = number_in("RINGKEEP_SEEDS");
+    let (mut missed, mut told) = (Vec::new(), 0);
+    let misses_max = measured.misses_max(asked.unwrap_or(seeds));
+    loop {
+        let end = asked.unwrap_or_else(|| seeds - misses_max + missed.len() as u64);
+        assert!(end > 0, "{seeds} seeds are too few to show a change");
+        if told == end {
+            println!("{} of {told} seeds miss: {missed:?}", missed.len());
+            return Ok(());
+        }
+        missed.extend(misses_among(told..end, &story).collect::<Checked<Vec<_>>>()?);
+        told = end;
+        let count = missed.len() as u64;
+        demand!(count <= misses_max, TOO_MANY, "{count} of {told}: {missed:?}; {measured:?}");
+    }
+}
+
+/// For the test of an open bug. Panics with "misses its figures" at a seed that does, and otherwise at an error.
+pub fn assert_every_seed(seeds: u64, story: impl Story) {
+    // Blocks that double, so that a common miss does not cost a seed on every core.
+    for block in (0..=seeds.ilog2() + 1).map(|power| (1 << power) / 2..seeds.min(1 << power)) {
+        if let Some(seed) = misses_among(block, &story).find_any(|_| true) {
+            panic!("seed {} misses its figures", seed.expect("a seed broke a promise"));
+        }
+    }
+}
+
+/// For a race that not every seed stages. Each that does must pass, and `strays` measures the rest.
+pub fn demand_where_staged(seeds: u64, strays: Measured, story: impl Fn(u64) -> Checked + Sync) -> Checked {
+    let is_staged = |seed| match story(seed) {
+        Err(violation) if violation.kind == "a scripted message never came" => Ok(false),
+        ending => ending.map(|()| true),
+    };
+    demand_no_worse(seeds, strays, is_staged).map_err(|violation| match violation.kind == TOO_MANY {
+        true => Violation::new("a script strays too often", violation.detail),
+        false => violation,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The limits were summed apart from this code, with log-gamma functions.
+    #[test]
+    fn the_limit_is_the_tail_of_the_beta_binomial() {
+        for (misses, seeds, new, limit) in
+            [(0, 1000, 60, 2), (5, 200, 24, 6), (26, 200, 24, 11), (10, 16, 8, 8)]
+        {
+            assert_eq!(Measured { misses, seeds }.misses_max(new), limit);
+        }
+    }
+
+    #[test]
+    fn one_miss_too_many_fails_and_so_does_one_error() {
+        let measured = Measured { misses: 5, seeds: 200 };
+        assert!(demand_no_worse(24, measured, |seed| Ok(seed >= 6)).is_ok());
+        assert!(demand_no_worse(24, measured, |seed| Ok(seed >= 6 && seed != 23)).is_err());
+        let unsafe_once = |seed| if seed == 17 { Err(Violation::new("promise 1", "")) } else { Ok(true) };
+        assert!(demand_no_worse(24, measured, unsafe_once).is_err_and(|it| it.kind == "promise 1"));
+    }
 }

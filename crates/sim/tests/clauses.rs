@@ -3,6 +3,7 @@
 
 use ringkeep_core::wire::Contents;
 use ringkeep_core::{Id, Message, Mode, Request, Span, Tuning};
+use ringkeep_sim::luck::{Measured, demand_where_staged};
 use ringkeep_sim::{Checked, Cut, Latency, MS, Micros, Ring, SECOND, Settings, Snared, is};
 
 /// A ring, a key that is on machine 1 and the next two, and the first ID of that key's range.
@@ -75,9 +76,8 @@ fn a_promise_to_an_earlier_bid_does_not_hide_a_seal() -> Checked {
     ring.finish()
 }
 
-#[test]
-fn a_reply_to_an_earlier_fetch_does_not_undo_a_write() -> Checked {
-    let (mut ring, key, _) = ring_and_key(1, 3)?;
+fn answer_an_earlier_fetch(seed: u64) -> Checked {
+    let (mut ring, key, _) = ring_and_key(seed, 3)?;
     let mut write_past_machine_2 = || {
         isolate(&mut ring, &[2]);
         ring.run_for(10 * SECOND)?;
@@ -94,6 +94,11 @@ fn a_reply_to_an_earlier_fetch_does_not_undo_a_write() -> Checked {
     ring.run_for(SECOND)?;
     ring.version(2, &key)?;
     ring.finish()
+}
+
+#[test]
+fn a_reply_to_an_earlier_fetch_does_not_undo_a_write() -> Checked {
+    demand_where_staged(12, Measured { misses: 7, seeds: 200 }, answer_an_earlier_fetch)
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Nodes that join, leave, die or shut down for a while, and what that costs the others.
 
 use ringkeep_core::{Failure, Id, Intake, RangePhase, Tuning};
+use ringkeep_sim::luck::{Measured, assert_every_seed, demand_no_worse};
 use ringkeep_sim::{Checked, Cut, Latency, MS, Ring, SECOND, Settings, Stream};
 
 fn ring_of(seed: u64, latency: Latency, nodes: usize) -> Checked<Ring> {
@@ -166,17 +167,13 @@ fn are_gets_quick_while_members_stop(seed: u64) -> Checked<bool> {
 
 #[test]
 fn gets_mostly_stay_quick_while_members_stop_faster_than_they_are_copied() -> Checked {
-    let quick: Vec<bool> = (0..8).map(are_gets_quick_while_members_stop).collect::<Checked<_>>()?;
-    assert!(quick[..6].iter().all(|it| *it), "{quick:?}");
-    Ok(())
+    demand_no_worse(24, Measured { misses: 5, seeds: 60 }, are_gets_quick_while_members_stop)
 }
 
 #[test]
 #[should_panic(expected = "misses its figures")]
 fn known_issue_gets_may_slow_down_while_members_stop_faster_than_they_are_copied() {
-    for seed in 0..1000 {
-        assert!(are_gets_quick_while_members_stop(seed).unwrap(), "seed {seed} misses its figures");
-    }
+    assert_every_seed(1_000, are_gets_quick_while_members_stop);
 }
 
 /// Tests the check itself. A closed node's range is not on its owner, and has nothing to do with the one that is away.

@@ -1,6 +1,7 @@
 //! One member's line turns slow, lossy or throttled, and the node stays alive.
 
 use ringkeep_core::{Fitness, Mode};
+use ringkeep_sim::luck::{Measured, assert_every_seed, demand_no_worse};
 use ringkeep_sim::{Checked, Cut, Latency, Line, MS, Micros, Ring, SECOND, Settings, Stream, Waits};
 
 const NODES: usize = 12;
@@ -21,20 +22,6 @@ fn ring_and_puts(seed: u64) -> Checked<(Ring, Stream)> {
 
 fn verdict(ring: &mut Ring) -> Fitness {
     ring.world.machines[0].status().unwrap().me.fitness()
-}
-
-/// Whether a seed meets the story's figures. A wrong history, or a ring that does not heal, is an error.
-type Story = fn(u64) -> Checked<bool>;
-
-/// For a story whose figures some seeds miss. Which seeds those are changes with any change of the protocol.
-fn assert_most_seeds(story: Story, seeds: u64, misses_max: usize) -> Checked {
-    let met: Vec<bool> = (0..seeds).map(story).collect::<Checked<_>>()?;
-    assert!(met.iter().filter(|is_met| !**is_met).count() <= misses_max, "{met:?}");
-    Ok(())
-}
-
-fn assert_every_seed(story: Story) {
-    (0..2000).for_each(|seed| assert!(story(seed).unwrap(), "seed {seed} misses its figures"));
 }
 
 fn are_quick(waits: &Waits) -> bool {
@@ -100,14 +87,13 @@ fn long_puts_beside_a_throttle(seed: u64) -> Checked<bool> {
 #[test]
 fn a_throttled_line_seldom_fails_a_long_put_from_fifteen_seconds_on_and_is_back_soon_after_it_mends()
 -> Checked {
-    assert_seeds(long_puts_beside_a_throttle, 0..3)?;
-    assert_most_seeds(long_puts_beside_a_throttle, 12, 3)
+    demand_no_worse(60, Measured { misses: 13, seeds: 400 }, long_puts_beside_a_throttle)
 }
 
 #[test]
 #[should_panic(expected = "misses its figures")]
 fn known_issue_a_throttled_line_may_be_found_late_under_long_puts() {
-    assert_every_seed(long_puts_beside_a_throttle);
+    assert_every_seed(5_000, long_puts_beside_a_throttle);
 }
 
 /// On good lines, one range gets a hundred long writes at once. A quarter ask for the value that they replace.
@@ -129,13 +115,13 @@ fn burst_of_long_writes(seed: u64) -> Checked<bool> {
 
 #[test]
 fn an_owner_does_not_fill_its_line_with_repeats_of_long_previous_values() -> Checked {
-    assert_most_seeds(burst_of_long_writes, 12, 5)
+    demand_no_worse(14, Measured { misses: 0, seeds: 200 }, burst_of_long_writes)
 }
 
 /// The burst is the story's closing round of writes, each through a random node.
 #[test]
-fn a_burst_of_long_writes_to_one_range_leaves_none_in_doubt() -> Checked {
-    let story: Story = |seed| {
+fn a_burst_of_long_writes_to_one_range_leaves_none_in_doubt() {
+    let story = |seed| {
         let (mut ring, puts) = ring_and_puts(seed)?;
         ring.pad_values(40_000);
         ring.stream(&Stream { gap: SECOND, ..puts }, 130 * SECOND)?;
@@ -146,7 +132,7 @@ fn a_burst_of_long_writes_to_one_range_leaves_none_in_doubt() -> Checked {
             ending => ending.map(|()| true),
         }
     };
-    assert_most_seeds(story, 60, 0)
+    assert_every_seed(60, story);
 }
 
 /// Node 0's range then takes more than one such uplink can send, and every member has other work too.
@@ -175,14 +161,13 @@ fn three_narrow_uplinks_and_a_fourth_bad_line(seed: u64) -> Checked<bool> {
 
 #[test]
 fn writes_mostly_go_round_three_narrow_uplinks_in_a_row_and_then_round_a_fourth_bad_line() -> Checked {
-    assert_seeds(three_narrow_uplinks_and_a_fourth_bad_line, 0..3)?;
-    assert_most_seeds(three_narrow_uplinks_and_a_fourth_bad_line, 10, 5)
+    demand_no_worse(40, Measured { misses: 26, seeds: 200 }, three_narrow_uplinks_and_a_fourth_bad_line)
 }
 
 #[test]
 #[should_panic(expected = "misses its figures")]
 fn known_issue_beside_three_narrow_uplinks_a_write_may_fail_or_a_fourth_bad_line_be_found_late() {
-    assert_every_seed(three_narrow_uplinks_and_a_fourth_bad_line);
+    assert_every_seed(5_000, three_narrow_uplinks_and_a_fourth_bad_line);
 }
 
 #[test]
@@ -352,14 +337,13 @@ fn gets_beside_a_throttle(seed: u64) -> Checked<bool> {
 
 #[test]
 fn gets_seldom_wait_for_a_throttled_owner() -> Checked {
-    assert_seeds(gets_beside_a_throttle, (0..16).chain([79, 188]))?;
-    assert_most_seeds(gets_beside_a_throttle, 24, 2)
+    demand_no_worse(60, Measured { misses: 3, seeds: 600 }, gets_beside_a_throttle)
 }
 
 #[test]
 #[should_panic(expected = "misses its figures")]
 fn known_issue_a_get_may_wait_over_three_seconds_beside_a_throttled_owner() {
-    assert_every_seed(gets_beside_a_throttle);
+    assert_every_seed(5_000, gets_beside_a_throttle);
 }
 
 /// Prints the longest waits of gets, each the longest of its run.
@@ -370,11 +354,5 @@ fn waits_of_gets() -> Checked {
     let mut waits: Vec<_> = waits.collect::<Checked<_>>()?;
     waits.sort_unstable();
     println!("ms, and seed: {:?}", &waits[waits.len() - 10..]);
-    Ok(())
-}
-
-fn assert_seeds(story: Story, seeds: impl Iterator<Item = u64>) -> Checked {
-    let missed = seeds.filter_map(|seed| story(seed).map(|is_met| (!is_met).then_some(seed)).transpose());
-    assert_eq!(missed.collect::<Checked<Vec<_>>>()?, [0; 0]);
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 use clap::Parser;
 use ringkeep_sim::Checked;
+use ringkeep_sim::luck::{Measured, assert_every_seed, demand_no_worse};
 use ringkeep_sim::scale::{Options, Report, measure};
 
 #[derive(Parser)]
@@ -29,29 +30,25 @@ fn repair_does_not_feed_on_itself_when_a_cut_heals() -> Checked {
 }
 
 /// The top key's readers would ask three times as much of its members as their lines carry.
-fn flash_crowd(seed: u64) -> Checked<Report> {
+fn flash_crowd(seed: u64) -> Checked<bool> {
     let load = "--nodes 300 --uplink 2 --workload flash --rate 8000 --keys 5000000";
-    run(&format!("{load} --seconds 12 --hottest die --hottest-members 3 --seed {seed}"))
+    let report = run(&format!("{load} --seconds 12 --hottest die --hottest-members 3 --seed {seed}"))?;
+    let gets = report.gets_during_cut.unwrap();
+    // No seed may collapse. The worst of 20 served 99.93%, and 19% of its gets were slow.
+    assert!(report.served_percent > Some(99.0) && gets.over_1_s * 2 < gets.count, "seed {seed} collapses");
+    let is_served = report.gets.failed == 0 && report.served_percent == Some(100.0);
+    Ok(is_served && gets.over_1_s * 100 < gets.count)
 }
 
 #[test]
 fn a_flash_crowd_on_slow_lines_is_served_though_the_keys_owner_and_two_members_die() -> Checked {
-    let report = flash_crowd(0)?;
-    let gets = report.gets_during_cut.unwrap();
-    assert_eq!((report.gets.failed, report.served_percent), (0, Some(100.0)));
-    assert!(gets.over_1_s * 100 < gets.count, "{} of {}", gets.over_1_s, gets.count);
-    Ok(())
+    demand_no_worse(52, Measured { misses: 13, seeds: 20 }, flash_crowd)
 }
 
 #[test]
 #[should_panic(expected = "misses its figures")]
 fn known_issue_a_flash_crowd_on_slow_lines_may_wait_or_fail_after_three_members_die() {
-    for seed in 1..20 {
-        let report = flash_crowd(seed).unwrap();
-        let gets = report.gets_during_cut.unwrap();
-        let is_served = report.gets.failed == 0 && report.served_percent == Some(100.0);
-        assert!(is_served && gets.over_1_s * 100 < gets.count, "seed {seed} misses its figures");
-    }
+    assert_every_seed(20, flash_crowd);
 }
 
 /// The full ring's top key alone. Its writers are too many to remember its owner from one write to the next.
@@ -74,13 +71,12 @@ fn passes_an_ordeal(seed: u64) -> Checked<bool> {
 #[test]
 #[should_panic(expected = "misses its figures")]
 fn known_issue_a_request_may_take_over_a_second_fifteen_seconds_after_a_fault() {
-    (0..500).for_each(|seed| assert!(passes_an_ordeal(seed).unwrap(), "seed {seed} misses its figures"));
+    assert_every_seed(1_000, passes_an_ordeal);
 }
 
 #[test]
 fn an_ordeal_passes_a_ring_that_recovers_and_names_the_key_of_one_that_does_not() -> Checked {
-    let passed: Vec<bool> = (0..5).map(passes_an_ordeal).collect::<Checked<_>>()?;
-    assert!(passed[0] && passed.iter().filter(|it| **it).count() >= 3, "{passed:?}");
+    demand_no_worse(12, Measured { misses: 1, seeds: 40 }, passes_an_ordeal)?;
     let failed = report("--nodes 60 --ordeal die --hottest-members 4")?;
     assert!(failed.faults.iter().any(|fault| fault.starts_with("Die: promise 11")), "{:?}", failed.faults);
     assert!(failed.stages[1].blame.worst_keys[0].contains("key 0 "));
