@@ -7,7 +7,7 @@ use ringkeep_core::{Boot, Contact};
 
 use crate::keys::{Credential, Notice};
 
-/// Raised only for a change that older nodes can't skip over.
+/// In the banner of a connection. Raised only for a change that older nodes can't skip over.
 pub const WIRE_VERSION: u8 = 1;
 /// The longest encoded message that is carried.
 pub const PACKET_LEN_MAX: usize = 4 << 20;
@@ -24,7 +24,7 @@ pub mod frame {
     pub const ACK: u8 = 4;
 }
 
-/// What transports say to each other. Release 0.2.0 may also send number 3, which needs no answer.
+/// What transports say to each other.
 #[derive(Debug, Encode, Decode)]
 pub enum Control {
     /// Opens a path through the sender's NAT.
@@ -51,13 +51,6 @@ pub enum Control {
     DoneScouting,
 }
 
-impl Control {
-    /// A probe says only that it has arrived, so a forged one can do no harm.
-    pub fn is_probe(kind: u8, payload: &[u8]) -> bool {
-        kind == frame::CONTROL && matches!(minicbor::decode(payload), Ok(Control::Probe(_)))
-    }
-}
-
 /// The classes of long messages. A request never waits behind a copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 #[cbor(index_only)]
@@ -70,34 +63,7 @@ pub enum Lane {
     Probe,
 }
 
-/// The last six bytes of a salt, which release 0.1.0 draws at random.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum SaltMark {
-    /// The sender reads version 2, and does not know that the receiver does.
-    Upgraded,
-    /// The stream is sealed with AES-GCM-SIV.
-    Siv,
-}
-
-impl SaltMark {
-    fn bytes(self) -> &'static [u8; 6] {
-        match self {
-            SaltMark::Upgraded => b"reads2",
-            SaltMark::Siv => b"gcmsiv",
-        }
-    }
-
-    pub fn put_on(self, mut salt: Salt) -> Salt {
-        salt[10..].copy_from_slice(self.bytes());
-        salt
-    }
-
-    pub fn on(salt: &Salt) -> Option<SaltMark> {
-        [SaltMark::Upgraded, SaltMark::Siv].into_iter().find(|mark| salt.ends_with(mark.bytes()))
-    }
-}
-
-/// All that a stranger needs to open a stream, or a session of version 1.
+/// All that a stranger needs to open a stream.
 #[derive(Clone, Copy)]
 pub struct Introduction {
     pub salt: Salt,

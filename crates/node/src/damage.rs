@@ -15,7 +15,7 @@ const REVIEW: Duration = Duration::from_secs(60);
 
 /// Whether each salvaged record is in a range that is in step on three nodes, or set aside, or was retired by its range.
 fn is_repaired(status: &Status) -> bool {
-    status.stock.as_ref().is_some_and(|stock| stock.loose.is_empty())
+    status.stock.loose.is_empty()
         && status.ranges.iter().all(|range| range.settled && range.members.len() >= 3)
         && status.replicas >= 3
 }
@@ -73,9 +73,8 @@ mod tests {
     #[test]
     fn a_damaged_store_stays_while_any_salvaged_record_may_lack_its_copies() {
         assert!(is_repaired(&repaired()));
-        let doubts: [fn(&mut Status); 5] = [
-            |status| status.stock.as_mut().unwrap().loose.push((Span::ALL, 1)),
-            |status| status.stock = None,
+        let doubts: [fn(&mut Status); 4] = [
+            |status| status.stock.loose.push((Span::ALL, 1)),
             |status| status.ranges[0].settled = false,
             |status| status.ranges[0].members.truncate(2),
             |status| (status.replicas, status.ranges) = (2, Vec::new()),

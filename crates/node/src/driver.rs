@@ -1,5 +1,6 @@
 //! Runs one boot of the protocol: feeds it packets, requests, syncs and time, and carries out what it asks.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -80,7 +81,8 @@ pub struct Driver<'a> {
     /// It hears nothing from the ring, which may have recovered its ranges.
     is_put_out: bool,
     is_unreachable: bool,
-    stranger_met_at: Time,
+    /// When a node of another archive, or of an outdated release, was last refused.
+    refused_at: BTreeMap<Topic, Time>,
     next_status: Time,
     stop_by: Time,
 }
@@ -106,7 +108,7 @@ impl<'a> Driver<'a> {
             is_revoked: false,
             is_put_out: false,
             is_unreachable: false,
-            stranger_met_at: Time(0),
+            refused_at: BTreeMap::new(),
             next_status: Time(0),
             stop_by: Time::NEVER,
         })
@@ -316,6 +318,7 @@ impl<'a> Driver<'a> {
             Incoming::AddressChanged(addr) => self.move_to(addr),
             Incoming::ReplicasRaised(replicas) => self.core.set_replicas(now, replicas),
             Incoming::PutOut(is_put_out) => self.set_put_out(is_put_out),
+            Incoming::Outdated(ip) => self.handle_notice(Notice::Outdated(ip)),
             Incoming::Revoked => self.leave_as_revoked(),
         }
     }
@@ -372,10 +375,8 @@ impl<'a> Driver<'a> {
                 board.clear(Topic::Stall);
                 tracing::info!("{notice}");
             }
-            Notice::OtherArchive { .. } => {
-                board.raise(Topic::OtherArchive, notice.to_string());
-                self.stranger_met_at = self.now();
-            }
+            Notice::OtherArchive { .. } => self.tell_refusal(Topic::OtherArchive, &notice),
+            Notice::Outdated(_) => self.tell_refusal(Topic::Outdated, &notice),
             Notice::LeaveCalledOff => {
                 self.around.inbox.update_report(|report| report.is_leaving = false);
                 tracing::warn!("{notice}");
@@ -388,6 +389,11 @@ impl<'a> Driver<'a> {
             Notice::Joined | Notice::SlowRequest(_) => tracing::info!("{notice}"),
             _ => tracing::warn!("{notice}"),
         }
+    }
+
+    fn tell_refusal(&mut self, topic: Topic, notice: &Notice) {
+        self.around.inbox.board.raise(topic, notice.to_string());
+        self.refused_at.insert(topic, self.now());
     }
 
     fn announce(&self, notice: &[u8]) -> Result<(), OrderError> {
@@ -515,8 +521,8 @@ impl<'a> Driver<'a> {
         } else {
             board.clear(Topic::Folder);
         }
-        if now - self.stranger_met_at > STRANGER_MEMORY {
-            board.clear(Topic::OtherArchive);
+        for (topic, _) in self.refused_at.extract_if(.., |_, at| now - *at > STRANGER_MEMORY) {
+            board.clear(topic);
         }
         let traffic = self.around.transport.traffic();
         if traffic.is_link_narrow {

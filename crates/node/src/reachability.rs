@@ -157,15 +157,6 @@ pub async fn watch(transport: Transport, board: Arc<Board>, findings: mpsc::Send
                 tracing::info!("peers can reach this node again");
             }
         }
-        match transport.outdated_caller() {
-            Some(addr) => {
-                let problem = format!(
-                    "the node at {addr} runs release 0.1.0, and is refused; upgrade it to 0.2.0 first"
-                );
-                board.raise(Topic::Outdated, problem)
-            }
-            None => _ = board.clear(Topic::Outdated),
-        }
         sleep(jittered(if signs.slow_checks == 1 { CONFIRM_AFTER } else { CHECK_INTERVAL })).await;
     }
 }

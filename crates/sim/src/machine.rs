@@ -1,7 +1,9 @@
 //! One node's surroundings: its key, address, disk and clock, and its process if that is running.
 
 use bytes::Bytes;
-use ringkeep_core::{Boot, Contact, Fetch, Id, Intake, Node, Packet, Request, Sender, Status, Ticket, Time};
+use ringkeep_core::{
+    Boot, Contact, Fetch, Id, Intake, Node, Packet, Release, Request, Sender, Status, Ticket, Time,
+};
 use rustc_hash::FxHashMap;
 
 use crate::uplink::Uplink;
@@ -21,6 +23,8 @@ pub struct Machine {
     pub contact: Contact,
     pub host: usize,
     pub gateway: bool,
+    /// What its next run says that it is.
+    pub release: Release,
     pub disk: Disk,
     pub fate: Fate,
     /// No sync ends before this.
@@ -55,6 +59,7 @@ impl Machine {
             contact,
             host,
             gateway: false,
+            release: Release::CURRENT,
             disk: Disk::default(),
             fate: Fate::Present,
             stalled_until: 0,

@@ -83,7 +83,7 @@ impl<'a> Census<'a> {
             let (first, last) = (stretches.remove(0), stretches.len() - 1);
             stretches[last].extend(first);
         }
-        let stocks = nodes.values().filter_map(|status| Some(status.stock.as_ref()?.epoch_max));
+        let stocks = nodes.values().map(|status| status.stock.epoch_max);
         let epoch_max = stocks.chain(stretches.iter().map(|stretch| stretch.epoch)).max().unwrap_or(0);
         Census { nodes, epoch_max, stretches }
     }

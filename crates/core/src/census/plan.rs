@@ -41,7 +41,7 @@ impl<'a> Census<'a> {
         }
         let spans = stretch.spans();
         let count = |status: &&'a Status| {
-            let stock = status.stock.as_ref()?;
+            let stock = &status.stock;
             let loose = if stretch.has_full_member() { &stock.salvaged } else { &stock.loose }.iter();
             let within = loose.filter(|(loose, _)| spans.iter().any(|span| span.overlap(*loose).is_some()));
             Some((&status.me, within.map(|(_, keys)| *keys).reduce(u64::saturating_add)?))
@@ -73,7 +73,7 @@ impl<'a> Census<'a> {
         };
         Some(RecoveryPlan {
             agent: agent.me.contact,
-            seen: (agent.me.boot, agent.stock.as_ref()?.clock),
+            seen: (agent.me.boot, agent.stock.clock),
             epoch: stretch.epoch,
             epoch_max: self.epoch_max,
             members,

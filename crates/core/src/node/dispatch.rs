@@ -72,9 +72,7 @@ impl Node {
         match (self.replica.lineage(), theirs) {
             (Some(ours), Some(theirs)) if ours != theirs => {
                 self.replica.note_other_archive();
-                if self.cx.now >= self.complain_at {
-                    self.complain_at = self.cx.now + COMPLAINT_INTERVAL;
-                    self.cx.notify(Notice::OtherArchive { peer: from.contact, theirs, ours });
+                if self.complain(Notice::OtherArchive { peer: from.contact, theirs, ours }) {
                     // An empty packet, so that the other side can say what is wrong too.
                     self.cx.outbox.entry((from.contact, false)).or_default();
                 }
@@ -84,6 +82,16 @@ impl Node {
             _ => {}
         }
         true
+    }
+
+    /// Returns false if the last complaint is too recent for another.
+    fn complain(&mut self, notice: Notice) -> bool {
+        let is_due = self.cx.now >= self.complain_at;
+        if is_due {
+            self.complain_at = self.cx.now + COMPLAINT_INTERVAL;
+            self.cx.notify(notice);
+        }
+        is_due
     }
 
     /// Only the receiver can tell whether a direct path works, so it tells the sender.
@@ -111,6 +119,14 @@ impl Node {
             Message::Overlay(OverlayMessage::Pong(echo, ..))
                 if self.cx.budget.handle_pong(from.id(), echo.0) => {}
             Message::Overlay(message) => self.ring.handle_message(&mut self.cx, from, message),
+            // The ring is only a hint, and its messages are how an upgrade becomes known.
+            _ if self
+                .ring
+                .record(from.id())
+                .is_some_and(|peer| peer.boot == from.boot && peer.is_outdated()) =>
+            {
+                self.complain(Notice::Outdated(from.contact.addr.ip()));
+            }
             Message::Member(_)
             | Message::Election(_)
             | Message::Owner(_)

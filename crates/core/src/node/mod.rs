@@ -340,7 +340,7 @@ impl Node {
             has_set_aside: self.replica.disk().has_set_aside,
             lost,
             lost_count,
-            stock: Some(self.replica.take_stock(&mut self.cx, &mut self.ring)),
+            stock: self.replica.take_stock(&mut self.cx, &mut self.ring),
             known_peers: self.ring.known_peer_count() as u32,
             counters: Counters { slowed_ms: self.cx.pace.lost().as_millis() as u64, ..self.cx.counters },
         }

@@ -1,6 +1,6 @@
 //! What a node tells its driver.
 
-use std::net::SocketAddr;
+use std::net::IpAddr;
 
 use crate::types::{Answer, Contact, Fitness, Id, Lineage, Span, StoreError, Ticket};
 
@@ -23,9 +23,9 @@ pub enum Notice {
     #[error("refused {}: it belongs to archive {theirs}, and this node to archive {ours}", peer.addr)]
     OtherArchive { peer: Contact, theirs: Lineage, ours: Lineage },
     #[error(
-        "refused {0}, which runs a release before 0.3.0; upgrade every node to 0.3.0 before any goes further"
+        "refused a node at {0}, which runs a release before 0.3.0; upgrade every node to 0.3.0 before any goes further"
     )]
-    Outdated(SocketAddr),
+    Outdated(IpAddr),
     #[error("the disk has stopped answering; this node hands its ranges over until it recovers")]
     DiskStalled,
     #[error("the disk answers again")]

@@ -12,27 +12,13 @@ use crate::types::Position;
 pub struct Features(#[n(0)] pub u64);
 
 impl Features {
-    /// Every node that is admitted has these. Release 0.2.0 still looks for them.
-    const SINCE_0_2: Features = Features(0b1_0011_1001);
-    /// It passes on word that a key is hot.
-    pub const HOT_WORD: Features = Features(1 << 13);
-    /// It reads news in brief.
-    pub const BRIEF_NEWS: Features = Features(1 << 12);
-    /// As an owner, it leaves a successor with a slow line in peace.
-    pub const SPARES_SLOW_LINES: Features = Features(1 << 16);
-    /// As a member, it expects few beats from the owner of a range at rest. As an owner, it bars writes for longer.
-    pub const RARE_BEATS: Features = Features(1 << 20);
+    /// Every node has these, but release 0.3.0 still looks for them.
+    const SINCE_0_3: Features = Features(1 << 12 | 1 << 13 | 1 << 16 | 1 << 20);
     /// It keeps the ring's clock, and reads a write's date on it.
     pub const RING_CLOCK: Features = Features(1 << 24);
 
     /// All that this version has.
-    pub const CURRENT: Features = Features::all_of(&[
-        Features::BRIEF_NEWS,
-        Features::SINCE_0_2,
-        Features::HOT_WORD,
-        Features::RARE_BEATS,
-        Features::SPARES_SLOW_LINES,
-    ]);
+    pub const CURRENT: Features = Features::all_of(&[Features::SINCE_0_3]);
 
     pub const fn all_of(list: &[Features]) -> Features {
         match list {
@@ -77,7 +63,7 @@ impl std::str::FromStr for Release {
     fn from_str(text: &str) -> Result<Release, Self::Err> {
         match text.split('.').map(str::parse).collect::<Result<Vec<u8>, _>>().as_deref() {
             Ok(&[major, minor, patch]) => Ok(Release(u32::from_be_bytes([0, major, minor, patch]))),
-            _ => Err("expected a version such as 0.2.0"),
+            _ => Err("expected a version such as 0.4.0"),
         }
     }
 }

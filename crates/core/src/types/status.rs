@@ -47,12 +47,12 @@ pub struct Status {
     #[cbor(n(17), default)]
     pub lost_count: u32,
     #[n(20)]
-    pub stock: Option<Stock>,
+    pub stock: Stock,
 }
 
 impl Status {
     pub fn awaits_room(&self) -> bool {
-        self.stock.as_ref().is_some_and(|stock| stock.awaits_room)
+        self.stock.awaits_room
     }
 }
 

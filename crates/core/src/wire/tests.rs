@@ -1,4 +1,4 @@
-//! Packets as wire version 1 has them. Nodes of many versions share a ring, so these bytes never change.
+//! Packets as the first release wrote them. Nodes of many versions share a ring, so these bytes never change.
 
 use crate::types::{
     Ballot, Boot, Change, Condition, Contact, Id, Intake, Lineage, NodeKey, Peer, PeerInfo, Record, Roster,

@@ -45,9 +45,7 @@ pub enum Refusal {
     },
     /// The caller's own finding. No seed sends it.
     #[n(6)]
-    #[error(
-        "the seed runs release 0.1.0, which this node does not work with; upgrade the ring to 0.2.0 first"
-    )]
+    #[error("the seed runs a release before 0.3.0; upgrade every node to 0.3.0 before any goes further")]
     Outdated,
     /// The caller's own finding too.
     #[n(7)]

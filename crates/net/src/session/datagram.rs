@@ -119,7 +119,7 @@ impl Header {
 /// "I can't accept that datagram from that address." It is shorter than any datagram that earns one.
 pub struct Challenge {
     pub from: u64,
-    /// What the datagram went by: its sender's name, or in version 1 its session.
+    /// The name of the datagram's sender.
     pub subject: u64,
     pub cookie: Mac,
 }

@@ -10,8 +10,6 @@ const LIFE: Tick = 3 * TICKS_A_SECOND;
 const PARKED_MAX: usize = 512;
 const PARKED_BYTES_MAX: usize = 512 << 10;
 const PARTIALS_MAX: usize = 256;
-/// Nodes of version 1 send datagrams this long.
-const PIECE_LEN_MAX: usize = 1400;
 
 pub const FRAGMENTS_MAX: usize = 6;
 /// The kind of the whole, the fragment's index, and the count of fragments.
@@ -73,7 +71,7 @@ impl Fragments {
         now: Tick,
     ) -> Option<(u8, Vec<u8>)> {
         let (&[kind, index, count], piece) = fragment.split_first_chunk()?;
-        if index >= count || usize::from(count) > FRAGMENTS_MAX || piece.len() > PIECE_LEN_MAX {
+        if index >= count || usize::from(count) > FRAGMENTS_MAX || piece.len() > super::DATAGRAM_LEN_MAX {
             return None;
         }
         while self.0.len() > PARTIALS_MAX || self.0.front().is_some_and(|oldest| oldest.since + LIFE < now) {

@@ -17,7 +17,6 @@ mod sounding;
 mod stream_keys;
 #[cfg(test)]
 mod tests;
-mod version1;
 mod width;
 
 use std::net::SocketAddr;
@@ -57,8 +56,6 @@ pub struct Sessions {
     /// Datagrams that peers have sent, going by their counters, and that have not come.
     pub missed: i64,
     pub own_link: OwnLink,
-    /// The last node of release 0.1.0 that called, and when.
-    pub outdated: Option<(SocketAddr, Tick)>,
     /// Where a node listens that has the ring's secret, and whose credential did not hold.
     pub unverified: Option<SocketAddr>,
     /// When a datagram last came from a peer that no NAT would have expected.
@@ -73,7 +70,6 @@ pub struct Sessions {
     /// Peers' sessions that later ones have replaced. A recording of one must not bring it back.
     retired: Recent<()>,
     ciphers: Ciphers,
-    version1: Recent<version1::Inbound>,
     parked: Parked,
     fragments: Fragments,
     scratch: Vec<u8>,
@@ -88,7 +84,6 @@ impl Sessions {
             first_contacts: 0,
             missed: 0,
             own_link: OwnLink::default(),
-            outdated: None,
             unverified: None,
             stranger_called_at: None,
             soundings: Soundings::default(),
@@ -99,7 +94,6 @@ impl Sessions {
             peers: Recent::new(PEERS_MAX),
             retired: Recent::new(RETIRED_MAX),
             ciphers: Ciphers::new(),
-            version1: Recent::new(version1::SESSIONS_MAX),
             parked: Parked::default(),
             fragments: Fragments::default(),
             scratch: Vec::new(),
@@ -215,12 +209,10 @@ impl Sessions {
     /// Forgets what has long been unused.
     pub fn tidy(&mut self, now: Tick) {
         self.peers.keep_since(now.saturating_sub(PEER_LIFE));
-        self.version1.keep_since(now.saturating_sub(version1::SESSION_LIFE));
     }
 
     /// Has every peer show its credential again.
     pub fn forget_all(&mut self) {
         self.peers.clear();
-        self.version1.clear();
     }
 }

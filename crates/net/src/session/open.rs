@@ -10,7 +10,7 @@ use ringkeep_core::{Boot, Contact, Sender, codec};
 use super::datagram::{Challenge, Form, Header, SessionId, name_of};
 use super::peers::{MAPPING_LIFE_MAX, Peer};
 use super::width::kind_in;
-use super::{DATAGRAM_LEN_MAX, ReplayWindow, Sessions, Tick, version1};
+use super::{DATAGRAM_LEN_MAX, ReplayWindow, Sessions, Tick};
 use crate::crypto::{MAC_LEN, Mac, Purpose};
 use crate::keys::Credential;
 use crate::wire::{Control, addr_bytes, addr_from, frame, ip_bytes, take};
@@ -34,26 +34,24 @@ pub enum Output<'a> {
     },
 }
 
-/// What either version makes of a datagram that is not rejected outright.
-pub(super) enum Unsealed<'a> {
+/// What comes of a datagram that is not rejected outright.
+enum Unsealed<'a> {
     Doubtful { subject: u64, cookie: Mac },
     Authentic(Authentic<'a>),
 }
 
-pub(super) struct Authentic<'a> {
-    pub from: Sender,
-    pub shared_ip_port: Option<u16>,
+struct Authentic<'a> {
+    from: Sender,
+    shared_ip_port: Option<u16>,
     /// As in a [`Challenge`].
-    pub subject: u64,
-    pub session: SessionId,
-    pub counter: u32,
+    subject: u64,
+    session: SessionId,
+    counter: u32,
     /// Whether datagrams from its source may be parked, waiting for this one.
-    pub ends_doubt: bool,
-    pub is_proof: bool,
-    /// Whether AES-GCM sealed it. A sender that was put back with its memory has given that key away.
-    pub is_forgeable: bool,
+    ends_doubt: bool,
+    is_proof: bool,
     /// The digest of notices, the frame's kind and the payload.
-    pub plain: &'a [u8],
+    plain: &'a [u8],
 }
 
 impl Sessions {
@@ -72,10 +70,7 @@ impl Sessions {
         let mut copy = std::mem::take(&mut self.opened);
         copy.clear();
         copy.extend_from_slice(datagram);
-        let unsealed = match version1::Header::read(datagram) {
-            Some(header) => self.unseal_version1(&header, source, &mut copy, now),
-            None => Header::read(datagram).and_then(|header| self.unseal(&header, source, &mut copy, now)),
-        };
+        let unsealed = Header::read(datagram).and_then(|header| self.unseal(&header, source, &mut copy, now));
         let result = unsealed.and_then(|unsealed| match unsealed {
             Unsealed::Authentic(authentic) => self.deliver(authentic, now, out),
             Unsealed::Doubtful { subject, cookie } => {
@@ -193,13 +188,12 @@ impl Sessions {
             counter: header.counter,
             ends_doubt: !was_proven || header.credential.is_some(),
             is_proof: header.cookie.is_some(),
-            is_forgeable: false,
             plain,
         }))
     }
 
     /// Turns away outsiders, datagrams for other nodes, and this run's own, for the price of a hash.
-    pub(super) fn check_addressee(&self, header: &[u8], credential: &Credential, boot: Boot) -> Option<()> {
+    fn check_addressee(&self, header: &[u8], credential: &Credential, boot: Boot) -> Option<()> {
         let (covered, mac) = header.split_at(header.len() - MAC_LEN);
         let is_for_me =
             self.membership.ring_mac()?.matches(Purpose::Datagrams, &[&self.me.key.0, covered], mac);
@@ -223,9 +217,6 @@ impl Sessions {
             if authentic.is_proof {
                 self.tell(&from.contact, &Control::Seen(source.ip()), now, out)?;
             }
-        }
-        if authentic.is_forgeable && !Control::is_probe(kind, plain) {
-            return self.tell(&from.contact, &Control::Ping, now, out);
         }
         self.peers.touch(name_of(&from.contact.key), now)?.digest = Some(digest);
         if kind == frame::ACK {

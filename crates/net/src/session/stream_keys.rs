@@ -1,22 +1,24 @@
-//! The keys of streams. Each direction begins with a preface, whose salt also says which cipher follows.
+//! The keys of streams. Each direction begins with a preface.
 
 use ringkeep_core::NodeKey;
 
 use super::{Sessions, Tick};
 use crate::crypto::{Cipher, MAC_LEN, Purpose, Secret, random};
-use crate::wire::{Introduction, Salt, SaltMark};
+use crate::wire::{Introduction, Salt};
 
 pub const PREFACE_LEN: usize = Introduction::LEN + MAC_LEN;
+/// Release 0.3.0 takes no stream whose salt ends otherwise.
+const SALT_END: &[u8] = b"gcmsiv";
 
 fn cipher(secret: &Secret, from: &NodeKey, to: &NodeKey, salt: &Salt) -> Cipher {
-    let key = secret.derive(Purpose::Stream, from, to, salt);
-    if SaltMark::on(salt) == Some(SaltMark::Siv) { Cipher::siv(&key) } else { Cipher::gcm(&key) }
+    Cipher::siv(&secret.derive(Purpose::Stream, from, to, salt))
 }
 
 impl Sessions {
     /// The preface and key for our direction of a stream.
     pub fn begin_stream(&mut self, to: &NodeKey, now: Tick) -> Option<(Vec<u8>, Cipher)> {
-        let (salt, me, credential) = (SaltMark::Siv.put_on(random()), self.me, self.membership.credential());
+        let (mut salt, me, credential): (Salt, _, _) = (random(), self.me, self.membership.credential());
+        salt[size_of::<Salt>() - SALT_END.len()..].copy_from_slice(SALT_END);
         let cipher = cipher(&self.peer(to, now)?.secret, &me.key, to, &salt);
         let mut preface = Vec::new();
         Introduction { salt, credential, boot: self.boot, addr: me.addr }.write(&mut preface);
@@ -33,7 +35,6 @@ impl Sessions {
         let ((covered, mac), me) = (preface.split_at(Introduction::LEN), self.me.key);
         self.membership.ring_mac()?.matches(Purpose::Stream, &[&me.0, covered], mac).then_some(())?;
         let introduction = Introduction::read(&mut &*covered).filter(|it| it.credential.node() != me)?;
-        self.refuse_if_outdated(&introduction, now)?;
         let peer = self.admit(&introduction.credential, now)?;
         Some((introduction, cipher(&peer.secret, &peer.key, &me, &introduction.salt)))
     }

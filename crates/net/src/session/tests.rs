@@ -514,30 +514,3 @@ fn a_key_of_small_order_gets_no_session() {
 fn a_full_table_holds_six_megabytes() {
     assert!(PEERS_MAX * (size_of::<Peer>() + size_of::<(u64, Tick)>()) < 6_300_000);
 }
-
-/// A recorded first datagram, as heard by the node that it was for. The keys in the fixtures were made for these tests alone.
-fn recorded_from(release: &str) -> (Sessions, Outcome) {
-    let fixtures = std::path::Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures")).join(release);
-    let identity = Identity::load(&fixtures.join("test-only-node.key")).unwrap();
-    let mut receiver = Sessions::new(Membership::new(identity), Boot(1), ELSEWHERE);
-    let datagram = std::fs::read_to_string(fixtures.join("first-datagram.hex")).unwrap();
-    let heard = receiver.hear(([192, 0, 2, 1], 7402).into(), &hex::decode(datagram.trim()).unwrap());
-    (receiver, heard)
-}
-
-/// Pins the layout and the key derivation.
-#[test]
-fn a_first_datagram_of_release_0_2_0_is_not_believed_and_is_answered_in_version_2() {
-    let (receiver, heard) = recorded_from("0.2.0");
-    assert!(!heard.is_rejected && heard.packets.is_empty());
-    let [(_, answer)] = &heard.sent[..] else { panic!("expected one answer") };
-    assert_eq!(answer[0], Form::Introduced as u8);
-    assert_eq!(receiver.peers.used_since(0).map(|peer| peer.boot).collect::<Vec<_>>(), [Boot(5)]);
-}
-
-#[test]
-fn a_node_of_release_0_1_0_is_refused_and_named() {
-    let (receiver, heard) = recorded_from("0.1.0");
-    assert!(heard.is_ignored());
-    assert_eq!(receiver.outdated, Some((([192, 0, 2, 1], 7402).into(), 1)));
-}

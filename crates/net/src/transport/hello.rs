@@ -19,7 +19,7 @@ use super::address::{Scope, scope};
 use super::framing::{self, OPENING_TIMEOUT, SEALED_LEN_MAX, invalid, read_frame, with_len, within};
 use super::housemates::is_across_router;
 use super::reach::ProbeRequest;
-use super::{Shared, State};
+use super::{Incoming, Shared, State};
 use crate::crypto::{Cipher, MAC_LEN, Purpose, Secret, fingerprint, random};
 use crate::keys::{Credential, Membership, Notice, Refusal, RingId};
 use crate::session::{TICKS_A_SECOND, Tick};
@@ -66,7 +66,7 @@ struct Hello {
     nonce: ByteArray<16>,
     #[n(3)]
     probe: Option<ProbeRequest>,
-    /// Of the caller's notices. Release 0.2.0 sends neither this nor the next.
+    /// Of the caller's notices. Releases before 0.3.0 are known by the lack of it.
     #[n(4)]
     digest: Option<u32>,
     /// For a seed that has not heard of the key that invited the caller.
@@ -110,10 +110,9 @@ struct Welcome {
     /// Those that the caller may lack.
     #[n(2)]
     notices: Vec<Notice>,
-    /// Only release 0.1.0 gives none.
     #[n(3)]
     directions: Option<Directions>,
-    /// How many copies the seed keeps. Release 0.2.0 does not say.
+    /// How many copies the seed keeps. Releases before 0.3.0 are known by the lack of it.
     #[n(4)]
     replicas: Option<u8>,
 }
@@ -214,8 +213,12 @@ impl Shared {
                 let plain = cipher.and_then(|cipher| cipher.open((0, 0), &request.hello, &mut sealed));
                 let mut welcome: Welcome =
                     decode(plain.ok_or_else(|| invalid("the reply is not authentic"))?)?;
-                let (seen, directions) = (welcome.seen, welcome.directions.take().ok_or(Refusal::Outdated)?);
-                self.take_welcome(state, &credential, welcome)?;
+                let Some((directions, replicas)) = welcome.directions.take().zip(welcome.replicas) else {
+                    state.inbox.push(Incoming::Outdated(seed.ip()));
+                    return Err(Refusal::Outdated.into());
+                };
+                let seen = welcome.seen;
+                self.take_welcome(state, &credential, welcome, replicas)?;
                 if !is_other_family(seed, directions.announced) {
                     self.note_seen(state, key, seen);
                 } else if !self.sockets.speaks(directions.announced.ip()) {
@@ -250,6 +253,7 @@ impl Shared {
         state: &mut State,
         seed: &Credential,
         welcome: Welcome,
+        replicas: u8,
     ) -> Result<(), HelloError> {
         // Notices come first: they speak for themselves, and may name the authority that invited the seed.
         self.learn(state, welcome.notices).unwrap_or_default();
@@ -262,10 +266,8 @@ impl Shared {
         match membership.ring_secret() {
             Some(own) if own.0 == *welcome.ring_secret => Ok(()),
             Some(_) => Err(Refusal::AnotherRing.into()),
-            None => match welcome.replicas.filter(|ring| *ring != invitation) {
-                Some(ring) => Err(Refusal::OtherCount { ring, invitation }.into()),
-                None => Ok(membership.enter(Secret(*welcome.ring_secret)).map_err(io::Error::other)?),
-            },
+            None if replicas != invitation => Err(Refusal::OtherCount { ring: replicas, invitation }.into()),
+            None => Ok(membership.enter(Secret(*welcome.ring_secret)).map_err(io::Error::other)?),
         }
     }
 
@@ -313,6 +315,11 @@ impl Shared {
         if let Err(refusal) = verdict {
             let proof = (refusal == Refusal::NodeRevoked).then_some(notices);
             return Ok(Reply::Refused(refusal, proof));
+        }
+        if hello.digest.is_none() {
+            state.inbox.push(Incoming::Outdated(ip));
+            // Of the refusals that it can read, this one tells it to upgrade.
+            return Ok(Reply::Refused(Refusal::IncompatibleVersion { ours: 1, theirs: 2 }, None));
         }
 
         let secret =

@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ringkeep_core::{Contact, Outflow, Unsent, Way, codec};
+use ringkeep_core::{Contact, Outflow, Unsent, Way};
 use rustc_hash::FxHashMap;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -170,8 +170,8 @@ impl Shared {
         let begun = self.state.lock().sessions.begin_stream(&to.key, self.now());
         let (preface, cipher) = begun.ok_or(io::ErrorKind::PermissionDenied)?;
         let mut cipher = FrameCipher::new(cipher);
-        // Release 0.2.0 writes back on a stream that names any other lane.
-        let first = cipher.seal(frame::CONTROL, &codec::encode(&Lane::Probe));
+        // It only proves that the sender has the key.
+        let first = cipher.seal(frame::CONTROL, &[]);
         Ok(([framing::banner(framing::STREAM), preface, first].concat(), cipher))
     }
 

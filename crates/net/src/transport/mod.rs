@@ -52,7 +52,6 @@ use crate::emulation::{DELAY_LINE_ENV, EMULATE_ENV, Emulator};
 use crate::keys::{Acquaintance, Identity, Membership, Notice, Unauthorized};
 use crate::session::{Recent, Sessions, TICKS_A_SECOND, Tick};
 
-const OUTDATED_SHOWN_FOR: Tick = 300 * TICKS_A_SECOND;
 const LAST_SAVE_WAIT: Duration = Duration::from_secs(1);
 
 pub struct TransportConfig {
@@ -103,6 +102,8 @@ pub enum Incoming {
     /// [`Transport::is_put_out`] has changed. A later retirement may keep an invitation that had lapsed.
     PutOut(bool),
     ReplicasRaised(u8),
+    /// A hello to or from a node of the ring has shown it to be of a release before 0.3.0.
+    Outdated(IpAddr),
 }
 
 /// A cheap handle. The sockets close soon after the last clone is dropped.
@@ -345,12 +346,6 @@ impl Transport {
             is_link_narrow: sessions.own_link.is_narrow(now),
             ..counts
         }
-    }
-
-    /// A node of release 0.1.0 that has lately been refused.
-    pub fn outdated_caller(&self) -> Option<SocketAddr> {
-        let (addr, at) = self.shared.state.lock().sessions.outdated?;
-        (self.shared.now() < at + OUTDATED_SHOWN_FOR).then_some(addr)
     }
 
     pub fn uplink(&self) -> Uplink {

@@ -17,7 +17,7 @@ use super::framing::{self, FrameCipher, OPENING_TIMEOUT, SEALED_LEN_MAX, invalid
 use super::{Incoming, Shared, sockets};
 use crate::crypto::prefix;
 use crate::session::PREFACE_LEN;
-use crate::wire::{Control, Introduction, SaltMark, WIRE_VERSION, canonical};
+use crate::wire::{Control, Introduction, WIRE_VERSION, canonical};
 
 /// How many streams are remembered, to refuse a replay of one.
 pub const REMEMBERED_MAX: usize = 14_000;
@@ -156,11 +156,6 @@ impl Shared {
                 || has_news && membership.verify(&credential).is_none()
             {
                 return Err(invalid("the peer is shut out"));
-            }
-            // As with a datagram of version 1, the answer moves the sender on.
-            if SaltMark::on(&inlet.peer.salt) != Some(SaltMark::Siv) && !Control::is_probe(kind, payload) {
-                self.send_control(state, from.contact, &Control::Ping);
-                return Ok(());
             }
             state.meter.counts.bytes_received += 4 + len as u64;
             state.meter.meet(from.contact.addr, None, self.now());

@@ -1,6 +1,6 @@
 use std::time::{Duration, SystemTime};
 
-use ringkeep_core::Boot;
+use ringkeep_core::{Boot, codec};
 use ringkeep_net::{
     Authority, Decree, Emulation, HelloError, Identity, Incoming, Invitation, InvitationId, Refusal, Subject,
     Terms, Unauthorized, WIRE_VERSION,
@@ -74,6 +74,41 @@ async fn another_wire_version_is_refused_by_name_on_both_sides() {
     stream.write_all(b"RKNP\x09\x00 and whatever a later version says").await.unwrap();
     stream.read_to_end(&mut reply).await.unwrap();
     assert_eq!(reply, [b'R', b'K', b'N', b'P', WIRE_VERSION, 0]);
+}
+
+#[tokio::test]
+async fn a_hello_of_a_release_before_0_3_0_is_refused_and_reported() {
+    use minicbor::bytes::ByteVec;
+    use minicbor::{Decode, Encode};
+    #[derive(Encode, Decode)]
+    struct Request(#[n(0)] ByteVec);
+    /// The ring, the credential and the nonce, which is all that it had.
+    #[derive(Encode, Decode)]
+    struct Hello(#[n(0)] ByteVec, #[n(1)] ByteVec, #[n(2)] ByteVec);
+    #[derive(Decode)]
+    enum Reply {
+        #[n(0)]
+        Refused(#[n(0)] Refusal),
+    }
+
+    let (ring, tap) = (Ring::found(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let newcomer = ring.newcomer(&ring.invitation, |_| {});
+    let overhear = async {
+        let (mut stream, mut banner) = (tap.accept().await.unwrap().0, [0; 6]);
+        stream.read_exact(&mut banner).await.unwrap();
+        let mut request = vec![0; stream.read_u32().await.unwrap() as usize];
+        stream.read_exact(&mut request).await.unwrap();
+        (banner, minicbor::decode::<Request>(&request).unwrap())
+    };
+    let (_, (banner, Request(hello))) = tokio::join!(newcomer.hello(tap.local_addr().unwrap()), overhear);
+    let request = codec::encode(&Request(codec::encode(&minicbor::decode::<Hello>(&hello).unwrap()).into()));
+
+    let (mut stream, mut reply) = (TcpStream::connect(ring.founder.local_addr()).await.unwrap(), Vec::new());
+    stream.write_all(&[&banner[..], &(request.len() as u32).to_be_bytes(), &request].concat()).await.unwrap();
+    stream.read_to_end(&mut reply).await.unwrap();
+    let Reply::Refused(refusal) = minicbor::decode(&reply[10..]).expect("a refusal");
+    assert!(refusal.to_string().contains("upgrade"), "{refusal}");
+    assert_eq!(ring.founder.next().await, Incoming::Outdated([127, 0, 0, 1].into()));
 }
 
 #[tokio::test]

@@ -14,8 +14,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ringkeep_core::{
-    Answer, Boot, Config, Contact, Failure, Id, Intake, Lineage, Node, NodeKey, PeerInfo, Position, Request,
-    SharedRing, Table, Time, Tuning,
+    Answer, Boot, Config, Contact, Failure, Id, Intake, Lineage, Node, NodeKey, PeerInfo, Position, Profile,
+    Request, SharedRing, Table, Time, Tuning,
 };
 use ringkeep_wan::Wan;
 use rustc_hash::FxHashMap;
@@ -229,7 +229,7 @@ impl World {
             host: format!("h{}", machine.host),
             machine: (!settings.names_hosts).then_some(machine.host as u64),
             intake: Intake::Open,
-            profile: Some(Default::default()),
+            profile: Some(Profile { release: machine.release, ..Profile::default() }),
         };
         if let Some(profile) = &mut me.profile
             && settings.zones > 0
