@@ -4,6 +4,9 @@
 //! comes after that much came later. A pause needs no detecting, as it leaves no such marks. Dates err on the early
 //! side, where the cost is a refusal and not a write that its client has given up on.
 //!
+//! After a pause the kernel can still say when the last segment came. That dates the last request that waits, and all
+//! of them if they came in one segment. It keeps no time for earlier segments.
+//!
 //! A socket that is full holds its sender back, and what waits there passes every mark as new. So a connection whose
 //! backlog is overdue has fallen *behind*: its dates stand still until it has been silent for a while.
 
@@ -17,7 +20,7 @@ use std::time::Duration;
 
 use ringkeep_node::Moment;
 use rustix::event::{PollFd, PollFlags, Timespec};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::Instant;
 
@@ -25,6 +28,23 @@ use tokio::time::Instant;
 pub(crate) const BACKLOG: u16 = 1024;
 /// A socket that holds less than this, or than half of the room that it still offers, has not held its sender back.
 const CROWD_BYTES: u64 = 4 << 10;
+/// The kernel's ticks are no longer.
+const TICK_MAX: Duration = Duration::from_millis(10);
+
+/// Ties the clock by which the kernel dates segments, which stands still in a suspend, to the one that deadlines go by.
+#[derive(Clone, Copy)]
+struct Anchor(Moment, std::time::Instant);
+
+impl Anchor {
+    fn now() -> Anchor {
+        Anchor(Moment::now(), std::time::Instant::now())
+    }
+
+    /// The earliest that a segment came, if that was after this. Any suspend is taken to have followed it.
+    fn date(self, age: Duration, asked_at: std::time::Instant) -> Option<Moment> {
+        Some(self.0 + (asked_at - self.1).checked_sub(age + TICK_MAX)?)
+    }
+}
 
 /// When the items of one of the kernel's queues came: a connection's bytes, or a port's connections.
 struct Marks {
@@ -65,23 +85,28 @@ impl Marks {
 pub(crate) struct Entrance {
     socket: TcpListener,
     marks: Marks,
+    /// From before every connection that waits.
+    anchor: Anchor,
     wait_max: Duration,
 }
 
 impl Entrance {
     /// Nothing was sent to `socket` before `bound_at`. What has waited for `wait_max` is overdue.
     pub fn new(socket: TcpListener, bound_at: Moment, wait_max: Duration) -> Entrance {
-        let mut entrance = Entrance { socket, marks: Marks::new(bound_at), wait_max };
+        let mut entrance = Entrance { socket, marks: Marks::new(bound_at), anchor: Anchor::now(), wait_max };
         entrance.mark();
         entrance
     }
 
     /// The kernel says only whether this queue is empty.
     pub fn mark(&mut self) {
-        let now = Moment::now();
+        let now = Anchor::now();
         let ready =
             rustix::event::poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], Some(&Timespec::default()));
-        self.marks.mark(now, if ready == Ok(0) { 0 } else { u64::from(BACKLOG) + 1 });
+        self.marks.mark(now.0, if ready == Ok(0) { 0 } else { u64::from(BACKLOG) + 1 });
+        if ready == Ok(0) {
+            self.anchor = now;
+        }
     }
 
     pub fn poll_accept(
@@ -103,6 +128,9 @@ impl Entrance {
             latest_read: (0, connected),
             read_at: connected,
             marked_at: connected,
+            anchor: self.anchor,
+            segments_read: 0,
+            last_of_backlog: None,
             woke_at: connected,
             room: (0, connected),
             behind: None,
@@ -121,6 +149,11 @@ struct Socket {
     latest_read: (u64, Moment),
     read_at: Moment,
     marked_at: Moment,
+    anchor: Anchor,
+    /// At least.
+    segments_read: u32,
+    /// The place of the last byte that came during a pause, if it has a date of its own. A read begins there.
+    last_of_backlog: Option<u64>,
     woke_at: Moment,
     /// What it offered its sender, and when. That was long after a read, which would have made room.
     room: (u64, Moment),
@@ -134,15 +167,26 @@ struct Behind {
     date: Moment,
 }
 
-/// The window that the socket last advertised. Before 6.2 Linux leaves it zero.
-#[expect(unsafe_code, reason = "no wrapper has this field")]
-fn offered_window(stream: &TcpStream) -> u64 {
+struct TcpInfo {
+    /// The window that the socket last advertised. Before 6.2 Linux leaves it zero.
+    offered_window: u64,
+    /// How many have brought data.
+    segments: u32,
+    last_segment_age: Duration,
+}
+
+#[expect(unsafe_code, reason = "no wrapper has these fields")]
+fn tcp_info(stream: &TcpStream) -> TcpInfo {
     // `struct tcp_info`, as far as `tcpi_rcv_wnd`.
     let mut info = [0u32; 59];
     let (pointer, mut len) = (info.as_mut_ptr().cast(), size_of_val(&info) as libc::socklen_t);
     // SAFETY: the kernel writes at most `len` bytes there.
     unsafe { libc::getsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, pointer, &mut len) };
-    info[58].into()
+    TcpInfo {
+        offered_window: info[58].into(),
+        segments: info[38],
+        last_segment_age: Duration::from_millis(info[13].into()),
+    }
 }
 
 impl Socket {
@@ -151,21 +195,45 @@ impl Socket {
     }
 
     /// A running node marks its sockets many times in each `wait_max`.
+    fn was_paused(&self, now: Moment) -> bool {
+        now - self.marked_at > self.wait_max / 3
+    }
+
     fn awake_since(&self, now: Moment) -> Moment {
-        if now - self.marked_at > self.wait_max / 3 { now } else { self.woke_at }
+        if self.was_paused(now) { now } else { self.woke_at }
+    }
+
+    /// A segment that comes meanwhile takes the date of the one before, which is early enough for both.
+    fn date_backlog(&mut self) -> Option<()> {
+        let (asked_at, info) = (std::time::Instant::now(), tcp_info(&self.stream));
+        let date = self.anchor.date(info.last_segment_age, asked_at).filter(|_| info.segments > 0)?;
+        let crowd = CROWD_BYTES.max(info.offered_window / 2);
+        let waiting = self.waiting().filter(|waiting| (1..crowd).contains(waiting))?;
+        if info.segments.wrapping_sub(self.segments_read) == 1 {
+            self.marks.mark(date, 0);
+        } else {
+            self.marks.mark(date, waiting - 1);
+            self.last_of_backlog = Some(self.marks.taken + waiting - 1);
+        }
+        Some(())
     }
 
     fn mark(&mut self) {
-        let now = Moment::now();
-        (self.woke_at, self.marked_at) = (self.awake_since(now), now);
+        let anchor @ Anchor(now, _) = Anchor::now();
+        if self.was_paused(now) {
+            self.date_backlog();
+        }
+        let segments = (self.read_at > self.marked_at).then(|| tcp_info(&self.stream).segments);
+        (self.woke_at, self.marked_at, self.anchor) = (self.awake_since(now), now, anchor);
         let Some(waiting) = self.waiting() else { return };
+        self.segments_read = segments.filter(|_| waiting == 0).unwrap_or(self.segments_read);
         self.marks.mark(now, waiting);
         self.behind.take_if(|_| waiting == 0 && now - self.read_at > self.wait_max);
     }
 
     fn note_room(&mut self, now: Moment) {
         if now - self.read_at > self.wait_max / 2 {
-            self.room = (offered_window(&self.stream), now);
+            self.room = (tcp_info(&self.stream).offered_window, now);
         }
     }
 
@@ -210,6 +278,13 @@ impl Dated {
         self.lock().date_latest_read()
     }
 
+    /// Whether the latest read ends what came during a pause, none of which the node held back. A request that ends
+    /// there has not waited for the node, however old its first bytes may be.
+    pub fn ends_backlog(&self) -> bool {
+        let socket = self.lock();
+        socket.last_of_backlog == Some(socket.latest_read.0)
+    }
+
     /// When the node's last pause ended.
     pub fn awake_since(&self, now: Moment) -> Moment {
         self.lock().awake_since(now)
@@ -228,14 +303,23 @@ impl Dated {
 
 impl AsyncRead for Dated {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buf: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let (socket, began, filled) = (&mut *self.lock(), Moment::now(), buf.filled().len());
+        let (socket, began) = (&mut *self.lock(), Moment::now());
+        if socket.was_paused(began) {
+            socket.mark();
+        }
         socket.note_room(began);
-        ready!(Pin::new(&mut socket.stream).poll_read(cx, buf))?;
+        let room = match socket.last_of_backlog.map_or(0, |last| last.saturating_sub(socket.marks.taken)) {
+            0 => buf.remaining(),
+            before_last => buf.remaining().min(before_last as usize),
+        };
+        let filled = buf.filled().len();
+        ready!(Pin::new(&mut (&mut socket.stream).take(room as u64)).poll_read(cx, buf))?;
+        let count = buf.filled().len() - filled;
         socket.read_at = Moment::now();
-        socket.latest_read = (socket.marks.taken, socket.marks.take((buf.filled().len() - filled) as u64));
+        socket.latest_read = (socket.marks.taken, socket.marks.take(count as u64));
         socket.date_latest_read();
         socket.moved_at = Instant::now();
-        if buf.remaining() > 0 {
+        if count < room {
             socket.marks.mark(began, 0);
         }
         Poll::Ready(Ok(()))
@@ -294,8 +378,8 @@ mod tests {
         client.writable().await.unwrap();
         client.try_write(&vec![0; len]).unwrap();
         tokio::time::sleep(2 * wait_max).await;
-        let room = offered_window(&dated.lock().stream);
-        tokio::io::AsyncReadExt::read(&mut dated, &mut vec![0; len]).await.unwrap();
+        let room = tcp_info(&dated.lock().stream).offered_window;
+        assert!(dated.read(&mut vec![0; len]).await.unwrap() > 0);
         (dated.behind_since().is_some(), room)
     }
 
@@ -304,20 +388,5 @@ mod tests {
         let (is_behind, room) = overdue(10_000).await;
         assert_eq!(is_behind, room == 0);
         assert!(overdue(2 << 20).await.0);
-    }
-
-    #[tokio::test]
-    #[should_panic(expected = "a new write counts as overdue")]
-    async fn known_issue_a_write_that_is_sent_as_its_node_wakes_is_dated_before_the_pause() {
-        let wait_max = Duration::from_millis(200);
-        let entrance =
-            Entrance::new(TcpListener::bind("127.0.0.1:0").await.unwrap(), Moment::now(), wait_max);
-        let mut client = std::net::TcpStream::connect(entrance.socket.local_addr().unwrap()).unwrap();
-        let mut dated = entrance.date(entrance.socket.accept().await.unwrap().0, Moment::now());
-        std::thread::sleep(2 * wait_max);
-        let sent_at = Moment::now();
-        io::Write::write_all(&mut client, b"SET k v\r\n").unwrap();
-        tokio::io::AsyncReadExt::read(&mut dated, &mut [0; 64]).await.unwrap();
-        assert!(dated.of_latest_read() + wait_max > sent_at, "a new write counts as overdue");
     }
 }

@@ -77,6 +77,40 @@ async fn what_arrived_during_a_suspend_is_refused() {
     assert_eq!(ports.archive.lock().unwrap().calls, 0);
 }
 
+/// Stops the node for 2 s, which is past its deadline, and gives its replies to what was sent before and after that.
+async fn replies_on_waking(early: &str, late: &[&str], is_new: bool) -> String {
+    let ports = start(&["--resp-deadline", "2s"]);
+    sleep(Duration::from_millis(100)).await;
+    let mut stream = std::net::TcpStream::connect(ports.resp).unwrap();
+    stream.set_nodelay(true).unwrap();
+    if !is_new {
+        sleep(Duration::from_millis(100)).await;
+    }
+    std::thread::sleep(Duration::from_millis(50));
+    stream.write_all(early.as_bytes()).unwrap();
+    std::thread::sleep(Duration::from_secs(2));
+    late.iter().for_each(|segment| stream.write_all(segment.as_bytes()).unwrap());
+    stream.shutdown(std::net::Shutdown::Write).unwrap();
+    stream.set_nonblocking(true).unwrap();
+    let mut replies = String::new();
+    TcpStream::from_std(stream).unwrap().read_to_string(&mut replies).await.unwrap();
+    replies.lines().map(|line| &line[..1]).collect()
+}
+
+#[tokio::test]
+async fn a_write_that_is_sent_as_its_node_wakes_is_begun_and_none_that_waited_before_it() {
+    assert_eq!(replies_on_waking("", &["SET a v\r\nSET b v\r\n"], false).await, "++");
+    assert_eq!(replies_on_waking("", &["SET a", " v\r\n"], true).await, "+");
+    assert_eq!(replies_on_waking("SET a v\r\n", &["SET b v\r\n"], false).await, "-+");
+    assert_eq!(replies_on_waking("SET a v\r\n", &[], true).await, "-");
+}
+
+/// The kernel shows the same of this as of a first write that waited out the pause.
+#[tokio::test]
+async fn a_waking_node_refuses_a_write_that_a_later_segment_follows() {
+    assert_eq!(replies_on_waking("", &["SET a v\r\n", "SET b v\r\n"], false).await, "-+");
+}
+
 #[tokio::test]
 async fn a_write_whose_start_waited_out_a_pause_is_refused() {
     let ports = start(&[]);

@@ -204,6 +204,9 @@ impl Connection {
         if self.needs_input || backlog > BACKLOG_ASSURED && !self.may_pile_up() {
             return false;
         }
+        if self.client.arrival.ends_backlog() {
+            self.waited = Duration::ZERO;
+        }
         if let Turn::Taken { waited, .. } = self.turn {
             self.waited = self.waited.max(waited);
         }
