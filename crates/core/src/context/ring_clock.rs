@@ -10,7 +10,7 @@ use crate::types::{Mark, least_elsewhere, ms, secs};
 use crate::wire::{Date, RingTime};
 
 /// A clock that was further out than it had allowed for is not relied on for so long.
-const PROBATION: Duration = secs(15);
+const PROBATION: Duration = secs(5);
 /// One that is slewed by a twelfth leaves the ring's by one part in so many of its own.
 const SLEW_PARTS: u32 = 11;
 

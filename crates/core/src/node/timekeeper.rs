@@ -1,7 +1,8 @@
 //! Keeps the [ring clock](crate::context::ring_clock) with that of most hosts.
 //!
-//! Every few seconds a node asks a random peer for the time. If the two disagree it asks more, each on another host,
-//! and takes the median. No node's word counts for more than another's, so each side of a cut keeps its own time.
+//! A node asks its successor for the time along with a heartbeat, and now and then a random peer. If the two disagree it
+//! asks more, each on another host, and takes the median.
+//! No node's word counts for more than another's, so each side of a cut keeps its own time.
 
 use std::time::Duration;
 
@@ -11,7 +12,12 @@ use crate::ring::Overlay;
 use crate::types::{Features, Id, Peer, Sender, ms, secs};
 use crate::wire::TimeCheck;
 
+/// A check that joins a heartbeat costs no packet. This is every second one.
+const JOINED_INTERVAL: Duration = ms(1200);
+/// For one that has packets of its own.
 const CHECK_INTERVAL: Duration = secs(4);
+/// Neighbours alone could lead one another astray, a little at each step round the ring.
+const RANDOM_INTERVAL: Duration = secs(30);
 /// While the node is not sure of its clock.
 const UNSURE_INTERVAL: Duration = secs(1);
 const WANTED_INTERVAL: Duration = ms(250);
@@ -74,12 +80,21 @@ pub(super) struct Timekeeper {
     began: Option<RealTime>,
     /// The size of the table then.
     ring_len: usize,
+    random_due: RealTime,
 }
 
 impl Timekeeper {
     pub fn new(cx: &Context) -> Timekeeper {
         let rng = fastrand::Rng::with_seed(cx.me.boot.0);
-        Timekeeper { rng, witnesses: Vec::new(), is_wide: false, nonce: 0, began: None, ring_len: 0 }
+        Timekeeper {
+            rng,
+            witnesses: Vec::new(),
+            is_wide: false,
+            nonce: 0,
+            began: None,
+            ring_len: 0,
+            random_due: RealTime::default(),
+        }
     }
 
     pub fn handle(&mut self, cx: &mut Context, from: &Sender, message: TimeCheck) {
@@ -110,8 +125,18 @@ impl Timekeeper {
         }
         let is_sure = cx.ring_clock.sure_error(now).is_some();
         if self.witnesses.is_empty() {
+            let is_joinable = |peer: &&Peer| {
+                is_sure
+                    && age >= JOINED_INTERVAL
+                    && now < self.random_due
+                    && cx.outbox.contains_key(&(peer.contact, false))
+                    && peer.supports(Features::RING_CLOCK)
+                    && !peer.shares_host(&cx.me)
+            };
+            let neighbour = ring.successor().filter(is_joinable).cloned();
             let interval = match is_sure {
                 _ if cx.ring_clock.wants_check || !cx.ring_clock.is_set => WANTED_INTERVAL,
+                true if neighbour.is_some() => JOINED_INTERVAL,
                 true => CHECK_INTERVAL,
                 false => UNSURE_INTERVAL,
             };
@@ -119,7 +144,10 @@ impl Timekeeper {
                 (self.began, self.nonce, self.ring_len) =
                     (Some(now), self.rng.u32(..), ring.listed_peer_count());
                 (self.is_wide, cx.ring_clock.wants_check) = (!is_sure, false);
-                self.ask(cx, ring);
+                match neighbour {
+                    Some(peer) => self.ask(cx, peer),
+                    None => self.ask_at_random(cx, ring),
+                }
             }
             return;
         }
@@ -128,7 +156,7 @@ impl Timekeeper {
         let is_borne_out = is_sure && self.leads().any(|lead| lead.error_after(0).is_some());
         if is_over && !is_borne_out && !std::mem::replace(&mut self.is_wide, true) {
             self.began = Some(now);
-            self.ask(cx, ring);
+            self.ask_at_random(cx, ring);
             self.advance(cx, ring);
         } else if is_over && answers > 0 {
             self.conclude(cx);
@@ -143,7 +171,8 @@ impl Timekeeper {
     }
 
     /// The nodes of one host lose time together, so a host has one voice. Its own is asked only for want of another.
-    fn ask(&mut self, cx: &mut Context, ring: &Overlay) {
+    fn ask_at_random(&mut self, cx: &mut Context, ring: &Overlay) {
+        self.random_due = cx.pace.real_now() + RANDOM_INTERVAL;
         let successors = ring.successors();
         while self.witnesses.len() < if self.is_wide { HOSTS_ASKED } else { 1 } {
             let peers = ring.clockwise(Id(self.rng.u128(..))).chain(&successors);
@@ -155,9 +184,13 @@ impl Timekeeper {
             let housemate = || successors.iter().find(is_fit).filter(|_| self.witnesses.is_empty());
             let stranger = peers.filter(is_fit).find(|peer| !peer.shares_host(&cx.me));
             let Some(peer) = stranger.or_else(housemate).cloned() else { return };
-            cx.send(&peer.contact, TimeCheck::Ask { nonce: self.nonce });
-            self.witnesses.push(Witness { peer, asked_at: cx.pace.real_now(), lead: None, is_set: false });
+            self.ask(cx, peer);
         }
+    }
+
+    fn ask(&mut self, cx: &mut Context, peer: Peer) {
+        cx.send(&peer.contact, TimeCheck::Ask { nonce: self.nonce });
+        self.witnesses.push(Witness { peer, asked_at: cx.pace.real_now(), lead: None, is_set: false });
     }
 
     fn conclude(&mut self, cx: &mut Context) {

@@ -35,6 +35,10 @@ impl View {
         self.chord.predecessor.clone()
     }
 
+    pub fn successor(&self) -> Option<&Peer> {
+        self.chord.successors.first()
+    }
+
     pub fn successors(&self) -> Vec<Peer> {
         self.chord.successors.clone()
     }
