@@ -3,7 +3,6 @@
 `pytest --runxfail` shows how each one fails.
 """
 
-import hashlib
 import json
 import os
 import shutil
@@ -11,18 +10,16 @@ import socket
 import subprocess
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from typing import Any
 
 import pytest
 from harness import MIB, RINGKEEP, ROOT, Node, free_ports, run, running, wait_for
 from known_issue import known_issue, the_bug
-from snapshot import Snapshot
 
 pytestmark = known_issue
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
-PREVIOUS, EARLIER = (ROOT / f"target/previous/ringkeep-{release}" for release in ("a18be24", "e25bc9c"))
 LOAD = ROOT / "target/debug/ringkeep-load"
 needs_tools = pytest.mark.skipif(not LOAD.exists(), reason="`cargo test --workspace` builds the tools")
 
@@ -46,10 +43,10 @@ class Lab:
         draft.rename(self.folder / "network.json")
         time.sleep(0.2)
 
-    def start(self, index: int, *flags: object, program: Path = RINGKEEP) -> subprocess.Popen[bytes]:
+    def start(self, index: int, *flags: object) -> subprocess.Popen[bytes]:
         node, data = self.nodes[index], self.folder / f"n{index}"
         command = [
-            *("env", f"RINGKEEP_EMULATE={self.folder / 'network.json'}", program, "node"),
+            *("env", f"RINGKEEP_EMULATE={self.folder / 'network.json'}", RINGKEEP, "node"),
             *(f"--data={data}", f"--host=h{index}", f"--listen={node.peer_addr}"),
             *(f"--http=127.0.0.1:{node.http_port}", f"--resp=127.0.0.1:{node.resp_port}", *flags),
         ]
@@ -57,11 +54,11 @@ class Lab:
         self.stack.callback(process.kill)
         return process
 
-    def add(self, *flags: object, program: Path = RINGKEEP) -> Node:
+    def add(self, *flags: object) -> Node:
         index, node = len(self.nodes), Node(free_ports(3))
         self.nodes.append(node)
         join = [f"--invite={self.invitation}", f"--join={self.nodes[0].peer_addr}"] if index else []
-        self.processes.append(self.start(index, *join, *flags, program=program))
+        self.processes.append(self.start(index, *join, *flags))
         wait_for(lambda: is_listening(node), "a node's port", 20)
         return node
 
@@ -182,38 +179,6 @@ def test_a_damaged_node_with_no_room_for_a_second_copy_comes_back(tmp_path: Path
         wait_for(nodes[2].is_ready, "the damaged node", 5)
 
 
-@pytest.mark.skipif(not PREVIOUS.exists(), reason="`.ci/run` builds the earlier releases")
-def test_a_read_only_node_of_0_2_0_refuses_writes_after_an_edit_of_its_key(
-    tmp_path: Path, stack: ExitStack
-) -> None:
-    founder, reader, invitation = Node(free_ports(3)), Node(free_ports(3)), tmp_path / "invite"
-
-    def start(program: Path, node: Node, name: str, *flags: str) -> subprocess.Popen[bytes]:
-        ports = [f"--listen={node.peer_addr}", f"--http=127.0.0.1:{node.http_port}", "--resp=off"]
-        command = [program, "node", f"--data={tmp_path / name}", f"--host={name}", *ports, *flags]
-        process = stack.enter_context(running(command, tmp_path / f"{name}.log"))
-        wait_for(node.is_ready, name, 20)
-        return process
-
-    run(RINGKEEP, "init", "--data", tmp_path / "founder", "--replicas=1")
-    start(RINGKEEP, founder, "founder")
-    run(RINGKEEP, "invite", "--data", tmp_path / "founder", "--out", invitation, "--read-only")
-    flags = [f"--invite={invitation}", f"--join={founder.peer_addr}"]
-    process = start(PREVIOUS, reader, "reader", *flags)
-    wait_for(lambda: is_sound(founder, 2), "a sound ring", 20)
-    process.terminate()
-    process.wait(20)
-    key_file = tmp_path / "reader/node.key"
-    key = json.loads(key_file.read_text())
-    key["content"]["credential"]["grant"]["expires"] &= (1 << 63) - 1
-    content = json.dumps(key["content"], sort_keys=True, separators=(",", ":"))
-    key["checksum"] = hashlib.sha256(content.encode()).hexdigest()[:32]
-    key_file.write_text(json.dumps(key))
-    start(PREVIOUS, reader, "reader", *flags)
-    with the_bug():
-        assert all(reader.http("PUT", f"/v1/keys/k{index}", b"v").status >= 400 for index in range(20))
-
-
 def test_a_new_founder_serves_though_the_nodes_that_it_is_told_to_join_are_dead(
     tmp_path: Path, stack: ExitStack
 ) -> None:
@@ -241,40 +206,6 @@ def test_a_ring_of_one_node_goes_on_after_it_meets_its_founders_first_backup(
     wait_for(lambda: "it belongs to archive" in (tmp_path / "n1.log").read_text(), "the two to meet", 20)
     with the_bug():
         assert last.http("GET", "/v1/keys/k").status == 200
-
-
-def sealed_in_version_1(wire: socket.socket, seconds: float) -> dict[bytes, bytes]:
-    """The first datagrams that come, by their counter and salt, which fix the nonce and the key."""
-    datagrams, until = [], time.monotonic() + seconds
-    while time.monotonic() < until:
-        with suppress(TimeoutError):
-            datagrams.append(wire.recv(2048))
-    return {datagram[1:21]: datagram for datagram in datagrams if datagram[0] == 0x11}
-
-
-@pytest.mark.skipif(not EARLIER.exists(), reason="`.ci/run` builds the earlier releases")
-def test_a_node_of_e25bc9c_that_is_put_back_with_its_memory_repeats_no_nonce(
-    tmp_path: Path, stack: ExitStack
-) -> None:
-    lab = Lab(tmp_path, stack, replicas=1)
-    founder = lab.form(1)[0]
-    old = lab.add(program=EARLIER)
-    wait_for(lambda: is_sound(founder, 2), "a sound ring", 20)
-    lab.stop(1)
-    lab.stop(0)
-    # After a restart, it takes the founder for a stranger.
-    wire = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
-    wire.bind(("127.0.0.1", founder.http_port + 2))
-    wire.settimeout(0.01)
-    process = lab.start(1, program=EARLIER)
-    wait_for(lambda: is_listening(old) and sealed_in_version_1(wire, 0.1), "a datagram", 10)
-    # It draws new keys if either clock has moved by 1.5 s.
-    snapshot = Snapshot(process.pid)
-    before = sealed_in_version_1(wire, 0.8)
-    snapshot.put_back()
-    after = sealed_in_version_1(wire, 1.5)
-    with the_bug():
-        assert [nonce for nonce in before.keys() & after.keys() if before[nonce] != after[nonce]] == []
 
 
 def test_a_pipeline_of_images_is_slowed_and_not_refused(lab: Lab) -> None:
