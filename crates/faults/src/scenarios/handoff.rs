@@ -12,6 +12,8 @@ use crate::trial::{HEALING, Trial};
 const RECORD_BYTES: u64 = 500;
 /// The upload cap is set so that one copy of the range takes this long.
 const COPY_SECONDS: u64 = 5;
+/// The copy and the writes to this one range are more than an internet's usual uplink carries.
+const UPLINK_MBIT_S: f64 = 100.0;
 /// Longer than it takes to give up on a silent peer.
 const FAULT_SECONDS: u64 = 6;
 
@@ -47,6 +49,9 @@ impl Handoff {
         let megabits = (keys as u64 * RECORD_BYTES * 8 / COPY_SECONDS / 1_000_000).to_string();
         trial.ring.options.args = vec!["--max-upload".into(), megabits];
         trial.spec(0).args = trial.ring.options.args.clone();
+        trial
+            .ring
+            .emulate(|emulation| emulation.wan.iter_mut().for_each(|wan| wan.set_uplink(UPLINK_MBIT_S)))?;
         trial.start(0)?;
         trial.begin(5)?;
         let order = order(trial)?;
