@@ -20,6 +20,8 @@ UNSCRIPTED = {"seeds", "long_runs"}
 # A script that strays from its story shows nothing, and nor does a known issue that stops showing.
 STRAYED = re.compile(r'kind: "(a snare never fired|a script)| - should panic ')
 FIRST_SEEDS = 256
+# A script may stage its race on only some seeds, and any change of the protocol changes which.
+RESHUFFLES = 40
 # Of processor time, so that a crowded machine cuts no script short.
 SCRIPT_SECONDS_MAX = 20
 
@@ -28,8 +30,12 @@ def sources(crate: str) -> str:
     return "".join(path.read_text() for path in sorted((ROOT / "crates" / crate).rglob("*.rs")))
 
 
-def run(command: list[str], without: str = "") -> subprocess.CompletedProcess[str]:
-    environment = os.environ | {"RINGKEEP_WITHOUT": without}
+def run(command: list[str], without: str = "", reshuffle: int = 0) -> subprocess.CompletedProcess[str]:
+    environment = os.environ | {
+        "RINGKEEP_WITHOUT": without,
+        "RINGKEEP_RESHUFFLE": str(reshuffle),
+        "RAYON_NUM_THREADS": "1",
+    }
     return subprocess.run(command, cwd=ROOT, env=environment, capture_output=True, text=True, check=False)
 
 
@@ -52,16 +58,16 @@ class Simulator:
     scripts: dict[str, str]
     """For each test, the program that has it."""
 
-    def failed_scripts(self, without: str, names: list[str]) -> Iterator[Catch]:
+    def failed_scripts(self, without: str, names: list[str], reshuffle: int = 0) -> Iterator[Catch]:
         """Leaves out those that fail with every clause in place."""
         for name in names:
             # Without a clause, a script may wait for ever.
             command = ["prlimit", f"--cpu={SCRIPT_SECONDS_MAX}", self.scripts[name], "--exact", name]
-            result = run(command, without)
+            result = run(command, without, reshuffle)
             if (
                 "FAILED" in result.stdout
                 and not STRAYED.search(result.stdout)
-                and not run(command).returncode
+                and not run(command, reshuffle=reshuffle).returncode
             ):
                 broken = re.search(r'kind: "(.*?)"', result.stdout)
                 yield Catch.of(f"`{name}`", broken[1] if broken else "an assertion")
@@ -126,7 +132,9 @@ def main() -> int:
     def attempts(clause: str) -> Iterator[Catch]:
         """The cheapest first. The model checker's own tests remove the clauses that it names."""
         few, recorded = min(args.seeds, FIRST_SEEDS), rows.get(clause, "")
-        yield from simulator.failed_scripts(clause, [it for it in simulator.scripts if f"`{it}`" in recorded])
+        named = [it for it in simulator.scripts if f"`{it}`" in recorded]
+        for reshuffle in range(RESHUFFLES):
+            yield from simulator.failed_scripts(clause, named, reshuffle)
         if not args.record:
             yield from simulator.failed_seeds(clause, 0, few)
         is_modelled = f'"{clause}"' in modelled

@@ -3,14 +3,14 @@
 use ringkeep_core::{Failure, Id, Intake, RangePhase, Request, Span};
 use ringkeep_sim::{Checked, Cut, MS, Ring, Rows, SECOND, Settings, Stream, is};
 
-/// An error in the set-up panics with words that no test expects.
-fn tell(story: impl FnOnce() -> Checked) {
-    story().expect("the set-up failed");
+/// Not every seed shows a bug. An error in the set-up panics with words that no test expects.
+fn tell(story: impl Fn(u64) -> Checked) {
+    (1..=60).try_for_each(story).expect("the set-up failed");
 }
 
 /// A ring with records, and a key that machine 0 owns.
-fn filled(hosts: usize, keys: usize, settings: Settings) -> Checked<(Ring, String)> {
-    let mut ring = Ring::formed(1, settings, 0..hosts)?;
+fn filled(seed: u64, hosts: usize, keys: usize, settings: Settings) -> Checked<(Ring, String)> {
+    let mut ring = Ring::formed(seed, settings, 0..hosts)?;
     ring.fill(keys)?;
     ring.run_for(10 * SECOND)?;
     let key = ring.keys_of(0).next().unwrap();
@@ -23,9 +23,9 @@ fn await_copying(ring: &mut Ring, m: usize, key: &str) -> Checked {
 }
 
 /// Three hosts, of which machine 1 has died. Machine 3 has its seat, and is being copied to.
-fn three_in_a_copy() -> Checked<(Ring, String)> {
+fn three_in_a_copy(seed: u64) -> Checked<(Ring, String)> {
     let (mut ring, key) =
-        filled(3, 3_000, Settings { replicas: 7, copy_rate: Some(100), ..Settings::default() })?;
+        filled(seed, 3, 3_000, Settings { replicas: 7, copy_rate: Some(100), ..Settings::default() })?;
     ring.world.destroy(1);
     let newcomer = ring.join_at(ring.world.machines[1].id().previous(), 3);
     await_copying(&mut ring, newcomer, &key)?;
@@ -40,8 +40,8 @@ fn restart(ring: &mut Ring, m: usize) {
 #[test]
 #[should_panic(expected = "refused with every member back")]
 fn known_issue_an_emptied_disk_beside_an_excused_seat_stops_the_range() {
-    tell(|| {
-        let (mut ring, key) = filled(3, 20, Settings::default())?;
+    tell(|seed| {
+        let (mut ring, key) = filled(seed, 3, 20, Settings::default())?;
         ring.world.cuts = vec![Cut::Apart(vec![2])];
         ring.run_for(30 * SECOND)?;
         assert!(ring.put(0, &key)?.is_ok());
@@ -58,8 +58,8 @@ fn known_issue_an_emptied_disk_beside_an_excused_seat_stops_the_range() {
 #[test]
 #[should_panic(expected = "the long-dead member still counts")]
 fn known_issue_no_seat_is_excused_during_a_copy() {
-    tell(|| {
-        let (mut ring, key) = three_in_a_copy()?;
+    tell(|seed| {
+        let (mut ring, key) = three_in_a_copy(seed)?;
         ring.world.crash(2);
         ring.run_for(40 * SECOND)?;
         assert!(ring.put(0, &key)?.is_ok());
@@ -73,9 +73,9 @@ fn known_issue_no_seat_is_excused_during_a_copy() {
 #[test]
 #[should_panic(expected = "the seal holds requests")]
 fn known_issue_a_seal_that_is_found_waits_for_a_copy() {
-    tell(|| {
+    tell(|seed| {
         let (mut ring, key) =
-            filled(5, 5_000, Settings { replicas: 7, copy_rate: Some(50), ..Settings::default() })?;
+            filled(seed, 5, 5_000, Settings { replicas: 7, copy_rate: Some(50), ..Settings::default() })?;
         ring.world.destroy(4);
         let newcomer = ring.join_at(ring.world.machines[4].id().previous(), 5);
         await_copying(&mut ring, newcomer, &key)?;
@@ -101,8 +101,8 @@ fn known_issue_a_seal_that_is_found_waits_for_a_copy() {
 #[test]
 #[should_panic(expected = "a listing is refused")]
 fn known_issue_a_new_owner_lists_nothing_during_a_copy() {
-    tell(|| {
-        let (mut ring, key) = three_in_a_copy()?;
+    tell(|seed| {
+        let (mut ring, key) = three_in_a_copy(seed)?;
         let listing = || Request::Scan { span: Span::ALL, limit: 1, keys_only: true, filter: <_>::default() };
         assert!(ring.ask(0, listing())?.is_ok());
         restart(&mut ring, 0);
@@ -116,8 +116,8 @@ fn known_issue_a_new_owner_lists_nothing_during_a_copy() {
 #[test]
 #[should_panic(expected = "a put to a dead owner ends unknown")]
 fn known_issue_one_write_from_a_clock_that_is_ahead_spoils_void_proofs() {
-    tell(|| {
-        let (mut ring, key) = filled(5, 20, Settings::default())?;
+    tell(|seed| {
+        let (mut ring, key) = filled(seed, 5, 20, Settings::default())?;
         ring.world.set_wall_clock(4, 24 * 3_600 * SECOND);
         assert!(ring.put(4, &key)?.is_ok());
         ring.world.destroy(4);
@@ -132,8 +132,8 @@ fn known_issue_one_write_from_a_clock_that_is_ahead_spoils_void_proofs() {
 #[test]
 #[should_panic(expected = "two of three members refuse")]
 fn known_issue_a_member_that_was_cut_off_makes_no_quorum_after_a_second_cut() {
-    tell(|| {
-        let (mut ring, key) = filled(3, 20, Settings::default())?;
+    tell(|seed| {
+        let (mut ring, key) = filled(seed, 3, 20, Settings::default())?;
         ring.world.cuts = vec![Cut::Apart(vec![2])];
         ring.run_for(30 * SECOND)?;
         ring.world.cuts = vec![Cut::Apart(vec![0])];
@@ -146,9 +146,9 @@ fn known_issue_a_member_that_was_cut_off_makes_no_quorum_after_a_second_cut() {
 #[test]
 #[should_panic(expected = "a quorum has no first state")]
 fn known_issue_a_quorum_has_no_first_state() {
-    tell(|| {
+    tell(|seed| {
         // Only the owner and machine 2 take the seal that gives machine 2's seat to a newcomer.
-        let (mut ring, key) = filled(6, 20, Settings::default())?;
+        let (mut ring, key) = filled(seed, 6, 20, Settings::default())?;
         let (id, newcomer) =
             (Id::of_key(key.as_bytes()), ring.join_at(ring.world.machines[2].id().previous(), 6));
         ring.world.snare([1, newcomer], is!(Member(Sweep(it)) if it.order.span.contains(id)));
@@ -165,9 +165,9 @@ fn known_issue_a_quorum_has_no_first_state() {
 #[test]
 #[should_panic(expected = "a sound disk is blank")]
 fn known_issue_a_first_member_forgets_the_run_that_was_seated() {
-    tell(|| {
+    tell(|seed| {
         // Machine 1 agrees to the founder's offer, and stops before it hears of its seat.
-        let mut ring = Ring::new(1, Settings::default());
+        let mut ring = Ring::new(seed, Settings::default());
         ring.join_at(Id(1 << 126), 0);
         ring.join_at(Id(2 << 126), 1);
         ring.world.snare([1], is!(Member(Installed { .. } | Sweep(_) | Prepare { .. })));
@@ -196,8 +196,9 @@ fn known_issue_a_first_member_forgets_the_run_that_was_seated() {
 #[test]
 #[should_panic(expected = "the put waits for the copy")]
 fn known_issue_a_full_disk_stops_puts_during_a_copy() {
-    tell(|| {
-        let (mut ring, key) = filled(5, 3_000, Settings { copy_rate: Some(100), ..Settings::default() })?;
+    tell(|seed| {
+        let (mut ring, key) =
+            filled(seed, 5, 3_000, Settings { copy_rate: Some(100), ..Settings::default() })?;
         (1..3).for_each(|m| ring.world.set_intake(m, Intake::Spent));
         await_copying(&mut ring, 3, &key)?;
         assert!(ring.put(0, &key)?.is_ok(), "the put waits for the copy");
@@ -208,9 +209,9 @@ fn known_issue_a_full_disk_stops_puts_during_a_copy() {
 #[test]
 #[should_panic(expected = "the join holds a put")]
 fn known_issue_with_two_copies_a_join_on_a_members_host_stops_writes() {
-    tell(|| {
+    tell(|seed| {
         let (mut ring, _) =
-            filled(4, 3_000, Settings { replicas: 2, copy_rate: Some(1_000), ..Settings::default() })?;
+            filled(seed, 4, 3_000, Settings { replicas: 2, copy_rate: Some(1_000), ..Settings::default() })?;
         let keys = Vec::from_iter(ring.keys_of(0).take(700));
         ring.join_at(ring.world.machines[1].id().previous(), 1);
         let puts = ring.stream(&Stream::of_puts(&[3], &keys, 20 * MS), 90 * SECOND)?;

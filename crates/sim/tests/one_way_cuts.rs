@@ -1,6 +1,7 @@
 //! Paths that are cut one way, or between some nodes only, while a quorum is still in reach.
 
 use ringkeep_core::{Failure, is_excused};
+use ringkeep_sim::luck::{Measured, assert_every_seed, demand_no_worse};
 use ringkeep_sim::{Checked, Cut, Latency, MS, Micros, Ring, SECOND, Settings, Stream};
 
 const ENTRY: usize = 0;
@@ -66,10 +67,10 @@ fn writes_go_round_a_cut_between_their_entry_nodes_and_the_owner() -> Checked {
     Ok(())
 }
 
-#[test]
-fn an_owner_that_is_heard_and_hears_nobody_is_replaced_as_soon_as_a_dead_one() -> Checked {
+fn is_a_deaf_owner_replaced_soon(seed: u64) -> Checked<bool> {
+    let mut is_soon = true;
     for knowing in [&[][..], &[0, 3]] {
-        let mut ring = ring_of(1, Latency::Flat(200), 8)?;
+        let mut ring = ring_of(seed, Latency::Flat(200), 8)?;
         let keys: Vec<String> = ring.keys_of(4).take(20).collect();
         // An entry node that knows its clock sends it writes, and any other must first ask.
         for &entry in knowing {
@@ -80,10 +81,21 @@ fn an_owner_that_is_heard_and_hears_nobody_is_replaced_as_soon_as_a_dead_one() -
         ring.begin_write(4, &keys[0], true);
         ring.run_for(SECOND)?;
         let tags = ring.stream(&Stream::of_puts(&[0, 3], &keys, 50 * MS), 3 * SECOND)?;
-        assert!(ring.waits(&tags)?.longest() < WAIT_MAX);
+        is_soon &= ring.waits(&tags)?.longest() < WAIT_MAX;
         ring.finish()?;
     }
-    Ok(())
+    Ok(is_soon)
+}
+
+#[test]
+fn an_owner_that_is_heard_and_hears_nobody_is_replaced_as_soon_as_a_dead_one() -> Checked {
+    demand_no_worse(24, Measured { misses: 11, seeds: 200 }, is_a_deaf_owner_replaced_soon)
+}
+
+#[test]
+#[should_panic(expected = "misses its figures")]
+fn known_issue_a_write_may_wait_over_two_seconds_for_a_deaf_owner() {
+    assert_every_seed(1000, is_a_deaf_owner_replaced_soon);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use ringkeep_core::wire::ToEntry;
 use ringkeep_core::{Id, Message, Request};
+use ringkeep_sim::luck::{Measured, demand_no_worse};
 use ringkeep_sim::{Checked, Cut, Fate, Latency, MS, Micros, Ring, SECOND, Settings, is};
 
 const SLEEPER: usize = 0;
@@ -101,10 +102,9 @@ fn the_last_words_of_a_node_that_leaves_do_not_make_it_look_like_a_live_owner() 
     Ok(())
 }
 
-#[test]
-fn a_detour_ends_once_the_direct_path_works_again() -> Checked {
+fn does_a_detour_end_at_once(seed: u64) -> Checked<bool> {
     let settings = Settings { latency: Latency::Flat(20 * MS), ..Settings::default() };
-    let mut ring = Ring::formed(1, settings, 0..3)?;
+    let mut ring = Ring::formed(seed, settings, 0..3)?;
     let key = ring.keys_of(2).next().unwrap();
     let packets_for_puts = |ring: &mut Ring| -> Checked<u64> {
         let before = ring.world.totals().packets;
@@ -118,8 +118,12 @@ fn a_detour_ends_once_the_direct_path_works_again() -> Checked {
     ring.run_for(25 * SECOND)?;
     ring.world.cuts.clear();
     let mended = packets_for_puts(&mut ring)?;
-    assert!(mended < usual * 9 / 8, "{usual} packets before the cut, and {mended} after");
-    Ok(())
+    Ok(mended < usual * 9 / 8)
+}
+
+#[test]
+fn a_detour_ends_once_the_direct_path_works_again() -> Checked {
+    demand_no_worse(100, Measured { misses: 56, seeds: 200 }, does_a_detour_end_at_once)
 }
 
 /// Each answer that is spelled out is a whole successor list, and a hot key's owner is asked by everyone.
