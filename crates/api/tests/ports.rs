@@ -526,7 +526,12 @@ async fn no_key_is_touched_after_a_refused_select() {
     let ports = start(&[]);
     let replies =
         exchange(ports.resp, "SELECT 1\r\nSET k v\r\nGET k\r\nSCAN 0\r\nSELECT 0\r\nGET k\r\n").await;
-    assert!(replies.matches("-ERR").count() == 4 && replies.ends_with("+OK\r\n$-1\r\n"), "{replies}");
+    assert!(
+        replies.starts_with("-ERR")
+            && replies.matches("-NOTRUN").count() == 3
+            && replies.ends_with("+OK\r\n$-1\r\n"),
+        "{replies}"
+    );
 }
 
 /// A known issue: nothing tells a library's second try from another client's command.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use ringkeep_core::{Change, Condition, Failure};
 
-use super::keys::{delete_if_equal, delete_on_condition, deletes, gets, one, put, set};
+use super::keys::{delete_if_equal, delete_on_condition, deletes, gets, one, plain_set_refusal, put, set};
 use super::parser::Parsed;
 use super::plan::{NO_EXPIRY, Plan, Planned, unsupported, wrong_arity};
 use super::reply::{OK, Reply, Shape, quote};
@@ -109,8 +109,9 @@ pub(super) fn plan(session: &mut Session, parsed: Parsed<'_>) -> Plan {
     session.follow_credentials();
     match parsed {
         Parsed::Command(words) => dispatch(session, &words[0], &words[1..]).unwrap_or_else(Plan::Reply),
+        Parsed::PlainSetTooLong => Plan::Reply(plain_set_refusal(Failure::ValueLength)),
         Parsed::ArgumentTooLong => Plan::Reply(Failure::ValueLength.into()),
-        Parsed::CommandTooLong => Plan::Reply(Reply::error("ERR the command is too long; split it up")),
+        Parsed::CommandTooLong => Plan::Reply(Reply::error("LIMIT the command is too long; split it up")),
     }
 }
 
@@ -140,12 +141,12 @@ fn dispatch(session: &mut Session, name: &[u8], args: &[Bytes]) -> Planned {
         };
     }
     if session.in_refused_transaction && !is("quit") && !is("reset") {
-        return Err(Reply::error("ERR not run, because MULTI is not supported; send DISCARD"));
+        return Err(Reply::error("NOTRUN because MULTI is not supported; send DISCARD"));
     }
     session.in_refused_transaction = is("multi");
     match command.ok_or_else(|| refuse(name))?.plan(session, args)? {
         Plan::Keys(..) | Plan::Scan(_) if session.wants_other_database => {
-            Err(Reply::error("ERR not run, because SELECT was refused; there is only database 0"))
+            Err(Reply::error("NOTRUN because SELECT was refused; there is only database 0"))
         }
         plan => Ok(plan),
     }
@@ -184,7 +185,7 @@ fn refuse(name: &[u8]) -> Reply {
         }
         _ => {
             return Reply::error(format!(
-                "ERR unknown command {}; COMMAND LIST names those here",
+                "UNSUPPORTED unknown command {}; COMMAND LIST names those here",
                 quote(name)
             ));
         }

@@ -1,11 +1,11 @@
 //! What the commands that touch keys ask of the ring.
 
 use bytes::Bytes;
-use ringkeep_core::{Change, Condition, Write};
+use ringkeep_core::{Change, Condition, Failure, Write};
 use smallvec::smallvec;
 
 use super::plan::{NO_EXPIRY, Plan, Planned, unsupported, wrong_arity};
-use super::reply::{SYNTAX_ERROR, Shape};
+use super::reply::{Reply, SYNTAX_ERROR, Shape};
 use crate::sequencer::Action;
 use crate::service::{check_key, write};
 
@@ -57,7 +57,15 @@ pub(super) fn one(shape: Shape, args: &[Bytes], change: Change, condition: Optio
     ))
 }
 
+/// A `SET` with no option has only one answer, so no client can take its `ERR` for another.
+pub(super) fn plain_set_refusal(limit: Failure) -> Reply {
+    Reply::error(format!("ERR {limit}"))
+}
+
 pub(super) fn set(args: &[Bytes]) -> Planned {
+    if let [key, _] = args {
+        check_key(key).map_err(plain_set_refusal)?;
+    }
     let (mut shape, mut condition) = (Shape::OkIfApplied, None);
     let mut options = args[2..].iter();
     while let Some(option) = options.next() {

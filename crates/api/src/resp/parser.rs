@@ -18,6 +18,8 @@ const ARGS_KEPT: usize = 16;
 pub enum Parsed<'a> {
     /// Never empty.
     Command(&'a [Bytes]),
+    /// The value of a `SET` with no option.
+    PlainSetTooLong,
     ArgumentTooLong,
     CommandTooLong,
 }
@@ -86,8 +88,15 @@ impl Parser {
                 let Some(length) = header(input, ProtocolError::BulkLength)? else { return Ok(None) };
                 let length = usize::try_from(length).map_err(|_| ProtocolError::BulkLength)?;
                 self.bulk = Some(length);
-                if length > VALUE_LEN_MAX && self.abandon() {
-                    return Ok(Some(Parsed::ArgumentTooLong));
+                if length > VALUE_LEN_MAX && !self.skipping {
+                    let is_set = matches!(&self.args[..], [name, _] if name.eq_ignore_ascii_case(b"set"));
+                    let is_plain_set = is_set && self.args_left == 1;
+                    self.abandon();
+                    return Ok(Some(if is_plain_set {
+                        Parsed::PlainSetTooLong
+                    } else {
+                        Parsed::ArgumentTooLong
+                    }));
                 }
                 if self.arg_bytes + length > COMMAND_BYTES_MAX && self.abandon() {
                     return Ok(Some(Parsed::CommandTooLong));

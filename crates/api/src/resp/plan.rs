@@ -29,5 +29,5 @@ pub(super) fn wrong_arity(name: &str) -> Reply {
 pub(super) const NO_EXPIRY: &str = "records never expire";
 
 pub(super) fn unsupported(name: &[u8], reason: &str) -> Reply {
-    Reply::error(format!("ERR {} is not supported: {reason}", quote(name)))
+    Reply::error(format!("UNSUPPORTED {} is not supported: {reason}", quote(name)))
 }

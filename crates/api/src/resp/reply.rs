@@ -17,7 +17,8 @@ pub(super) enum Dialect {
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Reply {
     Simple(&'static str),
-    /// Starts with its code, and holds no line break.
+    /// Starts with its code, and holds no line break. phpredis returns false for `ERR`, as it does for a missing key,
+    /// so that code is not for a command that Redis would have run.
     Error(Cow<'static, str>),
     Integer(i64),
     Bulk(Bytes),
@@ -117,7 +118,7 @@ pub(super) fn quote(word: &[u8]) -> String {
 impl From<Failure> for Reply {
     fn from(failure: Failure) -> Reply {
         let code = match failure {
-            Failure::KeyLength | Failure::ValueLength => "ERR",
+            Failure::KeyLength | Failure::ValueLength => "LIMIT",
             Failure::ReadOnly => "NOPERM",
             Failure::OutcomeUnknown => "UNKNOWN",
             _ => "TRYAGAIN",

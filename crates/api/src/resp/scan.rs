@@ -22,7 +22,7 @@ const MATCH_STEPS_LIGHT: usize = 4096;
 
 /// Clients keep cursors in doubles, which Lua and PHP print with 14 digits.
 const CURSOR_BITS: u32 = 46;
-/// The last of them are zero, which tells these cursors from the short ones among those of 64 bits.
+/// The last of them are zero, which tells these cursors from most other numbers.
 const MARK_BITS: u32 = 12;
 
 pub(super) struct Scan {
@@ -37,19 +37,15 @@ fn cursor_of(id: Id) -> u64 {
     ((id.0 >> (u128::BITS - CURSOR_BITS + MARK_BITS)) as u64) << MARK_BITS
 }
 
-/// Any other cursor is from a node of 0.2.0, and may have 64 bits. If it has 46, the scan repeats keys, and skips none.
-fn start_of(cursor: u64) -> Id {
-    let bits = if cursor >> CURSOR_BITS == 0 && cursor.trailing_zeros() >= MARK_BITS {
-        CURSOR_BITS
-    } else {
-        u64::BITS
-    };
-    Id(u128::from(cursor) << (u128::BITS - bits))
+fn start_of(cursor: u64) -> Result<Id, Reply> {
+    let start = Id(u128::from(cursor) << (u128::BITS - CURSOR_BITS));
+    let is_ours = cursor_of(start) == cursor;
+    is_ours.then_some(start).ok_or(Reply::error("NOTRUN no node gave this cursor; start again from 0"))
 }
 
 impl Scan {
     pub fn parse(cursor: &[u8], options: &[Bytes]) -> Result<Scan, Reply> {
-        let from = parse_number(cursor).map(start_of).ok_or(Reply::error("ERR invalid cursor"))?;
+        let from = start_of(parse_number(cursor).ok_or(Reply::error("ERR invalid cursor"))?)?;
         let mut scan = Scan { from, count: COUNT_DEFAULT, pattern: None, wants_strings: true };
         for option in options.chunks(2) {
             let [name, value] = option else { return Err(SYNTAX_ERROR) };
@@ -127,15 +123,11 @@ impl Scan {
 }
 
 #[test]
-fn no_cursor_of_64_bits_moves_a_scan_forward_unless_it_bears_the_mark() {
-    let skips = |cursor: &u64| start_of(*cursor) > Id(u128::from(*cursor) << 64);
-    assert!((1..1 << 16).filter(skips).eq((1..16).map(|count| count << MARK_BITS)));
-    assert!(start_of(cursor_of(Id::MAX)) > Id(u128::MAX - (1 << 95)));
-}
-
-#[test]
-#[should_panic(expected = "skips keys")]
-fn known_issue_an_old_cursor_that_bears_the_mark_skips_keys() {
-    let cursor = 1 << MARK_BITS;
-    assert!(start_of(cursor) <= Id(u128::from(cursor) << 64), "skips keys");
+fn a_cursor_of_another_form_is_refused_and_our_own_skip_nothing() {
+    assert!(
+        [1, 4097, 1 << CURSOR_BITS, u64::MAX << MARK_BITS].iter().all(|&cursor| start_of(cursor).is_err())
+    );
+    for id in [Id::MIN, Id::of_key(b"a"), Id::MAX] {
+        assert!(id.0 - start_of(cursor_of(id)).unwrap().0 < 1 << 94);
+    }
 }
