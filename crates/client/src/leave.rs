@@ -92,8 +92,7 @@ async fn follow(client: &Client, mut last: Status) -> anyhow::Result<Status> {
         };
         progress.update(Some(1.0 - weight(&last) / whole), state.clone());
         tokio::time::sleep(POLL_INTERVAL).await;
-        let has_left = last.process.as_ref().and_then(|process| process.has_left);
-        let has_left = has_left.unwrap_or(last.ranges.is_empty() && !last.leave_waits);
+        let has_left = last.process.as_ref().is_some_and(|process| process.has_left == Some(true));
         match client.status().await {
             Ok(status) if status.id == last.id && status.leaving => {
                 ensure!(!awaits_room(&status), "the node is still leaving, and is held up. {AWAITS_ROOM}");
@@ -102,6 +101,8 @@ async fn follow(client: &Client, mut last: Status) -> anyhow::Result<Status> {
                 }
                 (last, answered_at) = (status, Instant::now());
             }
+            // Its proxy speaks for a node that has stopped.
+            Err(HttpError::Foreign { .. }) if has_left => return Ok(last),
             Err(error)
                 if error.is_passing()
                     && !matches!(error, HttpError::Unreachable { .. })

@@ -171,10 +171,10 @@ impl<A: clap::Args> Call<A> {
 /// The one place that acts on what a command's writes may have done. Its runtime has ended, and its connections with that.
 fn settle(client: &Client, exit: Exit) -> Exit {
     let doubt = client.doubt_at_exit();
-    if let Some(left) = doubt.and_then(|doubt| doubt.until.checked_duration_since(Instant::now()))
+    if let Some(left) = doubt.and_then(|until| until.checked_duration_since(Instant::now()))
         && (exit == Exit::Interrupted || !matches!(block_on(wait_out(left)), Ok(true)))
     {
-        let seconds = doubt.map_or(0, |doubt| (doubt.until - Instant::now()).as_secs() + 1);
+        let seconds = doubt.map_or(0, |until| (until - Instant::now()).as_secs() + 1);
         words::note(&format!(
             "Writes that got no answer may yet land: wait {seconds} s before writing their keys."
         ));
@@ -182,11 +182,6 @@ fn settle(client: &Client, exit: Exit) -> Exit {
     }
     match exit {
         Exit::Failed if doubt.is_some() || client.has_changed_records() => Exit::OutcomeUnknown,
-        // A copy that another node applied may be why.
-        Exit::ConditionFailed if doubt.is_some() => {
-            words::note("Another node behind that address may have applied the write; get the key to see.");
-            Exit::OutcomeUnknown
-        }
         exit => exit,
     }
 }

@@ -16,6 +16,8 @@ use crate::Exit;
 use crate::http::{Client, Request};
 use crate::words::{self, print_json, print_lines};
 
+const NO_ETAG: &str = "the reply has lost its ETag; have the proxy pass that on";
+
 #[derive(Debug, clap::Args)]
 pub struct Key {
     /// 1 to 1,024 bytes. Put `--` before one that starts with a dash
@@ -75,8 +77,7 @@ pub async fn get(client: Client, key: Key, json: bool) -> anyhow::Result<Exit> {
         }
         result => result?,
     };
-    let version =
-        reply.version.context("the reply has no ETag; is --node a Ringkeep node's HTTP address?")?;
+    let version = reply.version.context(NO_ETAG)?;
     let mut stdout = io::stdout();
     if json {
         print_json(&Record { key: key.blob(), value: Some(Blob(reply.body)), version })?;
@@ -101,8 +102,7 @@ pub async fn put(client: Client, args: Put, json: bool) -> anyhow::Result<Exit> 
     let absent = args.if_absent.then(|| (IF_NONE_MATCH, HeaderValue::from_static("*")));
     let header = absent.or(if_match(args.if_version));
     let reply = client.send(&Request { header, body: value.into(), ..request }).await?;
-    let version =
-        reply.version.context("the reply has no ETag; is --node a Ringkeep node's HTTP address?")?;
+    let version = reply.version.context(NO_ETAG)?;
     if json {
         print_receipt(&Record { key: args.key.blob(), value: None, version });
     }

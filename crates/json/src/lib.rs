@@ -23,6 +23,7 @@
 
 mod check;
 pub mod fence;
+pub mod receipt;
 mod records;
 mod ring;
 mod scalars;
@@ -77,7 +78,7 @@ pub struct Order {
     pub order: Blob,
 }
 
-/// The reply to an [`Order`]. Release 0.2.0 gives none, and does not wait for another node.
+/// The reply to an [`Order`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Announced {
     /// Another node of the ring has the order too, if there is any.

@@ -31,6 +31,16 @@ impl Preconditions {
     }
 }
 
+/// A proxy that compresses a value weakens its ETag, so reading the record again would not help.
+pub(super) fn failure(headers: &HeaderMap) -> Refusal {
+    let mut refusal = Refusal::condition_failed();
+    if matches!(tags(headers, header::IF_MATCH), Ok(Some(Tags::Listed { weak, .. })) if !weak.is_empty()) {
+        refusal.0.detail =
+            "a weak ETag never matches in If-Match; a proxy has added its W/, so take that off".into();
+    }
+    refusal
+}
+
 /// Tags are compared as text, so only the spelling that we send names a version.
 pub(super) fn parse_version(text: &[u8]) -> Option<Version> {
     let version: Version = str::from_utf8(text).ok()?.parse().ok()?;

@@ -20,7 +20,7 @@ use tokio::time::timeout;
 
 use super::fragments::Fragments;
 use super::refusal::Refusal;
-use super::{Port, keys, site};
+use super::{Port, keys, receipts, site};
 use crate::access::Right;
 use crate::arrival::Dated;
 use crate::expected::expect;
@@ -51,13 +51,13 @@ pub(super) async fn handle(
 ) -> Response {
     let wants_clock = request.headers().contains_key(UNTIL_HEADER) || request.uri().path() == "/healthz";
     let lineage = request.headers().get(LINEAGE_HEADER).cloned();
-    let had_fragment = caller.fragments.follow(request.uri());
+    let had_fragment = caller.fragments.is_in_next(request.method(), request.body().size_hint().exact());
+    let receipt = receipts::Wanted::by(&request);
     let mut response =
         pass(port, caller, lease, request, had_fragment).await.unwrap_or_else(Refusal::into_response);
     if wants_clock {
         port.clock.tell(port.service.node.deadline(), response.headers_mut());
     }
-    // It shows that the header was checked, which release 0.2.0 doesn't do.
     if let Some(lineage) = lineage.filter(|_| response.status() != StatusCode::MISDIRECTED_REQUEST) {
         response.headers_mut().insert(LINEAGE_HEADER, lineage);
     }
@@ -71,7 +71,10 @@ pub(super) async fn handle(
     for (name, value) in &SAFE_HEADERS {
         response.headers_mut().entry(name).or_insert_with(|| value.clone());
     }
-    response
+    match receipt {
+        Some(receipt) => Box::pin(receipt.add_to(response)).await,
+        None => response,
+    }
 }
 
 async fn pass(
@@ -82,6 +85,7 @@ async fn pass(
     had_fragment: bool,
 ) -> Result<Response, Refusal> {
     let (head, body) = request.into_parts();
+    refuse_unclear_host(&head)?;
     let needs = right_needed(&head.method, head.uri.path());
     let admit =
         || admit(port, caller, &head.headers, needs).inspect_err(|_| port.service.metrics.denied.inc());
@@ -104,10 +108,11 @@ async fn pass(
     // After the body, or the connection would close. Before any refusal that another copy of the write might not meet.
     first_copy?;
     let (body, arrived) = read_whole?;
+    receipts::refuse_altered(&head, &body)?;
     // A read that is late undoes nothing, so its time starts now.
     let deadline = limit.counted_from(if needs == Right::Write { arrived } else { Moment::now() });
-    let deadline =
-        port.clock.limit_in(&head.headers)?.map_or(deadline, |until| limit.cut_short(deadline, until));
+    let until = if needs == Right::None { None } else { port.clock.limit_in(&head.headers)? };
+    let deadline = until.map_or(deadline, |until| limit.cut_short(deadline, until));
     if let Some(meant) = head.headers.get(LINEAGE_HEADER).filter(|_| needs > Right::None) {
         Box::pin(refuse_other_rings(port, meant, deadline)).await?;
     }
@@ -144,6 +149,13 @@ async fn refuse_other_rings(port: &Port, meant: &HeaderValue, deadline: Deadline
         return Err(Refusal::new(StatusCode::MISDIRECTED_REQUEST, "other_ring", detail));
     }
     Ok(())
+}
+
+fn refuse_unclear_host(head: &Parts) -> Result<(), Refusal> {
+    match head.headers.get_all(header::HOST).iter().count() {
+        0 | 1 => Ok(()),
+        _ => Err(Refusal::bad_request("send exactly one Host header")),
+    }
 }
 
 /// What the node doesn't act on must not change a request's meaning unseen.

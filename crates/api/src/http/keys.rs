@@ -11,7 +11,7 @@ use ringkeep_core::{Change, Condition, Failure, Id, Record, Request, Version, Wr
 use ringkeep_json::{KEY_ID_HEADER, RingId};
 use ringkeep_node::Deadline;
 
-use super::conditions::Preconditions;
+use super::conditions::{Preconditions, failure};
 use super::described::{ConditionParams, KeyParam, ValueBytes};
 use super::refusal::Refusal;
 use crate::expected::Measure;
@@ -97,9 +97,9 @@ async fn get(service: &Service, head: &Parts, deadline: Deadline) -> Result<Resp
         |condition: Option<Condition>| condition.is_some_and(|condition| !condition.holds(Some(&record)));
     let mut headers = HeaderMap::with_capacity(HEADER_COUNT);
     headers.extend(etag(Some(record.version)).0);
-    headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("private, no-cache"));
+    headers.insert(header::CACHE_CONTROL, HeaderValue::from_static("private, no-cache, no-transform"));
     Ok(if fails(conditions.if_match) {
-        (headers, Refusal::condition_failed()).into_response()
+        (headers, failure(&head.headers)).into_response()
     } else if fails(conditions.if_none_match) {
         (StatusCode::NOT_MODIFIED, headers).into_response()
     } else {
@@ -120,7 +120,7 @@ async fn read(
 ) -> Result<Option<(Record, usize)>, Failure> {
     if head.method == Method::HEAD {
         let found: Option<Measure> = service.call(Request::Measure { key: key.clone() }, deadline).await?;
-        return Ok(found.map(|Measure { version, len }| (Record { key, value: Bytes::new(), version }, len)));
+        return Ok(found.map(|Measure { version, len }| (Record::new(key, Bytes::new(), version), len)));
     }
     let found: Option<Record> = service.call(Request::Get { key }, deadline).await?;
     let len = found.as_ref().map_or(0, |record| record.value.len());
@@ -141,7 +141,7 @@ async fn put(service: &Service, head: &Parts, value: Bytes, deadline: Deadline) 
         return Err(Refusal::bad_request("a put replaces the whole value; send it without Content-Range"));
     }
     let written = apply(service, head, Change::Put(value), deadline).await?;
-    Ok((etag(written.version), put_status(&written)).into_response())
+    Ok((etag(written.version), put_status(&written).map_err(|_| failure(&head.headers))).into_response())
 }
 
 /// Delete a record
@@ -155,7 +155,7 @@ async fn delete(service: &Service, head: &Parts, deadline: Deadline) -> Result<R
     let written = apply(service, head, Change::Delete, deadline).await?;
     Ok(match written.applied {
         true => StatusCode::NO_CONTENT.into_response(),
-        false => (etag(written.version), Refusal::condition_failed()).into_response(),
+        false => (etag(written.version), failure(&head.headers)).into_response(),
     })
 }
 

@@ -11,6 +11,7 @@ mod keys;
 mod listing;
 mod openapi;
 mod packing;
+mod receipts;
 mod refusal;
 mod site;
 

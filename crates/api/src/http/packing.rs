@@ -1,8 +1,12 @@
 //! Long replies, compressed for the clients that ask.
 
+use axum::Extension;
 use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
+use ringkeep_json::receipt::crc;
 use serde::Serialize;
+
+use super::receipts::PlainCrc;
 
 /// A shorter reply fits one packet as it is.
 const LEN_MIN: usize = 1 << 10;
@@ -16,7 +20,8 @@ pub(super) fn json(request: &HeaderMap, reply: &impl Serialize) -> Response {
     match is_wanted.then(|| zstd::bulk::compress(&plain, LEVEL)) {
         // Its spare room would not be counted as the reply's memory.
         Some(Ok(packed)) => {
-            (head, [(header::CONTENT_ENCODING, "zstd")], packed.into_boxed_slice()).into_response()
+            let plain_crc = Extension(PlainCrc(crc(&plain)));
+            (head, [(header::CONTENT_ENCODING, "zstd")], plain_crc, packed.into_boxed_slice()).into_response()
         }
         _ => (head, plain).into_response(),
     }

@@ -1,10 +1,10 @@
 use std::fs::{self, File};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use ringkeep_core::Id;
 
 use crate::shell::{Ran, Shell, records, sorted, wait_until};
-use crate::stand_in::StandIn;
+use crate::stand_in::{DEADLINE, StandIn};
 
 #[test]
 fn the_last_line_of_a_key_wins_through_refusals() {
@@ -36,13 +36,13 @@ fn a_node_that_holds_nothing_has_not_left_while_a_range_may_need_it() {
 }
 
 #[test]
-fn a_notice_that_a_node_of_a_release_took_is_not_reported_as_done() {
-    let (_node, shell) = StandIn::start();
+fn a_notice_for_a_node_of_0_2_0_is_not_reported_as_done() {
+    let (node, shell) = StandIn::start();
+    node.world().is_outdated = true;
     shell.run("init --data key").exits(0);
-    shell.run("revoke invitation 0123456789abcdef --unseen --data key").exits(2).says("upgraded node");
-    for flags in ["--shut-out-nodes --now", "--drain-nodes"] {
-        let line = format!("revoke invitation 0123456789abcdef --unseen --data key {flags}");
-        shell.run(&line).exits(2).says("no node is told to leave or shut out").says("upgraded node");
+    for flags in ["", " --shut-out-nodes --now", " --drain-nodes"] {
+        let line = format!("revoke invitation 0123456789abcdef --unseen --data key{flags}");
+        shell.run(&line).exits(2).says("upgrade it to 0.3.0 first");
     }
 }
 
@@ -275,11 +275,16 @@ fn keys_that_collide_or_look_mangled_are_reported() {
 }
 
 #[test]
-fn an_import_whose_earlier_line_may_yet_win_does_not_exit_zero() {
+fn a_later_line_is_sent_only_once_an_unanswered_one_is_void() {
     let (node, shell) = StandIn::start();
     node.world().refuse_put = Some(|nth, _| (nth == 1).then_some(504));
     let rows = format!("{}{{\"key\":\"k0\",\"value\":\"last\"}}\n", records("k", 1));
-    shell.run_with_input("import", rows).exits(3).says("from line 2 on");
+    let began = Instant::now();
+    std::thread::scope(|scope| {
+        scope.spawn(|| shell.run_with_input("import", rows).exits(0));
+        wait_until("the later line was stored", || node.value("k0") == "last");
+        assert!(began.elapsed() >= DEADLINE);
+    });
 }
 
 #[test]

@@ -1,16 +1,18 @@
 //! Nothing that a command sent lands once the command has ended, and its exit code says what became of its writes.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
-use ringkeep_json::fence::{CLOCK_HEADER, Reading, UNTIL_HEADER};
+use ringkeep_json::fence::{CLOCK_HEADER, Reading, UNTIL_HEADER, WRITE_ID_HEADER};
 use ringkeep_load::ring::Process;
 use serde_json::Value;
 
+use crate::relays::{ask, balancer};
 use crate::ring::Ring;
 use crate::shell::{Ran, records, wait_until};
 use crate::stand_in::StandIn;
@@ -69,47 +71,13 @@ impl Holders {
     }
 }
 
-/// One request or reply, which has a length if it has a body.
-fn read_message(stream: &mut impl BufRead) -> Option<String> {
-    let mut message = String::new();
-    while !message.ends_with("\r\n\r\n") {
-        stream.read_line(&mut message).ok().filter(|&len| len > 0)?;
-    }
-    let len = message.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
-    stream.take(len.unwrap_or(0)).read_to_string(&mut message).ok()?;
-    Some(message)
-}
-
-fn ask(node: &str, request: &str) -> String {
-    let mut node = TcpStream::connect(node).unwrap();
-    node.write_all(request.as_bytes()).unwrap();
-    read_message(&mut BufReader::new(node)).unwrap()
-}
-
-/// Gives each request the reply that `answer` makes. Returns its address.
-fn balancer(answer: impl Fn(&str) -> String + Clone + Send + 'static) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    thread::spawn(move || {
-        for near in listener.incoming().flatten() {
-            let (mut near, answer) = (BufReader::new(near), answer.clone());
-            thread::spawn(move || {
-                while let Some(request) = read_message(&mut near) {
-                    let _ = near.get_mut().write_all(answer(&request).as_bytes());
-                }
-            });
-        }
-    });
-    address
-}
-
 #[test]
 fn a_write_that_a_balancer_gave_to_two_nodes_undoes_no_later_one() {
     let ring = Ring::start(3);
     let shell = &ring.shell;
     shell.write("in.csv", "key,value\nb,older\nb,later\n");
     shell.run("put c taken").exits(0);
-    let commands = [("a", "put a older", 0), ("b", "import in.csv", 0), ("c", "put c older --if-absent", 3)];
+    let commands = [("a", "put a older", 3), ("b", "import in.csv", 0), ("c", "put c older --if-absent", 3)];
     thread::scope(|scope| {
         for (key, line, code) in commands {
             // The first node keeps each write unread, and the second is asked too.
@@ -131,7 +99,12 @@ fn a_write_that_a_balancer_gave_to_two_nodes_undoes_no_later_one() {
             scope.spawn(move || {
                 shell.run(&format!("{line} --node {address}")).exits(code);
                 shell.run(&format!("put {key} newer")).exits(0);
-                copies.lock().unwrap().iter().for_each(|copy| assert!(ask(&slow, copy).contains("overdue")));
+                let mut ids = HashSet::new();
+                for copy in copies.lock().unwrap().iter() {
+                    let id = copy.lines().find(|line| line.starts_with(WRITE_ID_HEADER)).unwrap();
+                    let code = if ids.insert(id.to_owned()) { "overdue" } else { "outcome_unknown" };
+                    assert!(ask(&slow, copy).contains(code));
+                }
                 assert_eq!(shell.run(&format!("get {key}")).exits(0).text(), "newer");
             });
         }
@@ -205,7 +178,8 @@ fn an_imports_checkpoint_covers_a_large_write_before_it_is_sent() {
             let text = message.lines().find_map(|line| line.strip_prefix(header)?.strip_prefix(": "));
             Some(text?.parse::<Reading>().unwrap().time)
         };
-        if let Some(until) = time(request, UNTIL_HEADER) {
+        if request.starts_with("POST") {
+            let until = time(request, UNTIL_HEADER).unwrap();
             // What the next run would find, were this one killed now.
             let (saved, now) = (fs::read(&mark).unwrap(), SystemTime::now());
             let health = ask(&node, "GET /healthz HTTP/1.1\r\nhost: localhost\r\n\r\n");
@@ -313,10 +287,10 @@ fn a_second_copy_of_a_write_for_the_same_node_is_void() {
 }
 
 #[test]
-#[should_panic(expected = "Imported 1 record")]
-fn known_issue_a_proxy_that_sends_only_the_records_to_another_ring_goes_unnoticed() {
+fn a_proxy_that_sends_only_the_records_to_a_ring_of_0_2_0_is_noticed() {
     let ((_node, shell), (stranger, elsewhere)) = (StandIn::start(), StandIn::start());
     stranger.world().lineage = 1;
+    stranger.world().is_outdated = true;
     let (node, other) = (shell.node.clone(), elsewhere.node.clone());
     let address =
         balancer(move |request| ask(if request.starts_with("GET") { &node } else { &other }, request));

@@ -10,6 +10,8 @@ mod late_writes;
 mod leaving;
 mod other_rings;
 mod pipes;
+mod proxies;
+mod relays;
 mod ring;
 mod shell;
 mod stand_in;

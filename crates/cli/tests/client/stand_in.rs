@@ -4,22 +4,27 @@ use std::collections::BTreeMap;
 use std::net::{Shutdown, TcpStream};
 use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use axum::extract::{DefaultBodyLimit, Query, State};
+use axum::extract::{DefaultBodyLimit, Query, Request, State};
 use axum::http::{HeaderMap, StatusCode};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use ringkeep_core::{Boot, Filter, Id, Page, Version};
+use ringkeep_json::fence::{CLOCK_HEADER, DEADLINE_HEADER, Reading};
+use ringkeep_json::receipt::{RECEIPT_HEADER, REQUEST_ID_HEADER, Receipt, crc};
 use ringkeep_json::{
-    BatchDelete, BatchGet, BatchPut, BatchReply, Blob, ListQuery, ListRequest, Listing, Outcome, Problem,
-    Put, Record, RingId,
+    BatchDelete, BatchGet, BatchPut, BatchReply, Blob, LINEAGE_HEADER, ListQuery, ListRequest, Listing,
+    Outcome, Problem, Put, Record, RingId,
 };
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
 use crate::shell::Shell;
 
+pub const DEADLINE: Duration = Duration::from_secs(10);
 const PAGE_LEN: usize = 40;
 const LINE_TICK: Duration = Duration::from_millis(50);
 
@@ -39,11 +44,11 @@ pub struct World {
     /// Whether a put of one key is refused outright, rather than left in doubt.
     pub is_overloaded: bool,
     pub lineage: u8,
-    /// The ring that takes over at the next put or page, as if a proxy had switched to it.
-    pub next_lineage: Option<u8>,
     pub host: String,
     pub token: Option<&'static str>,
     pub refuses_status: bool,
+    /// Like release 0.2.0, it gives neither a receipt nor its clock, and serves requests for any ring.
+    pub is_outdated: bool,
     /// Fields that replace those of a sound node's status.
     pub status: serde_json::Map<String, Value>,
 }
@@ -68,6 +73,7 @@ impl StandIn {
     pub fn start() -> (StandIn, Shell) {
         let world = Shared::default();
         let routes = Router::new()
+            .route("/healthz", get("alive\n"))
             .route("/v1/status", get(status))
             .route("/v1/leave", post(leave))
             .route("/v1/announce", post(StatusCode::NO_CONTENT))
@@ -78,6 +84,7 @@ impl StandIn {
             .route("/v1/batch/delete", post(delete))
             .route("/v1/list", post(list_unknown))
             .layer(DefaultBodyLimit::max(ringkeep_json::BATCH_BODY_MAX))
+            .layer(from_fn_with_state((Arc::clone(&world), fastrand::u64(..), Instant::now()), guard))
             .with_state(Arc::clone(&world));
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
@@ -97,6 +104,30 @@ impl StandIn {
     pub fn world(&self) -> MutexGuard<'_, World> {
         self.world.lock().unwrap()
     }
+}
+
+async fn guard(
+    State((world, run, started)): State<(Shared, u64, Instant)>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let (is_outdated, lineage) = world.lock().map(|it| (it.is_outdated, it.lineage.to_string())).unwrap();
+    if is_outdated {
+        return next.run(request).await;
+    }
+    let id = request.headers()[REQUEST_ID_HEADER].clone();
+    let (head, body) = match request.headers().get(LINEAGE_HEADER).is_some_and(|meant| *meant != lineage) {
+        true => refusal(421).into_response().into_parts(),
+        false => next.run(request).await.into_parts(),
+    };
+    let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+    let (request_id, status) = (id.to_str().unwrap(), head.status.as_u16());
+    let marks = [
+        (RECEIPT_HEADER, Receipt { request_id, status, body_crc: crc(&body), version: None }.to_string()),
+        (CLOCK_HEADER, Reading { run, time: started.elapsed() }.to_string()),
+        (DEADLINE_HEADER, DEADLINE.as_millis().to_string()),
+    ];
+    (head, marks, body).into_response()
 }
 
 fn problem(status: u16) -> Problem {
@@ -139,7 +170,6 @@ async fn put_one(State(world): State<Shared>) -> (StatusCode, Json<Problem>) {
 
 async fn put(State(world): State<Shared>, Json(batch): Json<BatchPut>) -> Json<BatchReply> {
     let mut world = world.lock().unwrap();
-    world.lineage = world.next_lineage.take().unwrap_or(world.lineage);
     let results = batch.records.into_iter().map(|put| {
         world.puts += 1;
         let refused = world.refuse_put.and_then(|refuse| refuse(world.puts, &put));
@@ -170,7 +200,6 @@ async fn list(State(world): State<Shared>, Query(query): Query<ListQuery>) -> Re
     }
     let mut world = world.lock().unwrap();
     world.pages += 1;
-    world.lineage = world.next_lineage.take().unwrap_or(world.lineage);
     let (first, last) = (query.cursor.unwrap().0, query.last.unwrap().0);
     let is_lost =
         world.lost_from.is_some_and(|from| (from..=world.lost_to.unwrap_or(Id::MAX)).contains(&first));
@@ -194,11 +223,8 @@ async fn list_unknown(world: State<Shared>, Json(request): Json<ListRequest>) ->
     let ListRequest { cursor, last, limit, values, prefix, known } = request;
     let Json(all) = list(world, Query(ListQuery { cursor, last, limit, values: true, prefix: None })).await?;
     let version = Version { boot: Boot(1), serial: 1 };
-    let records = all.records.into_iter().map(|it| ringkeep_core::Record {
-        key: it.key.0,
-        value: it.value.unwrap().0,
-        version,
-    });
+    let records =
+        all.records.into_iter().map(|it| ringkeep_core::Record::new(it.key.0, it.value.unwrap().0, version));
     let filter = Filter { prefix: prefix.0, known: known.unwrap_or_default().0 };
     let page = filter.apply(Page { records: records.collect(), next: None, left_out: None });
     let records = page.records.into_iter().map(|it| Record {

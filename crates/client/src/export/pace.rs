@@ -63,7 +63,7 @@ impl Turn<'_> {
             if self.began < window.shrunk {
                 return;
             }
-            if took > timeout / 2 || matches!(error, Some(HttpError::Silent { .. })) {
+            if took > timeout / 2 || error.is_some_and(HttpError::may_be_timeout) {
                 (window.records, window.shrunk) = ((window.records / 2).max(1), Instant::now());
             } else if error.is_none()
                 && took < timeout / 6

@@ -12,7 +12,7 @@ use ringkeep_json::{Blob, ListRequest, Listing, Record, RingId};
 use super::pace::Pace;
 use crate::backup::{Change, Counts, Known, Line, Seen};
 use crate::compression::Packing;
-use crate::http::{Client, HttpError, Request};
+use crate::http::{Client, Request};
 use crate::retry::{Patience, backoff};
 use crate::words;
 
@@ -198,11 +198,6 @@ impl Source {
                 Err(error) if error.is_passing() && started.elapsed() < self.retry_for => {
                     tokio::time::sleep(backoff(failures)).await;
                     failures += 1;
-                }
-                Err(error @ HttpError::Refused { .. }) if error.has_code("no_such_route") => {
-                    anyhow::bail!(
-                        "this node's version can't filter a listing; upgrade it, or name another with --node"
-                    )
                 }
                 listing => return listing.with_context(|| format!("can't list the records from ID {first}")),
             }

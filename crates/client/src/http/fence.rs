@@ -26,16 +26,24 @@ struct Known {
     readings: HashMap<u64, (Duration, Instant)>,
     deadline: Duration,
     asked_at: Option<Instant>,
+    /// Whether a node there gives no receipts.
+    is_needed_as_proof: bool,
 }
 
 pub struct Fence {
     pub header: HeaderValue,
+    /// A run takes up only the first request with this and the header.
+    pub write_id: u64,
     /// No node begins the write from then on.
     pub until: Instant,
     runs: Vec<u64>,
 }
 
 impl Fence {
+    pub fn names(&self, run: u64) -> bool {
+        self.runs.contains(&run)
+    }
+
     /// Whether a run other than the one that answered may begin the write. A balancer may have given it a copy.
     pub fn outlives(&self, answerer: Option<u64>) -> bool {
         self.runs.iter().any(|&run| Some(run) != answerer)
@@ -51,41 +59,47 @@ impl Clocks {
         self.lock().asked_at.is_some_and(|at| at.elapsed() < FRESH_TIME)
     }
 
-    /// Takes in a reply that a node puts its clock in, unless it is of release 0.2.0. Returns the run that gave it.
-    pub fn note(&self, headers: &HeaderMap, is_a_proxys_error: bool) -> Option<u64> {
-        let text = |name| headers.get(name)?.to_str().ok();
-        let reading = text(CLOCK_HEADER).and_then(|text| text.parse::<Reading>().ok());
-        let deadline = text(DEADLINE_HEADER).and_then(|text| text.parse::<u32>().ok());
-        let (known, now) = (&mut *self.lock(), Instant::now());
-        match reading.zip(deadline) {
-            Some((Reading { run, time }, deadline)) => {
-                let is_full = known.readings.len() >= RUNS_MAX;
-                known.readings.retain(|_, (_, at)| !is_full && now - *at < KEPT_TIME);
-                known.readings.insert(run, (time, now));
-                known.deadline = Duration::from_millis(deadline.into());
-            }
-            None if is_a_proxys_error => return None,
-            // A proxy's refusal, or an older node in this one's place. The next write asks which.
-            None if !known.readings.is_empty() => {
-                *known = Known::default();
-                return None;
-            }
-            None => {}
-        }
-        known.asked_at = Some(now);
-        reading.map(|reading| reading.run)
+    pub fn are_needed_as_proof(&self) -> bool {
+        self.lock().is_needed_as_proof
     }
 
-    /// For a write that was to go at `began`, and has the node's deadline after its `upload`. `None` if the node checks no fence.
-    pub fn fence(&self, began: Instant, upload: Duration, timeout: Duration) -> Option<Fence> {
+    pub fn note_needed_as_proof(&self) {
+        self.lock().is_needed_as_proof = true;
+    }
+
+    /// Whether the reading can have been taken after `sent`, if its run is known.
+    pub fn has_run_on(&self, reading: Reading, sent: Instant) -> Option<bool> {
+        let (time, at) = *self.lock().readings.get(&reading.run)?;
+        Some(reading.time + 2 * (at - sent) + Duration::from_millis(1) >= time + (sent - at) / 2)
+    }
+
+    /// Takes in a reply that is shown to be a node's. Returns the run that gave it, if it has a clock.
+    pub fn note(&self, headers: &HeaderMap) -> Option<u64> {
+        let text = |name| headers.get(name)?.to_str().ok();
+        let Reading { run, time } = text(CLOCK_HEADER)?.parse().ok()?;
+        let deadline: u32 = text(DEADLINE_HEADER)?.parse().ok()?;
+        let (known, now) = (&mut *self.lock(), Instant::now());
+        let is_full = known.readings.len() >= RUNS_MAX;
+        known.readings.retain(|_, (_, at)| !is_full && now - *at < KEPT_TIME);
+        known.readings.insert(run, (time, now));
+        (known.deadline, known.asked_at) = (Duration::from_millis(deadline.into()), Some(now));
+        Some(run)
+    }
+
+    /// How long the node gives a request.
+    pub fn deadline(&self) -> Duration {
+        self.lock().deadline
+    }
+
+    /// One that ends at `until`, for `only_run` or for all that are known. Any other run refuses it.
+    pub fn fence(&self, until: Instant, only_run: Option<u64>) -> Fence {
         let known = self.lock();
-        let until = began + (known.deadline + upload).min(timeout);
+        let named = known.readings.iter().filter(|(run, _)| only_run.is_none_or(|only| only == **run));
         let limit = |(&run, &(time, at)): (&u64, &(Duration, Instant))| {
-            Reading { run, time: (time + (until - at)).saturating_sub(at - until) }.to_string()
+            (run, Reading { run, time: (time + (until - at)).saturating_sub(at - until) }.to_string())
         };
-        let limits: Vec<_> = known.readings.iter().map(limit).collect();
+        let (runs, limits): (_, Vec<_>) = named.map(limit).unzip();
         let header = limits.join(",").try_into().expect("readings are printable");
-        let runs = known.readings.keys().copied().collect();
-        (!limits.is_empty()).then(|| Fence { header, until: until + DRIFT, runs })
+        Fence { header, write_id: fastrand::u64(..), until: until + DRIFT, runs }
     }
 }

@@ -4,9 +4,9 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use futures_util::future::select_ok;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
-use super::{Client, HEALTH_PATH, HttpError, Node, Request};
+use super::{Client, HttpError, Node, STATUS_PATH};
 
 /// How long an answer vouches for its node.
 const TRUST_TIME: Duration = Duration::from_secs(1);
@@ -24,6 +24,8 @@ struct Times {
     answered: Option<Instant>,
     /// Since its last answer.
     passed_over: Option<Instant>,
+    /// When its proxy will take requests again.
+    welcome: Option<Instant>,
 }
 
 impl Liveness {
@@ -34,7 +36,22 @@ impl Liveness {
     }
 
     pub fn note_answer(&self) {
-        self.update(|times| *times = Times { answered: Some(Instant::now()), passed_over: None });
+        self.update(|times| (times.answered, times.passed_over) = (Some(Instant::now()), None));
+    }
+
+    pub fn leave_alone(&self, time: Duration) {
+        let until = Some(Instant::now() + time);
+        self.update(|times| (times.answered, times.welcome) = (None, times.welcome.max(until)));
+    }
+
+    pub fn was_left_alone_after(&self, moment: Instant) -> bool {
+        self.update(|_| ()).welcome > Some(moment)
+    }
+
+    pub async fn await_welcome(&self) {
+        if let Some(at) = self.update(|_| ()).welcome.filter(|&at| at > Instant::now()) {
+            sleep_until(at.into()).await;
+        }
     }
 
     fn note_passed_over(&self) {
@@ -102,10 +119,7 @@ impl Client {
     }
 
     pub(super) async fn probe(&self, node: &Node) -> Result<(), HttpError> {
-        match self.send_to(node, &Request::get(HEALTH_PATH)).await {
-            Ok(_) | Err(HttpError::Refused { .. } | HttpError::Foreign { .. }) => Ok(()),
-            Err(error) => Err(error),
-        }
+        self.greet(node, STATUS_PATH).await.map(drop)
     }
 
     /// Returns once the node has stopped answering. A slow request alone is no sign of that.

@@ -8,14 +8,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::backup::Seen;
-use crate::http::Doubt;
 use crate::retry::backoff;
 
 const HELD_BYTES_MAX: usize = 32 << 20;
-const UNANSWERED_MAX: usize = 500_000;
 /// How far reading may run ahead of the oldest record that is not stored.
 const LEAD_MAX: u64 = 100_000;
 
@@ -75,10 +72,6 @@ pub struct Ledger {
     newest: u64,
     /// Until when any key may be written once more, by a copy of an answered write.
     common_doubt: Option<Instant>,
-    /// By the hash of its key, each record with a write that got no answer from a node that checks no fence.
-    unanswered: HashMap<u64, u64>,
-    /// The first line that such a write could undo, by landing very late.
-    pub line_at_risk: Option<u64>,
 }
 
 impl Ledger {
@@ -134,12 +127,6 @@ impl Ledger {
 
     pub fn handle_stored(&mut self, entry: &Entry, now: Instant) {
         self.forget(entry);
-        let is_earlier = |&record: &u64| record < entry.mark.records;
-        if self.unanswered.get(&xxh3_64(&entry.key)).is_some_and(is_earlier)
-            || self.unanswered.len() == UNANSWERED_MAX
-        {
-            self.line_at_risk.get_or_insert(entry.line);
-        }
         match entry.trouble.doubt.max(self.common_doubt).filter(|&until| now < until) {
             Some(until) => {
                 drop(self.timers.insert((until, entry.mark.records), Timer::Release(entry.key.clone())))
@@ -149,17 +136,12 @@ impl Ledger {
     }
 
     /// Schedules another try, and says how long the record has been failing.
-    pub fn handle_failed(&mut self, mut entry: Entry, doubt: Option<Doubt>, now: Instant) -> Duration {
+    pub fn handle_failed(&mut self, mut entry: Entry, doubt: Option<Instant>, now: Instant) -> Duration {
         let trouble = &mut entry.trouble;
         let since = *trouble.since.get_or_insert(now);
         let due = now + backoff(trouble.failures);
         trouble.failures += 1;
-        if let Some(Doubt { until, is_fenced }) = doubt {
-            trouble.doubt = Some(until);
-            if !is_fenced && self.unanswered.len() < UNANSWERED_MAX {
-                self.unanswered.entry(xxh3_64(&entry.key)).or_insert(entry.mark.records);
-            }
-        }
+        trouble.doubt = trouble.doubt.max(doubt);
         self.timers.insert((due, entry.mark.records), Timer::Retry(Box::new(entry)));
         now - since
     }
@@ -189,7 +171,8 @@ impl Ledger {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::http::DOUBT_TIME;
+
+    const DOUBT_TIME: Duration = Duration::from_secs(15);
 
     fn admit(ledger: &mut Ledger, number: u64, key: &'static str) {
         let mark = Mark { records: number, hash: 0 };
@@ -224,7 +207,7 @@ mod tests {
         let (mut ledger, start) = (Ledger::default(), Instant::now());
         admit(&mut ledger, 0, "a");
         let first = ledger.take(10, 100).remove(0);
-        ledger.handle_failed(first, Some(Doubt { until: start + DOUBT_TIME, is_fenced: false }), start);
+        ledger.handle_failed(first, Some(start + DOUBT_TIME), start);
         ledger.handle_time(start + backoff(0));
         let retried = ledger.take(10, 100).remove(0);
         ledger.handle_stored(&retried, start + backoff(0));
@@ -233,10 +216,7 @@ mod tests {
         ledger.handle_time(start + DOUBT_TIME / 2);
         assert_eq!(ledger.ready(), 0);
         ledger.handle_time(start + DOUBT_TIME);
-        assert_eq!(ledger.line_at_risk, None);
-        let later = ledger.take(10, 100).remove(0);
-        ledger.handle_stored(&later, start + DOUBT_TIME);
-        assert_eq!(ledger.line_at_risk, Some(1));
+        assert_eq!(lines(&ledger.take(10, 100)), [1]);
     }
 
     #[test]

@@ -3,6 +3,7 @@
 mod altered;
 mod audit;
 mod base;
+mod brake;
 mod feed;
 mod ledger;
 mod pump;
@@ -195,9 +196,6 @@ pub async fn apply(
     }
     rerun.finish(spent.is_some());
     let findings = reading.join().expect("the reader has ended well").report();
-    // An unanswered write can undo only a later line for its key.
-    let may_repeat = findings.repeats.as_ref().is_none_or(|found| found.lost > 0);
-    let line_at_risk = import.pump.ledger.line_at_risk.filter(|_| may_repeat);
     if import.outdated > 0 {
         let lines = count(import.outdated, "line");
         words::note(&format!(
@@ -205,13 +203,9 @@ pub async fn apply(
         ));
     }
     import.outdated += altered;
-    import.report(json, &findings, line_at_risk)?;
+    import.report(json, &findings)?;
     let exit = verdict(&import.tally, import.read.records);
-    Ok(match (line_at_risk, import.outdated) {
-        (Some(_), _) => Exit::OutcomeUnknown,
-        (None, 1..) => Exit::Problems,
-        (None, 0) => exit,
-    })
+    Ok(if import.outdated > 0 { Exit::Problems } else { exit })
 }
 
 fn dry_run(source: Source, args: &Job) -> anyhow::Result<Exit> {
@@ -352,7 +346,7 @@ impl Import {
     }
 
     fn doubt(&self) -> Duration {
-        self.pump.client.doubt_at_exit().map_or(Duration::ZERO, |it| it.until - Instant::now())
+        self.pump.client.doubt_at_exit().map_or(Duration::ZERO, |until| until - Instant::now())
     }
 
     fn rate(&self, records: u64) -> HumanCount {
@@ -376,15 +370,9 @@ impl Import {
         words::note(&format!("Stopped with {done} done. {advice}"));
     }
 
-    fn report(&self, json: bool, findings: &Findings, line_at_risk: Option<u64>) -> io::Result<()> {
+    fn report(&self, json: bool, findings: &Findings) -> io::Result<()> {
         let (records, seconds) = (self.read.records, self.began.elapsed().as_secs_f64());
         let keys = findings.repeats.as_ref().map(|found| records - found.replaced);
-        if let Some(line) = line_at_risk {
-            words::note(&format!(
-                "Writes that got no answer may still land, and undo later lines for their keys, from line {line} on. \
-                 Import the file again once `ringkeep check` passes."
-            ));
-        }
         let (deletions, kept) = (self.tally.deletions.load(Relaxed), self.pump.kept);
         if self.mode == Mode::Delete {
             let records = records - self.outdated;
@@ -424,7 +412,8 @@ impl Import {
             "resumed_after": self.start.count(),
             "bad_lines": self.tally.bad_lines.load(Relaxed),
             "skipped_lines": self.tally.skipped_lines.load(Relaxed) + self.tally.keyless_lines.load(Relaxed),
-            "line_at_risk": line_at_risk,
+            // Scripts may read it. Every write has a fence, so no line is at risk.
+            "line_at_risk": null,
             "seconds": seconds,
         }))
     }

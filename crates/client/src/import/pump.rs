@@ -8,10 +8,11 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::altered::Altered;
+use super::brake::Brake;
 use super::ledger::{Entry, Ledger};
 use super::window::Window;
 use crate::backup::Seen;
-use crate::http::{Client, HttpError, Request};
+use crate::http::{Client, Foreign, HttpError, Reply, Request};
 
 const BATCH_RECORDS_MAX: usize = 500;
 const BATCH_BYTES_MAX: usize = 256 << 10;
@@ -43,6 +44,9 @@ pub struct Pump {
     if_absent: bool,
     pub client: Client,
     window: Window,
+    brake: Brake,
+    /// Lowered to what a proxy lets through.
+    batch_bytes_max: usize,
     retry_for: Duration,
     load_in_flight: usize,
     turn: usize,
@@ -67,6 +71,8 @@ impl Pump {
             if_absent,
             client,
             window,
+            brake: Brake::new(Instant::now()),
+            batch_bytes_max: BATCH_BYTES_MAX,
             retry_for,
             load_in_flight: 0,
             turn: 0,
@@ -84,8 +90,9 @@ impl Pump {
         while self.ledger.ready() >= wanted
             && self.load_in_flight < self.window.records()
             && self.flights.len() < BATCHES_IN_FLIGHT_MAX
+            && !self.brake.is_on(Instant::now())
         {
-            let entries = self.ledger.take(batch_len, BATCH_BYTES_MAX);
+            let entries = self.ledger.take(batch_len, self.batch_bytes_max);
             self.load_in_flight += load(&entries);
             self.turn += 1;
             let (stored, entries): (Vec<_>, Vec<_>) = entries.into_iter().partition(|entry| entry.was_stored);
@@ -116,10 +123,7 @@ impl Pump {
         self.ledger.handle_copies(self.client.copies_until());
         let results = match reply {
             Ok(reply) => reply.results,
-            Err(error) => {
-                self.window.handle_overload(sent, now);
-                return entries.into_iter().try_for_each(|entry| self.retry(entry, &error, now));
-            }
+            Err(error) => return self.handle_failed(entries, &error, sent, now),
         };
         ensure!(
             results.len() == entries.len(),
@@ -132,12 +136,38 @@ impl Pump {
         } else {
             self.window.handle_stored(load, sent, now);
         }
+        match results.iter().all(|outcome| outcome.status >= 500) {
+            true => self.brake.handle_refused(now),
+            false => self.brake.handle_served(),
+        }
         // One line's failure must not hide that the others are stored.
         let mut result = Ok(());
         for (entry, outcome) in entries.into_iter().zip(results) {
             result = result.and(self.handle_outcome(entry, outcome, now));
         }
         result
+    }
+
+    fn handle_failed(
+        &mut self,
+        entries: Vec<Entry>,
+        error: &HttpError,
+        sent: Instant,
+        now: Instant,
+    ) -> anyhow::Result<()> {
+        self.brake.handle_refused(now);
+        if let Some(Foreign::TooLarge(_)) = error.foreign() {
+            ensure!(entries.len() > 1, "line {} is too long: {error}", entries[0].line);
+            self.batch_bytes_max =
+                self.batch_bytes_max.min(entries.iter().map(Entry::len).sum::<usize>() / 2);
+        } else {
+            ensure!(error.is_passing(), "{error}");
+        }
+        // A proxy counts requests, and shorter ones would only be more.
+        if error.foreign().is_none() || error.may_be_timeout() {
+            self.window.handle_overload(sent, now);
+        }
+        entries.into_iter().try_for_each(|entry| self.retry(entry, error, now))
     }
 
     fn handle_outcome(&mut self, entry: Entry, outcome: Outcome, now: Instant) -> anyhow::Result<()> {
@@ -148,6 +178,7 @@ impl Pump {
             Some(_) if is_refused => false,
             Some(problem) => {
                 let error = HttpError::Refused { problem, is_write: !entry.was_stored };
+                ensure!(error.is_passing(), "{error}");
                 return self.retry(entry, &error, now);
             }
             None if (200..300).contains(&outcome.status) => false,
@@ -166,11 +197,6 @@ impl Pump {
     }
 
     fn retry(&mut self, entry: Entry, error: &HttpError, now: Instant) -> anyhow::Result<()> {
-        ensure!(
-            !error.has_code("no_such_route"),
-            "this node's version can't delete in bulk; upgrade it, or name another"
-        );
-        ensure!(error.is_passing(), "{error}");
         let line = entry.line;
         let doubt = self.client.doubt().filter(|_| error.may_have_applied());
         let failing_for = self.ledger.handle_failed(entry, doubt, now);
@@ -187,8 +213,8 @@ impl Pump {
 }
 
 async fn look_up(client: Client, turn: usize, entries: Vec<Entry>) -> Flight {
-    let sent = Instant::now();
-    let reply = get(&client, turn, &entries).await;
+    let mut sent = Instant::now();
+    let reply = get(&client, turn, &entries).await.inspect(|reply| sent = reply.sent).and_then(Reply::json);
     Flight { entries, sent, reply }
 }
 
@@ -196,10 +222,10 @@ async fn get(
     client: &Client,
     turn: usize,
     entries: impl IntoIterator<Item = &Entry>,
-) -> Result<BatchReply, HttpError> {
+) -> Result<Reply, HttpError> {
     let keys = entries.into_iter().map(|entry| Blob(entry.key.clone())).collect();
     let request = Request { is_write: false, ..Request::post("/v1/batch/get", &BatchGet { keys }) };
-    client.send_from(turn, &request).await?.json()
+    client.send_from(turn, &request).await
 }
 
 fn is_held(entry: &Entry, found: &Outcome) -> bool {
@@ -227,9 +253,11 @@ async fn fly(client: Client, turn: usize, entries: Vec<Entry>, if_absent: bool) 
             Request::post("/v1/batch/delete", &BatchDelete { records: entries.iter().map(delete).collect() })
         }
     };
-    let sent = Instant::now();
+    let mut sent = Instant::now();
     let exchange = async {
-        let mut reply: BatchReply = client.send_from(turn, &request).await?.json()?;
+        let reply = client.send_from(turn, &Request { may_repeat: true, ..request }).await?;
+        sent = reply.sent;
+        let mut reply: BatchReply = reply.json()?;
         excuse_those_done(&client, turn, &entries, &mut reply.results, if_absent).await;
         Ok(reply)
     };
@@ -255,7 +283,8 @@ async fn excuse_those_done(
     }
     let asked: Vec<&Entry> = refused.iter().map(|(entry, _)| *entry).collect();
     // The failure is of these lines alone. The others have their outcomes, which may be unknown ones.
-    let found = get(client, turn, asked).await.map(|reply| reply.results).unwrap_or_else(|error| {
+    let found = get(client, turn, asked).await.and_then(Reply::json::<BatchReply>);
+    let found = found.map(|reply| reply.results).unwrap_or_else(|error| {
         let status = if error.is_passing() { 503 } else { 400 };
         let problem =
             Problem { status, title: String::new(), detail: error.to_string(), code: String::new() };

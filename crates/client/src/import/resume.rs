@@ -13,10 +13,12 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::ledger::Mark;
 use super::{Job, Mode, SAVE_INTERVAL};
 use crate::backup::dependents::files_in;
-use crate::http::{Client, DOUBT_TIME};
+use crate::http::Client;
 use crate::progress::Progress;
 use crate::{checkpoint, words};
 
+/// The least that a checkpoint allows a write. It is above the default deadline.
+const DOUBT_TIME: Duration = Duration::from_secs(15);
 /// A longer save was most likely a pause of the process, which the next run need not sit out.
 const SAVE_TIME_MAX: Duration = Duration::from_secs(120);
 

@@ -1,0 +1,64 @@
+//! The headers that show a request and its reply to have passed every proxy unchanged.
+
+use http::{HeaderMap, Method, Uri};
+
+use crate::fence::{UNTIL_HEADER, WRITE_ID_HEADER};
+use crate::{KEY_ID_HEADER, LINEAGE_HEADER};
+
+/// In a request: a word that no other request has. It asks for [`RECEIPT_HEADER`].
+pub const REQUEST_ID_HEADER: &str = "ringkeep-request-id";
+/// In a request: its [`checksum`]. A node refuses a request that arrives with another.
+pub const CHECKSUM_HEADER: &str = "ringkeep-checksum";
+/// In a reply: a [`Receipt`].
+pub const RECEIPT_HEADER: &str = "ringkeep-receipt";
+
+/// Those whose loss would change what a request does.
+const GUARDED_HEADERS: [&str; 6] =
+    ["if-match", "if-none-match", KEY_ID_HEADER, LINEAGE_HEADER, UNTIL_HEADER, WRITE_ID_HEADER];
+
+pub use crc32fast::hash as crc;
+
+/// It leaves out the path, to which a proxy may give a prefix, and the query's order, which a cache may tidy.
+pub fn checksum(method: &Method, target: &Uri, headers: &HeaderMap, body: &[u8]) -> String {
+    let mut crc = crc32fast::Hasher::new();
+    let mut add_line = |parts: &[&[u8]]| parts.iter().chain([&&b"\n"[..]]).for_each(|part| crc.update(part));
+    add_line(&[method.as_str().as_bytes()]);
+    let mut parameters: Vec<_> = target.query().into_iter().flat_map(|query| query.split('&')).collect();
+    parameters.sort_unstable();
+    parameters.iter().for_each(|parameter| add_line(&[parameter.as_bytes()]));
+    for name in GUARDED_HEADERS {
+        headers.get_all(name).iter().for_each(|value| add_line(&[name.as_bytes(), b":", value.as_bytes()]));
+    }
+    crc.update(body);
+    format!("{:08x}", crc.finalize())
+}
+
+/// What a node answered, and to which request. It is written as words with spaces between.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Receipt<'a> {
+    pub request_id: &'a str,
+    pub status: u16,
+    /// The [`crc`] of the body, before any compression.
+    pub body_crc: u32,
+    /// The ETag without its quotes. Proxies weaken, extend or drop the header itself.
+    pub version: Option<&'a str>,
+}
+
+impl Receipt<'_> {
+    pub fn parse(text: &str) -> Option<Receipt<'_>> {
+        let mut words = text.split(' ');
+        Some(Receipt {
+            request_id: words.next()?,
+            status: words.next()?.parse().ok()?,
+            body_crc: u32::from_str_radix(words.next()?, 16).ok()?,
+            version: words.next(),
+        })
+    }
+}
+
+impl std::fmt::Display for Receipt<'_> {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "{} {} {:08x}", self.request_id, self.status, self.body_crc)?;
+        self.version.map_or(Ok(()), |version| write!(f, " {version}"))
+    }
+}
