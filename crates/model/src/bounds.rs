@@ -1,5 +1,7 @@
 //! How much may happen in one exploration. The states multiply with each bound, so each scenario spends on a few.
 
+use crate::trails::Resent::{self, Create, Delete, Put};
+
 /// How many times each thing may yet happen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Bounds {
@@ -41,6 +43,18 @@ pub struct Bounds {
     pub slow_gets: u8,
     /// Gets and scans that an owner answers from its own copy.
     pub own_reads: u8,
+    /// The writes that may be sent again. With any, the rosters keep trails.
+    pub resent: &'static [Resent],
+    /// How often one of those reaches an owner.
+    pub attempts: u8,
+    /// Whether one may be born ahead of its first owner's tick.
+    pub has_early_births: bool,
+    /// Of a grave. At most one, and with no plain delete.
+    pub purges: u8,
+    /// Of a record's notes.
+    pub trims: u8,
+    /// At most one. An owner's clock leaps, and it closes a tick.
+    pub closings: u8,
 }
 
 pub struct Scenario {
@@ -72,6 +86,12 @@ const ONE_PUT: Bounds = Bounds {
     relabellings: 0,
     slow_gets: 0,
     own_reads: 0,
+    resent: &[],
+    attempts: 0,
+    has_early_births: false,
+    purges: 0,
+    trims: 0,
+    closings: 0,
 };
 
 const OLD_AND_BLANK: Bounds = Bounds { bids: 1, bids_come_last: true, wipes: 1, old_disks: 1, ..ONE_PUT };
@@ -83,6 +103,12 @@ const REVERTED_OF_FIVE: Bounds = Bounds { replicas: 5, bids_come_last: true, ..R
 
 const PAIR: Bounds = Bounds { replicas: 2, ..ONE_PUT };
 const LONE_DISK: Bounds = Bounds { starts_alone: true, moves: 1, bids: 1, old_disks: 1, ..PAIR };
+
+const RESENT: Bounds = Bounds { puts: 0, resent: &[Delete, Create, Put], attempts: 3, ..ONE_PUT };
+const PURGED: Bounds = Bounds { resent: &[Delete], attempts: 2, sweeps: 1, purges: 1, ..RESENT };
+const CLOSED: Bounds = Bounds { resent: &[Put], attempts: 1, sweeps: 1, closings: 1, ..RESENT };
+const PURGED_AND_BID: Bounds = Bounds { bids: 1, bids_come_last: true, ..PURGED };
+const CLOSED_AND_BID: Bounds = Bounds { bids: 1, bids_come_last: true, ..CLOSED };
 
 const fn quick(name: &'static str, bounds: Bounds) -> Scenario {
     Scenario { name, bounds, is_quick: true }
@@ -114,6 +140,24 @@ pub const SCENARIOS: &[Scenario] = &[
     quick("pair-grows-on-one-host", Bounds { spares: 1, moves: 1, relabellings: 1, ..PAIR }),
     quick("withdrawn-seal", Bounds { spares: 1, ..WITHDRAWN }),
     quick("reverted-owner", Bounds { puts: 2, ..REVERTED }),
+    quick("resends", Bounds { has_early_births: true, trims: 1, ..RESENT }),
+    quick("resend-and-bid", Bounds { attempts: 2, bids: 1, ..RESENT }),
+    quick("purge-and-bid", PURGED_AND_BID),
+    quick("purge-and-move", Bounds { spares: 1, moves: 1, ..PURGED }),
+    quick("closed-tick-and-bid", CLOSED_AND_BID),
+    long("resends-and-purge", Bounds { sweeps: 1, purges: 1, ..RESENT }),
+    long("resends-and-old-disk", Bounds { resent: &[Delete, Create], bids: 1, old_disks: 1, ..RESENT }),
+    long(
+        "resend-move-and-bid",
+        Bounds { resent: &[Delete, Create], attempts: 2, spares: 1, moves: 1, bids: 1, ..RESENT },
+    ),
+    long("purge-and-old-disk", Bounds { old_disks: 1, ..PURGED_AND_BID }),
+    long("purge-and-blank-disk", Bounds { wipes: 1, ..PURGED_AND_BID }),
+    long("purge-and-reverted-owner", Bounds { old_disks: 1, old_disks_run_on: true, ..PURGED_AND_BID }),
+    long("purge-move-and-bid", Bounds { spares: 1, moves: 1, ..PURGED_AND_BID }),
+    long("closed-tick-and-old-disk", Bounds { old_disks: 1, ..CLOSED_AND_BID }),
+    long("closed-tick-move-and-bid", Bounds { spares: 1, moves: 1, ..CLOSED_AND_BID }),
+    long("closed-tick-and-withdrawn-seal", Bounds { moves: 1, withdrawals: 1, ..CLOSED_AND_BID }),
     long("reverted-owner-and-move", Bounds { moves: 1, ..REVERTED }),
     long("reverted-owner-and-rival", Bounds { bids: 2, ..REVERTED }),
     long("reverted-owner-of-five", REVERTED_OF_FIVE),

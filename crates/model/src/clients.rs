@@ -3,13 +3,15 @@
 use ringkeep_core::wire::{Content, KeyState};
 use ringkeep_core::{Boot, Record, Version, rules};
 
+use crate::trails::Trails;
+
 /// A state of the key, as the set of writes that led to it: one bit for each. Every write depends on the state
 /// before it, as a conditional one does, so a history is linearizable only if the states shown form a chain.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Value(u8);
 
 impl Value {
-    fn follows(self, earlier: Value) -> bool {
+    pub fn follows(self, earlier: Value) -> bool {
         self.0 & earlier.0 == earlier.0
     }
 
@@ -33,6 +35,7 @@ pub struct Clients {
     /// The latest state that a client has been shown, or would have been had it asked.
     shown: Value,
     slow_get: Option<SlowGet>,
+    pub trails: Trails,
     pub broken: Option<&'static str>,
 }
 

@@ -11,6 +11,7 @@ mod clients;
 mod member;
 mod owner;
 pub mod recovery;
+mod trails;
 mod world;
 
 use std::fmt::Debug;

@@ -4,7 +4,9 @@ use std::hash::{Hash, Hasher};
 
 use ringkeep_core::rules::{self, Cell, Holding, Slot, Withdrawal};
 use ringkeep_core::wire::{Content, KeyState, SealState};
-use ringkeep_core::{Ballot, Boot, Contact, NodeKey, Peer, PeerInfo, Roster, Stamp, Vote};
+use ringkeep_core::{
+    Ballot, Boot, Contact, Features, NodeKey, Peer, PeerInfo, Profile, Roster, Stamp, TickBounds, Vote,
+};
 
 use crate::clients::Value;
 
@@ -27,7 +29,7 @@ pub struct Proposal {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Kind {
     Write,
-    Sweep { seal: Option<Roster> },
+    Sweep { seal: Option<Roster>, ticks: Option<TickBounds> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,8 +51,8 @@ impl Member {
     pub fn new(index: u8) -> Member {
         let contact = Contact { key: NodeKey([index; 32]), addr: ([127, 0, 0, 1], index.into()).into() };
         let boot = Boot(100 * u64::from(index + 1));
-        let me =
-            PeerInfo { incarnation: 0, profile: None, ..PeerInfo::new(contact, boot, index.to_string()) };
+        let profile = Some(Profile { features: Features::TRAILS, ..Profile::default() });
+        let me = PeerInfo { incarnation: 0, profile, ..PeerInfo::new(contact, boot, index.to_string()) };
         Member { me: Peer::new(me), disk: Disk { boots: vec![boot], ..Disk::default() }, withdrawn: None }
     }
 
@@ -119,7 +121,10 @@ impl Member {
             let is_taken = holding.takes(*stamp, own);
             match kind {
                 Kind::Write => holding.note_write(stamp.ballot),
-                Kind::Sweep { seal } => holding.sweep(*stamp, seal.clone()),
+                Kind::Sweep { seal, ticks } => {
+                    holding.note_ticks(*stamp, *ticks);
+                    holding.sweep(*stamp, seal.clone())
+                }
             }
             is_taken
         })?;

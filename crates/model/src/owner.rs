@@ -2,8 +2,8 @@
 //!
 //! Unlike the real owner it never hears that it has been deposed, which only allows it more.
 
-use ringkeep_core::rules::{self, Electorate, Promises, Recall, Votes, Withdrawal};
-use ringkeep_core::{Ballot, Roster, Span, Stamp, Vote};
+use ringkeep_core::rules::{self, Electorate, Promises, Recall, Ticks, Votes, Withdrawal};
+use ringkeep_core::{Ballot, Roster, RosterInfo, Span, Stamp, Vote};
 
 use crate::clients::{Clients, Value};
 use crate::member::{Kind, Member, Proposal};
@@ -11,6 +11,7 @@ use crate::member::{Kind, Member, Proposal};
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Owner {
     pub roster: Roster,
+    pub ticks: Ticks,
     ballot: Ballot,
     /// That of its latest proposal. Acknowledgements of earlier ones add nothing.
     seq: u64,
@@ -55,7 +56,18 @@ impl Owner {
 
     pub fn bid(roster: Roster, ballot: Ballot, withdrawn: Option<Withdrawal>) -> Owner {
         let phase = Phase::Preparing(Promises::default());
-        Owner { roster, ballot, seq: 0, votes: Votes::default(), chosen: None, phase, read: None, withdrawn }
+        let ticks = Ticks::of_epoch(roster.ticks.unwrap_or_default());
+        Owner {
+            roster,
+            ticks,
+            ballot,
+            seq: 0,
+            votes: Votes::default(),
+            chosen: None,
+            phase,
+            read: None,
+            withdrawn,
+        }
     }
 
     /// An owner that installs its own seal is replaced at once, so this one has not.
@@ -101,6 +113,7 @@ impl Owner {
             Phase::Preparing(promises) => {
                 let (vote, mut seal_state) = member.prepare(self.ballot)?;
                 self.withdrawn.into_iter().for_each(|withdrawal| withdrawal.void(&mut seal_state));
+                member.holding()?.ticks.into_iter().for_each(|bounds| self.ticks.note_promise(bounds));
                 promises.add(member.me.boot, vote, vec![(Span::ALL, seal_state)]);
                 promises.pass_over_former_owner(&self.roster);
             }
@@ -127,7 +140,7 @@ impl Owner {
     }
 
     /// Acts on the replies so far, if they are enough. An owner that has found a seal proposes it again.
-    pub fn conclude(&mut self, clients: &mut Clients) -> Option<Option<Proposal>> {
+    pub fn conclude(&mut self, clients: &mut Clients, own: Option<Value>) -> Option<Option<Proposal>> {
         match self.phase.clone() {
             Phase::Preparing(promises) => {
                 let (_, seal, electorate) =
@@ -138,7 +151,8 @@ impl Owner {
             Phase::Recalling { electorate, seal, recall }
                 if recall.is_complete(&electorate, self.roster.size()) =>
             {
-                let tip = clients.value_of(recall.into_newest(&electorate, self.roster.size())?.1);
+                let newest = clients.value_of(recall.into_newest(&electorate, self.roster.size())?.1);
+                let tip = clients.trails.fetched(own, newest);
                 self.phase = Phase::Leading(tip);
                 Some(seal.map(|next| self.seal(clients, tip, next, false)))
             }
@@ -151,26 +165,38 @@ impl Owner {
         Proposal { stamp: Stamp { ballot: self.ballot, seq: self.seq }, value: clients.stored(tip), kind }
     }
 
+    pub fn sweep(&mut self, clients: &Clients, tip: Value, seal: Option<Roster>) -> Proposal {
+        let ticks = self.roster.keeps_trails().then(|| self.ticks.offered());
+        self.propose(clients, tip, Kind::Sweep { seal, ticks })
+    }
+
     /// What it stamps next, long after. A real owner's sequence numbers also run on while it proposes nothing.
     pub fn run_on(mut self, clients: &Clients, seal: Option<Roster>) -> Option<Proposal> {
         self.seq += 100;
-        Some(self.propose(clients, self.tip()?, Kind::Sweep { seal }))
+        Some(self.sweep(clients, self.tip()?, seal))
+    }
+
+    pub fn draw_up(&self, next: RosterInfo) -> Roster {
+        Roster::new(next.with_ticks(self.roster.keeps_trails().then(|| self.ticks.for_seal())))
     }
 
     pub fn seal(&mut self, clients: &Clients, tip: Value, next: Roster, is_own: bool) -> Proposal {
-        let proposal = self.propose(clients, tip, Kind::Sweep { seal: Some(next.clone()) });
+        let proposal = self.sweep(clients, tip, Some(next.clone()));
         self.phase = Phase::Sealing { tip, next, is_own };
         proposal
     }
 
-    pub fn acknowledge(&mut self, stamp: Stamp, vote: Vote) -> Option<Chosen> {
+    pub fn acknowledge(&mut self, proposal: &Proposal, vote: Vote) -> Option<Chosen> {
         let size = self.roster.size();
-        if stamp != (Stamp { ballot: self.ballot, seq: self.seq }) || self.votes.is_quorum(size) {
+        if proposal.stamp != (Stamp { ballot: self.ballot, seq: self.seq }) || self.votes.is_quorum(size) {
             return None;
         }
         self.votes.add(vote);
         if self.votes.is_quorum(size) {
             self.chosen = Some(self.seq);
+            if let Kind::Sweep { ticks: Some(bounds), .. } = proposal.kind {
+                self.ticks.note_synced(bounds);
+            }
         }
         match self.phase.clone() {
             Phase::Leading(tip) if self.votes.is_quorum(size) => Some(Chosen::Value(tip)),

@@ -1,16 +1,20 @@
 //! The whole state of a small ring, and each thing that can happen to it next.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use ringkeep_core::rules::{self, Holding, Slot, succession};
-use ringkeep_core::{Ballot, Id, Peer, Roster, RosterInfo, Stamp, excused};
+use ringkeep_core::{Ballot, Peer, Roster, RosterInfo, TickBounds, excused};
 
 use crate::bounds::Bounds;
 use crate::clients::{Clients, Value};
 use crate::member::{Disk, Kind, Member, Proposal};
 use crate::owner::{Chosen, Owner};
+use crate::trails::Resent;
 
 const HOSTS_MIN: u8 = 3;
+/// More ticks than all writes take.
+const CEILING_LEAD: Duration = Duration::from_micros(10);
 
 /// An index into the nodes.
 type Node = usize;
@@ -28,6 +32,14 @@ pub enum Event {
     Conclude(Node),
     Put(Node),
     Delete(Node),
+    Attempt {
+        owner: Node,
+        write: Resent,
+        is_ahead: bool,
+    },
+    Purge(Node),
+    Trim(Node),
+    CloseTick(Node),
     Sweep(Node),
     /// `seats` has a bit for each node of the next roster.
     Move {
@@ -92,15 +104,8 @@ impl World {
         let mut members: Vec<Member> = (0..bounds.replicas + bounds.spares).map(Member::new).collect();
         let size = if bounds.starts_alone { 1 } else { bounds.replicas.into() };
         let seats = members.iter().take(size).map(|member| member.me.clone()).collect();
-        let first = RosterInfo {
-            epoch: 1,
-            nonce: 0,
-            seats,
-            lead: 0,
-            anchor: Id::MIN,
-            serving: true,
-            recovered_at: 0,
-        };
+        let ticks = (!bounds.resent.is_empty()).then(TickBounds::default);
+        let first = RosterInfo::first(seats).with_ticks(ticks);
         let roster = Roster::new(first);
         for member in &mut members[..size] {
             member.disk.slot = Some(Slot::Held(Holding::new(roster.clone(), false)));
@@ -132,6 +137,14 @@ impl World {
             offer(is_leading && left.puts > 0, Event::Put(node));
             offer(is_leading && left.deletes > 0, Event::Delete(node));
             offer(is_leading && left.sweeps > 0, Event::Sweep(node));
+            offer(is_leading && left.purges > 0, Event::Purge(node));
+            offer(is_leading && left.trims > 0, Event::Trim(node));
+            offer(is_leading && left.closings > 0, Event::CloseTick(node));
+            for &write in left.resent.iter().filter(|_| is_leading && left.attempts > 0) {
+                let may_be_ahead = left.has_early_births && !self.clients.trails.is_born(write);
+                offer(true, Event::Attempt { owner: node, write, is_ahead: false });
+                offer(may_be_ahead, Event::Attempt { owner: node, write, is_ahead: true });
+            }
             offer(is_asking, Event::Conclude(node));
             offer(self.owners[node].is_some() && left.withdrawals > 0, Event::Withdraw(node));
             offer(is_leading && left.own_reads > 0, Event::ReadOwnCopy(node));
@@ -174,6 +187,7 @@ impl World {
             let reports: Vec<_> = next.members.iter().filter_map(Member::report).collect();
             next.clients.get_at_once(&reports);
         }
+        next.clients.judge_closed_tick();
         Some(next)
     }
 
@@ -184,7 +198,7 @@ impl World {
             Event::Conclude(node) => {
                 let owner = self.owners[node].as_mut()?;
                 (!self.left.all_answer_in_time || !owner.should_hear_the_rest()).then_some(())?;
-                let proposal = owner.conclude(&mut self.clients)?;
+                let proposal = owner.conclude(&mut self.clients, self.members[node].disk.value)?;
                 proposal.into_iter().for_each(|proposal| self.send(proposal));
             }
             Event::Put(node) | Event::Delete(node) => {
@@ -204,10 +218,39 @@ impl World {
                 let proposal = owner.propose(&self.clients, tip, Kind::Write);
                 self.send(proposal);
             }
+            Event::Attempt { owner, write, is_ahead } => {
+                spend(&mut self.left.attempts)?;
+                let owner = self.owners[owner].as_mut()?;
+                if let Some(tip) = self.clients.attempt(write, is_ahead, owner.tip()?, &mut owner.ticks) {
+                    let proposal = owner.propose(&self.clients, tip, Kind::Write);
+                    self.send(proposal);
+                }
+            }
+            Event::Purge(node) => {
+                spend(&mut self.left.purges)?;
+                let owner = self.owners[node].as_mut()?;
+                let tip = self.clients.purge(owner.tip()?, &owner.ticks)?;
+                let proposal = owner.propose(&self.clients, tip, Kind::Write);
+                self.send(proposal);
+            }
+            Event::Trim(node) => {
+                spend(&mut self.left.trims)?;
+                self.clients.trim(self.owners[node].as_ref()?.tip()?)?;
+            }
+            Event::CloseTick(node) => {
+                spend(&mut self.left.closings)?;
+                let owner = self.owners[node].as_mut()?;
+                owner.ticks.advance_to(owner.ticks.now() + 2 * CEILING_LEAD);
+                self.clients.trails.close(owner.tip()?, &owner.ticks);
+            }
             Event::Sweep(node) => {
                 spend(&mut self.left.sweeps)?;
                 let owner = self.owners[node].as_mut()?;
-                let proposal = owner.propose(&self.clients, owner.tip()?, Kind::Sweep { seal: None });
+                if owner.roster.keeps_trails() {
+                    let now = owner.ticks.now();
+                    owner.ticks.offer(TickBounds { ceiling: now + CEILING_LEAD, horizon: now });
+                }
+                let proposal = owner.sweep(&self.clients, owner.tip()?, None);
                 self.send(proposal);
             }
             Event::Move { owner, seats, excused } => self.seal(owner, seats, excused)?,
@@ -272,8 +315,9 @@ impl World {
         let (owner, member) = (owner?, &mut self.members[node]);
         let RosterInfo { epoch, seats, .. } = &*owner.roster;
         let next = RosterInfo { epoch: epoch + 1, nonce: 1, seats: seats.clone(), ..*owner.roster };
+        let next = owner.draw_up(next);
         member.disk = disk;
-        member.take(&owner.run_on(&self.clients, seals.then(|| Roster::new(next)))?)?;
+        member.take(&owner.run_on(&self.clients, seals.then_some(next))?)?;
         self.restart(node, node);
         Some(())
     }
@@ -321,19 +365,22 @@ impl World {
             .map(|seat| seat.boot.0.max(seat.contact.addr.port().into()))
             .chain([lead.into(), self.left.moves.into()]);
         let nonce = drawn.fold(1, |nonce, part| nonce * 1000 + part);
-        let next = RosterInfo { epoch: owner.roster.epoch + 1, nonce, seats, lead, ..*owner.roster };
+        let next =
+            owner.draw_up(RosterInfo { epoch: owner.roster.epoch + 1, nonce, seats, lead, ..*owner.roster });
         // Taking every member for full only allows more.
         succession::check(&owner.roster, &next, self.left.replicas, |_| true).ok()?;
-        let proposal = owner.seal(&self.clients, owner.tip()?, Roster::new(next), true);
+        let proposal = owner.seal(&self.clients, owner.tip()?, next, true);
         self.send(proposal);
         Some(())
     }
 
     fn deliver(&mut self, proposal: usize, member: Node) -> Option<()> {
-        let (stamp, vote): (Stamp, _) =
-            (self.proposals[proposal].stamp, self.members[member].take(&self.proposals[proposal])?);
+        let vote = self.members[member].take(&self.proposals[proposal])?;
         for node in 0..self.owners.len() {
-            match self.owners[node].as_mut().and_then(|owner| owner.acknowledge(stamp, vote)) {
+            match self.owners[node]
+                .as_mut()
+                .and_then(|owner| owner.acknowledge(&self.proposals[proposal], vote))
+            {
                 None => {}
                 Some(Chosen::Value(value)) => self.clients.show(value),
                 Some(Chosen::Seal { tip, next, is_own }) => {
@@ -362,6 +409,7 @@ impl World {
         let Bounds { puts, deletes, sweeps, bids, moves, restarts, wipes, old_disks, relabellings, .. } =
             self.left;
         let is_spent = self.left.excuses + self.left.withdrawals == 0
+            && self.left.attempts + self.left.purges + self.left.trims + self.left.closings == 0
             && [puts, deletes, sweeps, bids, moves, restarts, old_disks, relabellings, wipes] == [0; 9];
         let newest = self.installed.last().map(|roster| roster.epoch);
         let reports = self.members.iter().filter_map(Member::report);

@@ -51,6 +51,29 @@ const NEEDED: &[(&str, &[&str])] = &[
     ),
     ("restart-and-old-disk", &["a-former-owner-that-is-needed-counts"]),
     ("two-bids-and-old-disk", &["a-ballot-names-its-boot"]),
+    (
+        "resends",
+        &[
+            "a-delete-leaves-a-grave",
+            "a-dropped-note-raises-the-floor",
+            "a-noted-write-is-only-answered",
+            "a-write-that-changes-nothing-is-noted",
+            "a-write-ticks-after-its-birth",
+            "no-write-from-below-the-floor",
+        ],
+    ),
+    ("resend-and-bid", &["a-name-covers-the-notes"]),
+    (
+        "purge-and-bid",
+        &[
+            "a-purge-stays-under-the-horizon",
+            "a-purge-waits-for-its-horizon",
+            "an-absent-keys-floor-is-the-horizon",
+            "promises-carry-tick-bounds",
+        ],
+    ),
+    ("purge-and-move", &["seals-carry-tick-bounds"]),
+    ("closed-tick-and-bid", &["a-tick-closes-under-a-synced-ceiling", "an-orderer-starts-above-the-ceiling"]),
 ];
 
 #[test]

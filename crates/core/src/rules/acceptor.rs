@@ -6,7 +6,7 @@
 use minicbor::{Decode, Encode};
 
 use crate::types::{
-    Ballot, Boot, Peer, PeerInfo, Record, Roster, RosterInfo, Span, Stamp, Vote, codec, kept,
+    Ballot, Boot, Peer, PeerInfo, Record, Roster, RosterInfo, Span, Stamp, TickBounds, Vote, codec, kept,
 };
 use crate::wire::{Content, KeyState, Refusal, Route, SealState};
 
@@ -50,6 +50,9 @@ pub struct Holding {
     /// The roster may be one that the range has left behind, or never had. The seat votes blank meanwhile.
     #[cbor(n(7), default, skip_if = "codec::is_false")]
     pub in_doubt: bool,
+    /// Those of the latest sweep.
+    #[n(8)]
+    pub ticks: Option<TickBounds>,
 }
 
 /// What the disk has for one key: a record, a tombstone (no record), or nothing (the lowest stamp too).
@@ -61,8 +64,7 @@ pub struct Cell {
 
 impl Cell {
     pub fn content(&self) -> Content {
-        let present =
-            |record: &Record| Content::Present { version: record.version, len: record.len() as u32 };
+        let present = |record: &Record| Content::Present { version: record.name(), len: record.len() as u32 };
         self.record.as_ref().map_or(Content::Absent, present)
     }
 }
@@ -93,6 +95,7 @@ pub fn check(slot: Option<&Slot>, ballot: Ballot) -> Result<&Holding, Refusal> {
 pub fn adopt(slot: Option<&Slot>, roster: &Roster, me: &PeerInfo, boots: &[Boot]) -> Option<Holding> {
     let seat = &roster.seats[usize::from(roster.seat_of(me.id())?)];
     let hollow = match slot {
+        _ if roster.has_lost_its_ticks() && kept("a-roster-is-adopted-only-whole") => return None,
         Some(Slot::Fence(epoch)) if *epoch >= roster.epoch => return None,
         Some(Slot::Held(old)) if old.newest_roster().epoch >= roster.epoch => return None,
         Some(Slot::Held(old)) => {
@@ -115,7 +118,17 @@ impl Holding {
         let floor = Stamp::first(roster.epoch);
         let seal_state = SealState { ballot: floor.ballot, seal: None };
         let (promised, superseded) = (floor.ballot, None);
-        Holding { roster, promised, seal_state, floor, hollow, superseded, blank: false, in_doubt: false }
+        Holding {
+            roster,
+            promised,
+            seal_state,
+            floor,
+            hollow,
+            superseded,
+            blank: false,
+            in_doubt: false,
+            ticks: None,
+        }
     }
 
     pub fn vote(&self, me: &PeerInfo) -> Option<Vote> {
@@ -150,6 +163,11 @@ impl Holding {
             (self.promised, self.floor, self.hollow) = (stamp.ballot, stamp, false);
             self.seal_state = SealState { ballot: stamp.ballot, seal };
         }
+    }
+
+    /// Call it ahead of [`Holding::sweep`]. A later sweep may carry less, but only than was never synced.
+    pub fn note_ticks(&mut self, stamp: Stamp, ticks: Option<TickBounds>) {
+        self.ticks = ticks.filter(|_| self.floor < stamp).or(self.ticks);
     }
 
     fn assert_admits(&self, ballot: Ballot) {
@@ -242,7 +260,8 @@ impl Holding {
         let is_sealed = self.seal_state.seal.is_some() && kept("sealed-members-report-nothing");
         let is_current = !is_sealed && self.superseded.is_none();
         let vote = self.vote(me).filter(|vote| is_current && self.roster.serving && !vote.blank)?;
-        let cell = cell();
+        let Cell { stamp, record } = cell();
+        let cell = Cell { stamp, record: record.and_then(Record::for_readers) };
         let (stamp, content) = self.state_of(&cell);
         Some((KeyState { size: self.roster.size(), vote, stamp, content }, cell))
     }

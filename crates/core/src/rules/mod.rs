@@ -6,15 +6,18 @@
 //! this very code. Rule numbers are those of docs/internals/replication.md.
 
 mod acceptor;
+pub mod apply;
 mod promises;
 pub mod proof;
 mod quorum;
 mod recall;
 pub mod recovery;
 pub mod succession;
+mod ticks;
 
 pub use self::acceptor::{Cell, Holding, Slot, adopt, check, retire};
 pub use self::promises::{Electorate, Promises, Withdrawal};
 pub use self::quorum::Votes;
 use self::quorum::is_own_word;
 pub use self::recall::Recall;
+pub use self::ticks::Ticks;

@@ -20,6 +20,10 @@ pub enum Breach {
     TooFewSeats,
     /// Rule 18: a range begins to serve only once three hosts have its records, and never stops.
     ServingChanged,
+    /// A write without a trail would make the key forget the earlier ones, and not say so.
+    TrailsEnded,
+    /// A node of 0.3.0 drops trails, and can't read a grave.
+    SeatLacksTrails,
 }
 
 /// How many of these nodes can fail apart from one another.
@@ -99,6 +103,8 @@ pub fn check(
         Breach::TooFewHaveRecords,
     )?;
     demand(size >= least.min(old.seats.len()) || !kept("three-copies-stay-three"), Breach::TooFewSeats)?;
+    demand(next.keeps_trails() || !old.keeps_trails(), Breach::TrailsEnded)?;
+    demand(next.seats.iter().all(|seat| next.admits(seat)), Breach::SeatLacksTrails)?;
     demand(if next.serving { may_serve } else { !old.serving }, Breach::ServingChanged)
 }
 

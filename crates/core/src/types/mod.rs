@@ -22,7 +22,9 @@ mod status;
 mod store;
 mod strain;
 mod summary;
+mod tick;
 mod time;
+mod trail;
 mod tuning;
 mod vitals;
 
@@ -47,6 +49,8 @@ pub use self::status::*;
 pub use self::store::*;
 pub use self::strain::StrainMeter;
 pub use self::summary::*;
+pub use self::tick::*;
 pub use self::time::*;
+pub use self::trail::*;
 pub use self::tuning::*;
 pub use self::vitals::*;

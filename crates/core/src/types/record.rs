@@ -5,9 +5,11 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 use minicbor::bytes::ByteSlice;
-use minicbor::{Decode, Decoder, Encode};
+use minicbor::encode::{Error, Write};
+use minicbor::{Decode, Decoder, Encode, Encoder};
 
-use crate::types::Boot;
+use crate::types::codec::Shared;
+use crate::types::{Boot, Note, Trail, kept};
 
 const SHORT_VALUE_LEN_MAX: usize = 3000;
 
@@ -41,36 +43,112 @@ impl FromStr for Version {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Encode)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
+#[cbor(index_only)]
+#[rustfmt::skip]
+pub enum RecordKind {
+    #[default] #[n(0)] Plain,
+    #[n(1)] Set,
+    /// What a deleted key keeps for its trail's sake. It is copied and compared as any record is, and read as absent.
+    #[n(2)] Grave,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Record {
-    #[cbor(n(0), with = "crate::types::codec::blob")]
     pub key: Bytes,
-    #[cbor(n(1), with = "crate::types::codec::blob")]
     pub value: Bytes,
-    #[n(2)]
     pub version: Version,
+    pub kind: RecordKind,
+    /// `None` for readers, and until it is written under a roster that keeps trails.
+    pub trail: Option<Shared<Trail>>,
+}
+
+/// A record on the disk and the wire. A grave's value is null, so release 0.3.0, which skips the later fields, can't
+/// take it for an empty one.
+#[derive(Encode, Decode)]
+#[rustfmt::skip]
+struct Encoded<'b> {
+    #[b(0)] key: &'b ByteSlice,
+    #[b(1)] value: Option<&'b ByteSlice>,
+    #[n(2)] version: Version,
+    #[n(3)] trail: Option<Shared<Trail>>,
+    #[cbor(n(4), default, skip_if = "is_plain")] kind: RecordKind,
+}
+
+fn is_plain(kind: &RecordKind) -> bool {
+    *kind == RecordKind::Plain
+}
+
+impl<C> Encode<C> for Record {
+    fn encode<W: Write>(&self, encoder: &mut Encoder<W>, _: &mut C) -> Result<(), Error<W::Error>> {
+        let (key, value) = (self.key[..].into(), (!self.is_grave()).then(|| self.value[..].into()));
+        encoder
+            .encode(Encoded {
+                key,
+                value,
+                version: self.version,
+                trail: self.trail.clone(),
+                kind: self.kind,
+            })?
+            .ok()
+    }
 }
 
 /// The key and the value share one buffer, so that a copy of a cached record touches less memory.
 impl<'b, C> Decode<'b, C> for Record {
     fn decode(decoder: &mut Decoder<'b>, _: &mut C) -> Result<Record, minicbor::decode::Error> {
-        #[derive(Decode)]
-        struct Borrowed<'b>(#[b(0)] &'b ByteSlice, #[b(1)] &'b ByteSlice, #[n(2)] Version);
-
-        let Borrowed(key, value, version) = decoder.decode()?;
-        let mut both = Bytes::from([&key[..], value].concat());
-        Ok(Record { key: both.split_to(key.len()), value: both, version })
+        let Encoded { key, value, version, trail, kind } = decoder.decode()?;
+        if value.is_none() != (kind == RecordKind::Grave) {
+            return Err(minicbor::decode::Error::message("only a grave has no value"));
+        }
+        let mut both = Bytes::from([&key[..], value.map_or(&[], |value| value)].concat());
+        Ok(Record { key: both.split_to(key.len()), value: both, version, kind, trail })
     }
 }
 
 impl Record {
     pub fn new(key: Bytes, value: Bytes, version: Version) -> Record {
-        Record { key, value, version }
+        Record { key, value, version, kind: RecordKind::Plain, trail: None }
     }
 
-    /// What members compare, in digests, listings and fetches. Clients compare versions.
+    pub(crate) fn grave(key: Bytes, version: Version) -> Record {
+        Record { kind: RecordKind::Grave, ..Record::new(key, Bytes::new(), version) }
+    }
+
+    pub fn is_grave(&self) -> bool {
+        self.kind == RecordKind::Grave
+    }
+
+    /// What gets, conditions and listings see of it.
+    pub fn for_readers(self) -> Option<Record> {
+        (!self.is_grave()).then_some(Record { trail: None, ..self })
+    }
+
+    /// What members compare, in digests, listings and fetches. A failed condition changes the notes and not the
+    /// version, and a member that missed it must not pass for up to date.
     pub fn name(&self) -> Version {
-        self.version
+        let salt =
+            self.trail.as_ref().filter(|_| kept("a-name-covers-the-notes")).map_or(0, |trail| trail.salt);
+        Version { serial: self.version.serial ^ salt, ..self.version }
+    }
+
+    /// The oldest first.
+    pub fn notes(&self) -> impl Iterator<Item = Note> {
+        self.trail.iter().flat_map(|trail| trail.notes(self.version))
+    }
+
+    pub(crate) fn with_trail(self, trail: Trail, notes: Vec<Note>) -> Record {
+        Record { trail: Some(Shared::new(trail.with_notes(notes, self.version))), ..self }
+    }
+
+    /// Whether its trail is too long to keep for good.
+    pub fn needs_trimming(&self) -> bool {
+        self.trail.as_ref().is_some_and(|trail| trail.is_too_long_to_rest())
+    }
+
+    /// The same state, under the same name.
+    pub fn without_notes(&self) -> Record {
+        Record { trail: self.trail.as_ref().map(|trail| Shared::new(trail.without_notes())), ..self.clone() }
     }
 
     pub(crate) fn len(&self) -> usize {

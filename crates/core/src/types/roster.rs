@@ -7,7 +7,7 @@ use std::hash::{Hash, Hasher};
 use minicbor::{Decode, Encode};
 
 use crate::types::codec::{self, Shared};
-use crate::types::{Boot, Id, Peer, PeerInfo, kept};
+use crate::types::{Boot, Features, Id, Peer, PeerInfo, TickBounds, kept};
 
 /// The nodes that hold a span during one epoch.
 #[derive(Clone, PartialEq, Eq, Encode, Decode)]
@@ -33,20 +33,59 @@ pub struct RosterInfo {
     /// The epoch of the latest recovery that this roster descends from, or zero.
     #[n(6)]
     pub recovered_at: u64,
+    /// What the epoch starts with, once the range keeps trails. Set it by [`RosterInfo::with_ticks`].
+    #[n(7)]
+    pub ticks: Option<TickBounds>,
 }
 
 pub type Roster = Shared<RosterInfo>;
 
 const SEATS_MAX: usize = 32;
+/// A node of 0.3.0 passes rosters on without their ticks. This bit of the nonce survives that.
+const HAS_TICKS: u64 = 1 << 63;
 
 impl RosterInfo {
     /// One that follows no other.
     pub fn first(seats: Vec<Peer>) -> RosterInfo {
-        RosterInfo { epoch: 1, nonce: 0, seats, lead: 0, anchor: Id::MIN, serving: true, recovered_at: 0 }
+        RosterInfo {
+            epoch: 1,
+            nonce: 0,
+            seats,
+            lead: 0,
+            anchor: Id::MIN,
+            serving: true,
+            recovered_at: 0,
+            ticks: None,
+        }
     }
 
     pub fn is_well_formed(&self) -> bool {
         usize::from(self.lead) < self.seats.len() && self.seats.len() <= SEATS_MAX && self.epoch < 1 << 63
+    }
+
+    /// The last step in drawing one up.
+    pub fn with_ticks(self, ticks: Option<TickBounds>) -> RosterInfo {
+        let nonce = if ticks.is_some() { self.nonce | HAS_TICKS } else { self.nonce & !HAS_TICKS };
+        RosterInfo { nonce, ticks, ..self }
+    }
+
+    /// Whether its writes leave trails, and its deletes graves.
+    pub fn keeps_trails(&self) -> bool {
+        self.ticks.is_some()
+    }
+
+    pub fn could_keep_trails(&self) -> bool {
+        self.seats.iter().all(|seat| seat.supports(Features::TRAILS))
+    }
+
+    /// Whether a node may be given a seat, or the records.
+    pub fn admits(&self, node: &PeerInfo) -> bool {
+        !self.keeps_trails() || node.supports(Features::TRAILS)
+    }
+
+    /// Whether it has come by way of a node of 0.3.0. One that such a node drew up has any nonce, but seats it too.
+    pub fn has_lost_its_ticks(&self) -> bool {
+        self.nonce & HAS_TICKS != 0 && !self.keeps_trails() && self.could_keep_trails()
     }
 
     pub fn size(&self) -> u8 {
@@ -75,6 +114,7 @@ impl RosterInfo {
     pub fn vote_of_run(&self, id: Id, boot: Boot) -> Option<Vote> {
         let seat = self.seat_of(id)?;
         let fresh = self.seats[usize::from(seat)].boot == boot;
+
         Some(Vote { seat, fresh, blank: false, has_excused: self.seats.iter().any(is_excused) })
     }
 
@@ -94,7 +134,7 @@ impl RosterInfo {
 
 impl Hash for RosterInfo {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (self.epoch, self.nonce).hash(state);
+        (self.epoch, self.nonce, self.ticks).hash(state);
     }
 }
 

@@ -60,10 +60,8 @@ impl Election {
             epoch: order.plan.epoch,
             nonce: env.cx.rng.u64(..),
             anchor: me.id(),
-            seats: vec![me.clone()],
-            lead: 0,
             serving: false,
-            recovered_at: 0,
+            ..RosterInfo::first(vec![me.clone()])
         };
         let has_lenders = order.plan.lenders.iter().any(|lender| lender.id() != me.id());
         let holding = Holding::new(recovered(env, alone, order.epoch_min), has_lenders);

@@ -1,0 +1,122 @@
+use super::*;
+use crate::types::{Boot, Condition, RESTING_TRAIL_LEN_MAX, RecordKind, WRITER_LEN_MAX, codec};
+
+const TODAY: u64 = 1_800_000_000_000_000;
+
+fn id(serial: u64) -> Version {
+    Version { boot: Boot(u64::MAX), serial: 1 << 61 | serial }
+}
+
+fn write(change: Change, conditions: &[Condition]) -> Write {
+    Write {
+        key: "k".into(),
+        change,
+        conditions: conditions.to_vec(),
+        wants_previous: false,
+        spares_long: false,
+    }
+}
+
+fn put() -> Write {
+    write(Change::Put("v".into()), &[])
+}
+
+fn origin(serial: u64) -> Origin {
+    Origin { born: Some(Tick(TODAY + serial - 1)), ..Origin::sent_once(id(serial)) }
+}
+
+fn turn(step: u64) -> Turn {
+    Turn { tick: Tick(TODAY + step), horizon: Tick(TODAY), notes_from: Tick(0), notes_max: 16 }
+}
+
+/// The state after each of these in turn, as it comes back from a disk, and their answers.
+fn history(writes: &[Write]) -> (Record, Vec<Written>) {
+    let (mut tip, mut answers) = (None, Vec::new());
+    for (step, write) in (1..).zip(writes) {
+        let (next, written) = apply(write, origin(step), tip, turn(step)).unwrap();
+        tip = codec::decode(&codec::encode(&next)).unwrap();
+        assert_eq!(tip, next);
+        answers.push(written);
+    }
+    (tip.unwrap(), answers)
+}
+
+fn growth(record: &Record) -> usize {
+    codec::encoded_len(record) - codec::encoded_len(&record.clone().for_readers())
+}
+
+#[test]
+fn each_kind_of_write_gets_its_first_answer_again_after_later_ones() {
+    let (create, delete) = (write(Change::Put("w".into()), &[Condition::Absent]), write(Change::Delete, &[]));
+    let replace = write(Change::Put("x".into()), &[Condition::Present]);
+    let writes = [delete.clone(), replace.clone(), create.clone(), create, replace, delete, put()];
+    let (tip, answers) = history(&writes);
+    assert_eq!(
+        Vec::from_iter(answers.iter().map(|it| it.applied)),
+        [true, false, true, false, true, true, true]
+    );
+    for ((step, write), first) in (1..).zip(&writes).zip(answers) {
+        assert_eq!(apply(write, origin(step), Some(tip.clone()), turn(99)), Ok((Some(tip.clone()), first)));
+    }
+}
+
+#[test]
+fn a_swap_whose_old_value_is_gone_is_not_told_that_there_was_none() {
+    let swap = Write { wants_previous: true, ..put() };
+    let (tip, _) = history(&[put(), swap.clone()]);
+    assert_eq!(apply(&swap, origin(2), Some(tip), turn(3)), Err(Declined::Forgotten));
+}
+
+#[test]
+fn a_write_that_changes_nothing_changes_the_name_alone() {
+    let (before, _) = history(&[put()]);
+    let (after, _) = history(&[put(), write(Change::Delete, &[Condition::Absent])]);
+    assert_ne!(before.name(), after.name());
+    let shown = |record: Record| (record.trail.as_ref().unwrap().tick, record.for_readers());
+    assert_eq!(shown(before), shown(after));
+}
+
+#[test]
+fn stale_notes_go_at_the_next_write() {
+    let (tip, _) = history(&[put(), put(), put()]);
+    let late = Turn { notes_from: Tick(TODAY + 3), ..turn(4) };
+    let tip = apply(&put(), origin(4), Some(tip), late).unwrap().0.unwrap();
+    assert_eq!(Vec::from_iter(tip.notes().map(|note| note.id)), [id(3), id(4)]);
+    assert_eq!(apply(&put(), origin(2), Some(tip), turn(5)), Err(Declined::Forgotten));
+}
+
+#[test]
+fn a_record_at_rest_grows_by_at_most_fifty_bytes() {
+    let written_by = |tag, writer| apply(&put(), Origin { tag, writer, ..origin(1) }, None, turn(1));
+    let (tag, name) = (Some(WriteTag([7; 12].into())), Some("n".repeat(WRITER_LEN_MAX).into()));
+    let [plain, tagged, named] = [written_by(None, None), written_by(tag, None), written_by(tag, name)]
+        .map(|it| it.unwrap().0.unwrap());
+    let (busy, _) = history(&vec![put(); 20]);
+    let records = [plain, tagged, named, busy];
+    assert_eq!(records.each_ref().map(growth), [31, 44, 65, 496]);
+    let at_rest = records
+        .each_ref()
+        .map(|record| if record.needs_trimming() { record.without_notes() } else { record.clone() });
+    assert_eq!(at_rest.each_ref().map(growth), [31, 44, RESTING_TRAIL_LEN_MAX, 29]);
+    assert_eq!(at_rest.each_ref().map(Record::name), records.each_ref().map(Record::name));
+}
+
+#[test]
+fn release_0_3_reads_no_grave_and_writes_the_same_bytes() {
+    #[derive(Debug, minicbor::Encode, minicbor::Decode)]
+    struct Released(#[n(0)] minicbor::bytes::ByteVec, #[n(1)] minicbor::bytes::ByteVec, #[n(2)] Version);
+
+    let (grave, _) = history(&[put(), write(Change::Delete, &[])]);
+    assert!(codec::decode::<Released>(&codec::encode(&grave)).is_none());
+    let plain = apply_without_trail(&put(), id(1), Some(grave)).0.unwrap();
+    let released = Released(b"k".to_vec().into(), b"v".to_vec().into(), id(1));
+    assert_eq!((codec::encode(&plain), plain.name()), (codec::encode(&released), id(1)));
+}
+
+#[test]
+fn a_set_stays_one_on_the_disk_and_for_readers() {
+    let set = Record { kind: RecordKind::Set, ..history(&[put()]).0 };
+    for record in [set.clone(), set.for_readers().unwrap()] {
+        assert_eq!((record.kind, codec::decode(&codec::encode(&record))), (RecordKind::Set, Some(record)));
+    }
+}

@@ -1,0 +1,142 @@
+//! Writes that are sent again, to any owner at any time, and the records that the product's `apply` makes of them.
+//!
+//! Members pass states around as [`Value`]s, and this says which record each stands for.
+
+use std::time::Duration;
+
+use ringkeep_core::rules::Ticks;
+use ringkeep_core::rules::apply::{Origin, Turn, apply, may_purge};
+use ringkeep_core::{Boot, Change, Condition, Record, Tick, Version, Write};
+
+use crate::clients::{Clients, Value};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Resent {
+    Delete,
+    /// A put, if the key is absent.
+    Create,
+    Put,
+}
+
+/// Whether a write was applied, whether the key existed, and its version afterwards.
+type Answer = (bool, Option<bool>, Option<Version>);
+
+impl Resent {
+    fn id(self) -> Version {
+        Version { boot: Boot(2), serial: self as u64 }
+    }
+
+    fn request(self) -> Write {
+        let change = if self == Resent::Delete { Change::Delete } else { Change::Put(Default::default()) };
+        let conditions = Vec::from_iter((self == Resent::Create).then_some(Condition::Absent));
+        Write { key: Default::default(), change, conditions, wants_previous: false, spares_long: false }
+    }
+
+    fn due_answer(self, before: Option<Version>) -> Answer {
+        match self {
+            Resent::Create if before.is_some() => (false, Some(true), before),
+            _ => (true, Some(before.is_some()), (self != Resent::Delete).then(|| self.id())),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Step {
+    value: Value,
+    record: Option<Record>,
+    /// `None` for a purge.
+    write: Option<(Resent, Tick)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Trails {
+    births: [Option<Tick>; 3],
+    /// Every state that an owner has made, the earliest first.
+    steps: Vec<Step>,
+    /// A tick that an owner has closed, with its tip.
+    closed: Option<(Tick, Value)>,
+}
+
+impl Trails {
+    fn record(&self, value: Value) -> Option<Record> {
+        self.steps.iter().find(|it| it.value == value).map_or(Some(value.record()), |it| it.record.clone())
+    }
+
+    /// A new owner is not sent a record whose name is that of its own.
+    pub fn fetched(&self, own: Option<Value>, newest: Value) -> Value {
+        let name = |value| self.record(value).map(|record| record.name());
+        own.filter(|own| name(*own) == name(newest)).unwrap_or(newest)
+    }
+
+    pub fn is_born(&self, write: Resent) -> bool {
+        self.births[write as usize].is_some()
+    }
+
+    pub fn close(&mut self, tip: Value, ticks: &Ticks) {
+        self.closed = Some((ticks.closed(), tip));
+    }
+
+    fn leading_to(&self, value: Value) -> impl Iterator<Item = &Step> {
+        self.steps.iter().filter(move |step| value.follows(step.value))
+    }
+
+    /// What a write must be told on a state, and whether it has led to that state already.
+    fn truth(&self, write: Resent, tip: Value) -> (Answer, bool) {
+        let mut version = Some(Value::default().record().version);
+        for (earlier, _) in self.leading_to(tip).filter_map(|step| step.write) {
+            if earlier == write {
+                return (write.due_answer(version), true);
+            }
+            version = earlier.due_answer(version).2;
+        }
+        (write.due_answer(version), false)
+    }
+}
+
+impl Clients {
+    /// One attempt reaches an owner, which then proposes the state that this returns. The first sets the birth, at
+    /// that owner's tick or just ahead.
+    pub fn attempt(&mut self, write: Resent, is_ahead: bool, tip: Value, ticks: &mut Ticks) -> Option<Value> {
+        let birth = ticks.now() + Duration::from_micros(is_ahead.into());
+        let born = Some(*self.trails.births[write as usize].get_or_insert(birth));
+        let origin = Origin { born, ..Origin::sent_once(write.id()) };
+        let turn =
+            Turn { tick: ticks.take(), horizon: ticks.offered().horizon, notes_from: Tick(0), notes_max: 1 };
+        let before = self.trails.record(tip);
+        let (record, told) = apply(&write.request(), origin, before.clone(), turn).ok()?;
+        let (answer, is_repeat) = self.trails.truth(write, tip);
+        if is_repeat && record != before {
+            self.broken = Some("a write takes effect twice");
+        } else if (told.applied, told.existed, told.version) != answer {
+            self.broken = Some("a write's answer is untrue");
+        }
+        Some(if is_repeat { tip } else { self.step(tip, record, Some((write, turn.tick))) })
+    }
+
+    pub fn purge(&mut self, tip: Value, ticks: &Ticks) -> Option<Value> {
+        may_purge(&self.trails.record(tip)?, ticks.purgeable()).then(|| self.step(tip, None, None))
+    }
+
+    /// Members trim their copies one by one. All at once is as bad, since a resend may meet any of them.
+    pub fn trim(&mut self, tip: Value) -> Option<()> {
+        let record = self.trails.steps.iter_mut().find(|step| step.value == tip)?.record.as_mut()?;
+        *record = record.without_notes();
+        Some(())
+    }
+
+    fn step(&mut self, tip: Value, record: Option<Record>, write: Option<(Resent, Tick)>) -> Value {
+        let value = self.write(tip, record.is_none());
+        self.trails.steps.push(Step { value, record, write });
+        value
+    }
+
+    /// A follower that was shown a state and a closed tick asks only for what is above that tick.
+    pub fn judge_closed_tick(&mut self) {
+        let Some((closed, seen)) = self.trails.closed else { return };
+        let is_missed =
+            |step: &Step| !seen.follows(step.value) && step.write.is_some_and(|it| it.1 <= closed);
+        if self.trails.leading_to(self.shown()).any(is_missed) {
+            self.broken = Some("a write lands under a closed tick");
+        }
+    }
+}
