@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use ringkeep_core::Failure;
-use ringkeep_json::{Check, FindingKind, Invitees, Ring};
+use ringkeep_json::{Check, Finding, FindingKind, Invitees, Ring};
 use ringkeep_node::Handle;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
@@ -87,17 +87,30 @@ pub(crate) async fn glance(node: &Handle) -> Result<Check, Failure> {
 
 async fn walk_and_judge(node: &Handle, began: Instant) -> Result<(Check, Walk), Failure> {
     let mut walk = Walk::whole_ring(node.clone()).await?;
-    let mut looks = 1;
+    let (mut looks, mut lost_before) = (1, Vec::new());
     loop {
         // Judging a large ring takes long enough to delay this thread's other clients.
         let judging = tokio::task::spawn_blocking(move || (judge(&walk), walk));
         let check;
         (check, walk) = judging.await.map_err(|_| Failure::Stopping)?;
-        let doubts = check.problems.iter().filter(|found| looks == 1 || found.kind == FindingKind::OutOfStep);
-        let suspects: Vec<_> = doubts.flat_map(|found| &found.nodes).map(|peer| peer.id.0).collect();
+        // A later look mixes new statuses with old ones, so it can itself make a moving range seem lost.
+        let is_unconfirmed = |found: &&Finding| match found.kind {
+            FindingKind::OutOfStep => true,
+            FindingKind::NoQuorum => !lost_before.contains(*found),
+            _ => looks == 1,
+        };
+        let suspects: Vec<_> = check
+            .problems
+            .iter()
+            .filter(is_unconfirmed)
+            .flat_map(|found| &found.nodes)
+            .map(|peer| peer.id.0)
+            .collect();
         if suspects.is_empty() || looks == LOOKS_MAX || began.elapsed() > LOOKING_TIME {
             return Ok((check, walk));
         }
+        lost_before = check.problems;
+        lost_before.retain(|found| found.kind == FindingKind::NoQuorum);
         sleep(LOOK_PAUSE).await;
         walk.revisit(suspects).await;
         looks += 1;

@@ -415,3 +415,29 @@ async fn known_issue_in_a_ring_of_over_32_nodes_a_narrow_outage_is_not_noticed()
     assert!(finds_a_narrow_outage(32).await);
     assert!(finds_a_narrow_outage(33).await, "the page stays green");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_range_that_moves_between_two_looks_has_its_quorum() {
+    let mut ring = settled_ring(30, 30, 3);
+    let leaver = tenth(&mut ring);
+    leaver.leaving = true;
+    // Every range moves just after the first look, and only the leaver is due a second.
+    static MOVED_AT: std::sync::OnceLock<Duration> = std::sync::OnceLock::new();
+    MOVED_AT
+        .set(Duration::from_millis(check_while(settled_ring(30, 30, 3), |_, _| ()).await.elapsed_ms))
+        .unwrap();
+    let check = check_while(ring, |status, now| {
+        for range in status.ranges.iter_mut().filter(|_| Some(&now) > MOVED_AT.get()) {
+            if status.leaving {
+                let stayers = range.members.iter().filter(|it| **it != status.me).cloned().collect();
+                range.phase = RangePhase::HandingOver;
+                range.standing.superseded_by =
+                    Some(Roster::new(RosterInfo { epoch: 2, ..RosterInfo::first(stayers) }));
+            } else {
+                range.epoch = 2;
+            }
+        }
+    })
+    .await;
+    assert!(!check.ok && check.no_quorum.is_empty(), "{:?}", check.problems);
+}
