@@ -123,13 +123,17 @@ pub async fn first_contact(transport: &Transport, seeds: &[String], board: &Boar
                 }
             }
         }
-        let reasons = reasons.join("; ");
-        board.raise(
-            Topic::Seeds,
-            format!("no seed answers ({reasons}); still trying. --join takes a node's peer port"),
-        );
+        raise_silence(board, &reasons);
         backoff.wait().await;
     }
+}
+
+fn raise_silence(board: &Board, reasons: &[String]) {
+    let reasons = reasons.join("; ");
+    board.raise(
+        Topic::Seeds,
+        format!("no seed answers ({reasons}); still trying. --join takes a node's peer port"),
+    );
 }
 
 /// Offers the seeds often while the node is not ready, and now and then afterwards, which mends a split ring.
@@ -145,6 +149,7 @@ pub async fn keep_offering(
         let mut is_revoked = false;
         if !std::mem::take(&mut has_just_met) {
             let (mut greetings, mut others) = (greet_all(&transport, &seeds), seeds.len());
+            let mut silent = Vec::new();
             while let Some(Ok((seed, greeting))) = greetings.join_next().await {
                 match greeting {
                     Ok(contact) => {
@@ -157,11 +162,15 @@ pub async fn keep_offering(
                         }
                     }
                     Err(Miss::Itself) => others -= 1,
-                    Err(Miss::Silent(_)) => {}
+                    Err(Miss::Silent(why)) => silent.push(format!("{seed}: {why}")),
                 }
             }
             if others == 0 {
                 let _ = findings.send(Finding::Seed(transport.contact())).await;
+            } else if silent.len() == others && !board.is_ready() {
+                raise_silence(&board, &silent);
+            } else {
+                board.clear(Topic::Seeds);
             }
         }
         let (offered_at, patience) = (Instant::now(), 0.75 + fastrand::f64() / 2.0);
@@ -169,6 +178,7 @@ pub async fn keep_offering(
         while board.is_ready()
             && offered_at.elapsed() < revisit_interval(board.report().last_status.as_ref()).mul_f64(patience)
         {
+            board.clear(Topic::Seeds);
             // A revoked node can seem ready for a while, from the peers that it remembers.
             if !is_revoked {
                 board.clear(Topic::Refused);
