@@ -10,9 +10,9 @@ use ringkeep_core::{StrainMeter, Time};
 pub struct Account {
     pub ran: Duration,
     pub queued: Duration,
-    pub turns: u64,
 }
 
+#[derive(Default)]
 pub struct Schedule(Option<File>);
 
 impl Schedule {
@@ -26,8 +26,8 @@ impl Schedule {
         let len = self.0.as_ref().and_then(|file| file.read_at(&mut bytes, 0).ok()).unwrap_or(0);
         let mut fields =
             str::from_utf8(&bytes[..len]).unwrap_or_default().split_whitespace().flat_map(str::parse);
-        let [ran, queued, turns] = [(); 3].map(|()| fields.next().unwrap_or(0));
-        Account { ran: Duration::from_nanos(ran), queued: Duration::from_nanos(queued), turns }
+        let [ran, queued] = [(); 2].map(|()| fields.next().unwrap_or(0));
+        Account { ran: Duration::from_nanos(ran), queued: Duration::from_nanos(queued) }
     }
 
     fn busy(&self) -> Duration {
